@@ -1,0 +1,33 @@
+// Command gridline is every node of a Gridline cluster, and the tools for the people who use one.
+package main
+
+import (
+	"context"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+)
+
+// commands has a field for each command. Each is in the file of its name.
+type commands struct {
+	// Running a cluster.
+
+	// Using one.
+
+	// Measuring and testing.
+
+	// Single nodes.
+}
+
+func main() {
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command := kong.Parse(&commands{},
+		kong.Name("gridline"),
+		kong.Description("Standing percentile queries over live vehicle speeds, with guaranteed bounds."),
+		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.BindTo(ctx, (*context.Context)(nil)))
+	command.FatalIfErrorf(command.Run())
+}

@@ -1,0 +1,84 @@
+package city
+
+import (
+	"math"
+	"sync/atomic"
+
+	"github.com/gridline/gridline/internal/grid"
+)
+
+// Home returns the station nearest to a cell's middle. That station's group owns every
+// slot of the cell that it has not lent out.
+func (c *City) Home(cell grid.Cell) StationID {
+	known := &c.homes.known[cell]
+	index := known.Load()
+	if index == 0 {
+		index = int32(c.homes.nearest(c.Grid.Bounds(cell))) + 1
+		known.Store(index)
+	}
+	return c.Stations[index-1].ID
+}
+
+// CellsOf returns, in order, the cells whose home is the given station.
+func (c *City) CellsOf(id StationID) []grid.Cell {
+	own := -1
+	for i, s := range c.Stations {
+		if s.ID == id {
+			own = i
+		}
+	}
+	if own < 0 {
+		return nil
+	}
+	// Most cells are ruled out by the station that ruled out the cell before,
+	// which saves every station from working out the whole city's homes.
+	var cells []grid.Cell
+	rival := own
+	for cell := range grid.Cell(c.Grid.Cells()) {
+		bounds := c.Grid.Bounds(cell)
+		if c.homes.distance(rival, bounds) < c.homes.distance(own, bounds) {
+			continue
+		}
+		if rival = c.homes.nearest(bounds); rival == own {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
+// homes finds nearest stations. It compares integers only, so that machines agree on ties.
+type homes struct {
+	places  []grid.Point
+	squeeze int64          // Box.Squeeze, in 256ths
+	known   []atomic.Int32 // by cell: index of the station plus one, or 0 until first asked
+}
+
+func newHomes(g *grid.Grid, stations []Station) homes {
+	h := homes{
+		squeeze: int64(math.Round(g.Box.Squeeze() * 256)),
+		known:   make([]atomic.Int32, g.Cells()),
+	}
+	for _, s := range stations {
+		p, _ := grid.PointAt(s.Lon, s.Lat)
+		h.places = append(h.places, p)
+	}
+	return h
+}
+
+func (h *homes) nearest(cell grid.Box) int {
+	best, least := 0, int64(math.MaxInt64)
+	for i := range h.places {
+		if d := h.distance(i, cell); d < least {
+			best, least = i, d
+		}
+	}
+	return best
+}
+
+// distance is in proportion to the square of the way from a station to a cell's middle.
+func (h *homes) distance(station int, cell grid.Box) int64 {
+	p := h.places[station]
+	dx := (int64(cell.Min.X) + int64(cell.Max.X) - 2*int64(p.X)) * h.squeeze >> 10
+	dy := (int64(cell.Min.Y) + int64(cell.Max.Y) - 2*int64(p.Y)) >> 2
+	return dx*dx + dy*dy
+}

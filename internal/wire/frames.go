@@ -1,0 +1,55 @@
+package wire
+
+import (
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// Between a merger and a station: kinds 60 to 79.
+func init() {
+	register[Follow](60)
+	register[Delivery](61)
+	register[Fetch](62)
+	register[Fetched](63)
+}
+
+// FollowLeaseSeconds is how long a Follow lasts unless it is renewed.
+const FollowLeaseSeconds = 30
+
+// Follow asks a member for the frames that it makes from now on, while it leads one of the
+// groups. A merger tells every member, so that a new leader delivers at once; a new leader also
+// delivers its newest two seconds again. Whatever a merger still misses, it fetches.
+// A Follow replaces the sender's last one, and ends early if the connection is lost.
+type Follow struct {
+	Groups []Followed
+}
+
+// Followed is one group of a Follow.
+type Followed struct {
+	Group    city.StationID
+	Thinning []byte `cbor:",omitempty"` // orders, in the encoding of package thinning
+}
+
+// A Delivery is one live frame. With thinning, Frame lacks the shares that are in Thinned.
+type Delivery struct {
+	Frame   []byte
+	Thinned []byte `cbor:",omitempty"`
+}
+
+// Fetch asks any member for a group's exact frames of the seconds From to To inclusive.
+type Fetch struct {
+	ID       uint64
+	Group    city.StationID
+	From, To reading.Second
+	Cells    []grid.Span `cbor:",omitempty"` // in order; only these cells' shares and loans are wanted. None means all.
+}
+
+// Fetched answers a Fetch with the frames that the member has of the seconds From to Through, oldest
+// first. Through is less than To when the rest would pass about a megabyte, or is not sealed yet.
+// Another member may have a frame that this one lacks.
+type Fetched struct {
+	ID      uint64
+	Frames  [][]byte
+	Through reading.Second
+}

@@ -1,0 +1,68 @@
+// Package wire defines the messages between nodes, one file for each conversation.
+//
+// A message is a byte that gives its kind and then its fields in CBOR, by name. A reader
+// skips fields and kinds that it does not know, so nodes of neighbouring versions can
+// run together. Any message may be lost, repeated or overtaken: each conversation retries.
+package wire
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"math"
+	"reflect"
+
+	"github.com/fxamacker/cbor/v2"
+)
+
+// Version changes only when old and new nodes can no longer talk.
+const Version = 1
+
+// A Message is a pointer to one of this package's registered structs.
+type Message any
+
+// ErrUnknownKind marks a message from a newer version.
+var ErrUnknownKind = errors.New("unknown kind of message")
+
+var (
+	typeOf [256]reflect.Type
+	kindOf = map[reflect.Type]byte{}
+)
+
+// register gives M its kind. A kind is never reused.
+func register[M any](kind byte) {
+	if typeOf[kind] != nil {
+		panic(fmt.Sprintf("wire: kind %d is taken", kind))
+	}
+	typeOf[kind] = reflect.TypeFor[M]()
+	kindOf[reflect.TypeFor[*M]()] = kind
+}
+
+var (
+	encoding, _ = cbor.EncOptions{}.UserBufferEncMode()
+	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+)
+
+// Encode appends m to buf.
+func Encode(buf *bytes.Buffer, m Message) {
+	kind, ok := kindOf[reflect.TypeOf(m)]
+	if !ok {
+		panic(fmt.Sprintf("wire: %T is not a message", m))
+	}
+	buf.WriteByte(kind)
+	if err := encoding.MarshalToBuffer(m, buf); err != nil {
+		panic(fmt.Sprintf("wire: encoding %T: %v", m, err))
+	}
+}
+
+// Decode reads one message, which shares no memory with b.
+func Decode(b []byte) (Message, error) {
+	if len(b) == 0 || typeOf[b[0]] == nil {
+		return nil, ErrUnknownKind
+	}
+	m := reflect.New(typeOf[b[0]]).Interface()
+	if err := decoding.Unmarshal(b[1:], m); err != nil {
+		return nil, fmt.Errorf("decoding %T: %w", m, err)
+	}
+	return m, nil
+}
