@@ -1,0 +1,62 @@
+package disk
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+)
+
+// OS returns a folder of the operating system, and durably makes it if need be.
+func OS(path string) (Folder, error) {
+	if err := os.MkdirAll(path, 0o700); err != nil {
+		return nil, err
+	}
+	return osFolder(path), osFolder(filepath.Dir(filepath.Clean(path))).Sync()
+}
+
+type osFolder string
+
+func (d osFolder) path(name string) string { return filepath.Join(string(d), name) }
+
+func (d osFolder) Sub(name string) (Folder, error)  { return OS(d.path(name)) }
+func (d osFolder) Create(name string) (File, error) { return d.open(name, os.O_CREATE|os.O_TRUNC) }
+func (d osFolder) Open(name string) (File, error)   { return d.open(name, 0) }
+func (d osFolder) Rename(from, to string) error     { return os.Rename(d.path(from), d.path(to)) }
+func (d osFolder) Remove(name string) error         { return os.Remove(d.path(name)) }
+
+func (d osFolder) open(name string, flags int) (File, error) {
+	f, err := os.OpenFile(d.path(name), os.O_RDWR|flags, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	return osFile{f}, nil
+}
+
+func (d osFolder) List() ([]string, error) {
+	entries, err := os.ReadDir(string(d))
+	var names []string
+	for _, e := range entries {
+		if !e.IsDir() {
+			names = append(names, e.Name())
+		}
+	}
+	return names, err
+}
+
+func (d osFolder) Sync() error {
+	f, err := os.Open(string(d))
+	if err != nil {
+		return err
+	}
+	return errors.Join(f.Sync(), f.Close())
+}
+
+type osFile struct{ *os.File }
+
+func (f osFile) Size() (int64, error) {
+	info, err := f.Stat()
+	if err != nil {
+		return 0, err
+	}
+	return info.Size(), nil
+}
