@@ -1,0 +1,44 @@
+package client
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+type (
+	// A Reading is one vehicle's report, in the integers in which it is saved: Vehicle (uint64),
+	// Time (Unix milliseconds), Position and Speed. NewReading makes one from everyday units.
+	Reading = reading.Reading
+	// A Position is a longitude (X) and a latitude (Y) in units of 1e-7 degrees.
+	Position = grid.Point
+	// A Speed is in units of 0.01 m/s, up to 16380.
+	Speed = reading.Speed
+	// A Verdict is what became of a reading.
+	Verdict = reading.Status
+)
+
+// The verdicts.
+const (
+	Saved   = reading.Saved   // on disk at two or more stations, and counted exactly once
+	Late    = reading.Late    // its second was sealed without it; never counted
+	Early   = reading.Early   // stamped more than 5 s ahead; not counted by this request
+	Invalid = reading.Invalid // out of range, or outside the city; never counted
+	Unknown = reading.Unknown // perhaps counted: send it again, to any station
+	Expired = reading.Expired // perhaps counted, and too old to be looked up
+)
+
+// NewReading rounds a report just as a station rounds one that is sent as JSON.
+func NewReading(vehicle string, at time.Time, lon, lat, speedMPS float64) (Reading, error) {
+	position, ok := grid.PointAt(lon, lat)
+	if !ok {
+		return Reading{}, fmt.Errorf("lon %v, lat %v is not on the globe", lon, lat)
+	}
+	speed, ok := reading.SpeedOf(speedMPS)
+	if !ok {
+		return Reading{}, fmt.Errorf("speed %v is not from 0 to %v m/s", speedMPS, reading.MaxSpeed.MPS())
+	}
+	return Reading{Vehicle: reading.VehicleID(vehicle), Time: at.UnixMilli(), Position: position, Speed: speed}, nil
+}

@@ -1,0 +1,303 @@
+package client
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/batch"
+)
+
+// MaxBatch is the most readings that one call of Stream.Send takes.
+const MaxBatch = batch.MaxReadings
+
+// ErrBacklog means that a batch was not sent, because too many earlier ones still wait for their verdicts.
+var ErrBacklog = errors.New("too many readings are waiting for a verdict")
+
+// SendOptions are the settings of a Stream or a Sender. The zero value works.
+type SendOptions struct {
+	Token string      // sent as a bearer token
+	TLS   *tls.Config // for https stations; by default the system's roots are trusted
+
+	// Timeout is how long a batch may wait for its verdict before the connection counts as broken.
+	// The default of 10 s allows for a station holding a reading that is stamped 5 s ahead.
+	Timeout time.Duration
+	// Backlog is how many readings may wait for a verdict on one connection. The default is 2^20.
+	Backlog int
+}
+
+// A Stream is one connection on which batches go to a station without waiting for one another.
+// It never resends and never reconnects; a Sender does both. It is safe for concurrent use.
+type Stream struct {
+	conn    net.Conn
+	timeout time.Duration
+	backlog int
+	wake    chan struct{} // there is something in unsent
+	ended   chan struct{} // every batch has been settled, and there will be no more
+
+	mu       sync.Mutex
+	unsent   []byte
+	number   uint32
+	pending  map[uint32]pendingBatch
+	readings int // in pending, and one more for each batch so that empty ones are bounded too
+	err      error
+}
+
+type pendingBatch struct {
+	size    int
+	sent    time.Time
+	settled func([]Verdict)
+}
+
+// DialStream connects to the station at a URL such as http://127.0.0.1:8500. The context governs the connecting only.
+func DialStream(ctx context.Context, station string, o SendOptions) (*Stream, error) {
+	s := &Stream{
+		timeout: cmp.Or(o.Timeout, 10*time.Second),
+		backlog: cmp.Or(o.Backlog, 1<<20),
+		wake:    make(chan struct{}, 1),
+		ended:   make(chan struct{}),
+		pending: map[uint32]pendingBatch{},
+	}
+	ctx, cancel := context.WithTimeout(ctx, s.timeout)
+	defer cancel()
+	var err error
+	if s.conn, err = openStream(ctx, station, o); err != nil {
+		return nil, fmt.Errorf("station %s: %w", station, err)
+	}
+	go s.write()
+	go s.read()
+	go s.watch()
+	return s, nil
+}
+
+// Send queues a batch. It never blocks, and does not keep readings.
+//
+// If it returns nil, settled is called exactly once, with a verdict for each reading; they are all
+// Unknown if the connection breaks first. The calls come one at a time from the stream's own goroutine,
+// and must not keep the slice. If Send returns an error, nothing was sent and settled is not called.
+func (s *Stream) Send(readings []Reading, settled func([]Verdict)) error {
+	if len(readings) > MaxBatch {
+		return fmt.Errorf("a batch of %d readings is over the limit of %d", len(readings), MaxBatch)
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if s.err != nil {
+		return s.err
+	}
+	if s.readings > 0 && s.readings+len(readings) > s.backlog {
+		return ErrBacklog
+	}
+	s.number++
+	s.pending[s.number] = pendingBatch{len(readings), time.Now(), settled}
+	s.readings += len(readings) + 1
+	s.unsent = batch.Append(s.unsent, s.number, readings)
+	select {
+	case s.wake <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+// Err returns why the stream has ended, or nil while it works.
+func (s *Stream) Err() error {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.err
+}
+
+// Close ends the stream, and returns when the batches that were waiting have been settled as Unknown.
+// It must not be called from a settled function.
+func (s *Stream) Close() error {
+	s.fail(net.ErrClosed)
+	<-s.ended
+	return nil
+}
+
+func (s *Stream) fail(err error) {
+	s.mu.Lock()
+	s.err = cmp.Or(s.err, err)
+	s.mu.Unlock()
+	s.conn.Close()
+}
+
+func (s *Stream) write() {
+	var writing []byte
+	for {
+		select {
+		case <-s.wake:
+		case <-s.ended:
+			return
+		}
+		s.mu.Lock()
+		writing, s.unsent = s.unsent, writing[:0]
+		s.mu.Unlock()
+		if len(writing) == 0 {
+			continue
+		}
+		if _, err := s.conn.Write(writing); err != nil {
+			s.fail(err)
+			return
+		}
+	}
+}
+
+// watch breaks a stream whose station has gone silent, as one that is paused or cut off does.
+func (s *Stream) watch() {
+	tick := time.NewTicker(max(s.timeout/4, time.Millisecond))
+	defer tick.Stop()
+	for {
+		select {
+		case <-s.ended:
+			return
+		case <-tick.C:
+			if s.overdue() {
+				s.fail(fmt.Errorf("no verdict within %v", s.timeout))
+			}
+		}
+	}
+}
+
+func (s *Stream) overdue() bool {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	limit := time.Now().Add(-s.timeout)
+	for _, p := range s.pending {
+		if p.sent.Before(limit) {
+			return true
+		}
+	}
+	return false
+}
+
+func (s *Stream) read() {
+	defer close(s.ended)
+	s.fail(s.readVerdicts())
+	s.mu.Lock()
+	orphans := s.pending
+	s.pending = nil
+	s.mu.Unlock()
+	for _, p := range orphans {
+		p.settled(slices.Repeat([]Verdict{Unknown}, p.size))
+	}
+}
+
+func (s *Stream) readVerdicts() error {
+	var verdicts []Verdict
+	in := make([]byte, 0, 4096)
+	for {
+		in = slices.Grow(in, 1024)
+		n, err := s.conn.Read(in[len(in):cap(in)])
+		if n == 0 && err != nil {
+			return fmt.Errorf("connection to the station broke: %w", err)
+		}
+		rest := in[:len(in)+n]
+		for {
+			m, whole, err := batch.NextVerdict(rest)
+			if err != nil {
+				return err
+			}
+			if !whole {
+				break
+			}
+			if verdicts, err = s.settle(m, verdicts); err != nil {
+				return err
+			}
+			rest = rest[m.Size():]
+		}
+		in = append(in[:0], rest...)
+	}
+}
+
+func (s *Stream) settle(m batch.Message, buffer []Verdict) ([]Verdict, error) {
+	s.mu.Lock()
+	p, ok := s.pending[m.Number]
+	s.mu.Unlock()
+	if !ok {
+		return nil, fmt.Errorf("verdict on batch %d, which is not waiting for one", m.Number)
+	}
+	verdicts, err := m.Statuses(buffer, p.size)
+	if err != nil {
+		return nil, err
+	}
+	s.mu.Lock()
+	delete(s.pending, m.Number)
+	s.readings -= p.size + 1
+	s.mu.Unlock()
+	p.settled(verdicts)
+	return verdicts, nil
+}
+
+// A StreamRefusal is a station's HTTP reply to a request for a stream that it did not grant.
+type StreamRefusal struct {
+	Code int
+	Body string
+}
+
+func (r *StreamRefusal) Error() string {
+	return fmt.Sprintf("stream refused with %d %s: %s", r.Code, http.StatusText(r.Code), r.Body)
+}
+
+func openStream(ctx context.Context, station string, o SendOptions) (net.Conn, error) {
+	request, err := http.NewRequest(http.MethodGet, strings.TrimSuffix(station, "/")+batch.Path, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Connection", "Upgrade")
+	request.Header.Set("Upgrade", batch.Protocol)
+	if o.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+o.Token)
+	}
+	conn, err := dialStation(ctx, request, o.TLS)
+	if err != nil {
+		return nil, err
+	}
+	stop := context.AfterFunc(ctx, func() { conn.Close() })
+	err = upgrade(conn, request)
+	if !stop() {
+		err = ctx.Err()
+	}
+	if err != nil {
+		conn.Close()
+		return nil, err
+	}
+	return conn, nil
+}
+
+func dialStation(ctx context.Context, request *http.Request, config *tls.Config) (net.Conn, error) {
+	host, port := request.URL.Hostname(), request.URL.Port()
+	switch request.URL.Scheme {
+	case "http":
+		return new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(host, cmp.Or(port, "80")))
+	case "https":
+		config = cmp.Or(config, new(tls.Config)).Clone()
+		config.NextProtos = []string{"http/1.1"} // HTTP/2 has no Upgrade
+		return (&tls.Dialer{Config: config}).DialContext(ctx, "tcp", net.JoinHostPort(host, cmp.Or(port, "443")))
+	}
+	return nil, errors.New("the URL must begin with http:// or https://")
+}
+
+// upgrade can drop its read buffer, because a station says nothing more until it has been sent a batch.
+func upgrade(conn net.Conn, request *http.Request) error {
+	if err := request.Write(conn); err != nil {
+		return err
+	}
+	response, err := http.ReadResponse(bufio.NewReader(conn), request)
+	if err != nil {
+		return err
+	}
+	if response.StatusCode != http.StatusSwitchingProtocols {
+		body, _ := io.ReadAll(io.LimitReader(response.Body, 1024))
+		return &StreamRefusal{response.StatusCode, string(body)}
+	}
+	return nil
+}
