@@ -14,8 +14,8 @@ import (
 // An Archive is part of a station's logic, and is called only as that is.
 type Archive struct{}
 
-// Open reads the archive in the folder "frames" of fs. The view is the station's own, of a founded cluster.
-func Open(fs disk.FS, env node.Env, self city.StationID, v *view.View) (*Archive, error) {
+// Open reads the archive in a folder of its own. The view is the station's own, of a founded cluster.
+func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (*Archive, error) {
 	return &Archive{}, nil
 }
 
