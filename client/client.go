@@ -1,0 +1,191 @@
+// Package client is the Go client of a Gridline cluster, and holds the types of its public API.
+//
+// A Client is given the URLs of several gateways. They are interchangeable, so every call moves
+// on to the next one when a gateway is down or cannot serve, and every call is safe to repeat.
+//
+//	c, err := client.New(client.Options{API: []string{"http://127.0.0.1:8410", "http://127.0.0.1:8411"}})
+//	q, err := c.PutQuery(ctx, "harbor", client.Query{Area: area, Quantiles: []float64{0.85}, WindowS: 60, RefreshS: 1, Epsilon: 0.01})
+//	answers, err := c.Watch(ctx, client.WatchOptions{Queries: []string{"harbor"}, AfterMS: q.FirstEndMS - 1})
+//	defer answers.Close()
+//	for {
+//		answer, err := answers.Next()
+//		...
+//	}
+package client
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"net/http"
+	"net/url"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// Options say where a cluster is and how to prove who is asking.
+type Options struct {
+	API   []string    // the gateways' URLs
+	Token string      // sent as a bearer token, if not empty
+	TLS   *tls.Config // for https URLs; nil trusts the system's roots
+
+	// Timeout is how long one gateway is given for one call before the next is tried. The default is 15 s.
+	Timeout time.Duration
+}
+
+// A Client talks to a cluster's gateways. It is safe for concurrent use.
+type Client struct {
+	options Options
+	http    *http.Client
+	current atomic.Int64 // the index of the gateway that served last
+}
+
+// New checks the options. It makes no connection.
+func New(o Options) (*Client, error) {
+	if len(o.API) == 0 {
+		return nil, errors.New("no gateway's URL was given")
+	}
+	urls := make([]string, len(o.API))
+	for i, api := range o.API {
+		u, err := url.Parse(api)
+		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
+			return nil, fmt.Errorf("%q is not a gateway's URL, such as http://127.0.0.1:8410", api)
+		}
+		urls[i] = strings.TrimRight(api, "/")
+	}
+	o.API = urls
+	if o.Timeout == 0 {
+		o.Timeout = 15 * time.Second
+	}
+	return &Client{options: o, http: &http.Client{Transport: &http.Transport{
+		Proxy:               http.ProxyFromEnvironment,
+		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,
+		TLSClientConfig:     o.TLS,
+		MaxIdleConnsPerHost: 64,
+		IdleConnTimeout:     30 * time.Second,
+		DisableCompression:  true,
+	}}}, nil
+}
+
+// Close drops the client's idle connections.
+func (c *Client) Close() { c.http.CloseIdleConnections() }
+
+// A Problem is a gateway's refusal, as RFC 9457 describes it.
+type Problem struct {
+	Title  string         `json:"title"`
+	Status int            `json:"status"`
+	Detail string         `json:"detail"`
+	Errors []FieldProblem `json:"errors,omitempty"`
+}
+
+// A FieldProblem names one field of a request and says what is wrong with it.
+type FieldProblem struct {
+	Location string `json:"location"`
+	Message  string `json:"message"`
+}
+
+func (p *Problem) Error() string {
+	if p.Detail == "" {
+		return fmt.Sprintf("%d %s", p.Status, p.Title)
+	}
+	return p.Detail
+}
+
+// StatusOf returns the HTTP status of the Problem in err, or 0 if there is none.
+func StatusOf(err error) int {
+	if p, ok := errors.AsType[*Problem](err); ok {
+		return p.Status
+	}
+	return 0
+}
+
+// final reports whether every gateway would give the same outcome.
+func final(err error) bool {
+	status := StatusOf(err)
+	return err == nil || status >= 400 && status < 500
+}
+
+// call makes a JSON request of each gateway in turn until one gives a final outcome.
+func (c *Client) call(ctx context.Context, method, path string, in, out any) error {
+	return c.callWithin(ctx, c.options.Timeout, method, path, in, out)
+}
+
+func (c *Client) callWithin(ctx context.Context, timeout time.Duration, method, path string, in, out any) (err error) {
+	var body []byte
+	if in != nil {
+		if body, err = json.Marshal(in); err != nil {
+			return err
+		}
+	}
+	return c.anyGateway(ctx, func(api string) error {
+		ctx, cancel := context.WithTimeout(ctx, timeout)
+		defer cancel()
+		reply, err := c.request(ctx, method, api+path, body)
+		if err != nil {
+			return err
+		}
+		defer reply.Close()
+		text, err := io.ReadAll(reply)
+		if err != nil || out == nil {
+			return err
+		}
+		return json.Unmarshal(text, out)
+	})
+}
+
+// anyGateway tries each gateway once, starting with the one that served last.
+func (c *Client) anyGateway(ctx context.Context, try func(api string) error) error {
+	var failures []error
+	first := int(c.current.Load())
+	for i := range c.options.API {
+		at := (first + i) % len(c.options.API)
+		err := try(c.options.API[at])
+		if final(err) {
+			c.current.Store(int64(at))
+			return err
+		}
+		if ctx.Err() != nil {
+			return ctx.Err()
+		}
+		failures = append(failures, err)
+	}
+	return fmt.Errorf("no gateway could serve: %w", errors.Join(failures...))
+}
+
+// A reply is the body of a successful response, with its header.
+type reply struct {
+	io.ReadCloser
+	header http.Header
+}
+
+// request makes one request, and turns a refusal into a Problem.
+func (c *Client) request(ctx context.Context, method, url string, body []byte) (reply, error) {
+	request, err := http.NewRequestWithContext(ctx, method, url, bytes.NewReader(body))
+	if err != nil {
+		return reply{}, err
+	}
+	if body != nil {
+		request.Header.Set("Content-Type", "application/json")
+	}
+	if c.options.Token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.options.Token)
+	}
+	response, err := c.http.Do(request)
+	if err != nil {
+		return reply{}, err
+	}
+	if response.StatusCode < 300 {
+		return reply{response.Body, response.Header}, nil
+	}
+	defer response.Body.Close()
+	problem := &Problem{Title: http.StatusText(response.StatusCode)}
+	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(problem) // a proxy's refusal may not be JSON
+	problem.Status = response.StatusCode
+	return reply{}, problem
+}
