@@ -1,51 +1,151 @@
 // Package process runs a node's logic on a real machine: its sockets, clocks and HTTP server.
+//
+// There is no event loop. Whichever goroutine has something for the logic (a connection's
+// reader, an HTTP handler, the timer) takes one lock and calls it, so an event costs no hand-over.
 package process
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"log/slog"
+	"maps"
+	"net"
 	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gridline/gridline/internal/mesh"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/view"
 )
 
-// Options are the flags that every node has.
-type Options struct {
-	Dir          string            `required:"" type:"path" help:"Folder for this node's data."`
-	Listen       string            `default:"127.0.0.1:0" help:"Address on which to listen for other nodes."`
-	HTTP         string            `default:"127.0.0.1:0" help:"Address on which to listen for clients, /metrics and /healthz."`
-	Advertise    string            `help:"Host name by which others reach this node, if not that of --listen."`
-	Coordinators map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Each coordinator's name and --listen address."`
-	Machine      string            `help:"Name of this machine, to keep copies apart. By default the host name."`
-	Zone         string            `help:"Name of this machine's zone, to keep copies apart."`
-	UplinkMbit   float64           `help:"Limit on what this node sends to other nodes, in Mbit/s."`
-}
-
 // A Process is one node. It is the node.Env of its logic.
 type Process struct {
-	node.Env
 	Self    view.Node
 	Log     *slog.Logger
 	Mux     *http.ServeMux       // already serves /metrics and /healthz
 	Metrics *prometheus.Registry // served at /metrics
+
+	options  Options
+	folder   *folder
+	clients  net.Listener
+	mesh     *mesh.Mesh
+	born     time.Time
+	failure  chan error
+	failed atomic.Bool
+	attached *node.Attached // nil for a coordinator
+	ready    func(node.Now) error
+
+	mu    sync.Mutex // held while the logic runs
+	logic node.Logic // nil before Run and after it
+	timer *time.Timer
+	wake  time.Duration // for when the timer is set
 }
 
 // Open locks the node's folder and binds its ports. Self needs only a name, a role and a station's id.
-func Open(o Options, self view.Node) (*Process, error) { panic("soon") }
+func Open(o Options, self view.Node) (*Process, error) {
+	folder, err := openFolder(o.Dir, self.Name)
+	if err != nil {
+		return nil, err
+	}
+	nodes, err := net.Listen("tcp", o.Listen)
+	if err != nil {
+		folder.close()
+		return nil, fmt.Errorf("--listen: %w", err)
+	}
+	clients, err := net.Listen("tcp", o.HTTP)
+	if err != nil {
+		folder.close()
+		nodes.Close()
+		return nil, fmt.Errorf("--http: %w", err)
+	}
+	self.Machine, self.Zone = o.Machine, o.Zone
+	if self.Machine == "" {
+		self.Machine, _ = os.Hostname()
+	}
+	self.Address, self.HTTP = advertised(o.Advertise, nodes), "http://"+advertised(o.Advertise, clients)
 
-// Do calls f as it would a method of the logic, and returns when f has. It is how HTTP handlers reach the logic.
-func (p *Process) Do(f func(node.Now)) { panic("soon") }
+	level := slog.LevelInfo
+	if o.Verbose {
+		level = slog.LevelDebug
+	}
+	p := &Process{
+		Self:    self,
+		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
+		Mux:     http.NewServeMux(),
+		Metrics: prometheus.NewRegistry(),
+		options: o, folder: folder, clients: clients,
+		born:    time.Now(),
+		failure: make(chan error, 1),
+	}
+	p.mesh = mesh.New(self.Name, nodes, o.uplink(), (*arrivals)(p), p.Log)
+	p.serveOperators()
+	return p, nil
+}
+
+// advertised is the address by which others reach a listener.
+func advertised(host string, l net.Listener) string {
+	address := l.Addr().(*net.TCPAddr)
+	switch {
+	case host != "":
+	case address.IP.IsUnspecified():
+		host, _ = os.Hostname()
+	default:
+		host = address.IP.String()
+	}
+	return net.JoinHostPort(host, fmt.Sprint(address.Port))
+}
 
 // Ready sets the test by which /healthz says 200 or 503. It is called as a method of the logic.
-func (p *Process) Ready(test func(node.Now) error) { panic("soon") }
+func (p *Process) Ready(test func(node.Now) error) { p.ready = test }
 
 // Serve attaches role to the coordinators, and runs it until ctx ends or it fails.
 // It fills in the CPU and uplink figures of a station's reports.
-func (p *Process) Serve(ctx context.Context, role node.Role) error { panic("soon") }
+func (p *Process) Serve(ctx context.Context, role node.Role) error {
+	coordinators := slices.Collect(maps.Keys(p.options.Coordinators))
+	if len(coordinators) == 0 {
+		return errors.New("--coordinators: none given")
+	}
+	p.attached = node.Attach(newMetered(role, p), p, p.Self, p.folder.Cluster, coordinators)
+	p.attached.Founded = p.folder.join
+	return p.Run(ctx, p.attached)
+}
 
 // Run runs logic that needs no briefing: a coordinator's. It can send to the other coordinators,
 // and to any node that is connected to it.
-func (p *Process) Run(ctx context.Context, logic node.Logic) error { panic("soon") }
+func (p *Process) Run(ctx context.Context, logic node.Logic) error {
+	p.mu.Lock()
+	p.logic = logic
+	p.timer = time.AfterFunc(0, func() { p.Do(func(node.Now) { p.wake = 0 }) })
+	p.mu.Unlock()
+
+	server := &http.Server{
+		Handler:           p.onceStarted(p.Mux),
+		ReadHeaderTimeout: 10 * time.Second,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelDebug),
+	}
+	go p.mesh.Accept()
+	go func() { p.Fail(server.Serve(p.clients)) }()
+	p.Log.Info("listening", "nodes", p.Self.Address, "clients", p.Self.HTTP)
+
+	var err error
+	select {
+	case <-ctx.Done():
+	case err = <-p.failure:
+	}
+	p.mu.Lock()
+	p.logic = nil
+	p.timer.Stop()
+	p.mu.Unlock()
+	server.Close()
+	p.mesh.Close()
+	p.folder.close()
+	return err
+}

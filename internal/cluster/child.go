@@ -1,0 +1,116 @@
+package cluster
+
+import (
+	"fmt"
+	"os"
+	"os/exec"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+)
+
+// A child is one run of a node.
+type child struct {
+	process *os.Process
+	ended   chan struct{}
+}
+
+// Restart runs the command line of a node that is not running.
+func (c *Cluster) Restart(name string) error {
+	if c.Running(name) {
+		return fmt.Errorf("%s is already running", name)
+	}
+	started, err := spawn(c.Node(name))
+	if err != nil {
+		return fmt.Errorf("starting %s: %w", name, err)
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.children[name], c.node(name).PID = started, started.process.Pid
+	return nil
+}
+
+func spawn(n Node) (*child, error) {
+	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
+	if err != nil {
+		return nil, err
+	}
+	defer log.Close()
+	command := exec.Command(n.Argv[0], n.Argv[1:]...)
+	command.Stdout, command.Stderr, command.SysProcAttr = log, log, dieWithParent()
+	started, ended := make(chan error), make(chan struct{})
+	go func() {
+		defer close(ended)
+		runtime.LockOSThread() // the "parent" that a child dies with is the thread that started it
+		defer runtime.UnlockOSThread()
+		err := command.Start()
+		if started <- err; err == nil {
+			command.Wait()
+		}
+	}()
+	if err := <-started; err != nil {
+		return nil, err
+	}
+	return &child{command.Process, ended}, nil
+}
+
+func (c *Cluster) child(name string) *child {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.children[name]
+}
+
+// Running reports whether the process that was last started here for a node is alive.
+func (c *Cluster) Running(name string) bool {
+	ch := c.child(name)
+	if ch == nil {
+		return false
+	}
+	select {
+	case <-ch.ended:
+		return false
+	default:
+		return true
+	}
+}
+
+// Signal sends a signal, such as SIGSTOP or SIGCONT, to a node if it is running.
+func (c *Cluster) Signal(name string, signal syscall.Signal) {
+	if ch := c.child(name); ch != nil {
+		ch.process.Signal(signal)
+	}
+}
+
+// Kill ends a node with SIGKILL, and waits until it is gone.
+func (c *Cluster) Kill(name string) {
+	if ch := c.child(name); ch != nil {
+		ch.process.Kill()
+		<-ch.ended
+	}
+}
+
+// Terminate asks a node to stop, and kills it if it does not.
+func (c *Cluster) Terminate(name string) {
+	if ch := c.child(name); ch != nil {
+		ch.process.Signal(syscall.SIGTERM)
+		ch.process.Signal(syscall.SIGCONT)
+		select {
+		case <-ch.ended:
+		case <-time.After(stopTimeout):
+			c.Kill(name)
+		}
+	}
+}
+
+// lastWords is the line of a log that best says why its node stopped.
+func lastWords(log string) string {
+	text, _ := os.ReadFile(log)
+	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
+	for i := len(lines) - 1; i >= 0; i-- {
+		if strings.HasPrefix(lines[i], "panic:") || strings.HasPrefix(lines[i], "gridline: error:") {
+			return lines[i]
+		}
+	}
+	return lines[len(lines)-1]
+}

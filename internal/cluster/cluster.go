@@ -1,0 +1,198 @@
+// Package cluster starts nodes as processes on this machine.
+//
+// It is not a supervisor: a node that dies stays dead until someone runs its command line again.
+package cluster
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/http"
+	"os"
+	"path/filepath"
+	"reflect"
+	"slices"
+	"strings"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/view"
+)
+
+const (
+	cityFile = "city.json"
+	logDir   = "logs"
+
+	startTimeout = 5 * time.Minute
+	stopTimeout  = 10 * time.Second
+)
+
+// A Cluster is the processes that were started from one folder. It is safe for concurrent use.
+type Cluster struct {
+	dir  string
+	lock *os.File
+
+	mu       sync.Mutex
+	nodes    []Node
+	children map[string]*child
+}
+
+// Start starts or resumes a whole cluster, and returns once every node is healthy.
+func Start(ctx context.Context, config Config) (*Cluster, error) {
+	c, err := open(config.Dir)
+	if err != nil {
+		return nil, err
+	}
+	config.Dir = c.dir
+	if err = c.keepCity(config.City); err == nil {
+		c.nodes, err = config.nodes()
+	}
+	if err == nil {
+		err = c.start(ctx)
+	}
+	if err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+func open(dir string) (*Cluster, error) {
+	dir, err := filepath.Abs(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := os.MkdirAll(filepath.Join(dir, logDir), 0o700); err != nil {
+		return nil, err
+	}
+	lock, err := os.Open(dir)
+	if err != nil {
+		return nil, err
+	}
+	if err := syscall.Flock(int(lock.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+		lock.Close()
+		return nil, fmt.Errorf("a cluster is already running in %s", dir)
+	}
+	os.Remove(filepath.Join(dir, ManifestFile)) // its presence says that the cluster serves
+	return &Cluster{dir: dir, lock: lock, children: map[string]*child{}}, nil
+}
+
+// keepCity copies the city into the folder, or checks that it is the one already there.
+func (c *Cluster) keepCity(wanted *city.City) error {
+	path := filepath.Join(c.dir, cityFile)
+	kept, err := city.Load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return writeJSON(path, wanted.File)
+	}
+	if err == nil && !reflect.DeepEqual(kept.File, wanted.File) {
+		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
+	}
+	return err
+}
+
+func (c *Cluster) start(ctx context.Context) error {
+	for _, n := range c.Nodes() {
+		if err := c.Restart(n.Name); err != nil {
+			return err
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	for _, n := range c.Nodes() {
+		if err := c.await(ctx, n, c.Nodes()); err != nil {
+			return err
+		}
+	}
+	return writeJSON(filepath.Join(c.dir, ManifestFile), c.Manifest())
+}
+
+// AwaitHealthy waits until a node's /healthz says 200. It fails if the node dies.
+func (c *Cluster) AwaitHealthy(ctx context.Context, name string) error {
+	n := c.Node(name)
+	return c.await(ctx, n, []Node{n})
+}
+
+func (c *Cluster) await(ctx context.Context, n Node, needed []Node) error {
+	for {
+		why := health(ctx, n)
+		if why == nil {
+			return nil
+		}
+		for _, other := range needed {
+			if !c.Running(other.Name) {
+				return fmt.Errorf("%s stopped: %s (see %s)", other.Name, lastWords(other.Log), other.Log)
+			}
+		}
+		select {
+		case <-ctx.Done():
+			return fmt.Errorf("%s is not ready: %v: %w", n.Name, why, ctx.Err())
+		case <-time.After(50 * time.Millisecond):
+		}
+	}
+}
+
+var prober = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
+
+func health(ctx context.Context, n Node) error {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.HTTP+"/healthz", nil)
+	if err != nil {
+		return err
+	}
+	response, err := prober.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	if response.StatusCode != http.StatusOK {
+		why, _ := io.ReadAll(response.Body)
+		return errors.New(strings.TrimSpace(string(why)))
+	}
+	return nil
+}
+
+// Dir is the cluster's folder.
+func (c *Cluster) Dir() string { return c.dir }
+
+// Nodes returns every node, with the process id that it last had.
+func (c *Cluster) Nodes() []Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return slices.Clone(c.nodes)
+}
+
+// Node returns the node with that name, which must exist.
+func (c *Cluster) Node(name string) Node {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return *c.node(name)
+}
+
+func (c *Cluster) node(name string) *Node {
+	return &c.nodes[slices.IndexFunc(c.nodes, func(n Node) bool { return n.Name == name })]
+}
+
+// Manifest describes the cluster as it is now.
+func (c *Cluster) Manifest() *Manifest {
+	m := &Manifest{API: []string{}, Nodes: c.Nodes()}
+	for _, n := range m.Nodes {
+		if n.Role == view.Gateway {
+			m.API = append(m.API, n.HTTP)
+		}
+	}
+	return m
+}
+
+// Stop ends the nodes that were started here: politely first, then by force.
+func (c *Cluster) Stop() {
+	var stopping sync.WaitGroup
+	for _, n := range c.Nodes() {
+		stopping.Go(func() { c.Terminate(n.Name) })
+	}
+	stopping.Wait()
+	os.Remove(filepath.Join(c.dir, ManifestFile))
+	c.lock.Close()
+}

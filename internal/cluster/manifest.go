@@ -1,0 +1,70 @@
+package cluster
+
+import (
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/view"
+)
+
+// ManifestFile is written into a cluster's folder once the cluster serves.
+const ManifestFile = "cluster.json"
+
+// A Manifest tells clients and operators where everything is.
+type Manifest struct {
+	API   []string `json:"api"`
+	Token string   `json:"token,omitempty"`
+	Nodes []Node   `json:"nodes"`
+}
+
+// A Node is one process. Running its Argv starts it again.
+type Node struct {
+	Name    string          `json:"name"`
+	Role    view.Role       `json:"role"`
+	Station *city.StationID `json:"station,omitempty"`
+	HTTP    string          `json:"http"`
+	PID     int             `json:"pid"`
+	Argv    []string        `json:"argv"`
+	DataDir string          `json:"data_dir"`
+	Log     string          `json:"log"`
+}
+
+// ReadManifest reads the manifest in a cluster's folder.
+func ReadManifest(dir string) (*Manifest, error) {
+	var m Manifest
+	return &m, readJSON(filepath.Join(dir, ManifestFile), &m)
+}
+
+func readJSON(path string, v any) error {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	if err := json.Unmarshal(text, v); err != nil {
+		return fmt.Errorf("%s: %w", path, err)
+	}
+	return nil
+}
+
+// writeJSON replaces a file in one step, so that nobody reads half of it.
+func writeJSON(path string, v any) error {
+	text, err := json.MarshalIndent(v, "", "  ")
+	if err != nil {
+		return err
+	}
+	f, err := os.OpenFile(path+".new", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	defer f.Close()
+	if _, err := f.Write(append(text, '\n')); err != nil {
+		return err
+	}
+	if err := f.Sync(); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}

@@ -1,0 +1,77 @@
+package process
+
+import (
+	"runtime"
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+// Do calls f as it would a method of the logic, and returns when f has. It is how HTTP handlers
+// reach the logic; they are not served before a role's first See. Once the node has stopped, f is not called.
+func (p *Process) Do(f func(node.Now)) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.logic == nil || p.failed.Load() {
+		return
+	}
+	if f(p.now()); p.failed.Load() {
+		return
+	}
+	now := p.now()
+	wake := now.Mono + max(0, p.logic.Advance(now))
+	// A logic that sleeps until a time on the wall clock, which has whole milliseconds, asks for nearly the same time again and again.
+	if p.wake <= now.Mono || (wake-p.wake).Abs() > time.Millisecond {
+		p.wake = wake
+		p.timer.Reset(wake - time.Since(p.born))
+	}
+}
+
+func (p *Process) now() node.Now {
+	t := time.Now()
+	return node.Now{Wall: t.UnixMilli(), Mono: t.Sub(p.born)}
+}
+
+// Send implements node.Env.
+func (p *Process) Send(to string, m wire.Message) bool {
+	address, ok := p.options.Coordinators[to]
+	if !ok && p.attached != nil {
+		address = p.attached.View().Nodes[to].Address
+	}
+	return p.mesh.Send(to, address, m)
+}
+
+// Queued implements node.Env.
+func (p *Process) Queued(to string) int { return p.mesh.Queued(to) }
+
+// Background implements node.Env.
+func (p *Process) Background(work func(), then func(node.Now)) {
+	go func() {
+		runtime.Gosched() // let what was just sent leave first: a sync holds up a node that has one thread
+		work()
+		p.Do(then)
+	}()
+}
+
+// Fail implements node.Env.
+func (p *Process) Fail(err error) {
+	if !p.failed.Swap(true) {
+		p.failure <- err
+	}
+}
+
+// arrivals is a Process as the mesh sees it.
+type arrivals Process
+
+func (a *arrivals) Receive(from string, messages []wire.Message) {
+	(*Process)(a).Do(func(now node.Now) {
+		for _, m := range messages {
+			a.logic.Receive(now, from, m)
+		}
+	})
+}
+
+func (a *arrivals) Lost(peer string) {
+	(*Process)(a).Do(func(now node.Now) { a.logic.Lost(now, peer) })
+}

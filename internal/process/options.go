@@ -1,0 +1,17 @@
+package process
+
+// Options are the flags that every node has.
+type Options struct {
+	Dir          string            `required:"" type:"path" help:"Folder for this node's data."`
+	Listen       string            `default:"127.0.0.1:0" help:"Address on which to listen for other nodes."`
+	HTTP         string            `default:"127.0.0.1:0" help:"Address on which to listen for clients, /metrics and /healthz."`
+	Advertise    string            `help:"Host name by which others reach this node, if not that of --listen."`
+	Coordinators map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Each coordinator's name and --listen address."`
+	Machine      string            `help:"Name of this machine, to keep copies apart. By default the host name."`
+	Zone         string            `help:"Name of this machine's zone, to keep copies apart."`
+	UplinkMbit   float64           `help:"Limit on what this node sends to other nodes, in Mbit/s."`
+	Verbose      bool              `help:"Log more."`
+}
+
+// uplink is the limit in bytes a second.
+func (o *Options) uplink() float64 { return o.UplinkMbit * 1e6 / 8 }
