@@ -13,6 +13,7 @@ import (
 // commands has a field for each command. Each is in the file of its name.
 type commands struct {
 	// Running a cluster.
+	Up upCommand `cmd:"" group:"Running a cluster" help:"Start a whole cluster on this machine, each node a process."`
 
 	// Using one.
 
