@@ -1,0 +1,51 @@
+package ledger
+
+import (
+	"math/bits"
+	"slices"
+
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// A recordSet is the distinct readings of a sheet. The hash only says
+// where to look: two readings are one only if all their identity is equal.
+type recordSet struct {
+	salt    uint64
+	records []Record // the first copy of each, in the order of the log
+	table   []uint32 // open addressing: a position in records plus one, or 0
+}
+
+// fill replaces the contents by a sheet's, and uses the same memory where it can.
+func (set *recordSet) fill(s *sheet, salt uint64) {
+	size := 2 << bits.Len(uint(s.count))
+	set.salt = salt
+	set.records = slices.Grow(set.records[:0], s.count)
+	set.table = slices.Grow(set.table[:0], size)[:size]
+	clear(set.table)
+	for _, page := range s.pages {
+		for i := range page.parcel.Len() {
+			if page.statuses != nil && page.statuses[i] != reading.Saved {
+				continue
+			}
+			r := page.parcel.At(i)
+			if at := set.find(r); *at == 0 {
+				set.records = append(set.records, r)
+				*at = uint32(len(set.records))
+			}
+		}
+	}
+}
+
+func (set *recordSet) has(r Record) bool { return len(set.table) > 0 && *set.find(r) != 0 }
+
+// find returns the table's entry for r, or the free one where it belongs. At least half are free.
+func (set *recordSet) find(r Record) *uint32 {
+	const odd = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(r.Vehicle^set.salt^odd, (r.rest>>speedBits^set.salt)*odd|1)
+	mask := uint64(len(set.table) - 1)
+	for i := (high ^ low) * odd >> 32; ; i++ {
+		if at := &set.table[i&mask]; *at == 0 || set.records[*at-1].same(r) {
+			return at
+		}
+	}
+}
