@@ -13,7 +13,8 @@ import (
 // commands has a field for each command. Each is in the file of its name.
 type commands struct {
 	// Running a cluster.
-	Up upCommand `cmd:"" group:"Running a cluster" help:"Start a whole cluster on this machine, each node a process."`
+	Up      upCommand      `cmd:"" group:"Running a cluster" help:"Start a whole cluster on this machine, each node a process."`
+	Machine machineCommand `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die."`
 
 	// Using one.
 

@@ -1,6 +1,6 @@
 // Package cluster starts nodes as processes on this machine.
 //
-// It is not a supervisor: a node that dies stays dead until someone runs its command line again.
+// A node that dies stays dead until someone runs its command line again, unless Supervise is called.
 package cluster
 
 import (
@@ -41,8 +41,23 @@ type Cluster struct {
 	children map[string]*child
 }
 
-// Start starts or resumes a whole cluster, and returns once every node is healthy.
+// Start starts or resumes the nodes, and returns once every one is healthy.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
+	c, err := Launch(config)
+	if err != nil {
+		return nil, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, startTimeout)
+	defer cancel()
+	if err := c.AwaitServing(ctx); err != nil {
+		c.Stop()
+		return nil, err
+	}
+	return c, nil
+}
+
+// Launch starts or resumes the nodes, and does not wait for them.
+func Launch(config Config) (*Cluster, error) {
 	c, err := open(config.Dir)
 	if err != nil {
 		return nil, err
@@ -51,8 +66,10 @@ func Start(ctx context.Context, config Config) (*Cluster, error) {
 	if err = c.keepCity(config.City); err == nil {
 		c.nodes, err = config.nodes()
 	}
-	if err == nil {
-		err = c.start(ctx)
+	for _, n := range c.Nodes() {
+		if err == nil {
+			err = c.Restart(n.Name)
+		}
 	}
 	if err != nil {
 		c.Stop()
@@ -94,14 +111,8 @@ func (c *Cluster) keepCity(wanted *city.City) error {
 	return err
 }
 
-func (c *Cluster) start(ctx context.Context) error {
-	for _, n := range c.Nodes() {
-		if err := c.Restart(n.Name); err != nil {
-			return err
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, startTimeout)
-	defer cancel()
+// AwaitServing waits until every node is healthy, and then writes the manifest. It fails if a node dies.
+func (c *Cluster) AwaitServing(ctx context.Context) error {
 	for _, n := range c.Nodes() {
 		if err := c.await(ctx, n, c.Nodes()); err != nil {
 			return err

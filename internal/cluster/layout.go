@@ -3,6 +3,7 @@ package cluster
 import (
 	"cmp"
 	"fmt"
+	"net"
 	"os"
 	"path/filepath"
 	"slices"
@@ -12,16 +13,41 @@ import (
 	"github.com/gridline/gridline/internal/view"
 )
 
-// A Config describes a whole cluster on this machine.
+// A Config describes the nodes on this machine.
 type Config struct {
 	City *city.City
 	Dir  string
 
-	Coordinators, Mergers, Gateways int // 3, 2 and 2 if left out
+	// A whole cluster has 3 coordinators, 2 mergers and 2 gateways unless these say otherwise.
+	Coordinators, Mergers, Gateways int
+	// Part, if set, makes this machine one of several. It then has only the mergers and gateways asked for.
+	Part *Part
 
 	APIPort int                 // the first gateway's, if it is free; otherwise any
 	Binary  string              // the program to run; this one if left out
 	Args    func(Node) []string // further flags for a node
+}
+
+// A Part is one machine's part of a cluster.
+type Part struct {
+	Host         string   // by which others reach this machine
+	Zone         string   // may be empty
+	Coordinators []string // their hosts, in the same order on every machine; this one runs one if it is listed
+	Stations     []city.StationID
+}
+
+// On a machine of its own, a coordinator has ports that everyone knows.
+const coordinatorPort, etcdPeerPort = 8400, 8401
+
+// A draft is the nodes of a machine while their ports and command lines are being worked out.
+type draft struct {
+	Config
+	ports        *ports
+	nodes        []Node
+	listen       map[string]int // by coordinator
+	coordinators []string       // as name=address
+	etcdPeers    []string       // as name=URL
+	bind, host   string
 }
 
 // nodes works out every node's ports and command line.
@@ -33,57 +59,97 @@ func (c Config) nodes() ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	ports, err := openPorts(filepath.Join(c.Dir, "ports.json"))
-	if err != nil {
+	d := draft{Config: c, listen: map[string]int{}, bind: loopback, host: loopback}
+	if d.ports, err = openPorts(filepath.Join(c.Dir, "ports.json"), c.Part != nil); err != nil {
 		return nil, err
 	}
-
-	var nodes []Node
-	var coordinators, etcdPeers []string
-	for _, n := range numbered(view.Coordinator, cmp.Or(c.Coordinators, 3)) {
-		coordinators = append(coordinators, n.Name+"="+ports.address(n.Name+" nodes", 0))
-		etcdPeers = append(etcdPeers, n.Name+"=http://"+ports.address(n.Name+" etcd peers", 0))
-		nodes = append(nodes, n)
+	if c.Part != nil {
+		d.listPart()
+	} else {
+		d.listWhole()
 	}
-	nodes = slices.Concat(nodes, numbered(view.Gateway, cmp.Or(c.Gateways, 2)), numbered(view.Merger, cmp.Or(c.Mergers, 2)))
-	for _, s := range c.City.Stations {
-		nodes = append(nodes, Node{Name: s.ID.Name(), Role: view.Station, Station: &s.ID})
+	for i := range d.nodes {
+		d.complete(&d.nodes[i], binary)
 	}
-
-	wish := c.APIPort
-	for i := range nodes {
-		n := &nodes[i]
-		var own []string
-		var httpWish int
-		switch n.Role {
-		case view.Coordinator:
-			own = []string{"--city", filepath.Join(c.Dir, cityFile), "--etcd-peers", strings.Join(etcdPeers, ","),
-				"--etcd-client", "http://" + ports.address(n.Name+" etcd clients", 0)}
-		case view.Gateway:
-			if wish != 0 {
-				httpWish, wish = wish, wish+1
-			}
-		}
-		if n.Station != nil {
-			own = append(own, "--id", fmt.Sprint(*n.Station))
-		} else {
-			own = append(own, "--name", n.Name)
-		}
-		clients := ports.address(n.Name+" clients", httpWish)
-		n.HTTP, n.DataDir, n.Log = "http://"+clients, filepath.Join(c.Dir, n.Name), filepath.Join(c.Dir, logDir, n.Name+".log")
-		n.Argv = append([]string{binary, string(n.Role), "--dir", n.DataDir, "--http", clients,
-			"--listen", ports.address(n.Name+" nodes", 0), "--coordinators", strings.Join(coordinators, ",")}, own...)
-		if c.Args != nil {
-			n.Argv = append(n.Argv, c.Args(*n)...)
-		}
-	}
-	return nodes, ports.save()
+	return d.nodes, d.ports.save()
 }
 
-func numbered(role view.Role, count int) []Node {
-	nodes := make([]Node, count)
-	for i := range nodes {
-		nodes[i] = Node{Name: fmt.Sprintf("%s-%d", role, i), Role: role}
+func (d *draft) listWhole() {
+	for i := range cmp.Or(d.Coordinators, 3) {
+		name := fmt.Sprint("coordinator-", i)
+		d.listCoordinator(name, loopback, d.ports.port(name+" nodes", 0), d.ports.port(name+" etcd peers", 0))
 	}
-	return nodes
+	d.listNumbered(view.Gateway, "", cmp.Or(d.Gateways, 2))
+	d.listNumbered(view.Merger, "", cmp.Or(d.Mergers, 2))
+	for _, s := range d.City.Stations {
+		d.listStation(s.ID)
+	}
 }
+
+func (d *draft) listPart() {
+	d.bind, d.host = "0.0.0.0", d.Part.Host
+	for i, host := range d.Part.Coordinators {
+		d.listCoordinator(fmt.Sprint("coordinator-", i), host, coordinatorPort, etcdPeerPort)
+	}
+	d.listNumbered(view.Gateway, d.host+"-", d.Gateways)
+	d.listNumbered(view.Merger, d.host+"-", d.Mergers)
+	for _, id := range d.Part.Stations {
+		d.listStation(id)
+	}
+}
+
+func (d *draft) listCoordinator(name, host string, port, peerPort int) {
+	d.coordinators = append(d.coordinators, name+"="+address(host, port))
+	d.etcdPeers = append(d.etcdPeers, name+"=http://"+address(host, peerPort))
+	if host == d.host {
+		d.nodes, d.listen[name] = append(d.nodes, Node{Name: name, Role: view.Coordinator}), port
+	}
+}
+
+func (d *draft) listNumbered(role view.Role, prefix string, count int) {
+	for i := range count {
+		d.nodes = append(d.nodes, Node{Name: fmt.Sprintf("%s-%s%d", role, prefix, i), Role: role})
+	}
+}
+
+func (d *draft) listStation(id city.StationID) {
+	d.nodes = append(d.nodes, Node{Name: id.Name(), Role: view.Station, Station: &id})
+}
+
+// complete gives a listed node its ports, its folder and its command line.
+func (d *draft) complete(n *Node, binary string) {
+	wish := 0
+	if n.Role == view.Gateway && d.APIPort != 0 {
+		wish, d.APIPort = d.APIPort, d.APIPort+1
+	}
+	clients := d.ports.port(n.Name+" clients", wish)
+	nodes, known := d.listen[n.Name]
+	if !known {
+		nodes = d.ports.port(n.Name+" nodes", 0)
+	}
+	n.HTTP = "http://" + address(d.host, clients)
+	n.DataDir, n.Log = filepath.Join(d.Dir, n.Name), filepath.Join(d.Dir, logDir, n.Name+".log")
+	n.Argv = slices.Concat([]string{binary, string(n.Role), "--dir", n.DataDir,
+		"--http", address(d.bind, clients), "--listen", address(d.bind, nodes),
+		"--coordinators", strings.Join(d.coordinators, ",")}, d.roleFlags(n))
+	if d.Part != nil {
+		n.Argv = append(n.Argv, "--advertise", d.host, "--machine", d.host, "--zone="+d.Part.Zone)
+	}
+	if d.Args != nil {
+		n.Argv = append(n.Argv, d.Args(*n)...)
+	}
+}
+
+func (d *draft) roleFlags(n *Node) []string {
+	switch n.Role {
+	case view.Station:
+		return []string{"--id", fmt.Sprint(*n.Station)}
+	case view.Coordinator:
+		return []string{"--name", n.Name, "--city", filepath.Join(d.Dir, cityFile),
+			"--etcd-peers", strings.Join(d.etcdPeers, ","),
+			"--etcd-client", "http://" + address(d.host, d.ports.port(n.Name+" etcd clients", 0))}
+	}
+	return []string{"--name", n.Name}
+}
+
+func address(host string, port int) string { return net.JoinHostPort(host, fmt.Sprint(port)) }

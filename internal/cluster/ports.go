@@ -13,7 +13,9 @@ import (
 // connections, so that a dead node's ports are still free when it returns.
 const firstPort, portCount = 10_000, 22_000
 
-// ports gives each use a free loopback port, and the same one when the cluster resumes.
+const loopback = "127.0.0.1"
+
+// ports gives each use a free port, and the same one when the cluster resumes.
 type ports struct {
 	path  string
 	byUse map[string]int
@@ -22,8 +24,13 @@ type ports struct {
 	err   error // the first failure
 }
 
-func openPorts(path string) (*ports, error) {
-	p := &ports{path: path, byUse: map[string]int{}, taken: map[int]bool{}, next: rand.IntN(portCount)}
+// openPorts reads the ports given before. New ones are given in order: from the first, which
+// suits a firewall, or from anywhere, so that clusters that start together on one machine do not collide.
+func openPorts(path string, fromFirst bool) (*ports, error) {
+	p := &ports{path: path, byUse: map[string]int{}, taken: map[int]bool{}}
+	if !fromFirst {
+		p.next = rand.IntN(portCount)
+	}
 	if err := readJSON(path, &p.byUse); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -33,8 +40,8 @@ func openPorts(path string) (*ports, error) {
 	return p, nil
 }
 
-// address returns the address for a use. If it has none yet, a wish other than 0 is tried first.
-func (p *ports) address(use string, wish int) string {
+// port returns the port for a use. If it has none yet, a wish other than 0 is tried first.
+func (p *ports) port(use string, wish int) int {
 	port, known := p.byUse[use]
 	if !known {
 		port = p.pick(wish)
@@ -42,7 +49,7 @@ func (p *ports) address(use string, wish int) string {
 	} else if p.err == nil && !freeSoon(port) {
 		p.err = fmt.Errorf("port %d, which is for %s, is in use: is part of this cluster still running?", port, use)
 	}
-	return loopback(port)
+	return port
 }
 
 func (p *ports) pick(wish int) int {
@@ -66,10 +73,8 @@ func (p *ports) save() error {
 	return writeJSON(p.path, p.byUse)
 }
 
-func loopback(port int) string { return fmt.Sprintf("127.0.0.1:%d", port) }
-
 func free(port int) bool {
-	l, err := net.Listen("tcp", loopback(port))
+	l, err := net.Listen("tcp", address(loopback, port))
 	if err == nil {
 		l.Close()
 	}

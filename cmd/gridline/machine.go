@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/cluster"
+)
+
+type machineCommand struct {
+	City         string           `required:"" type:"path" help:"The city file, the same on every machine."`
+	Dir          string           `default:"gridline-data" type:"path" help:"Folder for this machine's data. The same folder again resumes."`
+	Coordinators []string         `required:"" placeholder:"HOST" help:"The coordinators' hosts, in the same order on every machine. A machine that is listed runs one."`
+	Host         string           `help:"The name or address by which others reach this machine. By default its host name."`
+	Zone         string           `help:"This machine's zone. Copies are kept in different zones where that is possible."`
+	Part         string           `placeholder:"I/N" help:"Run part I (from 0) of the city's stations, dealt among N machines."`
+	Stations     []city.StationID `placeholder:"ID" help:"Run these stations. An id that the city file lacks adds a spare one."`
+	Mergers      int              `help:"Number of mergers to run here."`
+	Gateways     int              `help:"Number of gateways to run here, from port 8410."`
+
+	NodeFlags map[string]string `mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role, such as station='--uplink-mbit 50'."`
+}
+
+func (c *machineCommand) Run(ctx context.Context) error {
+	config, err := c.config()
+	if err != nil {
+		return err
+	}
+	running, err := cluster.Launch(config)
+	if err != nil {
+		return err
+	}
+	defer running.Stop()
+	if len(running.Nodes()) == 0 {
+		return fmt.Errorf("%s has nothing to run: give --part, --stations, --mergers or --gateways, or list it in --coordinators", config.Part.Host)
+	}
+	slog.Info("started", "nodes", len(running.Nodes()), "dir", running.Dir())
+	var announcing sync.WaitGroup
+	announcing.Go(func() { announceServing(ctx, running) })
+	running.Supervise(ctx, slog.Default())
+	announcing.Wait()
+	return nil
+}
+
+// announceServing has no deadline, because the other machines may be started much later.
+func announceServing(ctx context.Context, running *cluster.Cluster) {
+	for ctx.Err() == nil {
+		if running.AwaitServing(ctx) == nil {
+			slog.Info("serving")
+			return
+		}
+		time.Sleep(time.Second)
+	}
+}
+
+func (c *machineCommand) config() (cluster.Config, error) {
+	place, err := city.Load(c.City)
+	if err != nil {
+		return cluster.Config{}, err
+	}
+	part := &cluster.Part{Host: c.Host, Zone: c.Zone, Coordinators: c.Coordinators, Stations: c.Stations}
+	if part.Host == "" {
+		if part.Host, err = os.Hostname(); err != nil {
+			return cluster.Config{}, fmt.Errorf("--host is needed: %w", err)
+		}
+	}
+	if c.Part != "" {
+		var index, count int
+		if _, err := fmt.Sscanf(c.Part, "%d/%d", &index, &count); err != nil || index < 0 || index >= count {
+			return cluster.Config{}, errors.New("--part: want I/N with I from 0 to N-1, such as 3/40")
+		}
+		for _, s := range place.Part(index, count) {
+			part.Stations = append(part.Stations, s.ID)
+		}
+	}
+	return cluster.Config{
+		City: place, Dir: c.Dir, Part: part, Mergers: c.Mergers, Gateways: c.Gateways, APIPort: usualAPIPort,
+		Args: func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) },
+	}, nil
+}

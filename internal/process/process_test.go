@@ -1,0 +1,27 @@
+package process
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/view"
+)
+
+func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
+	options := Options{Dir: t.TempDir(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0"}
+	first, err := Open(options, view.Node{Name: "merger-0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	refused := func(o Options, name, fault string) {
+		t.Helper()
+		if _, err := Open(o, view.Node{Name: name}); err == nil || !strings.Contains(err.Error(), fault) {
+			t.Errorf("got %v, want a word on %q", err, fault)
+		}
+	}
+	refused(options, "merger-0", "another process")
+	refused(Options{Dir: t.TempDir(), Listen: first.Self.Address}, "merger-1", "--listen")
+	first.folder.join("ours")
+	first.folder.close()
+	refused(options, "merger-1", "holds the data of merger-0")
+}
