@@ -1,0 +1,56 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// stalled is how long sealing must have stood still before lesser evidence of the time is used.
+const stalled = 3 * time.Second
+
+// A clock is the cluster's time, as far as a gateway can be sure that it has passed.
+//
+// The machine's wall clock is never used: an hour ahead, it would give an hour of gaps. A second
+// is sealed only after its grace by two stations' clocks, so each new seal sets the clock, even
+// backwards, and the monotonic clock carries it on in between. Running slow only makes gaps later.
+type clock struct {
+	set    bool
+	offset int64 // from the monotonic clock, in milliseconds
+
+	newest   reading.Second
+	sealedAt time.Duration
+}
+
+func (c *clock) millis(now node.Now) int64 {
+	if !c.set {
+		return 0
+	}
+	return c.offset + now.Mono.Milliseconds()
+}
+
+func (c *clock) setTo(now node.Now, millis int64) {
+	c.set, c.offset = true, millis-now.Mono.Milliseconds()
+}
+
+func (c *clock) sealed(now node.Now, newest reading.Second, grace int64) {
+	if newest > c.newest {
+		c.newest, c.sealedAt = newest, now.Mono
+		c.setTo(now, (newest+1).Millis()+grace)
+	}
+}
+
+// ended takes a merger's word that a window is over. When every station is down, the newest seal
+// can be far in the past, and a gateway that started meanwhile has no other way to know it.
+func (c *clock) ended(now node.Now, end reading.Second) {
+	if now.Mono-c.sealedAt > stalled && end.Millis() > c.millis(now) {
+		c.setTo(now, end.Millis())
+	}
+}
+
+func (c *clock) hint(now node.Now, millis int64) {
+	if !c.set {
+		c.setTo(now, millis)
+	}
+}

@@ -1,0 +1,115 @@
+package gateway
+
+import (
+	"encoding/json"
+	"fmt"
+	"strconv"
+
+	"github.com/gridline/gridline/internal/answer"
+	"github.com/gridline/gridline/internal/area"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
+)
+
+// A Query is a query with the parts of its answers' JSON that never change. It is immutable.
+type Query struct {
+	view.Query
+	Digest string
+	BBox   [4]float64
+
+	head      []byte   // up to the status
+	middle    []byte   // the area and the bound
+	quantiles [][]byte // the start of each value
+}
+
+func newQuery(of view.Query) *Query {
+	q := &Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
+	id, _ := json.Marshal(q.ID)
+	box, _ := json.Marshal(q.BBox)
+	q.head = fmt.Appendf(nil, `{"query":%s,"status":"`, id)
+	q.middle = appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"epsilon":`, q.Digest, box), q.Epsilon)
+	for _, quantile := range q.Quantiles {
+		q.quantiles = append(q.quantiles, append(appendFloat([]byte(`{"quantile":`), quantile), `,"speed_mps":`...))
+	}
+	return q
+}
+
+// A Reason is why there is a gap.
+type Reason string
+
+const (
+	Unanswered Reason = "no merger answered in time"
+	Forgotten  Reason = "these answers are no longer kept"
+)
+
+// An Event is what a subscriber reads: an answer or, if Gap is set, a gap over the windows from GapFrom to Answer.End.
+type Event struct {
+	Query   *Query
+	Answer  answer.Answer
+	Gap     Reason
+	GapFrom reading.Second
+}
+
+var statusNames = [...]string{answer.OK: "ok", answer.Empty: "empty", answer.Withheld: "withheld", answer.Incomplete: "incomplete"}
+
+// Status is the event's status in the public API.
+func (e *Event) Status() string {
+	if e.Gap != "" {
+		return "gap"
+	}
+	return statusNames[e.Answer.Status]
+}
+
+// Start is the start of the event's window, or of the last window of a gap.
+func (e *Event) Start() reading.Second { return e.Answer.End - reading.Second(e.Query.Window) }
+
+// AppendJSON adds the event in the form of the public API. Every query's answer is written within
+// the same few milliseconds of each second, and the last waits for all the others, so it is done by hand.
+func (e *Event) AppendJSON(b []byte) []byte {
+	a := &e.Answer
+	b = append(append(b, e.Query.head...), e.Status()...)
+	b = strconv.AppendInt(append(b, `","start_ms":`...), e.Start().Millis(), 10)
+	b = strconv.AppendInt(append(b, `,"end_ms":`...), a.End.Millis(), 10)
+	b = append(b, e.Query.middle...)
+	switch {
+	case e.Gap != "":
+		b = strconv.AppendInt(append(b, `,"first_end_ms":`...), e.GapFrom.Millis(), 10)
+		b = append(append(append(b, `,"reason":"`...), e.Gap...), '"')
+	case a.Status == answer.OK:
+		b = appendFloat(append(b, `,"error":`...), a.Error)
+		b = strconv.AppendUint(append(b, `,"count":`...), a.Count, 10)
+		b = e.appendValues(append(b, `,"values":[`...))
+	case a.Status == answer.Empty:
+		b = append(b, `,"count":0`...)
+	case a.Status == answer.Incomplete:
+		b = append(appendFloat(append(b, `,"covered":`...), a.Covered), `,"missing":[`...)
+		for i, id := range a.Missing {
+			b = strconv.AppendInt(appendComma(b, i), int64(id), 10)
+		}
+		b = append(b, ']')
+	}
+	return append(b, '}')
+}
+
+func (e *Event) appendValues(b []byte) []byte {
+	for i, v := range e.Answer.Values {
+		b = appendSpeed(append(appendComma(b, i), e.Query.quantiles[i]...), v.Speed)
+		b = appendSpeed(append(b, `,"low_mps":`...), v.Low)
+		b = appendSpeed(append(b, `,"high_mps":`...), v.High)
+		b = append(b, '}')
+	}
+	return append(b, ']')
+}
+
+func appendComma(b []byte, i int) []byte {
+	if i > 0 {
+		return append(b, ',')
+	}
+	return b
+}
+
+func appendFloat(b []byte, f float64) []byte { return strconv.AppendFloat(b, f, 'g', -1, 64) }
+
+func appendSpeed(b []byte, s reading.Speed) []byte {
+	return append(strconv.AppendUint(b, uint64(s/100), 10), '.', byte('0'+s/10%10), byte('0'+s%10))
+}

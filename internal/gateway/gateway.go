@@ -1,0 +1,284 @@
+// Package gateway turns the mergers' answers into ordered streams.
+//
+// A gateway tails every merger, so it hears each window about twice, and in no useful order: twins
+// race, a restarted merger goes over old ground, and what the gateway missed is recalled newest
+// first. It therefore sorts nothing. Each query has a ring with a place for each window, and each
+// place is settled by itself: by the first whole answer, by an incomplete one once patience has
+// ended, or by a gap when no merger has spoken in time. A better answer that comes later still
+// takes the place, for whoever reads it next.
+//
+// Order lives only in the subscribers. A subscriber is a cursor on each of its queries, which moves
+// over settled windows and stops at the first that is not. Nothing is queued for a subscriber, so
+// one that stalls costs nothing and delays nobody; when the ring has passed its cursor, it reads a gap.
+//
+// Nothing here needs to survive. A fresh gateway recalls the last five minutes from the mergers.
+package gateway
+
+import (
+	"errors"
+	"maps"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/internal/answer"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+// tick is the time between rounds of renewing leases and looking for overdue windows.
+const tick = 200 * time.Millisecond
+
+// A Gateway is a node.Role. Its other methods, and those of its subscribers, are called as the role's are: one at a time.
+type Gateway struct {
+	env   node.Env
+	view  *view.View
+	clock clock
+
+	byID    map[string]*track
+	byKey   map[uint64]*track
+	tracks  []*track
+	topKey  uint64 // keys only grow, so a query with a greater one is still to be seen
+	orphans orphans
+
+	sources     []*source // in order of name
+	subscribers []*Subscriber
+	cursors     int
+	survey      survey
+
+	lastRound time.Duration
+	nextRound time.Duration
+	calmFrom  time.Duration // until then, answers that were held up may still be arriving
+	scratch   answer.Answer
+	counts    Counts
+}
+
+// Counts are a gateway's running totals.
+type Counts struct {
+	Whole, Incomplete, Gaps uint64 // windows settled
+	Recalled                uint64 // batches
+	Malformed               uint64 // batches
+	Overtaken               uint64 // times that a subscriber's windows were no longer kept
+}
+
+// New returns a gateway that knows nothing yet.
+func New(env node.Env) *Gateway {
+	return &Gateway{env: env, byID: map[string]*track{}, byKey: map[uint64]*track{}, calmFrom: calm}
+}
+
+// See follows the mergers and the queries.
+func (g *Gateway) See(now node.Now, v *view.View, u *view.Update) {
+	g.view = v
+	if len(u.Nodes.Put) > 0 || len(u.Nodes.Drop) > 0 {
+		g.seeMergers()
+	}
+	for _, id := range u.Queries.Drop {
+		if _, back := v.Queries[id]; !back && g.byID[id] != nil {
+			g.dropTrack(g.byID[id])
+		}
+	}
+	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
+		q := u.Queries.Put[id]
+		if old := g.byID[id]; old != nil && old.Key != q.Key {
+			g.dropTrack(old)
+		}
+		if g.byID[id] == nil {
+			g.addTrack(now, q)
+		}
+	}
+}
+
+func (g *Gateway) addTrack(now node.Now, q view.Query) {
+	t := newTrack(newQuery(q), g.grace())
+	t.index = len(g.tracks)
+	g.tracks = append(g.tracks, t)
+	g.byID[q.ID], g.byKey[q.Key], g.topKey = t, t, max(g.topKey, q.Key)
+	for _, s := range g.subscribers {
+		s.consider(t)
+	}
+	for _, o := range g.orphans.adopt(q.Key) {
+		g.take(now, o.from, o.answer)
+	}
+}
+
+func (g *Gateway) dropTrack(t *track) {
+	last := g.tracks[len(g.tracks)-1]
+	g.tracks[t.index], last.index = last, t.index
+	g.tracks[len(g.tracks)-1] = nil
+	g.tracks = g.tracks[:len(g.tracks)-1]
+	delete(g.byID, t.ID)
+	delete(g.byKey, t.Key)
+	t.deleted = true
+	t.rouse()
+}
+
+// Receive takes a merger's message.
+func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
+	g.noticePause(now)
+	s := g.source(from)
+	if s == nil {
+		return
+	}
+	switch m := m.(type) {
+	case *wire.Answers:
+		g.hear(now, s)
+		g.clock.sealed(now, m.Newest, g.grace())
+		g.take(now, s.voice, m.Answers)
+		s.note(now, m, g.clock.millis(now))
+	case *wire.Recalled:
+		for _, b := range slices.Backward(m.Batches) {
+			g.take(now, s.voice, b.Answers)
+			s.fill(now, b.Run, b.Number)
+			g.counts.Recalled++
+		}
+	case *wire.Surveyed:
+		g.survey.add(from, m)
+	}
+	s.recall(now, g.env)
+}
+
+// take puts each answer of a batch in its place.
+func (g *Gateway) take(now node.Now, from voice, batch []byte) {
+	a := &g.scratch
+	for len(batch) > 0 {
+		rest, err := a.Read(batch)
+		if err != nil {
+			g.counts.Malformed++
+			return
+		}
+		switch t := g.byKey[a.Query]; {
+		case t == nil:
+			g.orphans.keep(now, a.Query, from, batch[:len(batch)-len(rest)])
+		case !t.fits(a):
+		case a.Status == answer.Incomplete:
+			g.clock.ended(now, a.End)
+			t.hold(now, from, a)
+		case t.settle(a):
+			g.counts.Whole++
+		}
+		batch = rest
+	}
+}
+
+// Lost makes the gateway ask a merger again at once, as a new connection may be to a new run.
+func (g *Gateway) Lost(_ node.Now, peer string) {
+	if s := g.source(peer); s != nil {
+		s.nextTail = 0
+	}
+}
+
+// Advance renews leases, repeats recalls, and settles the windows that are overdue.
+func (g *Gateway) Advance(now node.Now) time.Duration {
+	if now.Mono < g.nextRound {
+		return g.nextRound - now.Mono
+	}
+	g.noticePause(now)
+	g.lastRound, g.nextRound = now.Mono, now.Mono+tick
+	for _, s := range g.sources {
+		s.tail(now, g.env)
+		s.recall(now, g.env)
+	}
+	g.settleOverdue(now)
+	g.orphans.expire(now)
+	g.survey.expire(now)
+	return tick
+}
+
+// Report adds nothing: the plan does not depend on gateways.
+func (g *Gateway) Report(node.Now, *wire.Report) {}
+
+// Ready says why the gateway cannot yet tell which windows are current, or returns nil.
+func (g *Gateway) Ready(node.Now) error {
+	if !g.clock.set {
+		return errors.New("this gateway has not yet heard the time from a merger or a coordinator")
+	}
+	return nil
+}
+
+// Tell gives the cluster's time to a gateway that has not heard it from any merger.
+func (g *Gateway) Tell(now node.Now, millis int64) { g.clock.hint(now, millis) }
+
+// Millis is a time that the cluster's clock has passed.
+func (g *Gateway) Millis(now node.Now) int64 { return g.clock.millis(now) }
+
+// View returns the gateway's view.
+func (g *Gateway) View() *view.View { return g.view }
+
+// Query returns a query, or nil.
+func (g *Gateway) Query(id string) *Query {
+	if t := g.byID[id]; t != nil {
+		return t.Query
+	}
+	return nil
+}
+
+// Queries returns the standing queries, in no order.
+func (g *Gateway) Queries() []*Query {
+	queries := make([]*Query, 0, len(g.tracks))
+	for _, t := range g.tracks {
+		if !t.Once {
+			queries = append(queries, t.Query)
+		}
+	}
+	return queries
+}
+
+// Latest returns a query's newest settled window.
+func (g *Gateway) Latest(id string) (e Event, ok bool) {
+	t := g.byID[id]
+	if t == nil || t.newest < t.oldest {
+		return Event{}, false
+	}
+	t.read(t.newest, &e)
+	return e, true
+}
+
+// State is a gateway's account of itself.
+type State struct {
+	Counts
+	Queries     int
+	Subscribers int
+	Mergers     []string // those that it hears
+	Newest      reading.Second
+	Recalling   bool
+}
+
+// State describes the gateway.
+func (g *Gateway) State(now node.Now) State {
+	state := State{Counts: g.counts, Queries: len(g.tracks), Subscribers: len(g.subscribers), Newest: g.clock.newest, Mergers: []string{}}
+	for _, s := range g.sources {
+		if s.audible(now) {
+			state.Mergers = append(state.Mergers, s.name)
+			state.Recalling = state.Recalling || len(s.holes) > 0
+		}
+	}
+	return state
+}
+
+func (g *Gateway) grace() int64 { return int64(g.view.City.GraceMS) }
+
+func (g *Gateway) source(name string) *source {
+	i, found := slices.BinarySearchFunc(g.sources, name, func(s *source, name string) int { return strings.Compare(s.name, name) })
+	if !found {
+		return nil
+	}
+	return g.sources[i]
+}
+
+func (g *Gateway) seeMergers() {
+	var sources []*source
+	for name, n := range g.view.Nodes {
+		if n.Role != view.Merger {
+			continue
+		}
+		s := g.source(name)
+		if s == nil {
+			s, g.nextRound = newSource(name), 0
+		}
+		sources = append(sources, s)
+	}
+	slices.SortFunc(sources, func(a, b *source) int { return strings.Compare(a.name, b.name) })
+	g.sources = sources
+}

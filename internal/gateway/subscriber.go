@@ -1,0 +1,259 @@
+package gateway
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+const (
+	// MaxSubscribers and MaxCursors bound a gateway's subscribers, and their queries all added up.
+	MaxSubscribers = 20_000
+	MaxCursors     = 4_000_000
+
+	// young is how long after its first window a query is still streamed from the start to a subscriber
+	// that names no time. Whoever makes a query and then subscribes should not have to win a race.
+	young = 10 * time.Second
+
+	markEvery = 500 * time.Millisecond
+)
+
+// ErrFull is the refusal of a subscription for lack of room.
+var ErrFull = errors.New("this gateway has as many subscribers as it can serve")
+
+// A Mark is a place in a stream from which any gateway can go on without missing a window.
+type Mark struct {
+	After reading.Second // the windows that end by then have been read
+	// Unless Key is 0, queries with greater keys were not known yet, so After says nothing of them.
+	Key uint64
+}
+
+// Append adds the mark's text, which is an event's id.
+func (m Mark) Append(b []byte) []byte {
+	b = strconv.AppendInt(b, m.After.Millis(), 10)
+	if m.Key != 0 {
+		b = strconv.AppendUint(append(b, '-'), m.Key, 10)
+	}
+	return b
+}
+
+// ParseMark reads a mark's text.
+func ParseMark(text string) (m Mark, err error) {
+	after, key, keyed := strings.Cut(text, "-")
+	millis, err := strconv.ParseUint(after, 10, 62)
+	if err == nil && keyed {
+		m.Key, err = strconv.ParseUint(key, 10, 64)
+	}
+	if err != nil {
+		return Mark{}, fmt.Errorf("%q is not the id of an event", text)
+	}
+	m.After = reading.SecondOf(int64(millis))
+	return m, nil
+}
+
+// A Subscription says which windows are wanted. Each query starts after the latest of the times given for it.
+type Subscription struct {
+	Queries []string // followed by id, whether or not they exist yet; none means all the standing ones
+
+	Live    bool // start with the windows that are still to be settled; the gateway must be Ready
+	After   reading.Second
+	Mark    Mark
+	AfterOf map[string]reading.Second
+
+	// Wake, if set, is called when there is something to Read after there was nothing. It must not call the gateway.
+	Wake func()
+}
+
+// A Subscriber reads each window of its queries once, in order.
+type Subscriber struct {
+	gateway *Gateway
+	wants   Subscription
+	named   map[string]bool
+
+	cursors []*cursor
+	ready   []*cursor // from head on, those with something to read, in turn
+	head    int
+
+	mark     Mark
+	nextMark time.Duration
+}
+
+// A cursor is a subscriber's next window of one query.
+type cursor struct {
+	subscriber *Subscriber
+	track      *track
+	next       reading.Second
+	queued     bool
+
+	inSubscriber, inTrack int32 // indexes in their cursors
+}
+
+func (c *cursor) readable() bool { return c.track.settled(c.next) }
+func (c *cursor) ready() bool    { return c.readable() || c.track.deleted }
+
+// Subscribe starts a subscriber, which must be closed.
+func (g *Gateway) Subscribe(now node.Now, wants Subscription) (*Subscriber, error) {
+	s := &Subscriber{gateway: g, wants: wants}
+	tracks := g.tracks
+	if len(wants.Queries) > 0 {
+		s.named, tracks = make(map[string]bool, len(wants.Queries)), nil
+		for _, id := range wants.Queries {
+			if t := g.byID[id]; t != nil && !s.named[id] {
+				tracks = append(tracks, t)
+			}
+			s.named[id] = true
+		}
+	}
+	if len(g.subscribers) >= MaxSubscribers || g.cursors+len(tracks) > MaxCursors {
+		return nil, ErrFull
+	}
+	g.subscribers = append(g.subscribers, s)
+	for _, t := range tracks {
+		if !s.follows(t) {
+			continue
+		}
+		next := s.start(t)
+		if wants.Live {
+			next = max(next, t.current(g.clock.millis(now)))
+		}
+		s.attach(t, next)
+	}
+	return s, nil
+}
+
+// current returns the window at which a subscriber that names no time starts.
+func (t *track) current(millis int64) reading.Second {
+	switch {
+	case millis <= t.FirstEnd.Millis()+young.Milliseconds() || t.Once:
+		return t.FirstEnd
+	case t.newest >= t.oldest:
+		return t.newest + t.step()
+	default: // nothing is settled here yet, so start with the windows that may still be waiting
+		return t.after(reading.SecondOf(millis - t.wait - gapAfterSilence.Milliseconds()))
+	}
+}
+
+func (s *Subscriber) follows(t *track) bool { return s.named[t.ID] || s.named == nil && !t.Once }
+
+func (s *Subscriber) start(t *track) reading.Second {
+	after := max(s.wants.After, s.wants.AfterOf[t.ID])
+	if m := s.wants.Mark; m.Key == 0 || t.Key <= m.Key {
+		after = max(after, m.After)
+	}
+	return t.after(after)
+}
+
+// consider follows a query that has just appeared, from its first window.
+func (s *Subscriber) consider(t *track) {
+	if s.follows(t) {
+		s.attach(t, s.start(t))
+	}
+}
+
+func (s *Subscriber) attach(t *track, next reading.Second) {
+	c := &cursor{subscriber: s, track: t, next: next, inSubscriber: int32(len(s.cursors)), inTrack: int32(len(t.cursors))}
+	s.cursors, t.cursors = append(s.cursors, c), append(t.cursors, c)
+	s.gateway.cursors++
+	if c.ready() {
+		s.queue(c)
+	}
+}
+
+func (s *Subscriber) detach(c *cursor) {
+	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
+	s.cursors = swapOut(s.cursors, c.inSubscriber)
+	c.track.cursors[len(c.track.cursors)-1].inTrack = c.inTrack
+	c.track.cursors = swapOut(c.track.cursors, c.inTrack)
+	s.gateway.cursors--
+}
+
+func swapOut(cursors []*cursor, i int32) []*cursor {
+	last := len(cursors) - 1
+	cursors[i], cursors[last] = cursors[last], nil
+	return cursors[:last]
+}
+
+func (s *Subscriber) queue(c *cursor) {
+	c.queued, s.ready = true, append(s.ready, c)
+	if len(s.ready)-s.head == 1 && s.wants.Wake != nil {
+		s.wants.Wake()
+	}
+}
+
+// Read fills events with what is settled, reusing their memory, and returns how many it filled.
+// Queries take turns, so one with a backlog delays the others little.
+func (s *Subscriber) Read(events []Event) (n int) {
+	for n < len(events) && s.head < len(s.ready) {
+		c := s.ready[s.head]
+		if c.readable() {
+			s.read(c, &events[n])
+			n++
+		}
+		if c.track.deleted && c.readable() {
+			continue // it keeps its turn, so that it is done before a new query of the same id begins
+		}
+		s.ready[s.head] = nil
+		s.head++
+		switch {
+		case c.track.deleted:
+			s.detach(c)
+		case c.readable():
+			s.ready = append(s.ready, c)
+		default:
+			c.queued = false
+		}
+	}
+	if s.head >= len(s.ready)/2 {
+		s.ready, s.head = slices.Delete(s.ready, 0, s.head), 0
+	}
+	return n
+}
+
+// read moves a cursor over one answer, or over a run of windows that have none.
+func (s *Subscriber) read(c *cursor, e *Event) {
+	t := c.track
+	if c.next < t.oldest {
+		s.gateway.counts.Overtaken++
+		*e = Event{Query: t.Query, Gap: Forgotten, GapFrom: c.next}
+		e.Answer.End, c.next = t.oldest-t.step(), t.oldest
+		return
+	}
+	t.read(c.next, e)
+	c.next += t.step()
+	for e.Gap != "" && c.next <= t.newest && t.place(c.next).state() == gap {
+		e.Answer.End = c.next
+		c.next += t.step()
+	}
+}
+
+// Mark returns a place that the subscriber has read up to. It walks every cursor, so it is renewed only now and then.
+func (s *Subscriber) Mark(now node.Now) Mark {
+	if now.Mono < s.nextMark {
+		return s.mark
+	}
+	s.nextMark = now.Mono + markEvery
+	// Key 1 stands in for none, as 0 would mean that all queries were known.
+	s.mark = Mark{After: reading.SecondOf(s.gateway.clock.millis(now)), Key: max(1, s.gateway.topKey)}
+	for _, c := range s.cursors {
+		s.mark.After = min(s.mark.After, c.next-1)
+	}
+	return s.mark
+}
+
+// Ended reports whether the subscriber named queries, and has read all there was of each before it was deleted.
+func (s *Subscriber) Ended() bool { return s.named != nil && len(s.cursors) == 0 }
+
+// Close frees the subscriber's cursors.
+func (s *Subscriber) Close() {
+	for len(s.cursors) > 0 {
+		s.detach(s.cursors[len(s.cursors)-1])
+	}
+	s.ready, s.head = nil, 0
+	s.gateway.subscribers = slices.DeleteFunc(s.gateway.subscribers, func(other *Subscriber) bool { return other == s })
+}

@@ -1,0 +1,98 @@
+package gateway
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+const (
+	surveyLife    = time.Second
+	surveyTimeout = time.Second
+)
+
+// A survey gathers the speeds of all cells from one merger of each territory. Mergers are asked
+// only while somebody looks at the map, and at most once a second however many do.
+type survey struct {
+	id      uint64
+	asked   map[string]view.Territory // by merger, until it replies
+	askedAt time.Duration
+	turn    int // which twin to ask; it moves on when one has not served
+	result  *wire.Surveyed
+	waiting []func(*wire.Surveyed)
+}
+
+// Survey calls done, now or within about a second, with the current speeds of the city's cells, which it must not change.
+func (g *Gateway) Survey(now node.Now, done func(*wire.Surveyed)) {
+	s := &g.survey
+	s.waiting = append(s.waiting, done)
+	if len(s.asked) == 0 && (s.result == nil || now.Mono-s.askedAt >= surveyLife) {
+		s.id, s.askedAt, s.asked, s.result = s.id+1, now.Mono, map[string]view.Territory{}, &wire.Surveyed{}
+		for _, t := range g.territories() {
+			if merger := g.surveyor(now, t); merger != "" && g.env.Send(merger, &wire.Survey{ID: s.id}) {
+				s.asked[merger] = t
+			} else {
+				s.result.Silent = append(s.result.Silent, t.Homes...)
+			}
+		}
+	}
+	s.finish()
+}
+
+// territories are those of the oldest layout, which is the one that is sure to have caught up.
+func (g *Gateway) territories() []view.Territory {
+	if len(g.view.Layouts) == 0 {
+		return nil
+	}
+	return g.view.Layouts[slices.Min(slices.Collect(maps.Keys(g.view.Layouts)))].Territories
+}
+
+func (g *Gateway) surveyor(now node.Now, t view.Territory) string {
+	for i := range t.Mergers {
+		if s := g.source(t.Mergers[(g.survey.turn+i)%len(t.Mergers)]); s != nil && s.audible(now) {
+			return s.name
+		}
+	}
+	return ""
+}
+
+func (s *survey) add(from string, part *wire.Surveyed) {
+	if _, asked := s.asked[from]; !asked || part.ID != s.id || len(part.Counts) != len(part.Cells) || len(part.Medians) != len(part.Cells) {
+		return
+	}
+	delete(s.asked, from)
+	r := s.result
+	r.End, r.Seconds = max(r.End, part.End), max(r.Seconds, part.Seconds)
+	r.Cells, r.Counts, r.Medians = append(r.Cells, part.Cells...), append(r.Counts, part.Counts...), append(r.Medians, part.Medians...)
+	r.Silent = append(r.Silent, part.Silent...)
+	if len(part.Silent) > 0 {
+		s.turn++
+	}
+	s.finish()
+}
+
+func (s *survey) expire(now node.Now) {
+	if len(s.asked) == 0 || now.Mono-s.askedAt < surveyTimeout {
+		return
+	}
+	for _, t := range s.asked {
+		s.result.Silent = append(s.result.Silent, t.Homes...)
+	}
+	slices.Sort(s.result.Silent)
+	s.asked, s.turn = nil, s.turn+1
+	s.finish()
+}
+
+func (s *survey) finish() {
+	if len(s.asked) > 0 {
+		return
+	}
+	for _, done := range s.waiting {
+		done(s.result)
+	}
+	s.waiting = nil
+}
