@@ -1,9 +1,22 @@
-// Package ingest is a station's ways in.
+// Package ingest is a station's ways in: JSON over HTTP, and a binary stream on the same port.
+//
+// Each turns bytes into batches of readings, offers them to the station's logic, and tells the
+// sender what became of them. None decides a reading's fate, except that a reading which cannot
+// be put in integers is invalid, and that what there is no room for is unknown. Each bounds what
+// it holds, and a sender that is slow to write or to read holds up nobody else.
+//
+// A station's costs are its wake-ups and system calls far more than its readings. So a busy stream
+// does not wake the station when a batch arrives: the batches wait in the socket until the station
+// collects them for its next round (collect.go), and all of a round's verdicts leave in one write.
 package ingest
 
 import (
+	"encoding/json"
 	"net/http"
 
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gridline/gridline/internal/batch"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
 )
@@ -17,13 +30,57 @@ type Station interface {
 }
 
 // A Server takes readings from senders and offers them to a station.
-type Server struct{}
+type Server struct {
+	do      func(func(node.Now))
+	station Station
+
+	bodies  *semaphore.Weighted // bytes of the JSON requests that are being handled
+	streams *semaphore.Weighted
+
+	// These belong to the logic.
+	round     int       // how often Collect has been called
+	collected []*stream // the streams that Collect reads
+	waiting   int       // readings from streams that wait for a verdict
+}
 
 // New returns a server that reaches the station's logic through do.
-func New(do func(func(node.Now)), station Station) *Server { return &Server{} }
+func New(do func(func(node.Now)), station Station) *Server {
+	return &Server{
+		do:      do,
+		station: station,
+		bodies:  semaphore.NewWeighted(maxBodiesBytes),
+		streams: semaphore.NewWeighted(maxStreams),
+	}
+}
 
 // Mount adds the server's routes.
-func (s *Server) Mount(mux *http.ServeMux) {}
+func (s *Server) Mount(mux *http.ServeMux) {
+	mux.HandleFunc("/v1/readings", only(http.MethodPost, s.post))
+	mux.HandleFunc(batch.Path, only(http.MethodGet, s.upgrade))
+}
 
-// Collect offers the batches that wait in the sockets of busy streams.
-func (s *Server) Collect(now node.Now) {}
+func only(method string, handle http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != method {
+			w.Header().Set("Allow", method)
+			refuse(w, http.StatusMethodNotAllowed, "use "+method)
+			return
+		}
+		handle(w, r)
+	}
+}
+
+// refuse answers with an RFC 9457 problem.
+func refuse(w http.ResponseWriter, code int, detail string) {
+	w.Header().Set("Content-Type", "application/problem+json")
+	if code == http.StatusServiceUnavailable {
+		w.Header().Set("Retry-After", "1")
+	}
+	w.WriteHeader(code)
+	_ = json.NewEncoder(w).Encode(struct {
+		Type   string `json:"type"`
+		Title  string `json:"title"`
+		Status int    `json:"status"`
+		Detail string `json:"detail"`
+	}{"about:blank", http.StatusText(code), code, detail})
+}

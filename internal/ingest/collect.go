@@ -1,0 +1,75 @@
+package ingest
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/node"
+)
+
+// collectBytes is how much may gather in a collected stream's socket before it wakes the
+// station after all. It is well under the socket's buffer, so the sender is never held up.
+const collectBytes = 256 << 10
+
+// Collect offers the batches that wait in the sockets of busy streams. It is a method of the
+// logic, and calls the station's Offer. A station need not call it at all, and is then woken
+// by every batch. Once it has, it must do so before each round.
+//
+// A stream is collected from when it wakes the station twice in one round until a round finds
+// it empty. So a sender that waits for each verdict is not delayed, and an idle one costs nothing.
+func (s *Server) Collect(now node.Now) {
+	s.round++
+	s.collected = slices.DeleteFunc(s.collected, func(st *stream) bool {
+		if st.windowIsFull() || st.drain(now) == 0 || st.ended {
+			st.collected = false
+			st.socket.wakeAt(1)
+		}
+		return !st.collected
+	})
+}
+
+// readSocket drains the socket whenever the system says that it is readable. All reading is
+// done as part of the logic, so that this and Collect cannot put the bytes out of order.
+func (st *stream) readSocket() {
+	var ended, full bool
+	woken := func(now node.Now) {
+		if st.drain(now) > 0 {
+			st.noteWake()
+			// An end that arrived with the last bytes would not wake the handler again.
+			st.drain(now)
+		}
+		ended, full = st.ended, st.unread
+	}
+	for !ended && st.awaitWindow(streamWindow) {
+		err := st.socket.onReadable(func() (stop bool) {
+			ended = true // unless the logic is still there to say otherwise
+			st.server.do(woken)
+			return ended || full
+		})
+		ended = ended || err != nil
+	}
+	st.server.do(func(node.Now) { st.ended = true })
+}
+
+func (st *stream) noteWake() {
+	s := st.server
+	if s.round > 0 && st.round == s.round && !st.collected && st.socket.wakeAt(collectBytes) {
+		st.collected = true
+		s.collected = append(s.collected, st)
+	}
+	st.round = s.round
+}
+
+// drain offers what is in the socket, without waiting, and returns how many bytes that was.
+func (st *stream) drain(now node.Now) (total int) {
+	for st.unread = true; st.unread && !st.ended && total < mostReadBytes && !st.windowIsFull(); {
+		n, err := st.socket.read(st.room())
+		total += n
+		st.unread = st.filled(n)
+		st.offerBatches(now)
+		st.ended = st.ended || err != nil
+	}
+	if st.ended {
+		st.socket.closeRead()
+	}
+	return total
+}

@@ -1,0 +1,40 @@
+package wire
+
+import (
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// Between the archives of two stations: kinds 120 to 139.
+func init() {
+	register[Inventory](120)
+	register[Want](121)
+	register[Spares](122)
+}
+
+// InventorySpan is the number of seconds that one digest of an Inventory stands for.
+const InventorySpan = 64
+
+// An Inventory tells a group's members which of its frames the sender has, of the seconds From to To
+// inclusive. A digest is the sum of the checksums of a span's frames; the first span begins at From.
+type Inventory struct {
+	Group    city.StationID
+	From, To reading.Second
+	Digests  []uint64
+	Ask      bool `cbor:",omitempty"` // the sender may lack frames, and wants an inventory in return
+}
+
+// Want asks for a group's frames of the seconds From to To inclusive, other than those with the checksums in Have.
+type Want struct {
+	ID       uint64
+	Group    city.StationID
+	From, To reading.Second
+	Have     []uint64
+}
+
+// Spares answers a Want as far as the second Through.
+type Spares struct {
+	ID      uint64
+	Frames  [][]byte
+	Through reading.Second
+}
