@@ -1,0 +1,109 @@
+// Package audit checks what a cluster said against what its senders were told.
+//
+// It knows only the public contract. It has its own geometry, index and ranks, and uses nothing
+// of the grid, the clipping or the sketch, so that a mistake in those cannot hide itself here.
+//
+// There are three checks, which can be used apart:
+//
+//   - A Fate gathers the verdicts on one reading, and says whether it counts.
+//   - A Follower takes a query's answers as a subscriber got them, and checks all that needs no
+//     readings: order, presence, and that each answer is well formed and about what was asked.
+//   - Verify counts the saved readings in the window and area of each answer, and checks its
+//     count, its rank errors and its bands.
+//
+// A Record does all three for a run that is small enough to be written down reading by reading.
+package audit
+
+import "fmt"
+
+// A Kind is a way to break the contract.
+type Kind string
+
+// The kinds of fault.
+const (
+	Contradiction Kind = "contradiction" // one reading was called both saved and never counted
+	Missing       Kind = "missing"       // a window had neither an answer nor a gap
+	Disorder      Kind = "disorder"      // a window came twice, out of order, or is not one of the query's
+	Malformed     Kind = "malformed"     // an answer misstates its query, or has what its status forbids
+	WrongCount    Kind = "count"         // an answer's count or status does not match the saved readings
+	WrongRank     Kind = "rank"          // a value is further from its quantile than the answer or the query allows
+	WrongBand     Kind = "band"          // the exact percentile is outside the band
+)
+
+// A Fault is one breach of the contract.
+type Fault struct {
+	Kind   Kind   `json:"kind"`
+	Query  string `json:"query,omitempty"`
+	EndMS  int64  `json:"end_ms,omitempty"`
+	Detail string `json:"detail"`
+}
+
+func (f Fault) String() string {
+	if f.Query == "" {
+		return fmt.Sprintf("%s: %s", f.Kind, f.Detail)
+	}
+	return fmt.Sprintf("%s: query %s, window ending %d: %s", f.Kind, f.Query, f.EndMS, f.Detail)
+}
+
+// examples is how many faults of each kind a Result spells out.
+const examples = 5
+
+// A Result is the outcome of some checks. The zero Result is that of none.
+type Result struct {
+	Checked   int `json:"checked"`   // answers held against the exact readings
+	Undecided int `json:"undecided"` // answers that could be checked only loosely, for readings of unknown fate
+
+	// WorstErrorOverBound is the greatest true rank error, as a part of its query's epsilon.
+	WorstErrorOverBound float64 `json:"worst_error_over_bound"`
+
+	Wrong    int          `json:"wrong"` // faults of all kinds; an answer has at most one from each check
+	Kinds    map[Kind]int `json:"wrong_by_kind,omitempty"`
+	Examples []Fault      `json:"faults,omitempty"`
+}
+
+// Add notes a fault, unless it is nil.
+func (r *Result) Add(f *Fault) {
+	if f != nil {
+		r.Merge(Result{Wrong: 1, Kinds: map[Kind]int{f.Kind: 1}, Examples: []Fault{*f}})
+	}
+}
+
+// Merge adds the outcome of other checks.
+func (r *Result) Merge(other Result) {
+	r.Checked += other.Checked
+	r.Undecided += other.Undecided
+	r.Wrong += other.Wrong
+	r.WorstErrorOverBound = max(r.WorstErrorOverBound, other.WorstErrorOverBound)
+	for kind, n := range other.Kinds {
+		if r.Kinds == nil {
+			r.Kinds = map[Kind]int{}
+		}
+		r.Kinds[kind] += n
+	}
+	for _, f := range other.Examples {
+		if r.examplesOf(f.Kind) < examples {
+			r.Examples = append(r.Examples, f)
+		}
+	}
+}
+
+func (r *Result) examplesOf(kind Kind) (n int) {
+	for _, f := range r.Examples {
+		if f.Kind == kind {
+			n++
+		}
+	}
+	return n
+}
+
+// Err describes the faults, or is nil if there are none.
+func (r *Result) Err() error {
+	if r.Wrong == 0 {
+		return nil
+	}
+	text := fmt.Sprintf("%d wrong, such as:", r.Wrong)
+	for _, f := range r.Examples {
+		text += "\n  " + f.String()
+	}
+	return fmt.Errorf("%s", text)
+}
