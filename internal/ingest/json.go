@@ -204,8 +204,8 @@ func (f *fields) reading() (r reading.Reading, detail string) {
 			return r, fieldNames[field] + ": missing"
 		case kind == 'n':
 			return r, fieldNames[field] + ": must not be null"
-		case field == vehicleField && (kind != '"' || len(text) == len(`""`)):
-			return r, "vehicle: must be a string, and not empty"
+		case field == vehicleField && kind != '"':
+			return r, "vehicle: must be a string"
 		case field == vehicleField:
 			r.Vehicle = reading.VehicleID(string(unquote(text)))
 		case kind != '0':
