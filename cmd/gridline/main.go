@@ -21,6 +21,7 @@ type commands struct {
 	// Measuring and testing.
 
 	// Single nodes.
+	Station stationCommand `cmd:"" group:"Single nodes" help:"Run one station."`
 }
 
 func main() {

@@ -22,6 +22,10 @@ func placeOf(g *grid.Grid, cell grid.Cell) (Block, uint8) {
 	return Block(g.At(col&^(blockSide-1), row&^(blockSide-1))), uint8(row%blockSide*blockSide + col%blockSide)
 }
 
+func (b Block) cell(g *grid.Grid, place int) grid.Cell {
+	return grid.Cell(b) + g.At(place%blockSide, place/blockSide)
+}
+
 // A Record is a reading without its second and its block, which many readings have in common.
 type Record struct {
 	Vehicle uint64
@@ -51,10 +55,7 @@ func Pack(g *grid.Grid, r *reading.Reading, second reading.Second) (grid.Cell, B
 }
 
 // Cell returns the cell of a record in the given block.
-func (r Record) Cell(g *grid.Grid, b Block) grid.Cell {
-	place := int(r.place())
-	return grid.Cell(b) + g.At(place%blockSide, place/blockSide)
-}
+func (r Record) Cell(g *grid.Grid, b Block) grid.Cell { return b.cell(g, int(r.place())) }
 
 func (r Record) place() uint8         { return uint8(r.rest >> placeShift) }
 func (r Record) speed() reading.Speed { return reading.Speed(r.rest % (1 << speedBits)) }

@@ -1,0 +1,54 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/disk"
+	"github.com/gridline/gridline/internal/ingest"
+	"github.com/gridline/gridline/internal/process"
+	"github.com/gridline/gridline/internal/station"
+	"github.com/gridline/gridline/internal/view"
+)
+
+type stationCommand struct {
+	process.Options `embed:""`
+	ID              city.StationID `required:"" help:"The station's id in the city file, or a new one for a station that only helps others."`
+}
+
+func (c *stationCommand) Run(ctx context.Context) error {
+	tuneForStation()
+	p, err := process.Open(c.Options, view.Node{Name: c.ID.Name(), Role: view.Station, Station: c.ID})
+	if err != nil {
+		return err
+	}
+	folder, err := disk.OS(c.Dir)
+	if err != nil {
+		return err
+	}
+	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics})
+	if err != nil {
+		return err
+	}
+	senders := ingest.New(p.Do, logic)
+	senders.Mount(p.Mux)
+	logic.Collect = senders.Collect
+	p.Ready(logic.Healthy)
+	return p.Serve(ctx, logic)
+}
+
+// tuneForStation sets up Go's runtime, unless the environment already has.
+func tuneForStation() {
+	// The logic runs on one thread, and idle ones would only spin looking for work.
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(1)
+	}
+	// The heap is mostly a minute of readings, with no pointers in it, so collecting it often is cheap.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(40)
+	}
+}

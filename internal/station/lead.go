@@ -1,0 +1,251 @@
+package station
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/ledger"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+const (
+	// settlingIn is how long a new leader waits before it seals, for
+	// hearers to find it and send again what the last one had not committed.
+	settlingIn = 200 * time.Millisecond
+	// sealRetry is the longest that a seal waits to be tried again, when the log or the clocks were not ready.
+	sealRetry = 50 * time.Millisecond
+
+	// An entry of this many bytes does not wait for a round.
+	entrySize = 256 << 10
+	// Parcels that the log has no room for may wait, up to this many bytes and this much longer than a round.
+	maxBacklog     = 16 << 20
+	maxBacklogWait = 400 * time.Millisecond
+	// A parcel is turned away if its second is further ahead than clocks can differ.
+	// That bounds the open seconds, and how long a new loan takes to begin.
+	maxOpenAhead = 2
+)
+
+// A leader is a member for as long as it leads. None of its state outlives that, or needs to.
+type leader struct {
+	*member
+	wake time.Duration
+
+	backlog      []proposal // the last one can take more parcels
+	backlogBytes int
+	due          int    // how many of the backlog have had their round
+	spare        []byte // the memory of the last entry
+
+	proposed []proposal // in the order in which they will be applied
+	window   window
+
+	settled time.Duration // when it may first seal
+	sealAt  time.Duration
+	sealing reading.Second // the newest second that it has proposed to seal
+
+	lending lending
+	offered ledger.Tally   // since the last report
+	report  wire.GroupLoad // only its rates
+}
+
+// A proposal is an entry, and what is to follow when it is applied.
+type proposal struct {
+	entry  []byte  // until it is proposed
+	claims []claim // one for each parcel
+	then   func(node.Now)
+
+	at     time.Duration // when it was begun, and later when it was proposed
+	flight flight
+}
+
+// A claim is a hearer's right to a verdict.
+type claim struct {
+	hearer string
+	id     uint64
+}
+
+func newLeader(now node.Now, m *member) *leader {
+	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: ledger.Tally{}, lending: newLending()}
+	l.sealAt = l.settled
+	l.reconsider(now)
+	return l
+}
+
+// takeForward gives each parcel to its group, or returns it.
+func (s *Station) takeForward(now node.Now, from string, f *wire.Forward) {
+	for _, p := range f.Parcels {
+		if l := s.leaderOf(p.Group); l != nil {
+			l.admit(now, claim{from, p.ID}, p.Parcel)
+		} else {
+			s.replies.to(from).Returned = append(s.replies.to(from).Returned, p.ID)
+		}
+	}
+	for _, group := range f.Seeking {
+		if g := s.host.Group(group); g != nil {
+			if id, known := g.Leader(); known && (id != s.ID || g.Leading()) {
+				s.replies.to(from).Leaders = append(s.replies.to(from).Leaders, wire.Leader{Group: group, Station: id})
+			}
+		}
+	}
+}
+
+func (s *Station) sendReplies(now node.Now) {
+	replies := s.replies
+	s.replies = nil
+	for _, letter := range replies {
+		if letter.to == s.name {
+			s.hearer.takeVerdicts(now, s.name, letter.message)
+		} else {
+			s.Env.Send(letter.to, letter.message)
+		}
+	}
+}
+
+// admit copies a parcel into the backlog, unless it can be answered at once.
+func (l *leader) admit(now node.Now, c claim, p ledger.Parcel) {
+	if p.Check() != nil || p.Second() > l.station.second(now)+maxOpenAhead {
+		l.refuse(c)
+		return
+	}
+	l.offered.Add(p)
+	switch {
+	case p.Second() <= l.ledger.Sealed():
+		l.judge(c, p, l.ledger.Lookup(p))
+		return
+	case l.backlogBytes+len(p) > maxBacklog:
+		l.station.load.shed += p.Len()
+		l.refuse(c)
+		return
+	}
+	if l.due == len(l.backlog) {
+		l.backlog = append(l.backlog, proposal{entry: ledger.ParcelsEntry(l.spare), at: now.Mono})
+		l.backlogBytes, l.spare = l.backlogBytes+1, nil
+	}
+	last := &l.backlog[len(l.backlog)-1]
+	last.entry, last.claims = append(last.entry, p...), append(last.claims, c)
+	l.backlogBytes += len(p)
+	if len(last.entry) >= min(entrySize, l.window.size) {
+		l.due, l.wake = len(l.backlog), now.Mono
+	}
+}
+
+// judge gives a hearer the statuses of a parcel. Nil means that all were saved.
+func (l *leader) judge(c claim, p ledger.Parcel, statuses []reading.Status) {
+	reply := l.station.replies.to(c.hearer)
+	if statuses == nil {
+		reply.Saved = append(reply.Saved, c.id)
+		return
+	}
+	v := wire.Verdict{ID: c.id, Statuses: statuses}
+	for _, cell := range disowned(&l.ledger.City.Grid, p, statuses) {
+		v.Loans = append(v.Loans, l.ledger.Loans(cell)...)
+	}
+	reply.Others = append(reply.Others, v)
+}
+
+// refuse has a parcel's readings called unknown.
+func (l *leader) refuse(c claim) {
+	reply := l.station.replies.to(c.hearer)
+	reply.Others = append(reply.Others, wire.Verdict{ID: c.id})
+}
+
+// resign returns all parcels without a verdict. Some may yet be committed, and are then repeats when they come again.
+func (l *leader) resign() {
+	for _, p := range slices.Concat(l.proposed, l.backlog) {
+		for _, c := range p.claims {
+			reply := l.station.replies.to(c.hearer)
+			reply.Returned = append(reply.Returned, c.id)
+		}
+	}
+}
+
+// round makes everything due.
+func (l *leader) round(now node.Now) {
+	l.due, l.sealAt, l.lending.at, l.wake = len(l.backlog), max(now.Mono, l.settled), now.Mono, now.Mono
+}
+
+func (l *leader) advance(now node.Now) {
+	if now.Mono < l.wake {
+		return
+	}
+	l.drain(now)
+	if now.Mono >= l.sealAt {
+		l.seal(now)
+	}
+	if now.Mono >= l.lending.at {
+		l.tendLoans(now)
+	}
+	l.wake = min(l.sealAt, l.lending.at)
+}
+
+// drain proposes what is due, as far as the window allows, and sheds what has waited too long.
+func (l *leader) drain(now node.Now) {
+	for ; l.due > 0; l.due-- {
+		p := l.backlog[0]
+		// Some room in the log is left for the seal.
+		if !l.window.open() || l.log.Room() <= len(p.entry) || !l.propose(now, p) {
+			if now.Mono-p.at < millis(l.station.rounds.every)+maxBacklogWait {
+				return
+			}
+			l.station.load.shed += len(p.entry) / ledger.RecordSize
+			for _, c := range p.claims {
+				l.refuse(c)
+			}
+		}
+		l.backlog, l.backlogBytes, l.spare = slices.Delete(l.backlog, 0, 1), l.backlogBytes-len(p.entry), p.entry
+	}
+}
+
+func (l *leader) propose(now node.Now, p proposal) bool {
+	if l.log.Propose(p.entry) != nil {
+		return false
+	}
+	p.entry, p.flight, p.at = nil, l.window.depart(len(p.entry)), now.Mono
+	l.proposed = append(l.proposed, p)
+	return true
+}
+
+// committed returns the proposal whose entry is about to be applied.
+func (l *leader) committed(now node.Now) proposal {
+	p := l.proposed[0]
+	l.proposed = slices.Delete(l.proposed, 0, 1)
+	l.window.arrive(p.flight, now.Mono-p.at)
+	if l.due > 0 {
+		l.wake = now.Mono
+	}
+	return p
+}
+
+// seal proposes to seal the seconds whose grace is over by the clocks of a majority.
+// One clock that runs ahead can therefore make no reading late.
+func (l *leader) seal(now node.Now) {
+	s := l.station
+	l.sealing, l.sealAt = max(l.sealing, l.ledger.Sealed()), never
+	vouched, ok := l.log.Vouched(now)
+	through := s.rounds.sealable(vouched)
+	if !ok || through <= l.sealing {
+		// If this station's clock says that it is time, the others' will soon.
+		if next := s.rounds.sealTime(l.sealing + 1); s.clock(now)+clockTolerance >= next {
+			l.sealAt = now.Mono + sealRetry
+			if ok {
+				l.sealAt = now.Mono + min(sealRetry, millis(next-vouched))
+			}
+		}
+		return
+	}
+	s.hearer.dispatch(now, toSelf)
+	l.due = len(l.backlog)
+	l.drain(now)
+	if !l.propose(now, proposal{entry: ledger.SealEntry(through), then: l.sealed}) {
+		l.sealAt = now.Mono + sealRetry
+		return
+	}
+	l.sealing = through
+}
+
+func (l *leader) sealed(now node.Now) {
+	s := l.station
+	s.metrics.sealDelay.Observe(millis(s.clock(now) - s.rounds.sealTime(l.ledger.Sealed())).Seconds())
+	l.log.Lull()
+}

@@ -1,0 +1,160 @@
+package station
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/ledger"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/replica"
+)
+
+// A member is the station's part in one group: the replica.Machine that applies its log to a ledger.
+type member struct {
+	station *Station
+	log     *replica.Group
+	ledger  *ledger.Ledger
+	leader  *leader // nil unless the station leads
+
+	checkpoints checkpoints
+	recent      []sealedFrame // those that a new leader delivers again
+}
+
+type sealedFrame struct {
+	second  reading.Second
+	encoded []byte
+}
+
+// A new leader cannot know which frames the last one delivered. It repeats this many seconds.
+const redelivered = 2
+
+func (s *Station) join(_ node.Now, g *replica.Group) replica.Machine {
+	m := &member{station: s, log: g, ledger: ledger.New(ledger.Config{
+		City:    s.view.City,
+		Founded: s.view.Cluster.First,
+		Self:    s.party(g.ID),
+		Salt:    xxhash.Sum64String(s.view.Cluster.ID) ^ s.Run,
+	})}
+	s.members = append(s.members, m)
+	slices.SortStableFunc(s.members, func(a, b *member) int { return cmp.Compare(a.log.ID, b.log.ID) })
+	return m
+}
+
+// party returns the epoch of a group that is in the view.
+func (s *Station) party(id city.StationID) ledger.Party {
+	g := s.view.Groups[id]
+	return ledger.Party{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
+}
+
+// leaderOf returns nil unless the station leads the group.
+func (s *Station) leaderOf(id city.StationID) *leader {
+	for _, m := range s.members {
+		if m.log.ID == id {
+			return m.leader
+		}
+	}
+	return nil
+}
+
+// Restore implements replica.Machine.
+func (m *member) Restore(_ node.Now, index uint64, snapshot []byte) {
+	restored, err := ledger.Restore(m.ledger.Config, snapshot)
+	if err != nil {
+		m.station.Env.Fail(fmt.Errorf("group %d: %w", m.log.ID, err))
+		return
+	}
+	m.ledger, m.checkpoints, m.recent = restored, checkpoints{applied: index}, nil
+}
+
+// Apply implements replica.Machine.
+func (m *member) Apply(now node.Now, index uint64, entry []byte) {
+	a := application{member: m, now: now}
+	if m.leader != nil {
+		a.proposal = m.leader.committed(now)
+	}
+	sealed := m.ledger.Sealed()
+	if err := m.ledger.Apply(entry, &a); err != nil {
+		m.station.Env.Fail(fmt.Errorf("group %d, entry %d: %w", m.log.ID, index, err))
+		return
+	}
+	m.checkpoints.applied = index
+	if a.then != nil {
+		a.then(now)
+	}
+	if m.ledger.Sealed() > sealed {
+		m.recent = slices.DeleteFunc(m.recent, func(f sealedFrame) bool { return f.second <= m.ledger.Sealed()-redelivered })
+		m.checkpoint()
+	}
+}
+
+// Lead implements replica.Machine.
+func (m *member) Lead(now node.Now, leading bool) {
+	s := m.station
+	if m.leader != nil {
+		m.leader.resign()
+		m.leader = nil
+	}
+	if leading {
+		m.leader = newLeader(now, m)
+		s.hearer.turn(now, s.hearer.laneTo(m.log.ID), s.name)
+		for _, f := range m.recent {
+			s.deliver(now, m.log.ID, f.encoded)
+		}
+	}
+}
+
+// Close implements replica.Machine.
+func (m *member) Close(now node.Now) {
+	m.Lead(now, false)
+	m.station.members = slices.DeleteFunc(m.station.members, func(other *member) bool { return other == m })
+}
+
+// An application is the ledger.Observer of one entry. Its proposal is empty unless the station leads.
+type application struct {
+	member *member
+	now    node.Now
+	proposal
+}
+
+func (a *application) Accepted(p ledger.Parcel, statuses []reading.Status) {
+	if len(a.claims) == 0 {
+		a.member.station.load.followed += p.Len()
+		return
+	}
+	a.member.leader.judge(a.claims[0], p, statuses)
+	a.claims = a.claims[1:]
+}
+
+func (a *application) Missed(p ledger.Parcel) {
+	if len(a.claims) > 0 {
+		a.Accepted(p, a.member.ledger.Lookup(p))
+	}
+}
+
+func (a *application) Framed(second reading.Second, encoded []byte) {
+	m, s := a.member, a.member.station
+	age := m.ledger.Sealed() - second
+	if m.leader != nil && age < deliveredBack {
+		s.deliver(a.now, m.log.ID, encoded)
+	}
+	if age < redelivered {
+		m.recent = append(m.recent, sealedFrame{second, encoded})
+	}
+	s.archive.Add(a.now, encoded)
+}
+
+func (a *application) Moved(cell grid.Cell) {
+	m, s := a.member, a.member.station
+	if s.view.City.Home(cell) == m.log.ID {
+		s.hearer.routes.learn(cell, m.ledger.Loans(cell))
+	}
+	if m.leader != nil {
+		m.leader.lending.untidy = true
+	}
+}

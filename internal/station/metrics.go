@@ -1,0 +1,97 @@
+package station
+
+import (
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+type metrics struct {
+	readings               [reading.Expired + 1]prometheus.Counter
+	refused, shed          prometheus.Counter
+	redirected, followed   prometheus.Counter
+	delivered, undelivered prometheus.Counter
+
+	ackDelay, sealDelay prometheus.Histogram
+
+	held, backlog, sealLag, groups, leading prometheus.Gauge
+}
+
+func newMetrics(r prometheus.Registerer) *metrics {
+	const prefix = "gridline_station_"
+	with := promauto.With(r)
+	counter := func(name, help string) prometheus.Counter {
+		return with.NewCounter(prometheus.CounterOpts{Name: prefix + name, Help: help})
+	}
+	counters := func(name, help, label string) *prometheus.CounterVec {
+		return with.NewCounterVec(prometheus.CounterOpts{Name: prefix + name, Help: help}, []string{label})
+	}
+	gauge := func(name, help string) prometheus.Gauge {
+		return with.NewGauge(prometheus.GaugeOpts{Name: prefix + name, Help: help})
+	}
+	delays := func(name, help string) prometheus.Histogram {
+		return with.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.DefBuckets})
+	}
+
+	refusals := counters("refused_readings_total", "Readings turned away for lack of capacity, by the queue that was full.", "queue")
+	m := &metrics{
+		refused:     refusals.WithLabelValues("forwarding"),
+		shed:        refusals.WithLabelValues("log"),
+		redirected:  counter("redirected_readings_total", "Readings that were forwarded again because a group did not own their slots."),
+		followed:    counter("followed_readings_total", "Readings logged for groups that other stations lead."),
+		delivered:   counter("delivered_bytes_total", "Bytes of live frames sent to mergers."),
+		undelivered: counter("undelivered_frames_total", "Live frames that could not be sent to a merger, which must fetch them."),
+		ackDelay:    delays("ack_delay_seconds", "From hearing a batch to answering its sender."),
+		sealDelay:   delays("seal_delay_seconds", "From the end of a second's grace to its frame, at the leader."),
+		held:        gauge("held_readings", "Readings that were heard and are not yet settled."),
+		backlog:     gauge("backlog_bytes", "Parcels that wait to be committed in the groups that this station leads."),
+		sealLag:     gauge("seal_lag_seconds", "How long the most overdue seal of this station's groups has been due."),
+		groups:      gauge("groups", "Groups of which this station is a member."),
+		leading:     gauge("groups_led", "Groups that this station leads."),
+	}
+	statuses := counters("readings_total", "Readings heard from senders, by what the sender was told.", "status")
+	for status := range m.readings {
+		m.readings[status] = statuses.WithLabelValues(reading.Status(status).String())
+	}
+	return m
+}
+
+func (m *metrics) answered(statuses []reading.Status, delay time.Duration) {
+	saved := len(statuses)
+	for _, status := range statuses {
+		if status != reading.Saved {
+			m.readings[status].Inc()
+			saved--
+		}
+	}
+	m.readings[reading.Saved].Add(float64(saved))
+	m.ackDelay.Observe(delay.Seconds())
+}
+
+func (m *metrics) count(l load) {
+	m.refused.Add(float64(l.refused))
+	m.shed.Add(float64(l.shed))
+	m.redirected.Add(float64(l.redirected))
+	m.followed.Add(float64(l.followed))
+}
+
+func (s *Station) publishGauges(now node.Now) {
+	var backlog, leading int
+	var lag int64
+	for _, m := range s.members {
+		lag = max(lag, s.clock(now)-s.rounds.sealTime(m.ledger.Sealed()+1))
+		if m.leader != nil {
+			backlog += m.leader.backlogBytes + m.leader.window.flying
+			leading++
+		}
+	}
+	s.metrics.held.Set(float64(s.hearer.held))
+	s.metrics.backlog.Set(float64(backlog))
+	s.metrics.sealLag.Set(millis(lag).Seconds())
+	s.metrics.groups.Set(float64(len(s.members)))
+	s.metrics.leading.Set(float64(leading))
+}
