@@ -1,5 +1,7 @@
 package client
 
+import "encoding/json"
+
 // The statuses of an answer.
 const (
 	OK         = "ok"         // Count is exact, and each value is within Error
@@ -12,24 +14,42 @@ const (
 // An Answer is about one window of one query, [StartMS, EndMS), or is a gap of one or more windows.
 type Answer struct {
 	Query   string  `json:"query"`
-	Status  string  `json:"status"`
+	Status  string  `json:"status" enum:"ok,empty,withheld,incomplete,gap"`
 	StartMS int64   `json:"start_ms"`
 	EndMS   int64   `json:"end_ms"`
 	Area    Area    `json:"area"`
 	Epsilon float64 `json:"epsilon"`
 
-	// When OK.
-	Error  float64 `json:"error"` // the rank error proved for every value, at most Epsilon
-	Count  uint64  `json:"count"`
-	Values []Value `json:"values"`
+	Error  float64 `json:"error,omitempty" doc:"When ok: the rank error proved for every value, at most epsilon."`
+	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`
+	Values []Value `json:"values,omitempty" doc:"When ok: one for each of the query's quantiles."`
 
-	// When Incomplete.
-	Covered float64 `json:"covered"` // the share of the area's cell-seconds that is accounted for
-	Missing []int   `json:"missing"` // stations' ids
+	Covered float64 `json:"covered,omitempty" doc:"When incomplete: the share of the area's cell-seconds that is accounted for."`
+	Missing []int   `json:"missing,omitempty" doc:"When incomplete: the ids of the stations whose data is out of reach."`
 
-	// When Gap.
-	FirstEndMS int64  `json:"first_end_ms"`
-	Reason     string `json:"reason"`
+	FirstEndMS int64  `json:"first_end_ms,omitempty" doc:"When a gap: the end of its first window. start_ms and end_ms are those of its last."`
+	Reason     string `json:"reason,omitempty" doc:"When a gap: why."`
+}
+
+// MarshalJSON writes the fields that the answer's status has, also where they are zero.
+func (a Answer) MarshalJSON() ([]byte, error) {
+	type plain Answer
+	full := struct {
+		plain
+		Error   *float64 `json:"error,omitempty"`
+		Count   *uint64  `json:"count,omitempty"`
+		Covered *float64 `json:"covered,omitempty"`
+		Missing []int    `json:"missing,omitzero"`
+	}{plain: plain(a)}
+	switch a.Status {
+	case OK:
+		full.Error, full.Count = &a.Error, &a.Count
+	case Empty:
+		full.Count = &a.Count
+	case Incomplete:
+		full.Covered, full.Missing = &a.Covered, append([]int{}, a.Missing...)
+	}
+	return json.Marshal(full)
 }
 
 // Area identifies the area that an answer is about.

@@ -1,9 +1,26 @@
 package client
 
 import (
+	"bufio"
+	"bytes"
 	"context"
+	"encoding/json"
 	"errors"
+	"fmt"
+	"io"
+	"net/http"
 	"time"
+)
+
+// StartHeader, on a stream of answers, is the Last-Event-ID with which to resume before any event has come.
+const StartHeader = "Gridline-Start"
+
+const (
+	usualSilence = 200 * time.Millisecond
+	maxSilence   = 10 * time.Second
+	retryPause   = 100 * time.Millisecond // after every gateway has been tried
+	// A query that has been silent for longer than the longest refresh and patience was deleted.
+	forgetAfterMS = 3 * 3600 * 1000
 )
 
 // WatchOptions choose the answers of a Subscription.
@@ -11,22 +28,224 @@ type WatchOptions struct {
 	Queries []string // none means all of them, later ones too
 	AfterMS int64    // start with the windows that end after this time; 0 starts with the next to be answered
 
-	// Silence is how long a gateway may say nothing before the next is tried. The default is 200 ms.
+	// Silence is how long a gateway may say nothing before another is tried. The default is 200 ms. It should be
+	// well above the round trip; if it is not, it doubles until the subscription holds.
 	Silence time.Duration
-	// Moved, if set, is told each time that the subscription has to leave a gateway, and why.
+	// Moved, if set, is told each time that the subscription leaves a gateway or fails to reach one, and why.
 	Moved func(from string, why error)
 }
 
+// A WatchRequest is the body of POST /v1/answers, which has room for many queries and a time for each.
+type WatchRequest struct {
+	Queries     []string         `json:"queries,omitempty" maxItems:"1000000" doc:"None means all of them, later ones too."`
+	AfterMS     *int64           `json:"after_ms,omitempty" doc:"Start with the windows that end after this time."`
+	LastEventID string           `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19})?$"`
+	AfterMSOf   map[string]int64 `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
+	KeepAliveMS int              `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
+}
+
 // A Subscription yields every window of its queries once and in order, whichever gateways fail.
-type Subscription struct{}
+// Only Close may be called while Next is under way.
+type Subscription struct {
+	client  *Client
+	options WatchOptions
+	ctx     context.Context
+	cancel  context.CancelFunc
+
+	at      int // the gateway in use
+	link    *link
+	silence time.Duration
+
+	lastID []byte
+	parser parser // also remembers where each query is
+}
 
 // Watch subscribes to answers, and returns once a gateway has accepted. The subscription lasts until ctx ends.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) (*Subscription, error) {
-	return nil, errors.ErrUnsupported
+	if o.Silence == 0 {
+		o.Silence = usualSilence
+	}
+	if len(c.options.API) == 1 {
+		o.Silence = max(o.Silence, maxSilence) // there is nowhere better to go
+	}
+	s := &Subscription{client: c, options: o, silence: o.Silence}
+	s.ctx, s.cancel = context.WithCancel(ctx)
+	err := c.anyGateway(ctx, func(api string) error { return s.connect(api, c.options.Timeout) })
+	if err != nil {
+		s.cancel()
+		return nil, err
+	}
+	return s, nil
 }
 
-// Next waits for the next answer, which the caller may keep. It returns io.EOF when all the queries named have been deleted.
-func (s *Subscription) Next() (Answer, error) { return Answer{}, errors.ErrUnsupported }
+// Next waits for the next answer, which the caller may keep. It goes on trying gateways
+// for as long as none serves. It returns io.EOF when all the queries named have been deleted.
+func (s *Subscription) Next() (Answer, error) {
+	for {
+		if s.link == nil {
+			if err := s.reconnect(); err != nil {
+				return Answer{}, err
+			}
+		}
+		var a Answer
+		switch fresh, err := s.read(&a); {
+		case err != nil:
+			s.leave(err)
+		case fresh:
+			return a, nil
+		}
+	}
+}
 
 // Close ends the subscription.
-func (s *Subscription) Close() {}
+func (s *Subscription) Close() { s.cancel() }
+
+// read takes one line of the stream. A gateway writes an event as its id and then one line of data.
+func (s *Subscription) read(a *Answer) (fresh bool, err error) {
+	line, err := s.link.line()
+	if err != nil {
+		return false, err
+	}
+	if id, ok := bytes.CutPrefix(line, []byte("id: ")); ok {
+		s.link.id = append(s.link.id[:0], id...)
+	} else if data, ok := bytes.CutPrefix(line, []byte("data: ")); ok {
+		q, err := s.parser.parse(data, a)
+		if err != nil {
+			return false, err
+		}
+		s.lastID = append(s.lastID[:0], s.link.id...)
+		fresh, q.lastEndMS = a.EndMS > q.lastEndMS, max(q.lastEndMS, a.EndMS)
+	}
+	return fresh, nil
+}
+
+func (s *Subscription) leave(why error) {
+	s.link.close()
+	switch {
+	case time.Since(s.link.opened) > 20*s.silence:
+		s.silence = s.options.Silence
+	case errors.Is(why, errSilent):
+		s.silence = max(s.options.Silence, min(2*s.silence, maxSilence))
+	default:
+		// Move on at once from the first failure, but do not spin among gateways that all accept and then fail.
+		if s.link.resumed && time.Since(s.link.opened) < retryPause {
+			s.pause()
+		}
+	}
+	s.link = nil
+	s.moved(why)
+}
+
+func (s *Subscription) moved(why error) {
+	if s.options.Moved != nil && s.ctx.Err() == nil {
+		s.options.Moved(s.client.options.API[s.at], why)
+	}
+}
+
+func (s *Subscription) pause() {
+	select {
+	case <-time.After(retryPause):
+	case <-s.ctx.Done():
+	}
+}
+
+// reconnect goes round the gateways, and gives each more time on each round.
+func (s *Subscription) reconnect() error {
+	gateways := s.client.options.API
+	limit := 2*s.silence + time.Duration(len(s.parser.queries))*10*time.Microsecond
+	for tries := 1; s.ctx.Err() == nil; tries++ {
+		s.at = (s.at + 1) % len(gateways)
+		err := s.connect(gateways[s.at], limit)
+		if StatusOf(err) == http.StatusNotFound {
+			return io.EOF
+		}
+		if final(err) {
+			return err
+		}
+		if s.moved(err); tries%len(gateways) == 0 {
+			s.pause()
+			limit = min(2*limit, s.client.options.Timeout)
+		}
+	}
+	return s.ctx.Err()
+}
+
+// request says where to start. Each query's own place makes a resumption exact, and as
+// cheap as can be: a query that is minutes behind makes the gateway repeat no other's answers.
+func (s *Subscription) request() ([]byte, error) {
+	r := WatchRequest{
+		Queries:     s.options.Queries,
+		LastEventID: string(s.lastID),
+		AfterMSOf:   make(map[string]int64, len(s.parser.queries)),
+		KeepAliveMS: int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
+	}
+	if s.options.AfterMS != 0 {
+		r.AfterMS = &s.options.AfterMS
+	}
+	for _, q := range s.parser.queries {
+		r.AfterMSOf[q.id] = q.lastEndMS
+	}
+	return json.Marshal(r)
+}
+
+func (s *Subscription) connect(api string, limit time.Duration) error {
+	body, err := s.request()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithCancelCause(s.ctx)
+	l := &link{ctx: ctx, cancel: cancel, silence: s.silence, resumed: len(s.lastID) > 0}
+	l.watchdog = time.AfterFunc(limit, func() { cancel(errSilent) })
+	reply, err := s.client.request(ctx, http.MethodPost, api+"/v1/answers", body)
+	if l.watchdog.Stop(); err != nil {
+		cancel(nil)
+		return err
+	}
+	l.body, l.lines, l.opened = reply, bufio.NewReaderSize(l, 256<<10), time.Now()
+	s.link = l
+	s.lastID = append(s.lastID[:0], reply.header.Get(StartHeader)...)
+	for s.client.options.API[s.at] != api {
+		s.at = (s.at + 1) % len(s.client.options.API)
+	}
+	return nil
+}
+
+var errSilent = errors.New("the gateway fell silent")
+
+// A link is one connection's stream of events.
+type link struct {
+	ctx      context.Context
+	cancel   context.CancelCauseFunc
+	body     io.ReadCloser
+	lines    *bufio.Reader
+	id       []byte // of the event being read
+	opened   time.Time
+	resumed  bool
+	silence  time.Duration
+	watchdog *time.Timer
+}
+
+// Read counts only the time spent waiting for the gateway as silence, not the time that the caller takes over its answers.
+func (l *link) Read(p []byte) (int, error) {
+	l.watchdog.Reset(l.silence)
+	n, err := l.body.Read(p)
+	l.watchdog.Stop()
+	if err != nil && l.ctx.Err() != nil {
+		err = context.Cause(l.ctx)
+	}
+	return n, err
+}
+
+// line returns a whole line without its end. It is valid until the next call.
+func (l *link) line() ([]byte, error) {
+	line, err := l.lines.ReadSlice('\n')
+	if err != nil {
+		return nil, fmt.Errorf("reading answers: %w", err)
+	}
+	return line[:len(line)-1], nil
+}
+
+func (l *link) close() {
+	l.cancel(nil)
+	l.body.Close()
+}

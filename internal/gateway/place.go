@@ -17,6 +17,7 @@ const (
 	held          // a merger has said incomplete, and a better answer may still come
 
 	// Subscribers can read a window that is in any of these states.
+	forgotten // from before the gateway began, and too old to recall
 	gap
 	incomplete
 	ok
@@ -24,7 +25,7 @@ const (
 	withheld
 )
 
-func (s state) settled() bool { return s >= gap }
+func (s state) settled() bool { return s >= forgotten }
 func (s state) whole() bool   { return s >= ok }
 
 // A place is one window's bytes in a ring. Five minutes of 100,000 queries are 30 million

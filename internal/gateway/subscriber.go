@@ -226,7 +226,7 @@ func (s *Subscriber) read(c *cursor, e *Event) {
 	}
 	t.read(c.next, e)
 	c.next += t.step()
-	for e.Gap != "" && c.next <= t.newest && t.place(c.next).state() == gap {
+	for e.Gap != "" && c.next <= t.newest && t.place(c.next).state() == t.place(e.GapFrom).state() {
 		e.Answer.End = c.next
 		c.next += t.step()
 	}

@@ -124,10 +124,10 @@ func (t *track) hold(now node.Now, from voice, a *answer.Answer) {
 		p.hold(now.Mono, from)
 	case was == held:
 		p.second(from)
-	case was == gap:
+	case was < incomplete:
 		p[0] = byte(incomplete)
 	}
-	if was == unheard || was == gap || a.Covered > p.fraction() {
+	if was != held && was != incomplete || a.Covered > p.fraction() {
 		p.putIncomplete(a.Covered, t.listOf(a))
 	}
 }
@@ -181,6 +181,8 @@ func (t *track) read(end reading.Second, e *Event) {
 		a.Status = answer.Withheld
 	case incomplete:
 		a.Status, a.Covered, a.Missing = answer.Incomplete, p.fraction(), t.lists[p.list()].stations
+	case forgotten:
+		e.Gap, e.GapFrom = Forgotten, end
 	default:
 		e.Gap, e.GapFrom = Unanswered, end
 	}

@@ -1,0 +1,171 @@
+package client
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"maps"
+	"strconv"
+)
+
+// A parser reads answers. Nearly all are ok, and laid out as their query's last one was, so it
+// checks them against that layout and reads only the numbers. Anything else goes to encoding/json.
+type parser struct {
+	queries map[string]*seenQuery
+	values  []Value // the rest of the block from which answers' values are cut
+	prune   int     // the number of queries at which to look for deleted ones
+}
+
+// A seenQuery is what stays the same from one of a query's answers to the next.
+type seenQuery struct {
+	id        string
+	lastEndMS int64
+
+	middle  []byte // the JSON from the area to the bound, if known
+	area    Area
+	epsilon float64
+}
+
+func (p *parser) parse(data []byte, a *Answer) (*seenQuery, error) {
+	if q := p.parseUsual(data, a); q != nil {
+		return q, nil
+	}
+	var parsed Answer // apart from a, which can then stay on the caller's stack
+	if err := json.Unmarshal(data, &parsed); err != nil {
+		return nil, fmt.Errorf("reading an answer: %w", err)
+	}
+	*a = parsed
+	q := p.queries[a.Query]
+	if q == nil {
+		q = p.add(a)
+	}
+	if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(`,"error":`)); 0 < from && from < to {
+		q.learn(data[from:to])
+	}
+	return q, nil
+}
+
+// learn keeps the middle of an answer, if it holds the area and the bound and nothing else.
+func (q *seenQuery) learn(middle []byte) {
+	var fields struct {
+		Area    Area    `json:"area"`
+		Epsilon float64 `json:"epsilon"`
+	}
+	decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%s}", middle[1:])))
+	decoder.DisallowUnknownFields()
+	if decoder.Decode(&fields) == nil && decoder.InputOffset() == int64(len(middle)+1) {
+		q.middle, q.area, q.epsilon = bytes.Clone(middle), fields.Area, fields.Epsilon
+	}
+}
+
+func (p *parser) add(a *Answer) *seenQuery {
+	if p.queries == nil {
+		p.queries = map[string]*seenQuery{}
+	}
+	if len(p.queries) >= p.prune {
+		maps.DeleteFunc(p.queries, func(_ string, q *seenQuery) bool { return q.lastEndMS < a.EndMS-forgetAfterMS })
+		p.prune = 2*len(p.queries) + 1024
+	}
+	q := &seenQuery{id: a.Query}
+	p.queries[q.id] = q
+	return q
+}
+
+// parseUsual returns nil unless data is an ok answer in the usual layout.
+func (p *parser) parseUsual(data []byte, a *Answer) *seenQuery {
+	s := scanner{rest: data}
+	q := p.queries[string(s.skip(`{"query":"`).name())]
+	if q == nil || q.middle == nil {
+		return nil
+	}
+	*a = Answer{Query: q.id, Status: OK, Area: q.area, Epsilon: q.epsilon}
+	a.StartMS = int64(s.skip(`","status":"ok","start_ms":`).whole())
+	a.EndMS = int64(s.skip(`,"end_ms":`).whole())
+	var same bool
+	if s.rest, same = bytes.CutPrefix(s.rest, q.middle); !same {
+		return nil
+	}
+	a.Error = s.skip(`,"error":`).number()
+	a.Count = s.skip(`,"count":`).whole()
+	if cap(p.values) < 16 {
+		p.values = make([]Value, 0, 512)
+	}
+	values := p.values
+	for s.skip(`,"values":[`); !s.bad; s.skip(",") {
+		values = append(values, Value{
+			Quantile: s.skip(`{"quantile":`).number(),
+			SpeedMPS: s.skip(`,"speed_mps":`).number(),
+			LowMPS:   s.skip(`,"low_mps":`).number(),
+			HighMPS:  s.skip(`,"high_mps":`).number(),
+		})
+		if s.skip("}"); !s.bad && string(s.rest) == "]}" {
+			a.Values, p.values = values[:len(values):len(values)], values[len(values):]
+			return q
+		}
+	}
+	return nil
+}
+
+// A scanner reads text of a known form. It turns bad, and stays so, at the first surprise.
+type scanner struct {
+	rest []byte
+	bad  bool
+}
+
+func (s *scanner) skip(text string) *scanner {
+	if len(s.rest) >= len(text) && string(s.rest[:len(text)]) == text {
+		s.rest = s.rest[len(text):]
+	} else {
+		s.bad = true
+	}
+	return s
+}
+
+// name reads up to the end of a string that has no escapes.
+func (s *scanner) name() []byte {
+	i := 0
+	for i < len(s.rest) && s.rest[i] != '"' && s.rest[i] != '\\' {
+		i++
+	}
+	name := s.rest[:i]
+	s.rest = s.rest[i:]
+	return name
+}
+
+// digits reads up to 15 digits, which a float64 holds exactly.
+func (s *scanner) digits() (value uint64, n int) {
+	for ; n < len(s.rest) && n < 15 && s.rest[n]-'0' <= 9; n++ {
+		value = 10*value + uint64(s.rest[n]-'0')
+	}
+	s.rest, s.bad = s.rest[n:], s.bad || n == 0
+	return value, n
+}
+
+func (s *scanner) whole() uint64 {
+	value, _ := s.digits()
+	return value
+}
+
+var powersOfTen = [...]uint64{1, 10, 100, 1e3, 1e4, 1e5, 1e6}
+
+func (s *scanner) number() float64 {
+	text := s.rest
+	value, n := s.digits()
+	var fraction uint64
+	var places int
+	if len(s.rest) > 0 && s.rest[0] == '.' {
+		fraction, places = s.skip(".").digits()
+	}
+	end := 0
+	for end < len(s.rest) && s.rest[end] != ',' && s.rest[end] != '}' {
+		end++
+	}
+	// Both numbers are exact, so their quotient is rounded once, as a parser would round it.
+	if end == 0 && n <= 6 && places <= 6 {
+		return float64(value*powersOfTen[places]+fraction) / float64(powersOfTen[places])
+	}
+	s.rest = s.rest[end:]
+	f, err := strconv.ParseFloat(string(text[:len(text)-len(s.rest)]), 64)
+	s.bad = s.bad || err != nil
+	return f
+}

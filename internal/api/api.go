@@ -1,0 +1,206 @@
+// Package api is the public HTTP API, which every gateway serves.
+//
+// It is a shell around two things. Answers come from the gateway's logic, and need no coordinator:
+// streams go on when all of them are down. Whatever must be durable goes to the leading
+// coordinator, and is acknowledged only when the leader has acknowledged it.
+//
+// A gateway's view trails the leader by some milliseconds. So before it says that a query does not
+// exist, or lists them all, it asks the leader for its revision and waits for the view to reach
+// it. A client therefore reads its own writes, whichever gateways it uses.
+//
+// The types of requests and replies are those of package client. The OpenAPI document is made from them.
+package api
+
+import (
+	"context"
+	"errors"
+	"log/slog"
+	"net/http"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/view"
+)
+
+// catchUpTimeout covers a change of leader.
+const catchUpTimeout = 4 * time.Second
+
+// A Host is the process that a gateway runs in.
+type Host interface {
+	node.Env
+	// Do calls f as it would a method of the logic, unless the node has stopped.
+	Do(f func(node.Now))
+}
+
+// Options are a gateway's own settings.
+type Options struct {
+	Name string
+	Log  *slog.Logger
+}
+
+// A Server is a gateway's logic together with its API. It is a node.Role.
+type Server struct {
+	*gateway.Gateway
+	Control *control.Client
+
+	options Options
+	host    Host
+	mux     *http.ServeMux
+	huma    huma.API
+	methods map[string][]string // by path
+	asking  chan struct{}       // has an element for each one-off question under way
+
+	changed chan struct{} // closed and replaced, within the logic, when the view changes
+}
+
+// New makes a gateway and its API.
+func New(host Host, o Options) *Server {
+	s := &Server{
+		Gateway: gateway.New(host), Control: control.NewClient(),
+		options: o, host: host, mux: http.NewServeMux(), methods: map[string][]string{},
+		asking: make(chan struct{}, maxQuestions), changed: make(chan struct{}),
+	}
+	config := huma.DefaultConfig("Gridline", "1")
+	config.Info.Description = "Standing percentile queries over live vehicle speeds, with guaranteed bounds."
+	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
+	config.Transformers = []huma.Transformer{tidyProblem}
+	s.huma = humago.New(s.mux, config)
+	s.registerQueries()
+	s.registerAnswers()
+	s.registerCluster()
+	s.refuseTheRest()
+	return s
+}
+
+// Mount serves the API and its OpenAPI document on mux.
+func (s *Server) Mount(mux *http.ServeMux) {
+	for _, pattern := range []string{"/v1/", "/openapi.json", "/openapi.yaml"} {
+		mux.Handle(pattern, s)
+	}
+}
+
+func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	// curl calls every body a form unless told otherwise. A page of another site can
+	// POST a form, but cannot PUT one, so only a PUT is given the benefit of the doubt.
+	if r.Method == http.MethodPut {
+		r.Header.Set("Content-Type", "application/json")
+	}
+	s.mux.ServeHTTP(w, r)
+}
+
+// OpenAPI returns the document that describes the API.
+func (s *Server) OpenAPI() *huma.OpenAPI { return s.huma.OpenAPI() }
+
+// See passes a change of the view to all who follow it.
+func (s *Server) See(now node.Now, v *view.View, u *view.Update) {
+	s.Gateway.See(now, v, u)
+	s.Control.See(v, u)
+	close(s.changed)
+	s.changed = make(chan struct{})
+}
+
+// A Right is what a caller must be allowed in order to use an operation.
+type Right string
+
+const (
+	Read       Right = "read"       // answers, queries, and the state of the cluster
+	Manage     Right = "manage"     // queries and alert rules
+	Administer Right = "administer" // nodes and groups
+)
+
+// An operation is one method on one path.
+type operation struct {
+	route    string // such as "GET /v1/queries"
+	right    Right
+	id       string
+	summary  string
+	details  string
+	refusals []int // besides those that any operation can give
+	maxBody  int64
+	replies  map[string]*huma.Response // those that the handler's type does not show
+}
+
+// register is the only way by which an operation is served.
+func register[I, O any](s *Server, o operation, handler func(context.Context, *I) (*O, error)) {
+	method, path, _ := strings.Cut(o.route, " ")
+	s.methods[path] = append(s.methods[path], method)
+	refusals := append(o.refusals, http.StatusServiceUnavailable)
+	if o.maxBody > 0 {
+		refusals = append(refusals, http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType)
+	}
+	huma.Register(s.huma, huma.Operation{
+		Method: method, Path: path, OperationID: o.id, Summary: o.summary, Description: o.details,
+		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
+		Extensions: map[string]any{"x-right": o.right},
+	}, func(ctx context.Context, in *I) (*O, error) {
+		out, err := handler(ctx, in)
+		return out, asProblem(err)
+	})
+}
+
+// A reply has only a body.
+type reply[T any] struct{ Body T }
+
+var errStopping = errors.New("this gateway is stopping")
+
+// do calls f within the logic, and returns its error.
+func (s *Server) do(f func(node.Now) error) error {
+	err := errStopping
+	s.host.Do(func(now node.Now) { err = f(now) })
+	return err
+}
+
+// inspect returns what f finds within the logic.
+func inspect[T any](s *Server, f func(node.Now) T) (found T, err error) {
+	err = s.do(func(now node.Now) error { found = f(now); return nil })
+	return found, err
+}
+
+// catchUp waits until the view shows every change that has been acknowledged, through any gateway.
+func (s *Server) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	revision, err := s.Control.Revision(ctx)
+	for err == nil {
+		var changed chan struct{}
+		changed, err = inspect(s, func(node.Now) chan struct{} {
+			if s.View().Revision >= revision {
+				return nil
+			}
+			return s.changed
+		})
+		if changed == nil {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			err = errors.New("this gateway has not heard the newest changes from the coordinators")
+		}
+	}
+	return err
+}
+
+// KeepTime runs until the gateway knows the cluster's time. One that starts while
+// every merger is down can learn it only from the leader, and needs it to give gaps.
+func (s *Server) KeepTime(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		if s.do(s.Ready) == nil {
+			return
+		}
+		if status, err := s.leaderStatus(ctx); err == nil {
+			s.host.Do(func(now node.Now) { s.Tell(now, status.TimeMS) })
+		}
+	}
+}

@@ -1,0 +1,99 @@
+package api
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
+)
+
+const (
+	// maxQuestions bounds the one-off questions under way at a gateway, as each makes mergers fetch history.
+	maxQuestions      = 16
+	questionPatienceS = 30.0
+	// lateAnswer is how long after its patience a question has surely had an answer or a gap, if this gateway was told of it.
+	lateAnswer = 15 * time.Second
+)
+
+// ask makes a query with a single window, waits for its answer, and deletes it.
+func (s *Server) ask(ctx context.Context, in *struct{ Body client.Question }) (*reply[client.Answer], error) {
+	q, err := s.compileQuestion(in.Body)
+	if err != nil {
+		return nil, err
+	}
+	select {
+	case s.asking <- struct{}{}:
+	default:
+		return nil, huma.Error429TooManyRequests("this gateway is answering as many one-off questions as it can; ask again shortly")
+	}
+	defer func() { go s.withdraw(context.WithoutCancel(ctx), q.ID) }()
+	f, err := s.follow(gateway.Subscription{Queries: []string{q.ID}})
+	if err != nil {
+		return nil, err
+	}
+	defer f.close()
+	if _, err := s.Control.PutQuery(ctx, &q); err != nil {
+		return nil, err
+	}
+	timeout := time.After(time.Duration(q.Patience)*time.Millisecond + lateAnswer)
+	for {
+		select {
+		case <-f.wake:
+		case <-timeout:
+			return nil, errors.New("the question was not answered in time")
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if events, err := f.read(); err != nil {
+			return nil, err
+		} else if len(events) > 0 {
+			return &reply[client.Answer]{answerOf(&events[0])}, nil
+		}
+	}
+}
+
+// withdraw deletes a question. If it cannot, the leader does so in time.
+func (s *Server) withdraw(ctx context.Context, id string) {
+	_ = s.Control.DeleteQuery(ctx, id)
+	<-s.asking
+}
+
+func (s *Server) compileQuestion(question client.Question) (q view.Query, err error) {
+	c, err := s.city()
+	if err != nil {
+		return q, err
+	}
+	if question.PatienceS == nil {
+		question.PatienceS = new(questionPatienceS)
+	}
+	q, err = compile("ask-"+rand.Text(), client.Query{
+		Area: question.Area, WidthM: question.WidthM, Quantiles: question.Quantiles, WindowS: question.WindowS, RefreshS: 1,
+		Epsilon: question.Epsilon, PatienceS: question.PatienceS, MinSpeedMPS: question.MinSpeedMPS, MinCount: question.MinCount,
+	}, "body.area", c)
+	if err != nil {
+		return q, err
+	}
+	var millis int64
+	if err := s.do(func(now node.Now) error { millis = s.Millis(now); return s.Ready(now) }); err != nil {
+		return q, err
+	}
+	q.Once, q.FirstEnd = true, reading.SecondOf(question.EndMS)
+	if question.EndMS == 0 {
+		q.FirstEnd = reading.SecondOf(millis - int64(c.GraceMS))
+	}
+	switch present := reading.SecondOf(millis); {
+	case q.FirstEnd > present+2:
+		return q, invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)
+	case question.EndMS != 0 && q.FirstEnd-reading.Second(q.Window) < present-reading.Second(c.RetentionS):
+		return q, invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", c.RetentionS)
+	}
+	return q, nil
+}
