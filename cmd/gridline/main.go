@@ -21,7 +21,8 @@ type commands struct {
 	// Measuring and testing.
 
 	// Single nodes.
-	Station stationCommand `cmd:"" group:"Single nodes" help:"Run one station."`
+	Station     stationCommand     `cmd:"" group:"Single nodes" help:"Run one station."`
+	Coordinator coordinatorCommand `cmd:"" group:"Single nodes" help:"Run one coordinator."`
 }
 
 func main() {

@@ -20,7 +20,7 @@ const (
 	Patience = 20 * time.Second
 
 	firstTry      = 2 * time.Second // a paused leader never answers; later tries wait longer, for a slow one
-	pause         = 50 * time.Millisecond
+	pause         = 25 * time.Millisecond
 	maxReplyBytes = 256 << 20
 )
 
@@ -66,14 +66,14 @@ func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
 	defer cancel()
 	for start := time.Now(); ; {
 		url := c.guess()
-		reply, hint, err := c.try(ctx, url, body, firstTry+time.Since(start)/2)
+		reply, err := c.try(ctx, url, body, firstTry+time.Since(start)/2)
 		if err == nil && reply.Failure != nil {
 			return reply, reply.Failure
 		}
 		if err == nil {
 			return reply, nil
 		}
-		c.moveOn(url, hint)
+		c.moveOn(url)
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
@@ -82,32 +82,31 @@ func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
 	}
 }
 
-// try asks one coordinator. With an error may come the URL of a better one.
-func (c *Client) try(ctx context.Context, url string, body []byte, limit time.Duration) (reply *Reply, hint string, err error) {
+// try asks one coordinator.
+func (c *Client) try(ctx context.Context, url string, body []byte, limit time.Duration) (*Reply, error) {
 	if url == "" {
-		return nil, "", fmt.Errorf("no coordinator is known")
+		return nil, fmt.Errorf("no coordinator is known")
 	}
 	ctx, cancel := context.WithTimeout(ctx, limit)
 	defer cancel()
 	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+Path, bytes.NewReader(body))
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/cbor")
 	response, err := c.HTTP.Do(request)
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	defer response.Body.Close()
 	text, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
 	if err != nil {
-		return nil, "", err
+		return nil, err
 	}
 	if response.StatusCode != http.StatusOK {
-		return nil, response.Header.Get(LeaderHeader), fmt.Errorf("%s: %.200s", url, bytes.TrimSpace(text))
+		return nil, fmt.Errorf("%s: %.200s", url, bytes.TrimSpace(text))
 	}
-	reply, err = Decode[Reply](text)
-	return reply, "", err
+	return Decode[Reply](text)
 }
 
 func (c *Client) guess() string {
@@ -120,14 +119,10 @@ func (c *Client) guess() string {
 }
 
 // moveOn gives up on a coordinator, unless another call already has.
-func (c *Client) moveOn(failed, hint string) {
+func (c *Client) moveOn(failed string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	switch {
-	case c.leader != failed:
-	case hint != "" && hint != failed:
-		c.leader = hint
-	case len(c.urls) > 0:
+	if c.leader == failed && len(c.urls) > 0 {
 		c.leader = c.urls[(slices.Index(c.urls, failed)+1)%len(c.urls)]
 	}
 }

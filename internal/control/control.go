@@ -22,8 +22,6 @@ import (
 const (
 	// Path is where a coordinator serves the API.
 	Path = "/control/v1"
-	// LeaderHeader gives the leader's URL, if it is known, with a refusal by another coordinator.
-	LeaderHeader = "Gridline-Leader"
 	// MaxRequestBytes bounds a request's body.
 	MaxRequestBytes = 32 << 20
 	// MaxRowBytes bounds one encoded query or record.

@@ -19,6 +19,7 @@ type Report struct {
 	Cluster  string     `cbor:",omitempty"` // the id of the cluster that the node's disk belongs to, if any
 	Revision int64      // of the node's view
 	Clock    int64      // Unix milliseconds
+	City     uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
 	Station *StationLoad `cbor:",omitempty"`
 	Merger  *MergerLoad  `cbor:",omitempty"`

@@ -18,7 +18,7 @@ import (
 // Version changes only when old and new nodes can no longer talk.
 const Version = 1
 
-// A Message is a pointer to one of this package's registered structs.
+// A Message is a pointer to one of this package's registered structs. Encoded can be sent as one too.
 type Message any
 
 // ErrUnknownKind marks a message from a newer version.
@@ -43,8 +43,22 @@ var (
 	decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
 )
 
+// Encoded is a message in its encoded form, for sending to many. It arrives as the message itself.
+type Encoded []byte
+
+// EncodeOnce does the work of Encode beforehand.
+func EncodeOnce(m Message) Encoded {
+	var buf bytes.Buffer
+	Encode(&buf, m)
+	return buf.Bytes()
+}
+
 // Encode appends m to buf.
 func Encode(buf *bytes.Buffer, m Message) {
+	if encoded, ok := m.(Encoded); ok {
+		buf.Write(encoded)
+		return
+	}
 	kind, ok := kindOf[reflect.TypeOf(m)]
 	if !ok {
 		panic(fmt.Sprintf("wire: %T is not a message", m))

@@ -1,0 +1,53 @@
+package coordinator
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// A clock is the cluster's time: the median of the living nodes' wall clocks, the leader's among them.
+type clock struct {
+	offset  int64 // to the leader's monotonic clock, in milliseconds
+	vouched bool
+	tried   time.Duration
+}
+
+// set takes the median. It is vouched for once most of at least three clocks are within a second of it.
+func (c *clock) set(now node.Now, r *roster) {
+	offsets := make([]int64, 0, len(r.order))
+	for _, m := range r.order {
+		if m.alive(now) {
+			offsets = append(offsets, m.offset)
+		}
+	}
+	if len(offsets) == 0 {
+		return
+	}
+	slices.Sort(offsets)
+	median, agreed := offsets[len(offsets)/2], 0
+	for _, offset := range offsets {
+		if median-1000 <= offset && offset <= median+1000 {
+			agreed++
+		}
+	}
+	// A time that was vouched for runs on by the monotonic clock, rather than follow the last few nodes that are heard.
+	if sound := len(offsets) >= 3 && 2*agreed > len(offsets); sound || !c.vouched {
+		c.offset, c.vouched = median, sound
+	}
+}
+
+// known reports whether the time can be used. A new leader waits for other nodes' clocks, but not for ever.
+func (c *clock) known(now node.Now, r *roster, began time.Duration) bool {
+	if !c.vouched && now.Mono >= c.tried+20*time.Millisecond {
+		c.tried = now.Mono
+		c.set(now, r)
+	}
+	return c.vouched || now.Mono-began > 2*silenceLimit
+}
+
+func (c *clock) millis(now node.Now) int64 { return now.Mono.Milliseconds() + c.offset }
+
+func (c *clock) second(now node.Now) reading.Second { return reading.SecondOf(c.millis(now)) }

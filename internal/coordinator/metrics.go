@@ -1,0 +1,75 @@
+package coordinator
+
+import (
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/process"
+)
+
+// gauges are read from the leader. All are 0 on another coordinator.
+var gauges = []struct {
+	*prometheus.Desc
+	read func(now node.Now, l *leader) int
+}{
+	{gauge("leading", "1 on the leading coordinator."), func(node.Now, *leader) int { return 1 }},
+	{gauge("revision", "Revision of the view."), func(_ node.Now, l *leader) int { return int(l.state.view.Revision) }},
+	{gauge("queries", "Registered queries."), func(_ node.Now, l *leader) int { return len(l.state.view.Queries) }},
+	{gauge("layouts", "Layouts of mergers; 2 during a change."), func(_ node.Now, l *leader) int { return len(l.state.view.Layouts) }},
+	{gauge("waiting_requests", "Requests that wait for a commit."), func(_ node.Now, l *leader) int { return len(l.calls) }},
+	{gauge("planned_cells", "Cells that are lent or thinned."), func(_ node.Now, l *leader) int { return len(l.state.view.Plan) }},
+	{gauge("unrelieved_stations", "Overloaded stations for which no capacity was found."), func(_ node.Now, l *leader) int { return l.planner.Unrelieved() }},
+	{gauge("silent_nodes", "Nodes that do not report."), func(now node.Now, l *leader) (n int) {
+		for _, m := range l.roster.order {
+			if now.Mono-m.heard > silenceLimit {
+				n++
+			}
+		}
+		return n
+	}},
+	{gauge("short_groups", "Groups with a member missing or behind."), func(now node.Now, l *leader) (n int) {
+		for id, g := range l.state.view.Groups {
+			if len(l.voters(now, id)) < len(g.Members) {
+				n++
+			}
+		}
+		return n
+	}},
+	{gauge("leaderless_groups", "Groups that no member says it leads."), func(now node.Now, l *leader) (n int) {
+		for id := range l.state.view.Groups {
+			if _, said := l.groupLeader(now, id); said == nil {
+				n++
+			}
+		}
+		return n
+	}},
+}
+
+func gauge(name, help string) *prometheus.Desc {
+	return prometheus.NewDesc("gridline_coordinator_"+name, help, nil, nil)
+}
+
+type metrics struct {
+	process     *process.Process
+	coordinator *Coordinator
+}
+
+func (metrics) Describe(out chan<- *prometheus.Desc) {
+	for _, g := range gauges {
+		out <- g.Desc
+	}
+}
+
+func (m metrics) Collect(out chan<- prometheus.Metric) {
+	values := make([]int, len(gauges))
+	m.process.Do(func(now node.Now) {
+		for i, g := range gauges {
+			if l := m.coordinator.leader; l != nil {
+				values[i] = g.read(now, l)
+			}
+		}
+	})
+	for i, g := range gauges {
+		out <- prometheus.MustNewConstMetric(g.Desc, prometheus.GaugeValue, float64(values[i]))
+	}
+}

@@ -1,0 +1,202 @@
+package coordinator
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/etcd"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/view"
+)
+
+// Each row of a view is one row of the store. Its key is "topic/id", and its value is the revision
+// that wrote it and then its CBOR. A removed row stays for a while as a revision alone, so that
+// a new leader can tell any node what it has missed without sending it the whole view.
+
+// A topic is a table of the view, or the part of one that has its own audience.
+type topic uint8
+
+const (
+	nodeTopic topic = iota
+	groupTopic
+	planTopic
+	tokenTopic
+	layoutTopic
+	clusterTopic // a founding is written in this order, and counts only once its last row is
+	queryTopic
+	recordTopic
+	topics
+)
+
+var topicNames = [topics]string{"node", "group", "plan", "token", "layout", "cluster", "query", "record"}
+
+const tokenPrefix = "token/"
+
+// A table moves one topic's rows between updates, views and the store.
+type table interface {
+	// each calls f with every row of u in order of id, with nil for one that is dropped.
+	each(u *view.Update, f func(id string, value any))
+	// decode adds a stored row to u.
+	decode(u *view.Update, id string, value []byte) error
+	// copy adds to u the row as it is in v, or drops it if v has none.
+	copy(u *view.Update, v *view.View, id string)
+}
+
+var tables = [topics]table{
+	nodeTopic: keyed[string, view.Node]{
+		func(u *view.Update) *view.Changes[string, view.Node] { return &u.Nodes },
+		func(v *view.View) map[string]view.Node { return v.Nodes }, nil},
+	groupTopic: keyed[city.StationID, view.Group]{
+		func(u *view.Update) *view.Changes[city.StationID, view.Group] { return &u.Groups },
+		func(v *view.View) map[city.StationID]view.Group { return v.Groups }, nil},
+	planTopic: keyed[grid.Cell, view.CellPlan]{
+		func(u *view.Update) *view.Changes[grid.Cell, view.CellPlan] { return &u.Plan },
+		func(v *view.View) map[grid.Cell]view.CellPlan { return v.Plan }, nil},
+	layoutTopic: keyed[int64, view.Layout]{
+		func(u *view.Update) *view.Changes[int64, view.Layout] { return &u.Layouts },
+		func(v *view.View) map[int64]view.Layout { return v.Layouts }, nil},
+	queryTopic: keyed[string, view.Query]{
+		func(u *view.Update) *view.Changes[string, view.Query] { return &u.Queries },
+		func(v *view.View) map[string]view.Query { return v.Queries }, nil},
+	tokenTopic:   records(true),
+	recordTopic:  records(false),
+	clusterTopic: clusterTable{},
+}
+
+func records(tokens bool) table {
+	return keyed[string, []byte]{
+		func(u *view.Update) *view.Changes[string, []byte] { return &u.Records },
+		func(v *view.View) map[string][]byte { return v.Records },
+		func(key string) bool { return strings.HasPrefix(key, tokenPrefix) == tokens }}
+}
+
+type key interface {
+	string | int64 | city.StationID | grid.Cell
+}
+
+type keyed[K key, V any] struct {
+	changes func(*view.Update) *view.Changes[K, V]
+	rows    func(*view.View) map[K]V
+	only    func(K) bool // nil for the whole table
+}
+
+func (t keyed[K, V]) each(u *view.Update, f func(string, any)) {
+	c := t.changes(u)
+	keys := slices.Clone(c.Drop)
+	for k := range c.Put {
+		keys = append(keys, k)
+	}
+	slices.Sort(keys)
+	for _, k := range slices.Compact(keys) {
+		if t.only != nil && !t.only(k) {
+			continue
+		}
+		if value, put := c.Put[k]; put {
+			f(fmt.Sprint(k), value)
+		} else {
+			f(fmt.Sprint(k), nil)
+		}
+	}
+}
+
+func (t keyed[K, V]) decode(u *view.Update, id string, value []byte) error {
+	var row V
+	err := decoding.Unmarshal(value, &row)
+	put(t.changes(u), parseKey[K](id), row)
+	return err
+}
+
+func (t keyed[K, V]) copy(u *view.Update, v *view.View, id string) {
+	c, k := t.changes(u), parseKey[K](id)
+	if row, exists := t.rows(v)[k]; exists {
+		put(c, k, row)
+	} else {
+		c.Drop = append(c.Drop, k)
+	}
+}
+
+func parseKey[K key](id string) (k K) {
+	if text, ok := any(&k).(*string); ok {
+		*text = id
+		return k
+	}
+	n, _ := strconv.ParseInt(id, 10, 64)
+	switch k := any(&k).(type) {
+	case *int64:
+		*k = n
+	case *city.StationID:
+		*k = city.StationID(n)
+	case *grid.Cell:
+		*k = grid.Cell(n)
+	}
+	return k
+}
+
+type clusterTable struct{}
+
+func (clusterTable) each(u *view.Update, f func(string, any)) {
+	if u.Cluster != nil {
+		f("", u.Cluster)
+	}
+}
+
+func (clusterTable) decode(u *view.Update, _ string, value []byte) error {
+	return decoding.Unmarshal(value, &u.Cluster)
+}
+
+func (clusterTable) copy(u *view.Update, v *view.View, _ string) { u.Cluster = &v.Cluster }
+
+// put and drop edit an update. A row that is both dropped and put is put.
+
+func put[K comparable, V any](c *view.Changes[K, V], k K, row V) {
+	if c.Put == nil {
+		c.Put = map[K]V{}
+	}
+	c.Put[k] = row
+}
+
+func drop[K comparable, V any](c *view.Changes[K, V], k K) {
+	delete(c.Put, k)
+	c.Drop = append(c.Drop, k)
+}
+
+// lookUp finds a row as it will be once the changes are applied.
+func lookUp[K comparable, V any](rows map[K]V, c *view.Changes[K, V], k K) (row V, exists bool) {
+	if row, exists = c.Put[k]; exists || slices.Contains(c.Drop, k) {
+		return row, exists
+	}
+	row, exists = rows[k]
+	return row, exists
+}
+
+var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+
+func rowKey(t topic, id string) string { return topicNames[t] + "/" + id }
+
+func encodeRow(key string, revision int64, value any) etcd.Row {
+	row := etcd.Row{Key: key, Value: binary.AppendUvarint(nil, uint64(revision))}
+	if value != nil {
+		encoded, err := cbor.Marshal(value)
+		if err != nil {
+			panic(err) // every type in a view can be encoded
+		}
+		row.Value = append(row.Value, encoded...)
+	}
+	return row
+}
+
+func splitRow(row etcd.Row) (revision int64, value []byte, err error) {
+	r, n := binary.Uvarint(row.Value)
+	if n <= 0 || r > math.MaxInt64 {
+		return 0, nil, errors.New("it has no revision")
+	}
+	return int64(r), row.Value[n:], nil
+}

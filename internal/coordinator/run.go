@@ -1,0 +1,126 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/etcd"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/process"
+)
+
+// Run runs a coordinator in a process until ctx ends or it fails. It closes the backend.
+func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Backend) error {
+	c := New(config, p)
+	p.Ready(c.Ready)
+	p.Mux.Handle("POST "+control.Path, api{p, c})
+	p.Metrics.MustRegister(metrics{p, c})
+
+	ctx, stop := context.WithCancel(ctx)
+	logic := &announced{Logic: c, started: make(chan struct{})}
+	campaigned := make(chan struct{})
+	go func() {
+		defer close(campaigned)
+		select {
+		case <-logic.started:
+			if err := campaign(ctx, p, c, backend); ctx.Err() == nil {
+				p.Fail(err)
+			}
+		case <-ctx.Done():
+		}
+		backend.Close()
+	}()
+	err := p.Run(ctx, logic)
+	stop()
+	<-campaigned
+	return err
+}
+
+// announced says when the process has begun to run its logic, before which Do does nothing.
+type announced struct {
+	node.Logic
+	started chan struct{}
+	running bool
+}
+
+func (a *announced) Advance(now node.Now) time.Duration {
+	if !a.running {
+		a.running = true
+		close(a.started)
+	}
+	return a.Logic.Advance(now)
+}
+
+// campaign serves one term after another.
+func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend etcd.Backend) error {
+	if err := backend.Start(ctx); err != nil {
+		return err
+	}
+	follow := func(leader string) { p.Do(func(now node.Now) { c.Follow(now, leader) }) }
+	for {
+		term, err := backend.Campaign(ctx, follow)
+		if err == nil {
+			err = serveTerm(p, c, term)
+			term.Resign()
+			follow("")
+		}
+		// An embedded member that starts again takes a sound copy from its peers.
+		if ctx.Err() != nil || errors.Is(err, etcd.ErrStopped) || errors.Is(err, etcd.ErrDamaged) || errors.Is(err, errUnreadable) {
+			return err
+		}
+		p.Log.Warn("not leading", "reason", err)
+		time.Sleep(100 * time.Millisecond)
+	}
+}
+
+var errUnreadable = errors.New("cannot use what etcd holds")
+
+func serveTerm(p *process.Process, c *Coordinator, term *etcd.Term) error {
+	rows, err := term.Load()
+	if err != nil {
+		return err
+	}
+	state, err := Load(rows)
+	if err != nil {
+		return errors.Join(errUnreadable, err)
+	}
+	p.Do(func(now node.Now) { c.Lead(now, term, state) })
+	<-term.Done()
+	return term.Err()
+}
+
+// api serves package control's requests.
+type api struct {
+	process     *process.Process
+	coordinator *Coordinator
+}
+
+func (a api) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, control.MaxRequestBytes))
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusBadRequest)
+		return
+	}
+	replies := make(chan *control.Reply, 1)
+	if request, err := control.Decode[control.Request](body); err != nil {
+		replies <- &control.Reply{Failure: control.ErrInvalid.Because("unreadable request: %v", err)}
+	} else {
+		a.process.Do(func(node.Now) { a.coordinator.Handle(request, func(reply *control.Reply) { replies <- reply }) })
+	}
+	select {
+	case reply := <-replies:
+		if reply == nil {
+			http.Error(w, a.process.Self.Name+" does not lead", http.StatusServiceUnavailable)
+			return
+		}
+		w.Header().Set("Content-Type", "application/cbor")
+		cbor.NewEncoder(w).Encode(reply)
+	case <-r.Context().Done():
+	}
+}

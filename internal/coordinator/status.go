@@ -1,0 +1,103 @@
+package coordinator
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+func (l *leader) status(now node.Now) *control.Status {
+	v := &l.state.view
+	s := &control.Status{
+		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision,
+		TimeMS: l.clock.millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries),
+	}
+	for _, m := range slices.SortedFunc(slices.Values(l.roster.order), func(m, n *member) int {
+		return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(len(m.Name), len(n.Name)), cmp.Compare(m.Name, n.Name))
+	}) {
+		s.Nodes = append(s.Nodes, l.nodeStatus(now, m))
+	}
+	for _, id := range slices.Sorted(maps.Keys(v.Groups)) {
+		s.Groups = append(s.Groups, l.groupStatus(now, id))
+	}
+	for _, id := range slices.Sorted(maps.Keys(v.Layouts)) {
+		layout := control.LayoutStatus{Layout: id, CaughtUp: l.layoutCaughtUp(now, id)}
+		for _, t := range v.Layouts[id].Territories {
+			layout.Territories = append(layout.Territories, control.TerritoryStatus{Mergers: t.Mergers, Homes: len(t.Homes)})
+		}
+		s.Layouts = append(s.Layouts, layout)
+	}
+	return s
+}
+
+func (l *leader) nodeStatus(now node.Now, m *member) control.NodeStatus {
+	s := control.NodeStatus{
+		Name: m.Name, Role: m.Role, HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
+		Alive: m.alive(now), SilentMS: (now.Mono - m.heard).Milliseconds(),
+		Draining: m.Draining, Drained: m.Draining && !l.hasWork(now, m),
+	}
+	if !s.Alive {
+		return s
+	}
+	s.SkewMS = m.offset - l.clock.offset
+	if r := m.station; r != nil {
+		s.Load = &control.Load{
+			Station: m.Station, CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
+			Heard: r.Heard, Followed: r.Followed, Refused: r.Refused,
+		}
+		for _, g := range r.Groups {
+			s.Load.Owned += g.Readings
+		}
+	}
+	return s
+}
+
+func (l *leader) groupStatus(now node.Now, id city.StationID) control.GroupStatus {
+	g := l.state.view.Groups[id]
+	s := control.GroupStatus{Group: id, Epoch: g.Epoch, Members: g.Members, Voting: []city.StationID{}}
+	for _, m := range g.Members {
+		if said := l.progress(now, m, id); said != nil && said.Voting {
+			s.Voting = append(s.Voting, m)
+		}
+	}
+	s.SealedMS = max(l.newestSeal(id)+1, g.First).Millis()
+	s.LagMS = l.clock.millis(now) - s.SealedMS
+	if leader, said := l.groupLeader(now, id); said != nil {
+		s.Leader, s.Readings = leader.Name(), said.Readings
+		s.LagMS -= min(now.Mono-l.roster.byID[leader].heard, surveyEvery).Milliseconds()
+	}
+	s.LagMS = max(s.LagMS, 0)
+	return s
+}
+
+func (l *leader) plan() *control.Plan {
+	v := &l.state.view
+	p := &control.Plan{Mode: string(l.config.Plan), Cells: []control.CellPlan{}}
+	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
+		row := v.Plan[cell]
+		c := control.CellPlan{
+			Cell: cell, BBox: v.City.Grid.Bounds(cell).Degrees(), Home: v.City.Home(cell),
+			Allowance: row.Allowance, Reason: row.Reason,
+		}
+		add := func(station city.StationID, slots reading.Slots) {
+			held := l.planner.Held(station, cell)
+			c.Readings += held.Readings
+			c.Fractions = append(c.Fractions, control.Fraction{Station: station, Fraction: slots.Fraction(), Held: held.Slots.Fraction()})
+		}
+		atHome := reading.AllSlots
+		for _, loan := range row.Loans {
+			atHome &^= loan.Slots
+		}
+		add(c.Home, atHome)
+		for _, loan := range row.Loans {
+			add(loan.To, loan.Slots)
+		}
+		p.Cells = append(p.Cells, c)
+	}
+	return p
+}

@@ -1,0 +1,93 @@
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.uber.org/zap"
+)
+
+// leaseSeconds is how long a dead leader keeps the others waiting.
+const leaseSeconds = 3
+
+// An etcd with its default settings takes 128 operations and 1.5 MiB in a transaction.
+var outsideLimits = limits{rows: 120, bytes: 5 << 18}
+
+// Outside is an etcd that somebody else runs.
+type Outside struct {
+	client       *clientv3.Client
+	name, prefix string
+}
+
+// Dial returns the etcd at the given URLs, as used by the coordinator of that name. All keys start with prefix.
+func Dial(urls []string, prefix, name string, security *tls.Config) (*Outside, error) {
+	client, err := clientv3.New(clientv3.Config{
+		Endpoints: urls, TLS: security, Logger: zap.NewNop(),
+		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
+	})
+	if err != nil {
+		return nil, fmt.Errorf("--etcd: %w", err)
+	}
+	return &Outside{client, name, prefix}, nil
+}
+
+// Start implements Backend.
+func (o *Outside) Start(context.Context) error { return nil }
+
+// Close implements Backend.
+func (o *Outside) Close() { o.client.Close() }
+
+// Campaign implements Backend.
+func (o *Outside) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
+	key := o.prefix + leaderKey
+	for {
+		try, cancel := context.WithTimeout(ctx, requestTimeout)
+		r, err := o.client.Get(try, key)
+		cancel()
+		if err != nil {
+			return nil, fmt.Errorf("etcd at %v: %w", o.client.Endpoints(), err)
+		}
+		if len(r.Kvs) > 0 {
+			follow(string(r.Kvs[0].Value))
+			awaitChange(ctx, o.client, key, r.Header.Revision)
+		} else if term, err := o.claim(ctx, key); !errors.Is(err, ErrDeposed) {
+			return term, err
+		}
+	}
+}
+
+// claim writes the leader key, unless another coordinator was quicker, and keeps it alive for the term.
+func (o *Outside) claim(ctx context.Context, key string) (*Term, error) {
+	try, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	lease, err := o.client.Grant(try, leaseSeconds)
+	if err != nil {
+		return nil, err
+	}
+	r, err := o.client.Txn(try).If(clientv3.Compare(clientv3.CreateRevision(key), "=", 0)).
+		Then(clientv3.OpPut(key, o.name, clientv3.WithLease(lease.ID))).Commit()
+	if err != nil {
+		return nil, err
+	}
+	if !r.Succeeded {
+		return nil, ErrDeposed
+	}
+	term := newTerm(ctx, o.client, o.prefix, outsideLimits, r.Header.Revision)
+	go o.keepAlive(term, lease.ID)
+	return term, nil
+}
+
+func (o *Outside) keepAlive(term *Term, lease clientv3.LeaseID) {
+	if renewals, err := o.client.KeepAlive(term.ctx, lease); err == nil {
+		for range renewals {
+		}
+	}
+	term.cancel(errors.New("the leader's lease ran out"))
+	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
+	defer cancel()
+	o.client.Revoke(ctx, lease) // only to spare the next leader the wait
+}

@@ -1,0 +1,279 @@
+package etcd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"time"
+)
+
+// A member that starts cannot tell whether its disk was rolled back. It may have acknowledged entries
+// and cast votes that it no longer remembers, and Raft is unsafe if it acts on less. So it stays out
+// of Raft until one of two things gives it a log that covers its past:
+//
+//   - A peer commits a write now, which takes both peers. That peer's log holds every committed
+//     entry, and all that this member ever acknowledged to the present leader. Neither peer has stood
+//     for a later term, so this member has voted in none.
+//   - Both peers say how far their logs reach, and neither leads. A committed entry was on two disks,
+//     of which at most one is bad, so the most advanced of the three logs holds it. A candidate saves
+//     its term before it asks for votes, so this member has voted in no term beyond the highest.
+//
+// It takes that log as its own, with its vote in the highest term spent. It keeps its identity,
+// so etcd's membership never changes and no interrupted recovery can leave a member too few.
+
+const (
+	standingPath = "/gridline/standing"
+	imagePath    = "/gridline/image"
+
+	askTimeout   = 15 * time.Second // a peer reads its whole database before it answers
+	probeTimeout = 2 * time.Second
+	copyTimeout  = 5 * time.Minute
+)
+
+// A standing is what a member says of its disk.
+type standing struct {
+	Current bool     // it has just committed a write; nothing else is filled in
+	Damage  string   // why its files cannot be used
+	Last    position // zero for an empty or damaged disk
+	Term    uint64
+
+	peer string // empty for this member
+	err  error
+}
+
+// A position is the term and index of a log's last entry.
+type position struct{ Term, Index uint64 }
+
+func (p position) before(q position) bool {
+	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+}
+
+var errAllDamaged = errors.New("no coordinator has an undamaged copy of etcd's data")
+
+// recover leaves the member's folder fit to start from.
+func (e *Embedded) recover(ctx context.Context) error {
+	e.disk.Lock()
+	err := finishInstall(e.config.Dir)
+	e.disk.Unlock()
+	if err != nil {
+		return err
+	}
+	own := e.inspect()
+	if len(e.config.Peers) == 1 {
+		if own.Damage != "" {
+			return fmt.Errorf("%w: %s: %s", errAllDamaged, e.config.Dir, own.Damage)
+		}
+		return nil
+	}
+	if own.Damage != "" {
+		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", own.Damage)
+	}
+	complain := time.Now().Add(3 * time.Second)
+	for wait := 20 * time.Millisecond; ; wait = min(2*wait, 500*time.Millisecond) {
+		err := e.catchUp(ctx, own)
+		if err == nil || errors.Is(err, errAllDamaged) {
+			return err
+		}
+		if time.Now().After(complain) {
+			e.config.Log.Warn("waiting for both other coordinators, to compare logs", "error", err)
+			complain = time.Now().Add(30 * time.Second)
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}
+
+func (e *Embedded) catchUp(ctx context.Context, own standing) error {
+	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
+	defer cancel()
+	answers := make(chan standing, len(e.config.Peers))
+	for name := range e.config.Peers {
+		if name != e.config.Name {
+			go func() { answers <- e.ask(ctx, name) }()
+		}
+	}
+	all := []standing{own}
+	for len(all) < len(e.config.Peers) {
+		s := <-answers
+		if s.Current {
+			return e.adopt(ctx, s)
+		}
+		all = append(all, s)
+	}
+	best, err := mostAdvanced(all)
+	if err != nil || best.Last == (position{}) {
+		return err // with three empty disks, the cluster is new
+	}
+	return e.adopt(ctx, best)
+}
+
+// mostAdvanced returns the first of the best logs, with the highest term of them all.
+func mostAdvanced(all []standing) (standing, error) {
+	best, term, damage := all[0], uint64(0), ""
+	for _, s := range all {
+		if s.err != nil {
+			return s, s.err
+		}
+		if best.Last.before(s.Last) {
+			best = s
+		}
+		term, damage = max(term, s.Term), max(damage, s.Damage)
+	}
+	if best.Last == (position{}) && damage != "" {
+		return best, fmt.Errorf("%w: %s", errAllDamaged, damage)
+	}
+	best.Term = term
+	return best, nil
+}
+
+// adopt makes the source's log this member's own.
+func (e *Embedded) adopt(ctx context.Context, source standing) error {
+	var stream io.ReadCloser
+	var err error
+	if source.peer == "" {
+		r, w := io.Pipe()
+		go func() { w.CloseWithError(e.writeImage(w)) }()
+		stream = r
+	} else if stream, err = e.get(ctx, source.peer, imagePath); err != nil {
+		return err
+	}
+	defer stream.Close()
+	if err := e.stage(stream, source); err != nil {
+		return fmt.Errorf("copying etcd's log from %q: %w", source.peer, err)
+	}
+	e.config.Log.Debug("caught up with etcd's log", "from", source.peer, "current", source.Current)
+	e.disk.Lock()
+	defer e.disk.Unlock()
+	return finishInstall(e.config.Dir)
+}
+
+func (e *Embedded) ask(ctx context.Context, peer string) standing {
+	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+	defer cancel()
+	s := standing{peer: peer}
+	body, err := e.get(ctx, peer, standingPath)
+	if err == nil {
+		defer body.Close()
+		err = json.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&s)
+	}
+	s.err = err
+	return s
+}
+
+func (e *Embedded) get(ctx context.Context, peer, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.config.Peers[peer]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := e.http.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		return nil, fmt.Errorf("%s: %s", peer, text)
+	}
+	return response.Body, nil
+}
+
+func (e *Embedded) serveStanding(w http.ResponseWriter, r *http.Request) {
+	s, err := e.standing(r.Context())
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	json.NewEncoder(w).Encode(s)
+}
+
+func (e *Embedded) standing(ctx context.Context) (standing, error) {
+	member := e.running.Load()
+	if member == nil {
+		return e.inspect(), nil
+	}
+	if member.Server.Leader() == 0 {
+		s := e.inspect()
+		if s.Damage != "" {
+			return s, errors.New(s.Damage) // it may only be in the middle of a write
+		}
+		return s, nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	defer cancel()
+	// A member may apply an entry while it is still saving it, but it has saved the first write when it applies the second.
+	for range 2 {
+		if _, err := member.client.Put(ctx, Prefix+probeKey, e.config.Name); err != nil {
+			return standing{}, fmt.Errorf("has a leader, but cannot commit: %w", err)
+		}
+	}
+	return standing{Current: true}, nil
+}
+
+// inspect reads and checks the member's own files.
+func (e *Embedded) inspect() standing {
+	e.disk.RLock()
+	defer e.disk.RUnlock()
+	folder := memberFolder(e.config.Dir)
+	if folder.empty() {
+		return standing{}
+	}
+	log, err := folder.readLog()
+	if err == nil && e.running.Load() == nil {
+		err = checkDatabase(folder.database(log), log, len(e.config.Peers))
+	}
+	if err != nil {
+		return standing{Damage: err.Error()}
+	}
+	return standing{Last: log.last(), Term: log.state.GetTerm()}
+}
+
+func (e *Embedded) serveImage(w http.ResponseWriter, _ *http.Request) {
+	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(copyTimeout))
+	if e.writeImage(w) != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// writeImage writes the member's database and then its log, which therefore reaches at least as far.
+func (e *Embedded) writeImage(w io.Writer) error {
+	if member := e.running.Load(); member != nil {
+		database := member.Server.Backend().Snapshot()
+		defer database.Close()
+		log, err := memberFolder(e.config.Dir).readLog()
+		if err != nil {
+			return err
+		}
+		return writeImage(w, log, database.Size(), database)
+	}
+	log, database, err := e.openFiles()
+	if err != nil {
+		return err
+	}
+	defer database.Close()
+	info, err := database.Stat()
+	if err != nil {
+		return err
+	}
+	return writeImage(w, log, info.Size(), database)
+}
+
+// openFiles holds the lock only to open them, so that a stalled peer cannot keep this member from starting.
+// A start meanwhile is harmless: it is on a new copy, and the receiver checks what it gets.
+func (e *Embedded) openFiles() (*raftLog, *os.File, error) {
+	e.disk.RLock()
+	defer e.disk.RUnlock()
+	folder := memberFolder(e.config.Dir)
+	log, err := folder.readLog()
+	if err != nil {
+		return nil, nil, err
+	}
+	database, err := os.Open(folder.database(log))
+	return log, database, err
+}

@@ -1,0 +1,208 @@
+// Package etcd keeps the coordinators' rows in etcd, embedded or outside, and says who may write them.
+//
+// The coordinator that last wrote the leader key holds the Term. Each of its transactions compares
+// that key's revision, so a deposed leader, however long it was paused, can neither write nor
+// confirm a read. With an embedded etcd the term follows etcd's own Raft leader, and a failover
+// costs one election. With an outside one it follows a lease.
+//
+// Raft assumes that a disk never forgets. An embedded member does not assume it: before every start
+// it takes a log that is known to hold all that it ever acknowledged (recover.go). Every transaction
+// also writes a digest of all rows, so a damaged database is noticed before it is believed.
+package etcd
+
+import (
+	"context"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"strings"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	clientv3 "go.etcd.io/etcd/client/v3"
+)
+
+// Keys, after a prefix.
+const (
+	leaderKey = "leader"
+	digestKey = "digest"
+	rowsKey   = "rows/"
+	probeKey  = "probe"
+)
+
+const (
+	requestTimeout = 10 * time.Second
+	loadPage       = 5000
+)
+
+var (
+	// ErrDeposed means that another coordinator has begun a term.
+	ErrDeposed = errors.New("another coordinator has taken the lead")
+	// ErrDamaged means that the rows are not those that were written.
+	ErrDamaged = errors.New("etcd's rows do not match their digest")
+)
+
+// A Row is a key and its value. Writing an empty value removes the row.
+type Row struct {
+	Key   string
+	Value []byte
+}
+
+// A Backend is an etcd in which coordinators compete for the lead.
+type Backend interface {
+	// Start returns when the backend can be used.
+	Start(ctx context.Context) error
+	// Campaign returns when this coordinator has begun a term. Meanwhile it calls follow with each leader that it learns of.
+	Campaign(ctx context.Context, follow func(leader string)) (*Term, error)
+	Close()
+}
+
+// limits are what one transaction may hold.
+type limits struct{ rows, bytes int }
+
+// A Term is the right to write. Its methods must be called one at a time, except for Done and Resign.
+type Term struct {
+	client *clientv3.Client
+	prefix string
+	limits limits
+	fence  int64 // the revision at which this term wrote the leader key
+
+	ctx    context.Context
+	cancel context.CancelCauseFunc
+
+	hashes map[string]uint64
+	digest uint64 // the sum of the hashes
+}
+
+func newTerm(ctx context.Context, client *clientv3.Client, prefix string, l limits, fence int64) *Term {
+	t := &Term{client: client, prefix: prefix, limits: l, fence: fence, hashes: map[string]uint64{}}
+	t.ctx, t.cancel = context.WithCancelCause(ctx)
+	go func() {
+		awaitChange(t.ctx, client, prefix+leaderKey, fence)
+		t.cancel(ErrDeposed)
+	}()
+	return t
+}
+
+// awaitChange returns when key has changed after a revision, or can no longer be watched.
+func awaitChange(ctx context.Context, client *clientv3.Client, key string, revision int64) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for r := range client.Watch(ctx, key, clientv3.WithRev(revision+1)) {
+		if len(r.Events) > 0 {
+			return
+		}
+	}
+}
+
+// Done is closed when the term is known to be over. It may be over sooner.
+func (t *Term) Done() <-chan struct{} { return t.ctx.Done() }
+
+// Err says why the term is over.
+func (t *Term) Err() error { return context.Cause(t.ctx) }
+
+// Resign ends the term.
+func (t *Term) Resign() { t.cancel(errors.New("resigned")) }
+
+// MaxRowBytes is the size of the largest row that can be written.
+func (t *Term) MaxRowBytes() int { return t.limits.bytes }
+
+// Load reads every row. It must precede Commit.
+func (t *Term) Load() ([]Row, error) {
+	var rows []Row
+	start := t.prefix + rowsKey
+	page := []clientv3.OpOption{clientv3.WithRange(clientv3.GetPrefixRangeEnd(start)), clientv3.WithLimit(loadPage)}
+	for from, more := start, true; more; {
+		r, err := t.fenced(clientv3.OpGet(from, page...))
+		if err != nil {
+			return nil, err
+		}
+		found := r.Responses[0].GetResponseRange()
+		for _, kv := range found.Kvs {
+			row := Row{strings.TrimPrefix(string(kv.Key), start), kv.Value}
+			t.note(row)
+			rows, from = append(rows, row), string(kv.Key)+"\x00"
+		}
+		more = found.More
+	}
+	r, err := t.fenced(clientv3.OpGet(t.prefix + digestKey))
+	if err != nil {
+		return nil, err
+	}
+	written := encodeDigest(0)
+	for _, kv := range r.Responses[0].GetResponseRange().Kvs {
+		written = string(kv.Value)
+	}
+	if written != encodeDigest(t.digest) {
+		return nil, ErrDamaged
+	}
+	return rows, nil
+}
+
+// Commit makes rows with distinct keys durable, in order. Without rows it only confirms that
+// the term still holds. After an error the term is over, and any first part of the rows may be written.
+func (t *Term) Commit(rows []Row) error {
+	if len(rows) == 0 {
+		_, err := t.fenced()
+		return err
+	}
+	for len(rows) > 0 {
+		var ops []clientv3.Op
+		for size := 0; len(rows) > 0 && len(ops) < t.limits.rows; rows = rows[1:] {
+			row := rows[0]
+			if size += len(row.Key) + len(row.Value); size > t.limits.bytes && len(ops) > 0 {
+				break
+			}
+			t.note(row)
+			if key := t.prefix + rowsKey + row.Key; len(row.Value) == 0 {
+				ops = append(ops, clientv3.OpDelete(key))
+			} else {
+				ops = append(ops, clientv3.OpPut(key, string(row.Value)))
+			}
+		}
+		if _, err := t.fenced(append(ops, clientv3.OpPut(t.prefix+digestKey, encodeDigest(t.digest)))...); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// fenced runs a linearizable transaction that takes effect only within the term.
+func (t *Term) fenced(ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
+	if t.ctx.Err() != nil {
+		return nil, t.Err()
+	}
+	ctx, cancel := context.WithTimeout(t.ctx, requestTimeout)
+	defer cancel()
+	leader := t.prefix + leaderKey
+	// etcd serves a transaction from its local copy unless one of its reads says otherwise.
+	r, err := t.client.Txn(ctx).If(clientv3.Compare(clientv3.ModRevision(leader), "=", t.fence)).
+		Then(ops...).Else(clientv3.OpGet(leader)).Commit()
+	switch {
+	case err != nil:
+		t.cancel(fmt.Errorf("etcd: %w", err))
+	case !r.Succeeded:
+		t.cancel(ErrDeposed)
+	default:
+		return r, nil
+	}
+	return nil, t.Err()
+}
+
+func (t *Term) note(row Row) {
+	t.digest -= t.hashes[row.Key]
+	delete(t.hashes, row.Key)
+	if len(row.Value) > 0 {
+		h := row.hash()
+		t.hashes[row.Key] = h
+		t.digest += h
+	}
+}
+
+func (r Row) hash() uint64 {
+	h := xxhash.NewWithSeed(xxhash.Sum64String(r.Key))
+	h.Write(r.Value)
+	return h.Sum64()
+}
+
+func encodeDigest(d uint64) string { return string(binary.BigEndian.AppendUint64(nil, d)) }
