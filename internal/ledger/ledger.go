@@ -44,7 +44,7 @@ type Party struct {
 	First reading.Second // earlier epochs saved nothing from this second on
 }
 
-// Config is the same for all members of a group.
+// Config is, but for its salt, the same for all members of a group.
 type Config struct {
 	City    *city.City
 	Founded reading.Second // the cluster's first second
