@@ -18,7 +18,10 @@ import (
 // maxRequestReadings keeps a body of tiny bad readings from causing a far larger reply.
 const maxRequestReadings = 1 << 18
 
-var errTooMany = fmt.Errorf("readings: more than %d in one request: send smaller batches", maxRequestReadings)
+var (
+	errTooMany    = fmt.Errorf("readings: more than %d in one request: send smaller batches", maxRequestReadings)
+	errNoReadings = errors.New("readings: missing")
+)
 
 // A submission is a decoded request: the readings that can be offered, and the faults of the others.
 type submission struct {
@@ -55,6 +58,15 @@ var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
 
 // decodeRequest reads {"readings": [...]}.
 func decodeRequest(body []byte) (submission, error) { return decode(body, (*decoder).request) }
+
+// decodeMessage also takes one reading by itself, as a vehicle would publish it.
+func decodeMessage(body []byte) (submission, error) {
+	sent, err := decodeRequest(body)
+	if err == errNoReadings {
+		return decode(body, (*decoder).element)
+	}
+	return sent, err
+}
 
 func decode(body []byte, top func(*decoder) error) (submission, error) {
 	d := decoderPool.Get().(*decoder)
@@ -101,7 +113,7 @@ func (d *decoder) request() error {
 		}
 	}
 	if !found {
-		return errors.New("readings: missing")
+		return errNoReadings
 	}
 	_, err := d.json.ReadToken()
 	return err

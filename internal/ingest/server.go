@@ -1,4 +1,4 @@
-// Package ingest is a station's ways in: JSON over HTTP, and a binary stream on the same port.
+// Package ingest is a station's ways in: JSON over HTTP, a binary stream on the same port, and MQTT.
 //
 // Each turns bytes into batches of readings, offers them to the station's logic, and tells the
 // sender what became of them. None decides a reading's fate, except that a reading which cannot
@@ -34,7 +34,7 @@ type Server struct {
 	do      func(func(node.Now))
 	station Station
 
-	bodies  *semaphore.Weighted // bytes of the JSON requests that are being handled
+	bodies  *semaphore.Weighted // bytes of the JSON requests and MQTT messages that are being handled
 	streams *semaphore.Weighted
 
 	// These belong to the logic.

@@ -1,0 +1,188 @@
+package ingest
+
+import (
+	"bufio"
+	"bytes"
+	"io"
+	"net"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+	old "github.com/eclipse/paho.mqtt.golang/packets"
+)
+
+// A device is the client's end of an MQTT connection, packet by packet.
+type device struct {
+	*testing.T
+	net.Conn
+}
+
+func (s *fakeStation) connectDevice(t *testing.T) device {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	go s.ServeMQTT(t.Context(), listener)
+	conn, err := net.Dial("tcp", listener.Addr().String())
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { conn.Close() })
+	conn.SetDeadline(time.Now().Add(time.Minute))
+	return device{t, conn}
+}
+
+func (s *fakeStation) connect5(t *testing.T) device {
+	d := s.connectDevice(t)
+	(&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, CleanStart: true, Properties: &packets.Properties{}}).WriteTo(d)
+	if p := expect5[*packets.Connack](d); p.ReasonCode != 0 || p.Properties.AssignedClientID == "" {
+		t.Fatal(p)
+	}
+	return d
+}
+
+func (s *fakeStation) connect3(t *testing.T) device {
+	d := s.connectDevice(t)
+	(&old.ConnectPacket{FixedHeader: old.FixedHeader{MessageType: old.Connect}, ProtocolName: "MQTT", ProtocolVersion: 4, CleanSession: true}).Write(d)
+	if p := expect3[*old.ConnackPacket](d); p.ReturnCode != 0 {
+		t.Fatal(p)
+	}
+	return d
+}
+
+func expect5[P packets.Packet](d device) P {
+	d.Helper()
+	packet, err := packets.ReadPacket(d)
+	if err != nil {
+		d.Fatal(err)
+	}
+	return packet.Content.(P)
+}
+
+func expect3[P old.ControlPacket](d device) P {
+	d.Helper()
+	packet, err := old.ReadPacket(d)
+	if err != nil {
+		d.Fatal(err)
+	}
+	return packet.(P)
+}
+
+func (d device) publish3(id uint16, payload string) {
+	(&old.PublishPacket{FixedHeader: old.FixedHeader{MessageType: old.Publish, Qos: 1}, TopicName: ReadingsTopic, MessageID: id, Payload: []byte(payload)}).Write(d)
+}
+
+func (d device) expectHangUp() {
+	d.Helper()
+	if rest, _ := io.ReadAll(d); len(rest) > 0 {
+		d.Errorf("got % x before the end", rest)
+	}
+}
+
+func TestMQTT5AcknowledgesInOrderWithTheReason(t *testing.T) {
+	cases := []struct {
+		topic, payload string
+		code           byte
+		reason         string
+	}{
+		{ReadingsTopic, goodJSON, 0x00, ""},
+		{ReadingsTopic + "/bus/7", body(goodJSON, goodJSON), 0x00, ""},
+		{ReadingsTopic, with("90817", "1"), 0x83, "late"},
+		{ReadingsTopic, with("13.88", "200"), 0x99, "invalid: speed_mps"},
+		{ReadingsTopic, body(with("90817", "1"), with("90817", "4"), goodJSON), 0x97, "unknown (index 1; 1 of 3 saved)"},
+		{ReadingsTopic, "{", 0x99, "malformed JSON"},
+		{"gridline/readingsx", goodJSON, 0x90, "publish to"},
+	}
+	s := newStation()
+	s.hold()
+	d := s.connect5(t)
+	for i, c := range cases {
+		(&packets.Publish{PacketID: uint16(i + 1), QoS: 1, Topic: c.topic, Payload: []byte(c.payload)}).WriteTo(d)
+	}
+	s.awaitOffered(t, 7)
+	(&packets.Pingreq{}).WriteTo(d)
+	expect5[*packets.Pingresp](d) // and no acknowledgement before it, since nothing is saved yet
+	s.release()
+	for i, c := range cases {
+		if p := expect5[*packets.Puback](d); int(p.PacketID) != i+1 || p.ReasonCode != c.code || !strings.HasPrefix(p.Properties.ReasonString, c.reason) {
+			t.Errorf("%s: %v", c.payload, p)
+		}
+	}
+}
+
+func TestMQTTCompletesQoS2(t *testing.T) {
+	d := newStation().connect5(t)
+	(&packets.Publish{PacketID: 9, QoS: 2, Topic: ReadingsTopic, Payload: []byte(goodJSON)}).WriteTo(d)
+	received := expect5[*packets.Pubrec](d)
+	(&packets.Pubrel{PacketID: 9}).WriteTo(d)
+	if completed := expect5[*packets.Pubcomp](d); received.ReasonCode != 0 || completed.PacketID != 9 {
+		t.Error(received, completed)
+	}
+}
+
+func TestMQTT3HangsUpRatherThanAcknowledgeWhatIsNotSaved(t *testing.T) {
+	s := newStation()
+	s.hold()
+	d := s.connect3(t)
+	d.publish3(1, goodJSON)
+	d.publish3(2, with("90817", "1"))
+	d.publish3(3, goodJSON)
+	s.awaitOffered(t, 3)
+	s.release()
+	if p := expect3[*old.PubackPacket](d); p.MessageID != 1 {
+		t.Error(p)
+	}
+	d.expectHangUp()
+	s.await(t, "all room was given back", func() bool { return s.bodies.TryAcquire(maxBodiesBytes) })
+}
+
+func TestMQTT3TellsASubscriberOfARefusalBeforeAcknowledgingIt(t *testing.T) {
+	d := newStation().connect3(t)
+	(&old.SubscribePacket{FixedHeader: old.FixedHeader{MessageType: old.Subscribe, Qos: 1}, MessageID: 1, Topics: []string{"#", RefusalsTopic}, Qoss: []byte{0, 1}}).Write(d)
+	if p := expect3[*old.SubackPacket](d); !bytes.Equal(p.ReturnCodes, []byte{0x80, 0}) {
+		t.Error(p)
+	}
+	d.publish3(2, with("90817", "1"))
+	want := `{"packet_id":2,"topic":"gridline/readings","saved":0,"others":[{"index":0,"status":"late"}]}`
+	if p := expect3[*old.PublishPacket](d); string(p.Payload) != want {
+		t.Errorf("got %s", p.Payload)
+	}
+	expect3[*old.PubackPacket](d)
+
+	d.publish3(3, with("90817", "4"))
+	expect3[*old.PublishPacket](d)
+	d.expectHangUp() // unknown must be sent again
+}
+
+func TestMQTTRefusesAnOversizedPacketUnread(t *testing.T) {
+	d := newStation().connect5(t)
+	d.Write([]byte{0x32, 0xff, 0xff, 0xff, 0x7f})
+	if p := expect5[*packets.Disconnect](d); p.ReasonCode != packets.DisconnectPacketTooLarge {
+		t.Error(p)
+	}
+}
+
+// A recording is a connection on which the client has already said all that it will.
+type recording struct{ net.Conn }
+
+func (recording) SetReadDeadline(time.Time) error  { return nil }
+func (recording) SetWriteDeadline(time.Time) error { return nil }
+func (recording) Close() error                     { return nil }
+
+func FuzzAnyMQTTConversationEndsAndGivesItsRoomBack(f *testing.F) {
+	var b bytes.Buffer
+	(&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, Properties: &packets.Properties{}}).WriteTo(&b)
+	(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: RefusalsTopic}}}).WriteTo(&b)
+	(&packets.Publish{PacketID: 2, QoS: 1, Topic: ReadingsTopic, Payload: []byte(with("90817", "1"))}).WriteTo(&b)
+	f.Add(b.Bytes())
+	f.Add([]byte("\x10\x0c\x00\x04MQTT\x04\x02\x00\x00\x00\x00" + "\x34\x17\x00\x11gridline/readings\x00\x01{}" + "\x62\x02\x00\x01\xc0\x00\xe0\x00"))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		s := newStation()
+		(&mqttClient{server: s.Server, conn: recording{}, in: bufio.NewReader(bytes.NewReader(b)), out: bufio.NewWriter(io.Discard)}).run()
+		if !s.bodies.TryAcquire(maxBodiesBytes) {
+			t.Fatal("room was not given back")
+		}
+	})
+}

@@ -1,0 +1,130 @@
+package ingest
+
+import (
+	"bufio"
+	"bytes"
+	"encoding/binary"
+	"io"
+
+	"github.com/eclipse/paho.golang/packets"
+	old "github.com/eclipse/paho.mqtt.golang/packets"
+)
+
+// The rest of the package knows the packets of version 5 only. Those of older versions are translated here.
+const (
+	mqtt31 = 3
+	mqtt5  = 5
+
+	unacceptableVersion = old.ErrRefusedBadProtocolVersion
+)
+
+// readPacket returns a packet's bytes. It checks their number first, which the codecs would allocate unseen.
+func readPacket(r *bufio.Reader, room *allowance) ([]byte, error) {
+	kind, err := r.ReadByte()
+	if err != nil {
+		return nil, err
+	}
+	length, err := binary.ReadUvarint(r)
+	if err != nil {
+		return nil, err
+	}
+	if length > maxPacketBytes {
+		return nil, violation(packets.DisconnectPacketTooLarge)
+	}
+	b := bytes.NewBuffer(binary.AppendUvarint([]byte{kind}, length))
+	if _, err := io.CopyN(b, allowedReader{room, r}, int64(length)); err != nil {
+		if err == errNoRoom {
+			return nil, violation(packets.DisconnectServerBusy)
+		}
+		return nil, err
+	}
+	return b.Bytes(), nil
+}
+
+// versionOf finds the version in a CONNECT, just after the protocol's name. It returns 0 for anything else.
+func versionOf(packet []byte) byte {
+	_, n := binary.Uvarint(packet[1:])
+	for _, name := range []string{"\x00\x04MQTT", "\x00\x06MQIsdp"} {
+		if rest, ok := bytes.CutPrefix(packet[1+n:], []byte(name)); ok && len(rest) > 0 && packet[0]>>4 == packets.CONNECT {
+			return rest[0]
+		}
+	}
+	return 0
+}
+
+func decodePacket(b []byte, version byte) (p packets.Packet, err error) {
+	// The codecs were written for clients, which trust their server.
+	defer func() {
+		if recover() != nil || err != nil {
+			p, err = nil, violation(packets.DisconnectMalformedPacket)
+		}
+	}()
+	if b[0]>>4 == packets.PUBLISH && b[0]>>1&3 == 3 {
+		return nil, violation(packets.DisconnectMalformedPacket) // there is no QoS 3
+	}
+	if version < mqtt5 {
+		packet, err := old.ReadPacket(bytes.NewReader(b))
+		return fromOld(packet), err
+	}
+	packet, err := packets.ReadPacket(bytes.NewReader(b))
+	if err != nil {
+		return nil, err
+	}
+	return packet.Content, nil
+}
+
+func fromOld(p old.ControlPacket) packets.Packet {
+	switch p := p.(type) {
+	case *old.ConnectPacket:
+		return &packets.Connect{ClientID: p.ClientIdentifier, KeepAlive: p.Keepalive, Username: p.Username, Password: p.Password, Properties: &packets.Properties{}}
+	case *old.PublishPacket:
+		return &packets.Publish{PacketID: p.MessageID, QoS: p.Qos, Topic: p.TopicName, Payload: p.Payload}
+	case *old.PubrelPacket:
+		return &packets.Pubrel{PacketID: p.MessageID}
+	case *old.SubscribePacket:
+		subscribe := &packets.Subscribe{PacketID: p.MessageID}
+		for _, topic := range p.Topics {
+			subscribe.Subscriptions = append(subscribe.Subscriptions, packets.SubOptions{Topic: topic})
+		}
+		return subscribe
+	case *old.UnsubscribePacket:
+		return &packets.Unsubscribe{PacketID: p.MessageID, Topics: p.Topics}
+	case *old.PingreqPacket:
+		return &packets.Pingreq{}
+	}
+	return &packets.Disconnect{} // or a packet that no client may send, which comes to the same
+}
+
+// encodePacket returns nothing for a packet that the version does not have.
+func encodePacket(p packets.Packet, version byte) []byte {
+	var b bytes.Buffer
+	if version == mqtt5 {
+		_, _ = p.WriteTo(&b)
+	} else if packet := toOld(p); packet != nil {
+		_ = packet.Write(&b)
+	}
+	return b.Bytes()
+}
+
+func toOld(p packets.Packet) old.ControlPacket {
+	header := func(kind byte) old.FixedHeader { return old.FixedHeader{MessageType: kind} }
+	switch p := p.(type) {
+	case *packets.Connack:
+		return &old.ConnackPacket{FixedHeader: header(old.Connack), ReturnCode: p.ReasonCode}
+	case *packets.Publish:
+		return &old.PublishPacket{FixedHeader: header(old.Publish), TopicName: p.Topic, Payload: p.Payload}
+	case *packets.Puback:
+		return &old.PubackPacket{FixedHeader: header(old.Puback), MessageID: p.PacketID}
+	case *packets.Pubrec:
+		return &old.PubrecPacket{FixedHeader: header(old.Pubrec), MessageID: p.PacketID}
+	case *packets.Pubcomp:
+		return &old.PubcompPacket{FixedHeader: header(old.Pubcomp), MessageID: p.PacketID}
+	case *packets.Suback:
+		return &old.SubackPacket{FixedHeader: header(old.Suback), MessageID: p.PacketID, ReturnCodes: p.Reasons}
+	case *packets.Unsuback:
+		return &old.UnsubackPacket{FixedHeader: header(old.Unsuback), MessageID: p.PacketID}
+	case *packets.Pingresp:
+		return &old.PingrespPacket{FixedHeader: header(old.Pingresp)}
+	}
+	return nil
+}
