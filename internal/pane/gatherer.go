@@ -1,0 +1,70 @@
+package pane
+
+import (
+	"sync"
+
+	"github.com/gridline/gridline/internal/area"
+	"github.com/gridline/gridline/internal/frame"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/sketch"
+)
+
+// A Gatherer collects the readings of one pane after another.
+type Gatherer struct {
+	builder *sketch.Builder
+	room    []reading.Speed // for the speeds that clips select
+	used    int
+}
+
+var gatherers = sync.Pool{New: func() any { return &Gatherer{builder: sketch.NewBuilder()} }}
+
+// TakeGatherer returns an empty gatherer.
+func TakeGatherer() *Gatherer { return gatherers.Get().(*Gatherer) }
+
+// Release gives back a gatherer to which nothing was added since its last pane.
+func (g *Gatherer) Release() { gatherers.Put(g) }
+
+// Add takes those of some ascending speeds that are at least minSpeed.
+func (g *Gatherer) Add(speeds []reading.Speed, minSpeed reading.Speed) {
+	slow := below(speeds, max(minSpeed, 1))
+	if minSpeed == 0 {
+		g.builder.AddStopped(slow)
+	}
+	g.builder.AddRun(speeds[slow:])
+}
+
+// AddClipped takes a share's readings that are within a clip and at least minSpeed.
+func (g *Gatherer) AddClipped(s *frame.Share, clip area.Clip, minSpeed reading.Speed) {
+	slow := 0
+	if minSpeed > 0 {
+		slow = below(s.Speeds, minSpeed)
+	}
+	if need := len(s.Speeds) + area.Overrun; len(g.room)-g.used < need {
+		// The builder still holds runs in the old room, so nothing is moved.
+		g.room, g.used = make([]reading.Speed, 2*(len(g.room)+need)), 0
+	}
+	room := g.room[g.used:]
+	moving, stopped := clip.Select(room, s.Speeds[slow:], s.X[slow:], s.Y[slow:])
+	g.used += moving
+	g.builder.AddStopped(stopped)
+	g.builder.AddRun(room[:moving])
+}
+
+// Pane returns the pane of what was added, and empties the gatherer.
+func (g *Gatherer) Pane(epsilon float64) sketch.Pane {
+	g.used = 0
+	return g.builder.Pane(epsilon)
+}
+
+// below returns how many of some ascending speeds are less than limit. It has no branch to mispredict.
+func below(speeds []reading.Speed, limit reading.Speed) int {
+	if len(speeds) == 0 {
+		return 0
+	}
+	less := func(i int) int { return (int(speeds[i]) - int(limit)) >> 31 }
+	first := 0
+	for n := len(speeds); n > 1; n -= n / 2 {
+		first += n / 2 & less(first+n/2)
+	}
+	return first - less(first)
+}

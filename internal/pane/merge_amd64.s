@@ -1,0 +1,105 @@
+//go:build !purego
+
+#include "textflag.h"
+
+DATA backwards<>+0(SB)/8, $0x18191a1b1c1d1e1f
+DATA backwards<>+8(SB)/8, $0x1011121314151617
+DATA backwards<>+16(SB)/8, $0x08090a0b0c0d0e0f
+DATA backwards<>+24(SB)/8, $0x0001020304050607
+GLOBL backwards<>(SB), RODATA|NOPTR, $32
+
+DATA beyond<>+0(SB)/2, $0xffff
+GLOBL beyond<>(SB), RODATA|NOPTR, $2
+
+// CLAIM sets K7 to the first 32 or fewer of count places, and AX to their number, which it takes off count.
+#define CLAIM(count) \
+	MOVL    $32, AX     \
+	CMPQ    count, AX   \
+	CMOVQLT count, AX   \
+	SUBQ    AX, count   \
+	BZHIL   AX, R12, BX \
+	KMOVD   BX, K7
+
+// TAKE loads the next 32 speeds of the list at SI, filling up with a value beyond all speeds.
+#define TAKE(z) \
+	CLAIM(CX)              \
+	VMOVDQA32 Z16, z       \
+	VMOVDQU16 (SI), K7, z  \
+	LEAQ      (SI)(AX*2), SI
+
+// EXCHANGE puts the lesser of each lane and its partner in t first, and the greater in the lanes of k.
+#define EXCHANGE(z, t, k) \
+	VPMINUW   z, t, Z24    \
+	VPMAXUW   z, t, k, Z24 \
+	VMOVDQA32 Z24, z
+
+// SORT puts a bitonic sequence in ascending order.
+#define SORT(z, t) \
+	VSHUFI64X2 $0x4e, z, z, t \
+	EXCHANGE(z, t, K1)        \
+	VSHUFI64X2 $0xb1, z, z, t \
+	EXCHANGE(z, t, K2)        \
+	VPSHUFD    $0x4e, z, t    \
+	EXCHANGE(z, t, K3)        \
+	VPSHUFD    $0xb1, z, t    \
+	EXCHANGE(z, t, K4)        \
+	VPSHUFB    Z25, z, t      \
+	EXCHANGE(z, t, K5)
+
+#define MASK(bits, k) \
+	MOVL  $bits, AX \
+	KMOVD AX, k
+
+DATA neighbours<>+0(SB)/8, $0x0504070601000302
+DATA neighbours<>+8(SB)/8, $0x0d0c0f0e09080b0a
+GLOBL neighbours<>(SB), RODATA|NOPTR, $16
+
+// A bitonic merge. Z18 holds the 32 greatest speeds taken so far. Each round takes 32 more from
+// the list whose next speed is less, and writes the lesser half of the 64.
+//
+// func mergeAVX512(dst, a *reading.Speed, aCount int, b *reading.Speed, bCount int)
+TEXT ·mergeAVX512(SB), NOSPLIT, $0-40
+	MOVQ            dst+0(FP), DI
+	MOVQ            a+8(FP), SI
+	MOVQ            aCount+16(FP), CX
+	MOVQ            b+24(FP), R8
+	MOVQ            bCount+32(FP), R9
+	LEAQ            (CX)(R9*1), DX
+	LEAQ            beyond<>(SB), R13
+	MOVL            $-1, R12
+	VPBROADCASTD    R12, Z16
+	VPMOVZXBW       backwards<>(SB), Z17
+	VBROADCASTI32X4 neighbours<>(SB), Z25
+	MASK(0xffff0000, K1)
+	MASK(0xff00ff00, K2)
+	MASK(0xf0f0f0f0, K3)
+	MASK(0xcccccccc, K4)
+	MASK(0xaaaaaaaa, K5)
+	TAKE(Z18)
+
+round:
+	// Swap the lists if the other's next speed is less. A list that has ended points beyond.
+	TESTQ   CX, CX
+	CMOVQEQ R13, SI
+	MOVWLZX (SI), AX
+	MOVWLZX (R8), BX
+	MOVQ    SI, R10
+	MOVQ    CX, R11
+	CMPL    BX, AX
+	CMOVQCS R8, SI
+	CMOVQCS R9, CX
+	CMOVQCS R10, R8
+	CMOVQCS R11, R9
+
+	TAKE(Z19)
+	VPERMW  Z19, Z17, Z19
+	VPMINUW Z18, Z19, Z20
+	VPMAXUW Z18, Z19, Z18
+	SORT(Z18, Z22)
+	SORT(Z20, Z21)
+	CLAIM(DX)
+	VMOVDQU16 Z20, K7, (DI)
+	ADDQ      $64, DI
+	TESTQ     DX, DX
+	JNZ       round
+	RET
