@@ -1,0 +1,151 @@
+package memdisk
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+)
+
+const sector = 512
+
+// PowerLoss keeps what was synced and a random part of the rest: often none of it, sometimes all.
+// Open files are dead afterwards, and the disk works again.
+func (d *Disk) PowerLoss() {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	luck := []float64{0, 0, 0.5, 0.9, 1}[d.random.IntN(5)]
+	survives := func() bool { return d.random.Float64() < luck }
+	for _, path := range slices.Sorted(maps.Keys(d.dirs)) {
+		dir := d.dirs[path]
+		for _, r := range dir.pending {
+			if !survives() { // A journal keeps changes of names in order.
+				break
+			}
+			r.apply(dir.durable)
+		}
+		dir.names, dir.pending = maps.Clone(dir.durable), nil
+		for _, name := range slices.Sorted(maps.Keys(dir.names)) {
+			dir.names[name].tear(survives)
+		}
+	}
+	d.boot, d.fuse = d.boot+1, -1
+}
+
+func (n *inode) tear(survives func() bool) {
+	for _, w := range n.pending {
+		if w.truncate && survives() {
+			n.durable = w.apply(n.durable)
+		}
+		for len(w.data) > 0 {
+			part := min(len(w.data), sector-w.at%sector)
+			if survives() {
+				n.durable = write{at: w.at, data: w.data[:part]}.apply(n.durable)
+			}
+			w.at, w.data = w.at+part, w.data[part:]
+		}
+	}
+	n.data, n.pending = append(n.data[:0], n.durable...), nil
+}
+
+// CutAfter lets n more changes (writes, syncs, renames and so on) succeed, and fails all
+// later ones until PowerLoss. It puts a power loss in the middle of a piece of work.
+func (d *Disk) CutAfter(n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.fuse = n
+}
+
+// SetFull sets whether files can be made and grow.
+func (d *Disk) SetFull(full bool) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.full = full
+}
+
+// FailSyncs makes the next n syncs of files fail.
+func (d *Disk) FailSyncs(n int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.badSyncs = n
+}
+
+// An Image is a copy of all files, by folder and name.
+type Image map[string]map[string][]byte
+
+// Snapshot copies the files as a program would read them now.
+func (d *Disk) Snapshot() Image {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	image := Image{}
+	for path, dir := range d.dirs {
+		image[path] = map[string][]byte{}
+		for name, n := range dir.names {
+			image[path][name] = slices.Clone(n.data)
+		}
+	}
+	return image
+}
+
+// Rollback replaces everything on the disk by an image. Open files are dead afterwards.
+func (d *Disk) Rollback(image Image) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.dirs, d.boot, d.fuse = map[string]*directory{}, d.boot+1, -1
+	for path, files := range image {
+		names := map[string]*inode{}
+		for name, data := range files {
+			names[name] = &inode{data: slices.Clone(data), durable: slices.Clone(data)}
+		}
+		d.dirs[path] = &directory{names: names, durable: maps.Clone(names)}
+	}
+}
+
+// Wipe empties the disk.
+func (d *Disk) Wipe() { d.Rollback(nil) }
+
+// FlipBit flips one bit of a random file, before its trailing zeros. It returns the file's path, or "" if there is none.
+func (d *Disk) FlipBit() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	path, name, n := d.pick()
+	if n == nil {
+		return ""
+	}
+	at, bit := d.random.IntN(max(1, len(bytes.TrimRight(n.data, "\x00")))), byte(1)<<d.random.IntN(8)
+	n.data[at] ^= bit
+	if at < len(n.durable) {
+		n.durable[at] ^= bit
+	}
+	return path + name
+}
+
+// LoseFile makes a random file vanish. It returns the file's path, or "" if there is none.
+func (d *Disk) LoseFile() string {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	path, name, n := d.pick()
+	if n == nil {
+		return ""
+	}
+	dir := d.dirs[path]
+	dir.change(rename{from: name})
+	delete(dir.durable, name)
+	return path + name
+}
+
+// pick chooses among the files that are not empty.
+func (d *Disk) pick() (path, name string, n *inode) {
+	var all [][2]string
+	for _, path := range slices.Sorted(maps.Keys(d.dirs)) {
+		for _, name := range slices.Sorted(maps.Keys(d.dirs[path].names)) {
+			if len(d.dirs[path].names[name].data) > 0 {
+				all = append(all, [2]string{path, name})
+			}
+		}
+	}
+	if len(all) == 0 {
+		return "", "", nil
+	}
+	f := all[d.random.IntN(len(all))]
+	return f[0], f[1], d.dirs[f[0]].names[f[1]]
+}
