@@ -21,6 +21,7 @@ type commands struct {
 	// Measuring and testing.
 
 	// Single nodes.
+	Merger      mergerCommand      `cmd:"" group:"Single nodes" help:"Run one merger, which answers the queries of a territory."`
 	Station     stationCommand     `cmd:"" group:"Single nodes" help:"Run one station."`
 	Coordinator coordinatorCommand `cmd:"" group:"Single nodes" help:"Run one coordinator."`
 }

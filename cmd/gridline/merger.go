@@ -1,0 +1,44 @@
+package main
+
+import (
+	"context"
+	"math/rand/v2"
+	"os"
+	"runtime/debug"
+
+	"github.com/gridline/gridline/internal/merger"
+	"github.com/gridline/gridline/internal/process"
+	"github.com/gridline/gridline/internal/view"
+)
+
+type mergerCommand struct {
+	process.Options `embed:""`
+
+	Name      string `required:"" help:"This merger's name, unique in the cluster."`
+	HistoryMB int    `default:"1500" env:"GRIDLINE_HISTORY_MB" help:"Memory for recent frames, from which new queries are filled without asking the stations."`
+	FetchMB   int    `default:"64" env:"GRIDLINE_FETCH_MB" help:"Megabytes a second of older frames to fetch for new queries, and as much again for a rebuild."`
+	Workers   int    `help:"Threads over which a second's work is spread. By default one a core, up to 16."`
+}
+
+func (c *mergerCommand) Run(ctx context.Context) error {
+	p, err := process.Open(c.Options, view.Node{Name: c.Name, Role: view.Merger})
+	if err != nil {
+		return err
+	}
+	// Nearly all of the heap is frames and panes, which have no pointers and cost little to
+	// collect. Letting it double between collections would waste gigabytes.
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(30)
+	}
+	m := merger.New(p, merger.Config{
+		Name:         c.Name,
+		Run:          rand.Uint64(),
+		HistoryBytes: c.HistoryMB << 20,
+		FetchRate:    c.FetchMB << 20,
+		Workers:      c.Workers,
+		Log:          p.Log,
+		Metrics:      p.Metrics,
+	})
+	p.Ready(m.Ready)
+	return p.Serve(ctx, m)
+}

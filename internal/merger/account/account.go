@@ -1,0 +1,229 @@
+// Package account takes each slot of each cell of one second exactly once.
+//
+// Frames come from leaders, from their successors, from fetches and from memory, often twice. An
+// account does not care who sent what. It starts out owed every slot of some cells, takes a share
+// only if all of the share's slots are still owed, and is settled when none is. So a cell-second
+// is whole only when disjoint slot masks cover it, and nothing can be counted twice.
+//
+// Loans are only hints: they say whom to ask and whom to name as missing, and settle nothing.
+package account
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/frame"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// An Account is what is still owed of one second.
+type Account struct {
+	atlas *Atlas
+	debts []*debt // by the home's place in the atlas; nil when nothing is owed
+	open  int     // debts that are not nil
+	loans []frame.Loan
+}
+
+// A debt is what is owed of one home's cells.
+type debt struct {
+	cells []grid.Cell
+	slots []reading.Slots // owed in each cell; nil while that is all of them
+	open  int             // cells in which something is owed
+}
+
+// Open returns an account that is owed every slot of a reach.
+func (a *Atlas) Open(r Reach) *Account {
+	acc := &Account{atlas: a, debts: make([]*debt, len(a.homes)), open: len(r.lots)}
+	debts := make([]debt, len(r.lots))
+	for i, l := range r.lots {
+		debts[i] = debt{cells: l.cells, open: len(l.cells)}
+		acc.debts[l.place] = &debts[i]
+	}
+	return acc
+}
+
+// Settled reports whether nothing is owed.
+func (a *Account) Settled() bool { return a.open == 0 }
+
+// A Verdict is what an account makes of a share.
+type Verdict uint8
+
+const (
+	Taken    Verdict = iota // all its slots were owed, and no longer are
+	Unwanted                // none was: it is a repeat, or of a cell that is not needed
+	Overlaps                // only some were, so two groups disagree about who owned them
+)
+
+// Take offers the account a share. Its readings are to be counted if, and only if, it is Taken.
+func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {
+	place, i, owed := a.find(cell)
+	switch {
+	case slots&owed == 0:
+		return Unwanted
+	case slots&^owed != 0:
+		return Overlaps
+	}
+	d := a.debts[place]
+	if d.slots == nil {
+		d.slots = slices.Repeat([]reading.Slots{reading.AllSlots}, len(d.cells))
+	}
+	if d.slots[i] &^= slots; d.slots[i] != 0 {
+		return Taken
+	}
+	if d.open--; d.open == 0 {
+		d.slots, a.debts[place] = nil, nil
+		a.open--
+	}
+	return Taken
+}
+
+// Lend notes a loan, and reports whether it is news about slots that are still owed.
+func (a *Account) Lend(l frame.Loan) bool {
+	if _, _, owed := a.find(l.Cell); owed&l.Slots == 0 {
+		return false
+	}
+	lent := a.loansOf(l.Cell)
+	if slices.Contains(lent, l) || len(lent) >= mostLoansOfCell {
+		return false
+	}
+	a.loans = slices.Insert(a.loans, a.firstLoan(l.Cell), l)
+	return true
+}
+
+const mostLoansOfCell = 128
+
+func (a *Account) firstLoan(cell grid.Cell) int {
+	i, _ := slices.BinarySearchFunc(a.loans, cell, func(l frame.Loan, c grid.Cell) int { return int(l.Cell) - int(c) })
+	return i
+}
+
+func (a *Account) loansOf(cell grid.Cell) []frame.Loan {
+	return a.loans[a.firstLoan(cell):a.firstLoan(cell+1)]
+}
+
+// find returns where a cell is kept, and the slots that are owed in it.
+func (a *Account) find(cell grid.Cell) (place, i int, owed reading.Slots) {
+	place, ok := a.atlas.place(cell)
+	if !ok || a.debts[place] == nil {
+		return 0, 0, 0
+	}
+	i, ok = slices.BinarySearch(a.debts[place].cells, cell)
+	if !ok {
+		return 0, 0, 0
+	}
+	return place, i, a.debts[place].owed(i)
+}
+
+func (d *debt) owed(i int) reading.Slots {
+	if d.slots == nil {
+		return reading.AllSlots
+	}
+	return d.slots[i]
+}
+
+// Sources returns, in order, the groups that may have something that is owed. A home is
+// among them even for the slots that it lent: when a loan ends, it may make a further frame.
+func (a *Account) Sources() (groups []city.StationID) {
+	for place, d := range a.debts {
+		if d != nil {
+			groups = append(groups, a.atlas.homes[place])
+		}
+	}
+	for _, l := range a.loans {
+		if _, _, owed := a.find(l.Cell); owed&l.Slots != 0 {
+			groups = append(groups, l.To)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// OwedBy returns the cells for which a group is one of the Sources. The caller must not change them.
+func (a *Account) OwedBy(group city.StationID) (cells []grid.Cell) {
+	if place, ok := a.atlas.index[group]; ok && a.debts[place] != nil {
+		cells = a.debts[place].openCells()
+	}
+	for _, l := range a.loans {
+		if l.To != group {
+			continue
+		}
+		if _, _, owed := a.find(l.Cell); owed&l.Slots != 0 {
+			cells = append(cells, l.Cell)
+		}
+	}
+	return cells
+}
+
+func (d *debt) openCells() (cells []grid.Cell) {
+	if d.open == len(d.cells) {
+		return slices.Clip(d.cells)
+	}
+	for i, cell := range d.cells {
+		if d.slots[i] != 0 {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
+// Awaits reports whether any group that is to blame for what is owed passes a test.
+func (a *Account) Awaits(test func(city.StationID) bool) bool {
+	var blamed []city.StationID
+	for place, d := range a.debts {
+		if d == nil {
+			continue
+		}
+		for i, cell := range d.cells {
+			blamed = a.blame(blamed[:0], place, cell, d.owed(i))
+			if slices.ContainsFunc(blamed, test) {
+				return true
+			}
+			if d.slots == nil && len(a.loans) == 0 {
+				break // the other cells are in the same state
+			}
+		}
+	}
+	return false
+}
+
+// blame appends the groups that should have accounted for some slots of a cell.
+func (a *Account) blame(groups []city.StationID, place int, cell grid.Cell, owed reading.Slots) []city.StationID {
+	atHome := owed
+	for _, l := range a.loansOf(cell) {
+		if owed&l.Slots != 0 {
+			groups = append(groups, l.To)
+			atHome &^= l.Slots
+		}
+	}
+	if atHome != 0 {
+		groups = append(groups, a.atlas.homes[place])
+	}
+	return groups
+}
+
+// Lack returns what is still owed of an area's reach, which must lie within the account's.
+func (a *Account) Lack(r Reach) (lack timeline.Lack) {
+	if a.Settled() {
+		return lack
+	}
+	for _, l := range r.lots {
+		switch d := a.debts[l.place]; {
+		case d == nil:
+		case d.slots == nil && len(a.loans) == 0:
+			lack.Weight += l.weight
+			lack.Stations = append(lack.Stations, a.atlas.homes[l.place])
+		default:
+			for i, cell := range d.cells {
+				if owed := d.owed(i); owed != 0 && r.cover.Touches(cell) {
+					lack.Weight += r.cover.Weight(cell) * owed.Fraction()
+					lack.Stations = a.blame(lack.Stations, l.place, cell, owed)
+				}
+			}
+		}
+	}
+	slices.Sort(lack.Stations)
+	lack.Stations = slices.Compact(lack.Stations)
+	return lack
+}

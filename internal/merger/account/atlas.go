@@ -1,0 +1,142 @@
+package account
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/area"
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/merger/timeline"
+)
+
+// An Atlas is a territory's cells, arranged by their home stations. It is immutable.
+type Atlas struct {
+	city  *city.City
+	homes []city.StationID // in order
+	index map[city.StationID]int
+	cells [][]grid.Cell // of each home, in order
+}
+
+// NewAtlas returns the atlas of the cells whose homes are the given stations.
+func NewAtlas(c *city.City, homes []city.StationID) *Atlas {
+	a := &Atlas{city: c, homes: slices.Compact(slices.Sorted(slices.Values(homes))), index: map[city.StationID]int{}}
+	for i, id := range a.homes {
+		a.index[id] = i
+	}
+	a.cells = make([][]grid.Cell, len(a.homes))
+	for cell := range grid.Cell(c.Grid.Cells()) {
+		if i, ok := a.index[c.Home(cell)]; ok {
+			a.cells[i] = append(a.cells[i], cell)
+		}
+	}
+	return a
+}
+
+// Homes returns the territory's stations, in order. The caller must not change them.
+func (a *Atlas) Homes() []city.StationID { return a.homes }
+
+// Cells returns the territory's cells, in order.
+func (a *Atlas) Cells() []grid.Cell {
+	cells := slices.Concat(a.cells...)
+	slices.Sort(cells)
+	return cells
+}
+
+// Has reports whether a cell, which may not even be in the grid, is in the territory.
+func (a *Atlas) Has(cell grid.Cell) bool {
+	_, ok := a.place(cell)
+	return ok
+}
+
+func (a *Atlas) place(cell grid.Cell) (int, bool) {
+	if int(cell) >= a.city.Grid.Cells() {
+		return 0, false
+	}
+	i, ok := a.index[a.city.Home(cell)]
+	return i, ok
+}
+
+// A Reach is the cells of a territory that something needs. It is immutable.
+type Reach struct {
+	cover *area.Cover
+	lots  []lot // in order of home
+}
+
+// A lot is the part of a Reach that has one home.
+type lot struct {
+	place  int // of the home, in the atlas
+	cells  []grid.Cell
+	weight float64
+}
+
+// Reach returns the cells of the territory that an area touches.
+func (a *Atlas) Reach(cover *area.Cover) Reach {
+	lots := map[int]*lot{}
+	for _, span := range cover.Spans() {
+		for cell := span.First; cell <= span.Last; cell++ {
+			place, ok := a.place(cell)
+			if !ok {
+				continue
+			}
+			l := lots[place]
+			if l == nil {
+				l = &lot{place: place}
+				lots[place] = l
+			}
+			l.cells = append(l.cells, cell)
+			l.weight += cover.Weight(cell)
+		}
+	}
+	r := Reach{cover: cover, lots: make([]lot, 0, len(lots))}
+	for _, l := range lots {
+		if all := a.cells[l.place]; len(l.cells) == len(all) {
+			l.cells = all // large areas share one copy
+		}
+		r.lots = append(r.lots, *l)
+	}
+	slices.SortFunc(r.lots, func(l, m lot) int { return l.place - m.place })
+	return r
+}
+
+// Everything returns all the cells of the territory.
+func (a *Atlas) Everything() Reach { return a.homesWhere(func(int) bool { return true }) }
+
+// Around returns all the cells of every home that any of the reaches touches.
+func (a *Atlas) Around(reaches []Reach) Reach {
+	touched := make([]bool, len(a.homes))
+	for _, r := range reaches {
+		for _, l := range r.lots {
+			touched[l.place] = true
+		}
+	}
+	return a.homesWhere(func(place int) bool { return touched[place] })
+}
+
+func (a *Atlas) homesWhere(wanted func(place int) bool) (r Reach) {
+	for place, cells := range a.cells {
+		if len(cells) > 0 && wanted(place) {
+			r.lots = append(r.lots, lot{place: place, cells: cells})
+		}
+	}
+	return r
+}
+
+// Empty reports whether the reach has no cells.
+func (r Reach) Empty() bool { return len(r.lots) == 0 }
+
+// Blank returns what a reach lacks of a second of which nothing has come.
+func (a *Atlas) Blank(r Reach) (lack timeline.Lack) {
+	for _, l := range r.lots {
+		lack.Weight += l.weight
+		lack.Stations = append(lack.Stations, a.homes[l.place])
+	}
+	return lack
+}
+
+// Bytes estimates the size of one second of a reach, given that of each home's frames.
+func (a *Atlas) Bytes(r Reach, frameBytes func(city.StationID) int) (bytes int) {
+	for _, l := range r.lots {
+		bytes += frameBytes(a.homes[l.place]) * len(l.cells) / len(a.cells[l.place])
+	}
+	return bytes
+}

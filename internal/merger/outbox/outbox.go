@@ -1,0 +1,129 @@
+// Package outbox hands a merger's answers to the gateways.
+//
+// Answers go out in numbered batches to whoever is tailing. Nothing waits for a gateway: one that
+// is slow, or away, sees a jump in the numbers and recalls what it missed.
+package outbox
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+const (
+	keepFor     = 330 * time.Second
+	keepBytes   = 2 << 30   // five minutes of over 100,000 queries
+	batchBytes  = 128 << 10 // small enough that gateways start on one while the next is on its way
+	recallBytes = 1 << 20
+	mostTails   = 1024
+	// A batch without answers goes out after this long without one, so that gateways
+	// notice a lost last batch, and learn the time even when no query is due.
+	beat = 1200 * time.Millisecond
+)
+
+// An Outbox is one run's batches.
+type Outbox struct {
+	env     node.Env
+	run     uint64
+	newest  reading.Second
+	next    []byte  // answers for the next batch
+	batches []batch // oldest first
+	number  uint64  // of the newest batch
+	size    int
+	sent    time.Duration
+	tails   []tail
+}
+
+type batch struct {
+	made    time.Duration
+	newest  reading.Second
+	answers []byte
+}
+
+type tail struct {
+	gateway string
+	until   time.Duration
+}
+
+// New returns the outbox of a run, whose number must differ from that of every earlier one.
+func New(env node.Env, run uint64) *Outbox { return &Outbox{env: env, run: run} }
+
+// Sealed notes a second that some group has sealed.
+func (o *Outbox) Sealed(s reading.Second) { o.newest = max(o.newest, s) }
+
+// Add copies encoded answers into the next batch.
+func (o *Outbox) Add(now node.Now, answers []byte) {
+	if o.next = append(o.next, answers...); len(o.next) >= batchBytes {
+		o.Flush(now)
+	}
+}
+
+// Flush sends the answers that were added.
+func (o *Outbox) Flush(now node.Now) {
+	switch {
+	case len(o.next) > 0:
+		o.number++
+		o.batches = append(o.batches, batch{now.Mono, o.newest, slices.Clone(o.next)})
+		o.size += len(o.next)
+		o.next = o.next[:0]
+		o.broadcast(now, o.batch(o.number))
+	case now.Mono-o.sent >= beat:
+		o.broadcast(now, o.mark())
+	}
+	for len(o.batches) > 0 && (now.Mono-o.batches[0].made > keepFor || o.size > keepBytes) {
+		o.size -= len(o.batches[0].answers)
+		o.batches[0] = batch{}
+		o.batches = o.batches[1:]
+	}
+}
+
+func (o *Outbox) broadcast(now node.Now, a wire.Answers) {
+	o.sent = now.Mono
+	o.tails = slices.DeleteFunc(o.tails, func(t tail) bool { return t.until < now.Mono })
+	for _, t := range o.tails {
+		o.env.Send(t.gateway, &a)
+	}
+}
+
+// Tail begins or renews a gateway's lease.
+func (o *Outbox) Tail(now node.Now, gateway string) {
+	o.tails = slices.DeleteFunc(o.tails, func(t tail) bool { return t.gateway == gateway })
+	if len(o.tails) < mostTails {
+		o.tails = append(o.tails, tail{gateway, now.Mono + wire.TailLeaseSeconds*time.Second})
+		mark := o.mark()
+		o.env.Send(gateway, &mark)
+	}
+}
+
+// Recall sends a gateway the newest of the batches that it asks for: none, if they are another run's.
+func (o *Outbox) Recall(gateway string, r *wire.Recall) {
+	var reply wire.Recalled
+	if r.Run == o.run {
+		size := 0
+		for n := min(r.To, o.number); n >= max(r.From, o.oldest()) && size < recallBytes; n-- {
+			b := o.batch(n)
+			reply.Batches = append(reply.Batches, b)
+			size += len(b.Answers)
+		}
+		slices.Reverse(reply.Batches)
+	}
+	o.env.Send(gateway, &reply)
+}
+
+// Size is the number of bytes kept.
+func (o *Outbox) Size() int { return o.size }
+
+func (o *Outbox) oldest() uint64 { return o.number + 1 - uint64(len(o.batches)) }
+
+// mark is a batch without answers, which says how far the numbers have got.
+func (o *Outbox) mark() wire.Answers {
+	return wire.Answers{Run: o.run, Number: o.number, Oldest: o.oldest(), Newest: o.newest}
+}
+
+func (o *Outbox) batch(number uint64) wire.Answers {
+	b := o.batches[number-o.oldest()]
+	return wire.Answers{Run: o.run, Number: number, Oldest: o.oldest(), Newest: b.newest, Answers: b.answers}
+}

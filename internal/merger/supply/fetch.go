@@ -1,0 +1,288 @@
+package supply
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+// A Want is somebody's need for part of one second.
+type Want interface {
+	Second() reading.Second
+	// OwedBy returns the cells that are still wanted from a group. None ends the want.
+	OwedBy(group city.StationID) []grid.Cell
+}
+
+// A Lane is a kind of fetch. Each has its own limits, so that none waits behind another.
+type Lane int
+
+const (
+	Live  Lane = iota // a frame that should just have been delivered
+	Fresh             // the history of one new query
+	Bulk              // a rebuild, and whatever has been owed for long
+	laneCount
+)
+
+func (l Lane) String() string { return [...]string{"live", "fresh", "bulk"}[l] }
+
+const (
+	mostSeconds = 32 // in one fetch
+	demoteAfter = 4 * time.Second
+	longestRest = time.Second     // of a queue that keeps failing
+	longestWait = 8 * time.Second // of a want that nobody has been able to meet
+)
+
+type lane struct {
+	mostFlights int
+	timeout     time.Duration
+	rate        float64 // bytes a second; 0 for no limit
+
+	busy    []*queue // those with wants, the least recently served first
+	flights int
+	paidAt  time.Duration // when the rate will have paid for all that has come
+	stirred bool          // something may have become possible since the last look
+}
+
+func newLanes(rate int) [laneCount]lane {
+	return [...]lane{
+		Live:  {mostFlights: 512, timeout: 500 * time.Millisecond},
+		Fresh: {mostFlights: 64, timeout: time.Second, rate: float64(rate)},
+		Bulk:  {mostFlights: 64, timeout: 2 * time.Second, rate: float64(rate)},
+	}
+}
+
+// A queue is one group's wants in one lane. It has one fetch under way at most.
+type queue struct {
+	group     *group
+	lane      Lane
+	wants     []*want // in order of second
+	listed    bool    // in its lane's busy list
+	flight    *flight
+	favourite int // the place among the members of the one that last did well
+	failures  int // in a row
+	rest      time.Duration
+	idle      time.Duration // no want is due before this
+}
+
+// newQueue starts history at the second member, to spare the uplink of the one that leads.
+func newQueue(g *group, l Lane) queue { return queue{group: g, lane: l, favourite: min(int(l), 1)} }
+
+type want struct {
+	Want
+	since, due time.Duration
+	tries      int
+}
+
+type flight struct {
+	id       uint64
+	peer     string
+	place    int
+	wants    []*want
+	deadline time.Duration
+}
+
+// Ask fetches from a group until it owes w nothing.
+func (s *Supply) Ask(now node.Now, id city.StationID, l Lane, w Want) {
+	if _, exists := s.view.Groups[id]; exists {
+		s.enqueue(&s.group(id).queues[l], &want{Want: w, since: now.Mono})
+	}
+}
+
+func (s *Supply) enqueue(q *queue, w *want) {
+	i, _ := slices.BinarySearchFunc(q.wants, w.Second(), func(v *want, second reading.Second) int { return int(v.Second() - second) })
+	q.wants, q.idle = slices.Insert(q.wants, i, w), 0
+	l := &s.lanes[q.lane]
+	if l.stirred = true; !q.listed {
+		q.listed, l.busy = true, append(l.busy, q)
+	}
+}
+
+// Throttled reports whether a lane has used up its rate for now.
+func (s *Supply) Throttled(now node.Now, l Lane) bool { return s.lanes[l].paidAt > now.Mono }
+
+// Fetch sends the fetches that can be sent. Unless tick is set, it looks only at the lanes in which
+// something has happened. Without room, it fetches no history: what has come must be used up first.
+func (s *Supply) Fetch(now node.Now, tick, room bool) {
+	for l := range laneCount {
+		if lane := &s.lanes[l]; tick || lane.stirred {
+			lane.stirred = false
+			s.serve(now, lane, l == Live || room && !s.Throttled(now, l))
+		}
+	}
+}
+
+func (s *Supply) serve(now node.Now, l *lane, open bool) {
+	var served []*queue
+	kept := l.busy[:0]
+	for _, q := range l.busy {
+		if q.flight != nil && q.flight.deadline <= now.Mono {
+			s.fail(now, q)
+		}
+		ready := open && q.flight == nil && l.flights < l.mostFlights && max(q.rest, q.idle) <= now.Mono
+		switch {
+		case ready && s.launch(now, q):
+			served = append(served, q)
+		case len(q.wants) > 0 || q.flight != nil:
+			kept = append(kept, q)
+		default:
+			q.listed = false
+		}
+	}
+	l.busy = append(kept, served...)
+}
+
+// launch asks the next member in turn for the most pressing want, and for its neighbours in time.
+func (s *Supply) launch(now node.Now, q *queue) bool {
+	s.prune(now, q)
+	wants, tries := q.choose(now)
+	if len(wants) == 0 {
+		return false
+	}
+	s.lastID++
+	m := &wire.Fetch{ID: s.lastID, Group: q.group.id, From: wants[0].Second(), To: wants[len(wants)-1].Second(), Cells: spansOwed(wants, q.group.id)}
+	members := slices.Concat(q.group.members, q.group.formers)
+	l := &s.lanes[q.lane]
+	for i := range members {
+		place := (q.favourite + tries + i) % len(members)
+		if peer := members[place].Name(); s.env.Send(peer, m) {
+			// A slow link looks like a dead one, so the wait grows with the failures.
+			wait := l.timeout * time.Duration(min(1+q.failures/len(members), 4))
+			q.flight = &flight{id: m.ID, peer: peer, place: place, wants: wants, deadline: now.Mono + wait}
+			s.flights[m.ID] = q
+			l.flights++
+			return true
+		}
+	}
+	q.postpone(now, wants)
+	q.falter(now)
+	return false
+}
+
+// prune drops the wants that are met, and moves to the bulk lane those that have failed for a while.
+func (s *Supply) prune(now node.Now, q *queue) {
+	q.wants = slices.DeleteFunc(q.wants, func(w *want) bool {
+		if len(w.OwedBy(q.group.id)) == 0 {
+			return true
+		}
+		demoted := q.lane != Bulk && w.tries > 0 && now.Mono-w.since > demoteAfter
+		if demoted {
+			s.enqueue(&q.group.queues[Bulk], w)
+		}
+		return demoted
+	})
+}
+
+// choose returns the want that has been due for longest (the newest, of equals) with its neighbours, and
+// how often it has been tried. Neighbours that were tried more often are left out: they could fill every reply.
+func (q *queue) choose(now node.Now) (wants []*want, tries int) {
+	if len(q.wants) == 0 {
+		return nil, 0
+	}
+	first := 0
+	for i, w := range q.wants {
+		if w.due <= q.wants[first].due {
+			first = i
+		}
+	}
+	lead, last := q.wants[first], first
+	if lead.due > now.Mono {
+		q.idle = lead.due
+		return nil, 0
+	}
+	second := func(i int) reading.Second { return q.wants[i].Second() }
+	for first > 0 && q.wants[first-1].tries <= lead.tries && second(first)-second(first-1) <= 1 && second(last)-second(first-1) < mostSeconds {
+		first--
+	}
+	for last+1 < len(q.wants) && q.wants[last+1].tries <= lead.tries && second(last+1)-second(last) <= 1 && second(last+1)-second(first) < mostSeconds {
+		last++
+	}
+	return slices.Clone(q.wants[first : last+1]), lead.tries
+}
+
+func spansOwed(wants []*want, id city.StationID) (spans []grid.Span) {
+	var all, previous []grid.Cell
+	for _, w := range wants {
+		if cells := w.OwedBy(id); !slices.Equal(cells, previous) {
+			all, previous = append(all, cells...), cells
+		}
+	}
+	slices.Sort(all)
+	for _, cell := range all {
+		if n := len(spans); n > 0 && cell <= spans[n-1].Last+1 {
+			spans[n-1].Last = cell
+		} else {
+			spans = append(spans, grid.Span{First: cell, Last: cell})
+		}
+	}
+	return spans
+}
+
+// Fetched closes a fetch. Its frames must have been offered to the wants first.
+func (s *Supply) Fetched(now node.Now, m *wire.Fetched) {
+	q := s.flights[m.ID]
+	switch {
+	case q == nil:
+		return
+	case len(m.Frames) == 0:
+		s.fail(now, q)
+		return
+	}
+	f := s.land(q)
+	unmet := slices.DeleteFunc(f.wants, func(w *want) bool { return w.Second() > m.Through || len(w.OwedBy(q.group.id)) == 0 })
+	q.postpone(now, unmet)
+	if q.failures = 0; len(unmet) == 0 {
+		q.favourite = f.place
+	}
+	if l := &s.lanes[q.lane]; l.rate > 0 {
+		const burst = 250 * time.Millisecond
+		l.paidAt = max(l.paidAt, now.Mono-burst)
+		for _, frame := range m.Frames {
+			l.paidAt += time.Duration(float64(len(frame)) / l.rate * float64(time.Second))
+		}
+	}
+}
+
+func (s *Supply) land(q *queue) *flight {
+	f, l := q.flight, &s.lanes[q.lane]
+	delete(s.flights, f.id)
+	q.flight, l.flights, l.stirred = nil, l.flights-1, true
+	return f
+}
+
+func (s *Supply) fail(now node.Now, q *queue) {
+	q.postpone(now, s.land(q).wants)
+	q.falter(now)
+}
+
+// postpone lets each want try all the members at once, and then wait longer after each round of them.
+func (q *queue) postpone(now node.Now, wants []*want) {
+	for _, w := range wants {
+		w.tries++
+		w.due = now.Mono
+		if w.tries%city.GroupSize == 0 {
+			w.due += min(50*time.Millisecond<<min(w.tries/city.GroupSize, 10), longestWait)
+		}
+	}
+}
+
+func (q *queue) falter(now node.Now) {
+	q.failures++
+	q.rest = now.Mono + min(time.Duration(q.failures/city.GroupSize)*50*time.Millisecond, longestRest)
+}
+
+// forgive makes all of a queue's wants due at once.
+func (s *Supply) forgive(now node.Now, q *queue) {
+	if q.flight != nil && q.failures > 0 {
+		s.land(q)
+	}
+	for _, w := range q.wants {
+		w.tries, w.due = 0, 0
+	}
+	q.failures, q.rest, q.idle = 0, now.Mono, 0
+	s.lanes[q.lane].stirred = true
+}

@@ -1,0 +1,128 @@
+package supply
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+const (
+	renewAfter    = wire.FollowLeaseSeconds * time.Second / 3
+	remindAfter   = time.Second            // the members of a silent group may have missed the Follow
+	refollowAfter = 250 * time.Millisecond // after a broken connection
+	loanMemory    = 30 * time.Second
+)
+
+// following is who is followed, and when each must be told again.
+type following struct {
+	members []*member // in order of id
+	byName  map[string]*member
+	stale   bool // members no longer reflects the groups
+}
+
+type member struct {
+	name      string
+	groups    []*group
+	follow    wire.Follow
+	sent, due time.Duration
+}
+
+func (f *following) memberNamed(name string) *member { return f.byName[name] }
+
+// Need sets the groups that are followed whatever the frames say.
+func (s *Supply) Need(ids []city.StationID) {
+	for _, g := range s.groups {
+		g.needed = false
+	}
+	for _, id := range ids {
+		s.group(id).needed = true
+	}
+	s.stale = true
+}
+
+// Borrows follows a group for a while, because a live frame says that it has borrowed slots.
+func (s *Supply) Borrows(now node.Now, id city.StationID) {
+	if _, exists := s.view.Groups[id]; exists {
+		g := s.group(id)
+		g.borrows = now.Mono + loanMemory
+		s.stale = s.stale || !g.followed
+	}
+}
+
+// Order sets the thinning orders of all groups.
+func (s *Supply) Order(orders map[city.StationID][]byte) {
+	for id, g := range s.groups {
+		if !bytes.Equal(g.orders, orders[id]) {
+			g.orders, s.stale = orders[id], true
+		}
+	}
+}
+
+// Follow sends every Follow that is new, or due to be repeated. It looks at each member.
+func (s *Supply) Follow(now node.Now) {
+	if s.stale {
+		s.regroup(now)
+	}
+	for _, m := range s.members {
+		for _, g := range m.groups {
+			if s.Silent(now, g.id) {
+				m.due = min(m.due, m.sent+remindAfter)
+			}
+			s.stale = s.stale || !g.needed && g.borrows <= now.Mono
+		}
+		if m.due > now.Mono {
+			continue
+		}
+		m.sent, m.due = now.Mono, now.Mono+renewAfter
+		if !s.env.Send(m.name, &m.follow) {
+			m.due = now.Mono + refollowAfter
+		}
+	}
+}
+
+// regroup works out each member's Follow. Those that did not change are not sent early.
+func (s *Supply) regroup(now node.Now) {
+	wanted := s.followedByMember(now)
+	old, oldByName := s.members, s.byName
+	s.following = following{byName: map[string]*member{}}
+	for _, id := range slices.Sorted(maps.Keys(wanted)) {
+		m := &member{name: id.Name(), groups: wanted[id]}
+		for _, g := range m.groups {
+			m.follow.Groups = append(m.follow.Groups, wire.Followed{Group: g.id, Thinning: g.orders})
+		}
+		if was := oldByName[m.name]; was != nil && slices.EqualFunc(was.follow.Groups, m.follow.Groups, sameFollowed) {
+			m.sent, m.due = was.sent, was.due
+		}
+		s.members, s.byName[m.name] = append(s.members, m), m
+	}
+	for _, m := range old {
+		if s.byName[m.name] == nil {
+			s.env.Send(m.name, &wire.Follow{}) // if this is lost, the lease runs out
+		}
+	}
+}
+
+func (s *Supply) followedByMember(now node.Now) map[city.StationID][]*group {
+	wanted := map[city.StationID][]*group{}
+	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
+		g := s.groups[id]
+		if !g.followed {
+			g.heard = now.Mono
+		}
+		if g.followed = g.needed || g.borrows > now.Mono; g.followed {
+			for _, member := range g.members {
+				wanted[member] = append(wanted[member], g)
+			}
+		}
+	}
+	return wanted
+}
+
+func sameFollowed(a, b wire.Followed) bool {
+	return a.Group == b.Group && bytes.Equal(a.Thinning, b.Thinning)
+}

@@ -1,0 +1,151 @@
+// Package timeline records what is known about each second, as runs of like seconds.
+//
+// A window may be an hour long, and is asked every second whether it is whole. Its seconds are
+// nearly always alike: all whole, or all lacking the same station since it fell silent. So they
+// are kept as runs, and every question costs in proportion to the runs, not to the seconds.
+package timeline
+
+import (
+	"iter"
+	"slices"
+	"sort"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// A Lack is what one second of an area is short of. The zero Lack is a whole second.
+type Lack struct {
+	Weight   float64          // how much of the area, in cells
+	Stations []city.StationID // who owes it, in order
+}
+
+// None reports whether nothing is lacking.
+func (l Lack) None() bool { return len(l.Stations) == 0 }
+
+func (l Lack) equal(m Lack) bool { return l.Weight == m.Weight && slices.Equal(l.Stations, m.Stations) }
+
+// A Run is the seconds from From up to, but not including, To.
+type Run struct {
+	From, To reading.Second
+	Lack     Lack
+	Blank    bool // nothing is known of them
+}
+
+// Whole reports whether the run's seconds are known to lack nothing.
+func (r Run) Whole() bool { return !r.Blank && r.Lack.None() }
+
+// A Timeline is blank until it is set. Like a Run's, its ranges leave out their ends.
+type Timeline struct {
+	runs []Run // in order, none blank, and no two alike that touch
+}
+
+// Set records the same lack for a range of seconds.
+func (t *Timeline) Set(from, to reading.Second, lack Lack) {
+	if from >= to {
+		return
+	}
+	if n := len(t.runs); n > 0 && t.runs[n-1].To == from && t.runs[n-1].Lack.equal(lack) {
+		t.runs[n-1].To = to
+		return
+	}
+	t.Clear(from, to)
+	i := t.find(from)
+	t.runs = slices.Insert(t.runs, i, Run{From: from, To: to, Lack: lack})
+	t.join(i + 1)
+	t.join(i)
+}
+
+// Clear makes a range blank.
+func (t *Timeline) Clear(from, to reading.Second) {
+	first := t.find(from)
+	end := first
+	for end < len(t.runs) && t.runs[end].From < to {
+		end++
+	}
+	if first == end || from >= to {
+		return
+	}
+	kept := make([]Run, 0, 2)
+	if r := t.runs[first]; r.From < from {
+		kept = append(kept, Run{From: r.From, To: from, Lack: r.Lack})
+	}
+	if r := t.runs[end-1]; r.To > to {
+		kept = append(kept, Run{From: to, To: r.To, Lack: r.Lack})
+	}
+	t.runs = slices.Replace(t.runs, first, end, kept...)
+}
+
+// Forget makes everything before a second blank.
+func (t *Timeline) Forget(before reading.Second) {
+	for len(t.runs) > 0 && t.runs[0].To <= before {
+		t.runs = t.runs[1:]
+	}
+	if len(t.runs) > 0 {
+		t.runs[0].From = max(t.runs[0].From, before)
+	}
+}
+
+// Whole reports whether every second of a range is known to lack nothing.
+func (t *Timeline) Whole(from, to reading.Second) bool {
+	i := t.find(from)
+	return i < len(t.runs) && t.runs[i].From <= from && to <= t.runs[i].To && t.runs[i].Lack.None()
+}
+
+// At returns the run of a single second.
+func (t *Timeline) At(s reading.Second) Run {
+	if i := t.find(s); i < len(t.runs) && t.runs[i].From <= s {
+		return Run{From: s, To: s + 1, Lack: t.runs[i].Lack}
+	}
+	return Run{From: s, To: s + 1, Blank: true}
+}
+
+// Runs yields the runs that make up a range, blank ones too, oldest first.
+func (t *Timeline) Runs(from, to reading.Second) iter.Seq[Run] {
+	return func(yield func(Run) bool) {
+		for at, i := from, t.find(from); at < to; {
+			r := Run{From: at, To: to, Blank: true}
+			switch {
+			case i == len(t.runs):
+			case t.runs[i].From > at:
+				r.To = min(to, t.runs[i].From)
+			default:
+				r = Run{From: at, To: min(to, t.runs[i].To), Lack: t.runs[i].Lack}
+				i++
+			}
+			if !yield(r) {
+				return
+			}
+			at = r.To
+		}
+	}
+}
+
+// Newest returns the newest run that is not blank.
+func (t *Timeline) Newest() (Run, bool) {
+	if len(t.runs) == 0 {
+		return Run{}, false
+	}
+	return t.runs[len(t.runs)-1], true
+}
+
+// Seconds counts the seconds that are not blank.
+func (t *Timeline) Seconds() (n int) {
+	for _, r := range t.runs {
+		n += int(r.To - r.From)
+	}
+	return n
+}
+
+// find returns the index of the first run that ends after s.
+func (t *Timeline) find(s reading.Second) int {
+	return sort.Search(len(t.runs), func(i int) bool { return t.runs[i].To > s })
+}
+
+// join makes one run of run i and the one before it, if they touch and are alike.
+func (t *Timeline) join(i int) {
+	if i > 0 && i < len(t.runs) && t.runs[i-1].To == t.runs[i].From && t.runs[i-1].Lack.equal(t.runs[i].Lack) {
+		t.runs[i-1].To = t.runs[i].To
+		t.runs = slices.Delete(t.runs, i, i+1)
+	}
+}
