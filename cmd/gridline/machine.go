@@ -24,6 +24,7 @@ type machineCommand struct {
 	Stations     []city.StationID `placeholder:"ID" help:"Run these stations. An id that the city file lacks adds a spare one."`
 	Mergers      int              `help:"Number of mergers to run here."`
 	Gateways     int              `help:"Number of gateways to run here, from port 8410."`
+	MQTT         bool             `help:"Give each station an MQTT port too. They are listed in cluster.json."`
 
 	NodeFlags map[string]string `mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role, such as station='--uplink-mbit 50'."`
 }
@@ -81,7 +82,7 @@ func (c *machineCommand) config() (cluster.Config, error) {
 		}
 	}
 	return cluster.Config{
-		City: place, Dir: c.Dir, Part: part, Mergers: c.Mergers, Gateways: c.Gateways, APIPort: usualAPIPort,
+		City: place, Dir: c.Dir, Part: part, Mergers: c.Mergers, Gateways: c.Gateways, APIPort: usualAPIPort, MQTT: c.MQTT,
 		Args: func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) },
 	}, nil
 }

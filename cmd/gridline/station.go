@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
 	"math/rand/v2"
+	"net"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -18,6 +20,7 @@ import (
 type stationCommand struct {
 	process.Options `embed:""`
 	ID              city.StationID `required:"" help:"The station's id in the city file, or a new one for a station that only helps others."`
+	MQTT            string         `placeholder:"HOST:PORT" help:"Address on which to take readings over MQTT as well."`
 }
 
 func (c *stationCommand) Run(ctx context.Context) error {
@@ -37,6 +40,13 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	senders := ingest.New(p.Do, logic)
 	senders.Mount(p.Mux)
 	logic.Collect = senders.Collect
+	if c.MQTT != "" {
+		listener, err := net.Listen("tcp", c.MQTT)
+		if err != nil {
+			return fmt.Errorf("--mqtt: %w", err)
+		}
+		go senders.ServeMQTT(ctx, listener)
+	}
 	p.Ready(logic.Healthy)
 	return p.Serve(ctx, logic)
 }

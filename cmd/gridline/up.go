@@ -20,6 +20,7 @@ type upCommand struct {
 	Coordinators int    `default:"3" help:"Number of coordinators."`
 	Mergers      int    `default:"2" help:"Number of mergers. Each pair has a territory."`
 	Gateways     int    `default:"2" help:"Number of gateways."`
+	MQTT         bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
 }
 
 func (c *upCommand) Run(ctx context.Context) error {
@@ -31,7 +32,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	running, err := startCluster(ctx, cluster.Config{
-		City: place, Dir: c.Dir, APIPort: usualAPIPort,
+		City: place, Dir: c.Dir, APIPort: usualAPIPort, MQTT: c.MQTT,
 		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways,
 	})
 	if err != nil {

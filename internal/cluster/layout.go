@@ -24,6 +24,7 @@ type Config struct {
 	Part *Part
 
 	APIPort int                 // the first gateway's, if it is free; otherwise any
+	MQTT    bool                // whether stations listen for MQTT
 	Binary  string              // the program to run; this one if left out
 	Args    func(Node) []string // further flags for a node
 }
@@ -132,6 +133,10 @@ func (d *draft) complete(n *Node, binary string) {
 	n.Argv = slices.Concat([]string{binary, string(n.Role), "--dir", n.DataDir,
 		"--http", address(d.bind, clients), "--listen", address(d.bind, nodes),
 		"--coordinators", strings.Join(d.coordinators, ",")}, d.roleFlags(n))
+	if d.MQTT && n.Role == view.Station {
+		port := d.ports.port(n.Name+" MQTT", 0)
+		n.MQTT, n.Argv = address(d.host, port), append(n.Argv, "--mqtt", address(d.bind, port))
+	}
 	if d.Part != nil {
 		n.Argv = append(n.Argv, "--advertise", d.host, "--machine", d.host, "--zone="+d.Part.Zone)
 	}

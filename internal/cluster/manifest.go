@@ -26,6 +26,7 @@ type Node struct {
 	Role    view.Role       `json:"role"`
 	Station *city.StationID `json:"station,omitempty"`
 	HTTP    string          `json:"http"`
+	MQTT    string          `json:"mqtt,omitempty"` // host:port
 	PID     int             `json:"pid"`
 	Argv    []string        `json:"argv"`
 	DataDir string          `json:"data_dir"`

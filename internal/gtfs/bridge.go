@@ -1,0 +1,155 @@
+// Package gtfs turns a GTFS-realtime feed of vehicle positions into readings.
+//
+// Such a feed is not a stream. It is a file with each vehicle's last report, which the agency
+// rewrites every so often and which has to be polled. So the same report is seen many times,
+// and a new one is already old: by the vehicle's own delay, the agency's period and ours.
+// A report keeps the time that the feed gives it, since any other would put it in the wrong
+// window and would make it a new reading each time that it is seen. The cluster's grace must
+// therefore cover the reports' age, and the bridge measures that age in order to say so.
+//
+// A reading counts once however often it is sent. So a bridge keeps nothing on disk, and can
+// be restarted, or run twice over for safety.
+package gtfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"net/http"
+	"net/url"
+	"time"
+
+	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gridline/gridline/internal/reading"
+)
+
+const (
+	maxFeedBytes = 32 << 20
+	fetchTimeout = 20 * time.Second
+	sendTimeout  = 20 * time.Second
+)
+
+// A Bridge polls one feed. It is not safe for concurrent use.
+type Bridge struct {
+	URL    string
+	Header http.Header // such as an agency's key
+	// Fleet is put before each vehicle's id, to keep the vehicles of different feeds apart.
+	Fleet string
+	// DeriveSpeed gives a report that has no speed the mean speed in a straight line since the vehicle's last one.
+	DeriveSpeed bool
+	// Send settles readings, as a client.Sender does.
+	Send func(context.Context, []reading.Reading) ([]reading.Status, error)
+
+	etag string         // of the last feed
+	last map[uint64]fix // by vehicle: its report in the last feed
+	owed []reading.Reading
+}
+
+// A Poll is what came of fetching the feed once.
+type Poll struct {
+	Vehicles int            `json:"vehicles"` // 0 if the feed has not changed
+	Verdicts map[string]int `json:"verdicts"` // on the new reports, by status
+	Skipped  map[string]int `json:"skipped"`  // new reports that are no readings, by reason
+
+	// The age of the new reports when they were sent: a grace above it would have saved them all. The
+	// first poll has none, because a feed also holds the last reports of vehicles that stopped long ago.
+	MedianAgeMS int64 `json:"median_age_ms,omitempty"`
+	MaxAgeMS    int64 `json:"max_age_ms,omitempty"`
+}
+
+// Poll fetches the feed, and sends the reports that it has not seen before.
+// After an error the bridge can go on, and sends again what was not settled.
+func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
+	poll := Poll{Verdicts: map[string]int{}, Skipped: map[string]int{}}
+	feed, err := b.fetch(ctx)
+	if err != nil {
+		return poll, err
+	}
+	first := b.last == nil
+	var readings []reading.Reading
+	if feed != nil {
+		readings = b.newReadings(feed, &poll)
+	}
+	if !first {
+		poll.MedianAgeMS, poll.MaxAgeMS = ages(readings, time.Now())
+	}
+	return poll, b.send(ctx, readings, &poll)
+}
+
+// maxOwed bounds what is kept through an outage. The oldest go first, being the likeliest to be late by now.
+const maxOwed = 1 << 18
+
+func (b *Bridge) send(ctx context.Context, readings []reading.Reading, poll *Poll) error {
+	readings = append(b.owed[max(0, len(b.owed)-maxOwed):], readings...)
+	b.owed = nil
+	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
+	defer cancel()
+	statuses, err := b.Send(ctx, readings)
+	for i, status := range statuses {
+		poll.Verdicts[status.String()]++
+		if status == reading.Unknown {
+			b.owed = append(b.owed, readings[i])
+		}
+	}
+	if err != nil {
+		return fmt.Errorf("sending: %w", err)
+	}
+	return nil
+}
+
+// fetch returns nil if the feed has not changed. Its errors leave out the URL, which often holds a key.
+func (b *Bridge) fetch(ctx context.Context) (*realtime.FeedMessage, error) {
+	ctx, cancel := context.WithTimeout(ctx, fetchTimeout)
+	defer cancel()
+	response, err := b.get(ctx)
+	if failure, ok := errors.AsType[*url.Error](err); ok {
+		err = failure.Err
+	}
+	if err != nil {
+		return nil, fmt.Errorf("fetching the feed: %w", err)
+	}
+	defer response.Body.Close()
+	if response.StatusCode == http.StatusNotModified {
+		return nil, nil
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("the feed's server answers %s", response.Status)
+	}
+	body, err := io.ReadAll(io.LimitReader(response.Body, maxFeedBytes+1))
+	if err != nil {
+		return nil, fmt.Errorf("reading the feed: %w", err)
+	}
+	if len(body) > maxFeedBytes {
+		return nil, fmt.Errorf("the feed is larger than %d MiB", maxFeedBytes>>20)
+	}
+	feed, err := decode(body)
+	if err == nil {
+		b.etag = response.Header.Get("ETag")
+	}
+	return feed, err
+}
+
+func (b *Bridge) get(ctx context.Context) (*http.Response, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, b.URL, nil)
+	if err != nil {
+		return nil, err
+	}
+	maps.Copy(request.Header, b.Header)
+	if b.etag != "" {
+		request.Header.Set("If-None-Match", b.etag)
+	}
+	return http.DefaultClient.Do(request)
+}
+
+// decode lets a required field be missing, so that one bad vehicle does not cost the whole feed.
+func decode(body []byte) (*realtime.FeedMessage, error) {
+	feed := new(realtime.FeedMessage)
+	if err := (proto.UnmarshalOptions{AllowPartial: true, DiscardUnknown: true}).Unmarshal(body, feed); err != nil || feed.Header == nil {
+		return nil, fmt.Errorf("the feed is not GTFS-realtime in protobuf form: it begins %.24q", body)
+	}
+	return feed, nil
+}

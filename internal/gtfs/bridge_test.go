@@ -1,0 +1,144 @@
+package gtfs
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"net/http"
+	"net/http/httptest"
+	"slices"
+	"strings"
+	"testing"
+
+	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+const noon = 1798761600
+
+func bus(id string, at uint64, lat float32, speed *float32) *realtime.FeedEntity {
+	return &realtime.FeedEntity{Id: new("entity"), Vehicle: &realtime.VehiclePosition{
+		Vehicle: &realtime.VehicleDescriptor{Id: &id}, Timestamp: &at,
+		Position: &realtime.Position{Longitude: new(float32(-3)), Latitude: &lat, Speed: speed},
+	}}
+}
+
+func feedOf(entities ...*realtime.FeedEntity) []byte {
+	b, _ := proto.MarshalOptions{AllowPartial: true}.Marshal(&realtime.FeedMessage{
+		Header: &realtime.FeedHeader{GtfsRealtimeVersion: new("2.0"), Timestamp: new(uint64(noon + 5))}, Entity: entities,
+	})
+	return b
+}
+
+// A rig is a bridge between a feed that the test writes and a cluster that saves all, unless it is down.
+type rig struct {
+	Bridge
+	feeds chan []byte
+	down  bool
+	saved []reading.Reading
+}
+
+func newRig(t *testing.T) *rig {
+	r := &rig{feeds: make(chan []byte, 1)}
+	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		feed := <-r.feeds
+		etag := fmt.Sprintf(`"%x"`, feed)
+		w.Header().Set("ETag", etag)
+		if request.Header.Get("If-None-Match") == etag {
+			w.WriteHeader(http.StatusNotModified)
+		}
+		w.Write(feed)
+	}))
+	t.Cleanup(server.Close)
+	r.Bridge = Bridge{URL: server.URL, Fleet: "metro", Send: func(_ context.Context, readings []reading.Reading) ([]reading.Status, error) {
+		if r.down {
+			return slices.Repeat([]reading.Status{reading.Unknown}, len(readings)), errors.New("down")
+		}
+		r.saved = append(r.saved, readings...)
+		return make([]reading.Status, len(readings)), nil
+	}}
+	return r
+}
+
+func (r *rig) poll(feed []byte) (Poll, error) {
+	r.feeds <- feed
+	return r.Poll(context.Background())
+}
+
+var ten = new(float32(10))
+
+func TestEachReportIsSentOnceWithItsOwnTime(t *testing.T) {
+	r := newRig(t)
+	r.poll(feedOf(bus("a", noon, 53.5, ten), bus("b", 0, 53.25, ten)))
+	second := feedOf(bus("a", noon+1, 53.5, ten), bus("b", 0, 53.25, ten), bus("a", noon+1, 53.5, ten))
+	r.poll(second)
+	unchanged, err := r.poll(second)
+	a, b := reading.VehicleID("metro/a"), reading.VehicleID("metro/b")
+	want := []reading.Reading{
+		{Vehicle: a, Time: noon * 1000, Position: grid.Point{X: -3e7, Y: 53.5e7}, Speed: 1000},
+		{Vehicle: b, Time: (noon + 5) * 1000, Position: grid.Point{X: -3e7, Y: 53.25e7}, Speed: 1000},
+		{Vehicle: a, Time: (noon + 1) * 1000, Position: grid.Point{X: -3e7, Y: 53.5e7}, Speed: 1000},
+	}
+	if !slices.Equal(r.saved, want) || unchanged.Vehicles != 0 || err != nil {
+		t.Errorf("saved %+v; then %+v, %v", r.saved, unchanged, err)
+	}
+}
+
+func TestBadReportsAreCountedAndTheRestAreSent(t *testing.T) {
+	lost := bus("d", noon, 0, ten)
+	lost.Vehicle.Position = nil
+	poll, err := newRig(t).poll(feedOf(bus("a", noon, 53, nil), bus("b", noon, 53, new(float32(math.NaN()))),
+		bus("c", noon*1000, 53, ten), lost, &realtime.FeedEntity{}, bus("e", noon, 53, ten)))
+	if err != nil || poll.Verdicts["saved"] != 1 || !maps.Equal(poll.Skipped, map[string]int{noSpeed: 1, badSpeed: 1, noTime: 1, noPosition: 1}) {
+		t.Errorf("%+v, %v", poll, err)
+	}
+}
+
+func TestAMissingSpeedIsDerivedOnRequest(t *testing.T) {
+	r := newRig(t)
+	r.DeriveSpeed = true
+	r.poll(feedOf(bus("a", noon, 53, nil)))
+	r.poll(feedOf(bus("a", noon+10, 53+1.0/1024, nil))) // 108.7 m
+	r.poll(feedOf(bus("a", noon+1000, 53, nil)))
+	if len(r.saved) != 1 || r.saved[0].Speed != 1087 {
+		t.Errorf("saved %+v", r.saved)
+	}
+}
+
+func TestWhatAnOutageLeftUnsettledIsSentAgain(t *testing.T) {
+	r := newRig(t)
+	r.down = true
+	if _, err := r.poll(feedOf(bus("a", noon, 53, ten))); err == nil {
+		t.Error("no error")
+	}
+	r.down = false
+	if r.poll(feedOf(bus("a", noon+1, 53, ten))); len(r.saved) != 2 {
+		t.Errorf("saved %+v", r.saved)
+	}
+}
+
+func TestAPageThatIsNoFeedIsNamed(t *testing.T) {
+	if _, err := newRig(t).poll([]byte("<html>Please log in</html>")); err == nil || !strings.Contains(err.Error(), "<html>") {
+		t.Error(err)
+	}
+}
+
+func FuzzAnyFeedGivesOnlyReadingsInRange(f *testing.F) {
+	f.Add(feedOf(bus("a", noon, 53, ten), bus("a", noon+9, 53.001, nil)))
+	f.Fuzz(func(t *testing.T, body []byte) {
+		feed, err := decode(body)
+		if err != nil {
+			return
+		}
+		for _, r := range (&Bridge{DeriveSpeed: true}).newReadings(feed, &Poll{Skipped: map[string]int{}}) {
+			if r.Speed > reading.MaxSpeed || r.Time <= 0 {
+				t.Fatalf("%+v", r)
+			}
+		}
+	})
+}
