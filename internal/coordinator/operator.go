@@ -16,7 +16,7 @@ const (
 	// A group is believed lost only when the leader has not heard a majority of it for this long.
 	lostAfter = 10 * time.Second
 	// A new epoch begins this many seconds ahead, beyond any that the old one can have acknowledged a reading into.
-	epochLead = 3
+	epochLead = 5
 )
 
 func (l *leader) drain(now node.Now, b *batch, name string, draining bool) *control.Failure {

@@ -1,0 +1,148 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/etcd"
+	"github.com/gridline/gridline/internal/view"
+)
+
+// expectInformed checks that every node soon has exactly its part of the leader's view.
+func (w *world) expectInformed() {
+	w.Helper()
+	w.run(10 * time.Second)
+	for _, h := range w.hosts {
+		if h.role == nil || h.dead {
+			continue
+		}
+		want, got := *w.view(), h.role.seen
+		want.Queries, want.Records = maps.Clone(want.Queries), maps.Clone(want.Records)
+		switch h.role.self.Role {
+		case view.Station:
+			want.Queries, want.Layouts = map[string]view.Query{}, map[int64]view.Layout{}
+			maps.DeleteFunc(want.Records, func(key string, _ []byte) bool { return !strings.HasPrefix(key, "token/") })
+		case view.Merger:
+			for id, q := range want.Queries {
+				q.Request = nil
+				want.Queries[id] = q
+			}
+		}
+		if got == nil {
+			w.Fatalf("%s has no view", h.name)
+		}
+		if want.City, want.Revision = got.City, got.Revision; !reflect.DeepEqual(&want, got) {
+			w.Fatalf("%s has\n%.1000s\nand not\n%.1000s", h.name, fmt.Sprint(*got), fmt.Sprint(want))
+		}
+	}
+}
+
+func TestEveryNodeEndsUpWithItsViewThroughLossesAndFailovers(t *testing.T) {
+	w := foundedWorld(t, 7)
+	w.loss = 0.2
+	for step := range 600 {
+		id := fmt.Sprint(w.random.IntN(20))
+		switch w.random.IntN(8) {
+		case 0, 1:
+			w.put(testQuery(id))
+		case 2:
+			w.remove(id)
+		case 3:
+			kind := []string{"token/", "rule/"}[step%2]
+			w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: kind + id, Value: make([]byte, step%3)}})
+		case 4:
+			if step%5 == 0 {
+				w.elect(coordinatorNames[step%3])
+			} else if step%7 == 0 {
+				w.start(view.Node{Name: "gateway-0", Role: view.Gateway, Address: id}, "")
+			}
+		default:
+			w.run(time.Duration(w.random.IntN(500)) * time.Millisecond)
+		}
+	}
+	w.loss = 0
+	w.expectInformed()
+}
+
+func TestQueriesReachMergersAtOnceAndWakeNoStation(t *testing.T) {
+	w := foundedWorld(t, 6)
+	station, merger := w.hosts["station-0"], w.hosts["merger-0"]
+	before := station.updates
+	for _, q := range testQueries("a", 20) {
+		w.put(q)
+		if w.run(10 * time.Millisecond); merger.role.seen.Queries[q.ID].Key == 0 {
+			t.Fatalf("the merger has not heard of %s", q.ID)
+		}
+		w.run(time.Second)
+		w.remove(q.ID)
+	}
+	if station.updates != before {
+		t.Errorf("a station got %d updates", station.updates-before)
+	}
+}
+
+func TestANewLeaderSendsNobodyTheWholeView(t *testing.T) {
+	w := foundedWorld(t, 6)
+	w.put(testQueries("a", 3)...)
+	w.cut = func(_, to string) bool { return to == "merger-0" }
+	w.remove("a1")
+	w.kill("coordinator-0")
+	w.elect("coordinator-1")
+	w.cut = func(string, string) bool { return false }
+	w.expectInformed()
+	for _, h := range w.hosts {
+		if h.wholes > 1 {
+			t.Errorf("%s got %d whole views", h.name, h.wholes)
+		}
+	}
+}
+
+func TestANodeThatMissedForgottenRemovalsGetsTheWholeView(t *testing.T) {
+	w := foundedWorld(t, 6)
+	const n = 2 * keptRemovals
+	once := testQueries("a", n)
+	for i := range once {
+		once[i].Once = true
+	}
+	w.put(once...)
+	w.run(time.Second)
+	w.cut = func(_, to string) bool { return to == "merger-0" }
+	w.run(keepOnce + 5*time.Second)
+	w.put(testQuery("b"))
+	w.elect("coordinator-1")
+	w.cut = func(string, string) bool { return false }
+	w.expectInformed()
+	if len(w.rows) > keptRemovals+100 || w.hosts["merger-0"].wholes < 2 || w.hosts["station-0"].wholes != 1 {
+		t.Errorf("%d rows; %d and %d whole views", len(w.rows), w.hosts["merger-0"].wholes, w.hosts["station-0"].wholes)
+	}
+}
+
+func TestACrowdOfStationsJoinsInFewCommitsAndGetsOneViewEach(t *testing.T) {
+	w := foundedWorld(t, 150)
+	for _, h := range w.hosts {
+		if h.role != nil && h.updates != 1 {
+			t.Fatalf("%s got %d updates", h.name, h.updates)
+		}
+	}
+	if w.commits > 10 {
+		t.Errorf("%d commits", w.commits)
+	}
+}
+
+func FuzzLoad(f *testing.F) {
+	w := foundedWorld(f, 3)
+	w.put(testQuery("a"))
+	for key, value := range w.rows {
+		f.Add(key, value)
+	}
+	f.Fuzz(func(t *testing.T, key string, value []byte) {
+		if s, err := Load([]etcd.Row{{Key: key, Value: value}}); err == nil {
+			s.update(mergers, 0)
+		}
+	})
+}

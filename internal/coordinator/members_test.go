@@ -1,0 +1,216 @@
+package coordinator
+
+import (
+	"fmt"
+	"maps"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/view"
+)
+
+func (w *world) seats(id city.StationID) (n int) {
+	for _, g := range w.view().Groups {
+		if slices.Contains(g.Members, id) {
+			n++
+		}
+	}
+	return n
+}
+
+func (w *world) expectGroups(want map[city.StationID]view.Group) {
+	w.Helper()
+	for id, g := range w.view().Groups {
+		if !slices.Equal(slices.Sorted(slices.Values(g.Members)), slices.Sorted(slices.Values(want[id].Members))) || g.Members[0] != id {
+			w.Fatalf("group %d is %v, not %v", id, g.Members, want[id].Members)
+		}
+	}
+}
+
+func (w *world) drained(name string) bool {
+	nodes := w.expect(nil, control.Request{Status: true}).Status.Nodes
+	return slices.ContainsFunc(nodes, func(n control.NodeStatus) bool { return n.Name == name && n.Drained })
+}
+
+func TestTheClusterIsFoundedWithoutAStationThatIsLate(t *testing.T) {
+	w := newWorld(t, 7)
+	w.startAll()
+	w.kill("station-3")
+	if w.run(50 * time.Second); w.view().City != nil {
+		t.Fatal("founded too soon")
+	}
+	if w.run(15 * time.Second); len(w.view().Groups) != 7 || w.seats(3) != 0 {
+		t.Fatal(w.view().Groups)
+	}
+	w.startStation(3)
+	if w.run(20 * time.Second); w.view().Groups[3].Members[0] != 3 {
+		t.Fatal(w.view().Groups[3])
+	}
+}
+
+func TestAFoundingThatIsCutShortIsDoneAgain(t *testing.T) {
+	w := newWorld(t, 9)
+	w.startAll()
+	for len(w.view().Nodes) < 15 {
+		w.run(time.Millisecond)
+	}
+	w.tear = 11
+	w.run(3 * time.Second)
+	w.elect("coordinator-1")
+	w.expectInformed()
+	if v := w.view(); v.Cluster.ID != "founded by coordinator-1" || len(v.Layouts) != 1 || v.Groups[0].First != v.Cluster.First {
+		t.Fatalf("%+v", v)
+	}
+}
+
+func TestStrangersAreRefused(t *testing.T) {
+	w := foundedWorld(t, 6)
+	stranger := w.start(view.Node{Name: "merger-9", Role: view.Merger}, "another cluster")
+	w.startCoordinator("coordinator-2", testCity(t, 7))
+	w.elect("coordinator-0")
+	w.run(3 * time.Second)
+	w.startCoordinator("coordinator-1", testCity(t, 7))
+	w.elect("coordinator-1")
+	for h, want := range map[*host]string{stranger: "another cluster", w.hosts["coordinator-1"]: "--city", w.hosts["coordinator-2"]: "--city"} {
+		if !strings.Contains(fmt.Sprint(h.failure), want) {
+			t.Errorf("%s: %v", h.name, h.failure)
+		}
+	}
+}
+
+func TestAStationThatStaysAwayLosesItsSeatsAndGetsThemBack(t *testing.T) {
+	w := foundedWorld(t, 13)
+	founded := maps.Clone(w.view().Groups)
+	w.kill("station-4")
+	w.run(25 * time.Second)
+	w.expectGroups(founded)
+	if w.run(10 * time.Second); w.seats(4) != 0 {
+		t.Fatal(w.view().Groups)
+	}
+	w.startStation(4)
+	w.run(30 * time.Second)
+	w.expectGroups(founded)
+}
+
+func TestALeaderThatHearsFewReplacesNobody(t *testing.T) {
+	w := foundedWorld(t, 13)
+	founded := maps.Clone(w.view().Groups)
+	heard := founded[0].Members[:2]
+	w.cut = func(from, _ string) bool {
+		return strings.HasPrefix(from, "station") && from != heard[0].Name() && from != heard[1].Name()
+	}
+	w.run(5 * time.Minute)
+	w.cut = func(string, string) bool { return false }
+	w.run(time.Minute)
+	if !reflect.DeepEqual(w.view().Groups, founded) {
+		t.Fatal(w.view().Groups)
+	}
+}
+
+func TestALostGroupWaitsForTheOperator(t *testing.T) {
+	w := foundedWorld(t, 12)
+	founded := maps.Clone(w.view().Groups)
+	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 5}}
+	w.kill(founded[5].Members[0].Name())
+	w.run(15 * time.Second)
+	w.expect(control.ErrConflict, replace)
+	w.kill(founded[5].Members[1].Name())
+	w.run(5 * time.Second)
+	w.expect(control.ErrConflict, replace)
+	w.run(time.Minute)
+	w.expectGroups(founded)
+
+	w.elect("coordinator-1")
+	w.expect(control.ErrConflict, replace)
+	w.run(15 * time.Second)
+	g := w.expect(nil, replace).Group
+	if g.Epoch != 1 || g.First.Millis() < epochMS+w.now.Milliseconds()+3000 || slices.Contains(g.Members, 5) {
+		t.Errorf("%+v", g)
+	}
+	if again := w.expect(nil, replace).Group; !reflect.DeepEqual(again, g) {
+		t.Errorf("repeated: %+v", again)
+	}
+}
+
+func TestADrainedStationCanBeForgotten(t *testing.T) {
+	w := foundedWorld(t, 7)
+	w.expect(nil, control.Request{Drain: new("station-2")})
+	for w.seats(2) > 0 {
+		if w.drained("station-2") || w.now > time.Minute {
+			t.Fatal(w.view().Groups)
+		}
+	}
+	if w.drained("station-2") {
+		t.Fatal("drained before its successors have caught up")
+	}
+	if w.run(10 * time.Second); !w.drained("station-2") {
+		t.Fatal("not drained")
+	}
+	w.expect(control.ErrConflict, control.Request{Forget: new("station-2")})
+	w.kill("station-2")
+	w.run(5 * time.Second)
+	w.expect(nil, control.Request{Forget: new("station-2")})
+	w.expectInformed()
+	if _, listed := w.view().Nodes["station-2"]; listed || len(w.view().Groups) != 7 {
+		t.Fatal(w.view())
+	}
+}
+
+func TestTheLastStationsAndMergerCannotBeDrained(t *testing.T) {
+	w := foundedWorld(t, 3)
+	w.expect(control.ErrConflict, control.Request{Drain: new("station-0")})
+	w.expect(nil, control.Request{Drain: new("merger-0")})
+	w.expect(control.ErrConflict, control.Request{Drain: new("merger-1")})
+}
+
+func TestAnAddedStationGetsAGroup(t *testing.T) {
+	w := foundedWorld(t, 6)
+	w.startStation(77)
+	if w.run(10 * time.Second); !slices.Contains(w.view().Groups[77].Members, 77) {
+		t.Fatal(w.view().Groups)
+	}
+}
+
+func TestAnOldLayoutStaysUntilTheNewHasCaughtUp(t *testing.T) {
+	w := foundedWorld(t, 8)
+	territories := func() (n []int) {
+		for _, id := range slices.Sorted(maps.Keys(w.view().Layouts)) {
+			n = append(n, len(w.view().Layouts[id].Territories))
+		}
+		return n
+	}
+	expect := func(after time.Duration, want ...int) {
+		t.Helper()
+		if w.run(after); !slices.Equal(territories(), want) {
+			t.Fatalf("the layouts have %v territories, not %v", territories(), want)
+		}
+	}
+	w.start(view.Node{Name: "merger-2", Role: view.Merger}, "")
+	expect(20*time.Second, 1)
+	slow := w.start(view.Node{Name: "merger-3", Role: view.Merger}, "")
+	slow.role.stuck = true
+	expect(time.Minute, 1, 2)
+	slow.role.stuck = false
+	expect(15*time.Second, 2)
+
+	w.expect(nil, control.Request{Drain: new("merger-0")})
+	expect(3*time.Second, 2, 1)
+	expect(20*time.Second, 1)
+	if !w.drained("merger-0") {
+		t.Error("merger-0 is not drained")
+	}
+}
+
+func TestTheOnlyPairIsNotRearrangedWhenOneOfItIsAway(t *testing.T) {
+	w := foundedWorld(t, 6)
+	before := maps.Clone(w.view().Layouts)
+	w.kill("merger-1")
+	if w.run(2 * time.Minute); !reflect.DeepEqual(w.view().Layouts, before) {
+		t.Fatal(w.view().Layouts)
+	}
+}

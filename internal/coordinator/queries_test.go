@@ -1,0 +1,147 @@
+package coordinator
+
+import (
+	"errors"
+	"maps"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/view"
+)
+
+func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
+	w := foundedWorld(t, 6)
+	first := w.put(testQuery("a"))[0]
+	w.kill("coordinator-0")
+	w.elect("coordinator-1")
+	w.run(2 * time.Second)
+
+	other := testQuery("a")
+	other.Request = []byte("another body")
+	puts := w.put(testQuery("a"), other, testQuery("b"), testQuery("b"))
+	if first.Fresh = false; puts[0] != first {
+		t.Errorf("first %+v, then %+v", first, puts[0])
+	}
+	if !errors.Is(puts[1].Failure, control.ErrConflict) {
+		t.Errorf("another body got %+v", puts[1])
+	}
+	if !puts[2].Fresh || puts[3].Fresh || puts[2].Key != puts[3].Key || puts[2].Key <= first.Key {
+		t.Errorf("twice in one batch: %+v", puts[2:])
+	}
+}
+
+func TestARepeatedDeleteSparesANewerQuery(t *testing.T) {
+	w := foundedWorld(t, 6)
+	remove := control.Request{DeleteQuery: &control.QueryRef{ID: "a", Key: w.put(testQuery("a"))[0].Key}}
+	w.expect(nil, remove)
+	w.expect(control.ErrNotFound, control.Request{GetQuery: new("a")})
+	w.put(testQuery("a"))
+	w.expect(nil, remove)
+	w.expect(nil, control.Request{GetQuery: new("a")})
+}
+
+func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		w := newWorld(t, 6)
+		w.hosts["coordinator-0"].skew, w.hosts["coordinator-1"].skew = skew, skew
+		w.startAll()
+		w.run(3 * time.Second)
+		if first := w.view().Cluster.First.Millis(); first < epochMS || first > epochMS+3000 {
+			t.Errorf("the cluster began %d ms after its nodes", first-epochMS)
+		}
+		w.kill("coordinator-0")
+		w.elect("coordinator-1")
+		for _, refresh := range []int{1, 7, 3600} {
+			q := testQuery(string(rune('a' + refresh)))
+			q.Refresh = refresh
+			end := w.put(q)[0].FirstEnd
+			if ahead := end.Millis() - epochMS - w.now.Milliseconds(); int(end)%refresh != 0 || ahead <= 0 || ahead > int64(refresh)*1000+200 {
+				t.Errorf("refresh %d: the first window ends %d ms after the acknowledgement", refresh, ahead)
+			}
+		}
+	}
+}
+
+func TestADeposedLeaderAcknowledgesNothing(t *testing.T) {
+	for _, request := range []control.Request{{PutQueries: testQueries("a", 1)}, {GetQuery: new("a")}} {
+		w := foundedWorld(t, 6)
+		old := w.leader
+		w.elect("coordinator-1", old.name)
+		if reply := old.ask(request); reply != nil || old.coordinator().leader != nil || w.rows["query/a0"] != nil {
+			t.Errorf("it replied %+v", reply)
+		}
+	}
+}
+
+func TestACommitThatIsCutShortLeavesNoKeyToBeUsedTwice(t *testing.T) {
+	w := foundedWorld(t, 6)
+	w.tear = 5
+	if reply := w.leader.ask(control.Request{PutQueries: testQueries("a", 10)}); reply != nil {
+		t.Fatalf("acknowledged: %+v", reply)
+	}
+	w.elect("coordinator-1")
+	keys := map[uint64]bool{}
+	for _, p := range w.put(append(testQueries("b", 10), testQueries("a", 10)...)...) {
+		keys[p.Key] = true
+	}
+	if len(keys) != 20 {
+		t.Errorf("20 queries have %d keys", len(keys))
+	}
+	w.expectInformed()
+}
+
+func TestRequestsThatArriveTogetherShareACommit(t *testing.T) {
+	w := foundedWorld(t, 6)
+	before, answered := w.commits, 0
+	for _, q := range testQueries("a", 1000) {
+		w.leader.do(func(node.Now) {
+			w.leader.coordinator().Handle(&control.Request{PutQueries: []view.Query{q}}, func(*control.Reply) { answered++ })
+		})
+	}
+	if w.run(time.Second); answered != 1000 || w.commits-before > 2 {
+		t.Errorf("%d answered in %d commits", answered, w.commits-before)
+	}
+}
+
+func TestAOneOffQuestionKeepsItsWindowAndIsRemoved(t *testing.T) {
+	w := foundedWorld(t, 6)
+	q := testQuery("once")
+	q.Once, q.FirstEnd = true, w.view().Cluster.First+1
+	if end := w.put(q, testQuery("standing"))[0].FirstEnd; end != q.FirstEnd {
+		t.Errorf("its window moved from %d to %d", q.FirstEnd, end)
+	}
+	w.run(keepOnce - time.Second)
+	w.elect("coordinator-1")
+	w.expect(nil, control.Request{GetQuery: new("once")})
+	w.run(5 * time.Second)
+	w.expect(control.ErrNotFound, control.Request{GetQuery: new("once")})
+	w.expect(nil, control.Request{GetQuery: new("standing")})
+}
+
+func TestOnlyOneRivalSwapsARecord(t *testing.T) {
+	w := foundedWorld(t, 6)
+	swap := func(old, value string) control.Request {
+		return control.Request{WriteRecord: &control.RecordWrite{Key: "lease/a", Swap: true, Old: []byte(old), Value: []byte(value)}}
+	}
+	w.expect(nil, swap("", "mine"))
+	w.expect(nil, swap("", "mine"))
+	w.expect(control.ErrConflict, swap("", "theirs"))
+	w.expect(nil, swap("mine", ""))
+	w.expect(control.ErrNotFound, control.Request{GetRecord: new("lease/a")})
+}
+
+func TestNodesFollowAStoreThatWasRestoredFromABackup(t *testing.T) {
+	w := foundedWorld(t, 6)
+	backup := maps.Clone(w.rows)
+	lost := w.put(testQuery("lost"))[0]
+	w.run(time.Second)
+	w.rows = backup
+	w.elect("coordinator-1")
+	w.run(5 * time.Second)
+	if key := w.put(testQuery("new"))[0].Key; key <= lost.Key {
+		t.Errorf("key %d is used again", key)
+	}
+	w.expectInformed()
+}

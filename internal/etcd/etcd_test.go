@@ -1,0 +1,216 @@
+package etcd
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+func TestEachMemberInTurnCanDieAndComeBackEmpty(t *testing.T) {
+	c := newTrio(t)
+	for range 3 {
+		c.write(5)
+		leader := c.lead().member
+		c.stop(leader)
+		c.write(5)
+		c.wipe(leader)
+		c.start(leader)
+		c.awaitRunning(leader)
+	}
+	c.write(1)
+}
+
+func TestALongLogIsCopiedFromItsSnapshot(t *testing.T) {
+	c := newTrio(t)
+	c.write(1100)
+	a, b := c.others()
+	c.stop(a)
+	c.wipe(a)
+	c.start(a)
+	c.awaitRunning(a)
+	c.stop(b)
+	c.write(5)
+	c.stop(0, 1, 2)
+	c.start(0, 1, 2)
+	c.write(1)
+}
+
+// In each case the last rows are on two disks alone, and one of those goes bad. Plain Raft
+// would let the bad one elect the member that never had them.
+func TestABadDiskNeverOutvotesTheOnlyGoodCopy(t *testing.T) {
+	flip := func(pattern string) func(*trio, int, func()) {
+		return func(c *trio, member int, _ func()) {
+			for _, path := range c.files(member, pattern) {
+				text, err := os.ReadFile(path)
+				must(c.T, err)
+				must(c.T, os.WriteFile(path, bytes.ReplaceAll(text, []byte("value of row-7"), []byte("valuE of row-7")), 0o600))
+			}
+		}
+	}
+	truncate := func(pattern string, size int64) func(*trio, int, func()) {
+		return func(c *trio, member int, _ func()) { must(c.T, os.Truncate(c.files(member, pattern)[0], size)) }
+	}
+	remove := func(pattern string) func(*trio, int, func()) {
+		return func(c *trio, member int, _ func()) { must(c.T, os.Remove(c.files(member, pattern)[0])) }
+	}
+	for name, harm := range map[string]func(c *trio, member int, restore func()){
+		"emptied":                 func(c *trio, member int, _ func()) { c.wipe(member) },
+		"rolled back":             func(_ *trio, _ int, restore func()) { restore() },
+		"bit flipped in log":      flip("wal/*.wal"),
+		"bit flipped in database": flip("snap/db"),
+		"log cut short":           truncate("wal/*.wal", 1000),
+		"database cut short":      truncate("snap/db", 9000),
+		"log missing":             remove("wal/*.wal"),
+		"database missing":        remove("snap/db"),
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTrio(t)
+			c.write(3)
+			bad, behind := c.others()
+			good := 3 - bad - behind
+			c.stop(bad)
+			restore := c.backUp(bad)
+			c.start(bad)
+			c.awaitRunning(bad)
+			c.stop(behind)
+			c.write(10)
+			c.stop(good, bad)
+
+			harm(c, bad, restore)
+			c.start(bad, behind)
+			c.expectNoLeader()
+			c.start(good)
+			c.awaitRunning(bad, behind, good)
+			c.stop(good)
+			c.write(1)
+		})
+	}
+}
+
+func TestTwoMembersRejoinOneThatKeptRunning(t *testing.T) {
+	c := newTrio(t)
+	c.write(5)
+	a, b := c.others()
+	c.stop(a, b)
+	c.wipe(a)
+	c.start(a, b)
+	c.awaitRunning(a, b)
+	c.write(1)
+}
+
+func TestADamagedClusterDoesNotStartAfresh(t *testing.T) {
+	c := newTrio(t)
+	c.write(1)
+	c.awaitRunning(0, 1, 2)
+	c.stop(0, 1, 2)
+	for i := range 3 {
+		must(t, os.Remove(c.files(i, "wal/*.wal")[0]))
+	}
+	c.start(0, 1, 2)
+	if err := <-c.failed; !errors.Is(err, errAllDamaged) {
+		t.Fatal(err)
+	}
+}
+
+func startAlone(t *testing.T, config Config) *Embedded {
+	e, err := Embed(config)
+	must(t, err)
+	must(t, e.Start(t.Context()))
+	return e
+}
+
+func campaign(t *testing.T, b Backend) (*Term, map[string]string) {
+	term, err := b.Campaign(t.Context(), func(string) {})
+	must(t, err)
+	rows, err := term.Load()
+	must(t, err)
+	return term, asMap(rows)
+}
+
+func TestOneMemberAloneResumes(t *testing.T) {
+	t.Parallel()
+	config := testConfig(t, "alone", map[string]string{})
+	e := startAlone(t, config)
+	term, _ := campaign(t, e)
+	must(t, term.Commit([]Row{{"kept", []byte("1")}, {"removed", []byte("2")}}))
+	must(t, term.Commit([]Row{{Key: "removed"}}))
+	e.Close()
+
+	e = startAlone(t, config)
+	defer e.Close()
+	if _, rows := campaign(t, e); len(rows) != 1 || rows["kept"] != "1" {
+		t.Fatal(rows)
+	}
+}
+
+func TestADeposedLeaderCanNeitherWriteNorConfirm(t *testing.T) {
+	t.Parallel()
+	e := startAlone(t, testConfig(t, "alone", map[string]string{}))
+	defer e.Close()
+	old, _ := campaign(t, e)
+	campaign(t, e)
+	for _, rows := range [][]Row{{{"stale", []byte("x")}}, nil} {
+		// Like a leader that was paused, it has not heard of its successor.
+		old.ctx, old.cancel = context.WithCancelCause(t.Context())
+		if err := old.Commit(rows); !errors.Is(err, ErrDeposed) {
+			t.Fatalf("committing %v: %v", rows, err)
+		}
+	}
+	if _, rows := campaign(t, e); len(rows) != 0 {
+		t.Fatal(rows)
+	}
+}
+
+func TestAnOutsideEtcdPassesTheLeadOnWhenALeaseRunsOut(t *testing.T) {
+	t.Parallel()
+	config := testConfig(t, "outside", map[string]string{})
+	config.ClientURL = freeURL(t)
+	defer startAlone(t, config).Close()
+	dial := func(name string) *Outside {
+		o, err := Dial([]string{config.ClientURL}, "elsewhere/", name, nil)
+		must(t, err)
+		return o
+	}
+	first, second := dial("first"), dial("second")
+	defer second.Close()
+	term, _ := campaign(t, first)
+	var many []Row
+	for i := range loadPage + 1 {
+		many = append(many, Row{fmt.Sprint(i), []byte("x")})
+	}
+	must(t, term.Commit(many))
+
+	followed := ""
+	term, err := second.Campaign(t.Context(), func(leader string) { followed = leader; first.Close() })
+	must(t, err)
+	if rows, err := term.Load(); err != nil || len(rows) != len(many) || followed != "first" {
+		t.Fatalf("followed %q, and loaded %d rows: %v", followed, len(rows), err)
+	}
+}
+
+func (c *trio) files(member int, pattern string) []string {
+	paths, err := filepath.Glob(memberFolder(c.configs[member].Dir).path(pattern))
+	must(c.T, err)
+	return paths
+}
+
+func FuzzReadImage(f *testing.F) {
+	var image bytes.Buffer
+	log := &raftLog{&etcdserverpb.Metadata{}, &walpb.Snapshot{}, &raftpb.HardState{}, []*raftpb.Entry{{Data: []byte("entry")}}}
+	writeImage(&image, log, 2, bytes.NewBufferString("db"))
+	f.Add(image.Bytes())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if log, err := readImage(bytes.NewReader(b), io.Discard); err == nil {
+			log.last()
+		}
+	})
+}

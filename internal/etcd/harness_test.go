@@ -1,0 +1,198 @@
+package etcd
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+)
+
+const patience = 60 * time.Second
+
+// A trio is three embedded members, each of which campaigns for as long as it runs.
+type trio struct {
+	*testing.T
+	configs [3]Config
+	stops   [3]func()
+	members [3]*Embedded
+	terms   chan held
+	failed  chan error
+
+	leader held
+	saved  map[string]string // what has been acknowledged
+}
+
+type held struct {
+	*Term
+	member int
+}
+
+func freeURL(t *testing.T) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer l.Close()
+	return "http://" + l.Addr().String()
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func testConfig(t *testing.T, name string, peers map[string]string) Config {
+	peers[name] = freeURL(t)
+	return Config{Name: name, Dir: t.TempDir(), Peers: peers, Election: 300 * time.Millisecond, Log: slog.New(slog.DiscardHandler)}
+}
+
+func newTrio(t *testing.T) *trio {
+	t.Parallel()
+	c := &trio{T: t, terms: make(chan held, 1000), failed: make(chan error, 100), saved: map[string]string{}}
+	peers := map[string]string{}
+	for i := range c.configs {
+		c.configs[i] = testConfig(t, fmt.Sprint("member-", i), peers)
+	}
+	t.Cleanup(func() { c.stop(0, 1, 2) })
+	c.start(0, 1, 2)
+	return c
+}
+
+func (c *trio) start(members ...int) {
+	for _, i := range members {
+		e, err := Embed(c.configs[i])
+		must(c.T, err)
+		ctx, cancel := context.WithCancel(context.Background())
+		c.members[i] = e
+		done := make(chan struct{})
+		c.stops[i] = func() {
+			cancel()
+			<-done
+			if member := e.running.Load(); member != nil {
+				member.Server.HardStop() // as in a crash, it hands nothing over
+			}
+			e.Close()
+		}
+		go func() {
+			defer close(done)
+			if err := e.Start(ctx); err != nil && ctx.Err() == nil {
+				c.failed <- err
+				return
+			}
+			for ctx.Err() == nil {
+				if term, err := e.Campaign(ctx, func(string) {}); err == nil {
+					c.terms <- held{term, i}
+					<-term.Done()
+				}
+			}
+		}()
+	}
+}
+
+func (c *trio) stop(members ...int) {
+	for _, i := range members {
+		if c.stops[i] != nil {
+			c.stops[i]()
+			c.stops[i] = nil
+		}
+	}
+}
+
+// lead waits for a term that holds, and checks that it has all that was ever acknowledged.
+func (c *trio) lead() held {
+	c.Helper()
+	for c.leader.Term == nil || c.leader.Commit(nil) != nil {
+		select {
+		case c.leader = <-c.terms:
+		case err := <-c.failed:
+			c.Fatal(err)
+		case <-time.After(patience):
+			c.Fatal("nobody leads")
+		}
+		rows, err := c.leader.Load()
+		if err == ErrDamaged {
+			c.Fatal(err)
+		}
+		found := map[string]string{}
+		for _, row := range rows {
+			found[row.Key] = string(row.Value)
+		}
+		for key, value := range c.saved {
+			if err == nil && found[key] != value {
+				c.Fatalf("member %d leads with %s = %.20q, but %.20q was acknowledged", c.leader.member, key, found[key], value)
+			}
+		}
+	}
+	return c.leader
+}
+
+// write commits n new rows, one at a time.
+func (c *trio) write(n int) {
+	c.Helper()
+	for n > 0 {
+		key := fmt.Sprint("row-", len(c.saved))
+		if c.lead().Commit([]Row{{key, []byte("value of " + key)}}) == nil {
+			c.saved[key] = "value of " + key
+			n--
+		}
+	}
+}
+
+// awaitRunning waits until each of the members has started, and has a leader.
+func (c *trio) awaitRunning(members ...int) {
+	c.Helper()
+	deadline := time.Now().Add(patience)
+	for _, i := range members {
+		for r := c.members[i].running.Load(); r == nil || r.Server.Leader() == 0; r = c.members[i].running.Load() {
+			if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
+				c.Fatalf("member %d does not run", i)
+			}
+		}
+	}
+}
+
+// others returns the members that do not lead.
+func (c *trio) others() (int, int) {
+	leader := c.lead().member
+	return (leader + 1) % 3, (leader + 2) % 3
+}
+
+// backUp copies a stopped member's folder, and returns a function that puts the copy back.
+func (c *trio) backUp(member int) (restore func()) {
+	backup := filepath.Join(c.TempDir(), "backup")
+	must(c.T, os.CopyFS(backup, os.DirFS(c.configs[member].Dir)))
+	return func() {
+		c.wipe(member)
+		must(c.T, os.CopyFS(c.configs[member].Dir, os.DirFS(backup)))
+	}
+}
+
+func (c *trio) wipe(member int) { must(c.T, os.RemoveAll(c.configs[member].Dir)) }
+
+// expectNoLeader watches for several elections' time.
+func (c *trio) expectNoLeader() {
+	c.Helper()
+	for timeout := time.After(5 * c.configs[0].Election); ; {
+		select {
+		case term := <-c.terms:
+			if term.Commit(nil) == nil {
+				c.Fatalf("member %d leads", term.member)
+			}
+		case <-timeout:
+			return
+		}
+	}
+}
+
+func asMap(rows []Row) map[string]string {
+	return maps.Collect(func(yield func(string, string) bool) {
+		for _, row := range rows {
+			yield(row.Key, string(row.Value))
+		}
+	})
+}
