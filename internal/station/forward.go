@@ -14,11 +14,11 @@ import (
 )
 
 const (
-	// A hearer asks a group's members who leads this often, so that it finds a new leader well
-	// within that leader's wait before sealing. After its patience it asks only once a round.
-	seekEvery = 40 * time.Millisecond
-	// A leader is in doubt when it has been silent this much longer than a round.
-	silence = 250 * time.Millisecond
+	// A leader is in doubt when a verdict has not come this long after its commit. That
+	// leaves time to find a new one, and to send again, before the next round.
+	silence = 120 * time.Millisecond
+	// While in doubt, a hearer renews its search this often.
+	seekEvery = 500 * time.Millisecond
 	// A parcel goes to the same leader again after this much more than a round, in case it was lost.
 	resendAfter = 800 * time.Millisecond
 	// Parcels wait here, where they can expire, while this many bytes are queued for their leader.
@@ -33,7 +33,6 @@ type lane struct {
 
 	leader   string // empty if unknown
 	rumoured string // a leader that some member has named, who may not be in the view yet
-	heard    time.Duration
 	seekAt   time.Duration
 }
 
@@ -59,7 +58,7 @@ const (
 )
 
 func (h *hearer) advance(now node.Now) {
-	if now.Mono >= h.wake {
+	if now.Mono >= min(h.wake, h.doubtAt) {
 		h.dispatch(now, betweenRounds)
 	}
 }
@@ -67,12 +66,11 @@ func (h *hearer) advance(now node.Now) {
 // dispatch sends all that is due, in one message to each peer, and gives up on what is overdue.
 func (h *hearer) dispatch(now node.Now, st step) {
 	s := h.station
-	h.wake = never
+	h.wake, h.doubtAt = never, never
 	var forwards postbag[wire.Forward]
 	for _, l := range slices.Clone(h.lanes) { // a sender that is answered may offer more
 		h.sweep(now, l)
 		if len(l.parcels) == 0 {
-			l.heard = now.Mono
 			continue
 		}
 		own := l.leader == s.name
@@ -121,9 +119,9 @@ func (h *hearer) load(now node.Now, l *lane, forwards *postbag[wire.Forward], cl
 			h.close(p)
 		}
 		if p.stage == sent {
-			overdue = overdue || now.Mono-p.sentAt > round+silence
+			overdue = overdue || p.resent || now.Mono >= p.expected
 			if now.Mono-p.sentAt > round+resendAfter && queued == 0 {
-				p.stage = ready
+				p.stage, p.resent = ready, true
 			}
 		}
 		switch {
@@ -134,31 +132,31 @@ func (h *hearer) load(now node.Now, l *lane, forwards *postbag[wire.Forward], cl
 			f := forwards.to(l.leader)
 			f.Parcels = append(f.Parcels, wire.Forwarded{ID: p.id, Group: l.group, Parcel: p.contents})
 			p.stage, p.sentAt, room = sent, now.Mono, room-len(p.contents)
+			p.expected = s.rounds.commitAt + silence
+		}
+		if p.stage == sent && p.expected > now.Mono {
+			h.doubtAt = min(h.doubtAt, p.expected)
 		}
 	}
 	return overdue
 }
 
-// seek asks all the members of a group who leads it.
+// seek asks a group's other members to speak up if they lead, or come to.
 func (h *hearer) seek(now node.Now, l *lane, forwards *postbag[wire.Forward]) {
-	if now.Mono >= l.seekAt {
-		l.seekAt = now.Mono + seekEvery
-		if now.Mono-l.heard > 2*patience {
-			l.seekAt = now.Mono + millis(h.station.rounds.every)
-		}
-		var asked []string
-		for _, id := range h.station.view.Groups[l.group].Members {
-			asked = append(asked, id.Name())
-		}
-		if l.rumoured != "" && !slices.Contains(asked, l.rumoured) {
-			asked = append(asked, l.rumoured)
-		}
-		for _, name := range asked {
+	if now.Mono < l.seekAt {
+		return
+	}
+	l.seekAt = now.Mono + seekEvery
+	asked := []string{l.rumoured}
+	for _, id := range h.station.view.Groups[l.group].Members {
+		asked = append(asked, id.Name())
+	}
+	for i, name := range asked {
+		if name != "" && name != l.leader && !slices.Contains(asked[:i], name) {
 			f := forwards.to(name)
 			f.Seeking = append(f.Seeking, l.group)
 		}
 	}
-	h.wake = min(h.wake, l.seekAt)
 }
 
 // turn changes a lane's leader. All that the last one had not settled is sent again.
@@ -166,10 +164,10 @@ func (h *hearer) turn(now node.Now, l *lane, leader string) {
 	if l.leader == leader {
 		return
 	}
-	l.leader, h.wake = leader, now.Mono
+	l.leader, l.seekAt, h.wake = leader, 0, now.Mono
 	for _, p := range l.parcels {
 		if p.stage == sent {
-			p.stage = ready
+			p.stage, p.resent = ready, false
 		}
 		// A round may have been missed, and a seal may be waiting.
 		if p.second <= h.station.second(now) {
@@ -189,13 +187,11 @@ func (h *hearer) lost(now node.Now, peer string) {
 func (h *hearer) takeVerdicts(now node.Now, from string, v *wire.Verdicts) {
 	for _, id := range v.Saved {
 		if p := h.parcels[id]; p != nil && p.stage != filling {
-			p.lane.heard = now.Mono
 			h.settle(now, p, reading.Saved, nil)
 		}
 	}
 	for i := range v.Others {
 		if p := h.parcels[v.Others[i].ID]; p != nil && p.stage != filling {
-			p.lane.heard = now.Mono
 			h.takeVerdict(now, p, &v.Others[i])
 		}
 	}
@@ -207,10 +203,19 @@ func (h *hearer) takeVerdicts(now node.Now, from string, v *wire.Verdicts) {
 	for _, leader := range v.Leaders {
 		if l, name := h.laneTo(leader.Group), leader.Station.Name(); name == from {
 			h.turn(now, l, name)
-		} else {
-			l.rumoured = name
+		} else if l.rumoured != name {
+			l.rumoured, l.seekAt, h.wake = name, 0, now.Mono
 		}
 	}
+	if !h.expectsVerdicts() {
+		h.doubtAt = never
+	}
+}
+
+func (h *hearer) expectsVerdicts() bool {
+	return slices.ContainsFunc(h.lanes, func(l *lane) bool {
+		return slices.ContainsFunc(l.parcels, func(p *parcel) bool { return p.stage == sent })
+	})
 }
 
 func (h *hearer) takeVerdict(now node.Now, p *parcel, v *wire.Verdict) {

@@ -33,6 +33,7 @@ type hearer struct {
 	routes  routes
 	lanes   []*lane // in order of group
 	wake    time.Duration
+	doubtAt time.Duration // when a verdict is next overdue
 
 	parcels map[uint64]*parcel  // all that are unsettled
 	filling map[address]*parcel // those that can take more readings
@@ -46,7 +47,7 @@ type hearer struct {
 
 func newHearer(s *Station) hearer {
 	// A verdict on a parcel of an earlier run may still be on its way, and must match none of this one's.
-	return hearer{station: s, wake: never, lastID: s.Run, parcels: map[uint64]*parcel{}, filling: map[address]*parcel{}}
+	return hearer{station: s, wake: never, doubtAt: never, lastID: s.Run, parcels: map[uint64]*parcel{}, filling: map[address]*parcel{}}
 }
 
 // A ticket is one batch from a sender.
@@ -80,6 +81,8 @@ type parcel struct {
 
 	stage    stage
 	sentAt   time.Duration
+	expected time.Duration // its verdict, at the latest
+	resent   bool          // to the same leader
 	deadline time.Duration
 }
 

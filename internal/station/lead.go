@@ -82,10 +82,8 @@ func (s *Station) takeForward(now node.Now, from string, f *wire.Forward) {
 		}
 	}
 	for _, group := range f.Seeking {
-		if g := s.host.Group(group); g != nil {
-			if id, known := g.Leader(); known && (id != s.ID || g.Leading()) {
-				s.replies.to(from).Leaders = append(s.replies.to(from).Leaders, wire.Leader{Group: group, Station: id})
-			}
+		if m := s.memberOf(group); m != nil {
+			m.sought(now, from)
 		}
 	}
 }

@@ -3,7 +3,9 @@ package station
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
+	"time"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -13,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
 	"github.com/gridline/gridline/internal/replica"
+	"github.com/gridline/gridline/internal/wire"
 )
 
 // A member is the station's part in one group: the replica.Machine that applies its log to a ledger.
@@ -23,7 +26,8 @@ type member struct {
 	leader  *leader // nil unless the station leads
 
 	checkpoints checkpoints
-	recent      []sealedFrame // those that a new leader delivers again
+	recent      []sealedFrame            // those that a new leader delivers again
+	seekers     map[string]time.Duration // by station: until when it wants to hear of a new leader
 }
 
 type sealedFrame struct {
@@ -31,11 +35,15 @@ type sealedFrame struct {
 	encoded []byte
 }
 
-// A new leader cannot know which frames the last one delivered. It repeats this many seconds.
-const redelivered = 2
+const (
+	// A new leader cannot know which frames the last one delivered. It repeats this many seconds.
+	redelivered = 2
+	// seekerMemory is how long a hearer's search is remembered.
+	seekerMemory = 10 * time.Second
+)
 
 func (s *Station) join(_ node.Now, g *replica.Group) replica.Machine {
-	m := &member{station: s, log: g, ledger: ledger.New(ledger.Config{
+	m := &member{station: s, log: g, seekers: map[string]time.Duration{}, ledger: ledger.New(ledger.Config{
 		City:    s.view.City,
 		Founded: s.view.Cluster.First,
 		Self:    s.party(g.ID),
@@ -52,14 +60,37 @@ func (s *Station) party(id city.StationID) ledger.Party {
 	return ledger.Party{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
 }
 
-// leaderOf returns nil unless the station leads the group.
-func (s *Station) leaderOf(id city.StationID) *leader {
+// memberOf returns nil unless the station is in the group.
+func (s *Station) memberOf(id city.StationID) *member {
 	for _, m := range s.members {
 		if m.log.ID == id {
-			return m.leader
+			return m
 		}
 	}
 	return nil
+}
+
+// leaderOf returns nil unless the station leads the group.
+func (s *Station) leaderOf(id city.StationID) *leader {
+	if m := s.memberOf(id); m != nil {
+		return m.leader
+	}
+	return nil
+}
+
+// sought answers a hearer that has lost the group's leader, if there is news for it. Otherwise
+// it is told if this member takes the lead: asking again and again would add to an overload.
+func (m *member) sought(now node.Now, hearer string) {
+	s := m.station
+	m.seekers[hearer] = now.Mono + seekerMemory
+	if id, known := m.log.Leader(); m.leader != nil || known && id != s.ID && !slices.Contains(s.view.Groups[m.log.ID].Members, id) {
+		m.announce(hearer, id)
+	}
+}
+
+func (m *member) announce(hearer string, leader city.StationID) {
+	reply := m.station.replies.to(hearer)
+	reply.Leaders = append(reply.Leaders, wire.Leader{Group: m.log.ID, Station: leader})
 }
 
 // Restore implements replica.Machine.
@@ -106,6 +137,12 @@ func (m *member) Lead(now node.Now, leading bool) {
 		for _, f := range m.recent {
 			s.deliver(now, m.log.ID, f.encoded)
 		}
+		for _, hearer := range slices.Sorted(maps.Keys(m.seekers)) {
+			if now.Mono < m.seekers[hearer] {
+				m.announce(hearer, s.ID)
+			}
+		}
+		clear(m.seekers)
 	}
 }
 

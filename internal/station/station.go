@@ -172,7 +172,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.sendReplies(now)
 	sleep = min(sleep, s.archive.Advance(now))
 
-	wake := min(s.rounds.forwardAt, s.rounds.commitAt, s.hearer.wake)
+	wake := min(s.rounds.forwardAt, s.rounds.commitAt, s.hearer.wake, s.hearer.doubtAt)
 	for _, m := range s.members {
 		if m.leader != nil {
 			wake = min(wake, m.leader.wake)

@@ -17,7 +17,7 @@ func init() {
 // Forward is all that one station has for another in a round. Each parcel gets a Verdict.
 type Forward struct {
 	Parcels []Forwarded `cbor:",omitempty"`
-	// Seeking asks only who leads these groups.
+	// Seeking asks a member to say so if it leads one of these groups, now or in the next few seconds.
 	Seeking []city.StationID `cbor:",omitempty"`
 }
 
@@ -34,7 +34,7 @@ type Verdicts struct {
 	Saved    []uint64  `cbor:",omitempty"` // the parcels in which every reading was saved
 	Others   []Verdict `cbor:",omitempty"`
 	Returned []uint64  `cbor:",omitempty"` // the parcels whose group this station does not lead, or no longer does
-	Leaders  []Leader  `cbor:",omitempty"` // for those, and for what was sought, as far as it is known
+	Leaders  []Leader  `cbor:",omitempty"` // the sender, or a leader that its view does not list as a member
 }
 
 // A Verdict is on a parcel in which not every reading was saved.

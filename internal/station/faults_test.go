@@ -1,0 +1,192 @@
+package station
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
+)
+
+func TestLosingALeaderAtAnyMomentLosesNoReadingAndDelaysLittle(t *testing.T) {
+	for _, phase := range []time.Duration{0, 100 * ms, 252 * ms, 449 * ms, 480 * ms, 501 * ms, 503 * ms, 505 * ms, 700 * ms} {
+		t.Run(fmt.Sprint(phase), func(t *testing.T) {
+			w := newTown(t, uint64(phase))
+			w.drive(1, 2, 3, 4, 5)
+			w.run(2*time.Second + phase)
+			w.sites[0].kill()
+			w.run(3 * time.Second)
+			w.sites[0].start()
+			w.run(6 * time.Second)
+			w.audit(founded, w.stop())
+			w.mustHaveSavedAll()
+			w.mustBePrompt(time.Second)
+			if w.sites[0].station.leaderOf(0) == nil {
+				t.Error("the station does not lead its own group again")
+			}
+		})
+	}
+}
+
+func TestALeaderThatIsCutOffSilentlyIsReplacedBeforeItsReadingsAreGivenUp(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 130 * ms {
+		w := newTown(t, uint64(phase))
+		w.drive(1, 2, 3, 4, 5)
+		w.run(2*time.Second + phase)
+		w.sites[0].cut = true
+		w.run(5 * time.Second)
+		w.sites[0].cut = false
+		w.run(3 * time.Second)
+		w.audit(founded, w.stop())
+		w.mustHaveSavedAll()
+		w.mustBePrompt(2 * time.Second)
+	}
+}
+
+func TestAllThatWasSavedOutlivesAPowerLossEverywhere(t *testing.T) {
+	for seed := range uint64(5) {
+		w := newTown(t, seed, func(f *city.File) { f.ResendHorizonS = 12 })
+		w.drive(everywhere...)
+		w.run(25*time.Second + time.Duration(seed)*251*ms)
+		for _, s := range w.sites {
+			s.kill()
+		}
+		w.run(2 * time.Second)
+		for _, s := range w.sites {
+			s.start()
+		}
+		w.run(5 * time.Second)
+		last := w.stop()
+		clear(w.shares)
+		clear(w.wholeAt)
+		w.fetch()
+		w.audit(founded, last)
+		if m := w.sites[0].station.members[0]; len(m.checkpoints.waiting) > 20 {
+			t.Errorf("the log has not been cut for %d seconds", len(m.checkpoints.waiting))
+		}
+	}
+}
+
+func TestAClockThatIsAnHourOffChangesNothing(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		w := newTown(t, 1)
+		w.drive(everywhere...)
+		w.run(1300 * ms)
+		w.sites[0].skew = skew
+		w.run(5 * time.Second)
+		w.audit(founded, w.stop())
+		w.mustHaveSavedAll()
+		w.mustBePrompt(800 * ms)
+	}
+}
+
+func TestSlotsAreLentMovedAndGivenBackWithoutLosingTime(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 90 * ms {
+		w := newTown(t, uint64(phase))
+		w.drive(everywhere...)
+		w.run(time.Second + phase)
+		for _, loans := range [][]view.Loan{
+			{{To: 3, Slots: 0xffff_ffff}, {To: townSize, Slots: 0xffff << 32}},
+			{{To: 4, Slots: 0xffff}, {To: 3, Slots: 0xffff_ffff << 16}},
+			nil,
+		} {
+			w.plan(0, loans...)
+			w.run(600 * ms)
+			for _, loan := range loans {
+				if got := w.sites[loan.To].station.leaderOf(loan.To).ledger.Owned(0, w.second()+2); got != loan.Slots {
+					t.Fatalf("group %d owns %x, want %x", loan.To, got, loan.Slots)
+				}
+			}
+			w.run(2400 * ms)
+		}
+		w.audit(founded, w.stop())
+		w.mustHaveSavedAll()
+		w.mustBePrompt(520 * ms)
+	}
+}
+
+func TestAHearerWithAStalePlanLearnsFromTheOwners(t *testing.T) {
+	w := newTown(t, 1)
+	w.sites[5].stale = true
+	w.drive(5)
+	w.run(time.Second)
+	w.plan(0, view.Loan{To: 3, Slots: reading.AllSlots})
+	w.run(4 * time.Second)
+	w.plan(0)
+	w.run(4 * time.Second)
+	w.audit(founded, w.stop())
+	w.mustHaveSavedAll()
+}
+
+func TestAReplacedGroupIsWholeAgainWithItsLoansInBothDirections(t *testing.T) {
+	w := newTown(t, 1)
+	borrowed := w.view.City.CellsOf(3)[0]
+	w.regroup(5, view.Group{Members: []city.StationID{5, 3, 4}, Founders: w.view.Groups[5].Founders, First: founded})
+	w.regroup(1, view.Group{Members: []city.StationID{2, 3, 4}, Founders: w.view.Groups[1].Founders, First: founded})
+	w.regroup(townSize, view.Group{Members: []city.StationID{townSize, 3, 4}, Founders: w.view.Groups[townSize].Founders, First: founded})
+	w.plan(0, view.Loan{To: 3, Slots: 0xffff_ffff})
+	w.plan(borrowed, view.Loan{To: 0, Slots: 0xffff_ffff})
+	w.drive(2, 3, 4, 5)
+	w.run(10 * time.Second)
+	w.sites[0].kill()
+	w.sites[1].kill()
+	w.run(3 * time.Second)
+
+	first, members := w.second()+3, []city.StationID{2, 4, 5}
+	w.regroup(0, view.Group{Members: members, Founders: members, Epoch: 1, First: first})
+	w.run(8 * time.Second)
+	w.audit(first, w.stop())
+	if got := w.sites[3].station.leaderOf(3).ledger.Owned(0, w.second()); got != 0xffff_ffff {
+		t.Errorf("the borrower owns %x of the new epoch's cell", got)
+	}
+}
+
+func TestCountsStayExactThroughRandomFaultsAndPlans(t *testing.T) {
+	seeds := uint64(40)
+	if testing.Short() {
+		seeds = 4
+	}
+	for seed := range seeds {
+		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
+			w := newTown(t, seed, func(f *city.File) { f.ResendHorizonS = 25 })
+			w.drive(everywhere...)
+			for range 25 {
+				w.plan(grid.Cell(3*w.random.IntN(3)), view.Loan{To: city.StationID(w.random.IntN(townSize + 1)), Slots: reading.Slots(w.random.Uint64())})
+				// The steps of a hand-over are milliseconds apart.
+				w.run(time.Duration(w.random.IntN(40)) * ms)
+				heal := w.sites[w.random.IntN(len(w.sites))].harm()
+				w.run(time.Duration(w.random.IntN(2500)) * ms)
+				heal()
+				w.run(time.Duration(w.random.IntN(1000)) * ms)
+			}
+			w.run(5 * time.Second)
+			last := w.stop()
+			w.fetch()
+			w.audit(founded, last)
+		})
+	}
+}
+
+// harm does something to a station, and returns what undoes it.
+func (s *site) harm() (heal func()) {
+	switch s.random.IntN(6) {
+	case 0:
+		s.cut = true
+	case 1:
+		s.stale = true
+	case 2:
+		s.loss = 0.2
+	case 3:
+		s.syncTime = 400 * ms
+	default:
+		s.kill()
+		return s.start
+	}
+	return func() {
+		s.cut, s.stale, s.loss, s.syncTime = false, false, 0, 2*ms
+		s.brief()
+	}
+}

@@ -1,0 +1,173 @@
+package station
+
+import (
+	"math"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+const ms = time.Millisecond
+
+var everywhere = []int{0, 1, 2, 3, 4, 5, 6}
+
+func expect(t *testing.T, got *[]reading.Status, want ...reading.Status) {
+	t.Helper()
+	if !slices.Equal(*got, want) {
+		t.Fatalf("statuses are %v, want %v", *got, want)
+	}
+}
+
+func TestReadingsHeardAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testing.T) {
+	for _, delay := range []time.Duration{ms, 20 * ms} {
+		w := newTown(t, 1)
+		w.delay = delay
+		w.drive(everywhere...)
+		w.run(10 * time.Second)
+		w.audit(founded, w.stop())
+		w.mustHaveSavedAll()
+		w.mustBePrompt(510*ms + 3*delay)
+		if w.slowestAck > 330*ms+4*delay { // a round, the margin, and the log's wait for other groups
+			t.Errorf("a batch was answered after %v", w.slowestAck)
+		}
+		for _, s := range w.sites {
+			if err := s.station.Healthy(node.Now{}); err != nil || s.station.hearer.held > 0 || len(s.station.hearer.parcels) > 0 {
+				t.Errorf("station %d holds %d readings; health: %v", s.id, s.station.hearer.held, err)
+			}
+		}
+	}
+}
+
+func TestEachReadingOfABatchGetsItsOwnStatus(t *testing.T) {
+	w := newTown(t, 1, func(f *city.File) { f.ResendHorizonS = 8 })
+	w.run(5 * time.Second)
+	at := func(offset int64) reading.Reading { return w.reading(9, w.clock()+offset) }
+	outside, fast := at(0), at(0)
+	outside.Position.Y, fast.Speed = -1, reading.MaxSpeed+1
+	got := w.sites[0].offer(at(0), at(-2000), at(-6000), at(-8001), at(5001), outside, fast, w.reading(9, math.MinInt64), w.reading(9, math.MaxInt64))
+	w.run(400 * ms)
+	expect(t, got, reading.Saved, reading.Late, reading.Late, reading.Expired, reading.Early, reading.Invalid, reading.Invalid, reading.Expired, reading.Early)
+}
+
+func TestAReadingStampedAheadIsHeldUntilItsSecondBegins(t *testing.T) {
+	w := newTown(t, 1)
+	got := w.sites[0].offer(w.reading(0, w.clock()+4500), w.reading(9, w.clock()+5000))
+	w.run(4900 * ms)
+	expect(t, got)
+	w.run(500 * ms)
+	expect(t, got, reading.Saved, reading.Saved)
+	w.audit(founded, w.stop())
+}
+
+func TestAReadingThatReachesAnyStationJustBeforeTheSealIsSaved(t *testing.T) {
+	w := newTown(t, 1)
+	w.delay = 20 * ms
+	w.run(time.Second)
+	for _, c := range []struct {
+		phase time.Duration
+		want  reading.Status
+	}{{440 * ms, reading.Saved}, {470 * ms, reading.Saved}, {530 * ms, reading.Late}} {
+		w.runTo(c.phase)
+		got := w.sites[0].offer(w.reading(0, w.clock()-1000), w.reading(9, w.clock()-1000))
+		w.run(400 * ms)
+		expect(t, got, c.want, c.want)
+	}
+	w.audit(founded, w.stop())
+}
+
+func TestTheSealIsARoundWhateverTheSettings(t *testing.T) {
+	for _, c := range [][2]int{{50, 10}, {500, 1000}, {730, 300}, {3200, 250}} {
+		w := newTown(t, 1, func(f *city.File) { f.GraceMS, f.CommitMS = c[0], c[1] })
+		w.drive(everywhere...)
+		w.run(3 * time.Second)
+		w.audit(founded, w.stop())
+		w.mustBePrompt(time.Duration(c[0]+10) * ms)
+	}
+}
+
+func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
+	w := newTown(t, 1)
+	w.drive(0)
+	w.run(2 * time.Second)
+	clear(w.sent)
+	w.run(time.Second)
+	for _, kind := range []string{"*wire.Forward", "*wire.Verdicts"} {
+		// Resends into sealed seconds are answered without waiting for the commit.
+		if n := w.sent[kind]; n < 4*(townSize-1) || n > 6*(townSize-1) {
+			t.Errorf("%d of %s in four rounds to %d peers", n, kind, townSize-1)
+		}
+	}
+}
+
+func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
+	w := newTown(t, 1)
+	w.sites[1].cut, w.sites[2].cut = true, true
+	hearer, stuck := w.sites[4], w.view.City.CellsOf(1)[0]
+	flood, unknown := make([]reading.Reading, 1<<14), 0
+	for i := range flood {
+		flood[i] = w.reading(stuck, w.clock())
+	}
+	const batches = 80
+	for range batches {
+		hearer.call(func(now node.Now) {
+			hearer.station.Offer(now, flood, func(statuses []reading.Status) {
+				if !slices.ContainsFunc(statuses, func(s reading.Status) bool { return s != reading.Unknown }) {
+					unknown++
+				}
+			})
+		})
+	}
+	if held := hearer.station.hearer.held; held > maxHeldPerGroup {
+		t.Errorf("%d readings are held", held)
+	}
+	got := hearer.offer(w.reading(w.view.City.CellsOf(3)[0], w.clock()))
+	w.run(300 * ms)
+	expect(t, got, reading.Saved)
+	w.run(patience)
+	if unknown != batches || hearer.station.hearer.held > 0 {
+		t.Errorf("%d of %d batches are unknown, and %d readings are held", unknown, batches, hearer.station.hearer.held)
+	}
+}
+
+func TestAReportHasRatesByGroupAndByCell(t *testing.T) {
+	w := newTown(t, 1)
+	w.every(10*ms, func() { w.sites[0].offer(w.reading(0, w.clock()), w.reading(1, w.clock()), w.reading(1, w.clock())) })
+	var r wire.Report
+	for range 3 {
+		w.run(time.Second)
+		w.sites[0].call(func(now node.Now) { w.sites[0].station.Report(now, &r) })
+	}
+	want := []wire.CellLoad{{Cell: 1, Slots: reading.AllSlots, Readings: 200}, {Cell: 0, Slots: reading.AllSlots, Readings: 100}}
+	if g := r.Station.Groups[0]; r.Station.Heard != 300 || !g.Leading || g.Readings != 300 || !slices.Equal(g.Cells, want) {
+		t.Errorf("the report is %+v", *r.Station)
+	}
+}
+
+// BenchmarkForwarding is a hearer's work for readings that others own, apart from sending them.
+func BenchmarkForwarding(b *testing.B) {
+	w := newTown(b, 1)
+	s, batch := w.sites[townSize].station, make([]reading.Reading, 1000)
+	for i := range batch {
+		batch[i] = w.reading(grid.Cell(w.random.IntN(w.view.City.Grid.Cells())), w.clock())
+	}
+	now := node.Now{Wall: w.clock(), Mono: w.now - w.sites[townSize].born}
+	b.ReportAllocs()
+	for b.Loop() {
+		for range 10 {
+			s.Offer(now, batch, func([]reading.Status) {})
+		}
+		for _, l := range s.hearer.lanes {
+			for _, p := range l.parcels {
+				s.hearer.settle(now, p, reading.Saved, nil)
+			}
+			s.hearer.sweep(now, l)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*10*len(batch)), "ns/reading")
+}
