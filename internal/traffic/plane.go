@@ -68,32 +68,42 @@ type radio struct {
 	stations []station
 }
 
-// placeStations fills in each station's place and neighbours.
-func (m *Model) placeStations() *radio {
-	m.stations = make([]station, len(m.City.Stations))
-	for i, s := range m.City.Stations {
+func stationsOf(c *city.City, p plane) []station {
+	stations := make([]station, len(c.Stations))
+	for i, s := range c.Stations {
 		at, _ := grid.PointAt(s.Lon, s.Lat)
-		m.stations[i].at = m.plane.placeOf(at)
+		stations[i].at = p.placeOf(at)
 	}
+	return stations
+}
+
+// Neighbours lists for each of a city's stations the few that are closest to it, nearest first.
+func Neighbours(c *city.City) [][]int {
+	stations := stationsOf(c, newPlane(c))
+	neighbours := make([][]int, len(stations))
+	for i := range stations {
+		neighbours[i] = nearest(stations, stations[i].at, i)
+	}
+	return neighbours
+}
+
+func (m *Model) newRadio() *radio {
 	r := &radio{pitch: m.plane.pitch, columns: int(m.plane.size.x/m.plane.pitch) + 1, stations: m.stations}
-	for i := range m.stations {
-		m.stations[i].neighbours = r.nearest(m.stations[i].at, i)
-	}
 	for row := range int(m.plane.size.y/r.pitch) + 1 {
 		for column := range r.columns {
 			middle := place{float64(column) + 0.5, float64(row) + 0.5}.times(r.pitch)
-			r.squares = append(r.squares, r.nearest(middle, -1))
+			r.squares = append(r.squares, nearest(m.stations, middle, -1))
 		}
 	}
 	return r
 }
 
 // nearest lists the stations in range of a place, nearest first, leaving one out.
-func (r *radio) nearest(at place, except int) []int {
+func nearest(stations []station, at place, except int) []int {
 	var found []int
 	var distances []float64
-	for i := range r.stations {
-		d := r.stations[i].at.minus(at).squared()
+	for i := range stations {
+		d := stations[i].at.minus(at).squared()
 		if i == except || len(found) == inRange && d >= distances[inRange-1] {
 			continue
 		}

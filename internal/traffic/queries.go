@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/grid"
 )
 
@@ -26,6 +27,25 @@ type Mix struct {
 	Cells   float64  `json:"area_cells,omitempty"`
 	Window  int      `json:"window_s,omitempty"`
 	Epsilon *float64 `json:"epsilon,omitempty"`
+}
+
+// Request is the query as it is put to a cluster.
+func (q Query) Request() client.Query {
+	parts := make([][][][2]float64, len(q.Area))
+	for i, part := range q.Area {
+		for _, ring := range part {
+			closed := make([][2]float64, len(ring)+1)
+			for j := range closed {
+				closed[j][0], closed[j][1] = ring[j%len(ring)].Degrees()
+			}
+			parts[i] = append(parts[i], closed)
+		}
+	}
+	area := client.Polygon(parts[0]...)
+	if len(parts) > 1 {
+		area = client.MultiPolygon(parts...)
+	}
+	return client.Query{Area: area, Quantiles: q.Quantiles, WindowS: q.Window, RefreshS: q.Refresh, Epsilon: q.Epsilon}
 }
 
 const (
@@ -129,19 +149,19 @@ func (m *Model) smallArea(at place, random *rand.Rand) shape {
 func (m *Model) streetThrough(at place, length float64) []place {
 	step := stretchLength * m.plane.pitch
 	var line []place
-	nearest, least := 0, math.Inf(1)
+	closest, least := 0, math.Inf(1)
 	for _, s := range m.streets {
 		for i := 0; i < len(s.line); i++ {
 			d := math.Sqrt(s.line[i].minus(at).squared())
 			if d < least {
-				line, nearest, least = s.line, i, d
+				line, closest, least = s.line, i, d
 			}
 			// No vertex is two steps from the one before, so those skipped cannot be nearer.
 			i += int((d - least) / (2 * step))
 		}
 	}
 	half := max(1, int(length/step/2))
-	return line[max(0, nearest-half):min(len(line), nearest+half+1)]
+	return line[max(0, closest-half):min(len(line), closest+half+1)]
 }
 
 // busyPlace draws a place on a street, the more often the more traffic there is.

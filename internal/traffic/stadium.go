@@ -45,8 +45,8 @@ func (m *Model) Stadium() (grid.Point, []int) {
 func (m *Model) SurgeCells() []grid.Cell { return slices.Clone(m.stadium.cells) }
 
 func (m *Model) buildStadium(lanes [][]piece, rate int, random *rand.Rand) {
-	first := m.stationNear(place{m.plane.size.x * 0.25, m.plane.size.y * 0.7})
-	m.stadium.stations = append([]int{first}, m.stations[first].neighbours[:2]...)
+	first := nearest(m.stations, place{m.plane.size.x * 0.25, m.plane.size.y * 0.7}, -1)[0]
+	m.stadium.stations = append([]int{first}, nearest(m.stations, m.stations[first].at, first)[:2]...)
 	for _, i := range m.stadium.stations {
 		m.stadium.at = m.stadium.at.plus(m.stations[i].at.times(1.0 / 3))
 	}

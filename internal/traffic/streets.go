@@ -136,7 +136,7 @@ func (m *Model) weigh(lanes [][]piece, random *rand.Rand) {
 // raiseDowntown adds just so much traffic round the middlemost station that it hears 10.5
 // times the mean, or two thirds of everything where the stations are too few for that.
 func (m *Model) raiseDowntown(lanes [][]piece) {
-	busiest := m.stationNear(m.plane.size.times(0.5))
+	busiest := nearest(m.stations, m.plane.size.times(0.5), -1)[0]
 	share := min(10.5/float64(len(m.stations)), 2.0/3)
 	downtown := hill{m.stations[busiest].at, m.plane.pitch / 2, 1}
 	for range 8 {
@@ -165,10 +165,6 @@ func (m *Model) raiseDowntown(lanes [][]piece) {
 			lane[i].weight *= 1 + downtown.at(lane[i].middle())
 		}
 	}
-}
-
-func (m *Model) stationNear(at place) int {
-	return (&radio{stations: m.stations}).nearest(at, -1)[0]
 }
 
 // populate shares out exactly rate vehicles, by weight.

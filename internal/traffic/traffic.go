@@ -38,8 +38,7 @@ type Model struct {
 
 // A station is what one station hears.
 type station struct {
-	at         place
-	neighbours []int // nearest first
+	at place
 	stretches  []stretch
 	crowd      []stretch // in use only during a surge
 }
@@ -48,9 +47,9 @@ type station struct {
 func New(c *city.City, rate int, seed uint64) *Model {
 	m := &Model{City: c, seed: seed, plane: newPlane(c)}
 	random := newRandom(seed, "streets")
-	radio := m.placeStations()
+	m.stations = stationsOf(c, m.plane)
 	m.streets = layStreets(m.plane, random)
-	lanes := m.cutLanes(radio, random)
+	lanes := m.cutLanes(m.newRadio(), random)
 	m.weigh(lanes, random)
 	m.populate(lanes, rate, random)
 	m.buildStadium(lanes, rate, random)
@@ -100,9 +99,6 @@ func (m *Model) Rate(station int) int {
 	}
 	return total
 }
-
-// Neighbours lists the stations closest to one, nearest first. The caller must not change it.
-func (m *Model) Neighbours(station int) []int { return m.stations[station].neighbours }
 
 // Fingerprint differs between two models that would make different readings. Streets are laid out
 // in floating point, so machines that rely on each other's models compare this first.
