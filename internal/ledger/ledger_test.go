@@ -92,6 +92,18 @@ func TestANewEpochLeavesToABorrowerTheSecondsThatItHasAlreadyUsed(t *testing.T) 
 	w.mustBeWholeFrom(founded+5, founded+6)
 }
 
+func TestANewEpochAllowsForALoanThatWasGivenBackToTheLostOne(t *testing.T) {
+	w := newWorld(t)
+	lost, borrower := w.groups[0], w.groups[1]
+	lost.give(borrower, 0, reading.AllSlots)
+	w.settle(founded)
+	w.replace(0, founded+1)
+	borrower.offer(w.reading(1, 0, founded+3, 10))
+	borrower.give(lost, 0, reading.AllSlots)
+	borrower.seal(founded + 20) // by when it has forgotten the loan itself
+	w.mustBeWholeFrom(founded+4, founded+20)
+}
+
 func TestARestoredLedgerSaysNothingOfSecondsThatWereOpenInItsSnapshot(t *testing.T) {
 	w := newWorld(t)
 	r := w.reading(1, 0, founded, 10)
