@@ -17,6 +17,15 @@ type commands struct {
 	Machine machineCommand `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die."`
 
 	// Using one.
+	Query  queryCommand  `cmd:"" group:"Using one" help:"Add, list, show and remove standing queries, or ask once."`
+	Watch  watchCommand  `cmd:"" group:"Using one" help:"Print answers as they come."`
+	Status statusCommand `cmd:"" group:"Using one" help:"Show the nodes, their load and their lag."`
+	Plan   planCommand   `cmd:"" group:"Using one" help:"Show the cells that are split or thinned, and why."`
+
+	// Looking after one.
+	Drain        drainCommand        `cmd:"" group:"Looking after one" help:"Move a node's work to others, so that it can be stopped."`
+	Forget       forgetCommand       `cmd:"" group:"Looking after one" help:"Remove a node that is drained and stopped."`
+	ReplaceGroup replaceGroupCommand `cmd:"" group:"Looking after one" help:"Give up a station's log as lost for good, and start a new one."`
 
 	// Measuring and testing.
 
@@ -24,6 +33,7 @@ type commands struct {
 	Merger      mergerCommand      `cmd:"" group:"Single nodes" help:"Run one merger, which answers the queries of a territory."`
 	Station     stationCommand     `cmd:"" group:"Single nodes" help:"Run one station."`
 	Coordinator coordinatorCommand `cmd:"" group:"Single nodes" help:"Run one coordinator."`
+	Gateway     gatewayCommand     `cmd:"" group:"Single nodes" help:"Run a gateway, which serves the API and streams answers."`
 }
 
 func main() {
@@ -33,6 +43,7 @@ func main() {
 		kong.Name("gridline"),
 		kong.Description("Standing percentile queries over live vehicle speeds, with guaranteed bounds."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
+		kong.WithHyphenPrefixedParameters(true), // a longitude may be negative
 		kong.BindTo(ctx, (*context.Context)(nil)))
 	command.FatalIfErrorf(command.Run())
 }

@@ -1,0 +1,112 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/client"
+)
+
+type drainCommand struct {
+	Node string `arg:"" help:"The node's name, such as station-7 or merger-1."`
+	Undo bool   `xor:"undo" help:"Give the node work again."`
+	Wait bool   `xor:"undo" help:"Wait until the node has no work left."`
+	jsonFlag
+	clusterFlags
+}
+
+func (c *drainCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	act, state, next := api.Drain, "draining", `"gridline status" says when it is drained.`
+	if c.Undo {
+		act, state, next = api.Undrain, "working", ""
+	}
+	if err := act(ctx, c.Node); err != nil {
+		return err
+	}
+	if c.Wait {
+		if err := c.awaitDrained(ctx, api); err != nil {
+			return err
+		}
+		state, next = "drained", "It can be stopped, and then forgotten: gridline forget "+c.Node
+	}
+	return c.say(map[string]string{"node": c.Node, "state": state}, "%s is %s. %s", c.Node, state, next)
+}
+
+func (c *drainCommand) awaitDrained(ctx context.Context, api *client.Client) error {
+	for waited := 0; ; waited++ {
+		s, _ := api.Status(ctx) // the work goes on through a failover
+		if slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == c.Node && n.Drained }) {
+			return nil
+		}
+		if waited%10 == 0 {
+			fmt.Fprintf(os.Stderr, "Waiting for %s to be drained (%d s) ...\n", c.Node, waited)
+		}
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return errors.New("stopped waiting; the node is still being drained")
+		}
+	}
+}
+
+type forgetCommand struct {
+	Node string `arg:"" help:"The name of a node that is drained and stopped."`
+	jsonFlag
+	clusterFlags
+}
+
+func (c *forgetCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err == nil {
+		err = api.Forget(ctx, c.Node)
+	}
+	if err != nil {
+		return err
+	}
+	return c.say(map[string]string{"node": c.Node, "state": "forgotten"}, "%s is forgotten.", c.Node)
+}
+
+type replaceGroupCommand struct {
+	Station int  `arg:"" help:"The id of the station whose log is lost."`
+	Yes     bool `help:"Really do it. This cannot be undone."`
+	jsonFlag
+	clusterFlags
+}
+
+func (*replaceGroupCommand) Help() string {
+	return "Use it when two of the three stations that keep a log will never come back. A new log takes over the station's " +
+		"cells from now on. Windows that need the lost seconds stay incomplete until they have moved past them."
+}
+
+func (c *replaceGroupCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	s, err := api.Status(ctx)
+	if err != nil {
+		return err
+	}
+	i := slices.IndexFunc(s.Groups, func(g client.GroupStatus) bool { return int(g.Group) == c.Station })
+	switch {
+	case s.Leader == "":
+		return errors.New("no coordinator leads")
+	case i < 0:
+		return fmt.Errorf("there is no station %d", c.Station)
+	case !c.Yes:
+		return fmt.Errorf("the log is kept by stations %v, of which %v are up; add --yes to give it up for good", s.Groups[i].Members, s.Groups[i].Voting)
+	}
+	g, err := api.ReplaceGroup(ctx, c.Station, s.Groups[i].Epoch)
+	if err != nil {
+		return err
+	}
+	return c.say(g, "From %s on, stations %v keep a new log for station %d.", timeOfDay(g.FirstMS), g.Members, c.Station)
+}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"strings"
+	"text/tabwriter"
+)
+
+type planCommand struct {
+	jsonFlag
+	clusterFlags
+}
+
+func (*planCommand) Help() string {
+	return "A cell's fractions say which stations process its readings; none is dropped or sampled. " +
+		"Its allowance is the part of each query's bound that those stations may spend to deliver it sooner."
+}
+
+func (c *planCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	plan, err := api.Plan(ctx)
+	if err != nil {
+		return err
+	}
+	if len(plan.Cells) == 0 {
+		return c.say(plan, "Every cell is processed exactly, by its nearest station. The planner's mode is %q.", plan.Mode)
+	}
+	return c.print(plan, func(w *tabwriter.Writer) {
+		fmt.Fprintln(w, "CELL\tLON, LAT\tREADINGS/S\tSTATION: FRACTION\tALLOWANCE\tREASON")
+		for _, cell := range plan.Cells {
+			var fractions []string
+			for _, f := range cell.Fractions {
+				text := fmt.Sprintf("%d: %.0f%%", f.Station, 100*f.Fraction)
+				if f.Held != f.Fraction {
+					text += fmt.Sprintf(" (now %.0f%%)", 100*f.Held)
+				}
+				fractions = append(fractions, text)
+			}
+			fmt.Fprintf(w, "%d\t%.4f, %.4f\t%d\t%s\t%.0f%%\t%s\n", cell.Cell, (cell.BBox[0]+cell.BBox[2])/2, (cell.BBox[1]+cell.BBox[3])/2,
+				cell.Readings, strings.Join(fractions, ", "), 100*cell.Allowance, cell.Reason)
+		}
+	})
+}

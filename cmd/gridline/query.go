@@ -1,0 +1,264 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/gridline/gridline/client"
+)
+
+type queryCommand struct {
+	Add  queryAddCommand    `cmd:"" help:"Register a standing query, or one for each feature of a FeatureCollection."`
+	List queryListCommand   `cmd:"" aliases:"ls" help:"List the queries."`
+	Show queryShowCommand   `cmd:"" help:"Show a query and its newest answer."`
+	Rm   queryRemoveCommand `cmd:"" help:"End queries."`
+	Ask  queryAskCommand    `cmd:"" help:"Ask once, about now or about a past window."`
+}
+
+// questionFlags are what is asked, whether once or again and again.
+type questionFlags struct {
+	Area        string    `xor:"area" placeholder:"FILE" help:"GeoJSON geometry, Feature or FeatureCollection; - reads standard input. By default the whole city."`
+	Box         []float64 `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
+	Width       float64   `placeholder:"METRES" help:"Width of the corridor along a LineString."`
+	Percentiles []float64 `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
+	Window      span      `short:"w" default:"60s" help:"Length of the window."`
+	Epsilon     float64   `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
+	Patience    *span     `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
+	MinSpeed    float64   `help:"Leave out slower readings, such as those of standing vehicles."`
+	MinCount    uint64    `help:"Withhold answers over fewer readings."`
+	unitFlag
+}
+
+// query returns what the flags ask, and the features if the area is a collection.
+func (f *questionFlags) query(ctx context.Context, c *client.Client) (q client.Query, features []client.Feature, err error) {
+	q = client.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinSpeedMPS: f.toMPS(f.MinSpeed), MinCount: f.MinCount}
+	for _, p := range f.Percentiles {
+		if !(0 <= p && p <= 100) {
+			return q, nil, fmt.Errorf("--percentiles: %v is not from 0 to 100", p)
+		}
+		q.Quantiles = append(q.Quantiles, quantileOf(p))
+	}
+	if f.Patience != nil {
+		q.PatienceS = new(float64(*f.Patience))
+	}
+	switch {
+	case f.Area != "":
+		q.Area, features, err = readArea(f.Area)
+	case len(f.Box) == 4:
+		q.Area = client.Box(f.Box[0], f.Box[1], f.Box[2], f.Box[3])
+	case len(f.Box) > 0:
+		err = errors.New("--box: want four numbers: west, south, east, north")
+	default:
+		var city client.City
+		city, err = c.City(ctx)
+		q.Area = client.Box(city.BBox[0], city.BBox[1], city.BBox[2], city.BBox[3])
+	}
+	return q, features, err
+}
+
+// quantileOf makes 99.9 into 0.999, which a plain division misses by a bit.
+func quantileOf(percentile float64) float64 { return math.Round(percentile*1e10) / 1e12 }
+
+func readArea(path string) (client.Geometry, []client.Feature, error) {
+	text, err := os.ReadFile(path)
+	if path == "-" {
+		text, err = io.ReadAll(os.Stdin)
+	}
+	var file struct {
+		client.Geometry
+		Inner    client.Geometry `json:"geometry"`
+		Features []client.Feature
+	}
+	if err == nil {
+		err = json.Unmarshal(text, &file)
+	}
+	switch {
+	case err != nil:
+		return client.Geometry{}, nil, fmt.Errorf("--area %s: %w", path, err)
+	case file.Type == "Feature":
+		return file.Inner, nil, nil
+	case len(file.Features) == 1: // as drawing tools save a single shape
+		return file.Features[0].Geometry, file.Features, nil
+	}
+	return file.Geometry, file.Features, nil
+}
+
+type queryAddCommand struct {
+	ID string `arg:"" optional:"" help:"The query's id. For a collection of several features, what goes before each one's name."`
+	questionFlags
+	Refresh span   `short:"r" default:"1s" help:"Time between answers."`
+	NameBy  string `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
+	jsonFlag
+	clusterFlags
+}
+
+func (*queryAddCommand) Help() string {
+	return `Examples:
+
+  gridline query add harbor --area harbor.geojson -p 50,99 --window 5m
+  gridline query add ring-road --area road.geojson --width 30 -p 85 --min-speed 5
+  gridline query add district/ --area districts.geojson --name-by NAME`
+}
+
+func (c *queryAddCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	q, features, err := c.query(ctx, api)
+	if err != nil {
+		return err
+	}
+	q.RefreshS = int(c.Refresh)
+	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "") {
+		return c.addCollection(ctx, api, q, features)
+	}
+	if c.ID == "" {
+		return errors.New("give the query an id: gridline query add ID")
+	}
+	r, err := api.PutQuery(ctx, c.ID, q)
+	if err != nil {
+		return err
+	}
+	return c.say(r, "Registered %s. Its first window ends at %s. To see its answers: gridline watch %q", r.ID, timeOfDay(r.FirstEndMS), r.ID)
+}
+
+func (c *queryAddCommand) addCollection(ctx context.Context, api *client.Client, q client.Query, features []client.Feature) error {
+	queries, err := api.PutCollection(ctx, client.Collection{
+		Areas: client.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID,
+		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
+		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
+	})
+	if err != nil {
+		return err
+	}
+	return c.print(client.QueryList{Queries: queries}, queryTable(queries...))
+}
+
+func queryTable(queries ...client.Registered) func(*tabwriter.Writer) {
+	return func(w *tabwriter.Writer) {
+		fmt.Fprintln(w, "ID\tAREA\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON")
+		for _, q := range queries {
+			var names []string
+			for _, quantile := range q.Quantiles {
+				names = append(names, percentileName(quantile))
+			}
+			shape := q.Area.Type
+			if q.WidthM > 0 {
+				shape = fmt.Sprintf("corridor of %g m", q.WidthM)
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\t%d s\t%d s\t%g\n", q.ID, shape, strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon)
+		}
+	}
+}
+
+type queryListCommand struct {
+	jsonFlag
+	clusterFlags
+}
+
+func (c *queryListCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	queries, err := api.Queries(ctx)
+	if err != nil {
+		return err
+	}
+	if len(queries) == 0 {
+		return c.say(client.QueryList{Queries: queries}, "There are no queries. To make one: gridline query add ID")
+	}
+	return c.print(client.QueryList{Queries: queries}, queryTable(queries...))
+}
+
+type queryShowCommand struct {
+	ID string `arg:"" help:"The query's id."`
+	unitFlag
+	jsonFlag
+	clusterFlags
+}
+
+func (c *queryShowCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	var shown struct {
+		client.Registered
+		Latest *client.Answer `json:"latest,omitempty"`
+	}
+	if shown.Registered, err = api.Query(ctx, c.ID); err != nil {
+		return err
+	}
+	if a, err := api.Latest(ctx, c.ID); err == nil {
+		shown.Latest = &a
+	}
+	return c.print(shown, func(w *tabwriter.Writer) {
+		queryTable(shown.Registered)(w)
+		if shown.MinSpeedMPS > 0 {
+			fmt.Fprintf(w, "Readings slower than %s are left out.\n", c.speed(shown.MinSpeedMPS))
+		}
+		if shown.MinCount > 0 {
+			fmt.Fprintf(w, "Answers over fewer than %d readings are withheld.\n", shown.MinCount)
+		}
+		if shown.Latest == nil {
+			fmt.Fprintf(w, "\nNo answer yet. Its first window ends at %s.\n", timeOfDay(shown.FirstEndMS))
+		} else {
+			fmt.Fprintf(w, "\n%s  %s\n", timeOfDay(shown.Latest.EndMS), c.describe(shown.Latest))
+		}
+	})
+}
+
+type queryRemoveCommand struct {
+	IDs []string `arg:"" name:"id" help:"The queries' ids."`
+	jsonFlag
+	clusterFlags
+}
+
+func (c *queryRemoveCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	for i := 0; err == nil && i < len(c.IDs); i++ {
+		if err = api.DeleteQuery(ctx, c.IDs[i]); err == nil {
+			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
+		}
+	}
+	return err
+}
+
+type queryAskCommand struct {
+	questionFlags
+	End moment `placeholder:"TIME" help:"End of the window: how long ago (10m), a time today (17:30:00), or RFC 3339. By default now."`
+	jsonFlag
+	clusterFlags
+}
+
+func (c *queryAskCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	q, features, err := c.query(ctx, api)
+	if len(features) > 1 {
+		err = cmp.Or(err, fmt.Errorf("--area: a question is about one area, and this file has %d", len(features)))
+	}
+	if err != nil {
+		return err
+	}
+	a, err := api.Ask(ctx, client.Question{
+		Area: q.Area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, EndMS: int64(c.End), Epsilon: q.Epsilon,
+		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
+	})
+	if err != nil {
+		return err
+	}
+	return c.say(a, "%s to %s  %s", timeOfDay(a.StartMS), timeOfDay(a.EndMS), c.describe(&a))
+}

@@ -1,0 +1,108 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/view"
+)
+
+// listed is how many rows of a long table are shown unless all are asked for.
+const listed = 10
+
+type statusCommand struct {
+	All bool `short:"a" help:"List every station, not only the busiest and those in trouble."`
+	jsonFlag
+	clusterFlags
+}
+
+func (c *statusCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	s, err := api.Status(ctx)
+	if err != nil {
+		return err
+	}
+	return c.print(s, func(w *tabwriter.Writer) {
+		if s.Leader == "" {
+			fmt.Fprintf(w, "No coordinator leads. Readings and standing queries go on, but nothing can be changed.\n")
+			fmt.Fprintf(w, "%s knows %d queries and hears %d mergers.\n", s.Gateway.Name, s.Queries, len(s.Gateway.Mergers))
+			return
+		}
+		summarise(w, &s)
+		c.listStations(w, &s)
+	})
+}
+
+func summarise(w io.Writer, s *client.Status) {
+	readings := 0
+	for _, g := range s.Groups {
+		readings += g.Readings
+	}
+	fmt.Fprintf(w, "%d readings/s, %d queries. The leader is %s.\n\n", readings, s.Queries, s.Leader)
+	for _, role := range []view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator} {
+		var all, up int
+		var notes []string
+		for _, n := range s.Nodes {
+			if n.Role != role {
+				continue
+			}
+			if all++; n.Alive {
+				up++
+			}
+			if trouble := troubleOf(n); trouble != "" && len(notes) < listed {
+				notes = append(notes, n.Name+" is "+trouble)
+			}
+		}
+		fmt.Fprintf(w, "%ss\t%d of %d up\t%s\n", role, up, all, strings.Join(notes, ", "))
+	}
+}
+
+func troubleOf(n client.NodeStatus) string {
+	switch {
+	case !n.Alive:
+		return fmt.Sprintf("silent for %d s", n.SilentMS/1000)
+	case n.Drained:
+		return "drained"
+	case n.Draining:
+		return "draining"
+	case n.SkewMS > 1000 || n.SkewMS < -1000:
+		return fmt.Sprintf("%+d s off the cluster's time", n.SkewMS/1000)
+	}
+	return ""
+}
+
+func (c *statusCommand) listStations(w io.Writer, s *client.Status) {
+	nodes := map[string]client.NodeStatus{}
+	for _, n := range s.Nodes {
+		nodes[n.Name] = n
+	}
+	groups := slices.Clone(s.Groups)
+	if !c.All {
+		slices.SortStableFunc(groups, func(a, b client.GroupStatus) int {
+			return cmp.Or(len(a.Voting)-len(b.Voting), b.Readings-a.Readings)
+		})
+		groups = groups[:min(len(groups), listed)]
+	}
+	fmt.Fprintln(w, "\nSTATION\tREADINGS/S\tREFUSED/S\tCORES\tLOG LED BY\tCOPIES\tEPOCH\tLAG")
+	for _, g := range groups {
+		var refused int
+		var cores float64
+		if load := nodes[g.Group.Name()].Load; load != nil {
+			refused, cores = load.Refused, load.CPU
+		}
+		fmt.Fprintf(w, "%d\t%d\t%d\t%.2f\t%s\t%d of %d\t%d\t%.1f s\n",
+			g.Group, g.Readings, refused, cores, cmp.Or(g.Leader, "nobody"), len(g.Voting), len(g.Members), g.Epoch, float64(g.LagMS)/1000)
+	}
+	if more := len(s.Groups) - len(groups); more > 0 {
+		fmt.Fprintf(w, "... and %d more; --all lists them.\n", more)
+	}
+}

@@ -1,0 +1,97 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/client"
+)
+
+// streamFlags choose a stream of answers, and when to stop reading it.
+type streamFlags struct {
+	IDs   []string `arg:"" name:"id" optional:"" help:"The queries' ids. By default all of them, later ones too."`
+	After moment   `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
+	For   span     `placeholder:"10m" help:"Stop after so long."`
+	Count int      `short:"n" help:"Stop after so many answers."`
+	clusterFlags
+}
+
+// each calls f with every answer until the flags, the user or the deletion of the queries end the stream.
+func (s *streamFlags) each(ctx context.Context, f func(client.Answer) error) error {
+	api, err := s.connect()
+	if err != nil {
+		return err
+	}
+	if s.For > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(s.For)*time.Second)
+		defer cancel()
+	}
+	var toldAt time.Time
+	answers, err := api.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), Moved: func(from string, why error) {
+		if time.Since(toldAt) > 10*time.Second {
+			toldAt = time.Now()
+			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)
+		}
+	}})
+	if err != nil {
+		return err
+	}
+	defer answers.Close()
+	for n := 0; err == nil && (s.Count == 0 || n < s.Count); n++ {
+		var a client.Answer
+		if a, err = answers.Next(); err == nil {
+			err = f(a)
+		} else if ctx.Err() != nil {
+			return nil
+		}
+	}
+	if errors.Is(err, io.EOF) {
+		fmt.Fprintln(os.Stderr, "The queries have been deleted.")
+		return nil
+	}
+	return err
+}
+
+type watchCommand struct {
+	streamFlags
+	unitFlag
+	jsonFlag
+}
+
+func (c *watchCommand) Run(ctx context.Context) error {
+	width := 0
+	return c.each(ctx, func(a client.Answer) error {
+		width = max(width, len(a.Query))
+		return c.say(a, "%s  %-*s  %s", timeOfDay(a.EndMS), width, a.Query, c.describe(&a))
+	})
+}
+
+// describe puts an answer in words. The band in brackets, rounded outwards, holds the exact percentile.
+func (f unitFlag) describe(a *client.Answer) string {
+	switch a.Status {
+	case client.Empty:
+		return "no readings"
+	case client.Withheld:
+		return "withheld: too few readings"
+	case client.Incomplete:
+		return fmt.Sprintf("incomplete: %.1f%% covered, missing stations %v", math.Floor(1000*a.Covered)/10, a.Missing)
+	case client.Gap:
+		return fmt.Sprintf("gap from %s: %s", timeOfDay(a.FirstEndMS), a.Reason)
+	}
+	var text strings.Builder
+	for _, v := range a.Values {
+		fmt.Fprintf(&text, "%s %s ", percentileName(v.Quantile), f.speed(v.SpeedMPS))
+		if v.LowMPS < v.HighMPS {
+			fmt.Fprintf(&text, "(%.1f to %.1f) ", math.Floor(10*f.fromMPS(v.LowMPS))/10, math.Ceil(10*f.fromMPS(v.HighMPS))/10)
+		}
+		text.WriteString(" ")
+	}
+	return fmt.Sprintf("%s%d readings", &text, a.Count)
+}
