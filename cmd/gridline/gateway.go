@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"fmt"
 
+	"github.com/gridline/gridline/internal/alert"
 	"github.com/gridline/gridline/internal/api"
 	"github.com/gridline/gridline/internal/process"
 	"github.com/gridline/gridline/internal/view"
@@ -10,18 +12,22 @@ import (
 
 type gatewayCommand struct {
 	process.Options
-	Name string `required:"" help:"This gateway's name, unique in the cluster."`
+	Name         string   `required:"" help:"This gateway's name, unique in the cluster."`
+	WebhookAllow []string `env:"GRIDLINE_WEBHOOK_ALLOW" placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
+	webhooks, err := alert.Allow(c.WebhookAllow)
+	if err != nil {
+		return fmt.Errorf("--webhook-allow: %w", err)
+	}
 	p, err := process.Open(c.Options, view.Node{Name: c.Name, Role: view.Gateway})
 	if err != nil {
 		return err
 	}
-	server := api.New(p, api.Options{Name: c.Name, Log: p.Log})
+	server := api.New(ctx, p, api.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks})
 	server.Mount(p.Mux)
 	p.Metrics.MustRegister(server.Collector())
 	p.Ready(server.Ready)
-	go server.KeepTime(ctx)
 	return p.Serve(ctx, server)
 }

@@ -19,6 +19,8 @@ type commands struct {
 	// Using one.
 	Query  queryCommand  `cmd:"" group:"Using one" help:"Add, list, show and remove standing queries, or ask once."`
 	Watch  watchCommand  `cmd:"" group:"Using one" help:"Print answers as they come."`
+	Alert  alertCommand  `cmd:"" group:"Using one" help:"Add, list and remove alert rules."`
+	Export exportCommand `cmd:"" group:"Using one" help:"Record answers in a CSV or Parquet file."`
 	Status statusCommand `cmd:"" group:"Using one" help:"Show the nodes, their load and their lag."`
 	Plan   planCommand   `cmd:"" group:"Using one" help:"Show the cells that are split or thinned, and why."`
 

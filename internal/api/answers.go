@@ -43,22 +43,32 @@ func (s *Server) registerAnswers() {
 	}, s.latest)
 }
 
+// Chosen is the part of a URL that chooses queries.
+type Chosen struct {
+	Queries []string `query:"query,explode" doc:"Ids of queries. None means all of them."`
+}
+
+// Resolve keeps an empty id from meaning all queries.
+func (in *Chosen) Resolve(ctx huma.Context) []error {
+	url := ctx.URL()
+	in.Queries = url.Query()["query"]
+	return nil
+}
+
 // Selection is the part of a URL that chooses queries and where to start.
 type Selection struct {
-	Queries []string `query:"query,explode" doc:"Ids of queries. None means all of them."`
-	AfterMS int64    `query:"after_ms" doc:"Start with the windows that end after this time."`
+	Chosen
+	AfterMS int64 `query:"after_ms" doc:"Start with the windows that end after this time."`
 
 	after *int64
 }
 
-// Resolve tells a time of 0 from none, and keeps an empty id from meaning all queries.
+// Resolve tells a time of 0 from none.
 func (in *Selection) Resolve(ctx huma.Context) []error {
-	url := ctx.URL()
-	values := url.Query()
-	if in.Queries = values["query"]; values.Get("after_ms") != "" {
+	if ctx.Query("after_ms") != "" {
 		in.after = &in.AfterMS
 	}
-	return nil
+	return in.Chosen.Resolve(ctx)
 }
 
 func (s *Server) watchByURL(ctx context.Context, in *struct {

@@ -22,6 +22,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"github.com/gridline/gridline/internal/alert"
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/node"
@@ -40,8 +41,9 @@ type Host interface {
 
 // Options are a gateway's own settings.
 type Options struct {
-	Name string
-	Log  *slog.Logger
+	Name     string
+	Log      *slog.Logger
+	Webhooks alert.Allowed
 }
 
 // A Server is a gateway's logic together with its API. It is a node.Role.
@@ -49,6 +51,7 @@ type Server struct {
 	*gateway.Gateway
 	Control *control.Client
 
+	life    context.Context
 	options Options
 	host    Host
 	mux     *http.ServeMux
@@ -56,15 +59,17 @@ type Server struct {
 	methods map[string][]string // by path
 	asking  chan struct{}       // has an element for each one-off question under way
 
-	changed chan struct{} // closed and replaced, within the logic, when the view changes
+	// These belong to the logic.
+	changed  chan struct{}       // closed and replaced when the view changes
+	monitors map[string]*monitor // by rule
 }
 
-// New makes a gateway and its API.
-func New(host Host, o Options) *Server {
+// New makes a gateway and its API. What they do in the background ends with ctx.
+func New(ctx context.Context, host Host, o Options) *Server {
 	s := &Server{
 		Gateway: gateway.New(host), Control: control.NewClient(),
-		options: o, host: host, mux: http.NewServeMux(), methods: map[string][]string{},
-		asking: make(chan struct{}, maxQuestions), changed: make(chan struct{}),
+		life: ctx, options: o, host: host, mux: http.NewServeMux(), methods: map[string][]string{},
+		asking: make(chan struct{}, maxQuestions), changed: make(chan struct{}), monitors: map[string]*monitor{},
 	}
 	config := huma.DefaultConfig("Gridline", "1")
 	config.Info.Description = "Standing percentile queries over live vehicle speeds, with guaranteed bounds."
@@ -73,8 +78,11 @@ func New(host Host, o Options) *Server {
 	s.huma = humago.New(s.mux, config)
 	s.registerQueries()
 	s.registerAnswers()
+	s.registerExports()
+	s.registerAlerts()
 	s.registerCluster()
 	s.refuseTheRest()
+	go s.learnTime(ctx)
 	return s
 }
 
@@ -101,6 +109,7 @@ func (s *Server) OpenAPI() *huma.OpenAPI { return s.huma.OpenAPI() }
 func (s *Server) See(now node.Now, v *view.View, u *view.Update) {
 	s.Gateway.See(now, v, u)
 	s.Control.See(v, u)
+	s.seeRules(v, u)
 	close(s.changed)
 	s.changed = make(chan struct{})
 }
@@ -187,9 +196,9 @@ func (s *Server) catchUp(ctx context.Context) error {
 	return err
 }
 
-// KeepTime runs until the gateway knows the cluster's time. One that starts while
+// learnTime runs until the gateway knows the cluster's time. One that starts while
 // every merger is down can learn it only from the leader, and needs it to give gaps.
-func (s *Server) KeepTime(ctx context.Context) {
+func (s *Server) learnTime(ctx context.Context) {
 	for {
 		select {
 		case <-time.After(time.Second):

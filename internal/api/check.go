@@ -18,6 +18,7 @@ import (
 const (
 	maxIDLength    = 200
 	usualPatienceS = 5.0
+	maxAreaCost    = 2_000_000 // about 32 MB at each merger
 )
 
 func checkID(field, id string) error {
@@ -40,6 +41,9 @@ func compile(id string, q client.Query, areaField string, c *city.City) (view.Qu
 	shape, err := areaOf(q, areaField)
 	if err != nil {
 		return view.Query{}, err
+	}
+	if area.Cost(&c.Grid, shape) > maxAreaCost {
+		return view.Query{}, invalid(areaField, "its edges cross over %d cells in all; simplify it", maxAreaCost)
 	}
 	if q.PatienceS == nil {
 		q.PatienceS = new(usualPatienceS)

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"text/tabwriter"
+
+	"github.com/gridline/gridline/client"
+)
+
+type alertCommand struct {
+	Add  alertAddCommand    `cmd:"" help:"Make a rule on one of a query's percentiles."`
+	List alertListCommand   `cmd:"" aliases:"ls" help:"List the rules and their states."`
+	Rm   alertRemoveCommand `cmd:"" help:"Remove rules, and resolve their alerts."`
+}
+
+type alertAddCommand struct {
+	ID         string            `arg:"" help:"The rule's id."`
+	Query      string            `short:"q" required:"" placeholder:"ID" help:"The query to judge."`
+	Percentile float64           `short:"p" default:"50" help:"One of the query's percentiles."`
+	Below      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is surely below this."`
+	Above      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is surely above this."`
+	Hold       span              `default:"60s" help:"How long that, or a lack of data, must last."`
+	Webhook    string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
+	Label      map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
+	unitFlag
+	jsonFlag
+	clusterFlags
+}
+
+func (*alertAddCommand) Help() string {
+	return `Example:
+
+  gridline alert add jam -q harbor -p 50 --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts`
+}
+
+func (c *alertAddCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	rule := client.Rule{Query: c.Query, Quantile: quantileOf(c.Percentile), HoldS: int(c.Hold), Webhook: c.Webhook, Labels: c.Label}
+	if c.Below != nil {
+		rule.BelowMPS = new(c.toMPS(*c.Below))
+	} else {
+		rule.AboveMPS = new(c.toMPS(*c.Above))
+	}
+	a, err := api.PutRule(ctx, c.ID, rule)
+	if err != nil {
+		return err
+	}
+	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))
+}
+
+func (f unitFlag) condition(r client.Rule) string {
+	side, threshold := "below", r.BelowMPS
+	if threshold == nil {
+		side, threshold = "above", r.AboveMPS
+	}
+	return fmt.Sprintf("%s of %s is %s %s for %d s", percentileName(r.Quantile), r.Query, side, f.speed(*threshold), r.HoldS)
+}
+
+type alertListCommand struct {
+	unitFlag
+	jsonFlag
+	clusterFlags
+}
+
+func (c *alertListCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	alerts, err := api.Alerts(ctx)
+	if err != nil {
+		return err
+	}
+	if len(alerts) == 0 {
+		return c.say(client.AlertList{Alerts: alerts}, "There are no rules. To make one: gridline alert add --help")
+	}
+	return c.print(client.AlertList{Alerts: alerts}, func(w *tabwriter.Writer) {
+		fmt.Fprintln(w, "ID\tSTATE\tFIRES WHEN\tWEBHOOK")
+		for _, a := range alerts {
+			if a.SinceMS != 0 {
+				a.State += " since " + timeOfDay(a.SinceMS)
+			}
+			if a.DeliveryError != "" {
+				a.Webhook += " (failing: " + a.DeliveryError + ")"
+			}
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\n", a.ID, a.State, c.condition(a.Rule), a.Webhook)
+		}
+	})
+}
+
+type alertRemoveCommand struct {
+	IDs []string `arg:"" name:"id" help:"The rules' ids."`
+	jsonFlag
+	clusterFlags
+}
+
+func (c *alertRemoveCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	for i := 0; err == nil && i < len(c.IDs); i++ {
+		if err = api.DeleteRule(ctx, c.IDs[i]); err == nil {
+			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
+		}
+	}
+	return err
+}

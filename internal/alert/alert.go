@@ -1,0 +1,155 @@
+// Package alert judges answers by rules, and tells a webhook what it finds.
+//
+// An answer gives a band that holds the exact percentile. A window is a breach only if the whole
+// band is beyond the threshold, and is clear only if the whole band is not. A band across the
+// threshold raises nothing and resolves nothing. Neither does missing data: it has an alert of its
+// own, and a jam that was firing when its station went dark is still firing.
+//
+// A rule's state is a function of its query's answers, which are the same at every gateway unless
+// data is missing. So no gateway is elected: each judges every rule and delivers every alert, with
+// an id that follows from the rule and the window in which the trouble began. Alerts then flow with
+// one gateway left and no coordinator, and a receiver drops the repeats, as Alertmanager does.
+package alert
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/client"
+)
+
+// A Rule is a rule as it is saved. It never changes: one made again under the same id has another CreatedMS.
+type Rule struct {
+	ID        string `json:"id"`
+	CreatedMS int64  `json:"created_ms"`
+	client.Rule
+}
+
+// A Verdict is what one window says about a rule.
+type Verdict uint8
+
+const (
+	Clear     Verdict = iota // the exact percentile is not beyond the threshold
+	Uncertain                // its band lies across the threshold
+	Breach                   // it is beyond the threshold
+	NoTraffic                // there are too few readings for there to be one
+	Missing                  // nothing is known
+)
+
+// Judge returns a window's verdict, and the value that it rests on.
+func (r *Rule) Judge(a *client.Answer) (Verdict, client.Value) {
+	i := slices.IndexFunc(a.Values, func(v client.Value) bool { return v.Quantile == r.Quantile })
+	switch {
+	case a.Status == client.Empty || a.Status == client.Withheld:
+		return NoTraffic, client.Value{}
+	case a.Status != client.OK || i < 0:
+		return Missing, client.Value{}
+	}
+	switch v := a.Values[i]; {
+	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
+		return Breach, v
+	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS):
+		return Uncertain, v
+	default:
+		return Clear, v
+	}
+}
+
+func (r *Rule) beyond(mps float64) bool {
+	return r.BelowMPS != nil && mps < *r.BelowMPS || r.AboveMPS != nil && mps > *r.AboveMPS
+}
+
+// An Episode is an unbroken run of windows with the same trouble.
+type Episode struct {
+	SinceMS int64 `json:"since_ms,omitempty"` // the end of its first window; 0 when there is no episode
+	Firing  bool  `json:"firing,omitempty"`   // it has lasted for the hold time
+}
+
+func (e *Episode) extend(firstMS, lastMS, holdMS int64) {
+	if e.SinceMS == 0 {
+		e.SinceMS = firstMS
+	}
+	e.Firing = e.Firing || lastMS-e.SinceMS >= holdMS
+}
+
+// A State is all that a rule remembers of the windows up to EndMS.
+type State struct {
+	CreatedMS int64        `json:"created_ms"` // the rule's
+	EndMS     int64        `json:"end_ms"`
+	Last      Verdict      `json:"last"`
+	Speed     Episode      `json:"speed"`
+	Data      Episode      `json:"data"`
+	Value     client.Value `json:"value"` // of the newest breach
+}
+
+// Start is a rule's state before any window.
+func (r *Rule) Start() State { return State{CreatedMS: r.CreatedMS, EndMS: r.CreatedMS} }
+
+// minMissingMS is the least hold time for missing data, as a window or two may be lost to any restart.
+const minMissingMS = 10_000
+
+// Step returns the state after one more answer.
+func (r *Rule) Step(s State, a *client.Answer) State {
+	if a.EndMS <= s.EndMS {
+		return s
+	}
+	verdict, value := r.Judge(a)
+	hold := int64(r.HoldS) * 1000
+	switch {
+	case verdict == Breach:
+		s.Speed.extend(a.EndMS, a.EndMS, hold)
+		s.Value = value
+	case verdict == Clear || verdict == NoTraffic || !s.Speed.Firing:
+		s.Speed = Episode{}
+	}
+	switch {
+	case verdict != Missing:
+		s.Data = Episode{}
+	case a.Status == client.Gap:
+		s.Data.extend(max(a.FirstEndMS, s.EndMS+1), a.EndMS, max(hold, minMissingMS))
+	default:
+		s.Data.extend(a.EndMS, a.EndMS, max(hold, minMissingMS))
+	}
+	s.EndMS, s.Last = a.EndMS, verdict
+	return s
+}
+
+// Skip returns the state after windows that were answered, but that this gateway came too late to see.
+// They cannot count towards a hold time, and they are no reason to raise or to resolve anything.
+func (s State) Skip(endMS int64) State {
+	if endMS <= s.EndMS {
+		return s
+	}
+	for _, e := range []*Episode{&s.Speed, &s.Data} {
+		if !e.Firing {
+			*e = Episode{}
+		}
+	}
+	s.EndMS = endMS
+	return s
+}
+
+// Name returns the state as the API names it, and since when it has been so.
+func (s State) Name() (name string, sinceMS int64) {
+	switch {
+	case s.Last == Missing:
+		return client.NoData, s.Data.SinceMS
+	case s.Speed.Firing:
+		return client.Firing, s.Speed.SinceMS
+	case s.Speed.SinceMS != 0:
+		return client.Pending, s.Speed.SinceMS
+	case s.Last == NoTraffic:
+		return client.NoTraffic, 0
+	}
+	return client.Normal, 0
+}
+
+// saveEveryMS is how often a long hold is saved. It is well within the five minutes of answers that a fresh gateway can go over again.
+const saveEveryMS = 120_000
+
+// Supersedes reports whether s should take the place of the saved state, so that a gateway that starts later can go on from it.
+func (s State) Supersedes(saved State) bool {
+	holding := s.Speed.SinceMS != 0 && !s.Speed.Firing || s.Data.SinceMS != 0 && !s.Data.Firing
+	changed := s.Speed.Firing != saved.Speed.Firing || s.Data.Firing != saved.Data.Firing ||
+		s.Speed.Firing && s.Speed != saved.Speed || s.Data.Firing && s.Data != saved.Data
+	return s.EndMS > saved.EndMS && (changed || holding && s.EndMS-saved.EndMS >= saveEveryMS)
+}

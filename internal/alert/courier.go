@@ -1,0 +1,134 @@
+package alert
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// RepeatEvery is how often a firing alert is sent again. Alertmanager forgets one that it has not heard of for five minutes.
+	RepeatEvery = time.Minute
+
+	postTimeout = 10 * time.Second
+	firstRetry  = 500 * time.Millisecond
+	lastRetry   = 30 * time.Second
+	maxWaiting  = 64
+)
+
+// webhooks follows no redirect, which could lead anywhere.
+var webhooks = &http.Client{Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
+
+// A Courier delivers one rule's notices in order, and tries again until they are taken.
+type Courier struct {
+	url     string
+	allowed Allowed
+	wake    chan struct{}
+
+	mu      sync.Mutex
+	waiting []*Notice
+	failure error
+}
+
+// NewCourier returns a courier for a webhook. It delivers while Run runs.
+func NewCourier(url string, allowed Allowed) *Courier {
+	return &Courier{url: url, allowed: allowed, wake: make(chan struct{}, 1)}
+}
+
+// Send queues notices without blocking. One that still waits is brought up to date, and when too many wait the oldest is dropped.
+func (c *Courier) Send(notices []Notice) {
+	if c.url == "" || len(notices) == 0 {
+		return
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	for _, n := range notices {
+		c.waiting = append(slices.DeleteFunc(c.waiting, func(old *Notice) bool { return old.ID == n.ID && old.Status == n.Status }), &n)
+	}
+	c.waiting = slices.Delete(c.waiting, 0, max(0, len(c.waiting)-maxWaiting))
+	select {
+	case c.wake <- struct{}{}:
+	default:
+	}
+}
+
+// Failure returns the error of the last try.
+func (c *Courier) Failure() error {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	return c.failure
+}
+
+// Run delivers until ctx ends.
+func (c *Courier) Run(ctx context.Context) {
+	for {
+		select {
+		case <-c.wake:
+		case <-ctx.Done():
+			return
+		}
+		for pause := firstRetry; c.deliver(ctx) != nil; pause = min(2*pause, lastRetry) {
+			select {
+			case <-time.After(pause):
+			case <-ctx.Done():
+				return
+			}
+		}
+	}
+}
+
+// deliver posts what waits, one notice at a time: a receiver need not keep the order within a list.
+func (c *Courier) deliver(ctx context.Context) error {
+	for {
+		c.mu.Lock()
+		if len(c.waiting) == 0 {
+			c.mu.Unlock()
+			return nil
+		}
+		n := c.waiting[0]
+		c.mu.Unlock()
+
+		err := c.post(ctx, n)
+
+		c.mu.Lock()
+		if c.failure = err; err == nil {
+			c.waiting = slices.DeleteFunc(c.waiting, func(other *Notice) bool { return other == n })
+		}
+		c.mu.Unlock()
+		if err != nil {
+			return err
+		}
+	}
+}
+
+func (c *Courier) post(ctx context.Context, n *Notice) error {
+	// The rule was checked when it was made, but perhaps by another gateway, or under an older list.
+	if err := c.allowed.Check(c.url); err != nil {
+		return err
+	}
+	body, err := json.Marshal([]*Notice{n})
+	if err != nil {
+		return err
+	}
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, c.url, bytes.NewReader(body))
+	if err != nil {
+		return err
+	}
+	request.Header.Set("Content-Type", "application/json")
+	response, err := webhooks.Do(request)
+	if err != nil {
+		return err
+	}
+	defer response.Body.Close()
+	_, _ = io.CopyN(io.Discard, response.Body, 64<<10) // so that the connection can be used again
+	if response.StatusCode >= 300 {
+		return fmt.Errorf("the webhook answered %s", response.Status)
+	}
+	return nil
+}
