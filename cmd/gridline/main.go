@@ -28,6 +28,7 @@ type commands struct {
 	Drain        drainCommand        `cmd:"" group:"Looking after one" help:"Move a node's work to others, so that it can be stopped."`
 	Forget       forgetCommand       `cmd:"" group:"Looking after one" help:"Remove a node that is drained and stopped."`
 	ReplaceGroup replaceGroupCommand `cmd:"" group:"Looking after one" help:"Give up a station's log as lost for good, and start a new one."`
+	GTFS         gtfsCommand         `cmd:"" name:"gtfs" group:"Using one" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
 
 	// Measuring and testing.
 

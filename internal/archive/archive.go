@@ -153,12 +153,11 @@ type Stats struct {
 	Unwritten int   // bytes that wait in memory
 	Damaged   int   // frames that could not be read, and are not yet repaired
 	Repaired  int   // frames fetched from other stations since the start
-	Err       error // why the last write failed, if it did
 }
 
 // Stats takes time in proportion to the number of frames.
 func (a *Archive) Stats() Stats {
-	stats := Stats{Unwritten: a.queuedBytes, Repaired: a.repaired, Err: a.writeErr}
+	stats := Stats{Unwritten: a.queuedBytes, Repaired: a.repaired}
 	for _, s := range a.shelves {
 		for _, e := range s.entries {
 			stats.Frames++

@@ -2,24 +2,32 @@ package ingest
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/node"
 )
 
-// collectBytes is how much may gather in a collected stream's socket before it wakes the
-// station after all. It is well under the socket's buffer, so the sender is never held up.
-const collectBytes = 256 << 10
+const (
+	// A stream is collected from when it wakes the station twice within busyGap until it has
+	// been silent for idleGap. Looking into an empty socket costs little, but thousands would add up.
+	busyGap = 300 * time.Millisecond
+	idleGap = time.Second
+
+	// collectBytes is how much may gather in a collected stream's socket before it wakes the
+	// station after all. The system keeps the socket's buffer larger, so the sender is not held up.
+	collectBytes = 256 << 10
+)
 
 // Collect offers the batches that wait in the sockets of busy streams. It is a method of the
 // logic, and calls the station's Offer. A station need not call it at all, and is then woken
 // by every batch. Once it has, it must do so before each round.
-//
-// A stream is collected from when it wakes the station twice in one round until a round finds
-// it empty. So a sender that waits for each verdict is not delayed, and an idle one costs nothing.
 func (s *Server) Collect(now node.Now) {
-	s.round++
+	s.collecting = true
 	s.collected = slices.DeleteFunc(s.collected, func(st *stream) bool {
-		if st.windowIsFull() || st.drain(now) == 0 || st.ended {
+		if st.drain(now) > 0 {
+			st.heardAt = now.Mono
+		}
+		if st.ended || now.Mono-st.heardAt >= idleGap {
 			st.collected = false
 			st.socket.wakeAt(1)
 		}
@@ -33,7 +41,7 @@ func (st *stream) readSocket() {
 	var ended, full bool
 	woken := func(now node.Now) {
 		if st.drain(now) > 0 {
-			st.noteWake()
+			st.noteWake(now)
 			// An end that arrived with the last bytes would not wake the handler again.
 			st.drain(now)
 		}
@@ -50,13 +58,13 @@ func (st *stream) readSocket() {
 	st.server.do(func(node.Now) { st.ended = true })
 }
 
-func (st *stream) noteWake() {
+func (st *stream) noteWake(now node.Now) {
 	s := st.server
-	if s.round > 0 && st.round == s.round && !st.collected && st.socket.wakeAt(collectBytes) {
+	if s.collecting && now.Mono-st.heardAt < busyGap && !st.collected && st.socket.wakeAt(collectBytes) {
 		st.collected = true
 		s.collected = append(s.collected, st)
 	}
-	st.round = s.round
+	st.heardAt = now.Mono
 }
 
 // drain offers what is in the socket, without waiting, and returns how many bytes that was.

@@ -38,7 +38,7 @@ type Server struct {
 	streams *semaphore.Weighted
 
 	// These belong to the logic.
-	round     int       // how often Collect has been called
+	collecting bool // the station calls Collect
 	collected []*stream // the streams that Collect reads
 	waiting   int       // readings from streams that wait for a verdict
 }

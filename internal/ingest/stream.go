@@ -37,7 +37,7 @@ type stream struct {
 	in        []byte // read, and not yet a whole batch
 	unread    bool   // the socket may hold more
 	ended     bool
-	round     int // the last in which it woke the station
+	heardAt time.Duration
 	collected bool
 
 	mu       sync.Mutex

@@ -96,7 +96,7 @@ func TestABusyStreamWaitsToBeCollectedAndAnIdleOneDoesNot(t *testing.T) {
 	s.await(t, "a round took the batch", func() bool { s.Collect(node.Now{}); return len(s.offered) == 3 })
 	done.Wait()
 
-	s.do(s.Collect)
+	s.do(func(node.Now) { s.Collect(node.Now{Mono: idleGap}) })
 	s.await(t, "the idle stream was let go", func() bool { return len(s.collected) == 0 })
 	sendChecked(t, stream, &done, 1)
 	done.Wait()

@@ -70,6 +70,7 @@ func (s *Station) secureFrames(now node.Now) {
 	}
 	s.archive.Sync(func(now node.Now, err error) {
 		s.nextSecure = now.Mono + s.secureEvery()
+		s.metrics.archived(s.archive.Stats())
 		if err != nil {
 			s.Log.Error("frames are not safe on disk, so logs are kept whole", "error", err)
 			return

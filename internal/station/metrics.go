@@ -6,6 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
 
+	"github.com/gridline/gridline/internal/archive"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
 )
@@ -19,6 +20,10 @@ type metrics struct {
 	ackDelay, sealDelay prometheus.Histogram
 
 	held, backlog, sealLag, groups, leading prometheus.Gauge
+
+	archiveBytes, unwritten, damaged prometheus.Gauge
+	repaired prometheus.Counter
+	archive archive.Stats // as last published
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -52,6 +57,10 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		sealLag:     gauge("seal_lag_seconds", "How long the most overdue seal of this station's groups has been due."),
 		groups:      gauge("groups", "Groups of which this station is a member."),
 		leading:     gauge("groups_led", "Groups that this station leads."),
+		archiveBytes: gauge("archive_bytes", "Frames that are kept."),
+		unwritten: gauge("archive_unwritten_bytes", "Frames that wait in memory. It grows while the disk is full or failing."),
+		damaged: gauge("archive_damaged_frames", "Frames that could not be read and are not yet repaired."),
+		repaired: counter("archive_repaired_frames_total", "Frames that were fetched from other stations."),
 	}
 	statuses := counters("readings_total", "Readings heard from senders, by what the sender was told.", "status")
 	for status := range m.readings {
@@ -94,4 +103,12 @@ func (s *Station) publishGauges(now node.Now) {
 	s.metrics.sealLag.Set(millis(lag).Seconds())
 	s.metrics.groups.Set(float64(len(s.members)))
 	s.metrics.leading.Set(float64(leading))
+}
+
+func (m *metrics) archived(stats archive.Stats) {
+	m.archiveBytes.Set(float64(stats.Bytes))
+	m.unwritten.Set(float64(stats.Unwritten))
+	m.damaged.Set(float64(stats.Damaged))
+	m.repaired.Add(float64(stats.Repaired - m.archive.Repaired))
+	m.archive = stats
 }

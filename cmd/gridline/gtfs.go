@@ -1,0 +1,120 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/gtfs"
+	"github.com/gridline/gridline/internal/view"
+)
+
+type gtfsCommand struct {
+	Feed        *url.URL          `arg:"" help:"URL of the feed of vehicle positions, in protobuf form."`
+	Header      map[string]string `env:"GRIDLINE_FEED_HEADER" placeholder:"NAME=VALUE" help:"A header for the feed's server, such as its key."`
+	Every       time.Duration     `default:"5s" help:"Time between polls. Keep within what the feed's terms allow."`
+	Fleet       string            `help:"A name that keeps this feed's vehicle ids apart from others. By default the feed's host and path."`
+	DeriveSpeed bool              `help:"Where the feed has no speed, use the straight-line mean since the vehicle's last report."`
+	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
+
+	Station  []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default those in the cluster.json of --dir."`
+	Token    string   `env:"GRIDLINE_TOKEN" group:"Finding the cluster" help:"Bearer token, if the cluster wants one."`
+	Dir      string   `env:"GRIDLINE_DIR" default:"gridline-data" type:"path" group:"Finding the cluster" help:"Folder of a cluster that runs on this machine."`
+	jsonFlag `embed:""`
+}
+
+func (c *gtfsCommand) Validate() error {
+	if c.Feed != nil && c.Feed.Scheme != "http" && c.Feed.Scheme != "https" {
+		return errors.New("the feed's URL must begin with http:// or https://")
+	}
+	if c.Every < 100*time.Millisecond {
+		return errors.New("--every must be at least 100ms")
+	}
+	return nil
+}
+
+func (c *gtfsCommand) Run(ctx context.Context) error {
+	sender, err := c.sender()
+	if err != nil {
+		return err
+	}
+	defer sender.Close()
+	bridge := &gtfs.Bridge{
+		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
+		DeriveSpeed: c.DeriveSpeed, Send: sender.Send,
+	}
+	for name, value := range c.Header {
+		bridge.Header.Set(name, value)
+	}
+	tick := time.NewTicker(c.Every)
+	defer tick.Stop()
+	for polls := 1; ctx.Err() == nil; polls++ {
+		poll, err := bridge.Poll(ctx)
+		switch {
+		case ctx.Err() != nil:
+		case err == nil:
+			if err := c.say(poll, "%s  %s", time.Now().Format(time.TimeOnly), describePoll(poll)); err != nil || polls == c.Polls {
+				return err
+			}
+		case c.Polls > 0:
+			return err
+		default:
+			fmt.Fprintf(os.Stderr, "%s  %v\n", time.Now().Format(time.TimeOnly), err)
+		}
+		select {
+		case <-tick.C:
+		case <-ctx.Done():
+		}
+	}
+	return nil
+}
+
+func (c *gtfsCommand) sender() (*client.Sender, error) {
+	stations, token := c.Station, c.Token
+	if len(stations) == 0 {
+		manifest, err := cluster.ReadManifest(c.Dir)
+		if err != nil {
+			return nil, fmt.Errorf("name a station with --station, or a running cluster's folder with --dir: %w", err)
+		}
+		for _, n := range manifest.Nodes {
+			if n.Role == view.Station {
+				stations = append(stations, n.HTTP)
+			}
+		}
+		token = cmp.Or(token, manifest.Token)
+	}
+	return client.NewSender(stations, client.SendOptions{Token: token})
+}
+
+func describePoll(p gtfs.Poll) string {
+	if len(p.Verdicts)+len(p.Skipped) == 0 {
+		return "nothing new"
+	}
+	parts := []string{fmt.Sprintf("%d vehicles", p.Vehicles)}
+	for _, counts := range []map[string]int{p.Verdicts, p.Skipped} {
+		for _, name := range slices.Sorted(maps.Keys(counts)) {
+			parts = append(parts, fmt.Sprintf("%d %s", counts[name], strings.ReplaceAll(name, "_", " ")))
+		}
+	}
+	line := strings.Join(parts, ", ")
+	if p.MaxAgeMS > 0 {
+		line += fmt.Sprintf("; %.1f s old, %.1f s at most", float64(p.MedianAgeMS)/1000, float64(p.MaxAgeMS)/1000)
+		if p.Verdicts[client.Late.String()]+p.Verdicts[client.Expired.String()] > 0 {
+			line += fmt.Sprintf(" (saving them all takes a grace_ms of %d)", (p.MaxAgeMS/1000+1)*1000)
+		}
+	}
+	if p.Skipped["no_speed"] == p.Vehicles && p.Vehicles > 0 {
+		line += " (see --derive-speed)"
+	}
+	return line
+}
