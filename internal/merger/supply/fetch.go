@@ -63,7 +63,7 @@ type queue struct {
 	wants     []*want // in order of second
 	listed    bool    // in its lane's busy list
 	flight    *flight
-	favourite int // the place among the members of the one that last did well
+	favourite int // the place among the members of the one to try first
 	failures  int // in a row
 	rest      time.Duration
 	idle      time.Duration // no want is due before this
@@ -76,6 +76,7 @@ type want struct {
 	Want
 	since, due time.Duration
 	tries      int
+	place      int // of the member to try next, once one has been tried
 }
 
 type flight struct {
@@ -139,7 +140,7 @@ func (s *Supply) serve(now node.Now, l *lane, open bool) {
 // launch asks the next member in turn for the most pressing want, and for its neighbours in time.
 func (s *Supply) launch(now node.Now, q *queue) bool {
 	s.prune(now, q)
-	wants, tries := q.choose(now)
+	wants, turn := q.choose(now)
 	if len(wants) == 0 {
 		return false
 	}
@@ -148,7 +149,7 @@ func (s *Supply) launch(now node.Now, q *queue) bool {
 	members := slices.Concat(q.group.members, q.group.formers)
 	l := &s.lanes[q.lane]
 	for i := range members {
-		place := (q.favourite + tries + i) % len(members)
+		place := (turn + i) % len(members)
 		if peer := members[place].Name(); s.env.Send(peer, m) {
 			// A slow link looks like a dead one, so the wait grows with the failures.
 			wait := l.timeout * time.Duration(min(1+q.failures/len(members), 4))
@@ -158,7 +159,7 @@ func (s *Supply) launch(now node.Now, q *queue) bool {
 			return true
 		}
 	}
-	q.postpone(now, wants)
+	q.postpone(now, wants, turn)
 	q.falter(now)
 	return false
 }
@@ -178,8 +179,8 @@ func (s *Supply) prune(now node.Now, q *queue) {
 }
 
 // choose returns the want that has been due for longest (the newest, of equals) with its neighbours, and
-// how often it has been tried. Neighbours that were tried more often are left out: they could fill every reply.
-func (q *queue) choose(now node.Now) (wants []*want, tries int) {
+// the member to ask. Neighbours that were tried more often are left out: they could fill every reply.
+func (q *queue) choose(now node.Now) (wants []*want, turn int) {
 	if len(q.wants) == 0 {
 		return nil, 0
 	}
@@ -201,7 +202,10 @@ func (q *queue) choose(now node.Now) (wants []*want, tries int) {
 	for last+1 < len(q.wants) && q.wants[last+1].tries <= lead.tries && second(last+1)-second(last) <= 1 && second(last+1)-second(first) < mostSeconds {
 		last++
 	}
-	return slices.Clone(q.wants[first : last+1]), lead.tries
+	if turn = lead.place; lead.tries == 0 {
+		turn = q.favourite
+	}
+	return slices.Clone(q.wants[first : last+1]), turn
 }
 
 func spansOwed(wants []*want, id city.StationID) (spans []grid.Span) {
@@ -234,7 +238,7 @@ func (s *Supply) Fetched(now node.Now, m *wire.Fetched) {
 	}
 	f := s.land(q)
 	unmet := slices.DeleteFunc(f.wants, func(w *want) bool { return w.Second() > m.Through || len(w.OwedBy(q.group.id)) == 0 })
-	q.postpone(now, unmet)
+	q.postpone(now, unmet, f.place)
 	if q.failures = 0; len(unmet) == 0 {
 		q.favourite = f.place
 	}
@@ -255,15 +259,17 @@ func (s *Supply) land(q *queue) *flight {
 }
 
 func (s *Supply) fail(now node.Now, q *queue) {
-	q.postpone(now, s.land(q).wants)
+	f := s.land(q)
+	q.postpone(now, f.wants, f.place)
+	q.favourite = f.place + 1
 	q.falter(now)
 }
 
 // postpone lets each want try all the members at once, and then wait longer after each round of them.
-func (q *queue) postpone(now node.Now, wants []*want) {
+func (q *queue) postpone(now node.Now, wants []*want, tried int) {
 	for _, w := range wants {
 		w.tries++
-		w.due = now.Mono
+		w.due, w.place = now.Mono, tried+1
 		if w.tries%city.GroupSize == 0 {
 			w.due += min(50*time.Millisecond<<min(w.tries/city.GroupSize, 10), longestWait)
 		}

@@ -1,0 +1,177 @@
+package merger
+
+import (
+	"math"
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/gridline/gridline/internal/answer"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+// audit plays the gateway, and holds each answer against the saved readings.
+type audit struct {
+	records map[uint64]*record
+	others  []wire.Message // replies that are not batches
+	checked int
+}
+
+// A record is everything that was said of one query.
+type record struct {
+	view.Query
+	heard  []heard
+	inside map[reading.Second][]reading.Speed
+}
+
+type heard struct {
+	answer.Answer
+	from *host
+	late time.Duration // since the window's end
+}
+
+func (w *world) watch(q view.Query) *record {
+	if w.records == nil {
+		w.records = map[uint64]*record{}
+	}
+	w.records[q.Key] = &record{Query: q, inside: map[reading.Second][]reading.Speed{}}
+	return w.records[q.Key]
+}
+
+func (w *world) gatewayReceives(from *host, m wire.Message) {
+	batch, ok := m.(*wire.Answers)
+	if !ok {
+		if s, ok := m.(*wire.Surveyed); ok {
+			m = new(*s)
+		}
+		w.others = append(w.others, m)
+		return
+	}
+	w.trace.Write(batch.Answers)
+	for rest := batch.Answers; len(rest) > 0; {
+		h := heard{from: from}
+		var err error
+		if rest, err = h.Read(rest); err != nil {
+			w.t.Fatal(err)
+		}
+		h.late = w.now - time.Duration(h.End-epoch)*time.Second
+		r := w.records[h.Query]
+		w.check(r, h)
+		r.heard = append(r.heard, h)
+	}
+}
+
+func (w *world) check(r *record, h heard) {
+	w.checked++
+	fail := func(why string, args ...any) {
+		w.t.Helper()
+		w.t.Fatalf("at %v, %s said %+v of %s (window %d): "+why, append([]any{w.now, h.from.name, h.Answer, r.ID, r.Window}, args...)...)
+	}
+	if h.End < r.FirstEnd || int(h.End-r.FirstEnd)%r.Refresh != 0 || r.Once && h.End != r.FirstEnd || h.late < 0 {
+		fail("no such window has ended")
+	}
+	if h.Status == answer.Incomplete {
+		if !(h.Covered >= 0 && h.Covered < 1) || len(h.Missing) == 0 || h.late < time.Duration(r.Patience)*time.Millisecond {
+			fail("not a proper incomplete answer")
+		}
+		return
+	}
+	speeds := w.truth(r, h.End)
+	n, want := uint64(len(speeds)), answer.OK
+	if n == 0 {
+		want = answer.Empty
+	} else if n < r.MinCount {
+		want = answer.Withheld
+	}
+	if h.Status != want || want == answer.OK && (h.Count != n || h.Error > r.Epsilon || len(h.Values) != len(r.Quantiles)) {
+		fail("there are %d readings", n)
+	}
+	for i, v := range h.Values {
+		q := r.Quantiles[i]
+		below := float64(sort.Search(len(speeds), func(i int) bool { return speeds[i] >= v.Speed })) / float64(n)
+		upto := float64(sort.Search(len(speeds), func(i int) bool { return speeds[i] > v.Speed })) / float64(n)
+		exact := speeds[max(0, int(math.Ceil(q*float64(n)))-1)]
+		if max(below-q, q-upto) > h.Error || exact < v.Low || exact > v.High {
+			fail("quantile %v is %d", q, exact)
+		}
+	}
+}
+
+// truth returns a window's speeds in order.
+func (w *world) truth(r *record, end reading.Second) (speeds []reading.Speed) {
+	for s := max(epoch, end-reading.Second(r.Window)); s < end; s++ {
+		inside, known := r.inside[s]
+		if !known {
+			for _, saved := range w.saved[s] {
+				if saved.Speed >= r.MinSpeed && inConvex(r.Area[0][0], saved.Position) {
+					inside = append(inside, saved.Speed)
+				}
+			}
+			r.inside[s] = inside
+		}
+		speeds = append(speeds, inside...)
+	}
+	slices.Sort(speeds)
+	return speeds
+}
+
+func inConvex(ring []grid.Point, p grid.Point) bool {
+	var left, right bool
+	for i, a := range ring {
+		b := ring[(i+1)%len(ring)]
+		side := int64(b.X-a.X)*int64(p.Y-a.Y) - int64(b.Y-a.Y)*int64(p.X-a.X)
+		left, right = left || side > 0, right || side < 0
+	}
+	return !left || !right
+}
+
+// rectangle is in thousandths of a degree. The city is 12 by 12, and each station has 4 by 4.
+func rectangle(west, south, east, north float64) [][][]grid.Point {
+	at := func(x, y float64) grid.Point { return grid.Point{X: int32(x * 1e4), Y: int32(y * 1e4)} }
+	return [][][]grid.Point{{{at(west, south), at(east, south), at(east, north), at(west, north)}}}
+}
+
+var (
+	everywhere = rectangle(-1, -1, 13, 13)
+	southWest  = rectangle(0.3, 0.3, 3.3, 3.3)   // station 0 alone
+	northEast  = rectangle(8.9, 8.9, 11.3, 11.3) // station 8 alone
+)
+
+// best returns the first whole answer for a window, or else the first incomplete one.
+func (r *record) best(end reading.Second) (best *heard) {
+	for i := range r.heard {
+		if h := &r.heard[i]; h.End == end && (best == nil || best.Status == answer.Incomplete && h.Status != answer.Incomplete) {
+			best = h
+		}
+	}
+	return best
+}
+
+// wantWhole requires a whole answer, no later than given, for each window that ends from one time to another.
+func (w *world) wantWhole(r *record, from, to int, within time.Duration) {
+	w.t.Helper()
+	for end := r.FirstEnd; end <= epoch+reading.Second(to) && (!r.Once || end == r.FirstEnd); end += reading.Second(r.Refresh) {
+		switch h := r.best(end); {
+		case end < epoch+reading.Second(from):
+		case h == nil:
+			w.t.Fatalf("%s has no answer for the window that ends at %d", r.ID, end-epoch)
+		case h.Status == answer.Incomplete || h.late > within:
+			w.t.Fatalf("%s (window %d), for the window that ends at %d: %+v after %v", r.ID, r.Window, end-epoch, h.Answer, h.late)
+		}
+	}
+}
+
+// wantInOrder requires each run to have answered consecutive windows, once each.
+func (w *world) wantInOrder(r *record) {
+	w.t.Helper()
+	last := map[*host]reading.Second{}
+	for _, h := range r.heard {
+		if before, ok := last[h.from]; ok && h.End != before+reading.Second(r.Refresh) {
+			w.t.Fatalf("%s answered %s at %d after %d", h.from.name, r.ID, h.End-epoch, before-epoch)
+		}
+		last[h.from] = h.End
+	}
+}

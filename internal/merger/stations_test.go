@@ -1,0 +1,187 @@
+package merger
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/frame"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/thinning"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+const (
+	stationCount = 9
+	// hotCell is in station 0's cells, and has enough readings to be worth thinning.
+	hotCell = grid.Cell(13)
+)
+
+// stations plays all the groups. A group's first member that is up leads it.
+type stations struct {
+	saved    map[reading.Second][]reading.Reading
+	archives [stationCount]map[reading.Second][][]byte
+	follows  map[follow]lease
+	loans    map[grid.Cell]frame.Loan
+	hot      int // readings a second in the hot cell
+
+	silent   [stationCount]bool          // groups that neither deliver nor answer
+	lag      [stationCount]time.Duration // of groups' deliveries
+	down     [stationCount]bool          // stations
+	contacts map[[2]string]bool
+
+	fetchedFrames, thinnedDeliveries int
+}
+
+type follow struct {
+	merger string
+	member city.StationID
+}
+
+type lease struct {
+	groups []wire.Followed
+	until  time.Duration
+}
+
+func (w *world) startStations() {
+	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, follows: map[follow]lease{}, loans: map[grid.Cell]frame.Loan{}, contacts: map[[2]string]bool{}}
+	for group := range w.archives {
+		w.archives[group] = map[reading.Second][][]byte{}
+	}
+	w.after(time.Second+time.Duration(w.view.City.GraceMS)*time.Millisecond, func() { w.seal(epoch) })
+}
+
+func (w *world) seal(s reading.Second) {
+	w.after(time.Second, func() { w.seal(s + 1) })
+	w.saved[s] = w.drive()
+	for _, f := range w.frames(s) {
+		encoded := f.Encode()
+		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
+		w.after(w.lag[f.Group], func() { w.deliver(f.Group, encoded) })
+	}
+	for _, archive := range w.archives {
+		delete(archive, s-reading.Second(w.view.City.RetentionS))
+	}
+}
+
+func (w *world) drive() (readings []reading.Reading) {
+	g := &w.view.City.Grid
+	for i := range 60 + w.hot {
+		box := g.Box
+		if i < w.hot {
+			box = g.Bounds(hotCell)
+		}
+		r := reading.Reading{Vehicle: w.rand.Uint64(), Speed: reading.Speed(max(0, w.rand.IntN(3000)-500))}
+		r.Position = grid.Point{X: box.Min.X + w.rand.Int32N(box.Max.X-box.Min.X+1), Y: box.Min.Y + w.rand.Int32N(box.Max.Y-box.Min.Y+1)}
+		readings = append(readings, r)
+	}
+	slices.SortFunc(readings, func(a, b reading.Reading) int { return int(a.Speed) - int(b.Speed) })
+	return readings
+}
+
+// frames cuts a second into each group's frame. A loan to the cell's own home stands for one that was
+// given back late: the home's frame names a borrower that has nothing, and a further frame has the slots.
+func (w *world) frames(s reading.Second) []frame.Frame {
+	c := w.view.City
+	byCell := map[grid.Cell][]reading.Reading{}
+	for _, r := range w.saved[s] {
+		cell, _, _ := c.Grid.Locate(r.Position)
+		byCell[cell] = append(byCell[cell], r)
+	}
+	share := func(cell grid.Cell, slots reading.Slots) frame.Share {
+		sh := frame.Share{Cell: cell, Slots: slots}
+		for _, r := range byCell[cell] {
+			if _, x, y := c.Grid.Locate(r.Position); reading.SlotOf(r.Vehicle)&slots != 0 {
+				sh.Speeds, sh.X, sh.Y = append(sh.Speeds, r.Speed), append(sh.X, x), append(sh.Y, y)
+			}
+		}
+		return sh
+	}
+	frames := make([]frame.Frame, stationCount)
+	for group := range frames {
+		frames[group] = frame.Frame{Group: city.StationID(group), Second: s}
+	}
+	for cell := range grid.Cell(c.Grid.Cells()) {
+		home, loan := c.Home(cell), w.loans[cell]
+		if loan.Slots != reading.AllSlots {
+			frames[home].Shares = append(frames[home].Shares, share(cell, ^loan.Slots))
+		}
+		switch {
+		case loan.Slots == 0:
+			continue
+		case loan.To == home:
+			frames = append(frames, frame.Frame{Group: home, Second: s, Shares: []frame.Share{share(cell, loan.Slots)}})
+			loan.To = (home + 1) % stationCount
+		default:
+			frames[loan.To].Shares = append(frames[loan.To].Shares, share(cell, loan.Slots))
+		}
+		frames[home].Loans = append(frames[home].Loans, loan)
+	}
+	return frames
+}
+
+func (w *world) deliver(group city.StationID, encoded []byte) {
+	members := w.view.Groups[group].Members
+	leader := slices.IndexFunc(members, func(id city.StationID) bool { return !w.down[id] })
+	if w.silent[group] || leader < 0 {
+		return
+	}
+	for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
+		l := w.follows[follow{merger, members[leader]}]
+		i := slices.IndexFunc(l.groups, func(f wire.Followed) bool { return f.Group == group })
+		if i < 0 || l.until < w.now {
+			continue
+		}
+		orders, err := thinning.ReadOrders(l.groups[i].Thinning)
+		if err != nil {
+			w.t.Fatal(err)
+		}
+		var d wire.Delivery
+		if d.Frame, d.Thinned = orders.Apply(encoded); d.Thinned != nil {
+			w.thinnedDeliveries++
+		}
+		w.send(members[leader].Name(), merger, &d)
+	}
+}
+
+func (w *world) stationReceives(from, to string, m wire.Message) {
+	for id := range city.StationID(stationCount) {
+		if id.Name() != to || w.down[id] {
+			continue
+		}
+		switch m := m.(type) {
+		case *wire.Follow:
+			w.follows[follow{from, id}] = lease{m.Groups, w.now + wire.FollowLeaseSeconds*time.Second}
+		case *wire.Fetch:
+			if !w.silent[m.Group] {
+				w.send(to, from, w.fetch(m))
+			}
+		}
+	}
+}
+
+// fetch cuts its replies short after a few seconds, as a real station does after a megabyte.
+func (w *world) fetch(m *wire.Fetch) *wire.Fetched {
+	unwanted := func(cell grid.Cell) bool {
+		return len(m.Cells) > 0 && !slices.ContainsFunc(m.Cells, func(s grid.Span) bool { return s.First <= cell && cell <= s.Last })
+	}
+	reply := &wire.Fetched{ID: m.ID, Through: m.From - 1}
+	for s := m.From; s <= m.To && w.saved[s] != nil && len(reply.Frames) < 12; s++ {
+		for _, encoded := range w.archives[m.Group][s] {
+			f, _ := frame.Decode(encoded)
+			f.Shares = slices.DeleteFunc(f.Shares, func(s frame.Share) bool { return unwanted(s.Cell) })
+			f.Loans = slices.DeleteFunc(f.Loans, func(l frame.Loan) bool { return unwanted(l.Cell) })
+			reply.Frames = append(reply.Frames, f.Encode())
+		}
+		reply.Through = s
+	}
+	w.fetchedFrames += len(reply.Frames)
+	return reply
+}
+
+// restartStation forgets who follows a station, and tells nobody.
+func (w *world) restartStation(id city.StationID) {
+	maps.DeleteFunc(w.follows, func(f follow, _ lease) bool { return f.member == id })
+}

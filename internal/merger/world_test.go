@@ -1,0 +1,283 @@
+package merger
+
+import (
+	"bytes"
+	"cmp"
+	"fmt"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+// epoch is the second at which every world's time is zero.
+const epoch = reading.Second(1_800_000_000)
+
+// A world is real mergers among make-believe stations, on a network and a clock that follow from a seed.
+// Every answer that a merger gives is checked against the readings as it is given.
+type world struct {
+	t      testing.TB
+	rand   *rand.Rand
+	now    time.Duration
+	events []event // latest first
+	trace  xxhash.Digest
+
+	view    view.View
+	lastKey uint64
+	hosts   map[string]*host
+	runs    uint64
+	config  Config
+
+	loss, repeats float64
+	jitter        time.Duration
+
+	stations
+	audit
+}
+
+type event struct {
+	at time.Duration
+	do func()
+}
+
+type options struct {
+	seed      uint64
+	grace     int
+	retention int
+	history   int
+}
+
+// newWorld starts nine stations, and one territory with the merger "a".
+func newWorld(t testing.TB, o options) *world {
+	w := &world{t: t, rand: rand.New(rand.NewPCG(o.seed, 1)), hosts: map[string]*host{}, jitter: 5 * time.Millisecond}
+	w.trace.Reset()
+	w.config = Config{HistoryBytes: o.history, Workers: 1 + int(o.seed%3)}
+	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, RetentionS: o.retention}
+	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "test", First: epoch}}
+	u.Groups.Put = map[city.StationID]view.Group{}
+	for id := range city.StationID(stationCount) {
+		file.Stations = append(file.Stations, city.Station{ID: id, Lon: 0.002 + 0.004*float64(id%3), Lat: 0.002 + 0.004*float64(id/3)})
+		members := []city.StationID{id, (id + 4) % stationCount, (id + 5) % stationCount}
+		u.Groups.Put[id] = view.Group{Members: members, Founders: members}
+	}
+	u.Cluster.City = file
+	if err := w.view.Apply(u); err != nil {
+		t.Fatal(err)
+	}
+	w.startStations()
+	w.lay(1, []string{"a"})
+	w.start("a")
+	return w
+}
+
+func (w *world) after(d time.Duration, do func()) {
+	i, _ := slices.BinarySearchFunc(w.events, w.now+d, func(e event, at time.Duration) int { return cmp.Compare(at, e.at) })
+	w.events = slices.Insert(w.events, i, event{w.now + d, do})
+}
+
+func (w *world) run(seconds float64) {
+	until := w.now + time.Duration(seconds*float64(time.Second))
+	for n := len(w.events); n > 0 && w.events[n-1].at <= until; n = len(w.events) {
+		e := w.events[n-1]
+		w.events, w.now = w.events[:n-1], e.at
+		e.do()
+	}
+	w.now = until
+}
+
+func (w *world) second() reading.Second { return epoch + reading.Second(w.now/time.Second) }
+
+func (w *world) upTo(d time.Duration) time.Duration {
+	return time.Duration(w.rand.Int64N(int64(d) + 1))
+}
+
+// send carries a message through the real encoding. It may lose it, repeat it, or let others overtake it.
+func (w *world) send(from, to string, m wire.Message) {
+	var buf bytes.Buffer
+	wire.Encode(&buf, m)
+	fmt.Fprint(&w.trace, w.now, from, to, xxhash.Sum64(buf.Bytes()))
+	for again := true; again; again = w.rand.Float64() < w.repeats {
+		if w.rand.Float64() < w.loss {
+			continue
+		}
+		w.after(time.Millisecond+w.upTo(w.jitter), func() {
+			m, err := wire.Decode(buf.Bytes())
+			if err != nil {
+				w.t.Fatal(err)
+			}
+			if h := w.hosts[to]; h != nil {
+				h.call(func(now node.Now) { h.merger.Receive(now, from, m) })
+			} else {
+				w.stationReceives(from, to, m)
+			}
+		})
+	}
+}
+
+// change applies an update to the world's view, and a little later to each merger's.
+func (w *world) change(u *view.Update) {
+	u.Since, u.Revision = w.view.Revision, w.view.Revision+1
+	if err := w.view.Apply(u); err != nil {
+		w.t.Fatal(err)
+	}
+	for _, name := range slices.Sorted(maps.Keys(w.hosts)) {
+		h := w.hosts[name]
+		h.updates = append(h.updates, u)
+		w.after(w.upTo(10*w.jitter), func() { h.call(h.brief) })
+	}
+}
+
+// lay puts a layout whose territories have the given mergers, and are strips of the city.
+func (w *world) lay(id int64, mergers ...[]string) {
+	var l view.Layout
+	for i, names := range mergers {
+		t := view.Territory{Mergers: names}
+		for home := stationCount * i / len(mergers); home < stationCount*(i+1)/len(mergers); home++ {
+			t.Homes = append(t.Homes, city.StationID(home))
+		}
+		l.Territories = append(l.Territories, t)
+	}
+	w.change(&view.Update{Layouts: view.Changes[int64, view.Layout]{Put: map[int64]view.Layout{id: l}}})
+}
+
+func (w *world) retire(layout int64) {
+	w.change(&view.Update{Layouts: view.Changes[int64, view.Layout]{Drop: []int64{layout}}})
+}
+
+// ask fills in a query's blanks as a coordinator would, and puts it.
+func (w *world) ask(q view.Query) *record {
+	w.lastKey++
+	q.Key, q.ID, q.Created = w.lastKey, cmp.Or(q.ID, fmt.Sprint("q", w.lastKey)), epoch.Millis()+w.now.Milliseconds()
+	q.Window, q.Refresh, q.Patience = cmp.Or(q.Window, 5), cmp.Or(q.Refresh, 1), cmp.Or(q.Patience, 5000)
+	if q.Quantiles == nil {
+		q.Quantiles = []float64{0, 0.5, 0.9, 1}
+	}
+	if refresh := reading.Second(q.Refresh); q.FirstEnd == 0 {
+		q.FirstEnd = (w.second()/refresh + 1) * refresh
+	}
+	w.change(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{q.ID: q}}})
+	return w.watch(q)
+}
+
+func (w *world) drop(id string) {
+	w.change(&view.Update{Queries: view.Changes[string, view.Query]{Drop: []string{id}}})
+}
+
+// A host is one run of a merger, and its node.Env.
+type host struct {
+	*world
+	name    string
+	merger  *Merger
+	own     view.View
+	updates []*view.Update
+	born    time.Duration
+	skew    int64 // of its wall clock
+	timer   int   // only the newest one counts
+	paused  bool
+	held    []func(node.Now)
+}
+
+func (w *world) start(name string) *host {
+	w.runs++
+	h := &host{world: w, name: name, born: w.now, skew: (w.rand.Int64N(3) - 1) * 3_600_000}
+	config := w.config
+	config.Name, config.Run = name, w.runs
+	h.merger = New(h, config)
+	w.hosts[name] = h
+	whole := *w.view.Whole()
+	h.updates = []*view.Update{&whole}
+	h.call(h.brief)
+	h.tail()
+	return h
+}
+
+func (w *world) kill(name string) { delete(w.hosts, name) }
+
+func (h *host) tail() {
+	if h.hosts[h.name] == h {
+		h.call(func(now node.Now) { h.merger.Receive(now, "gateway", &wire.Tail{}) })
+		h.after(time.Second, h.tail)
+	}
+}
+
+func (h *host) brief(now node.Now) {
+	for _, u := range h.updates {
+		if err := h.own.Apply(u); err != nil {
+			h.t.Fatal(err)
+		}
+		h.merger.See(now, &h.own, u)
+	}
+	h.updates = nil
+}
+
+func (h *host) clock() node.Now {
+	return node.Now{Wall: epoch.Millis() + h.now.Milliseconds() + h.skew, Mono: h.now - h.born}
+}
+
+func (h *host) call(f func(node.Now)) {
+	switch {
+	case h.hosts[h.name] != h:
+	case h.paused:
+		h.held = append(h.held, f)
+	default:
+		f(h.clock())
+		h.timer++
+		timer := h.timer
+		h.after(h.merger.Advance(h.clock()), func() {
+			if timer == h.timer {
+				h.call(func(node.Now) {})
+			}
+		})
+	}
+}
+
+func (h *host) pause(d time.Duration) {
+	h.paused = true
+	h.after(d, func() {
+		held := h.held
+		h.paused, h.held = false, nil
+		h.merger.Receive(h.clock(), "gateway", &wire.Tail{}) // or the audit would miss what a gateway would recall
+		for _, f := range held {
+			h.call(f)
+		}
+	})
+}
+
+func (h *host) load() []wire.LayoutProgress {
+	var r wire.Report
+	h.merger.Report(h.clock(), &r)
+	return r.Merger.Layouts
+}
+
+func (h *host) Send(to string, m wire.Message) bool {
+	switch {
+	case to == h.name:
+		h.t.Fatalf("%s sent to itself", to)
+	case to == "gateway":
+		h.gatewayReceives(h, m)
+	default:
+		h.contacts[[2]string{h.name, to}] = true
+		h.send(h.name, to, m)
+	}
+	return true
+}
+
+func (h *host) Queued(string) int { return 0 }
+
+func (h *host) Background(work func(), then func(node.Now)) {
+	h.after(h.upTo(4*h.jitter), func() {
+		work()
+		h.after(h.upTo(h.jitter), func() { h.call(then) })
+	})
+}
+
+func (h *host) Fail(err error) { h.t.Fatal(err) }
