@@ -32,6 +32,9 @@ batch:
 	VMOVDQU16.Z (R10)(CX*2), K1, Z18
 	VMOVDQU16.Z (R11)(CX*2), K1, Z20
 	VMOVDQU16.Z (R9)(CX*2), K1, Z21
+	PREFETCHT1  256(R10)(CX*2)
+	PREFETCHT1  256(R11)(CX*2)
+	PREFETCHT1  256(R9)(CX*2)
 	VPXORD      Z16, Z18, Z18       // x and y from the middle
 	VPXORD      Z16, Z20, Z19
 	VMOVDQA32   Z17, Z25            // the least d that is not negative

@@ -14,6 +14,12 @@ type Gatherer struct {
 	builder *sketch.Builder
 	room    []reading.Speed // for the speeds that clips select
 	used    int
+	cuts    []cut
+}
+
+type cut struct {
+	share frame.Share
+	clip  int32
 }
 
 var gatherers = sync.Pool{New: func() any { return &Gatherer{builder: sketch.NewBuilder()} }}

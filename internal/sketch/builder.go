@@ -4,6 +4,7 @@ import (
 	"math"
 	"sort"
 
+	"github.com/gridline/gridline/internal/prefetch"
 	"github.com/gridline/gridline/internal/reading"
 )
 
@@ -83,7 +84,10 @@ func (b *Builder) sample(budget uint64) summary {
 	least, greatest := reading.MaxSpeed, reading.Speed(0)
 	perRoot := float64(budget) / b.runRoots
 	left := int(budget)
-	for _, run := range b.runs {
+	for i, run := range b.runs {
+		if i+2 < len(b.runs) {
+			prefetch.Start(b.runs[i+2])
+		}
 		least, greatest = min(least, run[0]), max(greatest, run[len(run)-1])
 		slack := min(int(perRoot*math.Sqrt(float64(len(run)))), len(run), left)
 		stride := 2*slack + 1
