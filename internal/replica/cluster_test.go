@@ -152,7 +152,8 @@ func (c *cluster) String() string {
 			continue
 		}
 		for _, g := range s.host.groups {
-			out += fmt.Sprintf("station %d: %+v %v mute=%v recovery=%+v\n", s.id, s.host.standing(g.ID, g.Epoch), g.soft, g.node == nil, g.recovery)
+			out += fmt.Sprintf("station %d, group %d.%d: %v term=%d last=%v applied=%d roster=%v mute=%v floor=%v done=%v\n",
+				s.id, g.ID, g.Epoch, g.soft, g.log.term, g.log.last(), g.applied, g.roster, g.node == nil, g.recovery.floor, g.recovery.done)
 		}
 	}
 	return out

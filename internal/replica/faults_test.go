@@ -15,7 +15,11 @@ import (
 var seeds = flag.Int("seeds", 200, "how many seeds the simulation tries")
 
 func TestNoCommittedEntryIsLostUnderRandomFaults(t *testing.T) {
-	for seed := range uint64(*seeds) {
+	n := *seeds
+	if testing.Short() {
+		n /= 10
+	}
+	for seed := range uint64(n) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runFaults(t, seed)

@@ -68,6 +68,11 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	if !fresh && in.ToRun != 0 {
 		return
 	}
+	for _, x := range in.Excerpts {
+		if g := h.Group(x.Group); g != nil && g.Epoch == x.Epoch {
+			g.adopt(now, &x)
+		}
+	}
 	for i := range in.Steps {
 		s := &in.Steps[i]
 		if g := h.Group(s.Group); g != nil && g.Epoch == s.Epoch {
@@ -129,7 +134,7 @@ func (h *Host) post(now node.Now, to city.StationID, s wire.Step) {
 // flush sends each peer what has gathered for it, and forgets those that have long been silent.
 func (h *Host) flush(now node.Now) {
 	for _, p := range h.peers {
-		if p.greet || len(p.out.Steps)+len(p.out.Standings) > 0 {
+		if p.greet || len(p.out.Steps)+len(p.out.Standings)+len(p.out.Excerpts) > 0 {
 			h.sendTo(now, p)
 		}
 	}

@@ -37,6 +37,8 @@ type recovery struct {
 	askAt time.Duration
 }
 
+func (r *recovery) answered() []city.StationID { return slices.Sorted(maps.Keys(r.standings)) }
+
 // standing says how far the station's copy of a group goes, to one who asks about an epoch.
 func (h *Host) standing(group city.StationID, epoch uint32) wire.Standing {
 	c := h.copy(group)
@@ -78,6 +80,8 @@ func (h *Host) hearStanding(now node.Now, from *peer, s wire.Standing, fresh boo
 	case g == nil || g.gone || s.Epoch < g.Epoch || !fresh:
 	case s.Epoch > g.Epoch:
 		h.replaceCopy(&logCopy{group: s.Group, epoch: s.Epoch})
+	case s.Borrow:
+		g.lend(from, s)
 	case g.dismissedBy(s):
 		farewell := &wire.Standing{Last: s.Applied, Applied: s.Applied, Roster: s.Roster}
 		if old := g.log.farewell; old != nil && compareStandings(*old, *farewell) > 0 {
@@ -119,6 +123,7 @@ func (g *Group) inquire(now node.Now) time.Duration {
 				g.host.stand(g.host.peer(s), g.ID, g.Epoch, true)
 			}
 		}
+		g.borrow(now)
 		r.asked++
 		r.askAt = now.Mono + min(time.Duration(r.asked)*askSoon, askSeldom)
 	}
@@ -156,7 +161,7 @@ func (g *Group) survey() (best wire.Standing, term uint64, enough bool) {
 	self, standings := g.host.Self, g.recovery.standings
 	best = g.host.standing(g.ID, g.Epoch)
 	term = best.Term
-	for _, s := range slices.Sorted(maps.Keys(standings)) {
+	for _, s := range g.recovery.answered() {
 		term = max(term, standings[s].Term)
 		if compareStandings(standings[s], best) > 0 {
 			best = standings[s]

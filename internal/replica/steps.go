@@ -119,10 +119,7 @@ func (g *Group) take(now node.Now, offered *wire.Snapshot, probe bool) {
 func (g *Group) keep(now node.Now, ready *raft.Ready, offered *wire.Snapshot) {
 	c := g.log
 	if !raft.IsEmptySnap(ready.Snapshot) {
-		g.logger.Info("restoring a snapshot", "index", offered.At.Index)
-		c.install(offered)
-		g.applied, g.roster, g.restore = offered.At.Index, offered.Roster, true
-		g.host.saver.touch(now, true)
+		g.install(now, offered)
 	}
 	if len(ready.Entries) > 0 {
 		c.extend(ready.Entries)
@@ -136,6 +133,13 @@ func (g *Group) keep(now node.Now, ready *raft.Ready, offered *wire.Snapshot) {
 		}
 		c.term, c.vote, c.commit = s.GetTerm(), s.GetVote(), s.GetCommit()
 	}
+}
+
+func (g *Group) install(now node.Now, s *wire.Snapshot) {
+	g.logger.Info("restoring a snapshot", "index", s.At.Index)
+	g.log.install(s)
+	g.applied, g.roster, g.restore = s.At.Index, s.Roster, true
+	g.host.saver.touch(now, true)
 }
 
 // steady is false until the first entry of the term is committed, which a whole group waits for.

@@ -21,6 +21,7 @@ type Raft struct {
 	Wall      int64          `cbor:"5,keyasint"`           // the sender's clock, in Unix milliseconds
 	Steps     []Step         `cbor:"6,keyasint,omitempty"`
 	Standings []Standing     `cbor:"7,keyasint,omitempty"`
+	Excerpts  []Excerpt      `cbor:"8,keyasint,omitempty"`
 }
 
 // A Step is one message of the Raft library, whose names its fields keep.
@@ -81,6 +82,17 @@ type Standing struct {
 	Term     uint64           `cbor:"5,keyasint,omitempty"`
 	Last     Position         `cbor:"6,keyasint"`
 	Applied  Position         `cbor:"7,keyasint"`
-	Roster   Roster           `cbor:"8,keyasint"`           // as of Applied
-	Promoted []city.StationID `cbor:"9,keyasint,omitempty"` // made voters by the entries after Applied
+	Roster   Roster           `cbor:"8,keyasint"`            // as of Applied
+	Promoted []city.StationID `cbor:"9,keyasint,omitempty"`  // made voters by the entries after Applied
+	Borrow   bool             `cbor:"10,keyasint,omitempty"` // an Excerpt is wanted in return
+}
+
+// An Excerpt is part of a member's log, for one that is behind while nobody can be elected.
+type Excerpt struct {
+	Group    city.StationID `cbor:"1,keyasint"`
+	Epoch    uint32         `cbor:"2,keyasint,omitempty"`
+	After    Position       `cbor:"3,keyasint"`
+	Snapshot *Snapshot      `cbor:"4,keyasint,omitempty"` // at After, if the borrower may lack that
+	Entries  []Entry        `cbor:"5,keyasint,omitempty"`
+	Commit   uint64         `cbor:"6,keyasint,omitempty"`
 }
