@@ -1,7 +1,6 @@
 package area
 
 import (
-	"math"
 	"slices"
 	"sort"
 	"sync"
@@ -12,10 +11,11 @@ import (
 
 // A Cover is the cells of a grid that an area touches. It is immutable.
 type Cover struct {
-	grid   *grid.Grid
-	bounds grid.Box
-	spans  []grid.Span
-	inner  []grid.Span
+	grid    *grid.Grid
+	stretch stretch
+	bounds  grid.Box
+	spans   []grid.Span
+	inner   []grid.Span
 
 	border []grid.Cell
 	starts []uint32 // border[i] has terms[starts[i]:starts[i+1]]
@@ -43,12 +43,14 @@ func (c *Cover) Bounds() grid.Box { return c.bounds }
 func (c *Cover) Touches(cell grid.Cell) bool { return holds(c.spans, cell) }
 
 // Clip returns the clip of the cell at an index of Border.
-func (c *Cover) Clip(i int) Clip { return Clip{c, int32(i)} }
+func (c *Cover) Clip(i int) Clip { return Clip{c.terms[c.starts[i]:c.starts[i+1]], c, int32(i)} }
 
 // ClipOf returns a cell's clip, if it is on the border.
 func (c *Cover) ClipOf(cell grid.Cell) (Clip, bool) {
-	i, found := slices.BinarySearch(c.border, cell)
-	return c.Clip(i), found
+	if i, found := slices.BinarySearch(c.border, cell); found {
+		return c.Clip(i), true
+	}
+	return Clip{}, false
 }
 
 func holds(spans []grid.Span, cell grid.Cell) bool {
@@ -57,7 +59,7 @@ func holds(spans []grid.Span, cell grid.Cell) bool {
 }
 
 // Weight is how much of the area lies in a cell, in whole cells: above 0 exactly when Touches.
-// It takes a microsecond or so for a cell on the border.
+// It takes a few microseconds for a cell on the border.
 func (c *Cover) Weight(cell grid.Cell) float64 {
 	if !c.Touches(cell) {
 		return 0
@@ -93,16 +95,14 @@ func (c *Cover) cellsIn(box grid.Box) float64 {
 // of a Fibonacci lattice, which lie evenly along every direction that an edge may have.
 func (c Clip) shareOf(box grid.Box, corner grid.Point) float64 {
 	const points, step = 610, 377
-	var (
-		x, y  [points]uint16
-		zeros [points]reading.Speed
-		room  [points + Overrun]reading.Speed
-	)
+	var x, y [points]uint16
+	var stopped [points]reading.Speed
 	width, height := int(box.Max.X-box.Min.X)+1, int(box.Max.Y-box.Min.Y)+1
 	for i := range points {
 		x[i] = uint16(box.Min.X-corner.X) + uint16((2*i+1)*width/(2*points))
 		y[i] = uint16(box.Min.Y-corner.Y) + uint16((2*(i*step%points)+1)*height/(2*points))
 	}
-	_, inside := c.Select(room[:], zeros[:], x[:], y[:])
-	return math.Max(float64(inside), 0.5) / points
+	var s Selection
+	s.Add(c, stopped[:], x[:], y[:])
+	return max(float64(s.Select(func([]reading.Speed) {})), 0.5) / points
 }

@@ -160,11 +160,15 @@ func checkSelect(t *testing.T, seed uint64, clip Clip, all []reading.Speed, xs, 
 	if err != nil || len(rest) > 0 {
 		t.Fatalf("seed %d: reading a clip back: %v", seed, err)
 	}
-	for i, selectFrom := range []func(_, _ []reading.Speed, _, _ []uint16) (int, int){clip.Select, clip.selectPortable, sent.Select} {
-		room := make([]reading.Speed, len(all)+Overrun)
-		moving, stopped := selectFrom(room, all, xs, ys)
-		if got := append(make([]reading.Speed, stopped), room[:moving]...); !slices.Equal(got, want) {
-			t.Fatalf("seed %d: way %d selected %v, not %v", seed, i, got, want)
+	for i, run := range []func(*Selection){(*Selection).run, (*Selection).runPortable} {
+		var s Selection
+		s.Add(clip, all, xs, ys)
+		s.Add(sent, all, xs, ys)
+		s.prepare()
+		run(&s)
+		once := slices.DeleteFunc(slices.Clone(want), func(s reading.Speed) bool { return s == 0 })
+		if got := s.room[:s.moving]; !slices.Equal(got, slices.Concat(once, once)) || s.taken != 2*len(want) || s.jobs[0].end != len(once) {
+			t.Fatalf("seed %d: way %d selected %d with %v, not twice %v", seed, i, s.taken, got, want)
 		}
 	}
 }
@@ -192,7 +196,9 @@ func FuzzReadClip(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if clip, _, err := ReadClip(b); err == nil {
-			clip.Select(make([]reading.Speed, 3+Overrun), []reading.Speed{0, 1, 2}, []uint16{0, 9, 65535}, []uint16{0, 9, 65535})
+			var s Selection
+			s.Add(clip, []reading.Speed{0, 1, 2}, []uint16{0, 9, 65535}, []uint16{0, 9, 65535})
+			s.Select(func([]reading.Speed) {})
 		}
 	})
 }

@@ -2,31 +2,26 @@
 
 package area
 
-import (
-	"golang.org/x/sys/cpu"
-
-	"github.com/gridline/gridline/internal/reading"
-)
+import "golang.org/x/sys/cpu"
 
 var hasAVX512 = cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2
 
-func (c Clip) selectFast(room, speeds []reading.Speed, x, y []uint16) (moving, stopped int) {
+// lookahead is the number of batches between the one being tested and the one being fetched.
+const lookahead = 8
+
+func (s *Selection) run() {
 	if !hasAVX512 {
-		return c.selectPortable(room, speeds, x, y)
+		s.runPortable()
+		return
 	}
-	terms := c.terms()
-	for i := 0; i < len(speeds); i += batch {
-		done, m, s, inside, doubtful := selectAVX512(&terms[0], len(terms), &room[moving], &speeds[i], &x[i], &y[i], len(speeds)-i)
-		i, moving, stopped = i+done, moving+m, stopped+s
-		if doubtful != 0 {
-			m, s = c.settle(inside, doubtful, room[moving:], speeds[i:], x[i:], y[i:])
-			moving, stopped = moving+m, stopped+s
+	for s.job < len(s.jobs) {
+		if inside, doubtful := selectAVX512(s); doubtful != 0 {
+			s.settle(inside, doubtful)
 		}
 	}
-	return moving, stopped
 }
 
-// selectAVX512 does Select's work up to the first batch that has a doubtful point, and returns that batch's test.
+// selectAVX512 goes on to the end, or to the first batch that has a doubtful point, whose test it returns.
 //
 //go:noescape
-func selectAVX512(terms *term, count int, room, speeds *reading.Speed, x, y *uint16, n int) (done, moving, stopped int, inside, doubtful uint32)
+func selectAVX512(s *Selection) (inside, doubtful uint32)

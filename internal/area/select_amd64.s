@@ -3,44 +3,89 @@
 #include "go_asm.h"
 #include "textflag.h"
 
-// func selectAVX512(terms *term, count int, room, speeds *reading.Speed, x, y *uint16, n int) (done, moving, stopped int, inside, doubtful uint32)
-TEXT ·selectAVX512(SB), NOSPLIT, $0-88
-	MOVQ         count+8(FP), R8
-	IMULQ        $term__size, R8
-	ADDQ         terms+0(FP), R8    // the end of the terms
-	MOVQ         room+16(FP), DI
-	MOVQ         speeds+24(FP), R9
-	MOVQ         x+32(FP), R10
-	MOVQ         y+40(FP), R11
+#define LENGTH 8 // of a slice
+#define PROGRESS(field) (Selection_progress+field)(R12)
+
+// FETCH asks for the batch of job R10 at point R11, and moves those on to the next, or stays in the last job.
+#define FETCH \
+	MOVQ       job_x(R10), AX                \
+	PREFETCHT0 (AX)(R11*2)                   \
+	MOVQ       job_y(R10), AX                \
+	PREFETCHT0 (AX)(R11*2)                   \
+	PREFETCHT0 62(AX)(R11*2)                 \
+	MOVQ       job_speeds(R10), AX           \
+	PREFETCHT0 (AX)(R11*2)                   \
+	MOVQ       (job_clip+Clip_terms)(R10), AX \
+	PREFETCHT0 32(AX)                        \
+	XORL       BX, BX                        \
+	LEAQ       job__size(R10), AX            \
+	CMPQ       R10, last-8(SP)               \
+	CMOVQEQ    R10, AX                       \
+	ADDQ       $const_batch, R11             \
+	CMPQ       R11, (job_speeds+LENGTH)(R10) \
+	CMOVQGE    BX, R11                       \
+	CMOVQGE    AX, R10
+
+// func selectAVX512(s *Selection) (inside, doubtful uint32)
+TEXT ·selectAVX512(SB), NOSPLIT, $8-16
+	MOVQ         s+0(FP), R12
+	MOVQ         (Selection_jobs+LENGTH)(R12), AX
+	DECQ         AX
+	IMULQ        $job__size, AX
+	ADDQ         Selection_jobs(R12), AX
+	MOVQ         AX, last-8(SP)
+	MOVQ         PROGRESS(progress_job), R9
+	IMULQ        $job__size, R9
+	ADDQ         Selection_jobs(R12), R9     // the job
+	MOVQ         PROGRESS(progress_point), CX
+	MOVQ         PROGRESS(progress_moving), DI
+	MOVQ         PROGRESS(progress_taken), R13
 	MOVL         $const_middle, AX
 	VPBROADCASTW AX, Z16
 	MOVL         $const_doubtWidth, AX
 	VPBROADCASTW AX, Z17
-	XORQ         CX, CX             // points done
-	XORQ         R12, R12           // moving
-	XORQ         R13, R13           // moving or stopped
+
+	MOVQ R9, R10
+	MOVQ CX, R11
+	MOVL $const_lookahead, DX
+
+warm:
+	FETCH
+	DECL DX
+	JNZ  warm
+
+job:
+	MOVQ         (job_clip+Clip_cover)(R9), AX
+	VPBROADCASTW (Cover_stretch+stretch_x)(AX), Z26
+	VPBROADCASTW (Cover_stretch+stretch_y)(AX), Z27
+	MOVQ         (job_clip+Clip_terms+LENGTH)(R9), R8
+	IMULQ        $term__size, R8
+	ADDQ         (job_clip+Clip_terms)(R9), R8 // the end of its terms
 
 batch:
-	MOVQ        n+48(FP), AX
+	FETCH
+	MOVQ        (job_speeds+LENGTH)(R9), AX
 	SUBQ        CX, AX
 	MOVL        $const_batch, BX
 	CMPQ        AX, BX
 	CMOVQGT     BX, AX
 	MOVL        $-1, R15
-	BZHIL       AX, R15, R15        // the points that exist
+	BZHIL       AX, R15, R15 // the points that exist
 	KMOVD       R15, K1
-	VMOVDQU16.Z (R10)(CX*2), K1, Z18
-	VMOVDQU16.Z (R11)(CX*2), K1, Z20
-	VMOVDQU16.Z (R9)(CX*2), K1, Z21
-	PREFETCHT1  256(R10)(CX*2)
-	PREFETCHT1  256(R11)(CX*2)
-	PREFETCHT1  256(R9)(CX*2)
-	VPXORD      Z16, Z18, Z18       // x and y from the middle
-	VPXORD      Z16, Z20, Z19
-	VMOVDQA32   Z17, Z25            // the least d that is not negative
-	XORL        BX, BX              // inside
-	XORL        DX, DX              // odd
-	MOVQ        terms+0(FP), SI
+	MOVQ        job_x(R9), AX
+	VMOVDQU16.Z (AX)(CX*2), K1, Z18
+	MOVQ        job_y(R9), AX
+	VMOVDQU16.Z (AX)(CX*2), K1, Z20
+	MOVQ        job_speeds(R9), AX
+	VMOVDQU16.Z (AX)(CX*2), K1, Z21
+	VPSLLVW     Z26, Z18, Z18 // x and y, stretched and taken from the middle
+	VPSLLVW     Z27, Z20, Z19
+	VPXORD      Z16, Z18, Z18
+	VPXORD      Z16, Z19, Z19
+	VMOVDQA32   Z17, Z25      // the least d that is not negative
+	XORL        BX, BX        // inside
+	XORL        DX, DX        // odd
+	MOVQ        (job_clip+Clip_terms)(R9), SI
 
 term:
 	VPBROADCASTW term_a(SI), Z22
@@ -49,15 +94,19 @@ term:
 	VPMULHW      Z18, Z22, Z22
 	VPMULHW      Z19, Z23, Z23
 	VPADDW       Z23, Z22, Z22
-	VPSUBSW      Z24, Z22, Z22      // d
+	VPSUBSW      Z24, Z22, Z22    // d
 	VPMINUW      Z22, Z25, Z25
-	VPCMPW       $5, Z17, Z22, K2   // d >= doubtWidth
+	VPCMPW       $5, Z17, Z22, K2 // d >= doubtWidth
+	CMPL         term_foot(SI), $0xffff0000
+	JEQ          flip             // every height is between foot and head
 	VPBROADCASTW term_foot(SI), Z23
 	VPBROADCASTW term_head(SI), Z24
-	VPCMPUW      $5, Z23, Z20, K2, K2 // y >= foot
-	VPCMPUW      $2, Z24, Z20, K2, K2 // y <= head
-	KMOVD        K2, AX
-	XORL         AX, DX
+	VPCMPUW      $5, Z23, Z20, K2, K2
+	VPCMPUW      $2, Z24, Z20, K2, K2
+
+flip:
+	KMOVD K2, AX
+	XORL  AX, DX
 
 	// At the end of a part, closing is 1 or 2: invert for 2, add to inside, and start again.
 	MOVWLZX term_closing(SI), AX
@@ -75,31 +124,38 @@ term:
 	CMPQ SI, R8
 	JCS  term
 
-	ANDL     R15, BX
-	VPCMPUW  $1, Z17, Z25, K1, K2   // 0 <= d < doubtWidth for some term
-	KMOVD    K2, DX
-	TESTL    DX, DX
-	JNZ      done
+	ANDL    R15, BX
+	VPCMPUW $1, Z17, Z25, K1, K2 // 0 <= d < doubtWidth for some term
+	KMOVD   K2, DX
+	TESTL   DX, DX
+	JNZ     done
 
 	KMOVD       BX, K2
 	VPTESTMW    Z21, Z21, K2, K2
 	VPCOMPRESSW Z21, K2, Z21
-	VMOVDQU16   Z21, (DI)(R12*2)
+	MOVQ        Selection_room(R12), AX
+	VMOVDQU16   Z21, (AX)(DI*2)
 	KMOVD       K2, AX
 	POPCNTL     AX, AX
-	ADDQ        AX, R12
+	ADDQ        AX, DI
 	POPCNTL     BX, AX
 	ADDQ        AX, R13
 
 	ADDQ $const_batch, CX
-	CMPQ CX, n+48(FP)
+	CMPQ CX, (job_speeds+LENGTH)(R9)
 	JLT  batch
 
+	MOVQ DI, job_end(R9)
+	INCQ PROGRESS(progress_job)
+	XORL CX, CX
+	ADDQ $job__size, R9
+	CMPQ R9, last-8(SP)
+	JLS  job
+
 done:
-	MOVQ CX, done+56(FP)
-	MOVQ R12, moving+64(FP)
-	SUBQ R12, R13
-	MOVQ R13, stopped+72(FP)
-	MOVL BX, inside+80(FP)
-	MOVL DX, doubtful+84(FP)
+	MOVQ CX, PROGRESS(progress_point)
+	MOVQ DI, PROGRESS(progress_moving)
+	MOVQ R13, PROGRESS(progress_taken)
+	MOVL BX, inside+8(FP)
+	MOVL DX, doubtful+12(FP)
 	RET

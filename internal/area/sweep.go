@@ -11,7 +11,7 @@ import (
 // NewCover lays an area over a grid. The time and memory that it takes follow the length of the
 // border in cells, which Cost tells beforehand.
 func NewCover(g *grid.Grid, a Area) *Cover {
-	s := sweep{Cover: &Cover{grid: g, bounds: Bounds(a), starts: []uint32{0}}}
+	s := sweep{Cover: &Cover{grid: g, stretch: stretchOf(g), bounds: Bounds(a), starts: []uint32{0}}}
 	for p, part := range a {
 		for _, ring := range part {
 			for i, vertex := range ring {
@@ -240,7 +240,7 @@ func (s *sweep) addPart(part uint32, cell grid.Box, touches []event, flips []fli
 // line is west of the cell too. So the term can run on past that end, and stand for the flip there.
 func (s *sweep) edgeTerm(index, part uint32, cell grid.Box) term {
 	e := s.edges[index]
-	t := lineTerm(e, index, cell.Min)
+	t := s.lineTerm(index, cell.Min)
 	if e.low.Y == e.high.Y || e.high.Y == cell.Min.Y {
 		t.foot, t.head = 1, 0
 		return t

@@ -12,14 +12,7 @@ import (
 // A Gatherer collects the readings of one pane after another.
 type Gatherer struct {
 	builder *sketch.Builder
-	room    []reading.Speed // for the speeds that clips select
-	used    int
-	cuts    []cut
-}
-
-type cut struct {
-	share frame.Share
-	clip  int32
+	clipped area.Selection
 }
 
 var gatherers = sync.Pool{New: func() any { return &Gatherer{builder: sketch.NewBuilder()} }}
@@ -36,7 +29,7 @@ func (g *Gatherer) Add(speeds []reading.Speed, minSpeed reading.Speed) {
 	if minSpeed == 0 {
 		g.builder.AddStopped(slow)
 	}
-	g.builder.AddRun(speeds[slow:])
+	g.builder.AddSpeeds(speeds[slow:])
 }
 
 // AddClipped takes a share's readings that are within a clip and at least minSpeed.
@@ -45,20 +38,12 @@ func (g *Gatherer) AddClipped(s *frame.Share, clip area.Clip, minSpeed reading.S
 	if minSpeed > 0 {
 		slow = below(s.Speeds, minSpeed)
 	}
-	if need := len(s.Speeds) + area.Overrun; len(g.room)-g.used < need {
-		// The builder still holds runs in the old room, so nothing is moved.
-		g.room, g.used = make([]reading.Speed, 2*(len(g.room)+need)), 0
-	}
-	room := g.room[g.used:]
-	moving, stopped := clip.Select(room, s.Speeds[slow:], s.X[slow:], s.Y[slow:])
-	g.used += moving
-	g.builder.AddStopped(stopped)
-	g.builder.AddRun(room[:moving])
+	g.clipped.Add(clip, s.Speeds[slow:], s.X[slow:], s.Y[slow:])
 }
 
-// Pane returns the pane of what was added, and empties the gatherer.
+// Pane returns the pane of what was added, and empties the gatherer. What was added must not change before.
 func (g *Gatherer) Pane(epsilon float64) sketch.Pane {
-	g.used = 0
+	g.builder.AddStopped(g.clipped.Select(g.builder.AddSpeeds))
 	return g.builder.Pane(epsilon)
 }
 

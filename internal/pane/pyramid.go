@@ -8,33 +8,39 @@ import (
 	"github.com/gridline/gridline/internal/frame"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/sketch"
 )
 
 // A pyramid holds the readings of every tile for one call of Panes.
 type pyramid struct {
 	grid   *grid.Grid
-	leaves []uint32 // by cell: its tile
-	users  []int32  // by tile: the queries that use it whole
-	tiles  []contents
+	leaves []uint32     // by cell: its tile
+	users  []int32      // by tile: the queries that use it whole
+	tiles  []sketch.Run // those that have users
+	held   []interval   // by tile of one cell: its shares
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
 	keys   []uint64 // tile<<32 | index among those given
 	shares []frame.Share
-	starts []int // the readings before each share, and then the total
+	starts []int // the room taken by the shares before each, and then the total
 
 	// For each depth, room for all readings. A tile writes at its own depth, from its first share's start.
-	room []reading.Speed
+	room    []reading.Speed
+	digests []reading.Speed // the same, scaled down
 }
 
 // contents are a tile's readings.
 type contents struct {
-	moving      []reading.Speed // ascending
-	stopped     int
-	first, last int32 // its shares, last excluded
+	moving  []reading.Speed // ascending
+	stopped int
 }
 
+// An interval excludes its last.
+type interval struct{ first, last int32 }
+
 func newPyramid(g *grid.Grid) *pyramid {
-	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), users: make([]int32, 2*g.Cells()), tiles: make([]contents, 2*g.Cells())}
+	tiles := 2*g.Cells() - 1
+	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), users: make([]int32, tiles), tiles: make([]sketch.Run, tiles), held: make([]interval, tiles)}
 	p.numberLeaves(wholeGrid(g))
 	return p
 }
@@ -72,16 +78,20 @@ func (p *pyramid) load(shares []frame.Share) []branch {
 		if inCell++; i > 0 && p.shares[i-1].Cell != s.Cell {
 			inCell = 1
 		}
-		total, mostInCell = total+len(s.Speeds), max(mostInCell, inCell)
+		total, mostInCell = total+roundUp(len(s.Speeds)), max(mostInCell, inCell)
 		p.shares, p.starts = append(p.shares, s), append(p.starts, total)
 	}
 	// Halving an odd side leaves a larger half, which can add a depth for each of the two sides.
 	depths := bits.Len(maxTileCells) + 2 + bits.Len(uint(mostInCell))
 	if need := depths * total; len(p.room) < need {
 		p.room = make([]reading.Speed, need+need/4)
+		p.digests = make([]reading.Speed, len(p.room)/sketch.DigestStep)
 	}
 	return p.roots(nil, branch{wholeGrid(p.grid), 0, len(p.keys)})
 }
+
+// roundUp makes a share's room a whole number of a digest's steps, so that digests do not overlap.
+func roundUp(n int) int { return (n + sketch.DigestStep - 1) / sketch.DigestStep * sketch.DigestStep }
 
 func (p *pyramid) roots(list []branch, b branch) []branch {
 	switch {
@@ -114,11 +124,12 @@ func (p *pyramid) build(b branch, depth int, used bool) contents {
 		if used {
 			c = p.join(one, other, depth, b.first)
 		}
-	} else if used {
+	} else if p.held[b.number] = (interval{int32(b.first), int32(b.last)}); used {
 		c = p.joinShares(b.first, b.last, depth)
 	}
-	c.first, c.last = int32(b.first), int32(b.last)
-	p.tiles[b.number] = c
+	if p.users[b.number] > 0 {
+		p.tiles[b.number] = sketch.NewRun(c.stopped, c.moving, p.digests[p.placeOf(depth, b.first)/sketch.DigestStep:])
+	}
 	return c
 }
 
@@ -140,16 +151,21 @@ func (p *pyramid) join(a, b contents, depth, firstShare int) contents {
 	case len(b.moving) == 0:
 		c.moving = a.moving
 	default:
-		c.moving = p.room[depth*p.starts[len(p.shares)]+p.starts[firstShare]:][:len(a.moving)+len(b.moving)]
+		c.moving = p.room[p.placeOf(depth, firstShare):][:len(a.moving)+len(b.moving)]
 		merge(c.moving, a.moving, b.moving)
 	}
 	return c
+}
+
+func (p *pyramid) placeOf(depth, firstShare int) int {
+	return depth*p.starts[len(p.shares)] + p.starts[firstShare]
 }
 
 // unload empties the tiles of the branches, and lets go of the shares.
 func (p *pyramid) unload(roots []branch) {
 	for _, b := range roots {
 		clear(p.tiles[b.number:][:2*b.cells()-1])
+		clear(p.held[b.number:][:2*b.cells()-1])
 	}
 	clear(p.shares)
 	p.shares = p.shares[:0]

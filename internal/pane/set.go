@@ -8,7 +8,6 @@ import (
 
 	"github.com/gridline/gridline/internal/frame"
 	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/prefetch"
 	"github.com/gridline/gridline/internal/sketch"
 )
 
@@ -138,32 +137,19 @@ func (c *call) answer(g *Gatherer, r *Result) {
 func (c *call) gatherInner(g *Gatherer, q *Query) {
 	for _, number := range q.tiles {
 		if t := &c.tiles[number]; q.MinSpeed > 0 {
-			g.Add(t.moving, q.MinSpeed)
+			g.Add(t.Moving(), q.MinSpeed)
 		} else {
-			g.builder.AddStopped(t.stopped)
-			g.builder.AddRun(t.moving)
+			g.builder.AddRun(t)
 		}
 	}
 }
 
 func (c *call) gatherBorder(g *Gatherer, q *Query) {
-	// Looking all shares up before reading any lets the cache misses overlap.
-	g.cuts = g.cuts[:0]
 	for _, b := range q.border {
-		t := &c.tiles[b.tile]
-		for i := t.first; i < t.last; i++ {
-			g.cuts = append(g.cuts, cut{c.shares[i], b.clip})
+		held := c.held[b.tile]
+		for i := held.first; i < held.last; i++ {
+			g.AddClipped(&c.shares[i], q.Cover.Clip(int(b.clip)), q.MinSpeed)
 		}
-	}
-	const ahead = 2
-	for i := range g.cuts {
-		if i+ahead < len(g.cuts) {
-			next := &g.cuts[i+ahead].share
-			prefetch.Start(next.X)
-			prefetch.Start(next.Y)
-			prefetch.Start(next.Speeds)
-		}
-		g.AddClipped(&g.cuts[i].share, q.Cover.Clip(int(g.cuts[i].clip)), q.MinSpeed)
 	}
 }
 

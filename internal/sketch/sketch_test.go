@@ -43,7 +43,7 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 	for range rapid.IntRange(0, 2).Draw(t, "panes") {
 		run := drawRun(t)
 		allowance := rapid.Float64Range(0, 1).Draw(t, "allowance")
-		builder.AddRun(run)
+		builder.AddSpeeds(run)
 		inner, all = append(inner, builder.Pane(allowance*epsilon)), append(all, run...)
 	}
 	if rapid.Bool().Draw(t, "merged") {
@@ -55,7 +55,8 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 		builder.AddPane(p)
 	}
 	for _, run := range runs {
-		builder.AddRun(run)
+		prepared := NewRun(0, run, make([]reading.Speed, DigestLength(len(run))))
+		builder.AddRun(&prepared)
 		all = append(all, run...)
 	}
 	builder.AddStopped(stopped)
@@ -163,7 +164,7 @@ func TestAnExactQueryGivesTheNearestRankOfTheDecimalWritten(t *testing.T) {
 	for i := range run {
 		run[i] = reading.Speed(i + 1)
 	}
-	builder.AddRun(run)
+	builder.AddSpeeds(run)
 	var w Window
 	w.Add(builder.Pane(0))
 	for percent := 1; percent <= 100; percent++ {
@@ -178,7 +179,7 @@ func TestALongRunIsCountedExactly(t *testing.T) {
 	for i := range run {
 		run[i] = reading.Speed(math.Sqrt(float64(i)))
 	}
-	builder.AddRun(run)
+	builder.AddSpeeds(run)
 	var w Window
 	w.Add(builder.Pane(0))
 	checkWindow(t, &w, run, 0)
@@ -187,7 +188,7 @@ func TestALongRunIsCountedExactly(t *testing.T) {
 func TestAWindowCountsBeyond32Bits(t *testing.T) {
 	builder.AddStopped(3 << 30)
 	stopped := builder.Pane(0)
-	builder.AddRun([]reading.Speed{9000})
+	builder.AddSpeeds([]reading.Speed{9000})
 	fast := builder.Pane(0)
 	var w Window
 	w.Add(stopped)
@@ -205,7 +206,7 @@ func TestAWindowCountsBeyond32Bits(t *testing.T) {
 func FuzzReadPane(f *testing.F) {
 	for _, epsilon := range []float64{0, 0.2} {
 		builder.AddStopped(9)
-		builder.AddRun([]reading.Speed{1, 5, 5, 900, 901, 902, 903, 16380})
+		builder.AddSpeeds([]reading.Speed{1, 5, 5, 900, 901, 902, 903, 16380})
 		f.Add(builder.Pane(epsilon).Append(nil))
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
