@@ -19,7 +19,7 @@ type Player struct {
 	Profile  Profile
 	Part     Part
 	Cluster  client.Options
-	Target *load.Target
+	Target   *load.Target
 	Nodes    []cluster.Node // those on this machine, if this part is the one to watch them
 	Progress io.Writer
 
@@ -28,7 +28,7 @@ type Player struct {
 	sender   *load.Sender
 	audience *audience
 	meter    *meter
-	leave    context.CancelFunc // ends the subscriptions
+	leave    context.CancelFunc // ends the standing queries' subscriptions
 }
 
 // callsAtOnce keeps the calls of all parts together within what the coordinators can queue.
@@ -73,13 +73,14 @@ func (p *Player) Play(ctx context.Context, start reading.Second) (*Record, error
 	}
 	var playing sync.WaitGroup
 	playing.Go(func() { r.Machine = p.meter.run(ctx, start, p.Profile) })
+	attending, leave := context.WithCancel(ctx)
 	if p.Part.Count > 0 {
 		playing.Go(func() { p.send(ctx, r) })
-		playing.Go(func() { p.audience.attend(ctx, start) })
+		playing.Go(func() { p.audience.attend(attending, start) })
 		playing.Go(func() { p.showProgress(ctx, start) })
 	}
 	playing.Wait()
-	if p.Part.Count > 0 {
+	if leave(); p.Part.Count > 0 {
 		p.leave()
 		p.audience.listening.Wait()
 		r.Fingerprint, r.Heard, r.Notes = p.model.Fingerprint(), p.audience.score.heard, append(r.Notes, p.audience.score.notes...)

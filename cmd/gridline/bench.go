@@ -1,0 +1,236 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"io/fs"
+	"math/rand/v2"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/internal/bench"
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/traffic"
+	"github.com/gridline/gridline/internal/view"
+)
+
+type benchCommand struct {
+	Whole    benchRunCommand      `cmd:"" name:"run" default:"withargs" help:"Start a cluster on this machine and measure it. This is the default."`
+	CityFile benchCityFileCommand `cmd:"" help:"Print a made-up city file, for a cluster on many machines."`
+	Part     benchPartCommand     `cmd:"" help:"Play one part of a run against a cluster that is running, and write its record."`
+	Combine  benchCombineCommand  `cmd:"" help:"Check the records of all parts, and report."`
+}
+
+// cityFlags choose a made-up city.
+type cityFlags struct {
+	Profile   string `default:"town" enum:"town,city,stadium,crash,region" help:"The load: town, city, stadium, crash or region."`
+	Stations  int    `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
+	Seed      uint64 `help:"Seed of the city, the traffic and the queries. By default a new one."`
+	CommitMS  int    `help:"Time between a station's commits."`
+	Retention span   `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
+}
+
+func (f *cityFlags) city() (*city.City, error) {
+	p, err := bench.Named(f.Profile)
+	if f.Stations = cmp.Or(f.Stations, p.Stations); err != nil || f.Stations < city.GroupSize {
+		return nil, cmp.Or(err, errors.New("--stations: at least 3 are needed"))
+	}
+	f.Seed = cmp.Or(f.Seed, 1+rand.Uint64N(1e9))
+	file := traffic.NewCity(f.Stations, f.Seed)
+	file.CommitMS, file.RetentionS = f.CommitMS, int(f.Retention)
+	return city.New(file)
+}
+
+// loadFlags change a profile's load.
+type loadFlags struct {
+	Rate      int      `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
+	Queries   int      `group:"Changing the load" help:"Number of standing queries."`
+	Seconds   int      `group:"Changing the load" default:"120" help:"Length of the run."`
+	Churn     int      `group:"Changing the load" default:"2" help:"Queries that come, and that go, each second."`
+	AreaCells float64  `group:"Changing the load" help:"Give every query an area of this many cells."`
+	Window    span     `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
+	Epsilon   *float64 `group:"Changing the load" help:"Give every query this bound."`
+	Checks    *int     `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
+}
+
+func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profile, error) {
+	p, err := bench.Named(name)
+	if err != nil {
+		return p, err
+	}
+	p.Rate = cmp.Or(f.Rate, p.Rate/p.Stations*stations)
+	p.Seed, p.Stations, p.Queries, p.Seconds, p.Churn = seed, stations, cmp.Or(f.Queries, p.Queries), f.Seconds, f.Churn
+	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
+	if f.Checks != nil {
+		p.Checks = *f.Checks
+	}
+	return p, p.Validate()
+}
+
+// reportFlags say how a report is given.
+type reportFlags struct {
+	JSON bool `help:"Print the report as one line of JSON, and nothing after it."`
+}
+
+// give prints a report, and returns an error if the run is void.
+func (f reportFlags) give(r *bench.Report) error {
+	if !f.JSON {
+		r.Print(os.Stdout)
+		return r.Err()
+	}
+	r.Print(os.Stderr)
+	if r.Void {
+		fmt.Fprintln(os.Stderr, "gridline:", r.Err())
+	}
+	if err := json.NewEncoder(os.Stdout).Encode(r); err != nil || !r.Void {
+		return err
+	}
+	os.Exit(1) // an error message would follow the report, where both streams go to one place
+	return nil
+}
+
+func (f reportFlags) progress() io.Writer {
+	if f.JSON {
+		return os.Stderr
+	}
+	return os.Stdout
+}
+
+type benchRunCommand struct {
+	cityFlags
+	loadFlags
+	reportFlags
+
+	Dir         string            `group:"Changing the cluster" type:"existingdir" help:"Where to make the run's folder. By default among temporary files, which must be on a real disk."`
+	Keep        bool              `group:"Changing the cluster" help:"Keep the run's folder, with the nodes' data and logs."`
+	Mergers     int               `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
+	Gateways    int               `group:"Changing the cluster" default:"2" help:"Number of gateways."`
+	Plan        string            `group:"Changing the cluster" enum:",off,fractions,full" default:"" help:"What the planner may do for a hot station: off, fractions or full."`
+	NodeFlags   map[string]string `group:"Changing the cluster" mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role or for one node, such as station='--uplink-mbit 50'."`
+	NodeBinary  string            `group:"Changing the cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes of another build of gridline."`
+	CPUProfiles string            `group:"Changing the cluster" type:"path" placeholder:"DIR" help:"Write each node's CPU and heap profile there."`
+}
+
+func (c *benchRunCommand) Run(ctx context.Context) error {
+	place, err := c.city()
+	if err != nil {
+		return err
+	}
+	profile, err := c.profile(c.Profile, c.Stations, c.Seed)
+	if err != nil {
+		return err
+	}
+	report, err := bench.Run(ctx, bench.Options{
+		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
+		Cluster: cluster.Config{City: place, Dir: c.Dir, Mergers: c.Mergers, Gateways: c.Gateways, Binary: c.NodeBinary, Args: c.nodeArgs},
+	})
+	if err != nil {
+		return err
+	}
+	return c.give(report)
+}
+
+func (c *benchRunCommand) nodeArgs(n cluster.Node) []string {
+	args := strings.Fields(c.NodeFlags[string(n.Role)] + " " + c.NodeFlags[n.Name])
+	if n.Role == view.Coordinator && c.Plan != "" {
+		args = append(args, "--plan", c.Plan)
+	}
+	return args
+}
+
+type benchCityFileCommand struct{ cityFlags }
+
+func (c *benchCityFileCommand) Run() error {
+	place, err := c.city()
+	if err != nil {
+		return err
+	}
+	return json.NewEncoder(os.Stdout).Encode(place.File)
+}
+
+type benchPartCommand struct {
+	Profile string `default:"city" enum:"town,city,stadium,crash,region" help:"The load. With crash, the faults are yours to make."`
+	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts."`
+	Start   int64  `required:"" placeholder:"UNIX-SECONDS" help:"When all parts begin to send. Leave time to register the queries."`
+	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" deals them, and follow that part of the queries. Without it, only watch the nodes in --dir."`
+	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`
+	Used    bool   `help:"The cluster has older readings, so check only windows that lie within the run."`
+	loadFlags
+	clusterFlags
+}
+
+func (c *benchPartCommand) Run(ctx context.Context) (err error) {
+	player := &bench.Player{Progress: os.Stdout}
+	if err := c.cast(ctx, player); err != nil {
+		return err
+	}
+	defer player.Close()
+	if err := player.Prepare(ctx); err != nil {
+		return err
+	}
+	fmt.Printf("Ready, %.1f s before the start.\n", time.Until(time.Unix(c.Start, 0)).Seconds())
+	record, err := player.Play(ctx, reading.Second(c.Start))
+	if err != nil {
+		return err
+	}
+	defer player.Tidy(ctx)
+	return record.Write(c.Out)
+}
+
+// cast tells a player what the flags say.
+func (c *benchPartCommand) cast(ctx context.Context, player *bench.Player) (err error) {
+	if manifest, err := cluster.ReadManifest(c.Dir); err == nil {
+		player.Nodes = manifest.Nodes
+	} else if c.Part == "" || !errors.Is(err, fs.ErrNotExist) {
+		return fmt.Errorf("finding the nodes to watch: %w", err)
+	}
+	stations := city.GroupSize
+	player.Cluster.Token = c.Token
+	if part := &player.Part; c.Part != "" {
+		if _, err := fmt.Sscanf(c.Part, "%d/%d", &part.Index, &part.Count); err != nil || part.Index < 0 || part.Index >= part.Count {
+			return errors.New("--part: want I/N with I from 0 to N-1, such as 3/40")
+		}
+		if player.Cluster, err = c.options(); err != nil {
+			return err
+		}
+		if player.Target, err = bench.Discover(ctx, player.Cluster); err != nil {
+			return err
+		}
+		stations = len(player.Target.URLs)
+	}
+	player.Profile, err = c.profile(c.Profile, stations, c.Seed)
+	player.Profile.Used = c.Used
+	return err
+}
+
+type benchCombineCommand struct {
+	City    string   `required:"" type:"path" placeholder:"FILE" help:"The cluster's city file."`
+	Records []string `arg:"" type:"path" help:"What each part wrote."`
+	reportFlags
+}
+
+func (c *benchCombineCommand) Run(ctx context.Context) error {
+	place, err := city.Load(c.City)
+	if err != nil {
+		return err
+	}
+	records := make([]*bench.Record, len(c.Records))
+	for i, path := range c.Records {
+		if records[i], err = bench.ReadRecord(path); err != nil {
+			return err
+		}
+	}
+	fmt.Fprintf(c.progress(), "Checking %d records ...\n", len(records))
+	report, err := bench.Combine(ctx, place, records)
+	if err != nil {
+		return err
+	}
+	return c.give(report)
+}

@@ -1,0 +1,169 @@
+package main
+
+import (
+	"bufio"
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"os/signal"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/latency"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/traffic"
+)
+
+type loadCommand struct {
+	Rate       int    `group:"Made-up vehicles" help:"Readings a second. By default 1,000 for each station."`
+	Seconds    span   `group:"Made-up vehicles" placeholder:"SPAN" help:"How long to send for. By default until interrupted."`
+	Seed       uint64 `group:"Made-up vehicles" help:"Seed of the streets and the traffic. By default a new one."`
+	SurgeAfter *span  `group:"Made-up vehicles" placeholder:"SPAN" help:"Empty the stadium after so long. SIGUSR1 does so at any time."`
+	SurgeFor   span   `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
+
+	Replay   string `group:"Replay" type:"existingfile" placeholder:"FILE" help:"Send a CSV or Parquet file in real time. Its columns: vehicle, t_ms, lon, lat, speed_mps, and perhaps station and send_ms. Times are offsets."`
+	OriginMS int64  `group:"Replay" help:"The Unix time of offset 0, a whole second. By default such that sending begins at once."`
+
+	Unsaved string `type:"path" placeholder:"FILE" help:"Write the readings that were sent and not saved there as CSV, each with its status."`
+	jsonFlag
+	clusterFlags
+}
+
+// A loadSummary is what the load command prints at its end.
+type loadSummary struct {
+	load.Fates
+	Resent   uint64          `json:"resent"`
+	Ack      latency.Summary `json:"ack_ms"`
+	SendLag  latency.Summary `json:"send_lag_ms"`
+	OriginMS int64           `json:"origin_ms"`
+	Seed     uint64          `json:"seed,omitempty"`
+}
+
+func (c *loadCommand) Run(ctx context.Context) error {
+	options, err := c.options()
+	if err != nil {
+		return err
+	}
+	target, err := load.Discover(ctx, options)
+	if err != nil {
+		return err
+	}
+	sender := load.NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS})
+	defer sender.Close()
+	if err := sender.Connect(nil); err != nil {
+		return err
+	}
+	var summary loadSummary
+	plan := c.synthetic
+	if c.Replay != "" {
+		plan = c.replay
+	}
+	work, err := plan(ctx, target.City, &summary)
+	if err != nil {
+		return err
+	}
+	finish, err := c.listUnsaved(&work)
+	if err != nil {
+		return err
+	}
+	totals := sendWithProgress(ctx, sender, work)
+	summary.Fates.Merge(totals.Fates)
+	summary.Resent, summary.Ack, summary.SendLag = totals.Resent, totals.Acks.Summary(), totals.Lag.Summary()
+	return errors.Join(finish(), totals.Audit.Err(), c.say(summary,
+		"%d readings: %d saved, %d late, %d early, %d invalid, %d unknown, %d expired, %d never sent.\nAcknowledged in %v (median) and %v (p99). Times count from %d.",
+		summary.Readings, summary.Saved, summary.Late, summary.Early, summary.Invalid, summary.Unknown, summary.Expired, summary.Unsent,
+		summary.Ack.P50, summary.Ack.P99, summary.OriginMS))
+}
+
+// soon is the first second that there is time to get ready for.
+func soon() reading.Second { return reading.SecondOf(time.Now().UnixMilli()) + 2 }
+
+func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *loadSummary) (load.Load, error) {
+	if c.Rate < 0 {
+		return load.Load{}, errors.New("--rate cannot be negative")
+	}
+	rate := cmp.Or(c.Rate, 1000*len(place.Stations))
+	summary.Seed = cmp.Or(c.Seed, 1+rand.Uint64N(1e9))
+	model, stadium := traffic.New(place, rate, summary.Seed), &load.Stadium{}
+	work := load.Load{Source: load.Synthetic(model, stadium.Surge), First: soon(), End: load.Forever}
+	if c.Seconds > 0 {
+		work.End = work.First + reading.Second(c.Seconds)
+	}
+	if c.SurgeAfter != nil {
+		stadium.Empty(work.First+reading.Second(*c.SurgeAfter), int(c.SurgeFor))
+	}
+	asked := make(chan os.Signal, 1)
+	signal.Notify(asked, syscall.SIGUSR1)
+	go func() {
+		for range asked {
+			stadium.Empty(soon(), int(c.SurgeFor))
+		}
+	}()
+	summary.OriginMS = work.First.Millis()
+	fmt.Fprintf(os.Stderr, "Sending %d readings a second to %d stations, with seed %d.\n", rate, len(place.Stations), summary.Seed)
+	return work, ctx.Err()
+}
+
+func (c *loadCommand) replay(ctx context.Context, place *city.City, summary *loadSummary) (load.Load, error) {
+	if c.OriginMS%1000 != 0 {
+		return load.Load{}, errors.New("--origin-ms must be a multiple of 1000")
+	}
+	fmt.Fprintf(os.Stderr, "Reading %s ...\n", c.Replay)
+	recording, err := load.ReadRecording(c.Replay, place)
+	if err != nil {
+		return load.Load{}, err
+	}
+	if recording.Unusable > 0 {
+		fmt.Fprintf(os.Stderr, "%d rows are invalid. In one, %s.\n", recording.Unusable, recording.Why)
+	}
+	origin := cmp.Or(reading.SecondOf(c.OriginMS), soon()-recording.First)
+	summary.Readings, summary.Invalid, summary.OriginMS = uint64(recording.Unusable), uint64(recording.Unusable), origin.Millis()
+	fmt.Fprintf(os.Stderr, "Replaying %d rows over %d s, with offset 0 at %d.\n", recording.Rows, recording.End-recording.First, summary.OriginMS)
+	return recording.Replay(origin), ctx.Err()
+}
+
+// listUnsaved makes a load write the file that --unsaved names, and returns how to finish it.
+func (c *loadCommand) listUnsaved(work *load.Load) (finish func() error, err error) {
+	if c.Unsaved == "" {
+		return func() error { return nil }, nil
+	}
+	file, err := os.Create(c.Unsaved)
+	if err != nil {
+		return nil, err
+	}
+	out := bufio.NewWriter(file)
+	fmt.Fprintln(out, "vehicle,time_ms,lon,lat,speed_mps,status")
+	work.Settled = func(lot *load.Lot) {
+		for i, r := range lot.Readings {
+			if verdict, sent := load.Outcome(lot.Fates[i]); sent && verdict != client.Saved {
+				lon, lat := r.Position.Degrees()
+				fmt.Fprintf(out, "%d,%d,%.7f,%.7f,%.2f,%v\n", r.Vehicle, r.Time, lon, lat, r.Speed.MPS(), verdict)
+			}
+		}
+	}
+	return func() error { return errors.Join(out.Flush(), file.Close()) }, nil
+}
+
+func sendWithProgress(ctx context.Context, sender *load.Sender, work load.Load) load.Totals {
+	const every = 5 * time.Second
+	running, done := context.WithCancel(ctx)
+	var showing sync.WaitGroup
+	showing.Go(func() {
+		for passed := every; load.SleepUntil(running, time.UnixMilli(work.First.Millis()).Add(passed)); passed += every {
+			t := sender.Totals()
+			fmt.Fprintf(os.Stderr, "%8v   %11d saved %8d not %8d resent   acknowledged in %v (p99)\n",
+				passed, t.Fates.Saved, t.Fates.Readings-t.Fates.Saved, t.Resent, t.Acks.Summary().P99)
+		}
+	})
+	sender.Run(ctx, work)
+	done()
+	showing.Wait()
+	return sender.Totals()
+}
