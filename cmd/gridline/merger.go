@@ -25,10 +25,8 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	// Nearly all of the heap is frames and panes, which have no pointers and cost little to
-	// collect. Letting it double between collections would waste gigabytes.
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(30)
+		debug.SetGCPercent(merger.GCPercent)
 	}
 	m := merger.New(p, merger.Config{
 		Name:         c.Name,

@@ -65,6 +65,10 @@ func (c *Config) settle() {
 	}
 }
 
+// GCPercent suits a merger's process. Nearly all of its heap is frames and panes, which have no
+// pointers and cost little to collect: letting it double between collections would waste gigabytes.
+const GCPercent = 30
+
 const (
 	tick = 100 * time.Millisecond
 	// mostUnbuilt is how many bytes of readings may wait to be built before history is no longer fetched.

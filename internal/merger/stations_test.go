@@ -164,21 +164,25 @@ func (w *world) stationReceives(from, to string, m wire.Message) {
 
 // fetch cuts its replies short after a few seconds, as a real station does after a megabyte.
 func (w *world) fetch(m *wire.Fetch) *wire.Fetched {
-	unwanted := func(cell grid.Cell) bool {
-		return len(m.Cells) > 0 && !slices.ContainsFunc(m.Cells, func(s grid.Span) bool { return s.First <= cell && cell <= s.Last })
-	}
 	reply := &wire.Fetched{ID: m.ID, Through: m.From - 1}
 	for s := m.From; s <= m.To && w.saved[s] != nil && len(reply.Frames) < 12; s++ {
 		for _, encoded := range w.archives[m.Group][s] {
-			f, _ := frame.Decode(encoded)
-			f.Shares = slices.DeleteFunc(f.Shares, func(s frame.Share) bool { return unwanted(s.Cell) })
-			f.Loans = slices.DeleteFunc(f.Loans, func(l frame.Loan) bool { return unwanted(l.Cell) })
-			reply.Frames = append(reply.Frames, f.Encode())
+			reply.Frames = append(reply.Frames, filter(encoded, m.Cells))
 		}
 		reply.Through = s
 	}
 	w.fetchedFrames += len(reply.Frames)
 	return reply
+}
+
+func filter(encoded []byte, cells []grid.Span) []byte {
+	unwanted := func(cell grid.Cell) bool {
+		return len(cells) > 0 && !slices.ContainsFunc(cells, func(s grid.Span) bool { return s.First <= cell && cell <= s.Last })
+	}
+	f, _ := frame.Decode(encoded)
+	f.Shares = slices.DeleteFunc(f.Shares, func(s frame.Share) bool { return unwanted(s.Cell) })
+	f.Loans = slices.DeleteFunc(f.Loans, func(l frame.Loan) bool { return unwanted(l.Cell) })
+	return f.Encode()
 }
 
 // restartStation forgets who follows a station, and tells nobody.

@@ -31,6 +31,7 @@ type debt struct {
 	cells []grid.Cell
 	slots []reading.Slots // owed in each cell; nil while that is all of them
 	open  int             // cells in which something is owed
+	lent  bool            // some loan is about one of the cells
 }
 
 // Open returns an account that is owed every slot of a reach.
@@ -81,13 +82,15 @@ func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {
 
 // Lend notes a loan, and reports whether it is news about slots that are still owed.
 func (a *Account) Lend(l frame.Loan) bool {
-	if _, _, owed := a.find(l.Cell); owed&l.Slots == 0 {
+	place, _, owed := a.find(l.Cell)
+	if owed&l.Slots == 0 {
 		return false
 	}
 	lent := a.loansOf(l.Cell)
 	if slices.Contains(lent, l) || len(lent) >= mostLoansOfCell {
 		return false
 	}
+	a.debts[place].lent = true
 	a.loans = slices.Insert(a.loans, a.firstLoan(l.Cell), l)
 	return true
 }
@@ -115,6 +118,9 @@ func (a *Account) find(cell grid.Cell) (place, i int, owed reading.Slots) {
 	}
 	return place, i, a.debts[place].owed(i)
 }
+
+// untouched reports whether the home itself owes every slot of every cell.
+func (d *debt) untouched() bool { return d.slots == nil && !d.lent }
 
 func (d *debt) owed(i int) reading.Slots {
 	if d.slots == nil {
@@ -180,7 +186,7 @@ func (a *Account) Awaits(test func(city.StationID) bool) bool {
 			if slices.ContainsFunc(blamed, test) {
 				return true
 			}
-			if d.slots == nil && len(a.loans) == 0 {
+			if d.untouched() {
 				break // the other cells are in the same state
 			}
 		}
@@ -211,7 +217,7 @@ func (a *Account) Lack(r Reach) (lack timeline.Lack) {
 	for _, l := range r.lots {
 		switch d := a.debts[l.place]; {
 		case d == nil:
-		case d.slots == nil && len(a.loans) == 0:
+		case d.untouched():
 			lack.Weight += l.weight
 			lack.Stations = append(lack.Stations, a.atlas.homes[l.place])
 		default:

@@ -1,0 +1,236 @@
+package merger
+
+import (
+	"bytes"
+	"encoding/binary"
+	"flag"
+	"fmt"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/answer"
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/frame"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/traffic"
+	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+var (
+	cityRate    = flag.Int("city.rate", 2_000_000, "readings a second")
+	cityQueries = flag.Int("city.queries", 5000, "standing queries")
+	cityAge     = flag.Int("city.age", 100, "seconds to run before measuring")
+	cityWorkers = flag.Int("city.workers", 0, "the merger's workers")
+	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
+)
+
+// BenchmarkCity is one second of a merger in the city, from encoded messages to encoded
+// answers, with everything but the sockets. Run it with -benchtime 30x.
+func BenchmarkCity(b *testing.B) {
+	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
+	c := newBenchCity(b)
+	for range *cityAge {
+		c.second()
+	}
+	b.Run("steady", func(b *testing.B) { c.measure(b, func() {}) })
+	b.Run("newcomers", func(b *testing.B) { c.measure(b, func() { c.replaceQueries(2) }) })
+	b.Run("straggler", func(b *testing.B) {
+		c.straggler = true
+		c.measure(b, func() {})
+		c.straggler = false
+	})
+	b.Run("rebuild", func(b *testing.B) { c.measure(b, c.start) })
+}
+
+// A benchCity is a merger's node.Env. Its stations repeat a few seconds of traffic, and its time is make-believe.
+type benchCity struct {
+	b       *testing.B
+	model   *traffic.Model
+	frames  [][][]byte // by second and group
+	view    view.View
+	merger  *Merger
+	now     time.Duration
+	next    reading.Second
+	asked   int
+	pending []func()
+	buf     bytes.Buffer
+
+	straggler           bool
+	latency             []time.Duration // from a second's last frame until its answers are sent
+	incomplete, fetched int
+}
+
+func newBenchCity(b *testing.B) *benchCity {
+	c := &benchCity{b: b, next: epoch}
+	u := &view.Update{Revision: 1, Cluster: &view.Cluster{City: traffic.NewCity(400, 1), First: epoch}}
+	u.Groups.Put = map[city.StationID]view.Group{}
+	territory := view.Territory{Mergers: []string{"a"}}
+	for _, s := range u.Cluster.City.Stations {
+		u.Groups.Put[s.ID], territory.Homes = view.Group{Members: []city.StationID{s.ID}}, append(territory.Homes, s.ID)
+	}
+	u.Layouts.Put = map[int64]view.Layout{1: {Territories: []view.Territory{territory}}}
+	if err := c.view.Apply(u); err != nil {
+		b.Fatal(err)
+	}
+	c.model = traffic.New(c.view.City, *cityRate, 1)
+	for s := range reading.Second(3) {
+		c.frames = append(c.frames, framesOf(c.view.City, c.model.Readings(nil, epoch+s, 0)))
+	}
+	c.start()
+	c.replaceQueries(*cityQueries)
+	return c
+}
+
+func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
+	slices.SortFunc(readings, func(a, b reading.Reading) int { return int(a.Speed) - int(b.Speed) })
+	shares := make([]frame.Share, c.Grid.Cells())
+	for _, r := range readings {
+		cell, x, y := c.Grid.Locate(r.Position)
+		s := &shares[cell]
+		s.Speeds, s.X, s.Y = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
+	}
+	frames := make([]frame.Frame, len(c.Stations))
+	for cell, s := range shares {
+		s.Cell, s.Slots = grid.Cell(cell), reading.AllSlots
+		frames[c.Home(s.Cell)].Shares = append(frames[c.Home(s.Cell)].Shares, s)
+	}
+	for group, f := range frames {
+		f.Group = city.StationID(group)
+		encoded = append(encoded, f.Encode())
+	}
+	return encoded
+}
+
+func (c *benchCity) start() {
+	c.merger = New(c, Config{Name: "a", Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, FetchRate: 1 << 50})
+	c.merger.See(c.clock(), &c.view, c.view.Whole())
+}
+
+func (c *benchCity) replaceQueries(n int) {
+	u := &view.Update{Since: 1, Revision: 1, Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
+	for range n {
+		q := c.model.Query(c.asked, traffic.Mix{})
+		c.asked++
+		id, refresh := fmt.Sprint(c.asked%*cityQueries), reading.Second(q.Refresh)
+		u.Queries.Put[id] = view.Query{ID: id, Key: uint64(c.asked), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window,
+			Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000, FirstEnd: (c.next/refresh + 1) * refresh}
+	}
+	if err := c.view.Apply(u); err != nil {
+		c.b.Fatal(err)
+	}
+	c.merger.See(c.clock(), &c.view, u)
+}
+
+func (c *benchCity) measure(b *testing.B, before func()) {
+	c.latency, c.incomplete, c.fetched = nil, 0, 0
+	start := cpu()
+	for b.Loop() {
+		before()
+		c.second()
+	}
+	b.ReportMetric((cpu()-start).Seconds()/float64(b.N), "core-s/op")
+	slices.Sort(c.latency)
+	b.ReportMetric(c.latency[len(c.latency)/2].Seconds()*1000, "median-ms")
+	b.ReportMetric(c.latency[len(c.latency)-1].Seconds()*1000, "worst-ms")
+	b.ReportMetric(float64(c.fetched>>20)/float64(b.N), "fetched-MB/op")
+	var stats runtime.MemStats
+	runtime.ReadMemStats(&stats)
+	b.ReportMetric(float64((stats.Sys-stats.HeapReleased)>>20), "held-MB")
+	if c.incomplete > 0 {
+		b.Errorf("%d answers were incomplete", c.incomplete)
+	}
+}
+
+func cpu() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// second delivers one second's frames, and then runs all the background work that follows.
+func (c *benchCity) second() {
+	c.next++
+	c.now = time.Duration(c.next-epoch) * time.Second
+	c.merger.Receive(c.clock(), "gateway", &wire.Tail{})
+	for group := range c.frames[0] {
+		last := group == len(c.frames[0])-1
+		if last && c.straggler {
+			c.now += 200 * time.Millisecond
+			c.merger.Advance(c.clock())
+		}
+		began := time.Now()
+		c.receive(&wire.Delivery{Frame: c.frame(city.StationID(group), c.next-1)})
+		if last {
+			c.latency = append(c.latency, time.Since(began))
+		}
+	}
+	for range 7 {
+		for ; len(c.pending) > 0; c.pending = c.pending[1:] {
+			c.pending[0]()
+			c.pending[0] = nil
+		}
+		c.now += tick
+		c.merger.Advance(c.clock())
+	}
+}
+
+// frame is good until the next call for the same group.
+func (c *benchCity) frame(group city.StationID, s reading.Second) []byte {
+	encoded := c.frames[int(s)%len(c.frames)][group]
+	binary.LittleEndian.PutUint64(encoded[8:], uint64(s))
+	return encoded
+}
+
+func (c *benchCity) receive(m wire.Message) {
+	c.buf.Reset()
+	wire.Encode(&c.buf, m)
+	m, err := wire.Decode(c.buf.Bytes())
+	if err != nil {
+		c.b.Fatal(err)
+	}
+	c.merger.Receive(c.clock(), "station", m)
+	c.merger.Advance(c.clock())
+}
+
+func (c *benchCity) clock() node.Now { return node.Now{Mono: c.now} }
+
+func (c *benchCity) Send(_ string, m wire.Message) bool {
+	switch m := m.(type) {
+	case *wire.Answers:
+		var a answer.Answer
+		for rest := m.Answers; len(rest) > 0; {
+			if rest, _ = a.Read(rest); a.Status == answer.Incomplete {
+				c.incomplete++
+			}
+		}
+	case *wire.Fetch:
+		c.pending = append(c.pending, func() {
+			reply := &wire.Fetched{ID: m.ID, Through: min(m.To, c.next-1)}
+			for s := m.From; s <= reply.Through; s++ {
+				reply.Frames = append(reply.Frames, filter(c.frame(m.Group, s), m.Cells))
+				c.fetched += len(reply.Frames[len(reply.Frames)-1])
+			}
+			c.receive(reply)
+		})
+	}
+	return true
+}
+
+func (c *benchCity) Queued(string) int { return 0 }
+
+func (c *benchCity) Background(work func(), then func(node.Now)) {
+	c.pending = append(c.pending, func() {
+		work()
+		then(c.clock())
+		c.merger.Advance(c.clock())
+	})
+}
+
+func (c *benchCity) Fail(err error) { c.b.Fatal(err) }
