@@ -67,7 +67,9 @@ func (l *leader) found(now node.Now, b *batch) {
 		l.atlas.SeeLayout(layout)
 		put(&b.Layouts, b.Revision, layout)
 	}
-	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: l.clock.second(now)}
+	// The first second is the next to be sealed, or a city with a long grace would have nothing to show for that long.
+	first := l.clock.second(now) - reading.Second(l.config.City.GraceMS/1000)
+	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first}
 	b.Groups.Put = l.atlas.Place(present, b.Cluster.First)
 	l.config.Log.Info("founding the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
 }
