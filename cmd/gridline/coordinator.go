@@ -28,6 +28,7 @@ type coordinatorCommand struct {
 	EtcdPrefix string            `default:"gridline/" help:"Start of every key in an outside etcd."`
 
 	Plan         plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station: nothing (off), lending fractions of its cells (fractions), or thinning them as well (full)."`
+	Allowance    float64       `default:"0.5" env:"GRIDLINE_ALLOWANCE" help:"The part of each query's bound that a thinned cell may spend."`
 	ReplaceAfter time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others."`
 	FoundAfter   time.Duration `default:"60s" env:"GRIDLINE_FOUND_AFTER" help:"Time without a new node after which the cluster is founded without the stations that are missing."`
 }
@@ -38,6 +39,8 @@ func (c *coordinatorCommand) Validate() error {
 		return errors.New("give either --etcd-peers or --etcd")
 	case c.Coordinators[c.Name] == "":
 		return errors.New("--name must be one of --coordinators")
+	case !(c.Allowance > 0 && c.Allowance <= 1):
+		return errors.New("--allowance must be above 0 and at most 1")
 	case c.ReplaceAfter < 3*time.Second:
 		return errors.New("--replace-after must be at least 3s, for nodes report only once a second")
 	}
@@ -59,7 +62,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log,
-		Plan: c.Plan, ReplaceAfter: c.ReplaceAfter, FoundAfter: c.FoundAfter,
+		Plan: plan.Settings{Mode: c.Plan, Allowance: c.Allowance}, ReplaceAfter: c.ReplaceAfter, FoundAfter: c.FoundAfter,
 	}, backend)
 }
 

@@ -50,7 +50,7 @@ type Config struct {
 	ClusterID string // for the cluster, should this coordinator found it; unique for all time
 	Log       *slog.Logger
 
-	Plan         plan.Mode
+	Plan         plan.Settings
 	ReplaceAfter time.Duration // silence after which a node's work goes to others
 	FoundAfter   time.Duration // time without a newcomer after which the cluster is founded without the missing stations
 }

@@ -77,7 +77,7 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) control.GroupStatu
 
 func (l *leader) plan() *control.Plan {
 	v := &l.state.view
-	p := &control.Plan{Mode: string(l.config.Plan), Cells: []control.CellPlan{}}
+	p := &control.Plan{Mode: string(l.config.Plan.Mode), Cells: []control.CellPlan{}}
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
 		row := v.Plan[cell]
 		c := control.CellPlan{

@@ -156,7 +156,7 @@ func (w *world) startCoordinator(name string, c *city.City) {
 	h := w.newHost(name)
 	h.logic = New(Config{
 		Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name}, City: c, ClusterID: "founded by " + name,
-		Log: slog.New(slog.DiscardHandler), Plan: plan.Mode("full"), ReplaceAfter: 30 * time.Second, FoundAfter: time.Minute,
+		Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, Allowance: 0.5}, ReplaceAfter: 30 * time.Second, FoundAfter: time.Minute,
 	}, h)
 }
 

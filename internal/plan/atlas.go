@@ -41,12 +41,17 @@ type site struct {
 
 func (s *site) distance(t *site) float64 { return (s.x-t.x)*(s.x-t.x) + (s.y-t.y)*(s.y-t.y) }
 
+// near reports whether two stations are radio neighbours.
+func (s *site) near(t *site) bool {
+	return s.reach >= 0 && t.reach >= 0 && s.distance(t) <= max(s.reach, t.reach)
+}
+
 // cost is how bad it is for two stations to keep the same log.
 func (s *site) cost(t *site) (cost int) {
 	if s.machine == t.machine {
 		cost += sameMachine
 	}
-	if s.reach >= 0 && t.reach >= 0 && s.distance(t) <= max(s.reach, t.reach) {
+	if s.near(t) {
 		cost += neighbours
 	}
 	if s.zone == t.zone {

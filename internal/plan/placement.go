@@ -83,32 +83,28 @@ func (a *Atlas) rings(present []city.StationID) []ring {
 func improve(rings []ring) {
 	const passes, tries = 8, 48
 	random := rand.New(rand.NewPCG(1, 2))
-	for range passes {
-		swapped := false
+	for pass := range passes {
 		for i, r := range rings {
 			for try := 0; try < tries && r.cost() > 0; try++ {
-				// Half the tries are among the rings nearby in the list, which are of the same territory.
+				// The first passes look among the rings nearby in the list, which are of the same territory.
 				j := random.IntN(len(rings))
-				if try%2 == 0 {
+				if pass < passes/2 || try%2 == 0 {
 					j = (i + len(rings)*16 + random.IntN(32) - 16) % len(rings)
 				}
-				swapped = j != i && trySwap(r, random.IntN(len(r)), rings[j], random.IntN(len(rings[j]))) || swapped
+				if j != i && (pass >= passes/2 || rings[j][0].territory == r[0].territory) {
+					trySwap(r, random.IntN(len(r)), rings[j], random.IntN(len(rings[j])))
+				}
 			}
-		}
-		if !swapped {
-			return
 		}
 	}
 }
 
-func trySwap(r ring, i int, s ring, j int) bool {
+func trySwap(r ring, i int, s ring, j int) {
 	before := r.cost() + s.cost()
 	r[i], s[j] = s[j], r[i]
-	if r.cost()+s.cost() < before {
-		return true
+	if r.cost()+s.cost() >= before {
+		r[i], s[j] = s[j], r[i]
 	}
-	r[i], s[j] = s[j], r[i]
-	return false
 }
 
 // fill adds the best of the candidates to members until they make a group, and counts their new seats.
