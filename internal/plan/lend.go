@@ -37,7 +37,24 @@ func (d *draft) relieve(s *station) {
 				s.id.Name(), 100*pressure, r, g.readings, g.id))
 		}
 	}
+	if s.pressure(r) > highMark {
+		for _, g := range groups {
+			d.sendHome(g, s, r)
+		}
+	}
 	s.unrelieved = s.pressure(r) > highMark
+}
+
+// sendHome returns what a group has borrowed and nobody else can take, whatever that does to its home.
+// An overload then stays where it began, and does not make the answers of distant cells late.
+func (d *draft) sendHome(g *group, s *station, r resource) {
+	gain := s.strain(r, g.role(s))
+	for _, cell := range g.borrows {
+		share := d.share(g, cell)
+		if excess := s.pressure(r) - lastResort; excess > 0 && share.readings*gain > 0 {
+			d.move(&share, int(math.Ceil(min(1, excess/(share.readings*gain))*float64(share.count()))), share.home)
+		}
+	}
 }
 
 // unload lends enough of a group's readings to bring one of its members down to the target.
