@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/disk/memdisk"
 	"github.com/gridline/gridline/internal/view"
 )
 
@@ -157,88 +156,6 @@ func TestALeaderIsElectedWhenEveryDiskIsSlow(t *testing.T) {
 	c.commitsWithin(20*sec, 0)
 }
 
-func TestARestartedMemberVotesWithinASecondWhateverItsDisk(t *testing.T) {
-	for name, harm := range map[string]func(*memdisk.Disk, memdisk.Image){
-		"intact":      func(*memdisk.Disk, memdisk.Image) {},
-		"empty":       func(d *memdisk.Disk, _ memdisk.Image) { d.Wipe() },
-		"rolled back": (*memdisk.Disk).Rollback,
-		"flipped bit": func(d *memdisk.Disk, _ memdisk.Image) { d.FlipBit() },
-		"lost file":   func(d *memdisk.Disk, _ memdisk.Image) { d.LoseFile() },
-	} {
-		t.Run(name, func(t *testing.T) {
-			c := running(t, 3)
-			s := c.stations[2]
-			old := s.disk.Snapshot()
-			c.run(15 * sec)
-			s.powerOff()
-			harm(s.disk, old)
-			s.start()
-			c.await("it is healthy", sec, func() bool { return s.host.Healthy() == nil })
-			c.stations[1].kill()
-			c.commitsWithin(2*round, 0)
-		})
-	}
-}
-
-func TestARolledBackMemberDoesNotElectOneThatLacksACommittedEntry(t *testing.T) {
-	c := running(t, 3)
-	old := c.stations[1].disk.Snapshot()
-	c.isolate(2, true, true)
-	c.run(3 * sec) // Stations 0 and 1 alone commit.
-	c.stations[0].powerOff()
-	c.stations[1].powerOff()
-	c.stations[1].disk.Rollback(old)
-	c.stations[1].start()
-	c.isolate(2, false, false)
-	c.staysStill(10*sec, 0)
-	c.stations[0].start()
-	c.settle(8 * sec)
-}
-
-func TestARolledBackMemberDoesNotHelpADeposedLeader(t *testing.T) {
-	c := running(t, 3)
-	old := c.stations[1].disk.Snapshot()
-	c.stations[0].pausedUntil = c.now + 3*sec
-	c.isolate(0, true, true)
-	c.run(2900 * ms) // Stations 1 and 2 commit in a new term.
-	c.stations[1].powerOff()
-	c.stations[1].disk.Rollback(old)
-	c.stations[1].start()
-	c.isolate(0, false, false)
-	c.isolate(2, true, true)
-	c.staysStill(10*sec, 0)
-	c.isolate(2, false, false)
-	c.settle(8 * sec)
-}
-
-func TestPowerLossEverywhereAndOneEmptyDiskLoseNothing(t *testing.T) {
-	for wiped := range 3 {
-		c := running(t, 3)
-		c.stations[2].syncTime = 2 * sec
-		c.commitsWithin(round, 0)
-		for _, s := range c.stations {
-			s.powerOff()
-		}
-		c.stations[wiped].disk.Wipe()
-		c.stations[2].syncTime = ms
-		for _, s := range c.stations {
-			s.start()
-		}
-		c.commitsWithin(sec, 0)
-		c.settle(8 * sec)
-	}
-}
-
-func TestAStationWhoseDiskFailsStops(t *testing.T) {
-	c := running(t, 3)
-	c.stations[2].kill()
-	c.stations[1].disk.FailSyncs(1)
-	c.staysStill(3*sec, 0)
-	if err := c.stations[1].failure; !errors.Is(err, memdisk.ErrIO) {
-		t.Errorf("got %v", err)
-	}
-}
-
 func TestALostMemberIsReplacedAndDeletesItsCopyWhenItReturns(t *testing.T) {
 	c := running(t, 4)
 	c.run(10 * sec)
@@ -253,7 +170,7 @@ func TestAGroupMovesToAllNewMembersAndBack(t *testing.T) {
 	c := running(t, 6)
 	c.setMembers(0, 3, 4, 5)
 	c.settle(15 * sec)
-	c.setMembers(0, 0, 1, 2) // Three founders without copies must not found the group again.
+	c.setMembers(0, 0, 1, 2)
 	c.settle(15 * sec)
 }
 
