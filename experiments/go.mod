@@ -7,6 +7,10 @@ require (
 	github.com/valyala/fastjson v1.6.10
 )
 
-require github.com/cespare/xxhash/v2 v2.3.0 // indirect
+require (
+	github.com/cespare/xxhash/v2 v2.3.0 // indirect
+	github.com/fxamacker/cbor/v2 v2.10.0 // indirect
+	github.com/x448/float16 v0.8.4 // indirect
+)
 
 replace github.com/gridline/gridline => ../
