@@ -103,7 +103,13 @@ func TestARolledBackMemberLearnsTheTermBeforeItAcknowledges(t *testing.T) {
 	c.stations[1].disk.Rollback(old)
 	c.stations[1].start()
 	c.cut[[2]city.StationID{0, 1}], c.cut[[2]city.StationID{1, 0}] = false, false
-	c.staysStill(2*sec, 0)
+	deposed := c.member(0, 0).log
+	term, commit := deposed.term, deposed.commit
+	for range 2000 {
+		if c.run(ms); deposed.term == term && deposed.commit > commit {
+			t.Fatalf("the deposed leader committed\n%s", c)
+		}
+	}
 }
 
 func TestAStandingFromBeforeTheRestartDoesNotCount(t *testing.T) {
