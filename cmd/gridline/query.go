@@ -26,15 +26,24 @@ type queryCommand struct {
 // questionFlags are what is asked, whether once or again and again.
 type questionFlags struct {
 	Area        string    `xor:"area" placeholder:"FILE" help:"GeoJSON geometry, Feature or FeatureCollection; - reads standard input. By default the whole city."`
-	Box         []float64 `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
+	Box         *box      `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
 	Width       float64   `placeholder:"METRES" help:"Width of the corridor along a LineString."`
 	Percentiles []float64 `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
 	Window      span      `short:"w" default:"60s" help:"Length of the window."`
 	Epsilon     float64   `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
 	Patience    *span     `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
-	MinSpeed    float64   `help:"Leave out slower readings, such as those of standing vehicles."`
-	MinCount    uint64    `help:"Withhold answers over fewer readings."`
+	MinSpeed    float64   `placeholder:"SPEED" help:"Leave out slower readings, such as those of standing vehicles."`
+	MinCount    uint64    `placeholder:"N" help:"Withhold answers over fewer readings."`
 	unitFlag
+}
+
+type box struct{ west, south, east, north float64 }
+
+func (b *box) UnmarshalText(text []byte) error {
+	if _, err := fmt.Sscanf(string(text), "%g,%g,%g,%g\n", &b.west, &b.south, &b.east, &b.north); err != nil {
+		return fmt.Errorf("%q is not four numbers: west, south, east, north", text)
+	}
+	return nil
 }
 
 // query returns what the flags ask, and the features if the area is a collection.
@@ -52,10 +61,8 @@ func (f *questionFlags) query(ctx context.Context, c *client.Client) (q client.Q
 	switch {
 	case f.Area != "":
 		q.Area, features, err = readArea(f.Area)
-	case len(f.Box) == 4:
-		q.Area = client.Box(f.Box[0], f.Box[1], f.Box[2], f.Box[3])
-	case len(f.Box) > 0:
-		err = errors.New("--box: want four numbers: west, south, east, north")
+	case f.Box != nil:
+		q.Area = client.Box(f.Box.west, f.Box.south, f.Box.east, f.Box.north)
 	default:
 		var city client.City
 		city, err = c.City(ctx)

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/view"
 )
 
 // usualAPIPort is the first gateway's port when it is free.
@@ -21,6 +22,8 @@ type upCommand struct {
 	Mergers      int    `default:"2" help:"Number of mergers. Each pair has a territory."`
 	Gateways     int    `default:"2" help:"Number of gateways."`
 	MQTT         bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
+
+	WebhookAllow []string `placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
 }
 
 func (c *upCommand) Run(ctx context.Context) error {
@@ -33,7 +36,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	}
 	running, err := startCluster(ctx, cluster.Config{
 		City: place, Dir: c.Dir, APIPort: usualAPIPort, MQTT: c.MQTT,
-		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways,
+		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, Args: c.nodeFlags,
 	})
 	if err != nil {
 		return err
@@ -42,6 +45,13 @@ func (c *upCommand) Run(ctx context.Context) error {
 	fmt.Println("Press Ctrl-C to stop.")
 	<-ctx.Done()
 	return nil
+}
+
+func (c *upCommand) nodeFlags(n cluster.Node) []string {
+	if n.Role != view.Gateway || len(c.WebhookAllow) == 0 {
+		return nil
+	}
+	return []string{"--webhook-allow", strings.Join(c.WebhookAllow, ",")}
 }
 
 // startCluster starts a cluster, and tells the person who is waiting for it.

@@ -18,6 +18,7 @@ import (
 
 const (
 	usualKeepAliveMS = 5000
+	leastKeepAliveMS = 20
 	maxWatchBytes    = 32 << 20
 	// stallLimit is how long a subscriber may read nothing. It is well beyond the answers kept, so that it can see its gap.
 	stallLimit = 20 * time.Minute
@@ -105,7 +106,7 @@ func (s *Server) watch(ctx context.Context, r client.WatchRequest, queriesField,
 		request, w := humago.Unwrap(ctx)
 		st := stream{feed: f, w: w, control: http.NewResponseController(w), single: len(r.Queries) == 1}
 		if st.begin() == nil && request.Method != http.MethodHead {
-			st.run(ctx.Context(), time.Duration(cmp.Or(r.KeepAliveMS, usualKeepAliveMS))*time.Millisecond)
+			st.run(ctx.Context(), time.Duration(max(leastKeepAliveMS, cmp.Or(r.KeepAliveMS, usualKeepAliveMS)))*time.Millisecond)
 		}
 	}}, nil
 }

@@ -32,6 +32,10 @@ import (
 // catchUpTimeout covers a change of leader.
 const catchUpTimeout = 4 * time.Second
 
+// encoding/json fills a field from a member of any casing, so "Refresh_S": 0 after a valid
+// "refresh_s" would get past a validator that is lenient about casing too.
+func init() { huma.ValidateStrictCasing = true }
+
 // A Host is the process that a gateway runs in.
 type Host interface {
 	node.Env

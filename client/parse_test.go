@@ -1,0 +1,69 @@
+package client
+
+import (
+	"encoding/json"
+	"reflect"
+	"strings"
+	"testing"
+)
+
+const usualAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,"end_ms":1798761601000,` +
+	`"area":{"digest":"271ac6150cfdbe80","bbox":[-3.1234567,53.3123456,-3.0123456,53.3612345]},"epsilon":0.01,"error":0.004217391304347826,"count":5120344,` +
+	`"values":[{"quantile":0.5,"speed_mps":13.88,"low_mps":13.80,"high_mps":14.01},{"quantile":0.99,"speed_mps":31.20,"low_mps":30.10,"high_mps":33.04}]}`
+
+func primed(t testing.TB) *parser {
+	var p parser
+	if _, err := p.parse([]byte(usualAnswer), new(Answer)); err != nil {
+		t.Fatal(err)
+	}
+	return &p
+}
+
+func TestAQuerysSecondAnswerTakesTheFastWay(t *testing.T) {
+	if primed(t).parseUsual([]byte(usualAnswer), new(Answer)) == nil {
+		t.Error("it did not")
+	}
+}
+
+func TestAnswersKeepTheirValuesWhenMoreAreRead(t *testing.T) {
+	p := primed(t)
+	var first, later Answer
+	p.parse([]byte(usualAnswer), &first)
+	for range 1000 {
+		p.parse([]byte(strings.ReplaceAll(usualAnswer, "13.88", "1")), &later)
+	}
+	if first.Values[0].SpeedMPS != 13.88 || later.Values[0].SpeedMPS != 1 {
+		t.Errorf("first %v, later %v", first.Values, later.Values)
+	}
+}
+
+func FuzzTheFastWayAgreesWithEncodingJSON(f *testing.F) {
+	for _, change := range [][2]string{
+		{"", ""}, {"0.004217391304347826", "1e-07"}, {"0.004217391304347826", "0"}, {"0.01", "0.05"}, {"13.88", "-0.1"},
+		{"5120344", "12345678901234567890"}, {`"ok"`, `"gap"`}, {"harbor", `har\"bor`}, {"]}", `],"new":1}`}, {"0.99", "0.123456789"},
+	} {
+		f.Add([]byte(strings.Replace(usualAnswer, change[0], change[1], 1)))
+	}
+	f.Fuzz(func(t *testing.T, data []byte) {
+		var got, want Answer
+		_, err := primed(t).parse(data, &got)
+		if json.Unmarshal(data, &want) == nil && (err != nil || !reflect.DeepEqual(got, want)) {
+			t.Fatalf("got %+v, %v\nwant %+v", got, err, want)
+		}
+	})
+}
+
+func BenchmarkParse(b *testing.B) {
+	p, data := primed(b), []byte(usualAnswer)
+	b.Run("by layout", func(b *testing.B) {
+		for b.Loop() {
+			var a Answer
+			p.parse(data, &a)
+		}
+	})
+	b.Run("encoding/json", func(b *testing.B) {
+		for b.Loop() {
+			json.Unmarshal(data, new(Answer))
+		}
+	})
+}

@@ -1,0 +1,2254 @@
+components:
+  schemas:
+    Alert:
+      additionalProperties: false
+      properties:
+        above_mps:
+          description: Fire when the percentile is surely above this.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type: number
+        below_mps:
+          description: Fire when the percentile is surely below this. Give this or above_mps.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type: number
+        created_ms:
+          format: int64
+          type: integer
+        delivery_error:
+          description: Why the last call of the webhook failed, if it did.
+          type: string
+        hold_s:
+          description: How long the breach, or a lack of data, must last.
+          format: int64
+          maximum: 86400
+          minimum: 0
+          type: integer
+        id:
+          type: string
+        labels:
+          additionalProperties:
+            type: string
+          description: Added to each alert, for routing.
+          maxProperties: 32
+          type: object
+        quantile:
+          description: One of the query's quantiles.
+          format: double
+          maximum: 1
+          minimum: 0
+          type: number
+        query:
+          maxLength: 200
+          minLength: 1
+          type: string
+        since_ms:
+          description: "When pending, firing or without data: the end of the first window that was so."
+          format: int64
+          type: integer
+        state:
+          enum:
+            - normal
+            - pending
+            - firing
+            - no_traffic
+            - no_data
+          type: string
+        webhook:
+          description: URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it.
+          maxLength: 2000
+          type: string
+      required:
+        - id
+        - created_ms
+        - state
+        - query
+        - quantile
+      type: object
+    AlertList:
+      additionalProperties: false
+      properties:
+        alerts:
+          items:
+            $ref: "#/components/schemas/Alert"
+          type:
+            - array
+            - "null"
+      required:
+        - alerts
+      type: object
+    Answer:
+      additionalProperties: false
+      properties:
+        area:
+          $ref: "#/components/schemas/Area"
+        count:
+          description: "When ok or empty: the exact number of saved readings."
+          format: int64
+          minimum: 0
+          type: integer
+        covered:
+          description: "When incomplete: the share of the area's cell-seconds that is accounted for."
+          format: double
+          type: number
+        end_ms:
+          format: int64
+          type: integer
+        epsilon:
+          format: double
+          type: number
+        error:
+          description: "When ok: the rank error proved for every value, at most epsilon."
+          format: double
+          type: number
+        first_end_ms:
+          description: "When a gap: the end of its first window. start_ms and end_ms are those of its last."
+          format: int64
+          type: integer
+        missing:
+          description: "When incomplete: the ids of the stations whose data is out of reach."
+          items:
+            format: int64
+            type: integer
+          type:
+            - array
+            - "null"
+        query:
+          type: string
+        reason:
+          description: "When a gap: why."
+          type: string
+        start_ms:
+          format: int64
+          type: integer
+        status:
+          enum:
+            - ok
+            - empty
+            - withheld
+            - incomplete
+            - gap
+          type: string
+        values:
+          description: "When ok: one for each of the query's quantiles."
+          items:
+            $ref: "#/components/schemas/Value"
+          type:
+            - array
+            - "null"
+      required:
+        - query
+        - status
+        - start_ms
+        - end_ms
+        - area
+        - epsilon
+      type: object
+    Area:
+      additionalProperties: false
+      properties:
+        bbox:
+          items:
+            format: double
+            type: number
+          maxItems: 4
+          minItems: 4
+          type:
+            - array
+            - "null"
+        digest:
+          type: string
+      required:
+        - digest
+        - bbox
+      type: object
+    CellPlan:
+      additionalProperties: false
+      properties:
+        allowance:
+          format: double
+          type: number
+        bbox:
+          items:
+            format: double
+            type: number
+          maxItems: 4
+          minItems: 4
+          type:
+            - array
+            - "null"
+        cell:
+          format: int32
+          minimum: 0
+          type: integer
+        fractions:
+          items:
+            $ref: "#/components/schemas/Fraction"
+          type:
+            - array
+            - "null"
+        home:
+          format: int32
+          type: integer
+        readings_per_s:
+          format: int64
+          type: integer
+        reason:
+          type: string
+      required:
+        - cell
+        - bbox
+        - home
+        - readings_per_s
+        - fractions
+        - allowance
+        - reason
+      type: object
+    Cells:
+      additionalProperties: false
+      properties:
+        cell:
+          items:
+            format: int32
+            minimum: 0
+            type: integer
+          type:
+            - array
+            - "null"
+        count:
+          items:
+            format: int32
+            minimum: 0
+            type: integer
+          type:
+            - array
+            - "null"
+        end_ms:
+          format: int64
+          type: integer
+        median_mps:
+          items:
+            format: double
+            type: number
+          type:
+            - array
+            - "null"
+        missing:
+          items:
+            format: int64
+            type: integer
+          type:
+            - array
+            - "null"
+        start_ms:
+          format: int64
+          type: integer
+      required:
+        - start_ms
+        - end_ms
+        - cell
+        - count
+        - median_mps
+        - missing
+      type: object
+    City:
+      additionalProperties: false
+      properties:
+        bbox:
+          items:
+            format: double
+            type: number
+          maxItems: 4
+          minItems: 4
+          type:
+            - array
+            - "null"
+        cell_m:
+          format: double
+          type: number
+        commit_ms:
+          format: int64
+          type: integer
+        first_ms:
+          format: int64
+          type: integer
+        grace_ms:
+          format: int64
+          type: integer
+        grid:
+          $ref: "#/components/schemas/Grid"
+        resend_horizon_s:
+          format: int64
+          type: integer
+        retention_s:
+          format: int64
+          type: integer
+        stations:
+          items:
+            $ref: "#/components/schemas/CityStation"
+          type:
+            - array
+            - "null"
+      required:
+        - bbox
+        - stations
+        - grid
+        - first_ms
+        - cell_m
+        - grace_ms
+        - commit_ms
+        - retention_s
+        - resend_horizon_s
+      type: object
+    CityStation:
+      additionalProperties: false
+      properties:
+        id:
+          format: int64
+          type: integer
+        lat:
+          format: double
+          type: number
+        lon:
+          format: double
+          type: number
+        url:
+          type: string
+      required:
+        - id
+        - lon
+        - lat
+      type: object
+    ClusterReport:
+      additionalProperties: false
+      properties:
+        cluster:
+          type: string
+        first_ms:
+          format: int64
+          type: integer
+        gateway:
+          $ref: "#/components/schemas/GatewayStatus"
+        groups:
+          items:
+            $ref: "#/components/schemas/GroupStatus"
+          type:
+            - array
+            - "null"
+        layouts:
+          items:
+            $ref: "#/components/schemas/LayoutStatus"
+          type:
+            - array
+            - "null"
+        leader:
+          type: string
+        nodes:
+          items:
+            $ref: "#/components/schemas/NodeStatus"
+          type:
+            - array
+            - "null"
+        queries:
+          format: int64
+          type: integer
+        revision:
+          format: int64
+          type: integer
+        time_ms:
+          format: int64
+          type: integer
+      required:
+        - gateway
+        - cluster
+        - leader
+        - revision
+        - time_ms
+        - first_ms
+        - queries
+        - nodes
+        - groups
+        - layouts
+      type: object
+    Collection:
+      additionalProperties: false
+      properties:
+        areas:
+          $ref: "#/components/schemas/FeatureCollection"
+        epsilon:
+          format: double
+          maximum: 0.5
+          minimum: 0
+          type: number
+        id_prefix:
+          description: Goes before each name.
+          type: string
+        id_property:
+          description: The property that names each query. By default a feature's id, or else its name.
+          type: string
+        min_count:
+          format: int64
+          minimum: 0
+          type: integer
+        min_speed_mps:
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type: number
+        patience_s:
+          format: double
+          maximum: 3600
+          minimum: 0
+          type: number
+        quantiles:
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          minItems: 1
+          type: array
+        refresh_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+        width_m:
+          description: For each LineString that has no width_m property.
+          exclusiveMinimum: 0
+          format: double
+          type: number
+        window_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+      required:
+        - areas
+        - quantiles
+        - window_s
+        - refresh_s
+        - epsilon
+      type: object
+    ErrorDetail:
+      additionalProperties: false
+      properties:
+        location:
+          description: Where the error occurred, e.g. 'body.items[3].tags' or 'path.thing-id'
+          type: string
+        message:
+          description: Error message text
+          type: string
+        value:
+          description: The value at the given location
+      type: object
+    ErrorModel:
+      additionalProperties: false
+      properties:
+        detail:
+          description: A human-readable explanation specific to this occurrence of the problem.
+          examples:
+            - Property foo is required but is missing.
+          type: string
+        errors:
+          description: Optional list of individual error details
+          items:
+            $ref: "#/components/schemas/ErrorDetail"
+          type:
+            - array
+            - "null"
+        instance:
+          description: A URI reference that identifies the specific occurrence of the problem.
+          examples:
+            - https://example.com/error-log/abc123
+          format: uri
+          type: string
+        status:
+          description: HTTP status code
+          examples:
+            - 400
+          format: int64
+          type: integer
+        title:
+          description: A short, human-readable summary of the problem type. This value should not change between occurrences of the error.
+          examples:
+            - Bad Request
+          type: string
+        type:
+          default: about:blank
+          description: A URI reference to human-readable documentation for the error.
+          examples:
+            - https://example.com/errors/example
+          format: uri
+          type: string
+      type: object
+    Feature:
+      additionalProperties: true
+      properties:
+        geometry:
+          $ref: "#/components/schemas/Geometry"
+        id: {}
+        properties:
+          additionalProperties: {}
+          type:
+            - object
+            - "null"
+      required:
+        - geometry
+      type: object
+    FeatureCollection:
+      additionalProperties: true
+      properties:
+        features:
+          items:
+            $ref: "#/components/schemas/Feature"
+          maxItems: 10000
+          minItems: 1
+          type: array
+        type:
+          enum:
+            - FeatureCollection
+          type: string
+      required:
+        - type
+        - features
+      type: object
+    Fraction:
+      additionalProperties: false
+      properties:
+        fraction:
+          format: double
+          type: number
+        held:
+          format: double
+          type: number
+        station:
+          format: int32
+          type: integer
+      required:
+        - station
+        - fraction
+        - held
+      type: object
+    GatewayStatus:
+      additionalProperties: false
+      properties:
+        mergers:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        name:
+          type: string
+        newest_ms:
+          format: int64
+          type: integer
+        recalling:
+          type: boolean
+        subscribers:
+          format: int64
+          type: integer
+      required:
+        - name
+        - subscribers
+        - mergers
+        - newest_ms
+        - recalling
+      type: object
+    Geometry:
+      additionalProperties: true
+      properties:
+        coordinates:
+          description: As in GeoJSON. Vertices are rounded to 1e-7 degrees, and a point on an edge is inside.
+        type:
+          enum:
+            - Polygon
+            - MultiPolygon
+            - LineString
+          type: string
+      required:
+        - type
+        - coordinates
+      type: object
+    Grid:
+      additionalProperties: false
+      properties:
+        cols:
+          format: int64
+          type: integer
+        height_deg:
+          format: double
+          type: number
+        rows:
+          format: int64
+          type: integer
+        width_deg:
+          format: double
+          type: number
+      required:
+        - cols
+        - rows
+        - width_deg
+        - height_deg
+      type: object
+    Group:
+      additionalProperties: false
+      properties:
+        epoch:
+          format: int32
+          minimum: 0
+          type: integer
+        first_ms:
+          format: int64
+          type: integer
+        members:
+          items:
+            format: int64
+            type: integer
+          type:
+            - array
+            - "null"
+      required:
+        - epoch
+        - members
+        - first_ms
+      type: object
+    GroupStatus:
+      additionalProperties: false
+      properties:
+        epoch:
+          format: int32
+          minimum: 0
+          type: integer
+        group:
+          format: int32
+          type: integer
+        lag_ms:
+          format: int64
+          type: integer
+        leader:
+          type: string
+        members:
+          items:
+            format: int32
+            type: integer
+          type:
+            - array
+            - "null"
+        readings_per_s:
+          format: int64
+          type: integer
+        sealed_ms:
+          format: int64
+          type: integer
+        voting:
+          items:
+            format: int32
+            type: integer
+          type:
+            - array
+            - "null"
+      required:
+        - group
+        - epoch
+        - members
+        - voting
+        - sealed_ms
+        - lag_ms
+        - readings_per_s
+      type: object
+    LayoutStatus:
+      additionalProperties: false
+      properties:
+        caught_up:
+          type: boolean
+        layout:
+          format: int64
+          type: integer
+        territories:
+          items:
+            $ref: "#/components/schemas/TerritoryStatus"
+          type:
+            - array
+            - "null"
+      required:
+        - layout
+        - caught_up
+        - territories
+      type: object
+    Load:
+      additionalProperties: false
+      properties:
+        cores:
+          format: double
+          type: number
+        cores_limit:
+          format: double
+          type: number
+        followed_per_s:
+          format: int64
+          type: integer
+        heard_per_s:
+          format: int64
+          type: integer
+        owned_per_s:
+          format: int64
+          type: integer
+        refused_per_s:
+          format: int64
+          type: integer
+        station:
+          format: int32
+          type: integer
+        uplink_bytes_per_s:
+          format: double
+          type: number
+        uplink_limit_bytes_per_s:
+          format: double
+          type: number
+      required:
+        - station
+        - cores
+        - cores_limit
+        - uplink_bytes_per_s
+        - heard_per_s
+        - owned_per_s
+        - followed_per_s
+        - refused_per_s
+      type: object
+    NodeStatus:
+      additionalProperties: false
+      properties:
+        alive:
+          type: boolean
+        drained:
+          type: boolean
+        draining:
+          type: boolean
+        http:
+          type: string
+        load:
+          $ref: "#/components/schemas/Load"
+        machine:
+          type: string
+        name:
+          type: string
+        role:
+          type: string
+        silent_ms:
+          format: int64
+          type: integer
+        skew_ms:
+          format: int64
+          type: integer
+        zone:
+          type: string
+      required:
+        - name
+        - role
+        - http
+        - alive
+        - silent_ms
+        - skew_ms
+      type: object
+    Plan:
+      additionalProperties: false
+      properties:
+        cells:
+          items:
+            $ref: "#/components/schemas/CellPlan"
+          type:
+            - array
+            - "null"
+        mode:
+          type: string
+      required:
+        - mode
+        - cells
+      type: object
+    Query:
+      additionalProperties: false
+      properties:
+        area:
+          $ref: "#/components/schemas/Geometry"
+        epsilon:
+          description: The rank error allowed. 0 is exact.
+          format: double
+          maximum: 0.5
+          minimum: 0
+          type: number
+        min_count:
+          description: An answer over fewer readings is withheld.
+          format: int64
+          minimum: 0
+          type: integer
+        min_speed_mps:
+          description: Slower readings are left out.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type: number
+        patience_s:
+          description: How long after a window's end missing data is waited for. By default 5.
+          format: double
+          maximum: 3600
+          minimum: 0
+          type: number
+        quantiles:
+          description: "Each from 0 to 1: 0.85 is the 85th percentile."
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          minItems: 1
+          type: array
+        refresh_s:
+          description: Windows end at multiples of this.
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+        width_m:
+          description: The corridor's whole width, when the area is a LineString.
+          exclusiveMinimum: 0
+          format: double
+          type: number
+        window_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+      required:
+        - area
+        - quantiles
+        - window_s
+        - refresh_s
+        - epsilon
+      type: object
+    QueryList:
+      additionalProperties: false
+      properties:
+        queries:
+          items:
+            $ref: "#/components/schemas/Registered"
+          type:
+            - array
+            - "null"
+        stale:
+          description: No coordinator leads, so the newest changes may be missing.
+          type: boolean
+      required:
+        - queries
+      type: object
+    Question:
+      additionalProperties: false
+      properties:
+        area:
+          $ref: "#/components/schemas/Geometry"
+        end_ms:
+          description: The window's end. By default the end of the newest sealed second.
+          format: int64
+          minimum: 0
+          multipleOf: 1000
+          type: integer
+        epsilon:
+          format: double
+          maximum: 0.5
+          minimum: 0
+          type: number
+        min_count:
+          format: int64
+          minimum: 0
+          type: integer
+        min_speed_mps:
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type: number
+        patience_s:
+          description: How long the saved readings are waited for. By default 30.
+          format: double
+          maximum: 300
+          minimum: 0
+          type: number
+        quantiles:
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          minItems: 1
+          type: array
+        width_m:
+          exclusiveMinimum: 0
+          format: double
+          type: number
+        window_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+      required:
+        - area
+        - quantiles
+        - window_s
+        - epsilon
+      type: object
+    Registered:
+      additionalProperties: false
+      properties:
+        area:
+          $ref: "#/components/schemas/Geometry"
+        created_ms:
+          format: int64
+          type: integer
+        digest:
+          description: Of the area, as in each answer.
+          type: string
+        epsilon:
+          description: The rank error allowed. 0 is exact.
+          format: double
+          maximum: 0.5
+          minimum: 0
+          type: number
+        first_end_ms:
+          description: The end of the query's first window.
+          format: int64
+          type: integer
+        id:
+          type: string
+        min_count:
+          description: An answer over fewer readings is withheld.
+          format: int64
+          minimum: 0
+          type: integer
+        min_speed_mps:
+          description: Slower readings are left out.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type: number
+        patience_s:
+          description: How long after a window's end missing data is waited for. By default 5.
+          format: double
+          maximum: 3600
+          minimum: 0
+          type: number
+        quantiles:
+          description: "Each from 0 to 1: 0.85 is the 85th percentile."
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          minItems: 1
+          type: array
+        refresh_s:
+          description: Windows end at multiples of this.
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+        width_m:
+          description: The corridor's whole width, when the area is a LineString.
+          exclusiveMinimum: 0
+          format: double
+          type: number
+        window_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+      required:
+        - id
+        - first_end_ms
+        - created_ms
+        - digest
+        - area
+        - quantiles
+        - window_s
+        - refresh_s
+        - epsilon
+      type: object
+    Replace-groupRequest:
+      additionalProperties: false
+      properties:
+        epoch:
+          description: The epoch to give up, as the status shows it, so that a repeated request replaces only once.
+          format: int32
+          maximum: 4294967295
+          minimum: 0
+          type: integer
+      required:
+        - epoch
+      type: object
+    Rule:
+      additionalProperties: false
+      properties:
+        above_mps:
+          description: Fire when the percentile is surely above this.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type: number
+        below_mps:
+          description: Fire when the percentile is surely below this. Give this or above_mps.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type: number
+        hold_s:
+          description: How long the breach, or a lack of data, must last.
+          format: int64
+          maximum: 86400
+          minimum: 0
+          type: integer
+        labels:
+          additionalProperties:
+            type: string
+          description: Added to each alert, for routing.
+          maxProperties: 32
+          type: object
+        quantile:
+          description: One of the query's quantiles.
+          format: double
+          maximum: 1
+          minimum: 0
+          type: number
+        query:
+          maxLength: 200
+          minLength: 1
+          type: string
+        webhook:
+          description: URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it.
+          maxLength: 2000
+          type: string
+      required:
+        - query
+        - quantile
+      type: object
+    TerritoryStatus:
+      additionalProperties: false
+      properties:
+        mergers:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+        stations:
+          format: int64
+          type: integer
+      required:
+        - mergers
+        - stations
+      type: object
+    Value:
+      additionalProperties: false
+      properties:
+        high_mps:
+          format: double
+          type: number
+        low_mps:
+          format: double
+          type: number
+        quantile:
+          format: double
+          type: number
+        speed_mps:
+          format: double
+          type: number
+      required:
+        - quantile
+        - speed_mps
+        - low_mps
+        - high_mps
+      type: object
+    WatchRequest:
+      additionalProperties: false
+      properties:
+        after_ms:
+          description: Start with the windows that end after this time.
+          format: int64
+          type: integer
+        after_ms_of:
+          additionalProperties:
+            format: int64
+            type: integer
+          description: The end of the last window received of each query, so that none is repeated.
+          type: object
+        keep_alive_ms:
+          description: Write a comment after so much silence. By default 5000.
+          format: int64
+          maximum: 60000
+          minimum: 20
+          type: integer
+        last_event_id:
+          pattern: ^[0-9]{1,18}(-[0-9]{1,19})?$
+          type: string
+        queries:
+          description: None means all of them, later ones too.
+          items:
+            type: string
+          maxItems: 1000000
+          type:
+            - array
+            - "null"
+      type: object
+info:
+  description: Standing percentile queries over live vehicle speeds, with guaranteed bounds.
+  title: Gridline
+  version: "1"
+openapi: 3.1.0
+paths:
+  /v1/alerts:
+    get:
+      operationId: list-alerts
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/AlertList"
+          description: OK
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: List the rules and their states
+      x-right: read
+  /v1/alerts/{id}:
+    delete:
+      operationId: delete-rule
+      parameters:
+        - description: Any characters but control characters.
+          in: path
+          name: id
+          required: true
+          schema:
+            description: Any characters but control characters.
+            maxLength: 200
+            minLength: 1
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Remove a rule, and resolve its alerts
+      x-right: manage
+    get:
+      operationId: get-alert
+      parameters:
+        - description: Any characters but control characters.
+          in: path
+          name: id
+          required: true
+          schema:
+            description: Any characters but control characters.
+            maxLength: 200
+            minLength: 1
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Alert"
+          description: OK
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Show a rule and its state
+      x-right: read
+    put:
+      description: The same body again is harmless; another body under the same id is a conflict.
+      operationId: put-rule
+      parameters:
+        - description: Any characters but control characters.
+          in: path
+          name: id
+          required: true
+          schema:
+            description: Any characters but control characters.
+            maxLength: 200
+            minLength: 1
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Rule"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Alert"
+          description: OK
+        "201":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Alert"
+          description: The rule is new.
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Make an alert rule
+      x-right: manage
+  /v1/answers:
+    get:
+      description: Every window of each query comes once and in order. The stream ends when all the queries named have been deleted.
+      operationId: watch
+      parameters:
+        - description: Ids of queries. None means all of them.
+          explode: true
+          in: query
+          name: query
+          schema:
+            description: Ids of queries. None means all of them.
+            items:
+              type: string
+            type:
+              - array
+              - "null"
+        - description: Start with the windows that end after this time.
+          explode: false
+          in: query
+          name: after_ms
+          schema:
+            description: Start with the windows that end after this time.
+            format: int64
+            type: integer
+        - description: Write a comment after so much silence. By default 5000.
+          explode: false
+          in: query
+          name: keep_alive_ms
+          schema:
+            description: Write a comment after so much silence. By default 5000.
+            format: int64
+            maximum: 60000
+            minimum: 20
+            type: integer
+        - description: Resumes exactly for one query. For several it may repeat answers.
+          in: header
+          name: Last-Event-ID
+          schema:
+            description: Resumes exactly for one query. For several it may repeat answers.
+            pattern: ^[0-9]{1,18}(-[0-9]{1,19})?$
+            type: string
+      responses:
+        "200":
+          content:
+            text/event-stream:
+              schema:
+                type: string
+          description: Server-sent events. The data of each is one Answer in JSON.
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Stream answers
+      x-right: read
+    post:
+      operationId: watch-many
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/WatchRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            text/event-stream:
+              schema:
+                type: string
+          description: Server-sent events. The data of each is one Answer in JSON.
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Stream answers, from a place for each query
+      x-right: read
+  /v1/ask:
+    post:
+      operationId: ask
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Question"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Answer"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Ask once about a window within retention
+      x-right: manage
+  /v1/cells:
+    get:
+      operationId: cells
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Cells"
+          description: OK
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Show each cell's current median speed, for a map
+      x-right: read
+  /v1/city:
+    get:
+      operationId: city
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/City"
+          description: OK
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Show the city's box, stations, grid and settings
+      x-right: read
+  /v1/export:
+    get:
+      description: By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.
+      operationId: export
+      parameters:
+        - description: Ids of queries. None means all of them.
+          explode: true
+          in: query
+          name: query
+          schema:
+            description: Ids of queries. None means all of them.
+            items:
+              type: string
+            type:
+              - array
+              - "null"
+        - description: Start with the windows that end after this time.
+          explode: false
+          in: query
+          name: after_ms
+          schema:
+            description: Start with the windows that end after this time.
+            format: int64
+            type: integer
+        - explode: false
+          in: query
+          name: format
+          schema:
+            default: csv
+            enum:
+              - csv
+              - parquet
+            type: string
+      responses:
+        "200":
+          content:
+            application/vnd.apache.parquet:
+              schema:
+                type: string
+            text/csv:
+              schema:
+                type: string
+          description: The table.
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Download the answers that are kept, as a table
+      x-right: read
+  /v1/groups/{group}/replace:
+    post:
+      description: A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group reports.
+      operationId: replace-group
+      parameters:
+        - description: The id of the group's station.
+          in: path
+          name: group
+          required: true
+          schema:
+            description: The id of the group's station.
+            format: int32
+            maximum: 2147483647
+            minimum: 0
+            type: integer
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Replace-groupRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Group"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Give up a station's log as lost for good
+      x-right: administer
+  /v1/metrics:
+    get:
+      operationId: answer-metrics
+      parameters:
+        - description: Ids of queries. None means all of them.
+          explode: true
+          in: query
+          name: query
+          schema:
+            description: Ids of queries. None means all of them.
+            items:
+              type: string
+            type:
+              - array
+              - "null"
+      responses:
+        "200":
+          content:
+            text/plain:
+              schema:
+                type: string
+          description: The metrics.
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Show the newest answers and the alerts' states as Prometheus metrics
+      x-right: read
+  /v1/nodes/{name}:
+    delete:
+      operationId: forget
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Remove a node that is drained and stopped
+      x-right: administer
+  /v1/nodes/{name}/drain:
+    delete:
+      operationId: undrain
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Give a node work again
+      x-right: administer
+    put:
+      operationId: drain
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Move a node's work to others
+      x-right: administer
+  /v1/plan:
+    get:
+      operationId: plan
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Plan"
+          description: OK
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Show the cells that are split or thinned, and why
+      x-right: read
+  /v1/queries:
+    get:
+      operationId: list-queries
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/QueryList"
+          description: OK
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: List the queries
+      x-right: read
+    post:
+      description: Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.
+      operationId: put-collection
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Collection"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/QueryList"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Register a query for each feature of a FeatureCollection
+      x-right: manage
+  /v1/queries/{id}:
+    delete:
+      operationId: delete-query
+      parameters:
+        - description: Any characters but control characters.
+          in: path
+          name: id
+          required: true
+          schema:
+            description: Any characters but control characters.
+            maxLength: 200
+            minLength: 1
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: End a query
+      x-right: manage
+    get:
+      operationId: get-query
+      parameters:
+        - description: Any characters but control characters.
+          in: path
+          name: id
+          required: true
+          schema:
+            description: Any characters but control characters.
+            maxLength: 200
+            minLength: 1
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Registered"
+          description: OK
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Show a query
+      x-right: read
+    put:
+      description: The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.
+      operationId: put-query
+      parameters:
+        - description: Any characters but control characters.
+          in: path
+          name: id
+          required: true
+          schema:
+            description: Any characters but control characters.
+            maxLength: 200
+            minLength: 1
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Query"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Registered"
+          description: OK
+        "201":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Registered"
+          description: The query is new.
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Register a standing query
+      x-right: manage
+  /v1/queries/{id}/latest:
+    get:
+      operationId: latest
+      parameters:
+        - description: Any characters but control characters.
+          in: path
+          name: id
+          required: true
+          schema:
+            description: Any characters but control characters.
+            maxLength: 200
+            minLength: 1
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Answer"
+          description: OK
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Show a query's newest answer
+      x-right: read
+  /v1/status:
+    get:
+      description: While no coordinator leads, leader is empty and the rest is only what this gateway remembers.
+      operationId: status
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/ClusterReport"
+          description: OK
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: Show the state of the cluster
+      x-right: read

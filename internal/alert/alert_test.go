@@ -1,0 +1,121 @@
+package alert
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"github.com/gridline/gridline/client"
+)
+
+// window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, Incomplete, or a Gap of one window.
+func window(kind rune, end int) *client.Answer {
+	a := &client.Answer{Status: client.OK, EndMS: int64(end) * 5000}
+	switch kind {
+	case 'B':
+		a.Values = []client.Value{{Quantile: 0.5, LowMPS: 3, SpeedMPS: 4, HighMPS: 4.99}}
+	case 'U':
+		a.Values = []client.Value{{Quantile: 0.5, LowMPS: 3, SpeedMPS: 4, HighMPS: 5}}
+	case 'C':
+		a.Values = []client.Value{{Quantile: 0.5, LowMPS: 5, SpeedMPS: 6, HighMPS: 7}}
+	case 'E':
+		a.Status = client.Empty
+	case 'I':
+		a.Status = client.Incomplete
+	case 'G':
+		a.Status, a.FirstEndMS = client.Gap, a.EndMS
+	}
+	return a
+}
+
+func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
+	rule := Rule{ID: "jam", Rule: client.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), HoldS: 10}}
+	for _, c := range []struct{ name, windows, state, notices string }{
+		{"a breach must last", "BB", client.Pending, ""},
+		{"then it fires once", "CBBBB", client.Firing, "4 Speed firing"},
+		{"a value under the threshold is not enough", "UUUUU", client.Normal, ""},
+		{"doubt starts the hold again", "BBUBB", client.Pending, ""},
+		{"so does missing data", "BBIBB", client.Pending, ""},
+		{"doubt resolves nothing", "BBBUUB", client.Firing, "3 Speed firing"},
+		{"a clear band resolves", "BBBC", client.Normal, "3 Speed firing, 4 Speed resolved"},
+		{"an empty road is no jam", "BBBE", client.NoTraffic, "3 Speed firing, 4 Speed resolved"},
+		{"missing data is its own alert", "CIGIC", client.Normal, "4 NoData firing, 5 NoData resolved"},
+		{"and does not end a jam", "BBBGGG", client.NoData, "3 Speed firing, 6 NoData firing"},
+	} {
+		state := rule.Start()
+		var notices []string
+		for i, kind := range c.windows {
+			next := rule.Step(state, window(kind, i+1))
+			for _, n := range rule.Changes(state, next) {
+				notices = append(notices, fmt.Sprint(i+1, " ", strings.TrimPrefix(n.Labels["alertname"], "Gridline"), " ", n.Status))
+			}
+			state = next
+		}
+		if name, _ := state.Name(); name != c.state || strings.Join(notices, ", ") != c.notices {
+			t.Errorf("%s: %s gave %s and %q", c.name, c.windows, name, notices)
+		}
+	}
+}
+
+func TestEachEpisodeHasOneIDOfItsOwn(t *testing.T) {
+	rule := Rule{ID: "jam", Rule: client.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
+	first := rule.Step(rule.Start(), window('B', 1))
+	still := rule.Step(first, window('B', 2))
+	second := rule.Step(rule.Step(still, window('C', 3)), window('B', 4))
+	if id := rule.Firing(first)[0].ID; id != rule.Firing(still)[0].ID || id == rule.Firing(second)[0].ID {
+		t.Error(rule.Firing(first), rule.Firing(still), rule.Firing(second))
+	}
+}
+
+func TestWindowsThatWereNotSeenDoNotCountTowardsAHold(t *testing.T) {
+	rule := Rule{Rule: client.Rule{Quantile: 0.5, BelowMPS: new(5.0), HoldS: 60}}
+	if s := rule.Step(rule.Step(rule.Start(), window('B', 1)).Skip(99*5000), window('B', 100)); s.Speed.Firing {
+		t.Errorf("got %+v", s)
+	}
+}
+
+func TestWebhooksLieUnderAnAllowedPrefix(t *testing.T) {
+	allowed, err := Allow([]string{"http://ops:9093/api/v2", "https://hooks.example.com"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	for url, want := range map[string]bool{
+		"http://ops:9093/api/v2/alerts": true, "http://OPS:9093/api/v2": true, "https://hooks.example.com/x?key=1": true,
+		"http://ops:9093/api/v22": false, "http://ops:9094/api/v2": false, "https://ops:9093/api/v2": false,
+		"http://ops:9093/api/v2/../../-/quit": false, "http://ops:9093/api/v2/%2e%2e/x": false, "http://ops:9093/api/v2/..;/x": false,
+		"https://hooks.example.com.evil.test": false, "https://hooks.example.com@evil.test": false, "file:///etc/passwd": false,
+	} {
+		if err := allowed.Check(url); (err == nil) != want {
+			t.Errorf("%s: %v", url, err)
+		}
+	}
+	if Allowed(nil).Check("http://ops:9093/") == nil {
+		t.Error("a webhook is allowed by default")
+	}
+}
+
+func TestACourierTriesAgainInOrderAndFollowsNoRedirect(t *testing.T) {
+	var tries atomic.Int32
+	taken := make(chan string, 10)
+	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		var list []Notice
+		json.NewDecoder(r.Body).Decode(&list)
+		if tries.Add(1) == 1 {
+			http.Redirect(w, r, "/elsewhere", http.StatusTemporaryRedirect)
+			return
+		}
+		taken <- r.URL.Path + " " + list[0].Status
+	}))
+	defer hook.Close()
+	allowed, _ := Allow([]string{hook.URL})
+	c := NewCourier(hook.URL+"/alerts", allowed)
+	c.Send([]Notice{{ID: "1", Status: "firing"}, {ID: "1", Status: "firing"}, {ID: "1", Status: "resolved"}})
+	go c.Run(t.Context())
+	if first, second := <-taken, <-taken; first != "/alerts firing" || second != "/alerts resolved" {
+		t.Errorf("got %q and %q", first, second)
+	}
+}

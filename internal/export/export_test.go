@@ -1,0 +1,53 @@
+package export
+
+import (
+	"bytes"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/gridline/gridline/client"
+)
+
+func written(t *testing.T, format string) []byte {
+	var file bytes.Buffer
+	table := Formats[format].New(&file)
+	for _, a := range []client.Answer{
+		{Query: "a,b", Status: client.OK, EndMS: 1000, Count: 9, Values: []client.Value{{}, {Quantile: 1, SpeedMPS: 2, LowMPS: 1.5, HighMPS: 3}}},
+		{Query: "q", Status: client.Empty, EndMS: 2000},
+		{Query: "q", Status: client.Incomplete, EndMS: 3000, Missing: []int{4, 5}},
+		{Query: "q", Status: client.Gap, EndMS: 9000, FirstEndMS: 4000, Reason: "why"},
+	} {
+		if err := table.Write(&a); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if err := table.Close(); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func TestCSVTellsZeroFromUnknown(t *testing.T) {
+	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,
+q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,
+q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why
+`
+	if got := string(written(t, "csv")); got != want {
+		t.Error(got)
+	}
+}
+
+func TestParquetTellsZeroFromUnknown(t *testing.T) {
+	file := written(t, "parquet")
+	rows, err := parquet.Read[row](bytes.NewReader(file), int64(len(file)))
+	if err != nil || len(rows) != 5 {
+		t.Fatal(rows, err)
+	}
+	if *rows[0].Speed != 0 || *rows[1].Low != 1.5 || *rows[2].Count != 0 || rows[2].Speed != nil || rows[3].Count != nil || rows[4].GapFrom.Unix() != 4 {
+		t.Errorf("%+v", rows)
+	}
+}

@@ -1,0 +1,129 @@
+package gateway
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+// One merger is always right but is often briefly cut off. The other is as bad as a merger may be.
+// The gateway restarts now and then, and its subscriber resumes.
+func TestOneSoundMergerIsEnoughForEveryWindowOnceAndInOrder(t *testing.T) {
+	for seed := range uint64(60) {
+		random := rand.New(rand.NewPCG(seed, 0))
+		r := newRig(t, 500)
+		queries := []view.Query{r.add("1", 1, 1), r.add("3", 3, 3), r.add("60", 60, 60)}
+		last := map[string]reading.Second{"1": epoch, "3": epoch, "60": epoch}
+		s := r.subscribe(Subscription{})
+		for end := 1; end <= 700; end++ {
+			r.until(float64(end) + 0.6)
+			calm := end > 690 || end%4 == 0
+			r.a.cut, r.b.cut = !calm && random.IntN(2) == 0, !calm && random.IntN(2) == 0
+			if calm {
+				r.deliver(r.a, new(r.batch(r.a, nil)))
+			}
+			if random.IntN(30) == 0 {
+				r.b = &merger{name: "b", run: random.Uint64()}
+			}
+			for _, q := range queries {
+				if end%q.Refresh != 0 {
+					continue
+				}
+				if random.IntN(3) > 0 {
+					r.say(r.b, partial(q, end, 0.5, 1))
+				}
+				r.say(r.a, whole(q, end))
+			}
+			if calm && end < 690 && random.IntN(10) == 0 {
+				mark := s.Mark(r.clock())
+				r.restart()
+				s = r.subscribe(Subscription{Mark: mark, AfterOf: last})
+				r.until(float64(end) + 1.5)
+			}
+			if end < 690 && random.IntN(5) > 0 {
+				continue
+			}
+			for _, e := range drain(s) {
+				if want := last[e.Query.ID] + reading.Second(e.Query.Refresh); e.Status() != "ok" || e.Answer.End != want || e.Answer.Count != uint64(1000+want-epoch) {
+					t.Fatalf("seed %d at %v: got %s, want the window %d", seed, r.now, e.AppendJSON(nil), want)
+				}
+				last[e.Query.ID] = e.Answer.End
+			}
+		}
+		if last["1"] != epoch+700 || last["60"] != epoch+660 {
+			t.Fatalf("seed %d ended at %v", seed, last)
+		}
+		if s.Close(); r.g.cursors != 0 {
+			t.Fatalf("seed %d left %d cursors", seed, r.g.cursors)
+		}
+	}
+}
+
+func FuzzAnyBatchLeavesTheStreamInOrder(f *testing.F) {
+	q := view.Query{Key: 1}
+	f.Add(new(whole(q, 2)).Append(new(partial(q, 1000, 0.5, 4)).Append(nil)), uint64(3), uint64(1))
+	f.Fuzz(func(t *testing.T, batch []byte, number, oldest uint64) {
+		r := newRig(t, 500)
+		r.add("q", 1, 1)
+		r.a.slow = true
+		s := r.subscribe(Subscription{})
+		r.g.Receive(r.clock(), "a", &wire.Answers{Run: 1, Number: number, Oldest: oldest, Answers: batch})
+		r.until(20)
+		last := epoch
+		for _, e := range drain(s) {
+			if firstOf(&e) != last+1 {
+				t.Fatalf("%s follows %d", e.AppendJSON(nil), last)
+			}
+			last = e.Answer.End
+		}
+	})
+}
+
+func FuzzAMarkSurvivesItsText(f *testing.F) {
+	f.Add("1800000000000-77")
+	f.Fuzz(func(t *testing.T, text string) {
+		if m, err := ParseMark(text); err == nil {
+			if again, err := ParseMark(string(m.Append(nil))); err != nil || again != m {
+				t.Fatalf("%q is %v, and then %v, %v", text, m, again, err)
+			}
+		}
+	})
+}
+
+// BenchmarkSecond is a gateway's work for one second of answers: both mergers' batches in, and one subscriber's JSON out.
+func BenchmarkSecond(b *testing.B) {
+	for _, n := range []int{5000, 100_000} {
+		b.Run(fmt.Sprint(n), func(b *testing.B) {
+			r := newRig(b, 500)
+			queries := make([]view.Query, n)
+			for i := range queries {
+				queries[i] = r.draft(fmt.Sprint("query-", i), 1, 1)
+			}
+			r.put(queries...)
+			rand.Shuffle(n, func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
+			s, events := r.subscribe(Subscription{}), make([]Event, 256)
+			var batch, text []byte
+			for end := 1; b.Loop(); end++ {
+				b.StopTimer()
+				batch = batch[:0]
+				for _, q := range queries {
+					batch = new(whole(q, end)).Append(batch)
+				}
+				b.StartTimer()
+				r.g.take(r.clock(), 1, batch)
+				r.g.take(r.clock(), 2, batch)
+				for read := s.Read(events); read > 0; read = s.Read(events) {
+					text = text[:0]
+					for i := range read {
+						text = events[i].AppendJSON(text)
+					}
+				}
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*n), "ns/answer")
+		})
+	}
+}
