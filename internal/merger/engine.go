@@ -203,14 +203,22 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 		e.chasePanes(now)
 	}
 	if e.clock.millis(now) >= e.deadline {
-		e.answer(now, e.queries, nil)
-		e.deadline = math.MaxInt64
-		for _, q := range e.queries {
-			e.deadline = min(e.deadline, e.deadlineOf(q))
-		}
+		e.losePatience(now)
 	}
 	e.sendPanes()
 	return min(wake, now.Mono+time.Duration(min(e.deadline-e.clock.millis(now), 1000))*time.Millisecond)
+}
+
+// losePatience answers the windows that have waited long enough. It looks at every query, and
+// so it is not done more often than need be, however many different patiences there are.
+func (e *engine) losePatience(now node.Now) {
+	const leastGap = 20 // milliseconds
+	e.answer(now, e.queries, nil)
+	e.deadline = math.MaxInt64
+	for _, q := range e.queries {
+		e.deadline = min(e.deadline, e.deadlineOf(q))
+	}
+	e.deadline = max(e.deadline, e.clock.millis(now)+leastGap)
 }
 
 // deadlineOf returns when, by the clock, a query's next window must be answered even if it is not whole.

@@ -1,0 +1,66 @@
+package outbox
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+type gateway struct {
+	node.Env
+	got []wire.Message
+}
+
+func (g *gateway) Send(_ string, m wire.Message) bool {
+	g.got = append(g.got, m)
+	return true
+}
+
+func at(seconds int) node.Now { return node.Now{Mono: time.Duration(seconds) * time.Second} }
+
+func TestBatchesGoToAGatewayOnlyWhileItsLeaseLasts(t *testing.T) {
+	g := &gateway{}
+	o := New(g, 9)
+	o.Tail(at(0), "g")
+	for s := 1; s <= 20; s++ {
+		o.Add(at(s), []byte{byte(s)})
+		o.Flush(at(s))
+	}
+	if len(g.got) != 1+wire.TailLeaseSeconds {
+		t.Fatalf("%d messages", len(g.got))
+	}
+	for i, m := range g.got {
+		if b := m.(*wire.Answers); b.Run != 9 || b.Number != uint64(i) || len(b.Answers) != min(i, 1) {
+			t.Errorf("message %d is %+v", i, b)
+		}
+	}
+}
+
+func TestTheLastFiveMinutesCanBeRecalledNewestFirst(t *testing.T) {
+	g := &gateway{}
+	o := New(g, 9)
+	for s := 1; s <= 1000; s++ {
+		o.Add(at(s), make([]byte, 10_000))
+		o.Flush(at(s))
+	}
+	to := uint64(2000)
+	for next := uint64(1000); ; {
+		o.Recall("g", &wire.Recall{Run: 9, To: to})
+		batches := g.got[len(g.got)-1].(*wire.Recalled).Batches
+		if len(batches) == 0 {
+			break
+		}
+		if len(batches) > 110 || batches[len(batches)-1].Number != next {
+			t.Fatalf("got %d batches, want about a megabyte that ends with %d", len(batches), next)
+		}
+		to, next = batches[0].Number-1, batches[0].Number-1
+	}
+	if to > 700 || to < 600 {
+		t.Errorf("the batches after %d of 1000 were kept", to)
+	}
+	if o.Recall("g", &wire.Recall{Run: 8, To: 1000}); len(g.got[len(g.got)-1].(*wire.Recalled).Batches) > 0 {
+		t.Error("another run's numbers were honoured")
+	}
+}
