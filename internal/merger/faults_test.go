@@ -32,7 +32,7 @@ func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	if storm(t, 2) != storm(t, 2) {
+	if first, second := storm(t, 2), storm(t, 2); first != second {
 		t.Error("two runs of one seed sent different messages")
 	}
 }
