@@ -40,7 +40,13 @@ func (c *Cover) Border() []grid.Cell { return c.border }
 func (c *Cover) Bounds() grid.Box { return c.bounds }
 
 // Touches reports whether a cell is in one of the spans.
-func (c *Cover) Touches(cell grid.Cell) bool { return holds(c.spans, cell) }
+func (c *Cover) Touches(cell grid.Cell) bool {
+	_, found := spanOf(c.spans, cell)
+	return found
+}
+
+// InnerSpan returns the span of Inner that holds a cell, if there is one.
+func (c *Cover) InnerSpan(cell grid.Cell) (grid.Span, bool) { return spanOf(c.inner, cell) }
 
 // Clip returns the clip of the cell at an index of Border.
 func (c *Cover) Clip(i int) Clip { return Clip{c.terms[c.starts[i]:c.starts[i+1]], c, int32(i)} }
@@ -53,9 +59,12 @@ func (c *Cover) ClipOf(cell grid.Cell) (Clip, bool) {
 	return Clip{}, false
 }
 
-func holds(spans []grid.Span, cell grid.Cell) bool {
+func spanOf(spans []grid.Span, cell grid.Cell) (grid.Span, bool) {
 	i := sort.Search(len(spans), func(i int) bool { return spans[i].Last >= cell })
-	return i < len(spans) && spans[i].First <= cell
+	if i == len(spans) || spans[i].First > cell {
+		return grid.Span{}, false
+	}
+	return spans[i], true
 }
 
 // Weight is how much of the area lies in a cell, in whole cells: above 0 exactly when Touches.

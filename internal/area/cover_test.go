@@ -134,7 +134,7 @@ func checkScene(t *testing.T, seed uint64) {
 		var all, want []reading.Speed
 		var xs, ys []uint16
 		clip, cut := cover.ClipOf(cell)
-		inner := holds(cover.Inner(), cell)
+		_, inner := cover.InnerSpan(cell)
 		if cover.Touches(cell) != (cut || inner) || cut && inner || cover.Touches(cell) != (cover.Weight(cell) > 0) {
 			t.Fatalf("seed %d: cell %d is cut %v, inner %v, of weight %v", seed, cell, cut, inner, cover.Weight(cell))
 		}
@@ -160,7 +160,7 @@ func checkSelect(t *testing.T, seed uint64, clip Clip, all []reading.Speed, xs, 
 	if err != nil || len(rest) > 0 {
 		t.Fatalf("seed %d: reading a clip back: %v", seed, err)
 	}
-	for i, run := range []func(*Selection){(*Selection).run, (*Selection).runPortable} {
+	for i, run := range ways {
 		var s Selection
 		s.Add(clip, all, xs, ys)
 		s.Add(sent, all, xs, ys)

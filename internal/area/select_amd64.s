@@ -26,6 +26,19 @@
 	CMOVQGE    BX, R11                       \
 	CMOVQGE    AX, R10
 
+// CLOSE ends a part if the term at SI does: it inverts the parity DX for a closing of 2, adds it to BX, and clears it.
+#define CLOSE \
+	MOVWLZX term_closing(SI), AX \
+	MOVL    AX, R14              \
+	SHRL    $1, R14              \
+	NEGL    R14                  \
+	XORL    R14, DX              \
+	NEGL    AX                   \
+	SARL    $31, AX              \
+	ANDL    DX, AX               \
+	ORL     AX, BX               \
+	XORL    AX, DX
+
 // func selectAVX512(s *Selection) (inside, doubtful uint32)
 TEXT ·selectAVX512(SB), NOSPLIT, $8-16
 	MOVQ         s+0(FP), R12
@@ -108,18 +121,7 @@ flip:
 	KMOVD K2, AX
 	XORL  AX, DX
 
-	// At the end of a part, closing is 1 or 2: invert for 2, add to inside, and start again.
-	MOVWLZX term_closing(SI), AX
-	MOVL    AX, R14
-	SHRL    $1, R14
-	NEGL    R14
-	XORL    R14, DX
-	NEGL    AX
-	SARL    $31, AX
-	ANDL    DX, AX
-	ORL     AX, BX
-	XORL    AX, DX
-
+	CLOSE
 	ADDQ $term__size, SI
 	CMPQ SI, R8
 	JCS  term
@@ -158,4 +160,83 @@ done:
 	MOVQ R13, PROGRESS(progress_taken)
 	MOVL BX, inside+8(FP)
 	MOVL DX, doubtful+12(FP)
+	RET
+
+// BITS sets AX to a bit for each word of two vectors of masks, and spoils the first.
+#define BITS(first, second) \
+	VPACKSSWB second, first, first \
+	VPERMQ    $0xd8, first, first  \
+	VPMOVMSKB first, AX
+
+// HALF tests 16 points against the term in Y9 to Y13. It sets flips, and lowers least to d.
+#define HALF(x, y, height, least, flips) \
+	VPMULHW  x, Y9, flips       \
+	VPMULHW  y, Y10, Y15        \
+	VPADDW   Y15, flips, flips  \
+	VPSUBSW  Y11, flips, flips  \
+	VPMINUW  flips, least, least \
+	VPCMPGTW Y8, flips, flips   \
+	VPMAXUW  height, Y12, Y15   \
+	VPMINUW  Y13, Y15, Y15      \
+	VPCMPEQW height, Y15, Y15   \
+	VPAND    Y15, flips, flips
+
+// func testAVX2(c *Clip, x, y *[batch]uint16) (inside, doubtful uint32)
+TEXT ·testAVX2(SB), NOSPLIT, $0-32
+	MOVQ         c+0(FP), DI
+	MOVQ         x+8(FP), R9
+	MOVQ         y+16(FP), R10
+	MOVQ         Clip_terms(DI), SI
+	MOVQ         (Clip_terms+LENGTH)(DI), R8
+	MOVQ         Clip_cover(DI), DI
+	VMOVDQU      (R9), Y0
+	VMOVDQU      32(R9), Y1
+	VMOVDQU      (R10), Y4
+	VMOVDQU      32(R10), Y5
+	VMOVQ        (Cover_stretch+stretch_x)(DI), X9
+	VMOVQ        (Cover_stretch+stretch_y)(DI), X10
+	VPSLLW       X9, Y0, Y0
+	VPSLLW       X9, Y1, Y1
+	VPSLLW       X10, Y4, Y2
+	VPSLLW       X10, Y5, Y3
+	VPCMPEQW     Y6, Y6, Y6 // with Y7, the least d that is not negative
+	VPCMPEQW     Y7, Y7, Y7
+	VPSLLW       $15, Y6, Y9
+	VPXOR        Y9, Y0, Y0
+	VPXOR        Y9, Y1, Y1
+	VPXOR        Y9, Y2, Y2
+	VPXOR        Y9, Y3, Y3
+	MOVL         $(const_doubtWidth-1), AX
+	VMOVD        AX, X8
+	VPBROADCASTW X8, Y8
+	XORL         BX, BX
+	XORL         DX, DX
+
+term:
+	VPBROADCASTW term_a(SI), Y9
+	VPBROADCASTW term_b(SI), Y10
+	VPBROADCASTW term_offset(SI), Y11
+	VPBROADCASTW term_foot(SI), Y12
+	VPBROADCASTW term_head(SI), Y13
+	HALF(Y0, Y2, Y4, Y6, Y14)
+	HALF(Y1, Y3, Y5, Y7, Y9)
+	BITS(Y14, Y9)
+	MOVWLZX      term_head(SI), CX // a head below the foot leaves no height
+	CMPW         CX, term_foot(SI)
+	SBBL         CX, CX
+	ANDNL        AX, CX, AX
+	XORL         AX, DX
+	CLOSE
+	ADDQ         $term__size, SI
+	DECQ         R8
+	JNZ          term
+
+	MOVL     BX, inside+24(FP)
+	VPMINUW  Y8, Y6, Y0
+	VPMINUW  Y8, Y7, Y1
+	VPCMPEQW Y0, Y6, Y6
+	VPCMPEQW Y1, Y7, Y7
+	BITS(Y6, Y7)
+	MOVL     AX, doubtful+28(FP)
+	VZEROUPPER
 	RET

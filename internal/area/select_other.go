@@ -2,4 +2,5 @@
 
 package area
 
-func (s *Selection) run() { s.runPortable() }
+// ways are the implementations that this processor can run, the fastest last.
+var ways = []func(*Selection){(*Selection).runPortable}

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"unsafe"
 
+	"github.com/gridline/gridline/internal/prefetch"
 	"github.com/gridline/gridline/internal/reading"
 )
 
@@ -51,7 +52,7 @@ func (s *Selection) Select(take func([]reading.Speed)) (stopped int) {
 		return 0
 	}
 	s.prepare()
-	s.run()
+	ways[len(ways)-1](s)
 	start := 0
 	for i := range s.jobs {
 		take(s.room[start:s.jobs[i].end])
@@ -68,11 +69,21 @@ func (s *Selection) prepare() {
 	s.progress = progress{}
 }
 
-func (s *Selection) runPortable() {
+func (s *Selection) runPortable() { s.runWith((*Clip).test) }
+
+// runWith goes through the jobs with a function that does what Clip.test does.
+func (s *Selection) runWith(test func(c *Clip, x, y []uint16) (inside, doubtful uint32)) {
 	for s.job < len(s.jobs) {
 		j := &s.jobs[s.job]
+		if s.point == 0 {
+			next := &s.jobs[min(s.job+2, len(s.jobs)-1)]
+			x, y := next.batchAt(0)
+			prefetch.Start(x)
+			prefetch.Start(y)
+			prefetch.Start(next.speeds)
+		}
 		x, y := j.batchAt(s.point)
-		s.settle(j.clip.test(x, y))
+		s.settle(test(&j.clip, x, y))
 	}
 }
 
@@ -83,7 +94,7 @@ func (j *job) batchAt(first int) (x, y []uint16) {
 }
 
 // test returns a bit for each point that is roughly inside, and one for each that is too near a line to tell.
-func (c Clip) test(xs, ys []uint16) (inside, doubtful uint32) {
+func (c *Clip) test(xs, ys []uint16) (inside, doubtful uint32) {
 	var odd uint32
 	for _, t := range c.terms {
 		flips, near := t.test(c.cover.stretch, xs, ys)
@@ -124,8 +135,9 @@ func (s *Selection) settle(inside, doubtful uint32) {
 	s.taken += bits.OnesCount32(inside)
 	speeds, room, moving := j.speeds[s.point:], s.room, s.moving
 	for ; inside != 0; inside &= inside - 1 {
-		room[moving] = speeds[bits.TrailingZeros32(inside)]
-		moving += int(min(room[moving], 1))
+		speed := speeds[bits.TrailingZeros32(inside)]
+		room[moving] = speed
+		moving += int(-uint32(speed) >> 31)
 	}
 	s.moving, j.end = moving, moving
 	if s.point += batch; s.point >= len(j.speeds) {

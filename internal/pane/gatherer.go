@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/area"
 	"github.com/gridline/gridline/internal/frame"
+	"github.com/gridline/gridline/internal/prefetch"
 	"github.com/gridline/gridline/internal/reading"
 	"github.com/gridline/gridline/internal/sketch"
 )
@@ -12,7 +13,13 @@ import (
 // A Gatherer collects the readings of one pane after another.
 type Gatherer struct {
 	builder *sketch.Builder
+	whole   []whole
 	clipped area.Selection
+}
+
+type whole struct {
+	speeds   []reading.Speed
+	minSpeed reading.Speed
 }
 
 var gatherers = sync.Pool{New: func() any { return &Gatherer{builder: sketch.NewBuilder()} }}
@@ -25,11 +32,7 @@ func (g *Gatherer) Release() { gatherers.Put(g) }
 
 // Add takes those of some ascending speeds that are at least minSpeed.
 func (g *Gatherer) Add(speeds []reading.Speed, minSpeed reading.Speed) {
-	slow := below(speeds, max(minSpeed, 1))
-	if minSpeed == 0 {
-		g.builder.AddStopped(slow)
-	}
-	g.builder.AddSpeeds(speeds[slow:])
+	g.whole = append(g.whole, whole{speeds, minSpeed})
 }
 
 // AddClipped takes a share's readings that are within a clip and at least minSpeed.
@@ -43,6 +46,16 @@ func (g *Gatherer) AddClipped(s *frame.Share, clip area.Clip, minSpeed reading.S
 
 // Pane returns the pane of what was added, and empties the gatherer. What was added must not change before.
 func (g *Gatherer) Pane(epsilon float64) sketch.Pane {
+	const ahead = 4
+	for i, w := range g.whole {
+		prefetch.Start(g.whole[min(i+ahead, len(g.whole)-1)].speeds)
+		slow := below(w.speeds, max(w.minSpeed, 1))
+		if w.minSpeed == 0 {
+			g.builder.AddStopped(slow)
+		}
+		g.builder.AddSpeeds(w.speeds[slow:])
+	}
+	g.whole = g.whole[:0]
 	g.builder.AddStopped(g.clipped.Select(g.builder.AddSpeeds))
 	return g.builder.Pane(epsilon)
 }

@@ -82,16 +82,20 @@ func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
 func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane {
 	g := TakeGatherer()
 	defer g.Release()
+	var (
+		inner   grid.Span // of the last share: the next is usually in it too
+		isInner bool
+	)
 	for _, list := range shares {
 		for i := range list {
 			share := &list[i]
-			if len(share.Speeds) == 0 || !q.Cover.Touches(share.Cell) {
-				continue
+			if !isInner || share.Cell < inner.First || share.Cell > inner.Last {
+				inner, isInner = q.Cover.InnerSpan(share.Cell)
 			}
-			if clip, cut := q.Cover.ClipOf(share.Cell); cut {
-				g.AddClipped(share, clip, q.MinSpeed)
-			} else {
+			if isInner {
 				g.Add(share.Speeds, q.MinSpeed)
+			} else if clip, cut := q.Cover.ClipOf(share.Cell); cut {
+				g.AddClipped(share, clip, q.MinSpeed)
 			}
 		}
 	}
