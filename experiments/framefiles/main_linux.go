@@ -3,6 +3,7 @@
 package main
 
 import (
+	"bufio"
 	"crypto/rand"
 	"flag"
 	"fmt"
@@ -48,11 +49,15 @@ var ways = map[string]way{
 	},
 	"gather": func(dir string) (func([]byte), func()) {
 		f := must(os.CreateTemp(dir, ""))
-		var gathered []byte
-		return func(frame []byte) { gathered = append(gathered, frame...) }, func() {
-			must(f.Write(gathered))
+		var gathered [][]byte
+		return func(frame []byte) { gathered = append(gathered, frame) }, func() {
+			w := bufio.NewWriterSize(f, 256<<10)
+			for _, frame := range gathered {
+				must(w.Write(frame))
+			}
+			w.Flush()
 			f.Sync()
-			gathered = gathered[:0]
+			gathered = nil
 		}
 	},
 }
@@ -74,7 +79,7 @@ func main() {
 			for second := 1; second <= *seconds; second++ {
 				time.Sleep(time.Until(start.Add(time.Duration(second) * time.Second)))
 				for range groups {
-					add(frame)
+					add(slices.Clone(frame))
 				}
 				if (second+station)%cutEvery == 0 {
 					secure()
@@ -86,8 +91,8 @@ func main() {
 	running.Wait()
 	var usage syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	fmt.Printf("%-15s %.3f cores; a log's sync: p50 %v, p99 %v, max %v\n", *name,
-		float64(usage.Utime.Nano()+usage.Stime.Nano())/float64(time.Since(start)),
+	fmt.Printf("%-15s %.3f cores, %d MB; a log's sync: p50 %v, p99 %v, max %v\n", *name,
+		float64(usage.Utime.Nano()+usage.Stime.Nano())/float64(time.Since(start)), usage.Maxrss>>10,
 		syncs[len(syncs)/2], syncs[len(syncs)*99/100], syncs[len(syncs)-1])
 }
 
