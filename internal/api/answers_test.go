@@ -10,6 +10,7 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/answer"
@@ -145,7 +146,7 @@ func TestKeptAnswersComeAsATableAndTheNewestAsMetrics(t *testing.T) {
 	if table := r.text(r.request("GET", "/v1/export?query=q", "")); strings.Count(table, "\nq,ok,") != 2 {
 		t.Error(table)
 	}
-	if metrics := r.text(r.request("GET", "/v1/metrics?query=q&query=q", "")); !strings.Contains(metrics, `gridline_answer_speed_meters_per_second{quantile="0.5",query="q"} 13.88`) {
+	if metrics := r.text(r.request("GET", "/v1/metrics?query=q&query=q", "")); !strings.Contains(metrics, `gridline_answer_speed_meters_per_second{percentile="50",query="q"} 13.88`) {
 		t.Error(metrics)
 	}
 }
@@ -176,6 +177,9 @@ func BenchmarkBurst(b *testing.B) {
 			}
 			for b.Loop() {
 				if c.failover {
+					b.StopTimer()
+					time.Sleep(150 * time.Millisecond) // a client is slower to leave a gateway that it has only just reached
+					b.StartTimer()
 					r.gateways[0].web.CloseClientConnections()
 					r.gateways[1].web.CloseClientConnections()
 				}

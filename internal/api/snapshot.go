@@ -10,9 +10,9 @@ import (
 )
 
 var (
-	speedMetric   = describeAnswer("speed_meters_per_second", "A percentile of the speeds in the newest window. Absent unless that answer is ok.", "quantile")
-	lowMetric     = describeAnswer("speed_low_meters_per_second", "The exact percentile is at least this.", "quantile")
-	highMetric    = describeAnswer("speed_high_meters_per_second", "The exact percentile is at most this.", "quantile")
+	speedMetric   = describeAnswer("speed_meters_per_second", "A percentile of the speeds in the newest window. Absent unless that answer is ok.", "percentile")
+	lowMetric     = describeAnswer("speed_low_meters_per_second", "The exact percentile is at least this.", "percentile")
+	highMetric    = describeAnswer("speed_high_meters_per_second", "The exact percentile is at most this.", "percentile")
 	countMetric   = describeAnswer("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.")
 	errorMetric   = describeAnswer("rank_error", "The rank error proved for the newest answer.")
 	coveredMetric = describeAnswer("covered_ratio", "The share of the newest window that is accounted for. Absent in a gap.")
@@ -65,12 +65,15 @@ func collectAnswer(to chan<- prometheus.Metric, a *client.Answer) {
 		gauge(errorMetric, a.Error)
 	}
 	for i, v := range a.Values {
-		if slices.ContainsFunc(a.Values[:i], func(earlier client.Value) bool { return earlier.Quantile == v.Quantile }) {
+		if slices.ContainsFunc(a.Values[:i], func(earlier client.Value) bool { return percentileLabel(earlier) == percentileLabel(v) }) {
 			continue // a query may name a quantile twice, but a scrape may not
 		}
-		quantile := strconv.FormatFloat(v.Quantile, 'g', -1, 64)
-		gauge(speedMetric, v.SpeedMPS, quantile)
-		gauge(lowMetric, v.LowMPS, quantile)
-		gauge(highMetric, v.HighMPS, quantile)
+		percentile := percentileLabel(v)
+		gauge(speedMetric, v.SpeedMPS, percentile)
+		gauge(lowMetric, v.LowMPS, percentile)
+		gauge(highMetric, v.HighMPS, percentile)
 	}
 }
+
+// percentileLabel is such as "85". Prometheus keeps the label "quantile" for its own summaries.
+func percentileLabel(v client.Value) string { return strconv.FormatFloat(100*v.Quantile, 'g', 12, 64) }

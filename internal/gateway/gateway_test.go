@@ -202,10 +202,10 @@ func TestATimeBeforeTheFirstWindowMakesNoGap(t *testing.T) {
 }
 
 func TestADeletedQueryIsReadToItsEndBeforeItsNamesake(t *testing.T) {
-	r, q, _ := begin(t)
+	r, _, _ := begin(t)
 	s := r.subscribe(Subscription{Queries: []string{"q", "q"}})
 	r.drop("q")
-	q = r.add("q", 12, 1)
+	q := r.add("q", 12, 1)
 	r.answer(12, 13, q)
 	r.expect(s, "q ok 1-10, q ok 12-13")
 	r.drop("q")
