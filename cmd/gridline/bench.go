@@ -34,6 +34,7 @@ type cityFlags struct {
 	Stations  int    `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed      uint64 `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS  int    `help:"Time between a station's commits."`
+	GraceMS   int    `help:"Time from a second's end to its seal."`
 	Retention span   `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
 }
 
@@ -44,7 +45,7 @@ func (f *cityFlags) city() (*city.City, error) {
 	}
 	f.Seed = cmp.Or(f.Seed, 1+rand.Uint64N(1e9))
 	file := traffic.NewCity(f.Stations, f.Seed)
-	file.CommitMS, file.RetentionS = f.CommitMS, int(f.Retention)
+	file.CommitMS, file.GraceMS, file.RetentionS = f.CommitMS, f.GraceMS, int(f.Retention)
 	return city.New(file)
 }
 

@@ -3,10 +3,8 @@ package bench
 import (
 	"bufio"
 	"context"
-	"io/fs"
 	"net/http"
 	"os"
-	"path/filepath"
 	"runtime"
 	"strconv"
 	"strings"
@@ -52,11 +50,13 @@ type Machine struct {
 	BenchCores          float64 `json:"bench_cores"` // the senders and subscribers
 	OtherCores          float64 `json:"other_cores"` // the kernel's own work, other programs, and time stolen by a hypervisor
 
+	// WrittenBytes is the lesser of two figures that can each be too high: what the kernel charges the nodes,
+	// which is whole large pages however little of them changes, and what their disks took, from anybody.
 	WrittenBytes uint64 `json:"written_bytes"`
 	SentBytes    uint64 `json:"sent_bytes"`
 	StoredBytes  uint64 `json:"stored_bytes"` // in the nodes' folders at the end
 
-	CoresBySecond    []float32 `json:"-" cbor:"CoresBySecond"`
+	CoresBySecond   []float32 `json:"-" cbor:"CoresBySecond"`
 	PrivateBySecond []float32 `json:"-" cbor:"PrivateBySecond"` // MB of private memory, which is cheap enough to read each second
 }
 
@@ -66,6 +66,7 @@ type meter struct {
 	token string
 	http  *http.Client
 	proc  procfs.FS
+	disks map[string]bool
 
 	mu        sync.Mutex
 	processes []*process
@@ -86,12 +87,13 @@ type counters struct {
 }
 
 func newMeter(nodes []cluster.Node, options client.Options) *meter {
-	m := &meter{nodes: map[string]cluster.Node{}, token: options.Token, seen: map[int]*process{}}
+	m := &meter{nodes: map[string]cluster.Node{}, token: options.Token, disks: map[string]bool{}, seen: map[int]*process{}}
 	m.http = &http.Client{Timeout: 2 * time.Second, Transport: &http.Transport{TLSClientConfig: options.TLS, DisableKeepAlives: true}}
 	var err error
 	if m.proc, err = procfs.NewDefaultFS(); err == nil {
 		for _, n := range nodes {
 			m.nodes[strings.Join(n.Argv, " ")] = n
+			m.disks[diskOf(n.DataDir)] = true
 		}
 	}
 	return m
@@ -132,11 +134,12 @@ func (m *meter) run(ctx context.Context, start reading.Second, p Profile) *Machi
 	return machine
 }
 
-// A moment holds the CPU seconds used so far.
+// A moment holds counters since the machine started, of CPU seconds unless it says otherwise.
 type moment struct {
 	at                 time.Time
 	nodes, self, whole float64
 	privateMB          float64
+	disks              uint64 // bytes written
 }
 
 // look reads the cheap counters.
@@ -144,7 +147,7 @@ func (m *meter) look() moment {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.find()
-	now := moment{at: time.Now()}
+	now := moment{at: time.Now(), disks: writtenTo(m.disks)}
 	for _, p := range m.processes {
 		if !p.dead {
 			now.privateMB += p.read()
@@ -272,21 +275,12 @@ func (m *meter) sumUp(machine *Machine, began, ended moment) {
 		machine.WrittenBytes += p.now.written - p.before.written
 		machine.SentBytes += p.now.sent - p.before.sent
 	}
+	if taken := ended.disks - began.disks; taken > 0 {
+		machine.WrittenBytes = min(machine.WrittenBytes, taken)
+	}
 	machine.BenchCores = (ended.self - began.self) / seconds
 	machine.OtherCores = max(0, (ended.whole-began.whole)/seconds-machine.BenchCores-machine.Cores.Total)
 	for _, n := range m.nodes {
 		machine.StoredBytes += sizeOf(n.DataDir)
 	}
-}
-
-func sizeOf(dir string) (bytes uint64) {
-	filepath.WalkDir(dir, func(_ string, entry fs.DirEntry, err error) error {
-		if err == nil && entry.Type().IsRegular() {
-			if info, err := entry.Info(); err == nil {
-				bytes += uint64(info.Size())
-			}
-		}
-		return nil
-	})
-	return bytes
 }

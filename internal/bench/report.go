@@ -22,6 +22,7 @@ type Report struct {
 	Profile  Profile `json:"profile"`
 	Cells    int     `json:"cells"`
 	CommitMS int     `json:"commit_ms"`
+	GraceMS  int     `json:"grace_ms"`
 	Parts    int     `json:"parts"`
 	StartMS  int64   `json:"start_ms"`
 
@@ -67,7 +68,7 @@ func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Re
 	sent, heard := &whole.Sent, &whole.Heard
 	r := &Report{
 		Series: newSeries(whole, machines), Machines: machines,
-		Profile: whole.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, Parts: whole.Part.Count, StartMS: whole.Start.Millis(),
+		Profile: whole.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: whole.Part.Count, StartMS: whole.Start.Millis(),
 		Fates: sent.Fates, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
 		IncompleteWindows: heard.Incomplete, GapWindows: heard.Gaps, GatewayMoves: heard.Moves,
 		Latency: heard.Latency.Summary(), FarLatency: heard.Far.Summary(),
@@ -168,7 +169,7 @@ func (r *Report) Print(w io.Writer) {
 	waits("  refresh 1 s, window to 60 s", r.BriskFirstAnswer)
 	waits("senders' own lag", r.SendLag)
 
-	fmt.Fprint(t, "\t\t\t\t\n\tstations\tmergers\tcoordinators\tgateways\ttotal\n")
+	fmt.Fprint(t, "\n\tstations\tmergers\tcoordinators\tgateways\ttotal\n")
 	costs := func(name string, digits int, b ByRole) {
 		fmt.Fprintf(t, "%s\t%.[2]*[3]f\t%.[2]*[4]f\t%.[2]*[5]f\t%.[2]*[6]f\t%.[2]*[7]f\n", name, digits, b.Stations, b.Mergers, b.Coordinators, b.Gateways, b.Total)
 	}

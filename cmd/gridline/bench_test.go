@@ -1,0 +1,124 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+	"runtime"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/audit"
+	"github.com/gridline/gridline/internal/bench"
+	"github.com/gridline/gridline/internal/plant"
+)
+
+const briefLoad = " --rate 4000 --queries 30 --seconds 5 --seed 1 "
+
+// sound checks all of a report that does not depend on the machine's speed.
+func sound(t *testing.T, r *bench.Report) {
+	t.Helper()
+	died := slices.ContainsFunc(r.VoidBecause, func(why string) bool { return strings.Contains(why, "died") })
+	if r.Wrong > 0 || r.Checked == 0 || r.Fates.Saved == 0 || died {
+		t.Errorf("checked %d, saved %d, void because %q: %v", r.Checked, r.Fates.Saved, r.VoidBecause, r.Result.Err())
+	}
+	if runtime.GOOS == "linux" && (r.Cores.Total == 0 || r.MemoryMB.Stations == 0 || r.StoredBytesPerReading == 0) {
+		t.Errorf("costs are missing: %+v, %+v", r.Cores, r.MemoryMB)
+	}
+}
+
+func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
+	var report bench.Report
+	run := launch(t, "bench --json --dir "+t.TempDir()+hamlet+briefLoad)
+	run.lastLine(t, &report)
+	if sound(t, &report); report.Fates.Readings != 20_000 || report.Void == run.ProcessState.Success() {
+		t.Errorf("%d readings; void is %v, with %v", report.Fates.Readings, report.Void, run.ProcessState)
+	}
+}
+
+func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
+	town, records := startHamlet(t), t.TempDir()
+	part := fmt.Sprintf("bench part --profile stadium --checks 0 --start %d %s --rate 400", time.Now().Unix()+4, briefLoad)
+	var parts []*program
+	for i := range 2 {
+		parts = append(parts, launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(town.API, ","), town.Token, records, i)))
+	}
+	for _, p := range append(parts, launch(t, fmt.Sprintf("%s --dir %s --out %s/nodes", part, town.dir, records))) {
+		p.output(t)
+	}
+	var report bench.Report
+	launch(t, fmt.Sprintf("bench combine --json --city %s %s/0 %[2]s/1 %[2]s/nodes", town.cityFile, records)).lastLine(t, &report)
+	if sound(t, &report); report.Parts != 2 || report.Fates.Readings <= 2000 {
+		t.Errorf("%d parts sent %d readings, with a surge", report.Parts, report.Fates.Readings)
+	}
+	short := launch(t, fmt.Sprintf("bench combine --city %s %s/0", town.cityFile, records))
+	if <-short.ended; short.ProcessState.Success() || !strings.Contains(short.stderr.String(), "missing") {
+		t.Error("a report was made without one part's record")
+	}
+}
+
+// oneFrameInFour changes the shares of every fourth frame of one station.
+func oneFrameInFour(change string) []plant.Edit {
+	return []plant.Edit{{Package: "internal/frame", After: "func (f *Frame) Encode() []byte {", Code: `
+		if f.Group == 1 && f.Second%4 == 0 {
+			changed := *f
+			f, changed.Shares = &changed, append([]Share(nil), f.Shares...)
+			for i, was := range f.Shares {
+				f.Shares[i] = Share{Cell: was.Cell, Slots: was.Slots}
+				` + change + `
+			}
+		}`}}
+}
+
+var tooMuchThinning = plant.Edit{Package: "internal/sketch", After: "func Budget(count uint64, epsilon float64) uint64 {", Code: "epsilon *= 4"}
+
+var plantedBugs = map[audit.Kind][]plant.Bug{
+	audit.WrongCount: {
+		{Name: "dropped-frame", Edits: oneFrameInFour("")},
+		{Name: "doubled-frame", Edits: oneFrameInFour(`
+			for j, s := 0, &f.Shares[i]; j < 2*len(was.Speeds); j++ {
+				s.Speeds, s.X, s.Y = append(s.Speeds, was.Speeds[j/2]), append(s.X, was.X[j/2]), append(s.Y, was.Y[j/2])
+			}`)},
+		{Name: "snapped-area", Edits: []plant.Edit{{Package: "internal/area", After: "func NewCover(g *grid.Grid, a Area) *Cover {", Code: `
+			exact := a
+			a = make(Area, len(exact))
+			for i, part := range exact {
+				for _, ring := range part {
+					var snapped []grid.Point
+					for _, p := range ring {
+						p.X, p.Y = p.X-(p.X-g.Box.Min.X)%g.Width, p.Y-(p.Y-g.Box.Min.Y)%g.Height
+						snapped = append(snapped, p)
+					}
+					a[i] = append(a[i], snapped)
+				}
+			}`}}},
+	},
+	audit.WrongRank: {
+		{Name: "too-much-thinning", Edits: []plant.Edit{tooMuchThinning}},
+		{Name: "hidden-thinning", Edits: []plant.Edit{tooMuchThinning,
+			{Package: "internal/sketch", After: "func (w *Window) Error() float64 {", Code: "return float64(w.slack) / float64(max(1, w.count)) / 4.001"}}},
+	},
+}
+
+func TestBenchCatchesPlantedBugs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the program is built again, and run five times")
+	}
+	programs := t.TempDir()
+	check(t, plant.Build(t.Context(), programs, slices.Concat(plantedBugs[audit.WrongCount], plantedBugs[audit.WrongRank])...))
+	for kind, bugs := range plantedBugs {
+		for _, bug := range bugs {
+			t.Run(bug.Name, func(t *testing.T) {
+				t.Parallel()
+				var report bench.Report
+				run := launch(t, "bench --json --dir "+t.TempDir()+" --node-binary "+filepath.Join(programs, bug.Name)+hamlet+briefLoad)
+				run.lastLine(t, &report)
+				if report.Kinds[kind] == 0 || !report.Void || run.ProcessState.Success() {
+					t.Fatalf("no fault of kind %s made the run void: %v, %v", kind, report.Kinds, run.ProcessState)
+				}
+				t.Logf("%d faults in %d answers, such as %v", report.Wrong, report.Checked, report.Examples[0])
+			})
+		}
+	}
+}

@@ -1,0 +1,42 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/client"
+)
+
+func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
+	town, w := startHamlet(t), &witness{}
+	c := town.connect(t)
+	w.ask(t, c, "all", client.Query{Area: client.Box(-4, 53, -3, 54), Quantiles: []float64{1}, WindowS: 600, RefreshS: 1})
+	file, unsaved := filepath.Join(t.TempDir(), "trips.csv"), filepath.Join(t.TempDir(), "unsaved.csv")
+	check(t, os.WriteFile(file, []byte(strings.Join([]string{
+		"vehicle,t_ms,lon,lat,speed_mps,station,send_ms",
+		"bus-7,3000,-3.095,53.305,13.88,0,0", // held until its second begins, however slow the machine
+		"bus-7,3000,-3.095,53.305,13.88,2,300",
+		"90817,3100,-3.091,53.301,2.5,,100",
+		"90818,-9000,-3.091,53.301,40,,0",
+		"90819,0,10,10,40,,",
+		"90820,0,-3.091,53.301,,,",
+	}, "\n")), 0o600))
+
+	var summary loadSummary
+	launch(t, fmt.Sprintf("load --json --dir %s --replay %s --unsaved %s", town.dir, file, unsaved)).lastLine(t, &summary)
+	if summary.Readings != 6 || summary.Saved != 3 || summary.Late != 1 || summary.Invalid != 2 {
+		t.Errorf("%+v", summary.Fates)
+	}
+	if listed, _ := os.ReadFile(unsaved); !strings.Contains(string(listed), fmt.Sprintf("90818,%d,-3.0910000,53.3010000,40.00,late", summary.OriginMS-9000)) {
+		t.Errorf("the late reading is not in:\n%s", listed)
+	}
+	w.listen(t, c, summary.OriginMS+3000, func(a client.Answer) bool {
+		if a.Status == client.OK && (a.Count != 2 || a.Values[0].SpeedMPS != 13.88) {
+			t.Errorf("%+v", a)
+		}
+		return a.Status == client.OK
+	})
+}
