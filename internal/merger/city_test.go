@@ -29,6 +29,7 @@ var (
 	cityAge     = flag.Int("city.age", 100, "seconds to run before measuring")
 	cityWorkers = flag.Int("city.workers", 0, "the merger's workers")
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
+	cityFetch   = flag.Int("city.fetch", 0, "the merger's rate of fetching, in MB a second")
 )
 
 // BenchmarkCity is one second of a merger in the city, from encoded messages to encoded
@@ -40,13 +41,29 @@ func BenchmarkCity(b *testing.B) {
 		c.second()
 	}
 	b.Run("steady", func(b *testing.B) { c.measure(b, func() {}) })
-	b.Run("newcomers", func(b *testing.B) { c.measure(b, func() { c.replaceQueries(2) }) })
-	b.Run("straggler", func(b *testing.B) {
-		c.straggler = true
-		c.measure(b, func() {})
-		c.straggler = false
+	for _, late := range []int{1, 20, 200} {
+		b.Run(fmt.Sprintf("late-groups=%d", late), func(b *testing.B) {
+			c.late = late
+			c.measure(b, func() {})
+			c.late = 0
+		})
+	}
+	b.Run("newcomers", func(b *testing.B) {
+		c.waiting, c.waits = map[uint64]reading.Second{}, nil
+		c.measure(b, func() { c.replaceQueries(2) })
+		for _, since := range c.waiting {
+			c.waits = append(c.waits, int(c.next-since))
+		}
+		slices.Sort(c.waits)
+		for _, p := range []int{50, 90, 99} {
+			b.ReportMetric(float64(c.waits[len(c.waits)*p/100]), fmt.Sprintf("first-answer-p%d-s", p))
+		}
 	})
-	b.Run("rebuild", func(b *testing.B) { c.measure(b, c.start) })
+	b.Run("restart", func(b *testing.B) {
+		c.start()
+		c.measure(b, func() {})
+		b.ReportMetric(float64(c.merger.engines[0].progress().Filling), "still-filling")
+	})
 }
 
 // A benchCity is a merger's node.Env. Its stations repeat a few seconds of traffic, and its time is make-believe.
@@ -62,9 +79,11 @@ type benchCity struct {
 	pending []func()
 	buf     bytes.Buffer
 
-	straggler           bool
-	latency             []time.Duration // from a second's last frame until its answers are sent
-	incomplete, fetched int
+	late    int             // groups whose frames come after the others' have been built
+	latency []time.Duration // from a second's last frame until its answers are sent
+	fetched int
+	waiting map[uint64]reading.Second // newcomers without a whole answer, and their first windows
+	waits   []int                     // seconds from then to the first whole answer
 }
 
 func newBenchCity(b *testing.B) *benchCity {
@@ -109,7 +128,7 @@ func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
 }
 
 func (c *benchCity) start() {
-	c.merger = New(c, Config{Name: "a", Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, FetchRate: 1 << 50})
+	c.merger = New(c, Config{Name: "a", Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, FetchRate: *cityFetch << 20})
 	c.merger.See(c.clock(), &c.view, c.view.Whole())
 }
 
@@ -121,6 +140,9 @@ func (c *benchCity) replaceQueries(n int) {
 		id, refresh := fmt.Sprint(c.asked%*cityQueries), reading.Second(q.Refresh)
 		u.Queries.Put[id] = view.Query{ID: id, Key: uint64(c.asked), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window,
 			Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000, FirstEnd: (c.next/refresh + 1) * refresh}
+		if c.waiting != nil && q.Refresh == 1 {
+			c.waiting[uint64(c.asked)] = c.next + 1
+		}
 	}
 	if err := c.view.Apply(u); err != nil {
 		c.b.Fatal(err)
@@ -129,7 +151,7 @@ func (c *benchCity) replaceQueries(n int) {
 }
 
 func (c *benchCity) measure(b *testing.B, before func()) {
-	c.latency, c.incomplete, c.fetched = nil, 0, 0
+	c.latency, c.fetched = nil, 0
 	start := cpu()
 	for b.Loop() {
 		before()
@@ -143,9 +165,6 @@ func (c *benchCity) measure(b *testing.B, before func()) {
 	var stats runtime.MemStats
 	runtime.ReadMemStats(&stats)
 	b.ReportMetric(float64((stats.Sys-stats.HeapReleased)>>20), "held-MB")
-	if c.incomplete > 0 {
-		b.Errorf("%d answers were incomplete", c.incomplete)
-	}
 }
 
 func cpu() time.Duration {
@@ -159,19 +178,19 @@ func (c *benchCity) second() {
 	c.next++
 	c.now = time.Duration(c.next-epoch) * time.Second
 	c.merger.Receive(c.clock(), "gateway", &wire.Tail{})
-	for group := range c.frames[0] {
-		last := group == len(c.frames[0])-1
-		if last && c.straggler {
+	groups := len(c.frames[0])
+	var began time.Time
+	for i := range groups {
+		if i == groups-c.late {
 			c.now += 200 * time.Millisecond
 			c.merger.Advance(c.clock())
 		}
-		began := time.Now()
-		c.receive(&wire.Delivery{Frame: c.frame(city.StationID(group), c.next-1)})
-		if last {
-			c.latency = append(c.latency, time.Since(began))
-		}
+		const scatter = 173 // shares no factor with the number of groups
+		began = time.Now()
+		c.receive(&wire.Delivery{Frame: c.frame(city.StationID(i*scatter%groups), c.next-1)})
 	}
-	for range 7 {
+	c.latency = append(c.latency, time.Since(began))
+	for c.now%time.Second < time.Second-tick {
 		for ; len(c.pending) > 0; c.pending = c.pending[1:] {
 			c.pending[0]()
 			c.pending[0] = nil
@@ -206,8 +225,10 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 	case *wire.Answers:
 		var a answer.Answer
 		for rest := m.Answers; len(rest) > 0; {
-			if rest, _ = a.Read(rest); a.Status == answer.Incomplete {
-				c.incomplete++
+			rest, _ = a.Read(rest)
+			if since, ok := c.waiting[a.Query]; ok && a.Status != answer.Incomplete {
+				c.waits = append(c.waits, int(c.next-since))
+				delete(c.waiting, a.Query)
 			}
 		}
 	case *wire.Fetch:

@@ -126,7 +126,8 @@ func (e *engine) offer(now node.Now, c *claim, f *recent.Frame) {
 	if len(c.queries) == 0 || c.account.Settled() {
 		return
 	}
-	before, news := c.taken.bytes, e.takeShares(now, c, f)
+	before := c.taken.bytes
+	news := e.takeShares(now, c, f)
 	// History is always exact: the thinning was done for the queries of its day.
 	for _, t := range f.Thinned {
 		if c.lane == supply.Live && e.accept(now, c, f, t.Cell, t.Slots) {

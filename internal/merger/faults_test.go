@@ -158,7 +158,7 @@ func (w *world) heal() {
 func (w *world) wantNothingLeftOver() {
 	for _, name := range slices.Sorted(maps.Keys(w.hosts)) {
 		for _, e := range w.hosts[name].merger.engines {
-			if len(e.open) > 2 || len(e.alone)+len(e.crowd) > 0 || e.stretches != [kinds]int{} || e.unbuilt > 10_000 {
+			if len(e.open) > 2 || len(e.alone)+len(e.crowd) > 0 || e.stretches != [kinds]int{} || e.unbuilt < 0 || e.unbuilt > 10_000 {
 				w.t.Errorf("%s has %d claims, %d queries to fill, %v stretches and %d bytes to build",
 					name, len(e.open), len(e.alone)+len(e.crowd), e.stretches, e.unbuilt)
 			}
