@@ -1,25 +1,30 @@
 package etcd
 
 import (
+	"bytes"
 	"encoding/binary"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"os"
+	"regexp"
 	"runtime/debug"
+	"slices"
 	"strings"
 	"time"
 
 	"go.etcd.io/bbolt"
 	"go.etcd.io/etcd/api/v3/mvccpb"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
+	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 )
 
 // checkDatabase finds the damage that etcd would miss or die of, for its database has no checksums.
-func checkDatabase(path string, log *raftLog, members int) error {
+func checkDatabase(path string, log *raftLog, members *membership.RaftCluster) error {
 	applied, err := appliedIndex(path)
 	if err != nil {
 		return err
@@ -28,12 +33,67 @@ func checkDatabase(path string, log *raftLog, members int) error {
 		return fmt.Errorf("database: it is at entry %d, and the log holds %d to %d", applied, first, last)
 	}
 	return readDatabase(path, func(tx *bbolt.Tx) error {
-		if applied == 0 {
-			return nil
+		if err := checkTree(tx); err != nil || applied == 0 {
+			return err
 		}
-		return errors.Join(checkMembers(tx, applied, members), checkRows(tx))
+		return errors.Join(checkMembers(tx, applied, members), checkSettings(tx), checkRows(tx))
 	})
 }
+
+// checkTree checks that every key is in order and can be found. bbolt's own check
+// reads in a goroutine of its own, where a wild page number would end the process.
+func checkTree(tx *bbolt.Tx) error {
+	if info, err := os.Stat(tx.DB().Path()); err != nil || info.Size() < tx.Size() {
+		return errors.New("the file is cut short")
+	}
+	return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
+		if bucket == nil || !slices.ContainsFunc(schema.AllBuckets, func(b backend.Bucket) bool { return bytes.Equal(b.Name(), name) }) {
+			return errors.New("it has a bucket that etcd does not")
+		}
+		var last []byte
+		return bucket.ForEach(func(key, _ []byte) error {
+			if found, _ := bucket.Cursor().Seek(key); bytes.Compare(last, key) >= 0 || !bytes.Equal(found, key) {
+				return fmt.Errorf("the keys of bucket %q are out of order", name)
+			}
+			last = key
+			return nil
+		})
+	})
+}
+
+// rebuildDatabase copies keys and values into a new file, and so leaves behind any damage to the pages around them.
+func rebuildDatabase(from, to string) error {
+	rebuilt, err := bbolt.Open(to, 0o600, &bbolt.Options{NoSync: true, NoGrowSync: true, NoFreelistSync: true})
+	if err != nil {
+		return err
+	}
+	err = readDatabase(from, func(tx *bbolt.Tx) error { return bbolt.Compact(rebuilt, tx.DB(), 16<<20) })
+	if err != nil {
+		go rebuilt.Close() // a panic may have left it in a transaction
+		return err
+	}
+	return errors.Join(rebuilt.Sync(), rebuilt.Close())
+}
+
+// checkSettings checks the few values that etcd keeps about itself, and dies of if it cannot read them.
+func checkSettings(tx *bbolt.Tx) error {
+	meta := tx.Bucket(schema.Meta.Name())
+	for _, text := range [][]byte{meta.Get(schema.MetaStorageVersionName), tx.Bucket(schema.Cluster.Name()).Get(schema.ClusterClusterVersionKeyName)} {
+		if text != nil && !knownVersion.Match(text) {
+			return fmt.Errorf("it is of etcd version %q", text)
+		}
+	}
+	if text := meta.Get(schema.MetaConfStateName); text != nil && json.Unmarshal(text, &raftpb.ConfState{}) != nil {
+		return errors.New("its list of voters is unreadable")
+	}
+	if len(meta.Get(schema.MetaTermKeyName)) != 8 {
+		return errors.New("its term is missing")
+	}
+	return nil
+}
+
+// knownVersion matches the versions of etcd that Gridline has embedded, and the one that a new cluster starts with.
+var knownVersion = regexp.MustCompile(`^3\.[07]\.0$`)
 
 // appliedIndex is the last entry of the log whose effect is in the database.
 func appliedIndex(path string) (applied uint64, err error) {
@@ -74,12 +134,15 @@ func survive(err *error) {
 }
 
 // checkMembers checks the list of members, which the log's first entries make.
-func checkMembers(tx *bbolt.Tx, applied uint64, want int) error {
-	found := 0
+func checkMembers(tx *bbolt.Tx, applied uint64, members *membership.RaftCluster) error {
+	found, want := 0, len(members.Members())
 	err := tx.Bucket(schema.Members.Name()).ForEach(func(id, text []byte) error {
 		var m membership.Member
-		if json.Unmarshal(text, &m) != nil || m.ID.String() != string(id) || len(m.PeerURLs) == 0 {
+		if json.Unmarshal(text, &m) != nil || m.ID.String() != string(id) {
 			return fmt.Errorf("member %q is unreadable", id)
+		}
+		if named := members.Member(m.ID); named == nil || !slices.Equal(named.PeerURLs, m.PeerURLs) || m.IsLearner {
+			return fmt.Errorf("its member at %v is not one of --etcd-peers, which cannot be changed", m.PeerURLs)
 		}
 		found++
 		return nil

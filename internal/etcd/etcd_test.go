@@ -4,11 +4,15 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"flag"
 	"fmt"
 	"io"
+	"maps"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
@@ -152,6 +156,50 @@ func TestOneMemberAloneResumes(t *testing.T) {
 	}
 }
 
+func TestAFlippedBitInTheDatabaseIsNoticedOrHarmless(t *testing.T) {
+	t.Parallel()
+	config := testConfig(t, "alone", map[string]string{})
+	config.Election = 50 * time.Millisecond
+	e := startAlone(t, config)
+	term, _ := campaign(t, e)
+	for i := range 60 {
+		must(t, term.Commit([]Row{{fmt.Sprint(i % 40), fmt.Append(nil, "value ", i)}}))
+	}
+	_, want := campaign(t, e)
+	e.Close()
+	sound := config.Dir
+	database, err := os.ReadFile(memberFolder(sound).path("snap", "db"))
+	must(t, err)
+
+	random, noticed := rand.New(rand.NewPCG(1, 1)), 0
+	for range *flips {
+		at := random.IntN(len(database) - 16)
+		for bytes.Count(database[at:at+16], []byte{0}) == 16 {
+			at = random.IntN(len(database) - 16)
+		}
+		config.Dir = filepath.Join(sound, "..", "flipped")
+		must(t, os.CopyFS(config.Dir, os.DirFS(sound)))
+		flipped := bytes.Clone(database)
+		flipped[at] ^= 1 << random.IntN(8)
+		must(t, os.WriteFile(memberFolder(config.Dir).path("snap", "db"), flipped, 0o600))
+
+		e, err := Embed(config)
+		must(t, err)
+		if err := e.Start(t.Context()); errors.Is(err, errAllDamaged) {
+			noticed++
+		} else if err != nil {
+			t.Fatalf("byte %d: %v", at, err)
+		} else if _, rows := campaign(t, e); !maps.Equal(rows, want) {
+			t.Fatalf("byte %d: %v", at, rows)
+		}
+		e.Close()
+		must(t, os.RemoveAll(config.Dir))
+	}
+	t.Logf("%d of %d were noticed", noticed, *flips)
+}
+
+var flips = flag.Int("flips", 20, "how many bits to flip, one at a time, in etcd's database")
+
 func TestADeposedLeaderCanNeitherWriteNorConfirm(t *testing.T) {
 	t.Parallel()
 	e := startAlone(t, testConfig(t, "alone", map[string]string{}))
@@ -160,8 +208,9 @@ func TestADeposedLeaderCanNeitherWriteNorConfirm(t *testing.T) {
 	campaign(t, e)
 	for _, rows := range [][]Row{{{"stale", []byte("x")}}, nil} {
 		// Like a leader that was paused, it has not heard of its successor.
-		old.ctx, old.cancel = context.WithCancelCause(t.Context())
-		if err := old.Commit(rows); !errors.Is(err, ErrDeposed) {
+		paused := &Term{client: old.client, prefix: old.prefix, limits: old.limits, fence: old.fence, hashes: old.hashes}
+		paused.ctx, paused.cancel = context.WithCancelCause(t.Context())
+		if err := paused.Commit(rows); !errors.Is(err, ErrDeposed) {
 			t.Fatalf("committing %v: %v", rows, err)
 		}
 	}

@@ -83,18 +83,21 @@ func (e *Embedded) stage(image io.Reader, source standing) error {
 	if err := errors.Join(os.RemoveAll(string(staged)), os.MkdirAll(staged.path("snap"), 0o700)); err != nil {
 		return err
 	}
-	database, err := os.OpenFile(staged.path("snap", "db"), os.O_CREATE|os.O_WRONLY, 0o600)
+	database, err := os.Create(staged.path("received"))
 	if err != nil {
 		return err
 	}
 	log, err := readImage(image, database)
-	if err := errors.Join(err, database.Sync(), database.Close()); err != nil {
+	if err := errors.Join(err, database.Close()); err != nil {
 		return err
 	}
 	if log.last().before(source.Last) {
 		return errors.New("the log is shorter than was said")
 	}
-	if err := checkDatabase(database.Name(), log, len(e.config.Peers)); err != nil {
+	if err := checkDatabase(database.Name(), log, e.peers); err != nil {
+		return err
+	}
+	if err := errors.Join(rebuildDatabase(database.Name(), staged.path("snap", "db")), os.Remove(database.Name())); err != nil {
 		return err
 	}
 	log.owner.NodeID = new(uint64(e.id))

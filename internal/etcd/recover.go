@@ -64,10 +64,7 @@ func (e *Embedded) recover(ctx context.Context) error {
 	}
 	own := e.inspect()
 	if len(e.config.Peers) == 1 {
-		if own.Damage != "" {
-			return fmt.Errorf("%w: %s: %s", errAllDamaged, e.config.Dir, own.Damage)
-		}
-		return nil
+		return e.catchUp(ctx, own)
 	}
 	if own.Damage != "" {
 		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", own.Damage)
@@ -226,7 +223,7 @@ func (e *Embedded) inspect() standing {
 	}
 	log, err := folder.readLog()
 	if err == nil && e.running.Load() == nil {
-		err = checkDatabase(folder.database(log), log, len(e.config.Peers))
+		err = checkDatabase(folder.database(log), log, e.peers)
 	}
 	if err != nil {
 		return standing{Damage: err.Error()}

@@ -78,7 +78,7 @@ func (d *draft) unload(g *group, s *station, r resource, reason string) {
 	slices.SortStableFunc(shares, func(a, b share) int {
 		return cmp.Or(cmp.Compare(btoi(a.home == g), btoi(b.home == g)), cmp.Compare(b.readings, a.readings))
 	})
-	for _, ceiling := range []float64{targetMark, lastResort} {
+	for _, ceiling := range []float64{gentleMark, targetMark, lastResort} {
 		need := min(movable, (s.pressure(r)-targetMark)/gain)
 		if ceiling == lastResort && s.pressure(r) <= highMark || need*gain < 0.02 {
 			return
@@ -128,7 +128,7 @@ func (d *draft) quotas(from *group, need, ceiling float64) []quota {
 		}
 	}
 	for _, q := range candidates {
-		if room < need && len(chosen) < maxTakers && !slices.Contains(chosen, q) {
+		if room < slack*need && len(chosen) < maxTakers && !slices.Contains(chosen, q) {
 			chosen, room = append(chosen, q), room+q.readings
 		}
 	}

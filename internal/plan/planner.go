@@ -28,8 +28,9 @@ type Settings struct {
 
 // Marks, as parts of a station's limit. The gaps between them are what keeps the plan from flapping.
 const (
-	highMark   = 0.8 // above it, load is moved off
-	targetMark = 0.6 // down to here, and onto others up to here
+	highMark   = 0.8  // above it, load is moved off
+	targetMark = 0.6  // down to here, and onto others up to here
+	gentleMark = 0.25 // but first only up to here, for a taker's own frames queue behind those that it borrows
 	lastResort = 0.7
 	lowMark    = 0.45 // up to here, loans are taken back
 )

@@ -1,0 +1,244 @@
+package coordinator
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/etcd"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/plan"
+	"github.com/gridline/gridline/internal/process"
+	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+// A rig is three coordinators with real sockets, disks and etcd, and nodes that only listen to them.
+type rig struct {
+	testing.TB
+	city                *city.City
+	dir                 string
+	nodes, peers, hosts map[string]string
+	stops               map[string]func()
+	client              *control.Client
+	briefed             atomic.Int64 // nodes that have a view
+}
+
+func freeAddress(t testing.TB) string {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	must(t, err)
+	defer l.Close()
+	return l.Addr().String()
+}
+
+func must(t testing.TB, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func newRig(t testing.TB, stations int) *rig {
+	r := &rig{
+		TB: t, city: testCity(t, stations), dir: t.TempDir(), stops: map[string]func(){},
+		nodes: map[string]string{}, peers: map[string]string{}, hosts: map[string]string{},
+	}
+	var urls []string
+	for _, name := range coordinatorNames {
+		r.nodes[name], r.hosts[name], r.peers[name] = freeAddress(t), freeAddress(t), "http://"+freeAddress(t)
+		urls = append(urls, "http://"+r.hosts[name])
+	}
+	r.client = control.NewClient(urls...)
+	for _, name := range coordinatorNames {
+		r.startCoordinator(name)
+	}
+	return r
+}
+
+func (r *rig) open(self view.Node, listen, clients string) *process.Process {
+	p, err := process.Open(process.Options{Dir: filepath.Join(r.dir, self.Name), Listen: listen, HTTP: clients, Coordinators: r.nodes}, self)
+	must(r, err)
+	p.Log = slog.New(slog.DiscardHandler)
+	return p
+}
+
+func (r *rig) launch(name string, run func(context.Context) error) {
+	ctx, cancel := context.WithCancel(r.Context())
+	done := make(chan error)
+	go func() { done <- run(ctx) }()
+	r.stops[name] = sync.OnceFunc(func() {
+		cancel()
+		if err := <-done; err != nil {
+			r.Errorf("%s: %v", name, err)
+		}
+	})
+	r.Cleanup(r.stops[name])
+}
+
+func (r *rig) startCoordinator(name string) {
+	p := r.open(view.Node{Name: name, Role: view.Coordinator}, r.nodes[name], r.hosts[name])
+	backend, err := etcd.Embed(etcd.Config{Name: name, Dir: filepath.Join(r.dir, name, "etcd"), Peers: r.peers, Election: 500 * time.Millisecond, Log: p.Log})
+	must(r, err)
+	config := Config{
+		Self: p.Self, City: r.city, ClusterID: name, Log: p.Log,
+		Plan: plan.Settings{Mode: plan.Off}, ReplaceAfter: time.Minute, FoundAfter: time.Minute,
+	}
+	r.launch(name, func(ctx context.Context) error { return Run(ctx, p, config, backend) })
+}
+
+// A listener is a role that does nothing but count its queries.
+type listener struct {
+	briefed *atomic.Int64
+	seen    bool
+	queries atomic.Int64
+}
+
+func (*listener) Receive(node.Now, string, wire.Message) {}
+func (*listener) Lost(node.Now, string)                  {}
+func (*listener) Advance(node.Now) time.Duration         { return time.Hour }
+func (*listener) Report(node.Now, *wire.Report)          {}
+func (l *listener) See(_ node.Now, v *view.View, _ *view.Update) {
+	if l.queries.Store(int64(len(v.Queries))); !l.seen {
+		l.seen = true
+		l.briefed.Add(1)
+	}
+}
+
+func (r *rig) startListener(self view.Node) *listener {
+	p, l := r.open(self, "127.0.0.1:0", "127.0.0.1:0"), &listener{briefed: &r.briefed}
+	r.launch(self.Name, func(ctx context.Context) error { return p.Serve(ctx, l) })
+	return l
+}
+
+// found starts the stations and a pair of mergers, and returns one of those when all have their views.
+func (r *rig) found() *listener {
+	merger := r.startListener(view.Node{Name: "merger-0", Role: view.Merger})
+	r.startListener(view.Node{Name: "merger-1", Role: view.Merger})
+	for _, s := range r.city.Stations {
+		r.startListener(view.Node{Name: s.ID.Name(), Role: view.Station, Station: s.ID})
+	}
+	r.await("the founding", func() bool { return int(r.briefed.Load()) == len(r.city.Stations)+2 })
+	return merger
+}
+
+func (r *rig) await(what string, done func() bool) {
+	r.Helper()
+	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(time.Millisecond) {
+		if time.Now().After(deadline) {
+			r.Fatalf("still waiting for %s", what)
+		}
+	}
+}
+
+func (r *rig) leader() string {
+	status, err := r.client.Status(r.Context())
+	must(r, err)
+	return status.Leader
+}
+
+func TestAcknowledgedQueriesSurviveFailoversAndEmptiedDisks(t *testing.T) {
+	r := newRig(t, 3)
+	merger := r.found()
+
+	var acknowledged []view.Query
+	var count atomic.Int64
+	ctx, stop := context.WithCancel(t.Context())
+	var writer sync.WaitGroup
+	writer.Go(func() {
+		for i := 0; ctx.Err() == nil; i++ {
+			q := testQuery(fmt.Sprint(i))
+			if _, err := r.client.PutQuery(t.Context(), &q); err != nil {
+				t.Error(err)
+				return
+			}
+			acknowledged = append(acknowledged, q)
+			count.Add(1)
+			time.Sleep(10 * time.Millisecond)
+		}
+	})
+	progress := func() {
+		from := count.Load()
+		r.await("more queries", func() bool { return count.Load() > from+5 || t.Failed() })
+	}
+	for range 3 {
+		progress()
+		leader := r.leader()
+		r.stops[leader]()
+		progress()
+		must(t, os.RemoveAll(filepath.Join(r.dir, leader)))
+		r.startCoordinator(leader)
+		r.await("its return", func() bool { return healthy(r.hosts[leader]) })
+	}
+	stop()
+	writer.Wait()
+
+	for _, want := range acknowledged {
+		if got, err := r.client.GetQuery(t.Context(), want.ID); err != nil || got.Key != want.Key || got.FirstEnd != want.FirstEnd {
+			t.Fatalf("acknowledged %+v, and found %+v: %v", want, got, err)
+		}
+	}
+	must(t, r.client.DeleteQuery(t.Context(), "0"))
+	if err := r.client.DeleteQuery(t.Context(), "0"); !errors.Is(err, control.ErrNotFound) {
+		t.Error(err)
+	}
+	r.await("the merger", func() bool { return int(merger.queries.Load()) == len(acknowledged)-1 })
+}
+
+func healthy(host string) bool {
+	response, err := http.Get("http://" + host + "/healthz")
+	if err != nil {
+		return false
+	}
+	response.Body.Close()
+	return response.StatusCode == http.StatusOK
+}
+
+// BenchmarkRegion has 4,000 stations start at once, registers 100,000 queries of 32 vertices, and stops the leader.
+// All nodes share this process, so most of the founding's time is their decoding of 4,000 views.
+func BenchmarkRegion(b *testing.B) {
+	queries := testQueries("q", 100_000)
+	for i := range queries {
+		queries[i].Area[0][0] = slices.Repeat(queries[i].Area[0][0], 11)[:32]
+		queries[i].Request = make([]byte, 900)
+	}
+	for b.Loop() {
+		r := newRig(b, 4000)
+		timed := func(unit string, f func()) {
+			start := time.Now()
+			f()
+			b.ReportMetric(time.Since(start).Seconds(), unit)
+		}
+		var merger *listener
+		timed("founding-s", func() { merger = r.found() })
+		timed("registering-s", func() {
+			_, err := r.client.PutQueries(b.Context(), queries)
+			must(b, err)
+			r.await("the merger", func() bool { return int(merger.queries.Load()) == len(queries) })
+		})
+		timed("one-query-s", func() {
+			_, err := r.client.PutQuery(b.Context(), new(testQuery("one")))
+			must(b, err)
+			r.await("the merger", func() bool { return int(merger.queries.Load()) > len(queries) })
+		})
+		timed("new-gateway-s", func() {
+			gateway := r.startListener(view.Node{Name: "gateway-0", Role: view.Gateway})
+			r.await("the gateway", func() bool { return gateway.queries.Load() > 0 })
+		})
+		timed("hand-over-s", func() {
+			r.stops[r.leader()]()
+			r.leader()
+		})
+	}
+}
