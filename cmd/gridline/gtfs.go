@@ -14,9 +14,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/gtfs"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/load"
 )
 
 type gtfsCommand struct {
@@ -27,10 +26,9 @@ type gtfsCommand struct {
 	DeriveSpeed bool              `help:"Where the feed has no speed, use the straight-line mean since the vehicle's last report."`
 	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
 
-	Station  []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default those in the cluster.json of --dir."`
-	Token    string   `env:"GRIDLINE_TOKEN" group:"Finding the cluster" help:"Bearer token, if the cluster wants one."`
-	Dir      string   `env:"GRIDLINE_DIR" default:"gridline-data" type:"path" group:"Finding the cluster" help:"Folder of a cluster that runs on this machine."`
-	jsonFlag `embed:""`
+	Station      []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default any of the cluster's."`
+	clusterFlags `embed:""`
+	jsonFlag     `embed:""`
 }
 
 func (c *gtfsCommand) Validate() error {
@@ -44,7 +42,7 @@ func (c *gtfsCommand) Validate() error {
 }
 
 func (c *gtfsCommand) Run(ctx context.Context) error {
-	sender, err := c.sender()
+	sender, err := c.sender(ctx)
 	if err != nil {
 		return err
 	}
@@ -79,21 +77,20 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 	return nil
 }
 
-func (c *gtfsCommand) sender() (*client.Sender, error) {
-	stations, token := c.Station, c.Token
-	if len(stations) == 0 {
-		manifest, err := cluster.ReadManifest(c.Dir)
+func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
+	options, err := c.options()
+	stations := c.Station
+	if len(stations) == 0 { // only then are the gateways needed
 		if err != nil {
-			return nil, fmt.Errorf("name a station with --station, or a running cluster's folder with --dir: %w", err)
+			return nil, err
 		}
-		for _, n := range manifest.Nodes {
-			if n.Role == view.Station {
-				stations = append(stations, n.HTTP)
-			}
+		target, err := load.Discover(ctx, options)
+		if err != nil {
+			return nil, err
 		}
-		token = cmp.Or(token, manifest.Token)
+		stations = slices.DeleteFunc(target.URLs, func(url string) bool { return url == "" })
 	}
-	return client.NewSender(stations, client.SendOptions{Token: token})
+	return client.NewSender(stations, client.SendOptions{Token: options.Token, TLS: options.TLS})
 }
 
 func describePoll(p gtfs.Poll) string {
@@ -113,7 +110,7 @@ func describePoll(p gtfs.Poll) string {
 			line += fmt.Sprintf(" (saving them all takes a grace_ms of %d)", (p.MaxAgeMS/1000+1)*1000)
 		}
 	}
-	if p.Skipped["no_speed"] == p.Vehicles && p.Vehicles > 0 {
+	if p.Skipped[gtfs.NoSpeed] == p.Vehicles && p.Vehicles > 0 {
 		line += " (see --derive-speed)"
 	}
 	return line

@@ -94,7 +94,7 @@ func TestBadReportsAreCountedAndTheRestAreSent(t *testing.T) {
 	lost.Vehicle.Position = nil
 	poll, err := newRig(t).poll(feedOf(bus("a", noon, 53, nil), bus("b", noon, 53, new(float32(math.NaN()))),
 		bus("c", noon*1000, 53, ten), lost, &realtime.FeedEntity{}, bus("e", noon, 53, ten)))
-	if err != nil || poll.Verdicts["saved"] != 1 || !maps.Equal(poll.Skipped, map[string]int{noSpeed: 1, badSpeed: 1, noTime: 1, noPosition: 1}) {
+	if err != nil || poll.Verdicts["saved"] != 1 || !maps.Equal(poll.Skipped, map[string]int{NoSpeed: 1, BadSpeed: 1, NoTime: 1, NoPosition: 1}) {
 		t.Errorf("%+v, %v", poll, err)
 	}
 }

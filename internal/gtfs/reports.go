@@ -14,11 +14,11 @@ import (
 
 // Why a report is no reading.
 const (
-	noID       = "no_id"
-	noTime     = "no_time"
-	noPosition = "no_position"
-	noSpeed    = "no_speed"
-	badSpeed   = "bad_speed"
+	NoID       = "no_id"
+	NoTime     = "no_time"
+	NoPosition = "no_position"
+	NoSpeed    = "no_speed"
+	BadSpeed   = "bad_speed"
 )
 
 // maxDeriveMS is the longest time between two reports over which a straight line says anything about speed.
@@ -65,16 +65,16 @@ func (b *Bridge) locate(header *realtime.FeedHeader, entity *realtime.FeedEntity
 	report := entity.Vehicle
 	id := cmp.Or(report.Vehicle.GetId(), report.Vehicle.GetLicensePlate(), entity.GetId())
 	if id == "" {
-		return r, noID
+		return r, NoID
 	}
 	seconds := cmp.Or(report.GetTimestamp(), header.GetTimestamp())
 	if seconds == 0 || seconds > math.MaxUint32 {
-		return r, noTime
+		return r, NoTime
 	}
 	// Feeds put a vehicle that has no fix at 0, 0.
 	position, ok := grid.PointAt(float64(report.Position.GetLongitude()), float64(report.Position.GetLatitude()))
 	if !ok || position == (grid.Point{}) || report.Position.Longitude == nil || report.Position.Latitude == nil {
-		return r, noPosition
+		return r, NoPosition
 	}
 	return reading.Reading{Vehicle: reading.VehicleID(b.Fleet + "/" + id), Time: int64(seconds) * 1000, Position: position}, ""
 }
@@ -84,13 +84,13 @@ func (b *Bridge) speed(p *realtime.Position, last, now fix) (_ reading.Speed, wh
 	if p.Speed == nil {
 		elapsed := now.time - last.time
 		if !b.DeriveSpeed || elapsed <= 0 || elapsed > maxDeriveMS {
-			return 0, noSpeed
+			return 0, NoSpeed
 		}
 		mps = metres(last.position, now.position) / (float64(elapsed) / 1000)
 	}
 	speed, ok := reading.SpeedOf(mps)
 	if !ok {
-		return 0, badSpeed
+		return 0, BadSpeed
 	}
 	return speed, ""
 }
