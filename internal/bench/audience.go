@@ -112,7 +112,7 @@ func (a *audience) ask(ctx context.Context, c *client.Client, f *followed) error
 	}
 	query, err := audit.NewQuery(asked, ack)
 	if err == nil {
-		a.score.admit(f, query, began, a.profile.Surge && a.touchesSurge(query.Area))
+		a.score.admit(f, query, began, time.Now(), a.profile.Surge && a.touchesSurge(query.Area))
 	}
 	return err
 }

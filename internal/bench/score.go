@@ -62,11 +62,11 @@ func (s *score) begin(start reading.Second, queries []*followed) {
 	}
 }
 
-func (s *score) admit(f *followed, q *audit.Query, askedAt time.Time, near bool) {
+func (s *score) admit(f *followed, q *audit.Query, askedAt, ackedAt time.Time, near bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f.Follower, f.askedAt, f.near = q.Follow(0), askedAt, near
-	s.heard.Audit.Add(q.CheckFirstEnd(askedAt.UnixMilli(), time.Now().UnixMilli()))
+	s.heard.Audit.Add(q.CheckFirstEnd(askedAt.UnixMilli(), ackedAt.UnixMilli()))
 	s.finishIfDone(f)
 }
 
