@@ -30,6 +30,7 @@ type lane struct {
 	group   city.StationID
 	parcels []*parcel // oldest first
 	held    int       // readings
+	fresh   int       // readings packed since its parcels were last closed
 
 	leader   string // empty if unknown
 	rumoured string // a leader that some member has named, who may not be in the view yet
@@ -58,7 +59,11 @@ const (
 )
 
 func (h *hearer) advance(now node.Now) {
-	if now.Mono >= min(h.wake, h.doubtAt) {
+	switch {
+	case now.Mono < min(h.wake, h.doubtAt):
+	case h.hasBurst():
+		h.dispatch(now, toOthers)
+	default:
 		h.dispatch(now, betweenRounds)
 	}
 }
@@ -70,11 +75,15 @@ func (h *hearer) dispatch(now node.Now, st step) {
 	var forwards postbag[wire.Forward]
 	for _, l := range slices.Clone(h.lanes) { // a sender that is answered may offer more
 		h.sweep(now, l)
+		own := l.leader == s.name
+		closing := st == toSelf && own || st == toOthers && !own
+		if closing {
+			l.fresh = 0
+		}
 		if len(l.parcels) == 0 {
 			continue
 		}
-		own := l.leader == s.name
-		if overdue := h.load(now, l, &forwards, st == toSelf && own || st == toOthers && !own); overdue || l.leader == "" {
+		if overdue := h.load(now, l, &forwards, closing); overdue || l.leader == "" {
 			h.seek(now, l, &forwards)
 		}
 	}

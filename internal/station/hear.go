@@ -18,6 +18,8 @@ const (
 
 	// A parcel of this many readings does not wait for a round.
 	parcelSize = 1 << 12
+	// Nor do this many in all: a round's worth at once would hold up a hot station's uplink past the commit.
+	burstSize = 1 << 13
 	// The most that a hearer holds. One group in trouble can take only a part of it.
 	maxHeld            = 1 << 22
 	maxHeldPerGroup    = 1 << 20
@@ -126,7 +128,20 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, settled func([
 		}
 	}
 	s.load.heard += len(readings)
+	if h.hasBurst() {
+		h.wake = now.Mono
+	}
 	h.finish(now, t)
+}
+
+func (h *hearer) hasBurst() bool {
+	fresh := 0
+	for _, l := range h.lanes {
+		if l.leader != h.station.name {
+			fresh += l.fresh
+		}
+	}
+	return fresh >= burstSize
 }
 
 // pack adds a reading to the parcel for its address, or calls it unknown if there is no room.
@@ -146,6 +161,7 @@ func (h *hearer) pack(now node.Now, to address, r ledger.Record, t *ticket, posi
 	p.contents, p.positions = p.contents.Append(r), append(p.positions, position)
 	t.waiting++
 	p.lane.held++
+	p.lane.fresh++
 	h.held++
 	if len(p.positions) == parcelSize {
 		h.close(p)

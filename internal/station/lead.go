@@ -34,8 +34,9 @@ type leader struct {
 
 	backlog      []proposal // the last one can take more parcels
 	backlogBytes int
-	due          int    // how many of the backlog have had their round
-	spare        []byte // the memory of the last entry
+	due          int         // how many of the backlog have had their round
+	spare        []byte      // the memory of the last entry
+	stragglers   []straggler // they count as backlog
 
 	proposed []proposal // in the order in which they will be applied
 	window   window
@@ -51,53 +52,20 @@ type leader struct {
 
 // A proposal is an entry, and what is to follow when it is applied.
 type proposal struct {
-	entry  []byte  // until it is proposed
-	claims []claim // one for each parcel
-	then   func(node.Now)
+	entry       []byte  // until it is proposed
+	claims      []claim // one for each parcel
+	parcelBytes int
+	then        func(node.Now)
 
 	at     time.Duration // when it was begun, and later when it was proposed
 	flight flight
 }
 
-// A claim is a hearer's right to a verdict.
-type claim struct {
-	hearer string
-	id     uint64
-}
-
 func newLeader(now node.Now, m *member) *leader {
 	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: ledger.Tally{}, lending: newLending()}
-	l.sealAt = l.settled
+	l.sealAt, l.sealing = l.settled, m.ledger.Sealed()
 	l.reconsider(now)
 	return l
-}
-
-// takeForward gives each parcel to its group, or returns it.
-func (s *Station) takeForward(now node.Now, from string, f *wire.Forward) {
-	for _, p := range f.Parcels {
-		if l := s.leaderOf(p.Group); l != nil {
-			l.admit(now, claim{from, p.ID}, p.Parcel)
-		} else {
-			s.replies.to(from).Returned = append(s.replies.to(from).Returned, p.ID)
-		}
-	}
-	for _, group := range f.Seeking {
-		if m := s.memberOf(group); m != nil {
-			m.sought(now, from)
-		}
-	}
-}
-
-func (s *Station) sendReplies(now node.Now) {
-	replies := s.replies
-	s.replies = nil
-	for _, letter := range replies {
-		if letter.to == s.name {
-			s.hearer.takeVerdicts(now, s.name, letter.message)
-		} else {
-			s.Env.Send(letter.to, letter.message)
-		}
-	}
 }
 
 // admit copies a parcel into the backlog, unless it can be answered at once.
@@ -108,53 +76,26 @@ func (l *leader) admit(now node.Now, c claim, p ledger.Parcel) {
 	}
 	l.offered.Add(p)
 	switch {
-	case p.Second() <= l.ledger.Sealed():
-		l.judge(c, p, l.ledger.Lookup(p))
-		return
-	case l.backlogBytes+len(p) > maxBacklog:
+	case p.Second() > l.ledger.Sealed() && l.backlogBytes+len(p) > maxBacklog:
 		l.station.load.shed += p.Len()
 		l.refuse(c)
-		return
+	case p.Second() <= l.sealing:
+		l.lookUp(c, p)
+	default:
+		l.enqueue(now.Mono, c, p)
 	}
+}
+
+func (l *leader) enqueue(at time.Duration, c claim, p ledger.Parcel) {
 	if l.due == len(l.backlog) {
-		l.backlog = append(l.backlog, proposal{entry: ledger.ParcelsEntry(l.spare), at: now.Mono})
-		l.backlogBytes, l.spare = l.backlogBytes+1, nil
+		l.backlog = append(l.backlog, proposal{entry: ledger.ParcelsEntry(l.spare), at: at})
+		l.spare = nil
 	}
 	last := &l.backlog[len(l.backlog)-1]
-	last.entry, last.claims = append(last.entry, p...), append(last.claims, c)
+	last.entry, last.claims, last.parcelBytes = append(last.entry, p...), append(last.claims, c), last.parcelBytes+len(p)
 	l.backlogBytes += len(p)
 	if len(last.entry) >= min(entrySize, l.window.size) {
-		l.due, l.wake = len(l.backlog), now.Mono
-	}
-}
-
-// judge gives a hearer the statuses of a parcel. Nil means that all were saved.
-func (l *leader) judge(c claim, p ledger.Parcel, statuses []reading.Status) {
-	reply := l.station.replies.to(c.hearer)
-	if statuses == nil {
-		reply.Saved = append(reply.Saved, c.id)
-		return
-	}
-	v := wire.Verdict{ID: c.id, Statuses: statuses}
-	for _, cell := range disowned(&l.ledger.City.Grid, p, statuses) {
-		v.Loans = append(v.Loans, l.ledger.Loans(cell)...)
-	}
-	reply.Others = append(reply.Others, v)
-}
-
-// refuse has a parcel's readings called unknown.
-func (l *leader) refuse(c claim) {
-	reply := l.station.replies.to(c.hearer)
-	reply.Others = append(reply.Others, wire.Verdict{ID: c.id})
-}
-
-// resign returns all parcels without a verdict. Some may yet be committed, and are then repeats when they come again.
-func (l *leader) resign() {
-	for _, p := range slices.Concat(l.proposed, l.backlog) {
-		for _, c := range p.claims {
-			reply := l.station.replies.to(c.hearer)
-			reply.Returned = append(reply.Returned, c.id)
-		}
+		l.due, l.wake = len(l.backlog), at
 	}
 }
 
@@ -186,12 +127,12 @@ func (l *leader) drain(now node.Now) {
 			if now.Mono-p.at < millis(l.station.rounds.every)+maxBacklogWait {
 				return
 			}
-			l.station.load.shed += len(p.entry) / ledger.RecordSize
+			l.station.load.shed += p.parcelBytes / ledger.RecordSize
 			for _, c := range p.claims {
 				l.refuse(c)
 			}
 		}
-		l.backlog, l.backlogBytes, l.spare = slices.Delete(l.backlog, 0, 1), l.backlogBytes-len(p.entry), p.entry
+		l.backlog, l.backlogBytes, l.spare = slices.Delete(l.backlog, 0, 1), l.backlogBytes-p.parcelBytes, p.entry
 	}
 }
 
@@ -219,7 +160,7 @@ func (l *leader) committed(now node.Now) proposal {
 // One clock that runs ahead can therefore make no reading late.
 func (l *leader) seal(now node.Now) {
 	s := l.station
-	l.sealing, l.sealAt = max(l.sealing, l.ledger.Sealed()), never
+	l.sealAt = never
 	vouched, ok := l.log.Vouched(now)
 	through := s.rounds.sealable(vouched)
 	if !ok || through <= l.sealing {
@@ -240,10 +181,31 @@ func (l *leader) seal(now node.Now) {
 		return
 	}
 	l.sealing = through
+	l.sift()
+}
+
+// sift takes out of the backlog the parcels that a seal has just overtaken.
+func (l *leader) sift() {
+	backlog := l.backlog
+	l.backlog, l.due = nil, 0
+	for _, old := range backlog {
+		l.backlogBytes -= old.parcelBytes
+		parcels := old.entry[len(old.entry)-old.parcelBytes:]
+		for _, c := range old.claims {
+			if p := ledger.Parcel(parcels[:c.size]); p.Second() <= l.sealing {
+				l.lookUp(c, p)
+			} else {
+				l.enqueue(old.at, c, p)
+			}
+			parcels = parcels[c.size:]
+		}
+	}
+	l.due = len(l.backlog)
 }
 
 func (l *leader) sealed(now node.Now) {
 	s := l.station
 	s.metrics.sealDelay.Observe(millis(s.clock(now) - s.rounds.sealTime(l.ledger.Sealed())).Seconds())
 	l.log.Lull()
+	l.lookUpStragglers()
 }

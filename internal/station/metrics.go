@@ -22,8 +22,8 @@ type metrics struct {
 	held, backlog, sealLag, groups, leading prometheus.Gauge
 
 	archiveBytes, unwritten, damaged prometheus.Gauge
-	repaired prometheus.Counter
-	archive archive.Stats // as last published
+	repaired                         prometheus.Counter
+	archive                          archive.Stats // as last published
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -44,23 +44,23 @@ func newMetrics(r prometheus.Registerer) *metrics {
 
 	refusals := counters("refused_readings_total", "Readings turned away for lack of capacity, by the queue that was full.", "queue")
 	m := &metrics{
-		refused:     refusals.WithLabelValues("forwarding"),
-		shed:        refusals.WithLabelValues("log"),
-		redirected:  counter("redirected_readings_total", "Readings that were forwarded again because a group did not own their slots."),
-		followed:    counter("followed_readings_total", "Readings logged for groups that other stations lead."),
-		delivered:   counter("delivered_bytes_total", "Bytes of live frames sent to mergers."),
-		undelivered: counter("undelivered_frames_total", "Live frames that could not be sent to a merger, which must fetch them."),
-		ackDelay:    delays("ack_delay_seconds", "From hearing a batch to answering its sender."),
-		sealDelay:   delays("seal_delay_seconds", "From the end of a second's grace to its frame, at the leader."),
-		held:        gauge("held_readings", "Readings that were heard and are not yet settled."),
-		backlog:     gauge("backlog_bytes", "Parcels that wait to be committed in the groups that this station leads."),
-		sealLag:     gauge("seal_lag_seconds", "How long the most overdue seal of this station's groups has been due."),
-		groups:      gauge("groups", "Groups of which this station is a member."),
-		leading:     gauge("groups_led", "Groups that this station leads."),
+		refused:      refusals.WithLabelValues("forwarding"),
+		shed:         refusals.WithLabelValues("log"),
+		redirected:   counter("redirected_readings_total", "Readings that were forwarded again because a group did not own their slots."),
+		followed:     counter("followed_readings_total", "Readings logged for groups that other stations lead."),
+		delivered:    counter("delivered_bytes_total", "Bytes of live frames sent to mergers."),
+		undelivered:  counter("undelivered_frames_total", "Live frames that could not be sent to a merger, which must fetch them."),
+		ackDelay:     delays("ack_delay_seconds", "From hearing a batch to answering its sender."),
+		sealDelay:    delays("seal_delay_seconds", "From the end of a second's grace to its frame, at the leader."),
+		held:         gauge("held_readings", "Readings that were heard and are not yet settled."),
+		backlog:      gauge("backlog_bytes", "Parcels that wait to be committed in the groups that this station leads."),
+		sealLag:      gauge("seal_lag_seconds", "How long the most overdue seal of this station's groups has been due."),
+		groups:       gauge("groups", "Groups of which this station is a member."),
+		leading:      gauge("groups_led", "Groups that this station leads."),
 		archiveBytes: gauge("archive_bytes", "Frames that are kept."),
-		unwritten: gauge("archive_unwritten_bytes", "Frames that wait in memory. It grows while the disk is full or failing."),
-		damaged: gauge("archive_damaged_frames", "Frames that could not be read and are not yet repaired."),
-		repaired: counter("archive_repaired_frames_total", "Frames that were fetched from other stations."),
+		unwritten:    gauge("archive_unwritten_bytes", "Frames that wait in memory. It grows while the disk is full or failing."),
+		damaged:      gauge("archive_damaged_frames", "Frames that could not be read and are not yet repaired."),
+		repaired:     counter("archive_repaired_frames_total", "Frames that were fetched from other stations."),
 	}
 	statuses := counters("readings_total", "Readings heard from senders, by what the sender was told.", "status")
 	for status := range m.readings {

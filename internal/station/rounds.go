@@ -61,13 +61,10 @@ func (s *Station) second(now node.Now) reading.Second { return reading.SecondOf(
 
 func (s *Station) playRound(now node.Now) {
 	r := &s.rounds
-	if now.Mono < min(r.forwardAt, r.commitAt) {
-		return
-	}
-	if s.Collect != nil {
-		s.Collect(now)
-	}
 	if now.Mono >= r.forwardAt {
+		if s.Collect != nil {
+			s.Collect(now)
+		}
 		r.forwardAt, r.closing = never, r.sealable(r.zero+r.commitAt.Milliseconds())
 		s.hearer.dispatch(now, toOthers)
 	}

@@ -135,6 +135,32 @@ func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
 	}
 }
 
+func TestAnOwnerThatIsOfferedTooMuchTurnsTheExcessAwayAndStillSeals(t *testing.T) {
+	w := newTown(t, 1)
+	hot := w.sites[0]
+	hot.uplink = 1 << 20 // enough to replicate some 30,000 readings a second
+	w.run(time.Second)
+	clear(w.wholeAt)
+	for range 160 {
+		readings := make([]reading.Reading, 2000)
+		for i := range readings {
+			readings[i] = w.reading(0, w.clock())
+		}
+		hot.offer(readings...)
+		w.run(25 * ms)
+	}
+	elsewhere := w.sites[4].offer(w.reading(9, w.clock()))
+	w.audit(w.second()+1, w.stop())
+	expect(t, elsewhere, reading.Saved)
+	w.mustBePrompt(2 * time.Second)
+	if saved := w.told[reading.Saved]; saved < 100_000 || w.told[reading.Unknown] == 0 {
+		t.Errorf("senders were told %v", w.told)
+	}
+	if l := hot.station.leaderOf(0); l == nil || l.backlogBytes != 0 || l.window.flying != 0 {
+		t.Errorf("the leader is not at rest: %+v", l)
+	}
+}
+
 func TestAReportHasRatesByGroupAndByCell(t *testing.T) {
 	w := newTown(t, 1)
 	w.every(10*ms, func() { w.sites[0].offer(w.reading(0, w.clock()), w.reading(1, w.clock()), w.reading(1, w.clock())) })

@@ -54,10 +54,12 @@ type site struct {
 	born    time.Duration
 	wake    time.Duration
 
-	skew     time.Duration
-	syncTime time.Duration
-	cut      bool // from all other stations
-	stale    bool // it hears of no change to the view
+	skew      time.Duration
+	syncTime  time.Duration
+	uplink    int // bytes a second to other stations; 0 is no limit
+	busyUntil time.Duration
+	cut       bool // from all other stations
+	stale     bool // it hears of no change to the view
 }
 
 // newTown starts a town in which group i is kept by the stations i, i+1 and i+2.
@@ -226,8 +228,11 @@ func (s *site) Send(to string, m wire.Message) bool {
 	if peer == s || peer == nil {
 		s.t.Fatalf("%s sends a %T to %s", s.id.Name(), m, to)
 	}
+	if s.busyUntil = max(s.busyUntil, s.now); s.uplink > 0 {
+		s.busyUntil += time.Second * time.Duration(encoded.Len()) / time.Duration(s.uplink)
+	}
 	if !s.cut && !peer.cut && s.random.Float64() >= s.loss {
-		peer.later(s.delay, func(now node.Now) { peer.station.Receive(now, s.id.Name(), m) })
+		peer.later(s.busyUntil-s.now+s.delay, func(now node.Now) { peer.station.Receive(now, s.id.Name(), m) })
 	}
 	return peer.station != nil || s.cut || peer.cut
 }
