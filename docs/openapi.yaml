@@ -1130,14 +1130,14 @@ paths:
     delete:
       operationId: delete-rule
       parameters:
-        - description: Any characters but control characters.
-          in: path
+        - in: path
           name: id
           required: true
           schema:
-            description: Any characters but control characters.
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       responses:
         "204":
@@ -1171,14 +1171,14 @@ paths:
     get:
       operationId: get-alert
       parameters:
-        - description: Any characters but control characters.
-          in: path
+        - in: path
           name: id
           required: true
           schema:
-            description: Any characters but control characters.
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       responses:
         "200":
@@ -1217,14 +1217,14 @@ paths:
       description: The same body again is harmless; another body under the same id is a conflict.
       operationId: put-rule
       parameters:
-        - description: Any characters but control characters.
-          in: path
+        - in: path
           name: id
           required: true
           schema:
-            description: Any characters but control characters.
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       requestBody:
         content:
@@ -1771,6 +1771,8 @@ paths:
           schema:
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       responses:
         "204":
@@ -1817,6 +1819,8 @@ paths:
           schema:
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       responses:
         "204":
@@ -1862,6 +1866,8 @@ paths:
           schema:
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       responses:
         "204":
@@ -2016,14 +2022,14 @@ paths:
     delete:
       operationId: delete-query
       parameters:
-        - description: Any characters but control characters.
-          in: path
+        - in: path
           name: id
           required: true
           schema:
-            description: Any characters but control characters.
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       responses:
         "204":
@@ -2057,14 +2063,14 @@ paths:
     get:
       operationId: get-query
       parameters:
-        - description: Any characters but control characters.
-          in: path
+        - in: path
           name: id
           required: true
           schema:
-            description: Any characters but control characters.
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       responses:
         "200":
@@ -2103,14 +2109,14 @@ paths:
       description: The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.
       operationId: put-query
       parameters:
-        - description: Any characters but control characters.
-          in: path
+        - in: path
           name: id
           required: true
           schema:
-            description: Any characters but control characters.
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       requestBody:
         content:
@@ -2185,14 +2191,14 @@ paths:
     get:
       operationId: latest
       parameters:
-        - description: Any characters but control characters.
-          in: path
+        - in: path
           name: id
           required: true
           schema:
-            description: Any characters but control characters.
             maxLength: 200
             minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
             type: string
       responses:
         "200":

@@ -49,13 +49,6 @@ type Chosen struct {
 	Queries []string `query:"query,explode" doc:"Ids of queries. None means all of them."`
 }
 
-// Resolve keeps an empty id from meaning all queries.
-func (in *Chosen) Resolve(ctx huma.Context) []error {
-	url := ctx.URL()
-	in.Queries = url.Query()["query"]
-	return nil
-}
-
 // Selection is the part of a URL that chooses queries and where to start.
 type Selection struct {
 	Chosen
@@ -69,7 +62,7 @@ func (in *Selection) Resolve(ctx huma.Context) []error {
 	if ctx.Query("after_ms") != "" {
 		in.after = &in.AfterMS
 	}
-	return in.Chosen.Resolve(ctx)
+	return nil
 }
 
 func (s *Server) watchByURL(ctx context.Context, in *struct {

@@ -86,8 +86,18 @@ func TestLastEventIDResumesOneQueryExactlyAndSeveralWithoutLoss(t *testing.T) {
 func TestASubscriptionToAnUnknownQueryIsRefused(t *testing.T) {
 	r := newRig(t, 1)
 	r.add("a")
-	for _, path := range []string{"/v1/answers?query=a&query=typo", "/v1/answers?query=", "/v1/export?query=typo", "/v1/queries/a/latest", "/v1/nothing"} {
+	for _, path := range []string{"/v1/answers?query=a&query=typo", "/v1/export?query=typo", "/v1/queries/a/latest", "/v1/nothing"} {
 		if response := r.request("GET", path, ""); response.StatusCode != http.StatusNotFound || response.Header.Get("Content-Type") != "application/problem+json" {
+			t.Errorf("%s: %s", path, response.Status)
+		}
+	}
+}
+
+func TestAURLNamesQueriesExactlyAndHasNoEmptyParameters(t *testing.T) {
+	r := newRig(t, 1)
+	r.add("a,b")
+	for path, want := range map[string]int{"?query=a,b": 200, "?query=": 422, "?after_ms=": 422, "?after_ms=soon": 422} {
+		if response := r.request("GET", "/v1/answers"+path, ""); response.StatusCode != want {
 			t.Errorf("%s: %s", path, response.Status)
 		}
 	}

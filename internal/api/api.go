@@ -16,6 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -102,6 +103,13 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	// POST a form, but cannot PUT one, so only a PUT is given the benefit of the doubt.
 	if r.Method == http.MethodPut {
 		r.Header.Set("Content-Type", "application/json")
+	}
+	// huma takes an empty parameter for none, so a script's unset variable would subscribe to every query, or skip windows.
+	for name, values := range r.URL.Query() {
+		if slices.Contains(values, "") && slices.Contains([]string{"query", "after_ms", "keep_alive_ms", "format"}, name) {
+			writeProblem(w, http.StatusUnprocessableEntity, name+": it has no value")
+			return
+		}
 	}
 	s.mux.ServeHTTP(w, r)
 }

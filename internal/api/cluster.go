@@ -46,7 +46,7 @@ func (s *Server) registerCluster() {
 }
 
 type nodeRequest struct {
-	Name string `path:"name" minLength:"1" maxLength:"200"`
+	Name string `path:"name" minLength:"1" maxLength:"200" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]+$" patternDescription:"free of control characters"`
 }
 
 func onNode(act func(context.Context, string) error) func(context.Context, *nodeRequest) (*struct{}, error) {

@@ -59,10 +59,10 @@ func content[T any](s *Server, description string, mediaTypes ...string) *huma.R
 
 // Named is a request for the query or the rule whose id is in the path.
 type Named struct {
-	ID string `path:"id" minLength:"1" maxLength:"200" doc:"Any characters but control characters."`
+	ID string `path:"id" minLength:"1" maxLength:"200" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]+$" patternDescription:"free of control characters"`
 }
 
-// Resolve checks the id.
+// Resolve checks that the id is UTF-8, which a schema cannot.
 func (n *Named) Resolve(huma.Context) []error {
 	if problem, ok := errors.AsType[*huma.ErrorModel](checkID("path.id", n.ID)); ok {
 		return []error{problem.Errors[0]}

@@ -279,3 +279,15 @@ func TestTheMapIsSurveyedOnceForAllWhoLookAndMovesToTheTwin(t *testing.T) {
 		t.Errorf("got %+v", got)
 	}
 }
+
+func TestAWindowFromBeforeTheGatewayBeganIsNotBlamedOnTheMergers(t *testing.T) {
+	r, q, _ := begin(t)
+	r.a, r.b = &merger{name: "a", run: 3}, &merger{name: "b", run: 4}
+	r.restart()
+	s := r.subscribe(Subscription{})
+	r.until(25)
+	r.answer(25, 25, q)
+	if e := drain(s); len(e) != 2 || e[0].Gap != Forgotten || e[0].Answer.End != epoch+10 || e[1].Gap != Unanswered {
+		t.Errorf("got %+v", e)
+	}
+}

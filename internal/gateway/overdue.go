@@ -14,8 +14,6 @@ const (
 	// While every merger is heard they are only behind, and a late answer is better than none.
 	gapAfterSilence = 3 * time.Second
 	gapAfterDelay   = 8 * time.Second
-	// recallable is how far back the mergers' answers are sure to reach.
-	recallable = 290 * time.Second
 	// calm is how long a gateway listens, after starting or being out of touch, before it gives up on any window.
 	calm = 2 * time.Second
 )
@@ -87,9 +85,10 @@ func (t *track) settleOverdue(j *judgement, counts *Counts) {
 		case p.state() == held && j.releases(p):
 			counts.Incomplete++
 			t.close(end, incomplete)
-		case p.state() == unheard && j.millis > t.deadline(end)+recallable.Milliseconds():
+		case p.state() != unheard || !j.abandons(t, end):
+		case t.deadline(end)-t.wait < j.millis-j.mono.Milliseconds():
 			t.close(end, forgotten)
-		case p.state() == unheard && j.abandons(t, end):
+		default:
 			counts.Gaps++
 			t.close(end, gap)
 		}

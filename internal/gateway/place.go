@@ -17,7 +17,7 @@ const (
 	held          // a merger has said incomplete, and a better answer may still come
 
 	// Subscribers can read a window that is in any of these states.
-	forgotten // from before the gateway began, and too old to recall
+	forgotten // it ended before the gateway began, so it may well have been answered, but no merger has it
 	gap
 	incomplete
 	ok
