@@ -189,10 +189,11 @@ func FuzzCover(f *testing.F) {
 }
 
 func FuzzReadClip(f *testing.F) {
-	s := newScene(3)
-	cover := NewCover(&s.grid, s.area)
-	for i := range cover.Border() {
-		f.Add(cover.Clip(i).Append(nil))
+	for seed := range uint64(8) {
+		s := newScene(seed)
+		if cover := NewCover(&s.grid, s.area); len(cover.Border()) > 0 {
+			f.Add(cover.Clip(0).Append(nil))
+		}
 	}
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if clip, _, err := ReadClip(b); err == nil {

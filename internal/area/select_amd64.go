@@ -33,9 +33,6 @@ func (s *Selection) runAVX2() {
 //go:noescape
 func testAVX2(c *Clip, x, y *[batch]uint16) (inside, doubtful uint32)
 
-// lookahead is the number of batches between the one being tested and the one being fetched.
-const lookahead = 8
-
 func (s *Selection) runAVX512() {
 	for s.job < len(s.jobs) {
 		if inside, doubtful := selectAVX512(s); doubtful != 0 {

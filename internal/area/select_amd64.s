@@ -3,6 +3,7 @@
 #include "go_asm.h"
 #include "textflag.h"
 
+#define LOOKAHEAD 8 // batches between the one being tested and the one being fetched
 #define LENGTH 8 // of a slice
 #define PROGRESS(field) (Selection_progress+field)(R12)
 
@@ -60,7 +61,7 @@ TEXT ·selectAVX512(SB), NOSPLIT, $8-16
 
 	MOVQ R9, R10
 	MOVQ CX, R11
-	MOVL $const_lookahead, DX
+	MOVL $LOOKAHEAD, DX
 
 warm:
 	FETCH

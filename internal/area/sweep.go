@@ -169,11 +169,15 @@ func (s *sweep) pass(index uint32, row grid.Box) {
 	}
 }
 
-// toggle adds a flip to a sorted list, or cancels it if it is there.
-func toggle(flips []flip, f flip) []flip {
-	i, found := slices.BinarySearchFunc(flips, f, func(a, b flip) int {
+func findFlip(flips []flip, f flip) (int, bool) {
+	return slices.BinarySearchFunc(flips, f, func(a, b flip) int {
 		return cmp.Or(cmp.Compare(a.part, b.part), cmp.Compare(a.height, b.height))
 	})
+}
+
+// toggle adds a flip to a sorted list, or cancels it if it is there.
+func toggle(flips []flip, f flip) []flip {
+	i, found := findFlip(flips, f)
 	if found {
 		return slices.Delete(flips, i, i+1)
 	}
@@ -247,7 +251,7 @@ func (s *sweep) edgeTerm(index, part uint32, cell grid.Box) term {
 	}
 	absorbs := func(end grid.Point) bool {
 		f := flip{part, uint16(end.Y - cell.Min.Y)}
-		if end.X >= cell.Min.X || !slices.Contains(s.here, f) {
+		if _, found := findFlip(s.here, f); !found || end.X >= cell.Min.X {
 			return false
 		}
 		s.here = toggle(s.here, f)

@@ -143,9 +143,15 @@ func TestASmallShareIsLeftExact(t *testing.T) {
 
 func FuzzOrdersAndThinnedShares(f *testing.F) {
 	s := newStadium(f, 4, 0, 3)
-	exact := s.frame(0.05).Encode()
-	_, thinned := must(ReadOrders(s.orders(1))).Apply(exact)
-	f.Add(s.orders(1))
+	cell := s.set.Panes(s.frame(1).Shares, nil)[0].Query.Cover.Border()[0]
+	share := frame.Share{Cell: cell, Speeds: make([]reading.Speed, 40), X: make([]uint16, 40), Y: make([]uint16, 40)}
+	for i := range share.Speeds {
+		share.Speeds[i], share.X[i], share.Y[i] = reading.Speed(i/9), uint16(200*i), uint16(i*i)
+	}
+	exact := (&frame.Frame{Shares: []frame.Share{share}}).Encode()
+	order := AppendOrder(nil, cell, 1, s.set.Touching(cell))
+	_, thinned := must(ReadOrders(order)).Apply(exact)
+	f.Add(order)
 	f.Add(thinned)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if orders, err := ReadOrders(b); err == nil {
