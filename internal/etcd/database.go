@@ -40,12 +40,8 @@ func checkDatabase(path string, log *raftLog, members *membership.RaftCluster) e
 	})
 }
 
-// checkTree checks that every key is in order and can be found. bbolt's own check
-// reads in a goroutine of its own, where a wild page number would end the process.
+// checkTree checks that every key is in order and can be found.
 func checkTree(tx *bbolt.Tx) error {
-	if info, err := os.Stat(tx.DB().Path()); err != nil || info.Size() < tx.Size() {
-		return errors.New("the file is cut short")
-	}
 	return tx.ForEach(func(name []byte, bucket *bbolt.Bucket) error {
 		if bucket == nil || !slices.ContainsFunc(schema.AllBuckets, func(b backend.Bucket) bool { return bytes.Equal(b.Name(), name) }) {
 			return errors.New("it has a bucket that etcd does not")
@@ -118,12 +114,28 @@ func readDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err == nil {
 		defer db.Close()
-		err = db.View(read)
+		err = db.View(func(tx *bbolt.Tx) error {
+			if err := checkPages(tx); err != nil {
+				return err
+			}
+			return read(tx)
+		})
 	}
 	if err != nil {
 		return fmt.Errorf("database: %w", err)
 	}
 	return nil
+}
+
+func checkPages(tx *bbolt.Tx) error {
+	file, err := os.Open(tx.DB().Path())
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	size := int64(tx.DB().Info().PageSize)
+	p := pages{file, uint64(size), make([]bool, tx.Size()/size)}
+	return p.check(uint64(tx.Cursor().Bucket().Root()), 0)
 }
 
 // survive turns the panics with which etcd's readers meet a damaged file into an error.

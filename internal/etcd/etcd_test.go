@@ -252,6 +252,14 @@ func (c *trio) files(member int, pattern string) []string {
 	return paths
 }
 
+func FuzzPages(f *testing.F) {
+	f.Add(append([]byte{8: leafPage, 10: 1, 16: bucketLeaf, 20: 16, 28: 16}, make([]byte, 200)...))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		p := pages{bytes.NewReader(b), 64, make([]bool, len(b)/64)}
+		p.check(0, 0)
+	})
+}
+
 func FuzzReadImage(f *testing.F) {
 	var image bytes.Buffer
 	log := &raftLog{&etcdserverpb.Metadata{}, &walpb.Snapshot{}, &raftpb.HardState{}, []*raftpb.Entry{{Data: []byte("entry")}}}

@@ -1,0 +1,93 @@
+package etcd
+
+import (
+	"encoding/binary"
+	"errors"
+	"io"
+)
+
+// bbolt believes every page number and length in its file: one flipped bit can send it round
+// a cycle until memory runs out, and its own check is no safer. So the pages are walked here first.
+
+const (
+	headerBytes  = 16 // of a page, an element and a bucket alike
+	branchPage   = 1
+	leafPage     = 2
+	bucketLeaf   = 1
+	deepestLevel = 32
+)
+
+var errPages = errors.New("its pages do not make a tree")
+
+// pages is a bbolt file, in the byte order of this machine.
+type pages struct {
+	file    io.ReaderAt
+	size    uint64 // of one page
+	visited []bool
+}
+
+var order = binary.NativeEndian
+
+// check walks the tree under a page. Each page must be in the file, and reached once.
+func (p *pages) check(id uint64, level int) error {
+	if id >= uint64(len(p.visited)) || p.visited[id] {
+		return errPages
+	}
+	p.visited[id] = true
+	var header [headerBytes]byte
+	if _, err := p.file.ReadAt(header[:], int64(id*p.size)); err != nil {
+		return err
+	}
+	length := 1 + uint64(order.Uint32(header[12:]))
+	if order.Uint64(header[:]) != id || id+length > uint64(len(p.visited)) {
+		return errPages
+	}
+	page := make([]byte, length*p.size)
+	if _, err := p.file.ReadAt(page, int64(id*p.size)); err != nil {
+		return err
+	}
+	return p.checkElements(page, level)
+}
+
+func (p *pages) checkElements(page []byte, level int) error {
+	if len(page) < headerBytes || level > deepestLevel {
+		return errPages
+	}
+	kind, count := order.Uint16(page[8:]), int(order.Uint16(page[10:]))
+	if len(page) < headerBytes*(1+count) || kind != leafPage && (kind != branchPage || count == 0) {
+		return errPages
+	}
+	for i := range count {
+		if err := p.checkElement(kind, page[headerBytes*(1+i):], level+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkElement is given the page from the element on.
+func (p *pages) checkElement(kind uint16, b []byte, level int) error {
+	field := func(i int) uint64 { return uint64(order.Uint32(b[4*i:])) }
+	if kind == branchPage {
+		if field(0)+field(1) > uint64(len(b)) {
+			return errPages
+		}
+		return p.check(order.Uint64(b[8:]), level)
+	}
+	start := field(1) + field(2)
+	if start+field(3) > uint64(len(b)) {
+		return errPages
+	}
+	switch value := b[start : start+field(3)]; {
+	case field(0)&bucketLeaf == 0:
+		return nil
+	case len(value) < headerBytes:
+		return errPages
+	case order.Uint64(value) != 0:
+		return p.check(order.Uint64(value), level)
+	case len(value) < 2*headerBytes || order.Uint16(value[headerBytes+8:]) != leafPage:
+		return errPages
+	default: // a small bucket has its one page inline
+		return p.checkElements(value[headerBytes:], level)
+	}
+}
