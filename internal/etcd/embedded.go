@@ -161,7 +161,10 @@ func (e *Embedded) settings() (*embed.Config, error) {
 func (e *Embedded) Close() {
 	if member := e.running.Load(); member != nil {
 		member.client.Close()
+		// When the others are stopping too, etcd would wait seven seconds for one to take over.
+		impatience := time.AfterFunc(time.Second, member.Server.HardStop)
 		member.Close()
+		impatience.Stop()
 	}
 	e.server.Close()
 }
