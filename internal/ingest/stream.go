@@ -37,7 +37,7 @@ type stream struct {
 	in        []byte // read, and not yet a whole batch
 	unread    bool   // the socket may hold more
 	ended     bool
-	heardAt time.Duration
+	heardAt   time.Duration
 	collected bool
 
 	mu       sync.Mutex
@@ -71,7 +71,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	st := &stream{server: s, conn: conn, socket: socketOf(conn), in: slices.Clone(early), wake: make(chan struct{}, 1)}
+	st := &stream{server: s, conn: conn, socket: socketOf(conn), in: slices.Clone(early), heardAt: -idleGap, wake: make(chan struct{}, 1)}
 	st.changed.L = &st.mu
 	st.run()
 }
