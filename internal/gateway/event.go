@@ -17,21 +17,29 @@ type Query struct {
 	Digest string
 	BBox   [4]float64
 
-	head      []byte   // up to the status
-	middle    []byte   // the area and the bound
-	quantiles [][]byte // the start of each value
+	text []byte // the pieces, each after its length: up to the status; the area and the bound; and the start of each value
 }
 
-func newQuery(of view.Query) *Query {
-	q := &Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
+func newQuery(of view.Query) Query {
+	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
 	id, _ := json.Marshal(q.ID)
 	box, _ := json.Marshal(q.BBox)
-	q.head = fmt.Appendf(nil, `{"query":%s,"status":"`, id)
-	q.middle = appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"epsilon":`, q.Digest, box), q.Epsilon)
+	q.text = addPiece(q.text, fmt.Appendf(nil, `{"query":%s,"status":"`, id))
+	q.text = addPiece(q.text, appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"epsilon":`, q.Digest, box), q.Epsilon))
 	for _, quantile := range q.Quantiles {
-		q.quantiles = append(q.quantiles, append(appendFloat([]byte(`{"quantile":`), quantile), `,"speed_mps":`...))
+		q.text = addPiece(q.text, append(appendFloat([]byte(`{"quantile":`), quantile), `,"speed_mps":`...))
 	}
 	return q
+}
+
+func addPiece(pieces, piece []byte) []byte {
+	return append(le.AppendUint16(pieces, uint16(len(piece))), piece...)
+}
+
+// movePiece appends the first of the pieces to b, and returns the rest.
+func movePiece(b, pieces []byte) (longer, rest []byte) {
+	end := 2 + int(le.Uint16(pieces))
+	return append(b, pieces[2:end]...), pieces[end:]
 }
 
 // A Reason is why there is a gap.
@@ -67,10 +75,11 @@ func (e *Event) Start() reading.Second { return e.Answer.End - reading.Second(e.
 // the same few milliseconds of each second, and the last waits for all the others, so it is done by hand.
 func (e *Event) AppendJSON(b []byte) []byte {
 	a := &e.Answer
-	b = append(append(b, e.Query.head...), e.Status()...)
+	b, pieces := movePiece(b, e.Query.text)
+	b = append(b, e.Status()...)
 	b = strconv.AppendInt(append(b, `","start_ms":`...), e.Start().Millis(), 10)
 	b = strconv.AppendInt(append(b, `,"end_ms":`...), a.End.Millis(), 10)
-	b = append(b, e.Query.middle...)
+	b, pieces = movePiece(b, pieces)
 	switch {
 	case e.Gap != "":
 		b = strconv.AppendInt(append(b, `,"first_end_ms":`...), e.GapFrom.Millis(), 10)
@@ -78,7 +87,7 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	case a.Status == answer.OK:
 		b = appendFloat(append(b, `,"error":`...), a.Error)
 		b = strconv.AppendUint(append(b, `,"count":`...), a.Count, 10)
-		b = e.appendValues(append(b, `,"values":[`...))
+		b = e.appendValues(append(b, `,"values":[`...), pieces)
 	case a.Status == answer.Empty:
 		b = append(b, `,"count":0`...)
 	case a.Status == answer.Incomplete:
@@ -91,9 +100,10 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	return append(b, '}')
 }
 
-func (e *Event) appendValues(b []byte) []byte {
+func (e *Event) appendValues(b, pieces []byte) []byte {
 	for i, v := range e.Answer.Values {
-		b = appendSpeed(append(appendComma(b, i), e.Query.quantiles[i]...), v.Speed)
+		b, pieces = movePiece(appendComma(b, i), pieces)
+		b = appendSpeed(b, v.Speed)
 		b = appendSpeed(append(b, `,"low_mps":`...), v.Low)
 		b = appendSpeed(append(b, `,"high_mps":`...), v.High)
 		b = append(b, '}')

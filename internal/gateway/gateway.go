@@ -51,7 +51,7 @@ type Gateway struct {
 	lastRound time.Duration
 	nextRound time.Duration
 	calmFrom  time.Duration // until then, answers that were held up may still be arriving
-	scratch   answer.Answer
+	handful   [32]arrival
 	counts    Counts
 }
 
@@ -140,25 +140,60 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 }
 
 // take puts each answer of a batch in its place.
+//
+// With many queries nearly every step from a key to its place misses the cache. So each step is taken
+// for a handful of answers before the next, in loops short enough for the processor to overlap the misses.
 func (g *Gateway) take(now node.Now, from voice, batch []byte) {
-	a := &g.scratch
 	for len(batch) > 0 {
-		rest, err := a.Read(batch)
-		if err != nil {
+		var n int
+		n, batch = g.unpack(batch)
+		handful := g.handful[:n]
+		for i := range handful {
+			handful[i].track = g.byKey[handful[i].Query]
+		}
+		for i := range handful {
+			h := &handful[i]
+			h.fits = h.track != nil && h.track.fits(&h.Answer)
+		}
+		for i := range handful {
+			h := &handful[i]
+			h.repeat = h.fits && h.track.place(h.End).state().whole() && h.End < h.track.beyond()
+		}
+		for i := range handful {
+			g.put(now, from, &handful[i])
+		}
+	}
+}
+
+// An arrival is an answer on its way to its place.
+type arrival struct {
+	answer.Answer
+	track        *track
+	fits, repeat bool
+}
+
+// unpack reads the next handful of a batch.
+func (g *Gateway) unpack(batch []byte) (n int, rest []byte) {
+	for ; n < len(g.handful) && len(batch) > 0; n++ {
+		var err error
+		if batch, err = g.handful[n].Read(batch); err != nil {
 			g.counts.Malformed++
-			return
+			return n, nil
 		}
-		switch t := g.byKey[a.Query]; {
-		case t == nil:
-			g.orphans.keep(now, a.Query, from, batch[:len(batch)-len(rest)])
-		case !t.fits(a):
-		case a.Status == answer.Incomplete:
-			g.clock.ended(now, a.End)
-			t.hold(now, from, a)
-		case t.settle(a):
-			g.counts.Whole++
-		}
-		batch = rest
+	}
+	return n, batch
+}
+
+func (g *Gateway) put(now node.Now, from voice, a *arrival) {
+	switch t := a.track; {
+	case t == nil:
+		g.orphans.keep(now, from, &a.Answer)
+	case !a.fits || a.repeat || a.End < t.oldest: // an earlier one of the handful may have moved the ring on
+	case a.Status == answer.Incomplete:
+		g.clock.ended(now, a.End)
+		t.hold(now, from, &a.Answer)
+	case t.settle(&a.Answer):
+		g.counts.Whole++
 	}
 }
 
@@ -209,7 +244,7 @@ func (g *Gateway) View() *view.View { return g.view }
 // Query returns a query, or nil.
 func (g *Gateway) Query(id string) *Query {
 	if t := g.byID[id]; t != nil {
-		return t.Query
+		return &t.Query
 	}
 	return nil
 }
@@ -219,7 +254,7 @@ func (g *Gateway) Queries() []*Query {
 	queries := make([]*Query, 0, len(g.tracks))
 	for _, t := range g.tracks {
 		if !t.Once {
-			queries = append(queries, t.Query)
+			queries = append(queries, &t.Query)
 		}
 	}
 	return queries

@@ -1,10 +1,10 @@
 package gateway
 
 import (
-	"bytes"
 	"maps"
 	"time"
 
+	"github.com/gridline/gridline/internal/answer"
 	"github.com/gridline/gridline/internal/node"
 )
 
@@ -35,8 +35,9 @@ type orphan struct {
 }
 
 // keep copies an answer, unless there is no room. Its window will then be a gap.
-func (o *orphans) keep(now node.Now, key uint64, from voice, answer []byte) {
-	size := len(answer) + orphanOverhead
+func (o *orphans) keep(now node.Now, from voice, a *answer.Answer) {
+	key, encoded := a.Query, a.Append(nil)
+	size := len(encoded) + orphanOverhead
 	if o.bytes+size > maxOrphanBytes {
 		return
 	}
@@ -48,7 +49,7 @@ func (o *orphans) keep(now node.Now, key uint64, from voice, answer []byte) {
 		l = &litter{}
 		o.byKey[key] = l
 	}
-	l.answers, l.lastAt = append(l.answers, orphan{from, bytes.Clone(answer)}), now.Mono
+	l.answers, l.lastAt = append(l.answers, orphan{from, encoded}), now.Mono
 	l.bytes += size
 	o.bytes += size
 }

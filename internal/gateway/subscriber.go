@@ -220,7 +220,7 @@ func (s *Subscriber) read(c *cursor, e *Event) {
 	t := c.track
 	if c.next < t.oldest {
 		s.gateway.counts.Overtaken++
-		*e = Event{Query: t.Query, Gap: Forgotten, GapFrom: c.next}
+		*e = Event{Query: &t.Query, Gap: Forgotten, GapFrom: c.next}
 		e.Answer.End, c.next = t.oldest-t.step(), t.oldest
 		return
 	}

@@ -15,7 +15,7 @@ const keepSeconds = 320
 
 // A track is a query's recent windows, each named by its end.
 type track struct {
-	*Query
+	Query       // not a pointer, which would be one more miss of the cache for each answer
 	index   int // in Gateway.tracks
 	deleted bool
 	wait    int64 // milliseconds from a window's end to the end of its patience
@@ -40,7 +40,7 @@ type missingList struct {
 	lastUse  reading.Second
 }
 
-func newTrack(q *Query, grace int64) *track {
+func newTrack(q Query, grace int64) *track {
 	// No answer can come before the seal, however little patience the query has.
 	t := &track{Query: q, wait: max(q.Patience, grace), size: placeSize(len(q.Quantiles)), oldest: q.FirstEnd, open: q.FirstEnd}
 	t.places, t.last = (keepSeconds+int(t.wait/1000))/q.Refresh+2, math.MaxInt64/2000
@@ -171,7 +171,7 @@ func (t *track) rouse() {
 
 // read sets e to a settled window in the ring, reusing e's values.
 func (t *track) read(end reading.Second, e *Event) {
-	*e = Event{Query: t.Query, Answer: answer.Answer{Query: t.Key, End: end, Values: e.Answer.Values[:0]}}
+	*e = Event{Query: &t.Query, Answer: answer.Answer{Query: t.Key, End: end, Values: e.Answer.Values[:0]}}
 	switch a, p := &e.Answer, t.place(end); p.state() {
 	case ok:
 		p.readOK(a)
