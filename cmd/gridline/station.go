@@ -53,6 +53,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 
 // tuneForStation sets up Go's runtime, unless the environment already has.
 func tuneForStation() {
+	process.CoarsenTimers()
 	// The logic runs on one thread, and idle ones would only spin looking for work.
 	if os.Getenv("GOMAXPROCS") == "" {
 		runtime.GOMAXPROCS(1)

@@ -25,7 +25,7 @@ import (
 
 const (
 	maxSpares = 2       // files kept for reuse
-	maxGrowth = 1 << 20 // zeros written ahead, so that few syncs have to record a new size
+	maxTail   = 1 << 20 // of a file beyond its segment, kept for a larger one
 	maxBuffer = 8 << 20 // kept between batches
 )
 
@@ -117,8 +117,11 @@ func (l *Log) begin() (err error) {
 			err = l.folder.Sync()
 		}
 	}
-	l.open = s
-	return err
+	if err != nil {
+		return err
+	}
+	l.open, l.file = s, disk.Uncached(l.file)
+	return nil
 }
 
 func (l *Log) write(records []Record, end bool) error {
@@ -126,15 +129,12 @@ func (l *Log) write(records []Record, end bool) error {
 	if err := putBatch(&l.buf, l.salt, records); err != nil {
 		return err
 	}
-	at, n := s.used, l.buf.Len()
-	s.used += int64(n)
-	switch {
-	case end:
+	at := s.used
+	s.used += int64(l.buf.Len())
+	if end {
 		if err := l.scrub(); err != nil {
 			return err
 		}
-	case s.used > s.size && 4*n < maxGrowth: // A larger batch is worth a journal commit of its own.
-		pad(&l.buf, min(16*n, maxGrowth))
 	}
 	if _, err := l.file.WriteAt(l.buf.Bytes(), at); err != nil {
 		return err
@@ -148,8 +148,8 @@ func (l *Log) write(records []Record, end bool) error {
 // zeros for the rest to the buffer.
 func (l *Log) scrub() error {
 	s := l.open
-	if s.size > s.used+2*maxGrowth {
-		s.size = s.used + maxGrowth
+	if s.size > s.used+2*maxTail {
+		s.size = s.used + maxTail
 		if err := l.file.Truncate(s.size); err != nil {
 			return err
 		}

@@ -1,0 +1,38 @@
+package process
+
+import (
+	"os"
+	"runtime"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	defaultSlack = 50 * time.Microsecond
+	coarseSlack  = time.Millisecond
+)
+
+// CoarsenTimers lets the kernel fire this process's timers up to a millisecond late. It must be
+// called before anything is opened, because it may run the program again in the same process.
+//
+// Whenever a Go program wakes, the runtime's monitor thread polls every 20 µs until it sleeps again. For
+// a station, which wakes often and briefly, that is a sixth of all its work. A thread can set only
+// its own slack, and the monitor is started before main, but the setting is inherited across exec.
+// A slack that the operator has set (TimerSlackNSec in systemd) is left alone, and failure costs only CPU.
+func CoarsenTimers() {
+	runtime.LockOSThread()
+	defer runtime.UnlockOSThread()
+	program, err := os.Executable()
+	if err != nil || timerSlack() != defaultSlack {
+		return
+	}
+	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(coarseSlack), 0, 0, 0) == nil && timerSlack() == coarseSlack {
+		_ = unix.Exec(program, os.Args, os.Environ())
+	}
+}
+
+func timerSlack() time.Duration {
+	ns, _ := unix.PrctlRetInt(unix.PR_GET_TIMERSLACK, 0, 0, 0, 0)
+	return time.Duration(ns)
+}
