@@ -16,7 +16,7 @@ type mergerCommand struct {
 
 	Name      string `required:"" help:"This merger's name, unique in the cluster."`
 	HistoryMB int    `default:"1500" env:"GRIDLINE_HISTORY_MB" help:"Memory for recent frames, from which new queries are filled without asking the stations."`
-	FetchMB   int    `default:"64" env:"GRIDLINE_FETCH_MB" help:"Megabytes a second of older frames to fetch for new queries, and as much again for a rebuild."`
+	FetchMB   int    `default:"128" env:"GRIDLINE_FETCH_MB" help:"Megabytes a second of older frames to fetch for new queries, and as much again for a rebuild."`
 	Workers   int    `help:"Threads over which a second's work is spread. By default one a core, up to 16."`
 }
 

@@ -21,7 +21,7 @@ var seeds = flag.Int("seeds", 16, "how many seeds to try under random faults")
 func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 	n := *seeds
 	if testing.Short() {
-		n = 4
+		n = 3
 	}
 	for seed := range n {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
@@ -32,6 +32,9 @@ func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
+	if testing.Short() {
+		t.Skip("runs a storm twice")
+	}
 	if first, second := storm(t, 2), storm(t, 2); first != second {
 		t.Error("two runs of one seed sent different messages")
 	}

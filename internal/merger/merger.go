@@ -55,7 +55,7 @@ func (c *Config) settle() {
 		c.HistoryBytes = 1500 << 20
 	}
 	if c.FetchRate <= 0 {
-		c.FetchRate = 64 << 20
+		c.FetchRate = 128 << 20
 	}
 	if c.Workers <= 0 {
 		c.Workers = min(runtime.GOMAXPROCS(0), 16)

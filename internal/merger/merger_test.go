@@ -239,6 +239,22 @@ func TestThinnedSharesKeepEveryBoundEvenThatOfAStricterNewcomer(t *testing.T) {
 	}
 }
 
+func TestAQueryThatCannotUseALateThinnedShareDoesNotCountTheEarlyOnesTwice(t *testing.T) {
+	w := newWorld(t, options{})
+	w.hot, w.loans[hotCell] = 2000, frame.Loan{Cell: hotCell, Slots: reading.AllSlots, To: 7}
+	w.lag[7] = 200 * time.Millisecond
+	w.ask(view.Query{Area: southWest, Epsilon: 0.05})
+	w.allow(hotCell, 0.5)
+	w.run(3)
+	w.deaf = true
+	strict := w.ask(view.Query{Area: everywhere})
+	w.run(8)
+	w.wantWhole(strict, 0, 10, normal)
+	if testutil.ToFloat64(w.hosts["a"].merger.metrics.unmet) < 5 {
+		t.Error("the strict query was sent exact shares")
+	}
+}
+
 func (w *world) allow(cell grid.Cell, allowance float64) {
 	plan := view.CellPlan{Allowance: allowance}
 	if loan := w.loans[cell]; loan.Slots != 0 {

@@ -30,6 +30,7 @@ type stations struct {
 	silent   [stationCount]bool          // groups that neither deliver nor answer
 	lag      [stationCount]time.Duration // of groups' deliveries
 	down     [stationCount]bool          // stations
+	deaf     bool                        // to every Follow
 	contacts map[[2]string]bool
 
 	fetchedFrames, thinnedDeliveries int
@@ -153,7 +154,9 @@ func (w *world) stationReceives(from, to string, m wire.Message) {
 		}
 		switch m := m.(type) {
 		case *wire.Follow:
-			w.follows[follow{from, id}] = lease{m.Groups, w.now + wire.FollowLeaseSeconds*time.Second}
+			if !w.deaf {
+				w.follows[follow{from, id}] = lease{m.Groups, w.now + wire.FollowLeaseSeconds*time.Second}
+			}
 		case *wire.Fetch:
 			if !w.silent[m.Group] {
 				w.send(to, from, w.fetch(m))

@@ -40,7 +40,7 @@ const (
 type lane struct {
 	mostFlights int
 	timeout     time.Duration
-	rate        float64 // bytes a second; 0 for no limit
+	rate        float64 // bytes a second, for history
 
 	busy    []*queue // those with wants, the least recently served first
 	flights int
@@ -84,6 +84,7 @@ type flight struct {
 	peer     string
 	place    int
 	wants    []*want
+	sent     time.Duration
 	deadline time.Duration
 }
 
@@ -153,7 +154,7 @@ func (s *Supply) launch(now node.Now, q *queue) bool {
 		if peer := members[place].Name(); s.env.Send(peer, m) {
 			// A slow link looks like a dead one, so the wait grows with the failures.
 			wait := l.timeout * time.Duration(min(1+q.failures/len(members), 4))
-			q.flight = &flight{id: m.ID, peer: peer, place: place, wants: wants, deadline: now.Mono + wait}
+			q.flight = &flight{id: m.ID, peer: peer, place: place, wants: wants, sent: now.Mono, deadline: now.Mono + wait}
 			s.flights[m.ID] = q
 			l.flights++
 			return true
@@ -242,13 +243,21 @@ func (s *Supply) Fetched(now node.Now, m *wire.Fetched) {
 	if q.failures = 0; len(unmet) == 0 {
 		q.favourite = f.place
 	}
-	if l := &s.lanes[q.lane]; l.rate > 0 {
-		const burst = 250 * time.Millisecond
-		l.paidAt = max(l.paidAt, now.Mono-burst)
-		for _, frame := range m.Frames {
-			l.paidAt += time.Duration(float64(len(frame)) / l.rate * float64(time.Second))
-		}
+	if q.lane != Live {
+		s.pace(now, q, now.Mono-f.sent, m.Frames)
 	}
+}
+
+// pace charges history to its lane's rate. That bounds the total, but not what one station bears.
+// A slow reply means a narrow uplink or a busy machine, so the group is then left alone for twice as long.
+func (s *Supply) pace(now node.Now, q *queue, took time.Duration, frames [][]byte) {
+	const burst, prompt = 250 * time.Millisecond, 40 * time.Millisecond
+	l := &s.lanes[q.lane]
+	l.paidAt = max(l.paidAt, now.Mono-burst)
+	for _, frame := range frames {
+		l.paidAt += time.Duration(float64(len(frame)) / l.rate * float64(time.Second))
+	}
+	q.rest = now.Mono + min(2*(took-prompt), longestRest)
 }
 
 func (s *Supply) land(q *queue) *flight {

@@ -32,8 +32,6 @@ type member struct {
 	sent, due time.Duration
 }
 
-func (f *following) memberNamed(name string) *member { return f.byName[name] }
-
 // Need sets the groups that are followed whatever the frames say.
 func (s *Supply) Need(ids []city.StationID) {
 	for _, g := range s.groups {

@@ -116,8 +116,7 @@ func (s *Supply) FrameBytes(id city.StationID) int {
 
 // Lost gives up on what was asked of a station whose connection broke.
 func (s *Supply) Lost(now node.Now, peer string) {
-	m := s.memberNamed(peer)
-	if m != nil {
+	if m := s.byName[peer]; m != nil {
 		m.due = min(m.due, now.Mono+refollowAfter)
 	}
 	for l := range s.lanes {

@@ -1,0 +1,49 @@
+# When a merger stops waiting
+
+A second's frames come from 400 processes. On one machine they took about 60 ms from first to last
+(`gridline_merger_gathering_seconds` in `bench --profile city --seconds 25`), and one may never come. A query that waits for a station
+must delay no query that does not need it.
+
+## Instalments
+
+1. *Build a query's pane only when all its cells are in.* Simple, but a group that returns after ten minutes needs ten minutes of
+   everybody's frames again, for every large query. Not built.
+2. *Build for each frame as it comes.* Each pane costs about the same however little is in it, so a city-wide query would pay 400 times. Not built.
+3. *Build what is there, and the rest later as a further instalment*, merged into that second's pane. Late data costs its own size, and needs
+   no other frames. Chosen.
+
+`go test ./internal/merger -run '^$' -bench City -city.age 130 -benchtime 30x`, with 16 workers on a busy machine. Late groups are scattered over the city.
+
+| groups that come late | core-s a second | last frame to last answer, median |
+|---|---|---|
+| none | 0.205 | 19 ms |
+| 1 | 0.220 | 8 ms |
+| 20 | 0.257 | 11 ms |
+| 200 | 0.297 | 21 ms |
+
+We expected that building in two halves would shorten the tail, at the price of some CPU. It costs 45% more and shortens nothing: nearly every large
+query is in both halves. Going ahead pays only when few are missing. So a second is built when nothing is owed; or when no frame has come for 30 ms;
+or 120 ms after the first. A group that has been silent for 1.5 s is not waited for at all. In that `city` run, 30 seconds took 35 instalments.
+
+## Whose clock
+
+`incomplete` is due at a time, and the merger's wall clock may be an hour off. A frame proves that its second and the grace have passed, by two
+stations' clocks. The quickest frame of the last half minute or so sets the time, and the monotonic clock carries it through any silence.
+The estimate can only be behind, which merely adds patience. Two limits follow:
+
+- A merger that has never had a frame knows no time, and says nothing. The gateways give gaps.
+- Two members of one group whose clocks are both far ahead would take the merger's time with them.
+
+Patience is never less than the grace and half a second, or a city with a long grace would get nothing but `incomplete`.
+When time leaps, the merger was paused: what it missed is filled as history, and patience starts again.
+
+## Asking whether a window is whole
+
+Each query keeps its seconds as runs of like ones: whole, or lacking the same weight from the same stations. A healthy window is one run,
+and one with a lost station is two, so neither the test nor the covered fraction walks the window.
+
+## How we know
+
+`go test ./internal/merger -run RandomFaults -seeds 300` runs four real mergers among stand-in stations, with loss, repeats, delay, loans, thinning,
+kills, pauses and changes of layout, and holds every answer against the readings. We planted six bugs. Five were caught at once. The sixth, which kept a
+query's early instalment when a later one made it start the second afresh, needed a scenario of its own.
