@@ -24,9 +24,10 @@ import (
 )
 
 const (
-	maxSpares = 2       // files kept for reuse
-	maxTail   = 1 << 20 // of a file beyond its segment, kept for a larger one
-	maxBuffer = 8 << 20 // kept between batches
+	maxSpares = 2        // files kept for reuse
+	maxTail   = 1 << 20  // of a file beyond its segment, kept for a larger one
+	minBuffer = 64 << 10 // Go puts a buffer of this size on a page boundary, as an uncached write needs
+	maxBuffer = 8 << 20  // kept between batches
 )
 
 // A Log is used by one goroutine at a time. After an error it must not be written again.
@@ -78,6 +79,7 @@ func (l *Log) WantsCheckpoint() bool { return l.open == nil }
 func (l *Log) Append(records []Record, end bool) error {
 	checkpoint := l.open == nil
 	l.buf.Reset()
+	l.buf.Grow(minBuffer)
 	if checkpoint {
 		if err := l.begin(); err != nil {
 			return err
