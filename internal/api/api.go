@@ -106,7 +106,7 @@ func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	// huma takes an empty parameter for none, so a script's unset variable would subscribe to every query, or skip windows.
 	for name, values := range r.URL.Query() {
-		if slices.Contains(values, "") && slices.Contains([]string{"query", "after_ms", "keep_alive_ms", "format"}, name) {
+		if r.Method == http.MethodGet && slices.Contains(values, "") && slices.Contains([]string{"query", "after_ms", "keep_alive_ms", "format"}, name) {
 			writeProblem(w, http.StatusUnprocessableEntity, name+": it has no value")
 			return
 		}

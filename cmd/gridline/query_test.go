@@ -1,0 +1,44 @@
+package main
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+)
+
+func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
+	r := startHamlet(t)
+	city, err := r.connect(t).City(t.Context())
+	check(t, err)
+	files := t.TempDir()
+	west, south, east, north := city.BBox[0], city.BBox[1], city.BBox[2], city.BBox[3]
+	check(t, os.WriteFile(filepath.Join(files, "roads.geojson"), fmt.Appendf(nil, `{"type": "FeatureCollection", "features": [
+		{"type": "Feature", "properties": {"name": "rising"}, "geometry": {"type": "LineString", "coordinates": [[%[1]v, %[2]v], [%[3]v, %[4]v]]}},
+		{"type": "Feature", "id": 7, "properties": null, "geometry": {"type": "LineString", "coordinates": [[%[1]v, %[4]v], [%[3]v, %[2]v]]}}]}`,
+		west, south, east, north), 0o600))
+	launch(t, "load --rate 2000 --dir "+r.dir)
+
+	for _, step := range [][2]string{
+		{"query add all --box -180,-90,180,90 -p 50,99.9 --min-speed 5", "Registered all"},
+		{"query add road/ --width 30 --area " + filepath.Join(files, "roads.geojson"), "road/rising  corridor of 30 m"},
+		{"query add private --min-count 1000000000", "Registered private"},
+		{"query list", "p50 p99.9"},
+		{"alert add moving -q all --above 1 --unit mph --hold 0", "above 1.0 mph"},
+		{"watch all -n 5 --unit mph", " mph "},
+		{"watch private -n 5", "withheld"},
+		{"query show all --json", `"status":"ok"`},
+		{"query ask -w 3 --end 1s", "km/h"},
+		{"alert list", "firing since"},
+		{"export all -n 3 -o " + filepath.Join(files, "answers.parquet"), "Wrote 3 answers"},
+		{"status", "2 of 2 up"},
+		{"plan --json", `"mode"`},
+		{"alert rm moving", "Deleted moving"},
+		{"query rm all road/7", "Deleted road/7"},
+	} {
+		if got := string(launch(t, step[0]+" --dir "+r.dir).output(t)); !strings.Contains(got, step[1]) {
+			t.Errorf("gridline %s printed no %q:\n%s", step[0], step[1], got)
+		}
+	}
+}

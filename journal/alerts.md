@@ -1,0 +1,50 @@
+# Alerts
+
+## What counts as a breach
+
+A rule that compares the reported value with its threshold fires on sketch error: at an epsilon of 0.05, a true median just
+above the threshold can be reported below it. Each answer has a band that holds the exact value, so there are
+three verdicts: surely beyond, surely not, and unknown. Only the first can raise an alert.
+
+The choice left is what "unknown" does to an alert that is firing. Resolving it makes the alert flap whenever the truth is
+near the threshold, which is where every jam ends. It now resolves nothing, so the band is the hysteresis. The price is that
+an alert can outlast its jam while the band lies across the threshold; a smaller epsilon shortens that.
+
+Missing data is handled the same way, and has an alert of its own. An empty road is not missing data: it is known, and it ends a jam.
+
+## Who judges
+
+| | for | against |
+|---|---|---|
+| the leading coordinator | one sender | it would need the answers, and alerts would stop with the coordinators |
+| one gateway for each rule, by lease | one sender, mostly | silent for a lease after a crash, and for good with no coordinator; a hand-over still repeats |
+| every gateway | nothing to fail over | each notice comes once from each gateway |
+
+This was decided by argument, not by measurement. Receivers must cope with repeats in any case, since a webhook that times
+out may have been delivered. So every gateway judges, as a pair of Prometheus servers does, and an alert's id is a hash
+of the rule and of the window in which the trouble began, which they agree on without talking.
+
+A fresh gateway can go over only five minutes of answers, which is less than a long jam. It would take the jam for a new
+one, or with a longer hold time not fire at all. So a rule's state is saved with the coordinators when it starts or stops
+firing, and every two minutes of a hold. That is off the path of judging: with no coordinator, alerts go on unsaved.
+
+## Tried against Alertmanager
+
+Alertmanager 0.25.0, a four-station cluster, and a feed that could be made to crawl:
+
+| step | Alertmanager's active alerts |
+|---|---|
+| traffic slows | `GridlineSpeed` |
+| the leading coordinator and both gateways killed in turn, and the gateways restarted | the same one, with the same id and start |
+| both mergers killed for 22 s | that one, and `GridlineNoData` |
+| mergers back, traffic moving | none |
+
+The third step showed the one fault: the two gateways disagreed by 12 s on when the data had gone missing, because one had
+restarted and took what it could not recall for an outage. See [ordered-streams.md](ordered-streams.md). They can still
+disagree when one got an `ok` and the other an `incomplete`; an episode then has two ids, and Alertmanager, which goes by labels, one alert.
+
+## Where webhooks may go
+
+A prefix compared as text lets `http://ops` allow `http://ops.evil.test` and `http://ops@evil.test`, and lets `/hooks` allow
+`/hooks/../admin`. Scheme, host and whole path segments are compared instead, paths that a server might read differently are
+refused, and redirects are not followed. Each gateway checks again at delivery, so narrowing the list takes effect on old rules.
