@@ -9,7 +9,6 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -203,42 +202,4 @@ func healthy(host string) bool {
 	}
 	response.Body.Close()
 	return response.StatusCode == http.StatusOK
-}
-
-// BenchmarkRegion has 4,000 stations start at once, registers 100,000 queries of 32 vertices, and stops the leader.
-// All nodes share this process, so most of the founding's time is their decoding of 4,000 views.
-func BenchmarkRegion(b *testing.B) {
-	queries := testQueries("q", 100_000)
-	for i := range queries {
-		queries[i].Area[0][0] = slices.Repeat(queries[i].Area[0][0], 11)[:32]
-		queries[i].Request = make([]byte, 900)
-	}
-	for b.Loop() {
-		r := newRig(b, 4000)
-		timed := func(unit string, f func()) {
-			start := time.Now()
-			f()
-			b.ReportMetric(time.Since(start).Seconds(), unit)
-		}
-		var merger *listener
-		timed("founding-s", func() { merger = r.found() })
-		timed("registering-s", func() {
-			_, err := r.client.PutQueries(b.Context(), queries)
-			must(b, err)
-			r.await("the merger", func() bool { return int(merger.queries.Load()) == len(queries) })
-		})
-		timed("one-query-s", func() {
-			_, err := r.client.PutQuery(b.Context(), new(testQuery("one")))
-			must(b, err)
-			r.await("the merger", func() bool { return int(merger.queries.Load()) > len(queries) })
-		})
-		timed("new-gateway-s", func() {
-			gateway := r.startListener(view.Node{Name: "gateway-0", Role: view.Gateway})
-			r.await("the gateway", func() bool { return gateway.queries.Load() > 0 })
-		})
-		timed("hand-over-s", func() {
-			r.stops[r.leader()]()
-			r.leader()
-		})
-	}
 }
