@@ -128,7 +128,7 @@ func (a *audience) touchesSurge(area *audit.Area) bool {
 
 // subscribe follows some queries from their first windows, in the background.
 func (a *audience) subscribe(ctx context.Context, c *client.Client, queries []*followed) error {
-	options := client.WatchOptions{AfterMS: queries[0].FirstEndMS - 1, Moved: func(string, error) { a.score.moved() }}
+	options := client.WatchOptions{AfterMS: queries[0].FirstEndMS - 1, Moved: func(string, error) { a.score.moved(queries) }}
 	byID := map[string]*followed{}
 	for _, f := range queries {
 		byID[f.ID], options.Queries, options.AfterMS = f, append(options.Queries, f.ID), min(options.AfterMS, f.FirstEndMS-1)

@@ -78,6 +78,9 @@ func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Re
 		Result:          checked, Notes: whole.Notes, VoidBecause: whole.Void,
 	}
 	r.CompleteFraction = ratio(r.Latency.Count-r.Latency.Endless, r.Latency.Count)
+	if r.SendLag.P99 > 100 {
+		r.Notes = append(r.Notes, "the senders fell behind, which happens on a machine that is too busy")
+	}
 	r.addCosts()
 	r.judge()
 	return r

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -189,10 +190,13 @@ func (s *score) turnedAway(why error) {
 	s.heard.First.AddEndless(1)
 }
 
-func (s *score) moved() {
+// moved counts a subscription's leaving a gateway, unless that is because its queries are over.
+func (s *score) moved(queries []*followed) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heard.Moves++
+	if slices.ContainsFunc(queries, func(f *followed) bool { return !f.closed }) {
+		s.heard.Moves++
+	}
 }
 
 func (s *score) note(format string, args ...any) {
