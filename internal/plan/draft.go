@@ -38,6 +38,18 @@ type share struct {
 	readings float64
 }
 
+// A motion is a cell whose hand-overs the reports may not show yet. Its owners report at different
+// times, so their readings add up to too few or too many, and its rate is carried over from before.
+type motion struct {
+	at     time.Duration // of the last move
+	rate   float64
+	heard  float64  // by its home's station when the rate was taken
+	givers []*group // that may still report readings which the plan has taken from them
+}
+
+// settleAfter is the time from a move until every report is of a second after it.
+const settleAfter = 3500 * time.Millisecond
+
 func (p *Planner) newDraft(now time.Duration) *draft {
 	d := &draft{Planner: p, now: now, planned: slices.Sorted(maps.Keys(p.view.Plan)), edited: map[grid.Cell]*edit{}}
 	for _, g := range p.ordered {
@@ -49,32 +61,36 @@ func (p *Planner) newDraft(now time.Duration) *draft {
 	for _, g := range p.ordered {
 		if growth := d.growth(g); growth > 1 {
 			g.own.shift.heard += (growth - 1) * g.own.work.heard
-			d.shift(g, nil, (growth-1)*g.readings)
+			d.shift(g, g, (growth-1)*g.readings)
 		}
 	}
-	for _, cell := range d.planned {
+	maps.DeleteFunc(p.moving, func(_ grid.Cell, m *motion) bool { return now-m.at > settleAfter })
+	cells := slices.AppendSeq(slices.Clone(d.planned), maps.Keys(p.moving))
+	slices.Sort(cells)
+	for _, cell := range slices.Compact(cells) {
 		d.expect(cell)
 	}
 	return d
 }
 
-// expect shifts each owner of a planned cell from what it reported to what the plan gives it.
+// expect shifts each owner of a cell from what it reported to what the plan gives it.
 func (d *draft) expect(cell grid.Cell) {
 	home, loans := d.home(cell), d.view.Plan[cell].Loans
-	if len(loans) == 0 {
-		return
+	owners := []*group{home}
+	if len(loans) > 0 {
+		home.lends = append(home.lends, cell)
 	}
-	home.lends = append(home.lends, cell)
-	rate, atHome := d.rate(cell), reading.AllSlots
 	for _, loan := range loans {
 		g := d.group(loan.To)
-		g.borrows, atHome = append(g.borrows, cell), atHome&^loan.Slots
-		if home.fresh(d.now) {
-			d.shift(g, home, rate*loan.Slots.Fraction()-float64(g.holds(cell).Readings)*d.growth(g))
-		}
+		g.borrows, owners = append(g.borrows, cell), append(owners, g)
 	}
-	if home.fresh(d.now) {
-		d.shift(home, nil, rate*atHome.Fraction()-float64(home.holds(cell).Readings)*d.growth(home))
+	if m := d.moving[cell]; m != nil {
+		owners = append(owners, m.givers...)
+	}
+	for i, g := range owners {
+		if len(owners) > 1 && home.fresh(d.now) && slices.Index(owners, g) == i {
+			d.shift(g, home, d.share(g, cell).readings-float64(g.holds(cell).Readings)*d.growth(g))
+		}
 	}
 }
 
@@ -83,7 +99,7 @@ func (d *draft) home(cell grid.Cell) *group { return d.group(d.city.Home(cell)) 
 // growth is believed only of a station that already feels it.
 func (d *draft) growth(g *group) float64 {
 	s := g.own
-	if s.growth > 1 && s.fresh(d.now) && max(s.use[cpu]/s.limit[cpu], s.use[uplink]/s.limit[uplink]) > targetMark/2 {
+	if s.growth > 1 && s.fresh(d.now) && max(s.use[cpu]/s.limit[cpu], s.use[uplink]/s.limit[uplink]) > gentleMark {
 		return s.growth
 	}
 	return 1
@@ -92,17 +108,14 @@ func (d *draft) growth(g *group) float64 {
 // rate is the readings a second that a whole cell is expected to have.
 func (d *draft) rate(cell grid.Cell) float64 {
 	home := d.home(cell)
+	if m := d.moving[cell]; m != nil {
+		return m.rate * (home.own.work.heard + 1) / (m.heard + 1) * d.growth(home)
+	}
 	rate, known := home.rates[cell]
 	if !known {
-		// It is taken just after the home's report, so a borrower's may be older and miss what has only just moved.
-		// The home's own readings, over the most that it can have owned meanwhile, are then the better guess.
-		held := home.holds(cell)
-		rate = float64(held.Readings)
+		rate = float64(home.holds(cell).Readings)
 		for _, loan := range d.view.Plan[cell].Loans {
 			rate += float64(d.group(loan.To).holds(cell).Readings)
-		}
-		if before, lent := home.shares[cell]; lent && max(before, held.Slots.Fraction()) >= 0.25 {
-			rate = max(rate, float64(held.Readings)/max(before, held.Slots.Fraction()))
 		}
 		if home.rates == nil {
 			home.rates = map[grid.Cell]float64{}
@@ -112,13 +125,13 @@ func (d *draft) rate(cell grid.Cell) float64 {
 	return rate * d.growth(home)
 }
 
-// shift gives a group more readings to own. If they are borrowed, their lender's station has to forward them.
-func (d *draft) shift(g, lender *group, readings float64) {
+// shift gives a group more readings to own, of a home's cells. If that is another group, its station has to forward them.
+func (d *draft) shift(g, home *group, readings float64) {
 	for _, m := range g.members {
 		m.shift = m.shift.plus(g.role(m), readings)
 	}
-	if lender != nil {
-		lender.own.shift.forwarded += readings
+	if g != home {
+		home.own.shift.forwarded += readings
 	}
 }
 
@@ -187,14 +200,9 @@ func (d *draft) move(s *share, n int, to *group) {
 	moved := s.slots &^ rest
 	s.slots, s.readings = rest, s.readings-readings
 
-	lender := func(g *group) *group {
-		if g == s.home {
-			return nil
-		}
-		return s.home
-	}
-	d.shift(s.owner, lender(s.owner), -readings)
-	d.shift(to, lender(to), readings)
+	d.shift(s.owner, s.home, -readings)
+	d.shift(to, s.home, readings)
+	d.noteMotion(s)
 
 	e := d.edit(s.cell)
 	if to != s.home && !slices.ContainsFunc(e.Loans, func(l view.Loan) bool { return l.To == to.id }) {
@@ -206,6 +214,17 @@ func (d *draft) move(s *share, n int, to *group) {
 		}
 	}
 	e.Loans = slices.DeleteFunc(e.Loans, func(l view.Loan) bool { return l.Slots == 0 })
+}
+
+func (d *draft) noteMotion(s *share) {
+	m := d.moving[s.cell]
+	if m == nil {
+		m = &motion{rate: d.rate(s.cell) / d.growth(s.home), heard: s.home.own.work.heard}
+		d.moving[s.cell] = m
+	}
+	if m.at = d.now; !slices.Contains(m.givers, s.owner) {
+		m.givers = append(m.givers, s.owner)
+	}
 }
 
 func (d *draft) changes() (c view.Changes[grid.Cell, view.CellPlan]) {

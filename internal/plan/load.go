@@ -7,7 +7,6 @@ import (
 
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
 	"github.com/gridline/gridline/internal/wire"
 )
 
@@ -45,7 +44,7 @@ const (
 	// A report says nothing about a station once it is this old.
 	staleAfter = 3 * time.Second
 	// A hand-over shows in the reports only after about this long, so a rising load is planned for as it will be then.
-	lookAhead = 2.0 // seconds
+	lookAhead = 2.5 // seconds
 	// At this part of a limit, use no longer tells demand.
 	saturated = 0.9
 	// A limit that was learnt from refusals is believed for this long.
@@ -66,7 +65,7 @@ type station struct {
 	learntAt time.Duration
 	pace     float64 // cores for a unit of work's cost
 
-	rise   float64 // in heard readings, since the report before
+	busy   int     // reports in a row in which it heard anything
 	growth float64 // the factor by which its cells' load is expected to grow
 
 	shift work // how its work will differ from its report, once the plan is in force
@@ -129,18 +128,18 @@ func (s *station) take(now time.Duration, load *wire.StationLoad, best float64) 
 	s.takeDemand(now, float64(load.Refused)/max(w.heard, w.owned, 1))
 }
 
-// takeRise trusts a trend only as far as two steps in a row agree: a load that is switched on is no ramp.
+// takeRise expects a steep rise to go on, for by the time that a second report confirms it the hand-over
+// comes too late. A load that rises from nothing has only been switched on.
 func (s *station) takeRise(now time.Duration, heard float64) {
 	if now-s.at < time.Second/2 {
 		return // a report out of turn repeats the last rates
 	}
-	rise := 0.0
-	if s.fresh(now) {
-		rise = (heard - s.work.heard) / (now - s.at).Seconds()
+	if s.busy++; !s.fresh(now) || heard == 0 {
+		s.busy = 0
 	}
-	trend := min(rise, 2*s.rise)
-	if s.rise, s.growth = rise, 1; trend > heard/8 && heard > 0 {
-		s.growth += min(lookAhead*trend/heard, 1.5)
+	rise := (heard - s.work.heard) / (now - s.at).Seconds()
+	if s.growth = 1; s.busy > 2 && rise > heard/8 {
+		s.growth += lookAhead * min(1, rise/heard)
 	}
 }
 
@@ -150,11 +149,9 @@ func (s *station) takeDemand(now time.Duration, refused float64) {
 	for r := range resources {
 		if s.use[r] >= saturated*s.limit[r] {
 			full, s.use[r] = true, max(s.use[r], s.limit[r])*(1.1+refused)
-			if r == uplink {
-				s.use[r] = max(s.use[r], s.work.cost(r))
-			}
 		}
 	}
+	s.use[uplink] = max(s.use[uplink], s.work.cost(uplink)) // what is offered is sent a round later, if at all
 	// It refuses readings within its limits, so it has one that it does not know of, such as a slow disk or a shared core.
 	if !full && refused > 0.01 && s.use[cpu] > 0 && now-s.relieved > staleAfter {
 		s.learnt, s.learntAt = s.use[cpu]/(1+refused), now
@@ -177,9 +174,8 @@ type group struct {
 	voters   int
 	draining bool // one of its members is
 
-	held   map[grid.Cell]wire.CellLoad // cells, indexed when first needed
-	shares map[grid.Cell]float64       // the fractions that it had in the report before
-	rates  map[grid.Cell]float64       // of its own cells, whoever owns them; worked out when first needed
+	held  map[grid.Cell]wire.CellLoad // cells, indexed when first needed
+	rates map[grid.Cell]float64       // of its own cells, whoever owns them; worked out when first needed
 
 	lends, borrows []grid.Cell
 
@@ -189,15 +185,6 @@ type group struct {
 }
 
 func (g *group) take(now time.Duration, leader *station, load *wire.GroupLoad) {
-	g.shares = nil
-	for _, c := range g.cells {
-		if c.Slots != reading.AllSlots {
-			if g.shares == nil {
-				g.shares = map[grid.Cell]float64{}
-			}
-			g.shares[c.Cell] = c.Slots.Fraction()
-		}
-	}
 	g.leader, g.at, g.readings, g.cells, g.voters = leader, now, float64(load.Readings), load.Cells, len(load.Members)
 	g.held, g.rates = nil, nil
 }

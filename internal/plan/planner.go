@@ -64,6 +64,7 @@ type Planner struct {
 	began   time.Duration // at the first report
 	last    time.Duration // re-plan
 
+	moving map[grid.Cell]*motion
 	wanted map[grid.Cell]time.Duration // when each allowance was last called for
 }
 
@@ -71,7 +72,8 @@ type Planner struct {
 func NewPlanner(settings Settings, c *city.City, atlas *Atlas, v *view.View) *Planner {
 	return &Planner{
 		settings: settings, city: c, atlas: atlas, view: v, bounds: newBounds(&c.Grid), began: never,
-		stations: map[city.StationID]*station{}, groups: map[city.StationID]*group{}, wanted: map[grid.Cell]time.Duration{},
+		stations: map[city.StationID]*station{}, groups: map[city.StationID]*group{},
+		moving: map[grid.Cell]*motion{}, wanted: map[grid.Cell]time.Duration{},
 	}
 }
 
