@@ -45,7 +45,7 @@ type draft struct {
 	Config
 	ports        *ports
 	nodes        []Node
-	listen       map[string]int // by coordinator
+	listen       map[string]int // the coordinators' ports
 	coordinators []string       // as name=address
 	etcdPeers    []string       // as name=URL
 	bind, host   string
@@ -103,7 +103,8 @@ func (d *draft) listCoordinator(name, host string, port, peerPort int) {
 	d.coordinators = append(d.coordinators, name+"="+address(host, port))
 	d.etcdPeers = append(d.etcdPeers, name+"=http://"+address(host, peerPort))
 	if host == d.host {
-		d.nodes, d.listen[name] = append(d.nodes, Node{Name: name, Role: view.Coordinator}), port
+		d.nodes = append(d.nodes, Node{Name: name, Role: view.Coordinator})
+		d.listen[name], d.listen[name+" etcd"] = port, peerPort
 	}
 }
 
@@ -152,7 +153,7 @@ func (d *draft) roleFlags(n *Node) []string {
 	case view.Coordinator:
 		return []string{"--name", n.Name, "--city", filepath.Join(d.Dir, cityFile),
 			"--etcd-peers", strings.Join(d.etcdPeers, ","),
-			"--etcd-client", "http://" + address(d.host, d.ports.port(n.Name+" etcd clients", 0))}
+			"--etcd-listen", address(d.bind, d.listen[n.Name+" etcd"])}
 	}
 	return []string{"--name", n.Name}
 }
