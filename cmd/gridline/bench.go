@@ -22,7 +22,7 @@ import (
 )
 
 type benchCommand struct {
-	Whole    benchRunCommand      `cmd:"" name:"run" default:"withargs" help:"Start a cluster on this machine and measure it. This is the default."`
+	Whole    benchRunCommand      `cmd:"" name:"run" default:"withargs" help:"Start a cluster on this machine and measure it. This is the default; see \"bench run --help\" for its flags."`
 	CityFile benchCityFileCommand `cmd:"" help:"Print a made-up city file, for a cluster on many machines."`
 	Part     benchPartCommand     `cmd:"" help:"Play one part of a run against a cluster that is running, and write its record."`
 	Combine  benchCombineCommand  `cmd:"" help:"Check the records of all parts, and report."`

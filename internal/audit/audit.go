@@ -14,7 +14,10 @@
 // A Record does all three for a run that is small enough to be written down reading by reading.
 package audit
 
-import "fmt"
+import (
+	"errors"
+	"fmt"
+)
 
 // A Kind is a way to break the contract.
 type Kind string
@@ -105,5 +108,5 @@ func (r *Result) Err() error {
 	for _, f := range r.Examples {
 		text += "\n  " + f.String()
 	}
-	return fmt.Errorf("%s", text)
+	return errors.New(text)
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"sync"
 	"time"
 
@@ -79,7 +80,10 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 		record.Notes = append(record.Notes, crashNote)
 	}
 	if o.CPUProfiles != "" {
-		record.Notes = append(record.Notes, fmt.Sprint("profiling added to the nodes' costs; its errors: ", profileErr))
+		record.Notes = append(record.Notes, "profiling added to the nodes' costs")
+	}
+	if profileErr != nil {
+		record.Notes = append(record.Notes, "some profiles are missing: "+profileErr.Error())
 	}
 	for _, n := range running.Nodes() {
 		if !running.Running(n.Name) && len(record.Void) < mostNotes {
@@ -114,7 +118,7 @@ func (o *Options) clearUp(failed bool) {
 	entries, _ := os.ReadDir(o.Cluster.Dir)
 	for _, e := range entries {
 		if !failed || e.Name() != "logs" {
-			os.RemoveAll(o.Cluster.Dir + "/" + e.Name())
+			os.RemoveAll(filepath.Join(o.Cluster.Dir, e.Name()))
 		}
 	}
 	if os.Remove(o.Cluster.Dir) != nil {
@@ -127,7 +131,9 @@ func crash(ctx context.Context, running *cluster.Cluster, player *Player, start 
 	from, until := player.Profile.outage()
 	// The seed picks the moment within the second, since what is lost depends on how near the seal is.
 	phase := time.Duration(player.Profile.Seed%1000) * time.Millisecond
-	at := func(second int) time.Time { return time.UnixMilli((start + reading.Second(second)).Millis()).Add(phase) }
+	at := func(second int) time.Time {
+		return time.UnixMilli((start + reading.Second(second)).Millis()).Add(phase)
+	}
 	load.SleepUntil(ctx, at(from).Add(-100*time.Millisecond))
 	status, err := player.audience.client(0).Status(ctx)
 	if err != nil || status.Leader == "" {
