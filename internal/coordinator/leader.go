@@ -38,8 +38,9 @@ type leader struct {
 	calls      []call // waiting for a commit
 	callBytes  int
 	committing []call
-	busy       bool // a commit is under way
-	doubting   bool // it must confirm its term before it briefs anybody
+	busy       bool          // a commit is under way
+	doubting   bool          // it must confirm its term before it briefs anybody
+	confirmed  time.Duration // when the last commit to succeed was started
 	over       bool
 
 	surveyAt time.Duration
@@ -150,11 +151,11 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		c.result = l.serve(now, b, c.request)
 		l.committing = append(l.committing, c)
 	}
-	l.commit(b)
+	l.commit(now.Mono, b)
 	return min(wake, max(l.planner.Due(), now.Mono+time.Millisecond))
 }
 
-func (l *leader) commit(b *batch) {
+func (l *leader) commit(started time.Duration, b *batch) {
 	writes, confirms := l.state.changes(b), l.doubting
 	if !writes && !confirms && len(l.committing) == 0 {
 		return
@@ -185,7 +186,7 @@ func (l *leader) commit(b *batch) {
 		if writes {
 			l.see(now, &b.Update)
 		}
-		l.busy, l.doubting = false, l.doubting && !confirms
+		l.busy, l.doubting, l.confirmed = false, l.doubting && !confirms, started
 		for _, c := range l.committing {
 			c.result.Revision = l.state.view.Revision
 			c.reply(c.result)

@@ -83,6 +83,15 @@ func TestStrangersAreRefused(t *testing.T) {
 	}
 }
 
+func TestCoordinatorsThatHaveLostEverythingDoNotFoundAClusterOnOldDisks(t *testing.T) {
+	w := newWorld(t, 3)
+	w.run(10 * time.Second)
+	old := w.start(view.Node{Name: "station-0", Role: view.Station}, "an older cluster")
+	if w.run(5 * time.Second); old.failure == nil || len(w.view().Nodes) != 3 {
+		t.Fatal(old.failure, w.view().Nodes)
+	}
+}
+
 func TestAStationThatStaysAwayLosesItsSeatsAndGetsThemBack(t *testing.T) {
 	w := foundedWorld(t, 13)
 	founded := maps.Clone(w.view().Groups)

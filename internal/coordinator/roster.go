@@ -140,6 +140,11 @@ func (l *leader) health(now node.Now, m *member) plan.Health {
 
 // report takes in a node's report, and answers it.
 func (l *leader) report(now node.Now, from string, r *wire.Report) {
+	// A refused node stops, so the leader must be sure that no successor has founded the cluster that it speaks of.
+	if r.Cluster != "" && !l.state.founded() && now.Mono-l.confirmed > surveyEvery*3/2 {
+		l.doubting = true
+		return
+	}
 	if refusal := l.refusal(from, r); refusal != "" {
 		l.config.Log.Warn("refused a node", "name", from, "reason", refusal)
 		l.env.Send(from, &wire.Briefing{Refusal: refusal})
@@ -170,7 +175,7 @@ func (l *leader) report(now node.Now, from string, r *wire.Report) {
 func (l *leader) refusal(from string, r *wire.Report) string {
 	n, known := r.Node, l.roster.members[from]
 	switch {
-	case r.Cluster != "" && r.Cluster != l.state.view.Cluster.ID && !l.busy:
+	case r.Cluster != "" && r.Cluster != l.state.view.Cluster.ID:
 		return fmt.Sprintf("its folder belongs to cluster %s, and the coordinators' to %s",
 			r.Cluster, cmp.Or(l.state.view.Cluster.ID, "none yet"))
 	case r.City != 0 && r.City != l.city:

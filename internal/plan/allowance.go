@@ -12,7 +12,9 @@ const (
 	tooLate    = 0.100 // seconds
 	soonEnough = 0.050
 	// A share of fewer readings a second is hardly larger than its panes.
-	leastThinned = 200
+	leastThinned = 1000
+	// An allowance ends when nothing has called for it in this time.
+	keepAllowance = 10 * time.Second
 )
 
 // delivery is how many seconds a station's uplink takes for the exact frames of one second.
@@ -62,5 +64,3 @@ func (d *draft) withdrawAllowances() {
 		}
 	}
 }
-
-const keepAllowance = 10 * time.Second
