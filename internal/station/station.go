@@ -169,7 +169,9 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		}
 	}
 	sleep := s.host.Advance(now)
-	s.sendReplies(now)
+	if now.Mono >= s.rounds.replyAt {
+		s.sendReplies(now)
+	}
 	sleep = min(sleep, s.archive.Advance(now))
 
 	wake := min(s.rounds.forwardAt, s.rounds.commitAt, s.hearer.wake, s.hearer.doubtAt)
@@ -177,6 +179,9 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		if m.leader != nil {
 			wake = min(wake, m.leader.wake)
 		}
+	}
+	if len(s.replies) > 0 {
+		wake = min(wake, s.rounds.replyAt)
 	}
 	if len(s.notes) > 0 {
 		return 0
