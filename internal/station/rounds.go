@@ -12,8 +12,6 @@ const (
 	// forwardMargin is how long before a commit the parcels for it are sent. It covers
 	// a link's delay, and the wait for a core when many stations share a machine.
 	forwardMargin = 50 * time.Millisecond
-	// For this long after a seal's time, frames have the cores and the links, and verdicts wait.
-	rightOfWay = 60 * time.Millisecond
 	// A station goes by its own clock unless its fellow members' median is further off than this.
 	// Their clocks are known only as well as the links' delays are.
 	clockTolerance = 100 // ms
@@ -29,7 +27,6 @@ type rounds struct {
 	zero int64
 
 	forwardAt, commitAt time.Duration
-	replyAt             time.Duration // before which no verdicts are sent
 	// Between the two steps, a reading of this second or an earlier one cannot wait for the next round.
 	closing reading.Second
 }
@@ -77,9 +74,6 @@ func (s *Station) playRound(now node.Now) {
 }
 
 func (s *Station) commitRound(now node.Now) {
-	if r := &s.rounds; r.closing > r.sealable(r.zero+r.commitAt.Milliseconds()-1) {
-		r.replyAt = r.commitAt + min(rightOfWay, millis(r.every)/4)
-	}
 	s.hearer.dispatch(now, toSelf)
 	for _, m := range s.members {
 		if m.leader != nil {

@@ -169,9 +169,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		}
 	}
 	sleep := s.host.Advance(now)
-	if now.Mono >= s.rounds.replyAt {
-		s.sendReplies(now)
-	}
+	s.sendReplies(now)
 	sleep = min(sleep, s.archive.Advance(now))
 
 	wake := min(s.rounds.forwardAt, s.rounds.commitAt, s.hearer.wake, s.hearer.doubtAt)
@@ -179,9 +177,6 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		if m.leader != nil {
 			wake = min(wake, m.leader.wake)
 		}
-	}
-	if len(s.replies) > 0 {
-		wake = min(wake, s.rounds.replyAt)
 	}
 	if len(s.notes) > 0 {
 		return 0
