@@ -1,0 +1,336 @@
+package sim_test
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/disk/memdisk"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/sim"
+	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+// harm is what is wrong at the moment, and what keeps the faults within those that the cluster claims to survive.
+type harm struct {
+	unhealed   int
+	impatient  bool     // queries may have any patience
+	wrongClock *machine // the only one whose clock is ever far off
+	forgetful  *machine // it has lost data, and not yet caught up
+	wellSince  time.Duration
+	backups    map[*machine]memdisk.Image
+	ambush     func(from, to string, m wire.Message) bool // is shown messages until it has struck
+}
+
+// A fault does its harm to a machine, and returns what heals it. It returns nil if it cannot be done now.
+type fault func(c *cluster, m *machine) (heal func())
+
+// inflict has a fault last for a while.
+func (c *cluster) inflict(f fault, m *machine, lasting time.Duration) {
+	told := len(c.lines)
+	heal := f(c, m)
+	if heal == nil {
+		return
+	}
+	c.lines[told] += ", for " + lasting.Round(ms).String()
+	c.unhealed++
+	c.After(lasting, func() { c.unhealed--; heal() })
+}
+
+// announce tells of a fault, and counts it by its form of words.
+func (c *cluster) announce(format string, args ...any) {
+	c.tally["fault: "+format]++
+	c.tell(format, args...)
+}
+
+func crash(c *cluster, m *machine) func() {
+	c.announce("%s is killed", m.Name)
+	m.Kill()
+	return func() { c.start(m) }
+}
+
+func powerLoss(c *cluster, m *machine) func() {
+	c.announce("%s loses power", m.Name)
+	return c.powerOff(m)
+}
+
+func (c *cluster) powerOff(machines ...*machine) (heal func()) {
+	for _, m := range machines {
+		if m.PowerOff(); m.disk != nil {
+			m.disk.PowerLoss()
+		}
+	}
+	return func() { c.startAll(machines) }
+}
+
+func (c *cluster) startAll(machines []*machine) {
+	for _, m := range machines {
+		c.later(c.Between(0, 300*ms), func() { c.start(m) })
+	}
+}
+
+// later does something that is part of a healing.
+func (c *cluster) later(d time.Duration, do func()) {
+	c.unhealed++
+	c.After(d, func() { c.unhealed--; do() })
+}
+
+func pause(c *cluster, m *machine) func() {
+	c.announce("%s is paused", m.Name)
+	m.Pause()
+	return m.Resume
+}
+
+func cutOff(c *cluster, m *machine) func() {
+	c.announce("%s is cut off", m.Name)
+	return c.Impair(sim.Around(m.Name), sim.Conditions{Cut: true})
+}
+
+// oneWay is a cut that connections feel, or a silent loss of everything.
+func (c *cluster) oneWay() sim.Conditions {
+	return pick(c, sim.Conditions{Cut: true}, sim.Conditions{Loses: 1})
+}
+
+func deaf(c *cluster, m *machine) func() {
+	c.announce("%s hears nothing", m.Name)
+	return c.Impair(sim.To(m.Name), c.oneWay())
+}
+
+func mute(c *cluster, m *machine) func() {
+	c.announce("%s is not heard", m.Name)
+	return c.Impair(sim.From(m.Name), c.oneWay())
+}
+
+func estranged(c *cluster, m *machine) func() {
+	other := pick(c, c.machines...)
+	c.announce("%s and %s are cut apart", m.Name, other.Name)
+	return c.Impair(sim.Across(m.Name, other.Name), sim.Conditions{Cut: true})
+}
+
+func partition(c *cluster, _ *machine) func() {
+	side := names(slices.DeleteFunc(slices.Clone(c.machines), func(*machine) bool { return c.Chance(0.6) })...)
+	c.announce("%v are cut off together", side)
+	return c.Impair(sim.Around(side...), sim.Conditions{Cut: true})
+}
+
+func badLinks(c *cluster, m *machine) func() {
+	conditions := pick(c,
+		sim.Conditions{Delay: c.Between(20*ms, 600*ms), Jitter: 100 * ms}, sim.Conditions{Breaks: 0.1},
+		sim.Conditions{Loses: 0.2}, sim.Conditions{Repeats: 0.3, Reorders: 0.1})
+	if c.Chance(0.5) {
+		c.announce("all links are bad: %+v", conditions)
+		return c.Impair(sim.Everywhere, conditions)
+	}
+	c.announce("the links of %s are bad: %+v", m.Name, conditions)
+	return c.Impair(sim.Around(m.Name), conditions)
+}
+
+func slowDisk(c *cluster, m *machine) func() {
+	m.WorkTime = pick(c, 100*ms, 600*ms, 3*s)
+	c.announce("%s takes %v for a sync or other work", m.Name, m.WorkTime)
+	return func() { m.WorkTime = 2 * ms }
+}
+
+func wrongClock(c *cluster, m *machine) func() {
+	if c.wrongClock == nil {
+		c.wrongClock = m
+	}
+	m = c.wrongClock
+	m.Skew = pick(c, time.Hour, -time.Hour, time.Hour, -time.Hour, 3*s, -3*s)
+	c.announce("the clock of %s is off by %v", m.Name, m.Skew)
+	return func() { m.Skew = 0 }
+}
+
+// badDisk lets a station's disk stop it. It is started again with a disk that works, with or without a power loss in between.
+func badDisk(c *cluster, m *machine) func() {
+	if m.disk == nil || m.failing {
+		return nil
+	}
+	m.failing = true
+	switch c.Random.IntN(3) {
+	case 0:
+		c.announce("the disk of %s is full", m.Name)
+		m.disk.SetFull(true)
+	case 1:
+		c.announce("the disk of %s fails a sync", m.Name)
+		m.disk.FailSyncs(1 + c.Random.IntN(2))
+	default:
+		c.announce("the disk of %s stops in the middle of its work", m.Name)
+		m.disk.CutAfter(c.Random.IntN(8))
+	}
+	return func() {
+		m.disk.SetFull(false)
+		m.disk.FailSyncs(0)
+		m.disk.CutAfter(-1)
+		// An error may be on its way from the background.
+		c.later(m.WorkTime+3*s, func() { m.failing = false; c.start(m) })
+		if !m.Running() && c.Chance(0.5) {
+			m.disk.PowerLoss()
+		}
+		c.start(m)
+	}
+}
+
+// stopped is told when a node has stopped itself.
+func (c *cluster) stopped(m *machine, err error) {
+	if c.tell("%s stops: %v", m.Name, err); !m.failing {
+		c.breach("%s stops for no fault of its disk: %v", m.Name, err)
+	}
+}
+
+// forgetfulDisk loses data that was synced. That may happen to only one station at a time.
+func forgetfulDisk(c *cluster, m *machine) func() {
+	if m.disk == nil || c.forgetful != nil || m.lost {
+		return nil
+	}
+	c.forgetful = m
+	heal := c.powerOff(m)
+	switch c.Random.IntN(4) {
+	case 0:
+		c.announce("the disk of %s is emptied", m.Name)
+		m.disk.Wipe()
+		m.cluster = ""
+	case 1:
+		c.announce("the disk of %s is put back from a copy", m.Name)
+		m.disk.Rollback(c.backups[m])
+	case 2:
+		c.announce("%s has flipped bits in %s and %s", m.Name, m.disk.FlipBit(), m.disk.FlipBit())
+	default:
+		c.announce("%s loses the file %s", m.Name, m.disk.LoseFile())
+	}
+	return heal
+}
+
+// keepWatch takes backups now and then, and sees when a forgetful disk has had time to be repaired.
+func (c *cluster) keepWatch() {
+	if m := pick(c, c.all(view.Station)...); c.backups[m] == nil || c.Chance(0.3) {
+		c.backups[m] = m.disk.Snapshot()
+	}
+	if c.unhealed > 0 || c.unwell() != nil {
+		c.wellSince = c.Elapsed()
+	} else if c.Elapsed()-c.wellSince > 3*s {
+		c.forgetful = nil
+	}
+}
+
+// unwell returns why some station is not serving all its groups.
+func (c *cluster) unwell() (err error) {
+	for _, m := range c.all(view.Station) {
+		m.Do(func(now node.Now) {
+			if why := m.station.Healthy(now); why != nil {
+				err = &unwellError{m.Name, why}
+			}
+		})
+	}
+	return err
+}
+
+type unwellError struct {
+	name string
+	why  error
+}
+
+func (e *unwellError) Error() string { return e.name + ": " + e.why.Error() }
+
+// blackout cuts the power of all stations, and perhaps of everything, right after an acknowledgement.
+func blackout(c *cluster, _ *machine) func() {
+	victims := pick(c, c.all(view.Station), c.machines)
+	c.announce("%d machines lose power at the next acknowledgement", len(victims))
+	c.onSaved = func() { c.powerOff(victims...) }
+	return func() { c.onSaved = nil; c.startAll(victims) }
+}
+
+// massacre kills all the nodes of a role.
+func massacre(c *cluster, m *machine) func() {
+	c.announce("every %s is killed", m.self.Role)
+	victims := c.all(m.self.Role)
+	for _, m := range victims {
+		m.Kill()
+	}
+	return func() { c.startAll(victims) }
+}
+
+// failedCreation has the leading coordinator fail while it creates a query.
+func failedCreation(c *cluster, _ *machine) func() {
+	c.announce("%s is about to fail in the creation of a query", c.leader().Name)
+	c.create(c.drawQuery(), 0)
+	if leader := c.leader(); c.term.Holds() && c.Chance(0.4) {
+		c.term.Tear(c.Random.IntN(3))
+	} else {
+		c.later(c.Between(0, 3*ms+c.Delay), func() { c.inflict(pick(c, crash, pause, cutOff), leader, c.Between(s, 6*s)) })
+	}
+	return func() {}
+}
+
+func stalledSubscriber(c *cluster, _ *machine) func() {
+	sub := pick(c, c.subscribers...)
+	c.announce("a subscriber to %v stops reading", sub.queries)
+	sub.stalled = true
+	return func() { sub.stalled = false }
+}
+
+func drain(c *cluster, m *machine) func() {
+	if m.self.Role != view.Station && m.self.Role != view.Merger {
+		return nil
+	}
+	c.announce("%s is drained", m.Name)
+	drained := false
+	c.call(control.Request{Drain: &m.Name}, func(*control.Reply) { drained = true })
+	var undrain func()
+	undrain = func() {
+		if !drained {
+			c.later(s, undrain)
+			return
+		}
+		c.unhealed++
+		c.call(control.Request{Undrain: &m.Name}, func(*control.Reply) { c.unhealed-- })
+	}
+	return undrain
+}
+
+// growth adds a station or a pair of mergers.
+func growth(c *cluster, _ *machine) func() {
+	added := []*machine{c.add(pick(c, view.Station, view.Merger))}
+	if added[0].self.Role == view.Merger {
+		added = append(added, c.add(view.Merger))
+	}
+	c.announce("%v are added", names(added...))
+	c.startAll(added)
+	return func() {}
+}
+
+// overload makes a cell so hot that the planner lends it, and thins it if its station's uplink is narrow.
+func overload(c *cluster, _ *machine) func() {
+	hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), pick(c, 60, 120)}
+	home := c.all(view.Station)[c.city.Home(hot.cell)]
+	if c.Chance(0.6) {
+		home.Uplink = 110 * hot.perTick * int(s/trafficTick)
+	}
+	c.announce("cell %d of %s surges, with an uplink of %d", hot.cell, home.Name, home.Uplink)
+	c.surges = append(c.surges, hot)
+	return func() {
+		c.surges, home.Uplink = slices.DeleteFunc(c.surges, func(other *surge) bool { return other == hot }), 0
+	}
+}
+
+// ambush waits for a step of a hand-over or a change of the plan, and strikes one of the parties to it.
+func ambush(c *cluster, _ *machine) func() {
+	c.announce("an ambush waits for a hand-over")
+	step := c.Random.IntN(3)
+	c.ambush = func(from, to string, m wire.Message) bool {
+		b, _ := m.(*wire.Briefing)
+		_, offer := m.(*wire.HandOver)
+		_, receipt := m.(*wire.HandedOver)
+		if ![]bool{b != nil && b.Update != nil && len(b.Update.Plan.Put)+len(b.Update.Plan.Drop) > 0, offer, receipt}[step] {
+			return false
+		}
+		c.later(c.Between(0, 4*ms+3*c.Delay), func() {
+			c.tally["hand-overs struck"]++
+			c.inflict(pick(c, crash, powerLoss, pause, cutOff, deaf), pick(c, c.machine(from), c.machine(to), c.leader()), c.Between(200*ms, 6*s))
+		})
+		return true
+	}
+	return func() {}
+}

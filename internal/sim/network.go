@@ -1,0 +1,73 @@
+package sim
+
+import (
+	"slices"
+	"time"
+)
+
+// Conditions are what is wrong with the way from one host to another. Probabilities are for each message.
+type Conditions struct {
+	// Cut holds back all that is sent, until it heals or the connection is given up. No new one can be made.
+	Cut           bool
+	Delay, Jitter time.Duration
+	Breaks        float64 // the connection, with all that is queued in it
+
+	// These cannot happen within one connection, but every conversation claims to survive them.
+	Loses, Repeats, Reorders float64
+}
+
+// Ways selects some of the ways between hosts.
+type Ways func(from, to string) bool
+
+// Everywhere is all ways.
+func Everywhere(_, _ string) bool { return true }
+
+// From is the ways that lead out of a set of hosts.
+func From(hosts ...string) Ways {
+	return func(from, to string) bool { return slices.Contains(hosts, from) && !slices.Contains(hosts, to) }
+}
+
+// To is the ways that lead into a set of hosts.
+func To(hosts ...string) Ways {
+	return func(from, to string) bool { return !slices.Contains(hosts, from) && slices.Contains(hosts, to) }
+}
+
+// Around is the ways into and out of a set of hosts.
+func Around(hosts ...string) Ways {
+	return func(from, to string) bool { return slices.Contains(hosts, from) != slices.Contains(hosts, to) }
+}
+
+// Across is both ways between two hosts.
+func Across(a, b string) Ways {
+	return func(from, to string) bool { return from == a && to == b || from == b && to == a }
+}
+
+type impairment struct {
+	Conditions
+	ways Ways
+}
+
+// Impair adds conditions to whatever else is wrong with some ways, until heal is called.
+func (w *World) Impair(ways Ways, c Conditions) (heal func()) {
+	added := &impairment{c, ways}
+	w.impairments = append(w.impairments, added)
+	return func() {
+		w.impairments = slices.DeleteFunc(w.impairments, func(other *impairment) bool { return other == added })
+	}
+}
+
+// Reaches reports whether two hosts could make a connection, as far as the network goes.
+func (w *World) Reaches(a, b string) bool { return !w.conditions(a, b).Cut && !w.conditions(b, a).Cut }
+
+func (w *World) conditions(from, to string) Conditions {
+	sum := Conditions{Delay: w.Delay, Jitter: w.Jitter}
+	for _, c := range w.impairments {
+		if c.ways(from, to) {
+			sum = Conditions{
+				sum.Cut || c.Cut, sum.Delay + c.Delay, sum.Jitter + c.Jitter, sum.Breaks + c.Breaks,
+				sum.Loses + c.Loses, sum.Repeats + c.Repeats, sum.Reorders + c.Reorders,
+			}
+		}
+	}
+	return sum
+}

@@ -1,0 +1,198 @@
+package sim_test
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/disk/memdisk"
+	"github.com/gridline/gridline/internal/view"
+)
+
+// live plays a seed from the founding to the audit.
+func (c *cluster) live() {
+	plot := pick(c, (*cluster).oneAtATime, (*cluster).outage, (*cluster).storm, (*cluster).storm, (*cluster).storm)
+	c.backups = map[*machine]memdisk.Image{}
+	c.Every(500*ms, c.keepWatch)
+	c.Run(2 * s)
+	c.Every(trafficTick, c.drive)
+	c.subscribe()
+	c.subscribe()
+	for range 4 {
+		c.create(c.drawQuery(), 0)
+	}
+	plot(c)
+	c.recuperate()
+	c.recall()
+	c.audit()
+}
+
+var allRoles = []view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator}
+
+// victim chooses a machine, most often a station.
+func (c *cluster) victim() *machine {
+	return pick(c, c.all(pick(c, view.Station, view.Station, view.Station, pick(c, allRoles...), view.Merger))...)
+}
+
+// await lets time pass until something is so, and reports whether it came to be within the limit.
+func (c *cluster) await(limit time.Duration, so func() bool) bool {
+	for end := c.Elapsed() + limit; !so(); c.Run(250 * ms) {
+		if c.Elapsed() >= end || len(c.breaches) > 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// steady waits until nothing is broken, and all stations have been well for a moment.
+func (c *cluster) steady() {
+	if !c.await(time.Minute, func() bool { return c.unhealed == 0 && c.Elapsed()-c.wellSince > 2*s }) {
+		c.breach("the stations do not recover: %v", c.unwell())
+	}
+}
+
+// oneAtATime harms one node, and waits until the cluster is well before it harms the next.
+// No window may then be incomplete, and the loss of a process may delay none beyond two seconds.
+func (c *cluster) oneAtATime() {
+	c.tell("faults come one at a time")
+	c.steady()
+	c.excused = func(*query) bool { return false }
+	for range 5 {
+		f := pick[fault](c, powerLoss, pause, cutOff, slowDisk, wrongClock, badDisk, forgetfulDisk, drain, growth, overload)
+		if c.Chance(0.3) {
+			f = crash
+			c.Run(3 * s)
+			c.promptFrom = c.Millis()
+		}
+		c.inflict(f, c.victim(), c.Between(200*ms, 8*s))
+		c.After(c.Between(0, 3*s), func() { c.create(c.drawQuery(), 0) })
+		c.Run(s)
+		c.steady()
+		c.promptFrom = 0
+	}
+}
+
+// outage takes away two members of a group. Only the queries that need a group without a majority may
+// suffer. The members come back, or an operator replaces the groups, after which they may come back as well.
+func (c *cluster) outage() {
+	c.steady()
+	for range 4 {
+		c.create(c.drawQuery(), 0)
+	}
+	c.Run(c.Between(3*s, 4*s))
+	members := slices.Clone(c.view.Groups[pick(c, c.city.Stations...).ID].Members)
+	spared := c.Random.IntN(len(members))
+	members = slices.Delete(members, spared, spared+1)
+	var victims []*machine
+	for _, id := range members {
+		victims = append(victims, c.machine(id.Name()))
+	}
+	forGood := len(c.city.Stations) >= 5 && c.Chance(0.5)
+	c.announce("two members are lost: %v, for good: %v", names(victims...), forGood)
+	c.expectOutage(members)
+	heal := c.powerOff(victims...)
+	c.Run(c.Between(8*s, 20*s))
+	if c.darkUntil = c.Millis(); forGood {
+		c.abandon(victims...)
+		c.replaceLostGroups()
+	} else {
+		heal()
+	}
+	if forGood && c.Chance(0.5) {
+		c.await(time.Minute, func() bool { return len(c.lostGroups()) == 0 })
+		c.announce("the members of replaced groups come back")
+		victims[0].lost, victims[1].lost = false, false
+		heal()
+	}
+}
+
+var stormFaults = []fault{
+	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, partition, badLinks, badLinks,
+	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, blackout, massacre, failedCreation, stalledSubscriber,
+	drain, growth, overload, overload, ambush, ambush,
+}
+
+// storm piles faults on each other. Each seed uses only some kinds, so that rare pairs meet more often.
+func (c *cluster) storm() {
+	c.tell("a storm begins")
+	c.impatient = true
+	faults := []fault{pick(c, stormFaults...)}
+	for range c.Random.IntN(12) {
+		faults = append(faults, pick(c, stormFaults...))
+	}
+	if c.Chance(0.35) {
+		faults = append(faults, overload, ambush, ambush)
+		c.inflict(overload, nil, c.Between(8*s, 20*s))
+	}
+	if len(c.city.Stations) >= 5 && c.Chance(0.15) {
+		c.After(c.Between(5*s, 25*s), c.loseStations)
+	}
+	gap := pick(c, 1500*ms, 3*s, 7*s)
+	for end := c.Elapsed() + c.Between(25*s, 40*s); c.Elapsed() < end && len(c.breaches) == 0; {
+		c.inflict(pick(c, faults...), c.victim(), pick(c, c.Between(0, s), c.Between(s, 6*s), c.Between(s, 14*s)))
+		switch {
+		case c.Chance(0.2):
+			c.create(c.drawQuery(), 0)
+		case c.Chance(0.1):
+			c.deleteAny()
+		}
+		c.Run(c.Between(0, gap))
+	}
+	c.ambush = nil
+}
+
+// loseStations takes away a station or two for good.
+func (c *cluster) loseStations() {
+	for range 1 + c.Random.IntN(2) {
+		m := pick(c, c.all(view.Station)...)
+		c.announce("%s is lost for good", m.Name)
+		c.powerOff(m)
+		c.abandon(m)
+	}
+}
+
+func (c *cluster) abandon(machines ...*machine) {
+	for _, m := range machines {
+		m.lost = true
+	}
+}
+
+// lostGroups returns the groups that cannot go on, when nothing is wrong but that stations are lost for good.
+func (c *cluster) lostGroups() (lost []city.StationID) {
+	if !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.lost }) {
+		return nil
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
+		if c.ledAt[control.GroupRef{Group: id, Epoch: c.view.Groups[id].Epoch}] < c.Elapsed()-3*s {
+			lost = append(lost, id)
+		}
+	}
+	return lost
+}
+
+// replaceLostGroups is the operator's part, once all else has healed.
+func (c *cluster) replaceLostGroups() {
+	if !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.lost }) {
+		return
+	}
+	c.await(12*s, func() bool { return false })
+	replaced := c.await(time.Minute, func() bool {
+		lost := c.lostGroups()
+		for _, id := range lost {
+			c.call(control.Request{ReplaceGroup: &control.GroupRef{Group: id, Epoch: c.view.Groups[id].Epoch}}, func(reply *control.Reply) {
+				if reply.Failure != nil {
+					c.tell("group %d is not replaced: %v", id, reply.Failure)
+				}
+			})
+		}
+		if len(lost) > 0 {
+			c.Run(6 * s)
+		}
+		return len(lost) == 0
+	})
+	if !replaced {
+		c.breach("groups %v have no leader, and cannot be replaced", c.lostGroups())
+	}
+}
