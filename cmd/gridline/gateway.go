@@ -6,14 +6,19 @@ import (
 
 	"github.com/gridline/gridline/internal/alert"
 	"github.com/gridline/gridline/internal/api"
+	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/process"
 	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/web"
 )
 
 type gatewayCommand struct {
 	process.Options
 	Name         string   `required:"" help:"This gateway's name, unique in the cluster."`
 	WebhookAllow []string `env:"GRIDLINE_WEBHOOK_ALLOW" placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
+
+	Page         web.Settings `embed:""`
+	DemoControls string       `hidden:"" help:"The socket of the demo that started this gateway."`
 }
 
 func (c *gatewayCommand) Run(ctx context.Context) error {
@@ -27,6 +32,10 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	server := api.New(ctx, p, api.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks})
 	server.Mount(p.Mux)
+	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {
+		p.Mux.Handle(demo.Path, demo.Relay(c.DemoControls))
+	}
+	web.Mount(p.Mux, c.Page)
 	p.Metrics.MustRegister(server.Collector())
 	p.Ready(server.Ready)
 	return p.Serve(ctx, server)

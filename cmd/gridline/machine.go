@@ -27,6 +27,7 @@ type machineCommand struct {
 	MQTT         bool             `help:"Give each station an MQTT port too. They are listed in cluster.json."`
 
 	NodeFlags map[string]string `mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role, such as station='--uplink-mbit 50'."`
+	jsonFlag
 }
 
 func (c *machineCommand) Run(ctx context.Context) error {
@@ -44,17 +45,18 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	}
 	slog.Info("started", "nodes", len(running.Nodes()), "dir", running.Dir())
 	var announcing sync.WaitGroup
-	announcing.Go(func() { announceServing(ctx, running) })
+	announcing.Go(func() { c.announceServing(ctx, running) })
 	running.Supervise(ctx, slog.Default())
 	announcing.Wait()
 	return nil
 }
 
 // announceServing has no deadline, because the other machines may be started much later.
-func announceServing(ctx context.Context, running *cluster.Cluster) {
+func (c *machineCommand) announceServing(ctx context.Context, running *cluster.Cluster) {
 	for ctx.Err() == nil {
 		if running.AwaitServing(ctx) == nil {
-			slog.Info("serving")
+			s := describeServing(running)
+			c.say(s, "Serving. The nodes are listed in %s.", s.Manifest)
 			return
 		}
 		time.Sleep(time.Second)
@@ -83,6 +85,7 @@ func (c *machineCommand) config() (cluster.Config, error) {
 	}
 	return cluster.Config{
 		City: place, Dir: c.Dir, Part: part, Mergers: c.Mergers, Gateways: c.Gateways, APIPort: usualAPIPort, MQTT: c.MQTT,
-		Args: func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) },
+		Args:    func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) },
+		Waiting: func(node string, why error) { slog.Info("not ready yet", "node", node, "why", why) },
 	}, nil
 }

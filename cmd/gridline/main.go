@@ -13,6 +13,7 @@ import (
 // commands has a field for each command. Each is in the file of its name.
 type commands struct {
 	// Running a cluster.
+	Demo    demoCommand    `cmd:"" group:"Running a cluster" help:"Start a small town with traffic, queries and a live map."`
 	Up      upCommand      `cmd:"" group:"Running a cluster" help:"Start a whole cluster on this machine, each node a process."`
 	Machine machineCommand `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die."`
 

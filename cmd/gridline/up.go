@@ -3,6 +3,7 @@ package main
 import (
 	"context"
 	"fmt"
+	"os"
 	"path/filepath"
 	"strings"
 	"time"
@@ -24,6 +25,7 @@ type upCommand struct {
 	MQTT         bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
 
 	WebhookAllow []string `placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
+	jsonFlag
 }
 
 func (c *upCommand) Run(ctx context.Context) error {
@@ -42,7 +44,10 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer running.Stop()
-	fmt.Println("Press Ctrl-C to stop.")
+	s := describeServing(running)
+	if err := c.say(s, "  Page:  %s\n  API:   %s\n  Nodes: %s\nPress Ctrl-C to stop.", s.Page, strings.Join(s.API, "  "), s.Manifest); err != nil {
+		return err
+	}
 	<-ctx.Done()
 	return nil
 }
@@ -56,13 +61,32 @@ func (c *upCommand) nodeFlags(n cluster.Node) []string {
 
 // startCluster starts a cluster, and tells the person who is waiting for it.
 func startCluster(ctx context.Context, config cluster.Config) (*cluster.Cluster, error) {
-	fmt.Printf("Starting %d stations over %d cells in %s ...\n", len(config.City.Stations), config.City.Grid.Cells(), config.Dir)
+	fmt.Fprintf(os.Stderr, "Starting %d stations over %d cells in %s ...\n", len(config.City.Stations), config.City.Grid.Cells(), config.Dir)
 	began := time.Now()
+	config.Waiting = func(node string, why error) {
+		fmt.Fprintf(os.Stderr, "  %3.0f s: %s is not ready: %v\n", time.Since(began).Seconds(), node, why)
+	}
 	running, err := cluster.Start(ctx, config)
 	if err != nil {
 		return nil, err
 	}
-	fmt.Printf("Serving after %.1f s.\n  API:   %s\n  Nodes: %s\n", time.Since(began).Seconds(),
-		strings.Join(running.Manifest().API, "  "), filepath.Join(running.Dir(), cluster.ManifestFile))
+	fmt.Fprintf(os.Stderr, "Serving after %.1f s.\n", time.Since(began).Seconds())
 	return running, nil
+}
+
+// serving is what a command that starts nodes prints once they serve.
+type serving struct {
+	Page     string   `json:"page,omitempty"`
+	API      []string `json:"api"`
+	Dir      string   `json:"dir"`
+	Manifest string   `json:"manifest"`
+}
+
+func describeServing(running *cluster.Cluster) serving {
+	m := running.Manifest()
+	s := serving{API: m.API, Dir: running.Dir(), Manifest: filepath.Join(running.Dir(), cluster.ManifestFile)}
+	if len(m.API) > 0 {
+		s.Page = m.API[0] + "/"
+	}
+	return s
 }

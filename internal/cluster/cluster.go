@@ -29,12 +29,14 @@ const (
 
 	startTimeout = 5 * time.Minute
 	stopTimeout  = 10 * time.Second
+	tellEvery    = 3 * time.Second
 )
 
 // A Cluster is the processes that were started from one folder. It is safe for concurrent use.
 type Cluster struct {
-	dir  string
-	lock *os.File
+	dir     string
+	lock    *os.File
+	waiting func(node string, why error)
 
 	mu       sync.Mutex
 	nodes    []Node
@@ -62,7 +64,7 @@ func Launch(config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Dir = c.dir
+	config.Dir, c.waiting = c.dir, config.Waiting
 	if err = c.keepCity(config.City); err == nil {
 		c.nodes, err = config.nodes()
 	}
@@ -128,10 +130,14 @@ func (c *Cluster) AwaitHealthy(ctx context.Context, name string) error {
 }
 
 func (c *Cluster) await(ctx context.Context, n Node, needed []Node) error {
-	for {
+	for told := time.Now(); ; {
 		why := health(ctx, n)
 		if why == nil {
 			return nil
+		}
+		if c.waiting != nil && time.Since(told) > tellEvery {
+			c.waiting(n.Name, why)
+			told = time.Now()
 		}
 		for _, other := range needed {
 			if !c.Running(other.Name) {

@@ -27,6 +27,9 @@ type Config struct {
 	MQTT    bool                // whether stations listen for MQTT
 	Binary  string              // the program to run; this one if left out
 	Args    func(Node) []string // further flags for a node
+
+	// Waiting, if set, is told every few seconds of a node that is not yet healthy.
+	Waiting func(node string, why error)
 }
 
 // A Part is one machine's part of a cluster.

@@ -206,3 +206,21 @@ func (m *Model) convey(lane []piece, places []int, first uint64, random *rand.Ra
 	c.step = max(1, c.places/uint32(len(lane)*secondsInStretch))
 	return stretches
 }
+
+// A Street is a centre line and its speed limit, for drawing.
+type Street struct {
+	Line  []grid.Point
+	Limit reading.Speed
+}
+
+// Streets returns every street.
+func (m *Model) Streets() []Street {
+	streets := make([]Street, len(m.streets))
+	for i, s := range m.streets {
+		streets[i].Limit = s.limit
+		for _, at := range s.line {
+			streets[i].Line = append(streets[i].Line, m.plane.pointOf(at))
+		}
+	}
+	return streets
+}

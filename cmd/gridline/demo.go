@@ -1,0 +1,136 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/demo"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/view"
+)
+
+type demoCommand struct {
+	Dir string `default:"gridline-data" type:"path" help:"Folder for the demo's data, which is deleted at the end. If it is taken, one beside it is used."`
+	jsonFlag
+}
+
+func (c *demoCommand) Run(ctx context.Context) error {
+	town, err := demo.NewTown()
+	if err != nil {
+		return err
+	}
+	folder, err := demo.ClaimFolder(c.Dir)
+	if err != nil {
+		return err
+	}
+	defer folder.Remove()
+	socket, err := listenPrivately()
+	if err != nil {
+		return err
+	}
+	defer os.RemoveAll(filepath.Dir(socket.Addr().String()))
+
+	running, err := startCluster(ctx, cluster.Config{
+		City: town.City, Dir: folder.Path, APIPort: usualAPIPort, MQTT: true,
+		Args: func(n cluster.Node) []string {
+			return map[view.Role][]string{
+				view.Station: {"--uplink-mbit", fmt.Sprint(demo.UplinkMbit)},
+				view.Gateway: {"--demo-controls", socket.Addr().String()},
+			}[n.Role]
+		},
+	})
+	if err != nil {
+		return unlessInterrupted(ctx, err)
+	}
+	defer running.Stop()
+	stadium := &load.Stadium{}
+	controls := &http.Server{Handler: demo.Controls(town, stadium, running)}
+	go controls.Serve(socket)
+	defer controls.Close()
+	return unlessInterrupted(ctx, c.drive(ctx, town, stadium, running))
+}
+
+// listenPrivately makes a socket that only this user can open. It is not in the demo's folder, since a socket's path must be short.
+func listenPrivately() (net.Listener, error) {
+	dir, err := os.MkdirTemp("", "gridline-demo")
+	if err != nil {
+		return nil, err
+	}
+	return net.Listen("unix", filepath.Join(dir, "controls"))
+}
+
+func unlessInterrupted(ctx context.Context, err error) error {
+	if ctx.Err() != nil {
+		return nil
+	}
+	return err
+}
+
+// drive registers the town's queries, and sends its traffic until ctx ends.
+func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.Stadium, running *cluster.Cluster) error {
+	options, err := (&clusterFlags{Dir: running.Dir()}).options()
+	if err != nil {
+		return err
+	}
+	api, err := client.New(options)
+	if err != nil {
+		return err
+	}
+	defer api.Close()
+	if err := town.Ask(ctx, api); err != nil {
+		return err
+	}
+	target, err := load.Discover(ctx, options)
+	if err != nil {
+		return err
+	}
+	sender := load.NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS})
+	defer sender.Close()
+	if err := sender.Connect(nil); err != nil {
+		return err
+	}
+	if err := c.welcome(running); err != nil {
+		return err
+	}
+	context.AfterFunc(ctx, sender.Close) // nobody needs the last verdicts
+	sender.Run(ctx, load.Load{Source: load.Synthetic(town.Model, stadium.Surge), First: soon() - 1, End: load.Forever})
+	return nil
+}
+
+const demoWelcome = `
+A small town is sending %d readings a second. Open its live map:
+
+    %s
+
+There you can draw an area, empty the stadium, or kill a station. Or, in another terminal in this folder:
+
+    %[3]s watch downtown%[4]s
+    %[3]s query list%[4]s
+    %[3]s status%[4]s
+    curl %[5]s/v1/queries/expressway/latest
+
+docs/tutorial.md goes on from here. Ctrl-C stops the demo and deletes its data.`
+
+func (c *demoCommand) welcome(running *cluster.Cluster) error {
+	serving, where := describeServing(running), ""
+	if usual, _ := filepath.Abs("gridline-data"); running.Dir() != usual {
+		where = " --dir " + running.Dir()
+	}
+	return c.say(serving, demoWelcome, demo.Rate, serving.Page, invocation(), where, serving.API[0])
+}
+
+// invocation is what to type in order to run this program.
+func invocation() string {
+	if slices.ContainsFunc(strings.Split(os.Args[0], string(filepath.Separator)), func(dir string) bool { return strings.HasPrefix(dir, "go-build") }) {
+		return "go run ./cmd/gridline"
+	}
+	return os.Args[0]
+}

@@ -1,0 +1,132 @@
+package demo
+
+import (
+	"context"
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/http/httputil"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// Path is where a demo's gateways serve its controls.
+const Path = "/v1/demo/"
+
+const surgeSeconds = 45
+
+// Nodes are the processes that the controls act on.
+type Nodes interface {
+	Running(name string) bool
+	Kill(name string)
+	Restart(name string) error
+}
+
+type controls struct {
+	town    Town
+	stadium *load.Stadium
+	nodes   Nodes
+	acting  sync.Mutex // so that two clicks cannot start a station twice
+}
+
+// Controls serves the buttons of the web page. Each replies with the state that it leaves.
+func Controls(town Town, stadium *load.Stadium, nodes Nodes) http.Handler {
+	c := &controls{town: town, stadium: stadium, nodes: nodes}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+Path+"town", c.describeTown)
+	mux.HandleFunc("GET "+Path+"state", c.describeState)
+	mux.HandleFunc("PUT "+Path+"surge", c.surge(surgeSeconds))
+	mux.HandleFunc("DELETE "+Path+"surge", c.surge(0))
+	mux.HandleFunc("PUT "+Path+"stopped/{station}", c.switchStation(false))
+	mux.HandleFunc("DELETE "+Path+"stopped/{station}", c.switchStation(true))
+	return fromThisSite(mux)
+}
+
+// fromThisSite keeps other sites' pages out. A browser says where a request comes from, unless the
+// other site has pointed its own name at this machine, and then the request bears that name.
+func fromThisSite(next http.Handler) http.Handler {
+	next = http.NewCrossOriginProtection().Handler(next)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		host, _, _ := net.SplitHostPort(r.Host)
+		if host != "localhost" && !net.ParseIP(host).IsLoopback() {
+			http.Error(w, "the demo's controls answer only to localhost", http.StatusForbidden)
+			return
+		}
+		next.ServeHTTP(w, r)
+	})
+}
+
+// Relay is a gateway's way to the controls at a socket. It passes on the host and origin that they judge by.
+func Relay(socket string) http.Handler {
+	return &httputil.ReverseProxy{
+		Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", "demo" },
+		Transport: &http.Transport{DialContext: func(ctx context.Context, _, _ string) (net.Conn, error) {
+			return new(net.Dialer).DialContext(ctx, "unix", socket)
+		}},
+	}
+}
+
+func (c *controls) describeTown(w http.ResponseWriter, _ *http.Request) {
+	type street struct {
+		Line     [][2]float64 `json:"line"`
+		LimitMPS float64      `json:"limit_mps"`
+	}
+	var streets []street
+	for _, s := range c.town.Streets() {
+		streets = append(streets, street{degrees(s.Line), s.Limit.MPS()})
+	}
+	stadium, _ := c.town.Stadium()
+	writeJSON(w, map[string]any{"streets": streets, "stadium": degrees([]grid.Point{stadium})[0]})
+}
+
+func (c *controls) describeState(w http.ResponseWriter, _ *http.Request) {
+	stopped := []city.StationID{}
+	for _, s := range c.town.City.Stations {
+		if !c.nodes.Running(s.ID.Name()) {
+			stopped = append(stopped, s.ID)
+		}
+	}
+	writeJSON(w, map[string]any{"stopped": stopped, "surge_left_s": max(0, c.stadium.Surge().End-unsent())})
+}
+
+// unsent is the first second whose traffic has not been made yet.
+func unsent() reading.Second { return reading.SecondOf(time.Now().UnixMilli()) + 2 }
+
+func (c *controls) surge(seconds int) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		c.stadium.Empty(unsent(), seconds)
+		c.describeState(w, r)
+	}
+}
+
+func (c *controls) switchStation(on bool) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		name := r.PathValue("station")
+		if !slices.ContainsFunc(c.town.City.Stations, func(s city.Station) bool { return s.ID.Name() == name }) {
+			http.Error(w, "there is no such station", http.StatusNotFound)
+			return
+		}
+		c.acting.Lock()
+		defer c.acting.Unlock()
+		if !on {
+			c.nodes.Kill(name)
+		} else if !c.nodes.Running(name) {
+			if err := c.nodes.Restart(name); err != nil {
+				http.Error(w, err.Error(), http.StatusInternalServerError)
+				return
+			}
+		}
+		c.describeState(w, r)
+	}
+}
+
+func writeJSON(w http.ResponseWriter, v any) {
+	w.Header().Set("Content-Type", "application/json")
+	json.NewEncoder(w).Encode(v)
+}
