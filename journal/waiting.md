@@ -25,6 +25,13 @@ We expected that building in two halves would shorten the tail, at the price of 
 query is in both halves. Going ahead pays only when few are missing. So a second is built when nothing is owed; or when no frame has come for 30 ms;
 or 120 ms after the first. A group that has been silent for 1.5 s is not waited for at all. In that `city` run, 30 seconds took 35 instalments.
 
+The same benchmark at larger sizes (`-bench City/steady -benchtime 10x`), in clusters too young for long windows to be full:
+
+| | workers | core-s a second | last frame to last answer |
+|---|---|---|---|
+| `-city.queries 50000 -city.age 10` | 8 | 1.51 | 203 ms |
+| `-city.rate 10000000 -city.age 25` | 4 | 0.36 | 81 ms |
+
 ## Whose clock
 
 `incomplete` is due at a time, and the merger's wall clock may be an hour off. A frame proves that its second and the grace have passed, by two
