@@ -21,7 +21,7 @@ go on. The argument counts to three, so an embedded etcd has one member or three
 etcd's database has no checksums, so each of our transactions also writes a digest of all rows. Two guesses were wrong:
 
 - *"If the rows match their digest, the file is sound."* A file cut to 9,000 bytes read as a new database with no rows, passed,
-  and made etcd panic on opening it. The test caught it in one run of three. The keys are now checked, and copied to a new file.
+  and made etcd panic on opening it. The test passed once, and caught it the next time. The keys are now checked, and copied to a new file.
 - *"bbolt's readers fail on a damaged file."* One flipped bit made a walk grow to 33 GB before the test's timeout. bbolt's own check
   runs in a goroutine where a fault cannot be caught, so `pages.go` walks the tree first, with every length checked.
 
