@@ -40,7 +40,7 @@ their capacity, but a taker's own frames then wait behind the borrowed ones, and
 Takers are now filled to 25% first, and further only if that is not enough.
 
 **"Believe a trend after two reports."** That avoids lending for a mere step in load. But a hand-over takes one to two seconds, and takes longer once the uplink
-is full, because its own messages queue there. Whether the second report came in time was a matter of its phase: the 0.009% and the 0.21% above. Now one steep
+is full, because its own messages queue there. In the run that lost 0.21%, a hot station was at its limit before its first loans took effect. Now one steep
 report is enough once a station is at a quarter of a limit, and the uplink is judged by what was offered and not only by
 what has been sent. The cost is a needless loan, for ten seconds, after some steps.
 
