@@ -4,6 +4,8 @@ import (
 	"io"
 	"net"
 	"syscall"
+
+	"github.com/gridline/gridline/internal/quiet"
 )
 
 // A socket is a plain TCP connection that can be read without waiting.
@@ -30,7 +32,7 @@ func (s socket) onReadable(f func() (stop bool)) error {
 
 // read returns what has arrived, which may be nothing. It does not disturb a goroutine that waits in onReadable.
 func (s socket) read(b []byte) (n int, err error) {
-	if closed := s.raw.Control(func(fd uintptr) { n, err = syscall.Read(int(fd), b) }); closed != nil {
+	if closed := s.raw.Control(func(fd uintptr) { n, err = quiet.Read(fd, b) }); closed != nil {
 		return 0, closed
 	}
 	switch {

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/internal/batch"
 	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/quiet"
 	"github.com/gridline/gridline/internal/reading"
 )
 
@@ -200,7 +201,7 @@ func (st *stream) write(stop <-chan struct{}) {
 		if len(verdicts) == 0 {
 			continue
 		}
-		if _, err := st.conn.Write(verdicts); err != nil {
+		if _, err := quiet.Conn(st.conn).Write(verdicts); err != nil {
 			st.fail()
 			return
 		}

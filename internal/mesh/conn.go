@@ -9,6 +9,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/gridline/gridline/internal/quiet"
 	"github.com/gridline/gridline/internal/wire"
 )
 
@@ -56,7 +57,7 @@ type conn struct {
 // greet exchanges greetings, and closes the socket if that fails.
 func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 	giveUpWhenStalled(socket, stallTimeout)
-	c := &conn{Conn: socket, dialled: dialled, since: time.Now()}
+	c := &conn{Conn: quiet.Conn(socket), dialled: dialled, since: time.Now()}
 	c.SetDeadline(c.since.Add(dialTimeout))
 	_, err := c.Write(m.self.encode())
 	if err == nil {
