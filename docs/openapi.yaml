@@ -524,6 +524,9 @@ components:
         held:
           format: double
           type: number
+        readings_per_s:
+          format: int64
+          type: integer
         station:
           format: int32
           type: integer
@@ -531,6 +534,7 @@ components:
         - station
         - fraction
         - held
+        - readings_per_s
       type: object
     GatewayStatus:
       additionalProperties: false

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -59,6 +60,7 @@ func addUp(records []*Record) (*Record, error) {
 		if r.Start != whole.Start || r.Profile.Seconds != p.Seconds {
 			return nil, errors.New("the records are of different runs: their starts or lengths differ")
 		}
+		whole.Relief = cmp.Or(whole.Relief, r.Relief)
 		whole.Notes, whole.Void = append(whole.Notes, r.Notes...), append(whole.Void, r.Void...)
 		if r.Part.Count == 0 {
 			continue

@@ -29,6 +29,7 @@ type Record struct {
 	Sent    Sent
 	Heard   Heard
 	Machine *Machine // nil if the part watched no nodes
+	Relief  *Relief  // nil unless stations were made small for a surge
 	Notes   []string // things that a reader of the report should know
 	Void    []string // and those that make it worthless
 }

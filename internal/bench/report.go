@@ -18,6 +18,7 @@ import (
 type Report struct {
 	Series   Series    `json:"by_second"`
 	Machines []Machine `json:"machines"`
+	Relief   *Relief   `json:"relief,omitempty"`
 
 	Profile  Profile `json:"profile"`
 	Cells    int     `json:"cells"`
@@ -67,7 +68,7 @@ type Series struct {
 func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Result) *Report {
 	sent, heard := &whole.Sent, &whole.Heard
 	r := &Report{
-		Series: newSeries(whole, machines), Machines: machines,
+		Series: newSeries(whole, machines), Machines: machines, Relief: whole.Relief,
 		Profile: whole.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: whole.Part.Count, StartMS: whole.Start.Millis(),
 		Fates: sent.Fates, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
 		IncompleteWindows: heard.Incomplete, GapWindows: heard.Gaps, GatewayMoves: heard.Moves,
@@ -185,6 +186,9 @@ func (r *Report) Print(w io.Writer) {
 		r.DiskBytesPerReading, r.StoredBytesPerReading, r.NetworkBytesPerReading)
 	fmt.Fprintf(w, "Windows:   %.6g%% complete, %d incomplete, %d in gaps\n", 100*r.CompleteFraction, r.IncompleteWindows, r.GapWindows)
 	fmt.Fprintf(w, "Checked:   %d answers exactly, %d wrong; the worst rank error was %.3f of its bound\n", r.Checked, r.Wrong, r.WorstErrorOverBound)
+	if r.Relief != nil {
+		r.Relief.print(w)
+	}
 	if len(r.Machines) == 1 {
 		m := r.Machines[0]
 		fmt.Fprintf(w, "Machine:   %d cores, of which the benchmark took %.1f and other work %.1f\n", m.CPUs, m.BenchCores, m.OtherCores)

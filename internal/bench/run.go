@@ -20,8 +20,9 @@ import (
 
 // Options describe a run on one machine.
 type Options struct {
-	Profile Profile
-	Cluster cluster.Config // its Dir is the parent of the run's own folder; by default the system's temporary one
+	Profile  Profile
+	Cluster  cluster.Config // its Dir is the parent of the run's own folder; by default the system's temporary one
+	Roadside Roadside
 
 	Keep        bool   // the run's folder, with the nodes' data and logs
 	CPUProfiles string // a folder for profiles of the nodes
@@ -47,6 +48,11 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	p := o.Profile
 	fmt.Fprintf(o.Progress, "Profile %s, seed %d: %d stations, %d cells, %d readings/s, %d queries, %d s.\n",
 		p.Name, p.Seed, p.Stations, o.Cluster.City.Grid.Cells(), p.Rate, p.Queries+p.StadiumQueries, p.Seconds)
+	release, err := o.Roadside.limit(&o.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
 	began := time.Now()
 	running, err := cluster.Start(ctx, o.Cluster)
 	if err != nil {
@@ -72,8 +78,16 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if o.CPUProfiles != "" {
 		beside.Go(func() { profileErr = takeProfiles(ctx, o.CPUProfiles, player, start) })
 	}
+	var relief *Relief
+	if p.Surge && len(o.Roadside.Cores)+len(o.Roadside.Mbit) > 0 {
+		beside.Go(func() {
+			relief = watchRelief(ctx, player, start)
+			relief.Stations = o.Roadside
+		})
+	}
 	record, err := player.Play(ctx, start)
 	beside.Wait()
+	record.Relief = relief
 	if crashErr != nil {
 		record.Void = append(record.Void, "the crash did not go as planned: "+crashErr.Error())
 	} else if p.Crash {

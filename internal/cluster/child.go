@@ -26,9 +26,12 @@ func (c *Cluster) Restart(name string) error {
 		return fmt.Errorf("starting %s: %w", name, err)
 	}
 	c.mu.Lock()
-	defer c.mu.Unlock()
 	c.children[name], c.node(name).PID = started, started.process.Pid
-	return nil
+	c.mu.Unlock()
+	if c.started == nil {
+		return nil
+	}
+	return c.started(c.Node(name))
 }
 
 func spawn(n Node) (*child, error) {

@@ -36,6 +36,7 @@ const (
 type Cluster struct {
 	dir     string
 	lock    *os.File
+	started func(Node) error
 	waiting func(node string, why error)
 
 	mu       sync.Mutex
@@ -64,7 +65,7 @@ func Launch(config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Dir, c.waiting = c.dir, config.Waiting
+	config.Dir, c.started, c.waiting = c.dir, config.Started, config.Waiting
 	if err = c.keepCity(config.City); err == nil {
 		c.nodes, err = config.nodes()
 	}

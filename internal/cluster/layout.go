@@ -28,6 +28,8 @@ type Config struct {
 	Binary  string              // the program to run; this one if left out
 	Args    func(Node) []string // further flags for a node
 
+	// Started, if set, is called for each process, as soon as it exists.
+	Started func(Node) error
 	// Waiting, if set, is told every few seconds of a node that is not yet healthy.
 	Waiting func(node string, why error)
 }

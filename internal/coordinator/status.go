@@ -87,7 +87,7 @@ func (l *leader) plan() *control.Plan {
 		add := func(station city.StationID, slots reading.Slots) {
 			held := l.planner.Held(station, cell)
 			c.Readings += held.Readings
-			c.Fractions = append(c.Fractions, control.Fraction{Station: station, Fraction: slots.Fraction(), Held: held.Slots.Fraction()})
+			c.Fractions = append(c.Fractions, control.Fraction{Station: station, Fraction: slots.Fraction(), Held: held.Slots.Fraction(), Readings: held.Readings})
 		}
 		atHome := reading.AllSlots
 		for _, loan := range row.Loans {
