@@ -1,0 +1,93 @@
+package access
+
+import (
+	"context"
+	"encoding/json"
+	"net/http"
+	"strings"
+	"sync"
+	"time"
+)
+
+// newsDelay is how long a token that is not known is waited for. It may have been made a moment
+// ago through another node; and if it was not, its sender's next guess has to wait.
+const newsDelay = time.Second
+
+// A Keyring is the tokens that one node knows. It is safe for concurrent use.
+type Keyring struct {
+	root     Digest // empty in an open cluster
+	rootPass *Pass
+
+	mu      sync.Mutex
+	passes  map[Digest]*Pass // nil until the first See
+	changed chan struct{}    // closed and replaced by See
+}
+
+// NewKeyring returns a keyring that knows only the root token. Without one, everybody is root.
+func NewKeyring(root Digest) *Keyring {
+	return &Keyring{root: root, rootPass: rootPass(), changed: make(chan struct{})}
+}
+
+// Open reports whether the node asks for no tokens.
+func (k *Keyring) Open() bool { return k.root == "" }
+
+// See takes the tokens from among all the records there are, and revokes the passes of those that have gone.
+func (k *Keyring) See(records map[string][]byte) {
+	k.mu.Lock()
+	defer k.mu.Unlock()
+	old := map[string]*Pass{}
+	for _, p := range k.passes {
+		old[p.record] = p
+	}
+	k.passes = map[Digest]*Pass{}
+	for key, record := range records {
+		if !strings.HasPrefix(key, RecordPrefix) {
+			continue
+		}
+		var r Record
+		if p := old[string(record)]; p != nil {
+			k.passes[p.digest] = p
+			delete(old, p.record)
+		} else if json.Unmarshal(record, &r) == nil {
+			k.passes[r.Digest] = newPass(r, string(record))
+		}
+	}
+	for _, p := range old {
+		p.revoke()
+	}
+	close(k.changed)
+	k.changed = make(chan struct{})
+}
+
+// Find returns the pass of a token.
+func (k *Keyring) Find(ctx context.Context, secret string) (*Pass, error) {
+	if k.Open() {
+		return k.rootPass, nil
+	}
+	if secret == "" {
+		return nil, refuse(http.StatusUnauthorized, "this needs a token: send \"Authorization: Bearer TOKEN\"")
+	}
+	// The time that a comparison of digests takes tells nothing about a secret.
+	digest := DigestOf(secret)
+	if digest == k.root {
+		return k.rootPass, nil
+	}
+	for deadline := time.Now().Add(newsDelay); ; {
+		k.mu.Lock()
+		p, informed, changed := k.passes[digest], k.passes != nil, k.changed
+		k.mu.Unlock()
+		if p != nil {
+			return p, nil
+		}
+		select {
+		case <-changed:
+			continue
+		case <-time.After(time.Until(deadline)):
+		case <-ctx.Done():
+		}
+		if !informed {
+			return nil, refuse(http.StatusServiceUnavailable, "this node has not been told the cluster's tokens yet")
+		}
+		return nil, refuse(http.StatusUnauthorized, "the token is not known, or has been revoked")
+	}
+}

@@ -1,0 +1,47 @@
+package access
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"time"
+)
+
+// A Refusal says why a client may not do something, or not now.
+type Refusal struct {
+	Status     int // the HTTP status that says the same
+	Detail     string
+	RetryAfter time.Duration
+}
+
+func refuse(status int, format string, args ...any) *Refusal {
+	return &Refusal{Status: status, Detail: fmt.Sprintf(format, args...)}
+}
+
+func (r *Refusal) Error() string { return r.Detail }
+
+// Header returns the fields that go with the status.
+func (r *Refusal) Header() http.Header {
+	switch r.Status {
+	case http.StatusUnauthorized:
+		return http.Header{"Www-Authenticate": {`Bearer realm="gridline"`}}
+	case http.StatusTooManyRequests, http.StatusServiceUnavailable:
+		return http.Header{"Retry-After": {fmt.Sprint(1 + int(r.RetryAfter.Seconds()))}}
+	}
+	return nil
+}
+
+// Write answers a request with an RFC 9457 problem.
+func (r *Refusal) Write(w http.ResponseWriter) {
+	for name, values := range r.Header() {
+		w.Header()[name] = values
+	}
+	w.Header().Set("Content-Type", "application/problem+json")
+	w.WriteHeader(r.Status)
+	_ = json.NewEncoder(w).Encode(struct {
+		Type   string `json:"type"`
+		Title  string `json:"title"`
+		Status int    `json:"status"`
+		Detail string `json:"detail"`
+	}{"about:blank", http.StatusText(r.Status), r.Status, r.Detail})
+}

@@ -1,0 +1,148 @@
+package access
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/netip"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// A Router is a node's HTTP routes, each with the rights that it needs.
+type Router struct {
+	// Vouch, if set, says whether a request has proved in some other way that it may do what the root may.
+	Vouch func(*http.Request) bool
+	// Refused counts refusals: for lack of a token, for lack of a right, and for a limit.
+	Refused struct{ Strangers, Forbidden, Limited atomic.Uint64 }
+
+	keyring *Keyring
+	mux     http.ServeMux
+	routes  []Route
+}
+
+// A Route is a pattern of http.ServeMux, and the names of the rights that it needs.
+type Route struct {
+	Pattern string   `json:"pattern"`
+	Needs   []string `json:"needs"`
+}
+
+// RoutesPath is where a Router lists its routes, so that an audit need not know them beforehand.
+const RoutesPath = "/debug/routes"
+
+// NewRouter returns a router that checks tokens against a keyring.
+func NewRouter(k *Keyring) *Router {
+	r := &Router{keyring: k}
+	r.HandleFunc("GET "+RoutesPath, Administer, func(w http.ResponseWriter, _ *http.Request) {
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(r.routes)
+	})
+	return r
+}
+
+// Keyring returns the tokens that the router lets in.
+func (r *Router) Keyring() *Keyring { return r.keyring }
+
+// Handle adds a route. It must not be called once the router serves.
+func (r *Router) Handle(pattern string, needs Rights, h http.Handler) {
+	r.routes = append(r.routes, Route{pattern, needs.Names()})
+	r.mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
+		if needs&Public != 0 || needs&Local != 0 && FromThisMachine(request) {
+			h.ServeHTTP(w, request)
+			return
+		}
+		p, err := r.admit(request, needs)
+		if refusal, refused := errors.AsType[*Refusal](err); refused {
+			r.turnAway(w, refusal)
+			return
+		}
+		request = request.WithContext(context.WithValue(request.Context(), passKey{}, p))
+		if p.Limited() {
+			request.Body, w = pacedBody{http.MaxBytesReader(w, request.Body, int64(p.Limits.BodyBytes)), p}, pacedReply{w, p}
+		}
+		h.ServeHTTP(w, request)
+	})
+}
+
+// HandleFunc is Handle for a function.
+func (r *Router) HandleFunc(pattern string, needs Rights, h http.HandlerFunc) {
+	r.Handle(pattern, needs, h)
+}
+
+func (r *Router) ServeHTTP(w http.ResponseWriter, request *http.Request) { r.mux.ServeHTTP(w, request) }
+
+func (r *Router) admit(request *http.Request, needs Rights) (p *Pass, err error) {
+	if r.Vouch != nil && r.Vouch(request) {
+		p = r.keyring.rootPass
+	} else if p, err = r.keyring.Find(request.Context(), bearer(request)); err != nil {
+		return nil, err
+	}
+	if err := visitOf(request).claim(p); err != nil {
+		p.sleep(longestWait)
+		return nil, err
+	}
+	if err := p.Admit(needs); err != nil {
+		return nil, err
+	}
+	if p.Limited() && request.ContentLength > int64(p.Limits.BodyBytes) {
+		return nil, refuse(http.StatusRequestEntityTooLarge, "the body is larger than the %d bytes that token %q may send at once", p.Limits.BodyBytes, p.Name)
+	}
+	return p, nil
+}
+
+func (r *Router) turnAway(w http.ResponseWriter, refusal *Refusal) {
+	switch refusal.Status {
+	case http.StatusUnauthorized:
+		r.Refused.Strangers.Add(1)
+	case http.StatusForbidden:
+		r.Refused.Forbidden.Add(1)
+	case http.StatusTooManyRequests, http.StatusRequestEntityTooLarge:
+		r.Refused.Limited.Add(1)
+	}
+	// The server reads a short body to its end before it replies, which must not take for ever.
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(longestWait))
+	refusal.Write(w)
+}
+
+func bearer(r *http.Request) string {
+	scheme, token, _ := strings.Cut(r.Header.Get("Authorization"), " ")
+	if !strings.EqualFold(scheme, "Bearer") {
+		return ""
+	}
+	return strings.TrimSpace(token)
+}
+
+// FromThisMachine reports whether a request came over loopback.
+func FromThisMachine(r *http.Request) bool {
+	from, err := netip.ParseAddrPort(r.RemoteAddr)
+	return err == nil && from.Addr().IsLoopback()
+}
+
+type pacedBody struct {
+	io.ReadCloser
+	pass *Pass
+}
+
+// pacedRead is the most that is read before waiting, so that many connections at once gain little.
+const pacedRead = 32 << 10
+
+func (b pacedBody) Read(to []byte) (int, error) {
+	n, err := b.ReadCloser.Read(to[:min(len(to), pacedRead)])
+	b.pass.Pace(n)
+	return n, err
+}
+
+type pacedReply struct {
+	http.ResponseWriter
+	pass *Pass
+}
+
+func (w pacedReply) Write(b []byte) (int, error) {
+	w.pass.sleep(w.pass.out.charge(len(b)))
+	return w.ResponseWriter.Write(b)
+}
+
+func (w pacedReply) Unwrap() http.ResponseWriter { return w.ResponseWriter }

@@ -1,0 +1,111 @@
+// Package access decides who may do what at a node, and how much of it.
+//
+// A client shows a token. The cluster keeps only each token's digest, as a record that the
+// coordinators send to every node, so a node checks a token by itself and goes on doing so while
+// they are down. The root token is not a record: each node reads its digest from a file, which is
+// what lets an operator into a cluster that has no tokens yet.
+//
+// A Keyring turns a token into a Pass, which holds the token's rights and counts what it uses at
+// this node. The root's pass counts nothing. A Router is the only way to serve HTTP, and takes no
+// route without the rights that it needs. The Door in front of it knows whose each connection is,
+// so that a revoked token loses its connections, and strangers cannot use up a node's sockets.
+//
+// A limit on a rate slows a client down before it refuses anything, since a refusal that comes at
+// once only invites the next request. docs/security.md has the reasons for each limit.
+package access
+
+import (
+	"crypto/rand"
+	"crypto/sha256"
+	"encoding/hex"
+	"fmt"
+	"os"
+	"strings"
+
+	"github.com/gridline/gridline/client"
+)
+
+// Rights are what a token has, or what a route needs all of.
+type Rights uint8
+
+const (
+	Send Rights = 1 << iota
+	Read
+	Manage
+	Administer
+
+	// Public in a route's rights means that it needs no token, and Local that it needs none from this machine.
+	Public
+	Local
+
+	// AnyToken is for a route that only refuses, and should tell nothing to strangers.
+	AnyToken Rights = 0
+
+	everything = Send | Read | Manage | Administer
+)
+
+var rightNames = []string{client.RightSend, client.RightRead, client.RightManage, client.RightAdminister, "public", "local"}
+
+// Names lists the rights as the API spells them.
+func (r Rights) Names() []string {
+	names := []string{}
+	for i, name := range rightNames {
+		if r&(1<<i) != 0 {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// RightsOf reads a grant's rights. A name that it does not know gives none.
+func RightsOf(names []string) (r Rights) {
+	for i, known := range rightNames {
+		for _, name := range names {
+			if name == known {
+				r |= 1 << i
+			}
+		}
+	}
+	return r & everything
+}
+
+// RecordPrefix and a token's name are the key of its record.
+const RecordPrefix = "token/"
+
+// A Record is a token as the cluster keeps it, in JSON. It has no secret.
+type Record struct {
+	client.Token
+	Digest Digest `json:"digest"`
+}
+
+// A Digest recognises a secret. Secrets are long and random, so a slow hash would add nothing.
+type Digest string
+
+const digestPrefix = "sha256:"
+
+// NewSecret returns 130 random bits, with a prefix by which a scanner can find one that has leaked.
+func NewSecret() string { return "gl_" + rand.Text() }
+
+// DigestOf returns a secret's digest.
+func DigestOf(secret string) Digest {
+	sum := sha256.Sum256([]byte(secret))
+	return Digest(digestPrefix + hex.EncodeToString(sum[:]))
+}
+
+// leastSecret is the length below which a root token could be guessed from its digest.
+const leastSecret = 20
+
+// ReadRoot reads a file that holds the root token, or only its digest. The secret is then empty.
+func ReadRoot(path string) (secret string, digest Digest, err error) {
+	b, err := os.ReadFile(path)
+	text := strings.TrimSpace(string(b))
+	switch {
+	case err != nil:
+		return "", "", err
+	case strings.HasPrefix(text, digestPrefix) && len(text) == len(DigestOf("")):
+		return "", Digest(strings.ToLower(text)), nil
+	case strings.HasPrefix(text, digestPrefix) || len(text) < leastSecret || strings.ContainsAny(text, " \t\r\n"):
+		return "", "", fmt.Errorf("%s holds neither a token of at least %d characters nor its digest", path, leastSecret)
+	}
+	return text, DigestOf(text), nil
+}
