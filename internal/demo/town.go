@@ -21,10 +21,10 @@ import (
 
 const (
 	// Rate is the readings a second when there is no surge.
-	Rate = 300 * stations
+	Rate = 600 * stations
 	// UplinkMbit is each station's uplink. It is ample on a usual day, and less than
 	// the stadium's stations would need to deal with the crowd alone.
-	UplinkMbit = 5
+	UplinkMbit = 10
 
 	stations = 24
 	seed     = 3
@@ -36,6 +36,7 @@ type Town struct{ *traffic.Model }
 // NewTown lays out the town.
 func NewTown() (Town, error) {
 	file := traffic.NewCity(stations, seed)
+	widen(&file, 1.5)
 	file.CellM = 50 // so that the map shows single streets
 	file.RetentionS = 15 * 60
 	c, err := city.New(file)
@@ -43,6 +44,15 @@ func NewTown() (Town, error) {
 		return Town{}, err
 	}
 	return Town{traffic.New(c, Rate, seed)}, nil
+}
+
+// widen stretches a city eastwards, to the shape of a screen.
+func widen(f *city.File, factor float64) {
+	stretch := func(lon *float64) { *lon = math.Round((f.BBox[0]+(*lon-f.BBox[0])*factor)*1e6) / 1e6 }
+	stretch(&f.BBox[2])
+	for i := range f.Stations {
+		stretch(&f.Stations[i].Lon)
+	}
 }
 
 // Ask registers the town's queries, and an alert that the stadium's crowd sets off.
@@ -69,7 +79,7 @@ func (t Town) queries() map[string]client.Query {
 	return map[string]client.Query{
 		"whole-town": {Area: client.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5, 0.85, 0.99}, WindowS: 60, Epsilon: 0.005},
 		"downtown":   {Area: t.district(t.downtown(), 520), Quantiles: []float64{0.5, 0.85}, WindowS: 15, Epsilon: 0.02},
-		"stadium":    {Area: t.district(stadium, 600), Quantiles: []float64{0.5, 0.85}, WindowS: 5, Epsilon: 0.02},
+		"stadium":    {Area: t.district(stadium, 600), Quantiles: []float64{0.5, 0.85}, WindowS: 5, Epsilon: 0.05},
 		"expressway": {Area: client.LineString(degrees(streets[0].Line)), WidthM: 40,
 			Quantiles: []float64{0.15, 0.5, 0.85}, WindowS: 10, Epsilon: 0.02, MinSpeedMPS: walking},
 	}

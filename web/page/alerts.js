@@ -1,0 +1,69 @@
+// The list of alerts, and the dialog that adds one.
+
+import { pathOf, send } from "./api.js";
+import { $, attempt, h, onSubmit, show } from "./dom.js";
+import { alerts, chosen, chosenID, loadAlerts, reachable, unit, watch } from "./state.js";
+import { capital, percentile, span, threshold, timeOfDay, toMPS, whole } from "./words.js";
+
+const MOST_LISTED = 50;
+
+// In the order of urgency.
+const STATES = {
+  firing: { title: "Firing", tone: "bad" },
+  pending: { title: "About to fire", tone: "warn" },
+  no_data: { title: "No data", tone: "warn" },
+  no_traffic: { title: "No traffic", tone: "" },
+  normal: { title: "Normal", tone: "good" },
+};
+
+export function startAlerts() {
+  watch([alerts, unit, reachable], () => {
+    const sorted = Object.keys(STATES).flatMap((state) => alerts.value.filter((alert) => alert.state === state));
+    show($("alert-list"),
+      sorted.slice(0, MOST_LISTED).map(item),
+      sorted.length > MOST_LISTED && h("li.hint", `… and ${whole(sorted.length - MOST_LISTED)} less urgent.`),
+      sorted.length === 0 && h("li.hint", "There are none. Choose a query, and then “Add alert”."));
+  });
+  startDialog();
+}
+
+function item(alert) {
+  const { title, tone } = reachable.value ? STATES[alert.state] : { title: "Unknown", tone: "" };
+  const since = alert.state === "firing" && reachable.value ? ` since ${timeOfDay(alert.since_ms)}` : "";
+  const side = "below_mps" in alert ? "below" : "above";
+  const hold = alert.hold_s ? ` for ${span(alert.hold_s)}` : "";
+  const remove = (event) => attempt(async () => {
+    event.stopPropagation();
+    if (!confirm(`Remove the alert “${alert.id}”?`)) return;
+    await send("DELETE", pathOf("alerts", alert.id));
+    await loadAlerts();
+  });
+  return h("li", { onclick: () => chosenID.set(alert.query) },
+    h("div.item", h("b.clipped", alert.id), h(`span.state.${tone}`, title + since)),
+    h("div.item.continued",
+      h("small", `${capital(percentile(alert.quantile))} of ${alert.query} ${side} ${threshold(alert[`${side}_mps`])}${hold}`),
+      h("button.quiet", { onclick: remove }, "Remove"),
+      alert.delivery_error && h("small.bad", `Its webhook fails: ${alert.delivery_error}`)));
+}
+
+function startDialog() {
+  const dialog = $("alert-dialog");
+  const form = dialog.querySelector("form");
+  let query;
+  $("add-alert").onclick = () => {
+    query = chosen();
+    form.elements.name.value = `${query.id}-slow`;
+    form.elements.quantile.replaceChildren(...query.quantiles.map((value) => h("option", { value }, percentile(value))));
+    form.querySelector(".problem").textContent = "";
+    dialog.showModal();
+  };
+  form.elements.cancel.onclick = () => dialog.close();
+  onSubmit(form, async ({ name, quantile, side, speed, hold, webhook }) => {
+    await send("PUT", pathOf("alerts", name.value.trim()), {
+      query: query.id, quantile: Number(quantile.value), [`${side.value}_mps`]: toMPS(Number(speed.value)),
+      hold_s: Number(hold.value), webhook: webhook.value,
+    });
+    await loadAlerts();
+    dialog.close();
+  });
+}

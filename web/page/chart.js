@@ -1,0 +1,148 @@
+// The chart of one query: a line and a guaranteed band for each percentile.
+// A window with no number breaks the lines, and is hatched and named.
+
+import { h } from "./dom.js";
+import { now, unit } from "./state.js";
+import { NUMBERLESS, fromMPS, threshold, timeOfDay } from "./words.js";
+
+export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d"];
+
+const FIELDS = ["speed_mps", "high_mps", "low_mps"];
+const FONT = "11px Inter, system-ui, sans-serif";
+const ALERT = "#c8321f";
+
+export class Chart {
+  answers = [];
+  rules = [];
+
+  // onPoint is told which answer the pointer is over, if any.
+  constructor(element, query, onPoint) {
+    this.query = query;
+    this.lines = LINE_COLOURS.slice(0, query.quantiles.length);
+    const axis = { font: FONT, stroke: "#5d6b7a", ticks: { show: false }, grid: { stroke: "#edf0f4", width: 1 } };
+    this.plot = new uPlot({
+      ...size(element),
+      ms: 1,
+      padding: [8, 26, 0, 0],
+      legend: { show: false },
+      cursor: { y: false, points: { show: false }, drag: { x: false } },
+      scales: { x: { range: () => this.times() }, y: { range: (_, low, high) => this.speeds(low ?? 0, high ?? 50) } },
+      axes: [
+        { ...axis, size: 24, space: 90, values: (_, times) => times.map(timeOfDay) },
+        { ...axis, size: 64, values: (_, speeds) => speeds.map((v, i) => (i === speeds.length - 1 ? `${v} ${unit.value}` : v)) },
+      ],
+      series: [{}, ...this.lines.flatMap(seriesOf)],
+      bands: this.lines.map((colour, i) => ({ series: [3 * i + 2, 3 * i + 3], fill: `${colour}38` })),
+      hooks: {
+        draw: [() => this.annotate()],
+        setCursor: [({ cursor }) => onPoint(cursor.left >= 0 ? this.answerAt(this.plot.posToVal(cursor.left, "x")) : undefined)],
+      },
+    }, [[]], element);
+    this.resizer = new ResizeObserver(() => this.plot.setSize(size(element)));
+    this.resizer.observe(element);
+  }
+
+  show(answers, rules) {
+    Object.assign(this, { answers, rules });
+    const column = (i, field) => answers.map(({ values }) => (values ? fromMPS(values[i][field]) : null));
+    this.plot.setData([answers.map(({ end_ms }) => end_ms), ...this.lines.flatMap((_, i) => FIELDS.map((field) => column(i, field)))]);
+  }
+
+  destroy() {
+    this.resizer.disconnect();
+    this.plot.destroy();
+  }
+
+  // The right edge follows the clock, not the answers, so that their absence shows.
+  times() {
+    const end = Math.max(Math.floor(now() / 1000) * 1000, this.answers.at(-1)?.end_ms ?? 0);
+    const first = this.answers.find(({ status }) => status !== "gap") ?? this.answers[0];
+    return [Math.min(end - Math.max(60, 5 * this.query.refresh_s) * 1000, first?.end_ms ?? end), end];
+  }
+
+  // The scale takes in the alerts' thresholds, and moves only in steps.
+  speeds(low, high) {
+    const step = 5;
+    const thresholds = this.rules.map((rule) => fromMPS(rule.below_mps ?? rule.above_mps));
+    const [least, most] = [Math.min(low, ...thresholds), Math.max(high, ...thresholds)];
+    const margin = 1 + (most - least) / 10;
+    return [Math.max(0, step * Math.floor((least - margin) / step)), step * Math.ceil((most + margin) / step)];
+  }
+
+  // reach is the times that an answer stands for on the chart.
+  reach({ first_end_ms, end_ms }) {
+    const half = 500 * this.query.refresh_s;
+    return [(first_end_ms ?? end_ms) - half, end_ms + half];
+  }
+
+  answerAt(time) {
+    return this.answers.find((answer) => this.reach(answer)[0] <= time && time < this.reach(answer)[1]);
+  }
+
+  // stretches joins the neighbouring answers that have no number for the same reason.
+  stretches() {
+    const stretches = [];
+    for (const answer of this.answers.filter(({ status }) => NUMBERLESS[status])) {
+      const [[from, to], last] = [this.reach(answer), stretches.at(-1)];
+      if (last?.status === answer.status && last.to >= from) last.to = to;
+      else stretches.push({ status: answer.status, from, to });
+    }
+    return stretches;
+  }
+
+  annotate() {
+    const { ctx, bbox } = this.plot;
+    ctx.save();
+    ctx.beginPath();
+    ctx.rect(bbox.left, bbox.top, bbox.width, bbox.height);
+    ctx.clip();
+    ctx.translate(bbox.left, bbox.top);
+    ctx.scale(uPlot.pxRatio, uPlot.pxRatio);
+    Object.assign(ctx, { font: `600 ${FONT}`, lineWidth: 1 });
+    const [width, height] = [bbox.width / uPlot.pxRatio, bbox.height / uPlot.pxRatio];
+    for (const { status, from, to } of this.stretches()) {
+      hatch(ctx, NUMBERLESS[status], Math.max(0, this.plot.valToPos(from, "x")), this.plot.valToPos(to, "x"), height);
+    }
+    for (const rule of this.rules) {
+      const mps = rule.below_mps ?? rule.above_mps;
+      dash(ctx, `Alert ${"below_mps" in rule ? "below" : "above"} ${threshold(mps)}`, this.plot.valToPos(fromMPS(mps), "y"), width);
+    }
+    ctx.restore();
+  }
+}
+
+const size = (element) => ({ width: element.clientWidth, height: element.clientHeight });
+
+function seriesOf(colour) {
+  const edge = { stroke: "transparent", points: { show: false } };
+  // An answer between two that have no number would otherwise be a line of no length.
+  const alone = ({ data }, series) => [...data[series].keys()].filter((i) => data[series][i] != null && data[series][i - 1] == null && data[series][i + 1] == null);
+  return [{ stroke: colour, width: 1.75, points: { show: false, filter: alone, fill: colour } }, edge, edge];
+}
+
+function hatch(ctx, { title, colour }, left, right, height) {
+  const swatch = h("canvas", { width: 8, height: 8 }).getContext("2d");
+  swatch.fillStyle = `${colour}1c`;
+  swatch.fillRect(0, 0, 8, 8);
+  swatch.strokeStyle = `${colour}55`;
+  swatch.stroke(new Path2D("M0 8L8 0"));
+  ctx.fillStyle = ctx.createPattern(swatch.canvas, "repeat");
+  ctx.fillRect(left, 0, right - left, height);
+  ctx.fillStyle = colour;
+  ctx.fillRect(left, 0, right - left, 3);
+
+  const sideways = ctx.measureText(title).width + 8 > right - left;
+  if (sideways && right - left < 14) return;
+  ctx.save();
+  ctx.translate((left + right) / 2, sideways ? 44 : 16);
+  ctx.rotate(sideways ? -Math.PI / 2 : 0);
+  Object.assign(ctx, { textAlign: "center", textBaseline: "middle" }).fillText(title, 0, 0);
+  ctx.restore();
+}
+
+function dash(ctx, words, y, width) {
+  Object.assign(ctx, { strokeStyle: ALERT, fillStyle: ALERT, textAlign: "left", textBaseline: "bottom" });
+  ctx.setLineDash([5, 4]);
+  ctx.stroke(new Path2D(`M0 ${Math.round(y) + 0.5}H${width}`));
+  ctx.fillText(words, 6, y - 3);
+}

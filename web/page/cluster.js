@@ -1,0 +1,94 @@
+// The cluster view: the nodes, each station's load and lag, and the fractions of the cells that are shared.
+
+import { $, h, show } from "./dom.js";
+import { stationStates } from "./health.js";
+import { boundsOf } from "./map.js";
+import { plan, status, view, watch } from "./state.js";
+import { LENT } from "./stations.js";
+import { capital, counted, percent, whole } from "./words.js";
+
+const MOST_ROWS = 60;
+const ROLES = ["station", "merger", "gateway", "coordinator"];
+const TONES = { good: "#59b39a", warn: "#d98200", bad: "#c8321f" };
+
+// switchOf, in a demo, makes the button that kills or restarts a station.
+export function startCluster(map, city, switchOf) {
+  watch([status, view], () => {
+    if (view.value !== "cluster") return;
+    if (!status.value.leader) {
+      show($("roles"));
+      return show($("station-table"), h("p.hint", "No coordinator leads, so nobody knows the state of the stations."));
+    }
+    show($("roles"), ROLES.map(role));
+    showStations(map, city, switchOf);
+  });
+  watch([plan, view], () => view.value === "cluster" && showPlan(map));
+}
+
+function role(name) {
+  const nodes = status.value.nodes.filter(({ role }) => role === name);
+  const down = nodes.filter(({ alive }) => !alive).map(({ name }) => name);
+  const title = down.length > 0 ? `Down: ${down.join(", ")}` : name === "coordinator" ? `${status.value.leader} leads` : "";
+  return h("div", { title }, h("b", `${nodes.length - down.length} of ${nodes.length}`), h(`span.state.${down.length > 0 ? "bad" : "good"}`, `${name}s`));
+}
+
+const bar = (...parts) => h("span.bar", parts.map(([part, background]) => h("span", { style: { width: percent(Math.min(1, part)), background } })));
+const heading = (words, title) => h("th.number", { title }, words);
+
+function showStations(map, city, switchOf) {
+  const stations = stationStates();
+  // A few stations keep their places in the table. Of many, those that need attention come first.
+  if (stations.length > MOST_ROWS) stations.sort((a, b) => (b.tone === "bad") - (a.tone === "bad") || b.strain - a.strain);
+  const goTo = (id) => city.stations.filter((s) => s.id === id).forEach(({ lon, lat }) => map.panTo([lat, lon]));
+  show($("station-table"),
+    h("table",
+      h("tr", h("th", "No."), h("th", { title: "The busier of its processor and its uplink" }, "Load"),
+        heading("Hears", "Readings a second from vehicles in range"),
+        heading("Handles", "Readings a second that it saves and passes on, its own or others'"),
+        heading("Copies", "Stations that have its log up to date. Answers need two."),
+        heading("Lag", "Age of the newest second that its log has sealed"), switchOf && h("th")),
+      stations.slice(0, MOST_ROWS).map((s) => h("tr", { onclick: () => goTo(s.id) }, cellsOf(s), switchOf && h("td.number", switchOf(s))))),
+    stations.length > MOST_ROWS && h("p.hint", `… and ${whole(stations.length - MOST_ROWS)} that are less busy.`));
+}
+
+function cellsOf({ id, name, alive, draining, load, group, cpu, uplink, strain, tone, late }) {
+  const title = `Processor ${percent(cpu)}` + (load?.uplink_limit_bytes_per_s ? `, uplink ${percent(uplink)}` : "");
+  const standIn = group?.leader && group.leader !== name ? ` (${group.leader.slice("station-".length)} stands in)` : "";
+  const refusing = load?.refused_per_s > 0 && h("span.warn", { title: `${whole(load.refused_per_s)} readings a second` }, " refusing");
+  const short = group && group.voting.length < group.members.length;
+  return [
+    h("td", h("b", id)),
+    !alive && h("td.bad", { colSpan: 3 }, `Down${standIn}`),
+    alive && [
+      h("td.wraps", { title }, bar([strain, TONES[tone]]), percent(strain), refusing, draining && " draining"),
+      h("td.number", whole(load?.heard_per_s ?? 0)),
+      h("td.number", whole(load?.owned_per_s ?? 0)),
+    ],
+    h(`td.number.${short ? "warn" : ""}`, { title: group ? `Kept by stations ${group.members.join(", ")}` : "" }, group ? `${group.voting.length} of ${group.members.length}` : "–"),
+    h(`td.number.${late ? "bad" : ""}`, group ? `${(group.lag_ms / 1000).toFixed(1)} s` : "–"),
+  ];
+}
+
+function showPlan(map) {
+  const cells = plan.value.cells.toSorted((a, b) => a.cell - b.cell);
+  if (cells.length === 0) {
+    const why = plan.value.mode === "off" ? "Sharing is switched off." : "When one nears its limit, fractions of its cells are lent to others, and listed here.";
+    return show($("plan-table"), h("p.hint", `Every station handles its own cells. ${why}`));
+  }
+  show($("plan-table"),
+    h("p.hint", `${counted(cells.length, "cell")}, purple on the map. Point at a row for the reason.`),
+    h("table",
+      h("tr", h("th", "Cell"), heading("Readings", "A second"), h("th", "Handled by")),
+      cells.slice(0, 4 * MOST_ROWS).map((cell) => planRow(map, cell))));
+}
+
+function planRow(map, { cell, bbox, home, readings_per_s, fractions, allowance, reason }) {
+  const parts = fractions.filter(({ fraction }) => fraction > 0);
+  return h("tr", { title: capital(reason), onclick: () => map.panTo(boundsOf(bbox).getCenter()) },
+    h("td", cell, h("small", ` of station ${home}`)),
+    h("td.number", whole(readings_per_s)),
+    h("td.wraps",
+      bar(...parts.map(({ station, fraction }, i) => [fraction, station === home ? TONES.good : LENT + (i % 2 ? "99" : "")])),
+      parts.map(({ station, fraction }) => `${station}\u00a0(${percent(fraction)})`).join(", "),
+      allowance > 0 && h("small", { title: `It may use ${percent(allowance)} of each query's precision to be sent sooner.` }, " · condensed")));
+}

@@ -1,0 +1,69 @@
+// The demo's extras: the town's streets, and buttons that make trouble, with a word on what comes of it.
+
+import { every, get, insist, send } from "./api.js";
+import { $, attempt, h, show } from "./dom.js";
+import { stationStates } from "./health.js";
+import { extentOf, placeOf } from "./map.js";
+import { chosen, fact, plan, status, watch } from "./state.js";
+import { capital, counted, stations } from "./words.js";
+
+const demo = fact({ stopped: [], surge_left_s: 0 });
+
+const control = (method, path) => attempt(async () => demo.set(await (await send(method, `v1/demo/${path}`)).json()));
+const kill = (id) => control("PUT", `stopped/station-${id}`);
+const restart = (id) => control("DELETE", `stopped/station-${id}`);
+const running = (id) => !demo.value.stopped.includes(id);
+
+// startDemo returns a maker of each station's own button.
+export function startDemo(map, city) {
+  insist(() => get("v1/demo/town")).then((town) => drawStreets(map, town));
+  every(1000, async () => demo.set(await get("v1/demo/state")));
+  $("demo").hidden = false;
+  watch([demo, plan, status], () => show($("demo"), h("h2", "Try it"), surgeControls(), stationControls(map, city)));
+  return ({ id }) => h("button.quiet", { onclick: () => (running(id) ? kill(id) : restart(id)) }, running(id) ? "Kill" : "Restart");
+}
+
+function drawStreets(map, { streets, stadium }) {
+  map.createPane("streets").style.zIndex = 250; // above the speeds
+  for (const { line, limit_mps } of streets) {
+    L.polyline(line.map(placeOf), { pane: "streets", color: "white", weight: limit_mps / 16, opacity: 0.6, interactive: false }).addTo(map);
+  }
+  L.circle(placeOf(stadium), { pane: "streets", radius: 70, color: "#5d6b7a", weight: 3, fillColor: "white", fillOpacity: 1, interactive: false }).addTo(map);
+}
+
+function surgeControls() {
+  const left = demo.value.surge_left_s;
+  const lent = plan.value.cells.filter(({ fractions }) => fractions.length > 1);
+  const lenders = [...new Set(lent.map(({ home }) => home))].sort((a, b) => a - b);
+  const helpers = new Set(lent.flatMap(({ fractions }) => fractions.slice(1).map(({ station }) => station)));
+  let words = left > 0 ? "The crowd is coming out…" : "Three stations will hear more than they can handle.";
+  if (lent.length > 0) words = `${capital(stations(lenders))} lent ${counted(lent.length, "cell")} to ${counted(helpers.size, "other")}.`;
+  if (lent.length > 0) words += left > 0 ? " See the Cluster tab." : " They come back once all is calm.";
+  return [
+    h("button", { id: "surge", onclick: () => control(left > 0 ? "DELETE" : "PUT", "surge") }, left > 0 ? `End the surge (${left} s left)` : "Empty the stadium"),
+    h("p.hint", words),
+  ];
+}
+
+// The first victim is in the middle of the chosen query. The second keeps a copy of the first one's log.
+function stationControls(map, city) {
+  const { stopped } = demo.value;
+  const groups = status.value.groups.filter(({ group }) => !running(group));
+  const victim = () => {
+    const middle = chosen() ? extentOf(chosen()).getCenter() : map.getCenter();
+    const byDistance = city.stations.toSorted((a, b) => middle.distanceTo([a.lat, a.lon]) - middle.distanceTo([b.lat, b.lon]));
+    return [...groups.flatMap(({ members }) => members), ...byDistance.map(({ id }) => id)].find(running);
+  };
+  return [
+    h("button", { id: "kill", disabled: stopped.length > 1, onclick: () => kill(victim()) }, stopped.length > 0 ? "Kill its stand-in too" : "Kill a station"),
+    h("p.hint", aftermath(stopped)),
+    stopped.length > 0 && h("button.primary", { id: "restart", onclick: () => stopped.forEach(restart) }, `Restart ${stations(stopped)}`),
+  ];
+}
+
+function aftermath(stopped) {
+  if (stopped.length === 0) return "Its process dies at once, with no warning.";
+  const stuck = stationStates().filter(({ group }) => group?.members.filter(running).length < 2).map(({ id }) => id);
+  if (stuck.length > 0) return `Only one copy is left of the log of ${stations(stuck)}. Queries that need it say “incomplete”, and never guess. The rest go on.`;
+  return `${capital(stations(stopped))} ${stopped.length > 1 ? "are" : "is"} dead. Others have copies and stand in, so no answer is lost.`;
+}

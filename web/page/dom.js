@@ -1,0 +1,69 @@
+// Making and updating elements. Text is only ever set as text, so a query's name cannot inject markup.
+
+export const $ = (id) => document.getElementById(id);
+
+// h("td.number", {title: "…"}, "12") makes an element. Children that are false or missing are left out.
+export function h(spec, ...children) {
+  const [tag, ...classes] = spec.split(".");
+  const element = document.createElement(tag);
+  element.className = classes.join(" ");
+  if (children[0]?.constructor === Object) {
+    const { style, ...properties } = children.shift();
+    Object.assign(element, properties);
+    Object.assign(element.style, style);
+  }
+  element.append(...present(children));
+  return element;
+}
+
+const present = (children) => children.flat(Infinity).filter((child) => child || child === 0);
+
+// show makes an element's children look like the given ones. It keeps the elements that
+// are there, so that the updates of each second do not swallow a click or take the focus.
+export function show(parent, ...children) {
+  const wanted = [...h("div", ...children).childNodes];
+  wanted.forEach((node, i) => (parent.childNodes[i] ? imitate(parent.childNodes[i], node) : parent.append(node)));
+  while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
+}
+
+function imitate(old, node) {
+  if (old.nodeName !== node.nodeName) return old.replaceWith(node);
+  if (old.nodeType === Node.TEXT_NODE) return old.data === node.data || (old.data = node.data);
+  for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);
+  for (const { name, value } of node.attributes) {
+    if (old.getAttribute(name) === value) continue;
+    if (name === "style") old.style.cssText = value; // the page's policy forbids setting it as an attribute
+    else old.setAttribute(name, value);
+  }
+  old.onclick = node.onclick;
+  show(old, [...node.childNodes]);
+}
+
+// onSubmit runs act for a form, and shows in the form what goes wrong.
+export function onSubmit(form, act) {
+  const [button, problem] = [form.querySelector(".primary"), form.querySelector(".problem")];
+  form.onsubmit = async (event) => {
+    event.preventDefault();
+    button.disabled = true;
+    problem.textContent = "";
+    try {
+      await act(form.elements);
+    } catch (error) {
+      problem.textContent = error.message;
+    }
+    button.disabled = false;
+  };
+}
+
+let noticeTimer;
+
+// attempt runs act, and shows over the map what goes wrong.
+export async function attempt(act) {
+  try {
+    await act();
+  } catch (error) {
+    Object.assign($("notice"), { textContent: error.message, hidden: false });
+    clearTimeout(noticeTimer);
+    noticeTimer = setTimeout(() => ($("notice").hidden = true), 8000);
+  }
+}

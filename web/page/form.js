@@ -1,0 +1,101 @@
+// The form that makes new queries.
+
+import { pathOf, send } from "./api.js";
+import { $, attempt, h, onSubmit } from "./dom.js";
+import { Districts, Drawing } from "./draft.js";
+import { chosenID, loadQueries, queries } from "./state.js";
+import { counted, hundredths, ordinal, span, toMPS } from "./words.js";
+
+const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600];
+
+const form = $("query-form");
+const fields = form.elements;
+let draft;
+
+export function startForm(map, city) {
+  const options = (spans, usual) => spans.map((s) => h("option", { value: s, selected: s === usual }, span(s)));
+  fields.window.append(...options(SPANS.filter((s) => s <= city.retention_s), 10));
+  fields.refresh.append(...options(SPANS, 1));
+
+  $("draw-area").onclick = () => open(new Drawing(map, "area"), "New area", "Click its corners on the map. Drag one to move it.");
+  $("draw-road").onclick = () => open(new Drawing(map, "road"), "New road", "Click along it on the map. Drag a point to move it.");
+  $("load-districts").onclick = () => $("districts-file").click();
+  $("districts-file").onchange = ({ target }) => attempt(async () => {
+    const [file] = target.files;
+    if (file) openDistricts(await Districts.read(map, file).finally(() => (target.value = "")));
+  });
+  fields.undo.onclick = () => draft.undo();
+  fields.cancel.onclick = close;
+  fields.width.oninput = () => draft.redraw(Number(fields.width.value));
+  fields.epsilon.onchange = explainPrecision;
+  document.addEventListener("keydown", ({ key }) => key === "Escape" && close());
+  onSubmit(form, register);
+  explainPrecision();
+}
+
+function open(place, title, hint) {
+  draft = place;
+  draft.redraw(Number(fields.width.value));
+  $("form-title").textContent = title;
+  $("form-hint").textContent = hint;
+  form.querySelector(".problem").textContent = "";
+  for (const part of form.querySelectorAll("[data-for]")) part.hidden = !part.dataset.for.split(" ").includes(draft.kind);
+  let n = 1;
+  while (queries.value.some(({ id }) => id === `${draft.kind}-${n}`)) n++;
+  fields.name.value = `${draft.kind}-${n}`;
+  [form.hidden, $("traffic").hidden] = [false, true];
+}
+
+function openDistricts(districts) {
+  const { name, features, leftOut } = districts;
+  const rest = leftOut > 0 ? ` ${counted(leftOut, "other feature")} cannot be watched.` : "";
+  open(districts, "New districts", `${name} has ${counted(features.length, "place")}, each to get a query.${rest}`);
+  fields.property.replaceChildren(...districts.namings().map(({ label }) => h("option", label)));
+  fields.width.closest("label").hidden = !districts.hasRoads();
+}
+
+function close() {
+  draft?.discard();
+  draft = undefined;
+  [form.hidden, $("traffic").hidden] = [true, false];
+}
+
+function explainPrecision() {
+  const epsilon = Number(fields.epsilon.value);
+  const [low, high] = [0.85 - epsilon, 0.85 + epsilon].map((quantile) => ordinal(hundredths(quantile)));
+  $("precision-hint").textContent = epsilon === 0
+    ? "Every percentile will be exact."
+    : `The 85th percentile shown will always lie between the true ${low} and ${high}.`;
+}
+
+function quantiles() {
+  const ticked = [...fields.percentile].filter(({ checked }) => checked).map(({ value }) => value);
+  const percentiles = [...ticked, ...fields.others.value.split(/[\s,;]+/).filter(Boolean)].map(Number);
+  if (percentiles.length === 0) throw new Error("Choose at least one percentile.");
+  if (!percentiles.every((p) => p >= 0 && p <= 100)) throw new Error("Other percentiles are numbers from 0 to 100, such as 25, 97.5.");
+  return [...new Set(percentiles)].sort((a, b) => a - b).map((p) => Number((p / 100).toPrecision(12)));
+}
+
+async function register() {
+  const terms = {
+    quantiles: quantiles(),
+    window_s: Number(fields.window.value),
+    refresh_s: Number(fields.refresh.value),
+    epsilon: Number(fields.epsilon.value),
+    min_speed_mps: toMPS(Number(fields.least_speed.value)),
+    min_count: Number(fields.least_count.value),
+    width_m: draft.kind === "area" ? undefined : Number(fields.width.value),
+  };
+  let id = fields.name.value.trim();
+  if (draft.kind === "districts") {
+    const areas = draft.collection(draft.namings()[fields.property.selectedIndex].names);
+    await send("POST", "v1/queries", { ...terms, areas });
+    id = areas.features[0].id;
+  } else {
+    draft.check();
+    await send("PUT", pathOf("queries", id), { ...terms, area: draft.geometry() });
+  }
+  await loadQueries();
+  chosenID.set(id);
+  close();
+}

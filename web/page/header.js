@@ -1,0 +1,81 @@
+// The top bar, its settings, and the part of the address after #, which holds the view and the chosen query.
+
+import { useToken } from "./api.js";
+import { $, h, onSubmit, show } from "./dom.js";
+import { health } from "./health.js";
+import { chosenID, reachable, status, unit, view, watch } from "./state.js";
+import { UNITS } from "./words.js";
+
+// A token may come in the address too. Browsers never send that part to a server, and it is removed at once.
+export function readAddress() {
+  const fields = new URLSearchParams(location.hash.slice(1));
+  if (fields.has("token")) useToken(fields.get("token"));
+  if (fields.has("query")) chosenID.set(fields.get("query"));
+  view.set(fields.get("view") === "cluster" ? "cluster" : "traffic");
+  writeAddress();
+  window.onhashchange = readAddress;
+}
+
+function writeAddress() {
+  const fields = new URLSearchParams();
+  if (view.value !== "traffic") fields.set("view", view.value);
+  if (chosenID.value) fields.set("query", chosenID.value);
+  history.replaceState(null, "", `#${fields}`);
+}
+
+export function startHeader(map, settings) {
+  watch([view, chosenID], writeAddress);
+  watch([view], () => (document.body.dataset.view = view.value));
+  for (const tab of document.querySelectorAll("nav button")) {
+    tab.onclick = () => view.set(tab.value);
+    watch([view], () => (tab.ariaPressed = view.value === tab.value));
+  }
+  watch([unit], showUnit);
+  watch([status, reachable], () => {
+    const { tone, words } = health();
+    Object.assign($("health"), { className: `state ${tone}`, textContent: words });
+  });
+  startSettings(map, settings);
+}
+
+function showUnit() {
+  const choose = (name) => {
+    localStorage.setItem("unit", name);
+    unit.set(name);
+  };
+  show($("units"), UNITS.map((name) => h("button", { ariaPressed: name === unit.value, onclick: () => choose(name) }, name)));
+  for (const label of document.querySelectorAll(".unit")) label.textContent = unit.value;
+}
+
+function startSettings(map, settings) {
+  const dialog = $("settings-dialog");
+  const form = dialog.querySelector("form");
+  const { url, credit, token, cancel } = form.elements;
+  let tiles;
+  const restore = () => {
+    url.value = localStorage.getItem("base map") ?? settings.base_map;
+    credit.value = localStorage.getItem("base map credit") ?? settings.base_map_credit;
+    token.value = "";
+  };
+  const layTiles = () => {
+    tiles?.remove();
+    if (!isTileURL(url.value)) return;
+    const attribution = h("span", credit.value).innerHTML; // Leaflet takes markup
+    tiles = L.tileLayer(url.value, { attribution, className: "base-map", maxZoom: 20, maxNativeZoom: 19, zIndex: 0 }).addTo(map);
+  };
+  $("open-settings").onclick = () => dialog.showModal();
+  cancel.onclick = () => dialog.close();
+  dialog.onclose = restore;
+  onSubmit(form, () => {
+    if (url.value && !isTileURL(url.value)) throw new Error("A base map's URL begins with http, and has {z}, {x} and {y} in it.");
+    localStorage.setItem("base map", url.value);
+    localStorage.setItem("base map credit", credit.value);
+    if (token.value) useToken(token.value);
+    layTiles();
+    dialog.close();
+  });
+  restore();
+  layTiles();
+}
+
+const isTileURL = (url) => /^https?:\/\//.test(url) && /\{z\}/.test(url) && !/\{(?!([xyzsr]|-y)\})/.test(url);

@@ -1,0 +1,32 @@
+// Starts each part of the page. The parts meet only in state.js.
+
+import { startAlerts } from "./alerts.js";
+import { get, insist } from "./api.js";
+import { startCluster } from "./cluster.js";
+import { startDemo } from "./demo.js";
+import { startDetail } from "./detail.js";
+import { startForm } from "./form.js";
+import { readAddress, startHeader } from "./header.js";
+import { startList } from "./list.js";
+import { startMap } from "./map.js";
+import { startSpeeds } from "./speeds.js";
+import { chosen, chosenID, keepUpToDate, loadQueries, loadStatus, queries } from "./state.js";
+import { startStations } from "./stations.js";
+
+readAddress();
+const settings = await insist(() => get("page/settings.json"));
+const city = await insist(() => get("v1/city"));
+await insist(loadStatus);
+await insist(loadQueries);
+if (!chosen()) chosenID.set(settings.demo && queries.value.some(({ id }) => id === "stadium") ? "stadium" : queries.value[0]?.id);
+
+const map = startMap(city, settings);
+startHeader(map, settings);
+startSpeeds(map, city);
+startStations(map, city);
+startList(map);
+startForm(map, city);
+startDetail();
+startAlerts();
+startCluster(map, city, settings.demo ? startDemo(map, city) : undefined);
+keepUpToDate(settings);

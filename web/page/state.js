@@ -1,0 +1,82 @@
+// What the page knows. Each part of the page watches the facts that it shows.
+
+import { every, get } from "./api.js";
+
+class Fact {
+  watchers = new Set();
+
+  constructor(value) {
+    this.value = value;
+  }
+
+  set(value) {
+    this.value = value;
+    for (const watcher of this.watchers) watcher();
+  }
+}
+
+// watch calls act now, and once before the next frame whenever any of the facts is set.
+export function watch(facts, act) {
+  let due = false;
+  const soon = () => {
+    if (!due) requestAnimationFrame(() => ((due = false), act()));
+    due = true;
+  };
+  for (const fact of facts) fact.watchers.add(soon);
+  act();
+}
+
+export const fact = (value) => new Fact(value);
+
+// What the user has chosen.
+export const view = fact("traffic");
+export const unit = fact(localStorage.getItem("unit") === "mph" ? "mph" : "km/h");
+export const chosenID = fact();
+export const listed = fact([]); // the queries in the list, which are the ones on the map
+
+// What the cluster says.
+export const status = fact();
+export const reachable = fact(true);
+export const queries = fact([]);
+export const alerts = fact([]);
+export const plan = fact({ cells: [] });
+
+export const chosen = () => queries.value.find((query) => query.id === chosenID.value);
+
+// The browser's clock may be wrong, so times are the cluster's.
+let clockOffset = 0;
+export const now = () => performance.now() + clockOffset;
+
+export async function loadStatus() {
+  try {
+    const told = await get("v1/status");
+    clockOffset = told.time_ms - performance.now();
+    status.set({ ...told, nodes: told.nodes ?? [], groups: told.groups ?? [] });
+  } finally {
+    reachable.set(Math.abs(now() - status.value?.time_ms) < 500);
+  }
+}
+
+let loaded = {}; // the status and time at which the queries were last fetched
+
+export async function loadQueries() {
+  const at = { ...status.value, at: now() };
+  queries.set((await get("v1/queries")).queries ?? []);
+  loaded = at;
+}
+
+// The revision moves with the plan too, and thousands of areas are megabytes. So a long list is fetched again only now and then.
+function queriesMayHaveChanged() {
+  const { revision, queries: count } = status.value;
+  const pause = count * (count === loaded.queries ? 100 : 2);
+  return revision !== loaded.revision && now() - loaded.at > pause;
+}
+
+export const loadAlerts = async () => alerts.set((await get("v1/alerts")).alerts ?? []);
+
+export function keepUpToDate({ demo }) {
+  every(1000, loadStatus);
+  every(1000, loadAlerts);
+  every(1000, async () => queriesMayHaveChanged() && loadQueries());
+  every(1000, async () => (demo || view.value === "cluster") && plan.set(await get("v1/plan")));
+}
