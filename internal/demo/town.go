@@ -27,7 +27,7 @@ const (
 	UplinkMbit = 10
 
 	stations = 24
-	seed     = 3
+	seed     = 6
 )
 
 // A Town is the demo's city and its traffic. It is the same every time.
@@ -43,7 +43,7 @@ func NewTown() (Town, error) {
 	if err != nil {
 		return Town{}, err
 	}
-	return Town{traffic.New(c, Rate, seed)}, nil
+	return Town{traffic.NewWithDowntown(c, Rate, seed, 3)}, nil
 }
 
 // widen stretches a city eastwards, to the shape of a screen.

@@ -133,11 +133,11 @@ func (m *Model) weigh(lanes [][]piece, random *rand.Rand) {
 	m.raiseDowntown(lanes)
 }
 
-// raiseDowntown adds just so much traffic round the middlemost station that it hears 10.5
+// raiseDowntown adds just so much traffic round the middlemost station that it hears m.downtown
 // times the mean, or two thirds of everything where the stations are too few for that.
 func (m *Model) raiseDowntown(lanes [][]piece) {
 	busiest := nearest(m.stations, m.plane.size.times(0.5), -1)[0]
-	share := min(10.5/float64(len(m.stations)), 2.0/3)
+	share := min(m.downtown/float64(len(m.stations)), 2.0/3)
 	downtown := hill{m.stations[busiest].at, m.plane.pitch / 2, 1}
 	for range 8 {
 		// Both sums are how far the station is above its share: now, and for each unit of the hill's height.

@@ -30,6 +30,7 @@ type Model struct {
 	City *city.City
 
 	seed     uint64
+	downtown float64
 	plane    plane
 	stations []station
 	streets  []street
@@ -38,14 +39,17 @@ type Model struct {
 
 // A station is what one station hears.
 type station struct {
-	at place
-	stretches  []stretch
-	crowd      []stretch // in use only during a surge
+	at        place
+	stretches []stretch
+	crowd     []stretch // in use only during a surge
 }
 
 // New lays out streets in c, and puts on them as many vehicles as make rate readings a second.
-func New(c *city.City, rate int, seed uint64) *Model {
-	m := &Model{City: c, seed: seed, plane: newPlane(c)}
+func New(c *city.City, rate int, seed uint64) *Model { return NewWithDowntown(c, rate, seed, 10.5) }
+
+// NewWithDowntown is New with a downtown whose station hears so many times the mean.
+func NewWithDowntown(c *city.City, rate int, seed uint64, downtown float64) *Model {
+	m := &Model{City: c, seed: seed, downtown: downtown, plane: newPlane(c)}
 	random := newRandom(seed, "streets")
 	m.stations = stationsOf(c, m.plane)
 	m.streets = layStreets(m.plane, random)

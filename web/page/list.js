@@ -10,7 +10,12 @@ import { NUMBERLESS, capital, percentile, speed, terms, whole } from "./words.js
 const MOST_LISTED = 100;
 
 // overdue reports whether an answer should by now have been followed by another, or by a gap.
-export const overdue = (query, answer) => now() - answer.end_ms > 1000 * (query.refresh_s + 2);
+// While data is missing, each window comes only when its patience has run out.
+export function overdue(query, answer) {
+  const patience = query.patience_s ?? 5;
+  const wait = { incomplete: patience, gap: patience + 8 }[answer.status] ?? 0;
+  return now() - answer.end_ms > 1000 * (query.refresh_s + wait + 2);
+}
 
 export function startList(map) {
   const newest = fact(new Map());

@@ -59,7 +59,7 @@ function outline(query) {
 function highlight(query) {
   const shape = shapeOf(query.area, query.width_m, { color: INK, weight: 3, fill: false, interactive: false });
   const top = shape.getLatLngs().flat(2).reduce((a, b) => (b.lat > a.lat ? b : a));
-  const label = L.tooltip(top, { content: h("span", query.id), permanent: true, direction: "top", className: "label", offset: [0, 2] });
+  const label = L.tooltip(top, { content: h("span", query.id), permanent: true, direction: "top", pane: "shadowPane", className: "label", offset: [0, 2] });
   const centreLine = query.width_m ? [L.polyline(shape.getLatLngs(), { color: INK, weight: 2, interactive: false })] : [];
   return L.layerGroup([shape, ...centreLine, label]);
 }
