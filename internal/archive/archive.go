@@ -16,7 +16,7 @@
 // that hold frames of a group tell its members so from time to time, and a member fetches
 // what it lacks (repair.go). That one mechanism covers a new member, an emptied disk, a lost
 // file and a flipped bit. A station that has left a group goes on offering its frames until
-// they expire.
+// they expire, and if it is being drained waits to hear that they were taken (bequest.go).
 //
 // Frames expire by the newest sealed second, never by this station's clock, which may be wrong.
 package archive
@@ -118,6 +118,8 @@ func (a *Archive) Receive(now node.Now, from string, m wire.Message) bool {
 		a.receiveWant(now, from, m)
 	case *wire.Inventory:
 		a.receiveInventory(from, m)
+	case *wire.Inherited:
+		a.receiveInherited(from, m)
 	case *wire.Spares:
 		a.receiveSpares(now, from, m)
 	default:
@@ -150,9 +152,9 @@ func (a *Archive) Close() error {
 type Stats struct {
 	Frames    int
 	Bytes     int64
-	Unwritten int   // bytes that wait in memory
-	Damaged   int   // frames that could not be read, and are not yet repaired
-	Repaired  int   // frames fetched from other stations since the start
+	Unwritten int // bytes that wait in memory
+	Damaged   int // frames that could not be read, and are not yet repaired
+	Repaired  int // frames fetched from other stations since the start
 }
 
 // Stats takes time in proportion to the number of frames.

@@ -41,9 +41,10 @@ type repairing struct {
 
 // An errand is what remains of one inventory.
 type errand struct {
-	peer  string
-	group city.StationID
-	spans []span // oldest first, and done from the end: new queries want the newest frames
+	peer    string
+	group   city.StationID
+	bequest uint64
+	spans   []span // oldest first, and done from the end: new queries want the newest frames
 }
 
 // A span is some seconds in which a peer's frames differ from this station's.
@@ -60,11 +61,15 @@ func (a *Archive) sendInventories(now node.Now) {
 			g.members = slices.Clone(members)
 			g.hurry()
 		}
-		if now.Mono < g.at {
+		bequeaths := a.bequeaths(s)
+		if now.Mono < g.at && !bequeaths {
 			continue
 		}
 		m := a.inventory(s)
 		m.Ask = g.interval < inventoryInterval && a.isMember(s.group)
+		if bequeaths {
+			m.Bequest = s.bequest.contents
+		}
 		for _, member := range g.members {
 			if member != a.self {
 				a.env.Send(member.Name(), m)
@@ -98,7 +103,7 @@ func (a *Archive) receiveInventory(from string, m *wire.Inventory) {
 	if !a.isMember(m.Group) {
 		return
 	}
-	s, e := a.shelfFor(m.Group), &errand{peer: from, group: m.Group}
+	s, e := a.shelfFor(m.Group), &errand{peer: from, group: m.Group, bequest: m.Bequest}
 	for i, digest := range m.Digests {
 		first := m.From + reading.Second(i*wire.InventorySpan)
 		last := min(first+wire.InventorySpan-1, m.To)
@@ -108,7 +113,10 @@ func (a *Archive) receiveInventory(from string, m *wire.Inventory) {
 	}
 	// An errand that is under way is left to finish; what it misses is in a later inventory.
 	underWay := slices.ContainsFunc(a.errands, func(o *errand) bool { return o.peer == from && o.group == m.Group })
-	if len(e.spans) > 0 && !underWay && len(a.errands) < maxErrands {
+	switch {
+	case len(e.spans) == 0:
+		a.inherit(e)
+	case !underWay && len(a.errands) < maxErrands:
 		a.errands = append(a.errands, e)
 	}
 }
@@ -143,6 +151,7 @@ func (a *Archive) ask(e *errand) bool {
 			return a.env.Send(e.peer, &wire.Want{ID: a.wantID, Group: e.group, From: p.next, To: p.to, Have: s.sums(p.next, p.to)})
 		}
 	}
+	a.inherit(e)
 	return false
 }
 

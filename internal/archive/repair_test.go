@@ -3,6 +3,8 @@ package archive
 import (
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/view"
 )
 
 // mustBeWhole looks only after the repairs, so that it is not its own reading that finds the damage.
@@ -35,6 +37,25 @@ func TestFormerMembersHandOnTheirFrames(t *testing.T) {
 	w.seal(150, 5)
 	w.setMembers(3, 4, 5)
 	w.seal(10, 5)
+	w.mustBeWhole()
+}
+
+func TestADrainedStationIsNeededUntilEveryMemberHasItsFramesOnDisk(t *testing.T) {
+	w := newWorld(t, 1, 6)
+	w.seal(150, 1500)
+	w.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
+	w.stations[1].Archive, w.stations[2].Archive = nil, nil
+	w.setMembers(3, 4, 5)
+	for began := w.now.Mono; w.stations[0].Unbequeathed() > 0; w.run(tick) {
+		if w.now.Mono-began > time.Minute {
+			t.Fatal("the station is never let go")
+		}
+	}
+	w.stations[0].Archive = nil
+	for _, s := range w.stations[3:] {
+		s.disk.PowerLoss()
+		s.start()
+	}
 	w.mustBeWhole()
 }
 

@@ -39,6 +39,7 @@ type shelf struct {
 	entries []entry        // in order of second
 	newest  reading.Second // that is known to be sealed
 	gossip  gossip
+	bequest bequest
 }
 
 // search returns the place of the first entry that is not before second.
@@ -68,6 +69,7 @@ func (s *shelf) put(e entry) {
 	}
 	s.entries = slices.Insert(s.entries, s.search(e.second+1), e)
 	s.newest = max(s.newest, e.second)
+	s.bequest.contents += e.sum
 }
 
 // sums returns the checksums of the sound frames of the seconds from to to inclusive.

@@ -15,6 +15,8 @@ import (
 const (
 	// A group is believed lost only when the leader has not heard a majority of it for this long.
 	lostAfter = 10 * time.Second
+	// Or when it has had no leader for this long. Its real roster may need more members than the view shows.
+	stuckAfter = 3 * lostAfter
 	// A new epoch begins this many seconds ahead, beyond any that the old one can have acknowledged a reading into.
 	epochLead = 5
 )
@@ -56,7 +58,8 @@ func (l *leader) forget(now node.Now, b *batch, name string) *control.Failure {
 	return nil
 }
 
-// hasWork reports whether a node is in a group or a layout, or has yet to hand a log over.
+// hasWork reports whether a node is in a group or a layout, or has yet to hand over a log or its frames.
+// A station keeps a log until the group itself has dismissed it, which is when its successor has caught up.
 func (l *leader) hasWork(now node.Now, m *member) bool {
 	for _, layout := range l.state.view.Layouts {
 		if inLayout(layout, m.Name) {
@@ -67,14 +70,11 @@ func (l *leader) hasWork(now node.Now, m *member) bool {
 		return false
 	}
 	for id, g := range l.state.view.Groups {
-		if slices.Contains(g.Members, m.Station) {
-			return true
-		}
-		if l.progress(now, m.Station, id) != nil && len(slices.DeleteFunc(l.voters(now, id), func(v city.StationID) bool { return v == m.Station })) < len(g.Members) {
+		if slices.Contains(g.Members, m.Station) || l.progress(now, m.Station, id) != nil {
 			return true
 		}
 	}
-	return false
+	return m.alive(now) && m.station != nil && m.station.Unbequeathed > 0
 }
 
 func (l *leader) replaceGroup(now node.Now, b *batch, ref control.GroupRef) (*view.Group, *control.Failure) {
@@ -87,7 +87,8 @@ func (l *leader) replaceGroup(now node.Now, b *batch, ref control.GroupRef) (*vi
 	case g.Epoch != ref.Epoch:
 		return nil, control.ErrConflict.Because("group %d is in epoch %d, not %d", ref.Group, g.Epoch, ref.Epoch)
 	}
-	if holders := l.holders(now, ref.Group, g); 2*len(holders) > len(g.Members) {
+	stuck := now.Mono-max(l.roster.leads[ref.Group].at, l.began) >= stuckAfter
+	if holders := l.holders(now, ref.Group, g); 2*len(holders) > len(g.Members) && !stuck {
 		return nil, control.ErrConflict.Because("group %d may not be lost: %v have been heard from, or not yet listened for, in the last %v",
 			ref.Group, holders, lostAfter)
 	}

@@ -48,16 +48,23 @@ type roster struct {
 	order   []*member // as they became known: an order that replays
 	byID    map[city.StationID]*member
 	joining map[string]view.Node
+	leads   map[city.StationID]lead // by group
 
 	newcomer, newMerger time.Duration // when a node, and a merger, last appeared
 	surveyed            time.Duration
 	hearing             bool // most stations report
 }
 
+// A lead is the last claim of a station to lead a group. It need not be among the members that the view wants.
+type lead struct {
+	station city.StationID
+	at      time.Duration
+}
+
 func newRoster(now node.Now) roster {
 	return roster{
 		members: map[string]*member{}, byID: map[city.StationID]*member{}, joining: map[string]view.Node{},
-		newcomer: now.Mono, newMerger: now.Mono, surveyed: now.Mono,
+		leads: map[city.StationID]lead{}, newcomer: now.Mono, newMerger: now.Mono, surveyed: now.Mono,
 	}
 }
 
@@ -160,8 +167,7 @@ func (l *leader) report(now node.Now, from string, r *wire.Report) {
 	}
 	l.hear(now, m, r.Clock)
 	if r.Station != nil && m.Role == view.Station {
-		m.station = r.Station
-		l.planner.Report(now.Mono, m.Station, r.Station)
+		l.hearStation(now, m, r.Station)
 	}
 	if r.Merger != nil {
 		l.hearMerger(now, m, r)
@@ -214,6 +220,16 @@ func (l *leader) hear(now node.Now, m *member, clock int64) {
 	m.reported, m.heard, m.away, m.offset = true, now.Mono, 0, clock-now.Mono.Milliseconds()
 }
 
+func (l *leader) hearStation(now node.Now, m *member, load *wire.StationLoad) {
+	m.station = load
+	for _, g := range load.Groups {
+		if row, exists := l.state.view.Groups[g.Group]; exists && g.Leading && g.Epoch == row.Epoch {
+			l.roster.leads[g.Group] = lead{m.Station, now.Mono}
+		}
+	}
+	l.planner.Report(now.Mono, m.Station, load)
+}
+
 func (l *leader) hearSelf(now node.Now) {
 	l.introduce(now, l.config.Self)
 	l.hear(now, l.roster.members[l.config.Self.Name], now.Wall)
@@ -243,9 +259,9 @@ func (l *leader) progress(now node.Now, station, group city.StationID) *wire.Gro
 	return nil
 }
 
-// groupLeader returns the member that says that it leads a group, and has sealed the most.
+// groupLeader returns the station that says that it leads a group, and has sealed the most.
 func (l *leader) groupLeader(now node.Now, group city.StationID) (leader city.StationID, said *wire.GroupLoad) {
-	for _, id := range l.state.view.Groups[group].Members {
+	for _, id := range append(slices.Clip(l.state.view.Groups[group].Members), l.roster.leads[group].station) {
 		if g := l.progress(now, id, group); g != nil && g.Leading && (said == nil || g.Sealed > said.Sealed) {
 			leader, said = id, g
 		}

@@ -238,6 +238,15 @@ func TestAMarkSkipsNothingOfAQueryThatItsGatewayDidNotKnow(t *testing.T) {
 	r.expect(r.subscribe(Subscription{Mark: mark}), "late ok 11-14")
 }
 
+func TestAMarkFromAGatewayThatKnewNoQuerySkipsNothingOfTheFirst(t *testing.T) {
+	r := newRig(t, 500)
+	first := r.draft("first", 1, 1)
+	r.answer(1, 4, first)
+	mark := r.subscribe(Subscription{}).Mark(r.clock())
+	r.put(first)
+	r.expect(r.subscribe(Subscription{Mark: mark}), "first ok 1-4")
+}
+
 func TestAOneOffQuestionAboutThePastIsAnsweredOnlyToItsAsker(t *testing.T) {
 	r, q, all := begin(t)
 	once := r.draft("once", -2000, 1)

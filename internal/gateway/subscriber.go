@@ -238,8 +238,10 @@ func (s *Subscriber) Mark(now node.Now) Mark {
 		return s.mark
 	}
 	s.nextMark = now.Mono + markEvery
-	// Key 1 stands in for none, as 0 would mean that all queries were known.
-	s.mark = Mark{After: reading.SecondOf(s.gateway.clock.millis(now)), Key: max(1, s.gateway.topKey)}
+	if s.gateway.topKey == 0 {
+		return Mark{} // no query is known, so nothing has been read of any
+	}
+	s.mark = Mark{After: reading.SecondOf(s.gateway.clock.millis(now)), Key: s.gateway.topKey}
 	for _, c := range s.cursors {
 		s.mark.After = min(s.mark.After, c.next-1)
 	}

@@ -39,6 +39,12 @@ func TestNothingIsSavedBeforeTheFirstSecond(t *testing.T) {
 	expect(t, "a reading from before the epoch", w.replace(0, founded+3).offer(w.reading(1, 0, founded+2, 10)), reading.Expired)
 }
 
+func TestAGroupThatWasAddedLaterSendsOlderReadingsToTheirOwner(t *testing.T) {
+	w := newWorld(t)
+	added := w.newGroup(Party{Group: 9, First: founded + 3})
+	expect(t, "a reading from before the group", added.offer(w.reading(1, 0, founded+2, 10)), NotMine)
+}
+
 func TestAnImpossibleSpeedIsNotSaved(t *testing.T) {
 	w := newWorld(t)
 	expect(t, "the reading", w.groups[0].offer(w.reading(1, 0, founded, reading.MaxSpeed+1)), reading.Invalid)

@@ -82,6 +82,8 @@ func (l *Ledger) Lookup(p Parcel) []reading.Status {
 	switch {
 	case second < l.Founded:
 		return slices.Repeat([]reading.Status{reading.Late}, p.Len())
+	case second < l.Self.First && l.Self.Epoch == 0:
+		return slices.Repeat([]reading.Status{NotMine}, p.Len()) // the group was added later, so another knows
 	case second < max(l.known, l.Horizon()):
 		return slices.Repeat([]reading.Status{reading.Expired}, p.Len())
 	}

@@ -79,6 +79,18 @@ func TestALayoutNamesEveryStationOnceAndSplitsEachPair(t *testing.T) {
 	}
 }
 
+func TestAFormerMemberThatStillHoldsTheLogTakesTheSeatOfOneThatIsAway(t *testing.T) {
+	c, _ := testCity(t, 6)
+	moves := NewAtlas(c).Repair(Survey{
+		Groups: map[city.StationID]view.Group{1: {Members: []city.StationID{1, 3, 0}, Founders: []city.StationID{1, 3, 5}}},
+		Health: map[city.StationID]Health{0: Away, 1: Steady, 3: Away, 5: Steady},
+		Voters: func(city.StationID) []city.StationID { return []city.StationID{1, 5} },
+	}, 0)
+	if len(moves) != 1 || !slices.Equal(moves[0].To.Members, []city.StationID{1, 0, 5}) {
+		t.Fatal(moves)
+	}
+}
+
 func BenchmarkFounding(b *testing.B) {
 	c, ids := testCity(b, 4000)
 	for b.Loop() {

@@ -60,7 +60,7 @@ func (a *Atlas) newRepair(s Survey) *repair {
 }
 
 // Repair replaces members that are away or draining, and then brings groups back towards their
-// founders. A move changes one member, and only while the other two hold the log. A station that
+// founders. A move changes one member, and never takes away one that the log depends on. A station that
 // has no group yet gets one that begins at the given second.
 func (a *Atlas) Repair(s Survey, first reading.Second) []Move {
 	r := a.newRepair(s)
@@ -112,14 +112,28 @@ func (r *repair) catchingUp(group city.StationID) bool {
 func (r *repair) replace(group city.StationID) {
 	members := r.Groups[group].Members
 	for _, m := range members {
-		if r.Health[m] > Draining || !r.holdWithout(group, m) {
+		if r.Health[m] > Draining {
 			continue
 		}
-		if next, found := r.bestPartner(without(members, m), members, r.steady, r.seats); found {
+		if next, found := r.successor(group, m); found {
 			r.move(group, m, next, [...]string{Away: "is away", Draining: "is being drained"}[r.Health[m]])
 			return
 		}
 	}
+}
+
+// successor chooses who takes a member's seat. If the others do not hold the log, only a station that already does
+// can help: a former member, still in the roster because the one that was to relieve it never caught up.
+func (r *repair) successor(group, member city.StationID) (city.StationID, bool) {
+	members, voters := r.Groups[group].Members, r.Voters(group)
+	if r.holdWithout(group, member) {
+		return r.bestPartner(without(members, member), members, r.steady, r.seats)
+	}
+	at := slices.IndexFunc(voters, func(v city.StationID) bool { return r.Health[v] == Steady && !slices.Contains(members, v) })
+	if at < 0 || slices.Contains(voters, member) {
+		return 0, false
+	}
+	return voters[at], true
 }
 
 // holdWithout reports whether the other members hold the group's log.

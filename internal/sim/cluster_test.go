@@ -5,7 +5,7 @@ package sim_test
 //   - It is founded, with a shape and settings that the seed chooses (this file).
 //   - Senders offer readings and resend until they know their fate (senders_test.go). Queries come
 //     and go (queries_test.go), and subscribers follow them from gateway to gateway (subscribers_test.go).
-//   - Meanwhile things go wrong (faults_test.go), in one of three plots (plots_test.go).
+//   - Meanwhile things go wrong (faults_test.go), in one of four plots (plots_test.go).
 //   - Everything heals. The cluster must become whole and prompt again, and all that its
 //     clients were ever told is held against the promises (promises_test.go).
 
@@ -60,6 +60,7 @@ type machine struct {
 	disk     *memdisk.Disk
 	capacity float64 // how much work a station can do in a second
 	lost     bool    // nothing will start it again
+	retired  bool    // likewise, with the cluster's consent
 	failing  bool    // its disk may stop it
 
 	station     *station.Station
@@ -142,7 +143,7 @@ func names(machines ...*machine) (names []string) {
 
 // start starts a machine's node, if it is down and can be started.
 func (c *cluster) start(m *machine) {
-	if m.Running() || m.lost {
+	if m.Running() || m.lost || m.retired {
 		return
 	}
 	coordinators := names(c.all(view.Coordinator)...)
@@ -197,7 +198,7 @@ func (m *metered) Report(now node.Now, r *wire.Report) {
 			work += 2 * g.Readings
 		}
 		load.CPU, load.CPULimit = min(1, float64(work)/m.capacity), 1
-		load.Uplink, load.UplinkLimit = float64(m.Sent-m.sent)/max(now.Mono-m.at, 250*ms).Seconds(), float64(m.Uplink)
+		load.Uplink, load.UplinkLimit = float64(m.Sent-m.sent)/max(now.Mono-m.at, 250*ms).Seconds(), float64(m.Uplink())
 		m.at, m.sent = now.Mono, m.Sent
 	}
 }

@@ -29,8 +29,9 @@ type socket struct {
 	other  *socket // nil while it dials
 	closed bool
 
-	queue  []packet // sent, and not yet arrived
-	moving bool     // the head of the queue has an appointment
+	queue     []packet      // sent, and not yet arrived
+	busyUntil time.Duration // when the last of them leaves the host
+	moving    bool          // the head of the queue has an appointment
 }
 
 // A packet is one message, or without any bytes the news that its socket is closed.
@@ -120,14 +121,37 @@ func (p *process) accept(caller *socket) {
 	caller.move()
 }
 
+// Uplink is the bytes that the host can send in a second, or 0 for no limit. Busy connections share it equally.
+func (h *Host) Uplink() int { return h.uplink }
+
+// SetUplink changes the limit. What waited for the old one leaves at once.
+func (h *Host) SetUplink(bytesPerSecond int) {
+	if h.uplink = bytesPerSecond; h.process == nil {
+		return
+	}
+	for _, s := range h.process.sockets {
+		s.busyUntil = 0
+		for i, waiting := range s.queue {
+			gain := max(0, waiting.leaves-h.world.now)
+			s.queue[i] = packet{waiting.bytes, waiting.leaves - gain, waiting.due - gain}
+		}
+	}
+}
+
 func (s *socket) push(bytes []byte) {
 	p, h := s.owner, s.owner.host
 	h.Sent += len(bytes)
-	if h.busyUntil = max(h.busyUntil, p.now); h.Uplink > 0 {
-		h.busyUntil += time.Second * time.Duration(len(bytes)) / time.Duration(h.Uplink)
+	if s.busyUntil = max(s.busyUntil, p.now); h.uplink > 0 {
+		sharers := 1
+		for _, other := range p.sockets {
+			if other != s && other.busyUntil > p.now {
+				sharers++
+			}
+		}
+		s.busyUntil += time.Second * time.Duration(sharers*len(bytes)) / time.Duration(h.uplink)
 	}
 	c := p.conditions(h.Name, s.peer)
-	s.queue = append(s.queue, packet{bytes, h.busyUntil, h.busyUntil + p.Between(c.Delay, c.Delay+c.Jitter)})
+	s.queue = append(s.queue, packet{bytes, s.busyUntil, s.busyUntil + p.Between(c.Delay, c.Delay+c.Jitter)})
 	s.move()
 }
 

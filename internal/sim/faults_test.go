@@ -1,8 +1,12 @@
 package sim_test
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/disk/memdisk"
@@ -21,7 +25,7 @@ type harm struct {
 	forgetful  *machine // it has lost data, and not yet caught up
 	wellSince  time.Duration
 	backups    map[*machine]memdisk.Image
-	ambush     func(from, to string, m wire.Message) bool // is shown messages until it has struck
+	ambushes   []func(from, to string, m wire.Message) bool // each is shown messages until it has struck
 }
 
 // A fault does its harm to a machine, and returns what heals it. It returns nil if it cannot be done now.
@@ -34,7 +38,9 @@ func (c *cluster) inflict(f fault, m *machine, lasting time.Duration) {
 	if heal == nil {
 		return
 	}
-	c.lines[told] += ", for " + lasting.Round(ms).String()
+	if told < len(c.lines) {
+		c.lines[told] += ", for " + lasting.Round(ms).String()
+	}
 	c.unhealed++
 	c.After(lasting, func() { c.unhealed--; heal() })
 }
@@ -134,10 +140,8 @@ func slowDisk(c *cluster, m *machine) func() {
 }
 
 func wrongClock(c *cluster, m *machine) func() {
-	if c.wrongClock == nil {
-		c.wrongClock = m
-	}
-	m = c.wrongClock
+	m = cmp.Or(c.wrongClock, m)
+	c.wrongClock = m
 	m.Skew = pick(c, time.Hour, -time.Hour, time.Hour, -time.Hour, 3*s, -3*s)
 	c.announce("the clock of %s is off by %v", m.Name, m.Skew)
 	return func() { m.Skew = 0 }
@@ -182,9 +186,10 @@ func (c *cluster) stopped(m *machine, err error) {
 
 // forgetfulDisk loses data that was synced. That may happen to only one station at a time.
 func forgetfulDisk(c *cluster, m *machine) func() {
-	if m.disk == nil || c.forgetful != nil || m.lost {
+	if m.disk == nil || m.lost {
 		return nil
 	}
+	m = cmp.Or(c.forgetful, m)
 	c.forgetful = m
 	heal := c.powerOff(m)
 	switch c.Random.IntN(4) {
@@ -220,19 +225,12 @@ func (c *cluster) unwell() (err error) {
 	for _, m := range c.all(view.Station) {
 		m.Do(func(now node.Now) {
 			if why := m.station.Healthy(now); why != nil {
-				err = &unwellError{m.Name, why}
+				err = fmt.Errorf("%s: %w", m.Name, why)
 			}
 		})
 	}
 	return err
 }
-
-type unwellError struct {
-	name string
-	why  error
-}
-
-func (e *unwellError) Error() string { return e.name + ": " + e.why.Error() }
 
 // blackout cuts the power of all stations, and perhaps of everything, right after an acknowledgement.
 func blackout(c *cluster, _ *machine) func() {
@@ -292,6 +290,9 @@ func drain(c *cluster, m *machine) func() {
 
 // growth adds a station or a pair of mergers.
 func growth(c *cluster, _ *machine) func() {
+	if len(c.machines) > 20 {
+		return nil
+	}
 	added := []*machine{c.add(pick(c, view.Station, view.Merger))}
 	if added[0].self.Role == view.Merger {
 		added = append(added, c.add(view.Merger))
@@ -303,34 +304,64 @@ func growth(c *cluster, _ *machine) func() {
 
 // overload makes a cell so hot that the planner lends it, and thins it if its station's uplink is narrow.
 func overload(c *cluster, _ *machine) func() {
+	if len(c.surges) > 1 {
+		return nil
+	}
 	hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), pick(c, 60, 120)}
 	home := c.all(view.Station)[c.city.Home(hot.cell)]
 	if c.Chance(0.6) {
-		home.Uplink = 110 * hot.perTick * int(s/trafficTick)
+		home.SetUplink(110 * hot.perTick * int(s/trafficTick))
 	}
-	c.announce("cell %d of %s surges, with an uplink of %d", hot.cell, home.Name, home.Uplink)
+	c.announce("cell %d of %s surges, with an uplink of %d", hot.cell, home.Name, home.Uplink())
 	c.surges = append(c.surges, hot)
 	return func() {
-		c.surges, home.Uplink = slices.DeleteFunc(c.surges, func(other *surge) bool { return other == hot }), 0
+		c.surges = slices.DeleteFunc(c.surges, func(other *surge) bool { return other == hot })
+		home.SetUplink(0)
 	}
 }
 
-// ambush waits for a step of a hand-over or a change of the plan, and strikes one of the parties to it.
+// steps are the moments at which something delicate is half done.
+var steps = []struct {
+	name string
+	is   func(wire.Message) bool
+}{
+	{"a change of the plan", briefs(func(u *view.Update) bool { return len(u.Plan.Put)+len(u.Plan.Drop) > 0 })},
+	{"an offer of slots", func(m wire.Message) bool { _, is := m.(*wire.HandOver); return is }},
+	{"a receipt for slots", func(m wire.Message) bool { _, is := m.(*wire.HandedOver); return is }},
+	{"a change of a group", briefs(func(u *view.Update) bool { return len(u.Groups.Put) > 0 })},
+	{"a change of the layouts", briefs(func(u *view.Update) bool { return len(u.Layouts.Put)+len(u.Layouts.Drop) > 0 })},
+	{"a change of a roster", takes(func(s wire.Step) bool { return len(s.Entries) > 0 && s.Entries[len(s.Entries)-1].Change })},
+	{"a vote", takes(func(s wire.Step) bool { return s.Type == int32(raftpb.MsgVoteResp) })},
+}
+
+func briefs(of func(*view.Update) bool) func(wire.Message) bool {
+	return func(m wire.Message) bool {
+		b, is := m.(*wire.Briefing)
+		return is && b.Update != nil && b.Update.Since > 0 && of(b.Update)
+	}
+}
+
+func takes(step func(wire.Step) bool) func(wire.Message) bool {
+	return func(m wire.Message) bool {
+		r, is := m.(*wire.Raft)
+		return is && slices.ContainsFunc(r.Steps, step)
+	}
+}
+
+// ambush waits for a step, and strikes one of the parties to it or the leading coordinator.
 func ambush(c *cluster, _ *machine) func() {
-	c.announce("an ambush waits for a hand-over")
-	step := c.Random.IntN(3)
-	c.ambush = func(from, to string, m wire.Message) bool {
-		b, _ := m.(*wire.Briefing)
-		_, offer := m.(*wire.HandOver)
-		_, receipt := m.(*wire.HandedOver)
-		if ![]bool{b != nil && b.Update != nil && len(b.Update.Plan.Put)+len(b.Update.Plan.Drop) > 0, offer, receipt}[step] {
+	step := pick(c, steps...)
+	c.announce("an ambush waits for %s", step.name)
+	c.ambushes = append(c.ambushes, func(from, to string, m wire.Message) bool {
+		if !step.is(m) {
 			return false
 		}
 		c.later(c.Between(0, 4*ms+3*c.Delay), func() {
-			c.tally["hand-overs struck"]++
-			c.inflict(pick(c, crash, powerLoss, pause, cutOff, deaf), pick(c, c.machine(from), c.machine(to), c.leader()), c.Between(200*ms, 6*s))
+			c.tally["ambushes at "+step.name]++
+			victim := pick(c, c.machine(from), c.machine(from), c.machine(to), c.machine(to), c.leader())
+			c.inflict(pick(c, crash, powerLoss, pause, cutOff, deaf, forgetfulDisk), victim, pick(c, c.Between(0, 300*ms), c.Between(0, 6*s)))
 		})
 		return true
-	}
+	})
 	return func() {}
 }

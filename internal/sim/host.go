@@ -19,7 +19,6 @@ type Host struct {
 	Name     string
 	Skew     time.Duration // of its wall clock
 	WorkTime time.Duration // that background work, such as a sync, takes: this at most, and half at least
-	Uplink   int           // bytes a second; 0 is no limit
 	Sent     int           // bytes, by all its processes
 
 	// Knows says whether the node has a peer's address, without which it can only reply. Nil means that it has all.
@@ -27,11 +26,11 @@ type Host struct {
 	// Failed is told when the logic has stopped itself. Nil means that it must not.
 	Failed func(error)
 
-	world     *World
-	process   *process // nil while none runs
-	dark      bool     // it has no power, so nothing answers for it
-	starts    int
-	busyUntil time.Duration // its uplink
+	world   *World
+	process *process // nil while none runs
+	dark    bool     // it has no power, so nothing answers for it
+	starts  int
+	uplink  int // bytes a second; 0 is no limit
 }
 
 // Host returns the host of that name, which is made when it is first asked for.

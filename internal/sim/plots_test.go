@@ -13,10 +13,11 @@ import (
 
 // live plays a seed from the founding to the audit.
 func (c *cluster) live() {
-	plot := pick(c, (*cluster).oneAtATime, (*cluster).outage, (*cluster).storm, (*cluster).storm, (*cluster).storm)
+	plot := pick(c, (*cluster).oneAtATime, (*cluster).oneAtATime, (*cluster).outage, (*cluster).turnover,
+		(*cluster).storm, (*cluster).storm, (*cluster).storm, (*cluster).storm, (*cluster).storm)
 	c.backups = map[*machine]memdisk.Image{}
 	c.Every(500*ms, c.keepWatch)
-	c.Run(2 * s)
+	c.Run(pick(c, 0, 2*s, 2*s))
 	c.Every(trafficTick, c.drive)
 	c.subscribe()
 	c.subscribe()
@@ -39,7 +40,7 @@ func (c *cluster) victim() *machine {
 // await lets time pass until something is so, and reports whether it came to be within the limit.
 func (c *cluster) await(limit time.Duration, so func() bool) bool {
 	for end := c.Elapsed() + limit; !so(); c.Run(250 * ms) {
-		if c.Elapsed() >= end || len(c.breaches) > 0 {
+		if c.Elapsed() >= end || c.breached != "" {
 			return false
 		}
 	}
@@ -57,6 +58,7 @@ func (c *cluster) steady() {
 // No window may then be incomplete, and the loss of a process may delay none beyond two seconds.
 func (c *cluster) oneAtATime() {
 	c.tell("faults come one at a time")
+	c.Run(2 * s)
 	c.steady()
 	c.excused = func(*query) bool { return false }
 	for range 5 {
@@ -77,6 +79,7 @@ func (c *cluster) oneAtATime() {
 // outage takes away two members of a group. Only the queries that need a group without a majority may
 // suffer. The members come back, or an operator replaces the groups, after which they may come back as well.
 func (c *cluster) outage() {
+	c.Run(2 * s)
 	c.steady()
 	for range 4 {
 		c.create(c.drawQuery(), 0)
@@ -108,6 +111,44 @@ func (c *cluster) outage() {
 	}
 }
 
+// turnover is an operator who replaces all the members of a group, and some mergers, by new machines. Each old
+// one is taken away for good as soon as the coordinators call it drained. Nobody may notice, then or later.
+func (c *cluster) turnover() {
+	c.Run(c.Between(4*s, 20*s))
+	c.steady()
+	c.excused = func(*query) bool { return false }
+	var old []*machine
+	for _, id := range c.view.Groups[pick(c, c.city.Stations...).ID].Members {
+		old = append(old, c.machine(id.Name()))
+	}
+	old = append(old, c.all(view.Merger)[:c.Random.IntN(3)]...)
+	for _, m := range old {
+		c.start(c.add(m.self.Role))
+	}
+	c.announce("%v are to be replaced by new machines", names(old...))
+	c.Run(s)
+	for batch := range slices.Chunk(old, pick(c, 1, len(old))) {
+		for _, m := range batch {
+			c.call(control.Request{Drain: &m.Name}, func(*control.Reply) { c.retire(m) })
+		}
+		if !c.await(2*time.Minute, func() bool { return !slices.ContainsFunc(batch, (*machine).Running) }) {
+			c.breach("%v are never drained", names(batch...))
+		}
+	}
+}
+
+func (c *cluster) retire(m *machine) {
+	c.call(control.Request{Status: true}, func(reply *control.Reply) {
+		if !slices.ContainsFunc(reply.Status.Nodes, func(n control.NodeStatus) bool { return n.Name == m.Name && n.Drained }) {
+			c.After(200*ms, func() { c.retire(m) })
+			return
+		}
+		c.tell("%s is drained, and taken away", m.Name)
+		m.Kill()
+		m.retired = true
+	})
+}
+
 var stormFaults = []fault{
 	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, partition, badLinks, badLinks,
 	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, blackout, massacre, failedCreation, stalledSubscriber,
@@ -129,18 +170,29 @@ func (c *cluster) storm() {
 	if len(c.city.Stations) >= 5 && c.Chance(0.15) {
 		c.After(c.Between(5*s, 25*s), c.loseStations)
 	}
-	gap := pick(c, 1500*ms, 3*s, 7*s)
-	for end := c.Elapsed() + c.Between(25*s, 40*s); c.Elapsed() < end && len(c.breaches) == 0; {
-		c.inflict(pick(c, faults...), c.victim(), pick(c, c.Between(0, s), c.Between(s, 6*s), c.Between(s, 14*s)))
+	if c.Chance(0.04) { // longer than anything is remembered
+		c.After(c.Between(5*s, 25*s), func() {
+			c.inflict(pick(c, massacre, partition, pause, stalledSubscriber), pick(c, c.machines...), pick(c, 80*s, 80*s, 340*s))
+		})
+	}
+	gap, victim := pick(c, 700*ms, 1500*ms, 3*s, 7*s), c.victim
+	if c.Chance(0.3) {
+		group := pick(c, c.city.Stations...).ID
+		victim = func() *machine {
+			return c.machine(pick(c, append([]city.StationID{group}, c.view.Groups[group].Members...)...).Name())
+		}
+	}
+	for end := c.Elapsed() + c.Between(25*s, 40*s); c.Elapsed() < end && c.breached == ""; {
+		c.inflict(pick(c, faults...), victim(), c.Between(0, pick(c, s, 2*gap, 4*gap, 14*s)))
 		switch {
-		case c.Chance(0.2):
+		case c.Chance(0.2) && len(c.standing()) < 12:
 			c.create(c.drawQuery(), 0)
 		case c.Chance(0.1):
 			c.deleteAny()
 		}
 		c.Run(c.Between(0, gap))
 	}
-	c.ambush = nil
+	c.ambushes = nil
 }
 
 // loseStations takes away a station or two for good.

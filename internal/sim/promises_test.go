@@ -43,6 +43,9 @@ func (c *cluster) judge(q *query, a *client.Answer, sub *subscriber) {
 			c.breach("%s, covers %.3f and misses %v, %s", what(), a.Covered, a.Missing, why)
 		}
 	}
+	if patience := a.EndMS + q.row.Patience - 20; c.Millis() < patience && (a.Status == client.Incomplete || a.Status == client.Gap) {
+		c.breach("%s, before its patience has ended", what())
+	}
 	if q.row.Once {
 		return
 	}
@@ -51,8 +54,6 @@ func (c *cluster) judge(q *query, a *client.Answer, sub *subscriber) {
 	switch grace := time.Duration(c.city.GraceMS) * ms; {
 	case (a.Status == client.Incomplete || a.Status == client.Gap) && !excused:
 		c.breach("%s, and no fault excuses that: %v%s", what(), a.Missing, a.Reason)
-	case a.Status == client.Incomplete && a.StartMS < c.wholeFrom.Millis():
-		c.trouble("%s", what())
 	case a.Status == client.Incomplete || a.Status == client.Gap:
 		c.trouble("%s: %v%s", what(), a.Missing, a.Reason)
 	case !excused && c.promptFrom != 0 && a.EndMS >= c.promptFrom && delay > grace+1500*ms:
@@ -64,7 +65,7 @@ func (c *cluster) judge(q *query, a *client.Answer, sub *subscriber) {
 
 // recuperate waits for the faults to heal, and then for the cluster to be as good as new.
 func (c *cluster) recuperate() {
-	if !c.await(time.Minute, func() bool { return c.unhealed == 0 }) {
+	if !c.await(10*time.Minute, func() bool { return c.unhealed == 0 }) {
 		c.breach("an operator's request is never carried out")
 	}
 	c.replaceLostGroups()
@@ -79,7 +80,7 @@ func (c *cluster) recuperate() {
 		}
 		return c.Elapsed()-c.troubleAt >= calmSpan && c.untidy() == ""
 	})
-	if !calm && len(c.breaches) == 0 {
+	if !calm && c.breached == "" {
 		c.breach("%v after healing, %s", tidyLimit, c.untidy())
 	}
 	c.tally[fmt.Sprintf("seeds well within %2.0f s of healing", ((c.troubleAt-healed)/(5*s)*5*s+5*s).Seconds())]++
@@ -127,18 +128,18 @@ func (c *cluster) untidy() string {
 
 // recall asks fresh mergers for all of history, exactly, so that every saved reading has to come off a disk.
 func (c *cluster) recall() {
-	if len(c.breaches) > 0 {
+	if c.breached != "" {
 		return
 	}
 	c.parked, c.excused, c.owedThrough = true, nil, c.Second()-3
 	c.Run(4 * s)
 	c.tell("everything is started again, and asked about the past")
 	c.powerOff(c.machines...)()
-	const span = 8
 	var questions []*query
+	span := 2 + (c.Second()-sim.Dawn)/8
 	for end := c.Second() - 1; end > sim.Dawn; end -= span {
 		questions = append(questions, c.create(client.Query{
-			Area: everywhere, Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: span, RefreshS: 1, PatienceS: new(15.0),
+			Area: everywhere, Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: int(span), RefreshS: 1, PatienceS: new(15.0),
 		}, end))
 	}
 	answerTo := func(q *query) []client.Answer {

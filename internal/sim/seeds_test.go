@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"flag"
-	"fmt"
 	"runtime"
 	"runtime/debug"
 	"slices"
@@ -65,7 +64,7 @@ func seeds(short, usual uint64) uint64 {
 // mustHappen is what a few hundred seeds are sure to bring about, unless the simulation has lost its bite.
 var mustHappen = []string{
 	"answers checked exactly", "answers: incomplete", "answers: gap", "verdicts: late", "verdicts: unknown",
-	"hand-overs", "hand-overs struck", "thinned deliveries", "panes between territories", "frames repaired",
+	"hand-overs", "ambushes at an offer of slots", "ambushes at a change of a roster", "thinned deliveries", "panes between territories", "frames repaired",
 	"coordinator: changing a group", "coordinator: replacing a lost group", "coordinator: retiring a layout",
 }
 
@@ -76,11 +75,11 @@ func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
 		for name, n := range c.tally {
 			total[name] += n
 		}
-		if len(c.breaches) > 0 {
+		if c.breached != "" {
 			total["seeds that failed"]++
-			t.Errorf("seed %d: %s", seed, c.breaches[0])
+			t.Errorf("seed %d: %s", seed, c.breached)
 		}
-		if count == 1 || len(c.breaches) > 0 && total["seeds that failed"] <= mostStories {
+		if count == 1 || c.breached != "" && total["seeds that failed"] <= mostStories {
 			t.Logf("go test ./internal/sim -run Promises -v -seeds 1 -seed %d [-logs] [-messages]\n%s", seed, strings.Join(c.lines, "\n"))
 		}
 		return !t.Failed() || flag.Lookup("test.failfast").Value.String() != "true"
@@ -99,7 +98,7 @@ func TestASeedReplaysExactly(t *testing.T) {
 	playAll(*firstSeed, seeds(2, 12), func(seed uint64, c *cluster) bool {
 		again := play(seed)
 		if c.Trace() != again.Trace() || !slices.Equal(c.lines, again.lines) {
-			t.Errorf("seed %d: %s", seed, fmt.Sprintf("the trace is %x, and then %x", c.Trace(), again.Trace()))
+			t.Errorf("seed %d: the trace is %x, and then %x", seed, c.Trace(), again.Trace())
 		}
 		return true
 	})

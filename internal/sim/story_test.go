@@ -20,7 +20,7 @@ import (
 // A story is what happened in one seed, for whoever has to find out why it failed.
 type story struct {
 	lines    []string
-	breaches []string
+	breached string
 	tally    tally
 }
 
@@ -36,15 +36,15 @@ func (t tally) String() string {
 }
 
 func (c *cluster) tell(format string, args ...any) {
-	c.lines = append(c.lines, fmt.Sprintf("%8.3f  ", c.Elapsed().Seconds())+fmt.Sprintf(format, args...))
+	if c.breached == "" {
+		c.lines = append(c.lines, fmt.Sprintf("%8.3f  ", c.Elapsed().Seconds())+fmt.Sprintf(format, args...))
+	}
 }
 
-// breach notes a broken promise. The first few say it all.
+// breach notes a broken promise. The first ends the story, and the rest of the seed is hurried through.
 func (c *cluster) breach(format string, args ...any) {
-	if len(c.breaches) < 5 {
-		c.breaches = append(c.breaches, fmt.Sprintf(format, args...))
-		c.tell("BREACH "+format, args...)
-	}
+	c.tell("BREACH "+format, args...)
+	c.breached = cmp.Or(c.breached, fmt.Sprintf(format, args...))
 }
 
 // at is a time in Unix milliseconds as the story gives it.

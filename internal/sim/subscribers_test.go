@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"encoding/json"
 	"maps"
 
@@ -57,7 +58,7 @@ func (c *cluster) connect(sub *subscriber) {
 	m.Do(func(now node.Now) {
 		feed, err := m.gateway.Subscribe(now, wants)
 		must(err)
-		sub.at, sub.starts, sub.feed = m, m.Starts(), feed
+		sub.at, sub.starts, sub.feed, sub.mark = m, m.Starts(), feed, feed.Mark(now)
 	})
 }
 
@@ -91,6 +92,10 @@ func (c *cluster) take(sub *subscriber, a client.Answer) {
 	}
 	if sub.byMark && a.Status == client.Gap && a.FirstEndMS <= last {
 		a.FirstEndMS = last + 1000*int64(q.row.Refresh)
+	}
+	// A query's stream ends with its deletion, but a gateway that has not heard of that may take it up again further on.
+	if q.deleted && cmp.Or(a.FirstEndMS, a.EndMS) > max(q.row.FirstEnd.Millis(), last+1000*int64(q.row.Refresh)) {
+		return
 	}
 	sub.last[a.Query], sub.got[a.Query] = reading.SecondOf(a.EndMS), append(sub.got[a.Query], a)
 	c.judge(q, &a, sub)

@@ -51,8 +51,8 @@ func newWitness() witness {
 }
 
 func (c *cluster) overhear(from, to string, m wire.Message, _ int) {
-	if c.ambush != nil && c.ambush(from, to, m) {
-		c.ambush = nil
+	if i := slices.IndexFunc(c.ambushes, func(strikes func(_, _ string, _ wire.Message) bool) bool { return strikes(from, to, m) }); i >= 0 {
+		c.ambushes = slices.Delete(c.ambushes, i, i+1)
 	}
 	if *messages {
 		c.tell("            %s to %s: %s", from, to, describe(m))

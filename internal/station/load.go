@@ -39,6 +39,7 @@ func (s *Station) Report(now node.Now, r *wire.Report) {
 		s.takeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	report := s.load.rates
+	report.Unbequeathed = s.archive.Unbequeathed()
 	for _, m := range s.members {
 		g := m.log.Load()
 		g.Sealed = m.ledger.Sealed()

@@ -10,6 +10,7 @@ func init() {
 	register[Inventory](120)
 	register[Want](121)
 	register[Spares](122)
+	register[Inherited](123)
 }
 
 // InventorySpan is the number of seconds that one digest of an Inventory stands for.
@@ -21,7 +22,14 @@ type Inventory struct {
 	Group    city.StationID
 	From, To reading.Second
 	Digests  []uint64
-	Ask      bool `cbor:",omitempty"` // the sender may lack frames, and wants an inventory in return
+	Ask      bool   `cbor:",omitempty"` // the sender may lack frames, and wants an inventory in return
+	Bequest  uint64 `cbor:",omitempty"` // the sender is being drained, and wants this number back in an Inherited
+}
+
+// Inherited says that a member has on its disk all the frames that an Inventory offered.
+type Inherited struct {
+	Group   city.StationID
+	Bequest uint64
 }
 
 // Want asks for a group's frames of the seconds From to To inclusive, other than those with the checksums in Have.

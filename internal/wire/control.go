@@ -42,6 +42,7 @@ type StationLoad struct {
 	Refused             int     // of those, turned away for lack of capacity
 	Followed            int     // readings logged for groups that others lead
 	Groups              []GroupLoad
+	Unbequeathed        int `cbor:",omitempty"` // groups that it has left, and whose members may lack some of its frames
 }
 
 // GroupLoad is one member's view of a group.
