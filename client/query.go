@@ -149,9 +149,14 @@ func (c *Client) Query(ctx context.Context, id string) (r Registered, err error)
 
 // Queries returns every query, in order of id.
 func (c *Client) Queries(ctx context.Context) ([]Registered, error) {
-	var list QueryList
-	err := c.call(ctx, http.MethodGet, "/v1/queries", nil, &list)
+	list, err := c.QueryList(ctx)
 	return list.Queries, err
+}
+
+// QueryList is Queries, and also says whether the newest changes may be missing.
+func (c *Client) QueryList(ctx context.Context) (list QueryList, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/queries", nil, &list)
+	return list, err
 }
 
 // DeleteQuery ends a query. One that does not exist is a Problem with status 404.

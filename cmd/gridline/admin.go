@@ -46,6 +46,9 @@ func (c *drainCommand) awaitDrained(ctx context.Context, api *client.Client) err
 		if slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == c.Node && n.Drained }) {
 			return nil
 		}
+		if s.Leader != "" && slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == c.Node && !n.Draining }) {
+			return errors.New("somebody has given the node work again")
+		}
 		if waited%10 == 0 {
 			fmt.Fprintf(os.Stderr, "Waiting for %s to be drained (%d s) ...\n", c.Node, waited)
 		}
@@ -66,12 +69,24 @@ type forgetCommand struct {
 func (c *forgetCommand) Run(ctx context.Context) error {
 	api, err := c.connect()
 	if err == nil {
+		c.awaitSilence(ctx, api)
 		err = api.Forget(ctx, c.Node)
 	}
 	if err != nil {
 		return err
 	}
 	return c.say(map[string]string{"node": c.Node, "state": "forgotten"}, "%s is forgotten.", c.Node)
+}
+
+// awaitSilence gives the leader the few seconds that it takes to miss a node which has only just been stopped.
+func (c *forgetCommand) awaitSilence(ctx context.Context, api *client.Client) {
+	for range 20 {
+		s, _ := api.Status(ctx)
+		if !slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == c.Node && n.Alive }) {
+			return
+		}
+		time.Sleep(250 * time.Millisecond)
+	}
 }
 
 type replaceGroupCommand struct {

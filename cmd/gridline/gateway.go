@@ -37,6 +37,6 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	}
 	web.Mount(p.Mux, c.Page)
 	p.Metrics.MustRegister(server.Collector())
-	p.Ready(server.Ready)
+	p.Ready(server.Healthy)
 	return p.Serve(ctx, server)
 }

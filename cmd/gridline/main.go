@@ -28,6 +28,8 @@ type commands struct {
 	// Looking after one.
 	Drain        drainCommand        `cmd:"" group:"Looking after one" help:"Move a node's work to others, so that it can be stopped."`
 	Forget       forgetCommand       `cmd:"" group:"Looking after one" help:"Remove a node that is drained and stopped."`
+	Backup       backupCommand       `cmd:"" group:"Looking after one" help:"Save the queries and alert rules in a file."`
+	Restore      restoreCommand      `cmd:"" group:"Looking after one" help:"Register the queries and alert rules of a backup."`
 	ReplaceGroup replaceGroupCommand `cmd:"" group:"Looking after one" help:"Give up a station's log as lost for good, and start a new one."`
 	GTFS         gtfsCommand         `cmd:"" name:"gtfs" group:"Using one" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
 

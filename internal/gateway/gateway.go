@@ -53,6 +53,8 @@ type Gateway struct {
 	calmFrom  time.Duration // until then, answers that were held up may still be arriving
 	handful   [32]arrival
 	counts    Counts
+
+	caughtUp bool // it has once had all that the mergers could give
 }
 
 // Counts are a gateway's running totals.
@@ -228,6 +230,18 @@ func (g *Gateway) Report(node.Now, *wire.Report) {}
 func (g *Gateway) Ready(node.Now) error {
 	if !g.clock.set {
 		return errors.New("this gateway has not yet heard the time from a merger or a coordinator")
+	}
+	return nil
+}
+
+// Healthy returns nil once a subscriber could move here from another gateway and not wait. After that it
+// always does: a gateway that has lost its mergers is still needed, to say so.
+func (g *Gateway) Healthy(now node.Now) error {
+	if err := g.Ready(now); err != nil {
+		return err
+	}
+	if g.caughtUp = g.caughtUp || !slices.ContainsFunc(g.sources, func(s *source) bool { return s.owes(now) != 0 }); !g.caughtUp {
+		return errors.New("catching up: recalling the mergers' recent answers")
 	}
 	return nil
 }

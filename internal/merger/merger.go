@@ -20,6 +20,7 @@ package merger
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"runtime"
 	"slices"
@@ -105,13 +106,18 @@ func New(env node.Env, c Config) *Merger {
 	}
 }
 
-// Ready says why the merger cannot answer yet, if it cannot.
+// Ready returns nil once the merger could answer without its twin.
 func (m *Merger) Ready(node.Now) error {
 	switch {
 	case m.view == nil || len(m.view.Layouts) == 0:
 		return errors.New("waiting for the coordinators to lay out the territories")
 	case len(m.engines) > 0 && !m.clock.set:
 		return errors.New("waiting for the first frame from a station")
+	}
+	for _, e := range m.engines {
+		if p := e.progress(); p.Filling > 0 || p.Newest == 0 {
+			return fmt.Errorf("catching up: %d of %d queries wait for their history", p.Filling, p.Queries)
+		}
 	}
 	return nil
 }

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+
+	"github.com/gridline/gridline/internal/backup"
+)
+
+type backupCommand struct {
+	File string `arg:"" help:"Where to write the backup, or - for standard output."`
+	jsonFlag
+	clusterFlags
+}
+
+func (*backupCommand) Help() string {
+	return "A backup holds every standing query and alert rule, as JSON. It holds no readings and no tokens."
+}
+
+func (c *backupCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	b, err := backup.Take(ctx, api)
+	if err != nil {
+		return err
+	}
+	if c.File == "-" {
+		return b.Write(os.Stdout)
+	}
+	if err := b.Save(c.File); err != nil {
+		return err
+	}
+	return c.say(map[string]any{"file": c.File, "queries": len(b.Queries), "rules": len(b.Rules)},
+		"%d queries and %d rules are in %s.", len(b.Queries), len(b.Rules), c.File)
+}
+
+type restoreCommand struct {
+	File    string `arg:"" help:"What \"gridline backup\" wrote, or - for standard input."`
+	Replace bool   `help:"Where an id is taken by another query or rule, delete that one. Its subscribers' streams end."`
+	jsonFlag
+	clusterFlags
+}
+
+func (*restoreCommand) Help() string {
+	return "What is there already is left alone, so a restore that was cut short can be run again."
+}
+
+func (c *restoreCommand) Run(ctx context.Context) error {
+	b, err := c.read()
+	if err != nil {
+		return err
+	}
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	if !c.JSON {
+		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
+	}
+	result, err := b.Restore(ctx, api, c.Replace)
+	said := c.say(result, "%d queries and %d rules are in place.", result.Queries, result.Rules)
+	for _, refusal := range result.Refused {
+		fmt.Fprintln(os.Stderr, refusal)
+	}
+	if err == nil && len(result.Refused) > 0 {
+		err = fmt.Errorf("%d were refused", len(result.Refused))
+	}
+	return errors.Join(err, said)
+}
+
+func (c *restoreCommand) read() (b *backup.Backup, err error) {
+	var text []byte
+	if c.File == "-" {
+		text, err = io.ReadAll(os.Stdin)
+	} else {
+		text, err = os.ReadFile(c.File)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if b, err = backup.Parse(text); err != nil {
+		return nil, fmt.Errorf("%s: %w", c.File, err)
+	}
+	return b, nil
+}

@@ -1,0 +1,163 @@
+// Package backup copies a cluster's standing queries and alert rules to a file, and back.
+//
+// They are the only things in a cluster that people made and that nothing can make again. A backup
+// goes through the public API and holds the API's own JSON. So it can be read and edited, and
+// restored into any cluster: one of a later version, or for another city file.
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/client"
+)
+
+// format changes only when an older program would restore a backup wrongly.
+const format = 1
+
+// A Backup is queries and rules, by id.
+type Backup struct {
+	Format  int                     `json:"gridline_backup"`
+	Cluster string                  `json:"cluster"`
+	Taken   time.Time               `json:"taken"`
+	Queries map[string]client.Query `json:"queries"`
+	Rules   map[string]client.Rule  `json:"rules"`
+}
+
+// Take returns all that had been acknowledged when it was called. It fails if no coordinator can vouch for that.
+func Take(ctx context.Context, api *client.Client) (*Backup, error) {
+	status, err := api.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	list, err := api.QueryList(ctx)
+	if err != nil {
+		return nil, err
+	}
+	if list.Stale || status.Leader == "" {
+		return nil, errors.New("no coordinator leads, so the newest queries and rules might be missed: try again")
+	}
+	alerts, err := api.Alerts(ctx)
+	if err != nil {
+		return nil, err
+	}
+	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]client.Query{}, map[string]client.Rule{}}
+	for _, q := range list.Queries {
+		b.Queries[q.ID] = q.Query
+	}
+	for _, a := range alerts {
+		b.Rules[a.ID] = a.Rule
+	}
+	return b, nil
+}
+
+// Write encodes a backup.
+func (b *Backup) Write(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
+
+// Save replaces a file in one step, so that a failure leaves the last backup whole.
+// Only its owner can read it, for a webhook's URL may hold a secret.
+func (b *Backup) Save(path string) error {
+	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	if err := errors.Join(b.Write(f), f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}
+
+// Parse decodes a backup. The cluster checks what is in it.
+func Parse(text []byte) (*Backup, error) {
+	var b Backup
+	err := json.Unmarshal(text, &b) // which goes on past a field of another type
+	switch {
+	case b.Format > format:
+		return nil, fmt.Errorf("the backup has format %d, and this program reads %d: restore it with a newer one", b.Format, format)
+	case err != nil:
+		return nil, fmt.Errorf("not a whole backup: %w", err)
+	case b.Format < 1:
+		return nil, errors.New("not a Gridline backup")
+	}
+	return &b, nil
+}
+
+// A Result counts what is now in place, and lists what the cluster would not take.
+type Result struct {
+	Queries int      `json:"queries"`
+	Rules   int      `json:"rules"`
+	Refused []string `json:"refused,omitempty"`
+}
+
+// Restore registers the queries and then the rules. One that is refused does not stop the others; any other failure does.
+func (b *Backup) Restore(ctx context.Context, api *client.Client, replace bool) (r Result, err error) {
+	queries := shelf[client.Query, client.Registered]{"query", api.PutQuery, api.DeleteQuery, replace}
+	rules := shelf[client.Rule, client.Alert]{"rule", api.PutRule, api.DeleteRule, replace}
+	if r.Queries, err = queries.fill(ctx, b.Queries, &r.Refused); err == nil {
+		r.Rules, err = rules.fill(ctx, b.Rules, &r.Refused)
+	}
+	slices.Sort(r.Refused)
+	return r, err
+}
+
+// A shelf is the API's calls for one kind of thing.
+type shelf[T, Reply any] struct {
+	kind    string
+	put     func(context.Context, string, T) (Reply, error)
+	remove  func(context.Context, string) error
+	replace bool
+}
+
+func (s shelf[T, Reply]) fill(ctx context.Context, all map[string]T, refused *[]string) (placed int, err error) {
+	const callsAtOnce = 32 // which the leader commits together
+	var mu sync.Mutex
+	calls, ctx := errgroup.WithContext(ctx)
+	calls.SetLimit(callsAtOnce)
+	for id, thing := range all {
+		calls.Go(func() error {
+			err := s.place(ctx, id, thing)
+			mu.Lock()
+			defer mu.Unlock()
+			switch status := statusOf(err); {
+			case err == nil:
+				placed++
+			case status/100 == 4 && status != http.StatusUnauthorized && status != http.StatusForbidden:
+				*refused = append(*refused, fmt.Sprintf("%s %q: %v", s.kind, id, err))
+			default:
+				return err
+			}
+			return nil
+		})
+	}
+	err = calls.Wait()
+	return placed, err
+}
+
+func (s shelf[T, Reply]) place(ctx context.Context, id string, thing T) error {
+	_, err := s.put(ctx, id, thing)
+	if s.replace && statusOf(err) == http.StatusConflict {
+		if err = s.remove(ctx, id); err == nil || statusOf(err) == http.StatusNotFound {
+			_, err = s.put(ctx, id, thing)
+		}
+	}
+	return err
+}
+
+func statusOf(err error) int {
+	if problem, ok := errors.AsType[*client.Problem](err); ok {
+		return problem.Status
+	}
+	return 0
+}
