@@ -1032,6 +1032,23 @@ components:
         - query
         - quantile
       type: object
+    Target:
+      additionalProperties: false
+      properties:
+        labels:
+          additionalProperties:
+            type: string
+          type: object
+        targets:
+          items:
+            type: string
+          type:
+            - array
+            - "null"
+      required:
+        - targets
+        - labels
+      type: object
     TerritoryStatus:
       additionalProperties: false
       properties:
@@ -2261,4 +2278,32 @@ paths:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
       summary: Show the state of the cluster
+      x-right: read
+  /v1/targets:
+    get:
+      operationId: targets
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                items:
+                  $ref: "#/components/schemas/Target"
+                type:
+                  - array
+                  - "null"
+          description: OK
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      summary: List the nodes, for Prometheus's service discovery
       x-right: read

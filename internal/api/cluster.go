@@ -27,6 +27,7 @@ func (s *Server) registerCluster() {
 	register(s, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split or thinned, and why"}, s.plan)
 	register(s, operation{route: "GET /v1/city", right: Read, id: "city", summary: "Show the city's box, stations, grid and settings"}, s.describeCity)
 	register(s, operation{route: "GET /v1/cells", right: Read, id: "cells", summary: "Show each cell's current median speed, for a map"}, s.cells)
+	register(s, operation{route: "GET /v1/targets", right: Read, id: "targets", summary: "List the nodes, for Prometheus's service discovery"}, s.targets)
 
 	refusals := func() []int { return []int{http.StatusNotFound, http.StatusConflict} }
 	register(s, operation{

@@ -8,6 +8,8 @@ import (
 
 var (
 	windowsMetric     = describe("windows_total", "Windows settled, by what they first were: whole, incomplete or gap.", "status")
+	delayMetric       = describe("answer_delay_seconds", "From a window's end to its whole answer, by this machine's clock.")
+	webhooksMetric    = describe("failing_webhooks", "Alert rules whose webhook does not take their alerts.")
 	recalledMetric    = describe("recalled_batches_total", "Batches of answers that were missed and fetched again.")
 	malformedMetric   = describe("malformed_batches_total", "Batches of answers that could not be read.")
 	overtakenMetric   = describe("overtaken_total", "Gaps given to subscribers that wanted answers which are no longer kept.")
@@ -50,4 +52,26 @@ func (h health) Collect(to chan<- prometheus.Metric) {
 	gauge(subscribersMetric, state.Subscribers)
 	gauge(mergersMetric, len(state.Mergers))
 	gauge(newestMetric, int(state.Newest+1))
+	gauge(webhooksMetric, h.failingWebhooks())
+	to <- delayHistogram(&state.Delays)
+}
+
+func (h health) failingWebhooks() (n int) {
+	alerts, _ := h.alerts()
+	for _, a := range alerts {
+		if a.DeliveryError != "" {
+			n++
+		}
+	}
+	return n
+}
+
+func delayHistogram(d *gateway.Delays) prometheus.Metric {
+	upTo, count := map[float64]uint64{}, uint64(0)
+	for i, n := range d.Buckets {
+		if count += n; i < len(gateway.DelayBoundsMS) {
+			upTo[float64(gateway.DelayBoundsMS[i])/1000] = count
+		}
+	}
+	return prometheus.MustNewConstHistogram(delayMetric, count, float64(d.SumMS)/1000, upTo)
 }

@@ -27,6 +27,14 @@ var gauges = []struct {
 		}
 		return n
 	}},
+	{gauge("skewed_nodes", "Nodes whose clocks are over a second from the cluster's."), func(now node.Now, l *leader) (n int) {
+		for _, m := range l.roster.order {
+			if skew := m.offset - l.clock.offset; m.alive(now) && max(skew, -skew) > 1000 {
+				n++
+			}
+		}
+		return n
+	}},
 	{gauge("short_groups", "Groups with a member missing or behind."), func(now node.Now, l *leader) (n int) {
 		for id, g := range l.state.view.Groups {
 			if len(l.voters(now, id)) < len(g.Members) {

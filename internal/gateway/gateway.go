@@ -63,6 +63,7 @@ type Counts struct {
 	Recalled                uint64 // batches
 	Malformed               uint64 // batches
 	Overtaken               uint64 // times that a subscriber's windows were no longer kept
+	Delays                  Delays
 }
 
 // New returns a gateway that knows nothing yet.
@@ -196,6 +197,7 @@ func (g *Gateway) put(now node.Now, from voice, a *arrival) {
 		t.hold(now, from, &a.Answer)
 	case t.settle(&a.Answer):
 		g.counts.Whole++
+		g.counts.Delays.note(now, a.End, t.Created)
 	}
 }
 

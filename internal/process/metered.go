@@ -31,7 +31,7 @@ func (m *metered) Report(now node.Now, r *wire.Report) {
 		return
 	}
 	if now.Mono >= m.limitExpiry {
-		m.limit, m.limitExpiry = min(float64(runtime.GOMAXPROCS(0)), quota.Cores()), now.Mono+10*time.Second
+		m.limit, m.limitExpiry = cpuLimit(), now.Mono+10*time.Second
 	}
 	cpu, sent := cpuTime(), m.process.mesh.Sent.Load()
 	elapsed := max(now.Mono-m.at, 250*time.Millisecond).Seconds() // a shorter time may hold a whole round
@@ -39,6 +39,8 @@ func (m *metered) Report(now node.Now, r *wire.Report) {
 	r.Station.Uplink, r.Station.UplinkLimit = float64(sent-m.sent)/elapsed, m.process.options.uplink()
 	m.at, m.cpu, m.sent = now.Mono, cpu, sent
 }
+
+func cpuLimit() float64 { return min(float64(runtime.GOMAXPROCS(0)), quota.Cores()) }
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage

@@ -38,7 +38,7 @@ type Process struct {
 	mesh     *mesh.Mesh
 	born     time.Time
 	failure  chan error
-	failed atomic.Bool
+	failed   atomic.Bool
 	attached *node.Attached // nil for a coordinator
 	ready    func(node.Now) error
 
@@ -86,6 +86,7 @@ func Open(o Options, self view.Node) (*Process, error) {
 	}
 	p.mesh = mesh.New(self.Name, nodes, o.uplink(), (*arrivals)(p), p.Log)
 	p.serveOperators()
+	p.publishCapacity()
 	return p, nil
 }
 
