@@ -10,15 +10,16 @@ import (
 
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/etcd"
+	"github.com/gridline/gridline/internal/sim"
 	"github.com/gridline/gridline/internal/view"
 )
 
 // expectInformed checks that every node soon has exactly its part of the leader's view.
 func (w *world) expectInformed() {
 	w.Helper()
-	w.run(10 * time.Second)
+	w.Run(10 * time.Second)
 	for _, h := range w.hosts {
-		if h.role == nil || h.dead {
+		if h.role == nil || !h.Running() {
 			continue
 		}
 		want, got := *w.view(), h.role.seen
@@ -34,20 +35,20 @@ func (w *world) expectInformed() {
 			}
 		}
 		if got == nil {
-			w.Fatalf("%s has no view", h.name)
+			w.Fatalf("%s has no view", h.Name)
 		}
 		if want.City, want.Revision = got.City, got.Revision; !reflect.DeepEqual(&want, got) {
-			w.Fatalf("%s has\n%.1000s\nand not\n%.1000s", h.name, fmt.Sprint(*got), fmt.Sprint(want))
+			w.Fatalf("%s has\n%.1000s\nand not\n%.1000s", h.Name, fmt.Sprint(*got), fmt.Sprint(want))
 		}
 	}
 }
 
 func TestEveryNodeEndsUpWithItsViewThroughLossesAndFailovers(t *testing.T) {
 	w := foundedWorld(t, 7)
-	w.loss = 0.2
+	heal := w.Impair(sim.Everywhere, sim.Conditions{Loses: 0.2})
 	for step := range 600 {
-		id := fmt.Sprint(w.random.IntN(20))
-		switch w.random.IntN(8) {
+		id := fmt.Sprint(w.Random.IntN(20))
+		switch w.Random.IntN(8) {
 		case 0, 1:
 			w.put(testQuery(id))
 		case 2:
@@ -62,10 +63,10 @@ func TestEveryNodeEndsUpWithItsViewThroughLossesAndFailovers(t *testing.T) {
 				w.start(view.Node{Name: "gateway-0", Role: view.Gateway, Address: id}, "")
 			}
 		default:
-			w.run(time.Duration(w.random.IntN(500)) * time.Millisecond)
+			w.Run(time.Duration(w.Random.IntN(500)) * time.Millisecond)
 		}
 	}
-	w.loss = 0
+	heal()
 	w.expectInformed()
 }
 
@@ -75,10 +76,10 @@ func TestQueriesReachMergersAtOnceAndWakeNoStation(t *testing.T) {
 	before := station.updates
 	for _, q := range testQueries("a", 20) {
 		w.put(q)
-		if w.run(10 * time.Millisecond); merger.role.seen.Queries[q.ID].Key == 0 {
+		if w.Run(10 * time.Millisecond); merger.role.seen.Queries[q.ID].Key == 0 {
 			t.Fatalf("the merger has not heard of %s", q.ID)
 		}
-		w.run(time.Second)
+		w.Run(time.Second)
 		w.remove(q.ID)
 	}
 	if station.updates != before {
@@ -89,15 +90,15 @@ func TestQueriesReachMergersAtOnceAndWakeNoStation(t *testing.T) {
 func TestANewLeaderSendsNobodyTheWholeView(t *testing.T) {
 	w := foundedWorld(t, 6)
 	w.put(testQueries("a", 3)...)
-	w.cut = func(_, to string) bool { return to == "merger-0" }
+	heal := w.cut(sim.To("merger-0"))
 	w.remove("a1")
 	w.kill("coordinator-0")
 	w.elect("coordinator-1")
-	w.cut = func(string, string) bool { return false }
+	heal()
 	w.expectInformed()
 	for _, h := range w.hosts {
 		if h.wholes > 1 {
-			t.Errorf("%s got %d whole views", h.name, h.wholes)
+			t.Errorf("%s got %d whole views", h.Name, h.wholes)
 		}
 	}
 }
@@ -110,15 +111,15 @@ func TestANodeThatMissedForgottenRemovalsGetsTheWholeView(t *testing.T) {
 		once[i].Once = true
 	}
 	w.put(once...)
-	w.run(time.Second)
-	w.cut = func(_, to string) bool { return to == "merger-0" }
-	w.run(keepOnce + 5*time.Second)
+	w.Run(time.Second)
+	heal := w.cut(sim.To("merger-0"))
+	w.Run(keepOnce + 5*time.Second)
 	w.put(testQuery("b"))
 	w.elect("coordinator-1")
-	w.cut = func(string, string) bool { return false }
+	heal()
 	w.expectInformed()
-	if len(w.rows) > keptRemovals+100 || w.hosts["merger-0"].wholes < 2 || w.hosts["station-0"].wholes != 1 {
-		t.Errorf("%d rows; %d and %d whole views", len(w.rows), w.hosts["merger-0"].wholes, w.hosts["station-0"].wholes)
+	if len(w.store.Rows) > keptRemovals+100 || w.hosts["merger-0"].wholes < 2 || w.hosts["station-0"].wholes != 1 {
+		t.Errorf("%d rows; %d and %d whole views", len(w.store.Rows), w.hosts["merger-0"].wholes, w.hosts["station-0"].wholes)
 	}
 }
 
@@ -126,18 +127,18 @@ func TestACrowdOfStationsJoinsInFewCommitsAndGetsOneViewEach(t *testing.T) {
 	w := foundedWorld(t, 150)
 	for _, h := range w.hosts {
 		if h.role != nil && h.updates != 1 {
-			t.Fatalf("%s got %d updates", h.name, h.updates)
+			t.Fatalf("%s got %d updates", h.Name, h.updates)
 		}
 	}
-	if w.commits > 10 {
-		t.Errorf("%d commits", w.commits)
+	if w.store.Commits > 10 {
+		t.Errorf("%d commits", w.store.Commits)
 	}
 }
 
 func FuzzLoad(f *testing.F) {
 	w := foundedWorld(f, 3)
 	w.put(testQuery("a"))
-	for key, value := range w.rows {
+	for key, value := range w.store.Rows {
 		f.Add(key, value)
 	}
 	f.Fuzz(func(t *testing.T, key string, value []byte) {

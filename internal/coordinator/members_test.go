@@ -41,14 +41,14 @@ func TestTheClusterIsFoundedWithoutAStationThatIsLate(t *testing.T) {
 	w := newWorld(t, 7)
 	w.startAll()
 	w.kill("station-3")
-	if w.run(50 * time.Second); w.view().City != nil {
+	if w.Run(50 * time.Second); w.view().City != nil {
 		t.Fatal("founded too soon")
 	}
-	if w.run(15 * time.Second); len(w.view().Groups) != 7 || w.seats(3) != 0 {
+	if w.Run(15 * time.Second); len(w.view().Groups) != 7 || w.seats(3) != 0 {
 		t.Fatal(w.view().Groups)
 	}
 	w.startStation(3)
-	if w.run(20 * time.Second); w.view().Groups[3].Members[0] != 3 {
+	if w.Run(20 * time.Second); w.view().Groups[3].Members[0] != 3 {
 		t.Fatal(w.view().Groups[3])
 	}
 }
@@ -57,10 +57,10 @@ func TestAFoundingThatIsCutShortIsDoneAgain(t *testing.T) {
 	w := newWorld(t, 9)
 	w.startAll()
 	for len(w.view().Nodes) < 15 {
-		w.run(time.Millisecond)
+		w.Run(time.Millisecond)
 	}
-	w.tear = 11
-	w.run(3 * time.Second)
+	w.term.Tear(11)
+	w.Run(3 * time.Second)
 	w.elect("coordinator-1")
 	w.expectInformed()
 	if v := w.view(); v.Cluster.ID != "founded by coordinator-1" || len(v.Layouts) != 1 || v.Groups[0].First != v.Cluster.First {
@@ -73,21 +73,21 @@ func TestStrangersAreRefused(t *testing.T) {
 	stranger := w.start(view.Node{Name: "merger-9", Role: view.Merger}, "another cluster")
 	w.startCoordinator("coordinator-2", testCity(t, 7))
 	w.elect("coordinator-0")
-	w.run(3 * time.Second)
+	w.Run(3 * time.Second)
 	w.startCoordinator("coordinator-1", testCity(t, 7))
 	w.elect("coordinator-1")
 	for h, want := range map[*host]string{stranger: "another cluster", w.hosts["coordinator-1"]: "--city", w.hosts["coordinator-2"]: "--city"} {
 		if !strings.Contains(fmt.Sprint(h.failure), want) {
-			t.Errorf("%s: %v", h.name, h.failure)
+			t.Errorf("%s: %v", h.Name, h.failure)
 		}
 	}
 }
 
 func TestCoordinatorsThatHaveLostEverythingDoNotFoundAClusterOnOldDisks(t *testing.T) {
 	w := newWorld(t, 3)
-	w.run(10 * time.Second)
+	w.Run(10 * time.Second)
 	old := w.start(view.Node{Name: "station-0", Role: view.Station}, "an older cluster")
-	if w.run(5 * time.Second); old.failure == nil || len(w.view().Nodes) != 3 {
+	if w.Run(5 * time.Second); old.failure == nil || len(w.view().Nodes) != 3 {
 		t.Fatal(old.failure, w.view().Nodes)
 	}
 }
@@ -96,13 +96,13 @@ func TestAStationThatStaysAwayLosesItsSeatsAndGetsThemBack(t *testing.T) {
 	w := foundedWorld(t, 13)
 	founded := maps.Clone(w.view().Groups)
 	w.kill("station-4")
-	w.run(25 * time.Second)
+	w.Run(25 * time.Second)
 	w.expectGroups(founded)
-	if w.run(10 * time.Second); w.seats(4) != 0 {
+	if w.Run(10 * time.Second); w.seats(4) != 0 {
 		t.Fatal(w.view().Groups)
 	}
 	w.startStation(4)
-	w.run(30 * time.Second)
+	w.Run(30 * time.Second)
 	w.expectGroups(founded)
 }
 
@@ -110,12 +110,12 @@ func TestALeaderThatHearsFewReplacesNobody(t *testing.T) {
 	w := foundedWorld(t, 13)
 	founded := maps.Clone(w.view().Groups)
 	heard := founded[0].Members[:2]
-	w.cut = func(from, _ string) bool {
+	heal := w.cut(func(from, _ string) bool {
 		return strings.HasPrefix(from, "station") && from != heard[0].Name() && from != heard[1].Name()
-	}
-	w.run(5 * time.Minute)
-	w.cut = func(string, string) bool { return false }
-	w.run(time.Minute)
+	})
+	w.Run(5 * time.Minute)
+	heal()
+	w.Run(time.Minute)
 	if !reflect.DeepEqual(w.view().Groups, founded) {
 		t.Fatal(w.view().Groups)
 	}
@@ -126,19 +126,19 @@ func TestALostGroupWaitsForTheOperator(t *testing.T) {
 	founded := maps.Clone(w.view().Groups)
 	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 5}}
 	w.kill(founded[5].Members[0].Name())
-	w.run(15 * time.Second)
+	w.Run(15 * time.Second)
 	w.expect(control.ErrConflict, replace)
 	w.kill(founded[5].Members[1].Name())
-	w.run(5 * time.Second)
+	w.Run(5 * time.Second)
 	w.expect(control.ErrConflict, replace)
-	w.run(time.Minute)
+	w.Run(time.Minute)
 	w.expectGroups(founded)
 
 	w.elect("coordinator-1")
 	w.expect(control.ErrConflict, replace)
-	w.run(15 * time.Second)
+	w.Run(15 * time.Second)
 	g := w.expect(nil, replace).Group
-	if g.Epoch != 1 || g.First.Millis() < epochMS+w.now.Milliseconds()+3000 || slices.Contains(g.Members, 5) {
+	if g.Epoch != 1 || g.First.Millis() < w.Millis()+3000 || slices.Contains(g.Members, 5) {
 		t.Errorf("%+v", g)
 	}
 	if again := w.expect(nil, replace).Group; !reflect.DeepEqual(again, g) {
@@ -146,23 +146,44 @@ func TestALostGroupWaitsForTheOperator(t *testing.T) {
 	}
 }
 
+func TestAGroupWhoseMembersReportButElectNobodyCanBeReplacedInTheEnd(t *testing.T) {
+	w := foundedWorld(t, 6)
+	for _, id := range w.view().Groups[5].Members {
+		w.hosts[id.Name()].role.stuck = true
+	}
+	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 5}}
+	w.Run(stuckAfter - 3*time.Second)
+	w.expect(control.ErrConflict, replace)
+	w.Run(5 * time.Second)
+	w.expect(nil, replace)
+}
+
+func TestAStationIsNotDrainedWhileOthersMayLackItsFrames(t *testing.T) {
+	w := foundedWorld(t, 7)
+	w.hosts["station-2"].role.unbequeathed = 1
+	w.expect(nil, control.Request{Drain: new("station-2")})
+	if w.Run(time.Minute); w.seats(2) > 0 || w.drained("station-2") {
+		t.Fatal(w.view().Groups)
+	}
+}
+
 func TestADrainedStationCanBeForgotten(t *testing.T) {
 	w := foundedWorld(t, 7)
 	w.expect(nil, control.Request{Drain: new("station-2")})
 	for w.seats(2) > 0 {
-		if w.drained("station-2") || w.now > time.Minute {
+		if w.drained("station-2") || w.Elapsed() > time.Minute {
 			t.Fatal(w.view().Groups)
 		}
 	}
 	if w.drained("station-2") {
 		t.Fatal("drained before its successors have caught up")
 	}
-	if w.run(10 * time.Second); !w.drained("station-2") {
+	if w.Run(10 * time.Second); !w.drained("station-2") {
 		t.Fatal("not drained")
 	}
 	w.expect(control.ErrConflict, control.Request{Forget: new("station-2")})
 	w.kill("station-2")
-	w.run(5 * time.Second)
+	w.Run(5 * time.Second)
 	w.expect(nil, control.Request{Forget: new("station-2")})
 	w.expectInformed()
 	if _, listed := w.view().Nodes["station-2"]; listed || len(w.view().Groups) != 7 {
@@ -180,7 +201,7 @@ func TestTheLastStationsAndMergerCannotBeDrained(t *testing.T) {
 func TestAnAddedStationGetsAGroup(t *testing.T) {
 	w := foundedWorld(t, 6)
 	w.startStation(77)
-	if w.run(10 * time.Second); !slices.Contains(w.view().Groups[77].Members, 77) {
+	if w.Run(10 * time.Second); !slices.Contains(w.view().Groups[77].Members, 77) {
 		t.Fatal(w.view().Groups)
 	}
 }
@@ -195,7 +216,7 @@ func TestAnOldLayoutStaysUntilTheNewHasCaughtUp(t *testing.T) {
 	}
 	expect := func(after time.Duration, want ...int) {
 		t.Helper()
-		if w.run(after); !slices.Equal(territories(), want) {
+		if w.Run(after); !slices.Equal(territories(), want) {
 			t.Fatalf("the layouts have %v territories, not %v", territories(), want)
 		}
 	}
@@ -219,7 +240,7 @@ func TestTheOnlyPairIsNotRearrangedWhenOneOfItIsAway(t *testing.T) {
 	w := foundedWorld(t, 6)
 	before := maps.Clone(w.view().Layouts)
 	w.kill("merger-1")
-	if w.run(2 * time.Minute); !reflect.DeepEqual(w.view().Layouts, before) {
+	if w.Run(2 * time.Minute); !reflect.DeepEqual(w.view().Layouts, before) {
 		t.Fatal(w.view().Layouts)
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/sim"
 	"github.com/gridline/gridline/internal/view"
 )
 
@@ -16,7 +17,7 @@ func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
 	first := w.put(testQuery("a"))[0]
 	w.kill("coordinator-0")
 	w.elect("coordinator-1")
-	w.run(2 * time.Second)
+	w.Run(2 * time.Second)
 
 	other := testQuery("a")
 	other.Request = []byte("another body")
@@ -45,11 +46,11 @@ func TestARepeatedDeleteSparesANewerQuery(t *testing.T) {
 func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		w := newWorld(t, 6)
-		w.hosts["coordinator-0"].skew, w.hosts["coordinator-1"].skew = skew, skew
+		w.hosts["coordinator-0"].Skew, w.hosts["coordinator-1"].Skew = skew, skew
 		w.startAll()
-		w.run(3 * time.Second)
-		if first := w.view().Cluster.First.Millis(); first < epochMS || first > epochMS+3000 {
-			t.Errorf("the cluster began %d ms after its nodes", first-epochMS)
+		w.Run(3 * time.Second)
+		if first := w.view().Cluster.First.Millis(); first < sim.Dawn.Millis() || first > sim.Dawn.Millis()+3000 {
+			t.Errorf("the cluster began %d ms after its nodes", first-sim.Dawn.Millis())
 		}
 		w.kill("coordinator-0")
 		w.elect("coordinator-1")
@@ -57,7 +58,7 @@ func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 			q := testQuery(string(rune('a' + refresh)))
 			q.Refresh = refresh
 			end := w.put(q)[0].FirstEnd
-			if ahead := end.Millis() - epochMS - w.now.Milliseconds(); int(end)%refresh != 0 || ahead <= 0 || ahead > int64(refresh)*1000+200 {
+			if ahead := end.Millis() - w.Millis(); int(end)%refresh != 0 || ahead <= 0 || ahead > int64(refresh)*1000+200 {
 				t.Errorf("refresh %d: the first window ends %d ms after the acknowledgement", refresh, ahead)
 			}
 		}
@@ -68,8 +69,8 @@ func TestADeposedLeaderAcknowledgesNothing(t *testing.T) {
 	for _, request := range []control.Request{{PutQueries: testQueries("a", 1)}, {GetQuery: new("a")}} {
 		w := foundedWorld(t, 6)
 		old := w.leader
-		w.elect("coordinator-1", old.name)
-		if reply := old.ask(request); reply != nil || old.coordinator().leader != nil || w.rows["query/a0"] != nil {
+		w.elect("coordinator-1", old.Name)
+		if reply := old.ask(request); reply != nil || old.coordinator.leader != nil || w.store.Rows["query/a0"] != nil {
 			t.Errorf("it replied %+v", reply)
 		}
 	}
@@ -77,7 +78,7 @@ func TestADeposedLeaderAcknowledgesNothing(t *testing.T) {
 
 func TestACommitThatIsCutShortLeavesNoKeyToBeUsedTwice(t *testing.T) {
 	w := foundedWorld(t, 6)
-	w.tear = 5
+	w.term.Tear(5)
 	if reply := w.leader.ask(control.Request{PutQueries: testQueries("a", 10)}); reply != nil {
 		t.Fatalf("acknowledged: %+v", reply)
 	}
@@ -94,14 +95,14 @@ func TestACommitThatIsCutShortLeavesNoKeyToBeUsedTwice(t *testing.T) {
 
 func TestRequestsThatArriveTogetherShareACommit(t *testing.T) {
 	w := foundedWorld(t, 6)
-	before, answered := w.commits, 0
+	before, answered := w.store.Commits, 0
 	for _, q := range testQueries("a", 1000) {
-		w.leader.do(func(node.Now) {
-			w.leader.coordinator().Handle(&control.Request{PutQueries: []view.Query{q}}, func(*control.Reply) { answered++ })
+		w.leader.Do(func(node.Now) {
+			w.leader.coordinator.Handle(&control.Request{PutQueries: []view.Query{q}}, func(*control.Reply) { answered++ })
 		})
 	}
-	if w.run(time.Second); answered != 1000 || w.commits-before > 2 {
-		t.Errorf("%d answered in %d commits", answered, w.commits-before)
+	if w.Run(time.Second); answered != 1000 || w.store.Commits-before > 2 {
+		t.Errorf("%d answered in %d commits", answered, w.store.Commits-before)
 	}
 }
 
@@ -112,10 +113,10 @@ func TestAOneOffQuestionKeepsItsWindowAndIsRemoved(t *testing.T) {
 	if end := w.put(q, testQuery("standing"))[0].FirstEnd; end != q.FirstEnd {
 		t.Errorf("its window moved from %d to %d", q.FirstEnd, end)
 	}
-	w.run(keepOnce - time.Second)
+	w.Run(keepOnce - time.Second)
 	w.elect("coordinator-1")
 	w.expect(nil, control.Request{GetQuery: new("once")})
-	w.run(5 * time.Second)
+	w.Run(5 * time.Second)
 	w.expect(control.ErrNotFound, control.Request{GetQuery: new("once")})
 	w.expect(nil, control.Request{GetQuery: new("standing")})
 }
@@ -134,12 +135,12 @@ func TestOnlyOneRivalSwapsARecord(t *testing.T) {
 
 func TestNodesFollowAStoreThatWasRestoredFromABackup(t *testing.T) {
 	w := foundedWorld(t, 6)
-	backup := maps.Clone(w.rows)
+	backup := maps.Clone(w.store.Rows)
 	lost := w.put(testQuery("lost"))[0]
-	w.run(time.Second)
-	w.rows = backup
+	w.Run(time.Second)
+	w.store.Rows = backup
 	w.elect("coordinator-1")
-	w.run(5 * time.Second)
+	w.Run(5 * time.Second)
 	if key := w.put(testQuery("new"))[0].Key; key <= lost.Key {
 		t.Errorf("key %d is used again", key)
 	}

@@ -41,6 +41,15 @@ var planted = filepath.Base(os.Args[0])
 
 // Build leaves a program for each bug in dir, under the bug's name. It must be run from within the module.
 func Build(ctx context.Context, dir string, bugs ...Bug) error {
+	return compile(ctx, dir, []string{"build"}, "./cmd/gridline", bugs)
+}
+
+// BuildTests is like Build, but the programs are the tests of a package, given by its folder from the module's root.
+func BuildTests(ctx context.Context, dir, pkg string, bugs ...Bug) error {
+	return compile(ctx, dir, []string{"test", "-c", "-vet=off"}, "./"+pkg, bugs)
+}
+
+func compile(ctx context.Context, dir string, verb []string, pkg string, bugs []Bug) error {
 	module, err := exec.CommandContext(ctx, "go", "env", "GOMOD").Output()
 	if err != nil {
 		return fmt.Errorf("finding the module: %w", err)
@@ -58,9 +67,9 @@ func Build(ctx context.Context, dir string, bugs ...Bug) error {
 		return err
 	}
 	program := filepath.Join(dir, "gridline")
-	compile := exec.CommandContext(ctx, "go", "build", "-overlay", overlay, "-ldflags=-w", "-o", program, "./cmd/gridline")
-	compile.Dir = root
-	if output, err := compile.CombinedOutput(); err != nil {
+	command := exec.CommandContext(ctx, "go", append(verb, "-overlay", overlay, "-ldflags=-w", "-o", program, pkg)...)
+	command.Dir = root
+	if output, err := command.CombinedOutput(); err != nil {
 		return fmt.Errorf("building with bugs: %w\n%s", err, output)
 	}
 	for _, bug := range bugs {

@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator"
 	"github.com/gridline/gridline/internal/disk/memdisk"
 	"github.com/gridline/gridline/internal/etcd"
+	"github.com/gridline/gridline/internal/etcd/memstore"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/merger"
 	"github.com/gridline/gridline/internal/node"
@@ -206,8 +207,8 @@ func (m *metered) Report(now node.Now, r *wire.Report) {
 // An election plays etcd's part. A coordinator can write while it is in touch with another. When it has
 // not been for a lease, another is elected, and it may be a while before it hears of that.
 type election struct {
-	store   sim.Store
-	term    *sim.Term
+	store   memstore.Store
+	term    *memstore.Term
 	holder  *machine
 	starts  int // the holder's, when it was elected
 	renewed time.Duration
@@ -249,7 +250,7 @@ func (c *cluster) leader() *machine { return cmp.Or(c.holder, c.machines[0]) }
 
 // A quorumTerm is a term whose commits fail while its holder is out of touch.
 type quorumTerm struct {
-	*sim.Term
+	*memstore.Term
 	cluster *cluster
 	holder  *machine
 }

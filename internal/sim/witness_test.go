@@ -50,7 +50,7 @@ func newWitness() witness {
 	}
 }
 
-func (c *cluster) overhear(from, to string, m wire.Message, _ int) {
+func (c *cluster) overhear(from, to string, m wire.Message) {
 	if i := slices.IndexFunc(c.ambushes, func(strikes func(_, _ string, _ wire.Message) bool) bool { return strikes(from, to, m) }); i >= 0 {
 		c.ambushes = slices.Delete(c.ambushes, i, i+1)
 	}

@@ -4,7 +4,7 @@
 // wrong, and runs one process after another, each of which can be paused or killed (host.go).
 // Processes talk in the wire's encoding, over connections that are dialled, stall and break
 // as the mesh's do (connection.go), on a network that can be made worse (network.go).
-// Coordinators write to a Store (store.go), and stations to a memdisk.
+// Stations write to a memdisk, and coordinators to a memstore.
 //
 // Everything happens on the caller's goroutine, and all chance comes from one seed. So a seed
 // replays exactly, as long as the logic keeps the rules of package node. Trace shows whether it did.
@@ -34,7 +34,7 @@ type World struct {
 	// Delay is the least time that a message takes, and Jitter the most that chance adds to it.
 	Delay, Jitter time.Duration
 	// Tap, if set, is shown each message just before its receiver is. It must not change it.
-	Tap func(from, to string, m wire.Message, bytes int)
+	Tap func(from, to string, m wire.Message)
 
 	now         time.Duration
 	agenda      agenda
@@ -102,7 +102,7 @@ func (w *World) record(from, to string, m wire.Message, encoded []byte) {
 		w.trace.Write(encoded)
 	}
 	if w.Tap != nil {
-		w.Tap(from, to, m, len(encoded))
+		w.Tap(from, to, m)
 	}
 }
 

@@ -123,7 +123,7 @@ func (s *Supply) serve(now node.Now, l *lane, open bool) {
 	kept := l.busy[:0]
 	for _, q := range l.busy {
 		if q.flight != nil && q.flight.deadline <= now.Mono {
-			s.fail(now, q)
+			s.abandon(now, q)
 		}
 		ready := open && q.flight == nil && l.flights < l.mostFlights && max(q.rest, q.idle) <= now.Mono
 		switch {
@@ -147,13 +147,18 @@ func (s *Supply) launch(now node.Now, q *queue) bool {
 	}
 	s.lastID++
 	m := &wire.Fetch{ID: s.lastID, Group: q.group.id, From: wants[0].Second(), To: wants[len(wants)-1].Second(), Cells: spansOwed(wants, q.group.id)}
-	members := slices.Concat(q.group.members, q.group.formers)
+	members := slices.DeleteFunc(slices.Concat(q.group.members, q.group.formers), func(id city.StationID) bool {
+		return now.Mono < s.shunned[id.Name()] && !slices.Contains(q.group.members, id)
+	})
 	l := &s.lanes[q.lane]
 	for i := range members {
 		place := (turn + i) % len(members)
 		if peer := members[place].Name(); s.env.Send(peer, m) {
-			// A slow link looks like a dead one, so the wait grows with the failures.
-			wait := l.timeout * time.Duration(min(1+q.failures/len(members), 4))
+			// A slow link looks like a dead one, so the wait for a present member grows with the failures.
+			wait := l.timeout
+			if place < len(q.group.members) {
+				wait *= time.Duration(min(1+q.failures/len(members), 4))
+			}
 			q.flight = &flight{id: m.ID, peer: peer, place: place, wants: wants, sent: now.Mono, deadline: now.Mono + wait}
 			s.flights[m.ID] = q
 			l.flights++
@@ -267,18 +272,28 @@ func (s *Supply) land(q *queue) *flight {
 	return f
 }
 
+// abandon gives up on a fetch that will have no reply.
+func (s *Supply) abandon(now node.Now, q *queue) {
+	if q.flight.place >= len(q.group.members) {
+		s.shunned[q.flight.peer] = now.Mono + shunFor
+	}
+	s.fail(now, q)
+}
+
 func (s *Supply) fail(now node.Now, q *queue) {
 	f := s.land(q)
 	q.postpone(now, f.wants, f.place)
-	q.favourite = f.place + 1
+	q.favourite = q.group.after(f.place)
 	q.falter(now)
 }
 
-// postpone lets each want try all the members at once, and then wait longer after each round of them.
+// postpone lets each want try all the members at once, before any former one, and then wait longer after each round of them.
 func (q *queue) postpone(now node.Now, wants []*want, tried int) {
 	for _, w := range wants {
 		w.tries++
-		w.due, w.place = now.Mono, tried+1
+		if w.due, w.place = now.Mono, tried+1; w.tries < len(q.group.members) {
+			w.place = q.group.after(tried)
+		}
 		if w.tries%city.GroupSize == 0 {
 			w.due += min(50*time.Millisecond<<min(w.tries/city.GroupSize, 10), longestWait)
 		}

@@ -20,6 +20,8 @@ const (
 	silence = 1500 * time.Millisecond
 	// Members that left a group keep its frames until they expire, so the last few are still asked.
 	mostFormers = 3
+	// Most of them left because they were dead. One that does not reply is passed over for this long.
+	shunFor = 30 * time.Second
 )
 
 // A Supply is a merger's dealings with the stations.
@@ -32,6 +34,7 @@ type Supply struct {
 	lanes   [laneCount]lane
 	flights map[uint64]*queue
 	lastID  uint64
+	shunned map[string]time.Duration // until when
 }
 
 type group struct {
@@ -49,7 +52,7 @@ type group struct {
 
 // New returns a supply that fetches at most about rate bytes a second in each lane of history.
 func New(env node.Env, v *view.View, rate int) *Supply {
-	s := &Supply{env: env, view: v, groups: map[city.StationID]*group{}, flights: map[uint64]*queue{}}
+	s := &Supply{env: env, view: v, groups: map[city.StationID]*group{}, flights: map[uint64]*queue{}, shunned: map[string]time.Duration{}}
 	s.lanes = newLanes(rate)
 	return s
 }
@@ -74,6 +77,9 @@ func (g *group) enrol(members []city.StationID) {
 	})
 	g.members, g.formers = members, formers[:min(len(formers), mostFormers)]
 }
+
+// after returns the place of the next present member.
+func (g *group) after(place int) int { return (place + 1) % max(1, len(g.members)) }
 
 // See takes note of changes to the groups' members.
 func (s *Supply) See(u *view.Update) {
@@ -122,7 +128,7 @@ func (s *Supply) Lost(now node.Now, peer string) {
 	for l := range s.lanes {
 		for _, q := range s.lanes[l].busy {
 			if q.flight != nil && q.flight.peer == peer {
-				s.fail(now, q)
+				s.abandon(now, q)
 			}
 		}
 	}

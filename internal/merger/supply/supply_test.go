@@ -20,6 +20,7 @@ type members struct {
 	now     node.Now
 	wants   map[reading.Second]*need
 	has     func(peer string, s reading.Second) bool
+	dead    string
 	replies []func()
 	asked   []string
 	bytes   int
@@ -54,7 +55,9 @@ func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *
 
 func (m *members) Send(to string, message wire.Message) bool {
 	f := *message.(*wire.Fetch)
-	m.asked = append(m.asked, to)
+	if m.asked = append(m.asked, to); to == m.dead {
+		return true
+	}
 	m.replies = append(m.replies, func() {
 		reply := &wire.Fetched{ID: f.ID, Through: f.To}
 		for s := f.From; s <= f.To; s++ {
@@ -101,6 +104,15 @@ func TestSecondsThatNobodyHasBlockNoOthersAndAreAskedForRarely(t *testing.T) {
 	m.asked = nil
 	if m.run(time.Minute); len(m.asked) == 0 || len(m.asked) > 60 {
 		t.Errorf("%d fetches in a minute", len(m.asked))
+	}
+}
+
+func TestAFormerMemberThatIsDeadHoldsUpTheOthersOnlyOnce(t *testing.T) {
+	var m *members
+	m = newMembers(40, func(string, reading.Second) bool { return m.now.Mono > 3*time.Second })
+	m.dead = "station-9"
+	if unmet := m.run(5 * time.Second); len(unmet) > 0 {
+		t.Errorf("%v are unmet after asking %v", unmet, m.asked)
 	}
 }
 

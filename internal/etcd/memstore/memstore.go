@@ -1,4 +1,5 @@
-package sim
+// Package memstore stands in for etcd where coordinators are simulated.
+package memstore
 
 import (
 	"errors"
@@ -8,11 +9,11 @@ import (
 	"github.com/gridline/gridline/internal/etcd"
 )
 
-// A Store stands in for etcd: rows that are never lost, which only the newest term can write. The zero Store is empty.
+// A Store is rows in memory, which only the newest term can write. The zero Store is empty.
 type Store struct {
+	Rows    map[string][]byte
 	Commits int // that wrote something
 
-	rows map[string][]byte
 	term *Term
 }
 
@@ -27,13 +28,13 @@ var ErrTorn = errors.New("the store did not reply")
 
 // Elect ends the present term, without its holder's knowledge. It returns the next, and the rows as that finds them.
 func (s *Store) Elect() (*Term, []etcd.Row) {
-	if s.rows == nil {
-		s.rows = map[string][]byte{}
+	if s.Rows == nil {
+		s.Rows = map[string][]byte{}
 	}
 	s.term = &Term{store: s, tear: -1}
 	var rows []etcd.Row
-	for _, key := range slices.Sorted(maps.Keys(s.rows)) {
-		rows = append(rows, etcd.Row{Key: key, Value: s.rows[key]})
+	for _, key := range slices.Sorted(maps.Keys(s.Rows)) {
+		rows = append(rows, etcd.Row{Key: key, Value: s.Rows[key]})
 	}
 	return s.term, rows
 }
@@ -57,8 +58,8 @@ func (t *Term) Commit(rows []etcd.Row) error {
 		rows, err, t.tear = rows[:min(t.tear, len(rows))], ErrTorn, -1
 	}
 	for _, row := range rows {
-		if t.store.rows[row.Key] = row.Value; len(row.Value) == 0 {
-			delete(t.store.rows, row.Key)
+		if t.store.Rows[row.Key] = row.Value; len(row.Value) == 0 {
+			delete(t.store.Rows, row.Key)
 		}
 	}
 	t.store.Commits++
