@@ -15,7 +15,12 @@ import (
 // StartHeader, on a stream of answers, is the Last-Event-ID with which to resume before any event has come.
 const StartHeader = "Gridline-Start"
 
+// DeafComment is a line in a stream of answers. It says that the gateway is out of
+// touch with the mergers, and will give gaps for windows that another may have.
+const DeafComment = ": deaf"
+
 const (
+	lookEvery    = time.Second // for a gateway that is not deaf
 	usualSilence = 200 * time.Millisecond
 	maxSilence   = 10 * time.Second
 	retryPause   = 100 * time.Millisecond // after every gateway has been tried
@@ -42,6 +47,7 @@ type WatchRequest struct {
 	LastEventID string           `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19})?$"`
 	AfterMSOf   map[string]int64 `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
 	KeepAliveMS int              `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
+	UnlessDeaf  bool             `json:"unless_deaf,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`
 }
 
 // A Subscription yields every window of its queries once and in order, whichever gateways fail.
@@ -55,6 +61,7 @@ type Subscription struct {
 	at      int // the gateway in use
 	link    *link
 	silence time.Duration
+	looked  time.Time // for a gateway that is not deaf
 
 	lastID []byte
 	parser parser // also remembers where each query is
@@ -70,7 +77,7 @@ func (c *Client) Watch(ctx context.Context, o WatchOptions) (*Subscription, erro
 	}
 	s := &Subscription{client: c, options: o, silence: o.Silence}
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	err := c.anyGateway(ctx, func(api string) error { return s.connect(api, c.options.Timeout) })
+	err := c.anyGateway(ctx, func(api string) error { return s.connect(api, c.options.Timeout, false) })
 	if err != nil {
 		s.cancel()
 		return nil, err
@@ -115,8 +122,26 @@ func (s *Subscription) read(a *Answer) (fresh bool, err error) {
 		}
 		s.lastID = append(s.lastID[:0], s.link.id...)
 		fresh, q.lastEndMS = a.EndMS > q.lastEndMS, max(q.lastEndMS, a.EndMS)
+	} else if string(line) == DeafComment && time.Since(s.looked) > lookEvery {
+		s.lookElsewhere()
 	}
 	return fresh, nil
+}
+
+// lookElsewhere moves to a gateway that hears the mergers. If none does, the gaps are true, and this one may as well give them.
+func (s *Subscription) lookElsewhere() {
+	gateways, old, from := s.client.options.API, s.link, s.at
+	for i := 1; i < len(gateways) && s.link == old; i++ {
+		if s.connect(gateways[(from+i)%len(gateways)], s.timeToAccept(), true) == nil {
+			old.close()
+			s.moved(from, errDeaf)
+		}
+	}
+	s.looked = time.Now()
+}
+
+func (s *Subscription) timeToAccept() time.Duration {
+	return 2*s.silence + time.Duration(len(s.parser.queries))*10*time.Microsecond
 }
 
 func (s *Subscription) leave(why error) {
@@ -133,12 +158,12 @@ func (s *Subscription) leave(why error) {
 		}
 	}
 	s.link = nil
-	s.moved(why)
+	s.moved(s.at, why)
 }
 
-func (s *Subscription) moved(why error) {
+func (s *Subscription) moved(from int, why error) {
 	if s.options.Moved != nil && s.ctx.Err() == nil {
-		s.options.Moved(s.client.options.API[s.at], why)
+		s.options.Moved(s.client.options.API[from], why)
 	}
 }
 
@@ -152,17 +177,17 @@ func (s *Subscription) pause() {
 // reconnect goes round the gateways, and gives each more time on each round.
 func (s *Subscription) reconnect() error {
 	gateways := s.client.options.API
-	limit := 2*s.silence + time.Duration(len(s.parser.queries))*10*time.Microsecond
+	limit := s.timeToAccept()
 	for tries := 1; s.ctx.Err() == nil; tries++ {
 		s.at = (s.at + 1) % len(gateways)
-		err := s.connect(gateways[s.at], limit)
+		err := s.connect(gateways[s.at], limit, false)
 		if StatusOf(err) == http.StatusNotFound {
 			return io.EOF
 		}
 		if final(err) {
 			return err
 		}
-		if s.moved(err); tries%len(gateways) == 0 {
+		if s.moved(s.at, err); tries%len(gateways) == 0 {
 			s.pause()
 			limit = min(2*limit, s.client.options.Timeout)
 		}
@@ -172,12 +197,13 @@ func (s *Subscription) reconnect() error {
 
 // request says where to start. Each query's own place makes a resumption exact, and as
 // cheap as can be: a query that is minutes behind makes the gateway repeat no other's answers.
-func (s *Subscription) request() ([]byte, error) {
+func (s *Subscription) request(unlessDeaf bool) ([]byte, error) {
 	r := WatchRequest{
 		Queries:     s.options.Queries,
 		LastEventID: string(s.lastID),
 		AfterMSOf:   make(map[string]int64, len(s.parser.queries)),
 		KeepAliveMS: int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
+		UnlessDeaf:  unlessDeaf,
 	}
 	if s.options.AfterMS != 0 {
 		r.AfterMS = &s.options.AfterMS
@@ -188,8 +214,8 @@ func (s *Subscription) request() ([]byte, error) {
 	return json.Marshal(r)
 }
 
-func (s *Subscription) connect(api string, limit time.Duration) error {
-	body, err := s.request()
+func (s *Subscription) connect(api string, limit time.Duration, unlessDeaf bool) error {
+	body, err := s.request(unlessDeaf)
 	if err != nil {
 		return err
 	}
@@ -210,7 +236,10 @@ func (s *Subscription) connect(api string, limit time.Duration) error {
 	return nil
 }
 
-var errSilent = errors.New("the gateway fell silent")
+var (
+	errSilent = errors.New("the gateway fell silent")
+	errDeaf   = errors.New("the gateway is out of touch with the mergers")
+)
 
 // A link is one connection's stream of events.
 type link struct {

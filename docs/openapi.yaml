@@ -1116,6 +1116,9 @@ components:
           type:
             - array
             - "null"
+        unless_deaf:
+          description: Refuse with 503 if this gateway is out of touch with the mergers.
+          type: boolean
       type: object
 info:
   description: Standing percentile queries over live vehicle speeds, with guaranteed bounds.

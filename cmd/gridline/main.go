@@ -34,8 +34,9 @@ type commands struct {
 	GTFS         gtfsCommand         `cmd:"" name:"gtfs" group:"Using one" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
 
 	// Measuring and testing.
-	Load  loadCommand  `cmd:"" group:"Measuring and testing" help:"Send made-up vehicles, or replay a file, to a running cluster."`
-	Bench benchCommand `cmd:"" group:"Measuring and testing" help:"Measure latency and cost under a standard load, and check the answers."`
+	Load   loadCommand   `cmd:"" group:"Measuring and testing" help:"Send made-up vehicles, or replay a file, to a running cluster."`
+	Bench  benchCommand  `cmd:"" group:"Measuring and testing" help:"Measure latency and cost under a standard load, and check the answers."`
+	Faults faultsCommand `cmd:"" group:"Measuring and testing" help:"Break a cluster under load in every way, and check that it keeps its promises."`
 
 	// Single nodes.
 	Merger      mergerCommand      `cmd:"" group:"Single nodes" help:"Run one merger, which answers the queries of a territory."`

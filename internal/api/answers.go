@@ -79,6 +79,9 @@ func (s *Server) watch(ctx context.Context, r client.WatchRequest, queriesField,
 	if err != nil {
 		return nil, invalid(idField, "%v", err)
 	}
+	if r.UnlessDeaf && s.Deaf() {
+		return nil, huma.Error503ServiceUnavailable("this gateway is out of touch with the mergers")
+	}
 	// A subscriber that resumes is not refused because some of its queries have been deleted meanwhile.
 	if r.LastEventID == "" {
 		err = s.know(ctx, queriesField, r.Queries...)
@@ -183,16 +186,27 @@ func (s *stream) idle(ctx context.Context, quiet *time.Timer, keepAlive time.Dur
 		case <-ctx.Done():
 			return false
 		case <-quiet.C:
-			if quiet.Reset(keepAlive); s.write([]byte(":\n\n"), true) != nil {
+			if quiet.Reset(keepAlive); s.write(s.comment(nil), true) != nil {
 				return false
 			}
 		}
 	}
 }
 
+// comment adds a line that is no event. It warns the subscriber if another gateway may do better.
+func (s *stream) comment(text []byte) []byte {
+	if s.server.Deaf() {
+		return append(text, client.DeafComment+"\n\n"...)
+	}
+	return append(text, ":\n\n"...)
+}
+
 func (s *stream) format(events []gateway.Event) []byte {
 	var room [48]byte
 	id, text := s.mark.Append(room[:0]), s.text[:0]
+	if s.server.Deaf() {
+		text = s.comment(text)
+	}
 	for i := range events {
 		if s.single {
 			id = gateway.Mark{After: events[i].Answer.End}.Append(room[:0])

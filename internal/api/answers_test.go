@@ -131,6 +131,23 @@ func TestAWatchRidesOutADeadGatewayAndASilentOne(t *testing.T) {
 	}
 }
 
+func TestAWatchLeavesADeafGatewayUnlessAllAreDeaf(t *testing.T) {
+	r := newRig(t, 2)
+	r.add("q")
+	s, err := r.client(0, 1).Watch(t.Context(), client.WatchOptions{Queries: []string{"q"}, Silence: time.Minute})
+	r.must(err)
+	defer s.Close()
+	r.gateways[0].cutOff()
+	r.say(r.ok("q", 1, 1000))
+	if a, err := s.Next(); err != nil || a.Status != client.OK {
+		t.Fatalf("with one gateway deaf: %+v, %v", a, err)
+	}
+	r.gateways[1].cutOff()
+	if a, err := s.Next(); err != nil || a.Status != client.Gap || a.FirstEndMS != (epoch+2).Millis() {
+		t.Errorf("with both deaf: %+v, %v", a, err)
+	}
+}
+
 func TestAWatchThatLosesItsGatewayBeforeAnyAnswerMissesNone(t *testing.T) {
 	r := newRig(t, 2)
 	r.add("q")

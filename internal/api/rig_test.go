@@ -48,7 +48,9 @@ type host struct {
 	mu      sync.Mutex
 	view    view.View
 	updates chan *view.Update
-	frozen  atomic.Bool // its connections stay open, and carry nothing more
+	frozen  atomic.Bool   // its connections stay open, and carry nothing more
+	cut     bool          // it hears no merger
+	later   time.Duration // how far its time has been moved on
 }
 
 func (h *host) Send(string, wire.Message) bool { return true }
@@ -56,7 +58,7 @@ func (h *host) Send(string, wire.Message) bool { return true }
 func (h *host) Do(f func(node.Now)) {
 	h.mu.Lock()
 	defer h.mu.Unlock()
-	f(node.Now{Mono: time.Minute})
+	f(node.Now{Mono: time.Minute + h.later})
 }
 
 func newRig(t testing.TB, gateways int, webhooks ...string) *rig {
@@ -210,7 +212,17 @@ func (r *rig) say(answers ...answer.Answer) {
 	}
 	r.batches = append(r.batches, b)
 	for _, h := range r.gateways {
-		h.Do(func(now node.Now) { h.Receive(now, "merger", b) })
+		if !h.cut {
+			h.Do(func(now node.Now) { h.Receive(now, "merger", b) })
+		}
+	}
+}
+
+// cutOff leaves a gateway without mergers for so long that it gives gaps.
+func (h *host) cutOff() {
+	h.cut = true
+	for range 60 {
+		h.Do(func(now node.Now) { h.later += 200 * time.Millisecond; h.Advance(now) })
 	}
 }
 

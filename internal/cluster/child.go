@@ -21,7 +21,7 @@ func (c *Cluster) Restart(name string) error {
 	if c.Running(name) {
 		return fmt.Errorf("%s is already running", name)
 	}
-	started, err := spawn(c.Node(name))
+	started, err := spawn(c.Node(name), c.enter)
 	if err != nil {
 		return fmt.Errorf("starting %s: %w", name, err)
 	}
@@ -34,7 +34,7 @@ func (c *Cluster) Restart(name string) error {
 	return c.started(c.Node(name))
 }
 
-func spawn(n Node) (*child, error) {
+func spawn(n Node, enter func(name string) error) (*child, error) {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
 		return nil, err
@@ -45,9 +45,15 @@ func spawn(n Node) (*child, error) {
 	started, ended := make(chan error), make(chan struct{})
 	go func() {
 		defer close(ended)
-		runtime.LockOSThread() // the "parent" that a child dies with is the thread that started it
-		defer runtime.UnlockOSThread()
-		err := command.Start()
+		// The "parent" that a child dies with is the thread that started it. The thread is never used again.
+		runtime.LockOSThread()
+		var err error
+		if enter != nil {
+			err = enter(n.Name)
+		}
+		if err == nil {
+			err = command.Start()
+		}
 		if started <- err; err == nil {
 			command.Wait()
 		}
@@ -105,6 +111,9 @@ func (c *Cluster) Terminate(name string) {
 		}
 	}
 }
+
+// LastWords says why a node stopped.
+func (c *Cluster) LastWords(name string) string { return lastWords(c.Node(name).Log) }
 
 // lastWords is the line of a log that best says why its node stopped.
 func lastWords(log string) string {

@@ -38,6 +38,7 @@ type Cluster struct {
 	lock    *os.File
 	started func(Node) error
 	waiting func(node string, why error)
+	enter   func(name string) error
 
 	mu       sync.Mutex
 	nodes    []Node
@@ -65,7 +66,7 @@ func Launch(config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Dir, c.started, c.waiting = c.dir, config.Started, config.Waiting
+	config.Dir, c.started, c.waiting, c.enter = c.dir, config.Started, config.Waiting, config.Enter
 	if err = c.keepCity(config.City); err == nil {
 		c.nodes, err = config.nodes()
 	}
@@ -152,6 +153,9 @@ func (c *Cluster) await(ctx context.Context, n Node, needed []Node) error {
 		}
 	}
 }
+
+// Health says why a node's /healthz does not say 200, or returns nil.
+func (c *Cluster) Health(ctx context.Context, name string) error { return health(ctx, c.Node(name)) }
 
 var prober = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
 

@@ -32,6 +32,11 @@ type Config struct {
 	Started func(Node) error
 	// Waiting, if set, is told every few seconds of a node that is not yet healthy.
 	Waiting func(node string, why error)
+
+	// Host, if set, gives each node of a whole cluster a loopback address of its own.
+	Host func(name string) string
+	// Enter, if set, is called on the thread that is about to start a node. The node inherits that thread's namespaces.
+	Enter func(name string) error
 }
 
 // A Part is one machine's part of a cluster.
@@ -83,7 +88,8 @@ func (c Config) nodes() ([]Node, error) {
 func (d *draft) listWhole() {
 	for i := range cmp.Or(d.Coordinators, 3) {
 		name := fmt.Sprint("coordinator-", i)
-		d.listCoordinator(name, loopback, d.ports.port(name+" nodes", 0), d.ports.port(name+" etcd peers", 0))
+		d.settle(name)
+		d.listCoordinator(name, d.host, d.ports.port(name+" nodes", 0), d.ports.port(name+" etcd peers", 0))
 	}
 	d.listNumbered(view.Gateway, "", cmp.Or(d.Gateways, 2))
 	d.listNumbered(view.Merger, "", cmp.Or(d.Mergers, 2))
@@ -123,8 +129,16 @@ func (d *draft) listStation(id city.StationID) {
 	d.nodes = append(d.nodes, Node{Name: id.Name(), Role: view.Station, Station: &id})
 }
 
+// settle moves to a node's own address, if it has one.
+func (d *draft) settle(name string) {
+	if d.Host != nil {
+		d.bind, d.host = d.Host(name), d.Host(name)
+	}
+}
+
 // complete gives a listed node its ports, its folder and its command line.
 func (d *draft) complete(n *Node, binary string) {
+	d.settle(n.Name)
 	wish := 0
 	if n.Role == view.Gateway && d.APIPort != 0 {
 		wish, d.APIPort = d.APIPort, d.APIPort+1

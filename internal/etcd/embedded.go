@@ -22,6 +22,8 @@ import (
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
+
+	"github.com/gridline/gridline/internal/disk"
 )
 
 const (
@@ -119,9 +121,17 @@ func (e *Embedded) Start(ctx context.Context) error {
 	}
 	e.disk.Lock()
 	defer e.disk.Unlock()
+	folder := memberFolder(e.config.Dir)
+	if _, err := disk.OS(string(folder)); err != nil {
+		return err
+	}
 	member, err := embed.StartEtcd(config)
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
+	}
+	if err := folder.sync(); err != nil {
+		member.Close()
+		return err
 	}
 	e.running.Store(&running{member, v3client.New(member.Server), etcdhttp.NewPeerHandler(member.GetLogger(), member.Server)})
 	return nil

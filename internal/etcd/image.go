@@ -16,6 +16,8 @@ import (
 	"go.uber.org/zap"
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
+
+	"github.com/gridline/gridline/internal/disk"
 )
 
 // An image is all that one member needs to take another's place in the log: the
@@ -102,7 +104,7 @@ func (e *Embedded) stage(image io.Reader, source standing) error {
 	}
 	log.owner.NodeID = new(uint64(e.id))
 	log.state.Term, log.state.Vote = new(max(log.state.GetTerm(), source.Term, log.last().Term)), new(uint64(e.id))
-	if err := errors.Join(staged.writeLog(log), syncFolder(staged.path("snap")), syncFolder(string(staged))); err != nil {
+	if err := errors.Join(staged.writeLog(log), staged.sync()); err != nil {
 		return err
 	}
 	return rename(string(staged), filepath.Join(e.config.Dir, "ready"))
@@ -110,7 +112,7 @@ func (e *Embedded) stage(image io.Reader, source standing) error {
 
 // finishInstall puts a staged folder, if there is one, in the member's place. It can be cut short and repeated.
 func finishInstall(dir string) error {
-	if err := os.MkdirAll(dir, 0o700); err != nil {
+	if _, err := disk.OS(dir); err != nil {
 		return err
 	}
 	ready := filepath.Join(dir, "ready")
@@ -146,6 +148,11 @@ func memberFolder(dir string) folder { return folder(filepath.Join(dir, "member"
 
 func (f folder) path(names ...string) string {
 	return filepath.Join(string(f), filepath.Join(names...))
+}
+
+// sync makes the names of the member's files durable. When etcd makes them, it syncs only what is in them.
+func (f folder) sync() error {
+	return errors.Join(syncFolder(f.path("snap")), syncFolder(f.path("wal")), syncFolder(string(f)))
 }
 
 // empty reports whether the member has never saved anything. It makes its files before it has anything to put in them.

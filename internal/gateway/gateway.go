@@ -19,6 +19,7 @@ import (
 	"maps"
 	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/answer"
@@ -51,6 +52,7 @@ type Gateway struct {
 	lastRound time.Duration
 	nextRound time.Duration
 	calmFrom  time.Duration // until then, answers that were held up may still be arriving
+	deaf      atomic.Bool
 	handful   [32]arrival
 	counts    Counts
 
@@ -219,6 +221,7 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 		s.tail(now, g.env)
 		s.recall(now, g.env)
 	}
+	g.deaf.Store(!g.hearsEnough(now))
 	g.settleOverdue(now)
 	g.orphans.expire(now)
 	g.survey.expire(now)

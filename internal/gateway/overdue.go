@@ -1,10 +1,12 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
 )
 
 const (
@@ -40,6 +42,21 @@ func (g *Gateway) audible(now node.Now) (mergers int) {
 		}
 	}
 	return mergers
+}
+
+// Deaf reports whether the gateway is out of touch with mergers that it cannot do without. It finds
+// that out before it gives a gap, so a subscriber has time to try another. Any goroutine may call it.
+func (g *Gateway) Deaf() bool { return g.deaf.Load() }
+
+// hearsEnough reports whether a merger is heard for each territory of some layout.
+func (g *Gateway) hearsEnough(now node.Now) bool {
+	heard := func(name string) bool { s := g.source(name); return s != nil && s.audible(now) }
+	for _, layout := range g.view.Layouts {
+		if !slices.ContainsFunc(layout.Territories, func(t view.Territory) bool { return !slices.ContainsFunc(t.Mergers, heard) }) {
+			return true
+		}
+	}
+	return len(g.view.Layouts) == 0 && g.audible(now) > 0
 }
 
 // A judgement is what one round knows when it decides which windows have been waited for long enough.

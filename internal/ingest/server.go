@@ -38,9 +38,9 @@ type Server struct {
 	streams *semaphore.Weighted
 
 	// These belong to the logic.
-	collecting bool // the station calls Collect
-	collected []*stream // the streams that Collect reads
-	waiting   int       // readings from streams that wait for a verdict
+	collecting bool      // the station calls Collect
+	collected  []*stream // the streams that Collect reads
+	waiting    int       // readings from streams that wait for a verdict
 }
 
 // New returns a server that reaches the station's logic through do.

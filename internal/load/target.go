@@ -55,4 +55,3 @@ func NewTarget(c *city.City, urls []string) *Target {
 func (t *Target) route(station int) []int { return t.routes[station] }
 
 func (t *Target) horizon() time.Duration { return time.Duration(t.City.ResendHorizonS) * time.Second }
-

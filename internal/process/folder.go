@@ -9,6 +9,8 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+
+	"github.com/gridline/gridline/internal/disk"
 )
 
 // A folder is a node's data folder, locked against a second process and marked with whose it is.
@@ -22,7 +24,7 @@ type folder struct {
 const ownerFile = "owner.json"
 
 func openFolder(path, name string) (*folder, error) {
-	if err := os.MkdirAll(path, 0o700); err != nil {
+	if _, err := disk.OS(path); err != nil {
 		return nil, fmt.Errorf("--dir: %w", err)
 	}
 	dir, err := os.Open(path)

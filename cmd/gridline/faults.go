@@ -1,0 +1,38 @@
+package main
+
+import "errors"
+
+type faultsCommand struct {
+	Faults   int      `default:"20" help:"How many faults to inject."`
+	Seed     uint64   `help:"Seed of the traffic and the faults. By default a new one."`
+	Only     []string `placeholder:"NAME" help:"Inject only these faults. A * stands for anything, as in 'kill-*' or '*-leader'."`
+	List     bool     `help:"List the faults, and stop."`
+	Together int      `default:"3" help:"The most faults that strike at once."`
+	Timed    bool     `help:"Inject faults one at a time, and check the promises of speed too. The machine needs cores to spare."`
+	JSON     bool     `help:"Print the report as one line of JSON, and the story to standard error."`
+
+	Stations   int    `group:"Changing the cluster" default:"9" help:"Number of stations."`
+	Mergers    int    `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
+	Rate       int    `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
+	NodeBinary string `group:"Changing the cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes of another build of gridline."`
+	Dir        string `group:"Changing the cluster" type:"existingdir" help:"Where to make the folder for the nodes' logs. By default among temporary files."`
+	Keep       bool   `group:"Changing the cluster" help:"Keep the logs even if no promise is broken."`
+}
+
+func (*faultsCommand) Help() string {
+	return "Starts a cluster of its own, puts it under load, and kills, pauses and cuts off its nodes, takes their power, and spoils " +
+		"their disks and clocks. All that clients send and get is recorded, and checked against each promise in docs/guarantees.md. " +
+		"It needs Linux with user namespaces, /dev/fuse and /dev/net/tun, and touches nothing outside its own namespaces."
+}
+
+func (c *faultsCommand) Validate() error {
+	switch {
+	case c.Faults < 0 || c.Together < 1 || c.Together > 5:
+		return errors.New("--faults cannot be negative, and --together is from 1 to 5")
+	case c.Stations < 5 || c.Mergers < 2:
+		return errors.New("at least 5 --stations and 2 --mergers are needed, so that some can be lost")
+	case c.Rate < 100*c.Stations:
+		return errors.New("--rate must be at least 100 for each station")
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"encoding/json"
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"strings"
+
+	"github.com/gridline/gridline/internal/faults"
+)
+
+func (c *faultsCommand) Run(ctx context.Context) error {
+	if c.List {
+		fmt.Println(strings.Join(faults.Names(), "\n"))
+		return nil
+	}
+	if !faults.Isolated() {
+		code, err := faults.Isolate(ctx)
+		if code != 0 {
+			os.Exit(1) // it has said why
+		}
+		return err
+	}
+	o := faults.Options{
+		Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e6)), Faults: c.Faults, Together: c.Together, Only: c.Only, Timed: c.Timed,
+		Stations: c.Stations, Mergers: c.Mergers, Rate: c.Rate, Binary: c.NodeBinary, Dir: c.Dir, Keep: c.Keep, Story: os.Stdout,
+	}
+	if c.Timed {
+		o.Together = 1
+	}
+	if c.JSON {
+		o.Story = os.Stderr
+	}
+	report, err := faults.Run(ctx, o)
+	if err != nil {
+		return err
+	}
+	if report.Print(o.Story); c.JSON {
+		err = json.NewEncoder(os.Stdout).Encode(report)
+	}
+	if report.Wrong > 0 {
+		os.Exit(1) // the report has said why
+	}
+	return err
+}

@@ -1,0 +1,161 @@
+//go:build linux
+
+// Package drive is a disk that fails on demand, under a real process.
+//
+// It is a FUSE file system in this process's memory, which knows what has been synced and what has not.
+// Killing a process loses nothing that it wrote, since the kernel still has it. Here a power loss really
+// does take the unsynced writes, and the names in folders that were not synced, whoever wrote them:
+// a station, or the etcd inside a coordinator.
+//
+// The caller must be in a mount namespace of its own, and be root in its user namespace.
+package drive
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"os"
+	"path"
+	"sync"
+	"time"
+
+	"github.com/hanwen/go-fuse/v2/fs"
+	"github.com/hanwen/go-fuse/v2/fuse"
+)
+
+// A Drive is one node's disk.
+type Drive struct {
+	dir    string
+	server *fuse.Server
+
+	mu      sync.Mutex
+	root    *file
+	ailment Ailment
+	off     bool
+}
+
+// An Ailment is something wrong with a drive that is in use. The zero Ailment is none.
+type Ailment struct {
+	Full      bool          // nothing can be made or grow
+	FailSyncs bool          // as on Linux, what a failed sync did not save can still be read, and no later sync saves it
+	SyncTime  time.Duration // how long each sync takes
+}
+
+// Mount makes an empty drive at dir.
+func Mount(dir string) (*Drive, error) {
+	d := &Drive{dir: dir, root: newFolder()}
+	if err := os.MkdirAll(dir, 0o700); err != nil {
+		return nil, err
+	}
+	return d, d.mount()
+}
+
+func (d *Drive) mount() (err error) {
+	// Nothing changes behind the kernel's back while the drive is mounted.
+	trust := time.Hour
+	d.server, err = fs.Mount(d.dir, &inode{drive: d, file: d.root}, &fs.Options{
+		EntryTimeout: &trust, AttrTimeout: &trust,
+		MountOptions: fuse.MountOptions{Name: "gridline", DirectMountStrict: true, DisableXAttrs: true, DisableReadDirPlus: true},
+	})
+	if err != nil {
+		return fmt.Errorf("mounting a FUSE file system at %s: %w", d.dir, err)
+	}
+	return nil
+}
+
+// Close unmounts the drive, and its contents are gone.
+func (d *Drive) Close() error { return d.server.Unmount() }
+
+// Afflict replaces the drive's ailment.
+func (d *Drive) Afflict(a Ailment) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.ailment = a
+}
+
+// PowerOff makes every write and sync fail from this instant. It returns how many bytes were not yet synced.
+func (d *Drive) PowerOff() (unsynced int) {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	d.off = true
+	return d.root.unsyncedBytes()
+}
+
+// PowerOn follows PowerOff, once no process uses the drive. Half the time, some sectors of the unsynced writes
+// turn out to have reached the disk; otherwise none has. Harm, if not nil, is done first, and its account returned.
+func (d *Drive) PowerOn(random *rand.Rand, harm Harm) (account string, err error) {
+	if err := d.Close(); err != nil {
+		return "", err
+	}
+	d.mu.Lock()
+	d.root, d.off, d.ailment = d.root.survivor(random, max(0, 2*random.Float64()-1)), false, Ailment{}
+	if harm != nil {
+		account = harm(d.root, random)
+	}
+	d.mu.Unlock()
+	return account, d.mount()
+}
+
+// A Harm changes what is on a drive, and says how.
+type Harm func(root *file, random *rand.Rand) string
+
+// Empty is the harm of a new disk.
+func Empty(root *file, _ *rand.Rand) string {
+	*root = *newFolder()
+	return "its disk is empty"
+}
+
+// Backup copies the drive, and returns the harm of putting that copy back. It can be done once.
+func (d *Drive) Backup(random *rand.Rand) Harm {
+	d.mu.Lock()
+	defer d.mu.Unlock()
+	copied, at := d.root.survivor(random, 0), time.Now()
+	return func(root *file, _ *rand.Rand) string {
+		*root = *copied
+		return fmt.Sprintf("its disk is as it was %.0f s ago", time.Since(at).Seconds())
+	}
+}
+
+// The harms that strike files.
+var (
+	FlipBits = toFiles(func(p place, random *rand.Rand) string {
+		f := p.file()
+		at := random.IntN(f.used())
+		f.change(change{at, []byte{f.data[at] ^ 1<<random.IntN(8)}})
+		f.sync()
+		return fmt.Sprintf("a bit of byte %d of %s is flipped", at, p.path)
+	})
+	TearTails = toFiles(func(p place, random *rand.Rand) string {
+		f := p.file()
+		lost := 1 + random.IntN(min(f.used(), 16<<10))
+		f.change(change{at: f.used() - lost})
+		f.sync()
+		return fmt.Sprintf("%s has lost its last %d bytes", p.path, lost)
+	})
+	LoseFiles = toFiles(func(p place, _ *rand.Rand) string {
+		delete(p.folder.entries, path.Base(p.path))
+		p.folder.sync()
+		return p.path + " is missing"
+	})
+)
+
+// toFiles strikes one file, and each of the others with a chance of one in four.
+func toFiles(strike func(place, *rand.Rand) string) Harm {
+	return func(root *file, random *rand.Rand) string {
+		places := root.places("")
+		if len(places) == 0 {
+			return "it had no files"
+		}
+		random.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
+		account, others := strike(places[0], random), 0
+		for _, p := range places[1:] {
+			if random.IntN(4) == 0 {
+				strike(p, random)
+				others++
+			}
+		}
+		if others > 0 {
+			account += fmt.Sprintf(", and so for %d more files", others)
+		}
+		return account
+	}
+}
