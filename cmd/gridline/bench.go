@@ -16,7 +16,6 @@ import (
 	"github.com/gridline/gridline/internal/bench"
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/reading"
 	"github.com/gridline/gridline/internal/traffic"
 	"github.com/gridline/gridline/internal/view"
 )
@@ -161,8 +160,7 @@ func (c *benchCityFileCommand) Run() error {
 
 type benchPartCommand struct {
 	Profile string `default:"city" enum:"town,city,stadium,crash,region" help:"The load. With crash, the faults are yours to make."`
-	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts."`
-	Start   int64  `required:"" placeholder:"UNIX-SECONDS" help:"When all parts begin to send. Leave time to register the queries."`
+	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts and new for each run."`
 	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" deals them, and follow that part of the queries. Without it, only watch the nodes in --dir."`
 	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`
 	Used    bool   `help:"The cluster has older readings, so check only windows that lie within the run."`
@@ -171,7 +169,7 @@ type benchPartCommand struct {
 }
 
 func (c *benchPartCommand) Run(ctx context.Context) (err error) {
-	player := &bench.Player{Progress: os.Stdout}
+	player, began := &bench.Player{Progress: os.Stdout}, time.Now()
 	if err := c.cast(ctx, player); err != nil {
 		return err
 	}
@@ -179,8 +177,13 @@ func (c *benchPartCommand) Run(ctx context.Context) (err error) {
 	if err := player.Prepare(ctx); err != nil {
 		return err
 	}
-	fmt.Printf("Ready, %.1f s before the start.\n", time.Until(time.Unix(c.Start, 0)).Seconds())
-	record, err := player.Play(ctx, reading.Second(c.Start))
+	fmt.Printf("Ready after %.1f s, and waiting for the other parts.\n", time.Since(began).Seconds())
+	start, err := player.Muster(ctx)
+	if err != nil {
+		return err
+	}
+	fmt.Printf("The run starts at %s.\n", time.UnixMilli(start.Millis()).Format(time.TimeOnly))
+	record, err := player.Play(ctx, start)
 	if err != nil {
 		return err
 	}
@@ -196,13 +199,12 @@ func (c *benchPartCommand) cast(ctx context.Context, player *bench.Player) (err 
 		return fmt.Errorf("finding the nodes to watch: %w", err)
 	}
 	stations := city.GroupSize
-	player.Cluster.Token = c.Token
+	if player.Cluster, err = c.options(); err != nil {
+		return err
+	}
 	if part := &player.Part; c.Part != "" {
 		if _, err := fmt.Sscanf(c.Part, "%d/%d", &part.Index, &part.Count); err != nil || part.Index < 0 || part.Index >= part.Count {
 			return errors.New("--part: want I/N with I from 0 to N-1, such as 3/40")
-		}
-		if player.Cluster, err = c.options(); err != nil {
-			return err
 		}
 		if player.Target, err = bench.Discover(ctx, player.Cluster); err != nil {
 			return err

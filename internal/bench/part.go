@@ -32,7 +32,7 @@ type Player struct {
 }
 
 // callsAtOnce keeps the calls of all parts together within what the coordinators can queue.
-func (p *Player) callsAtOnce() int { return max(2, 64/p.Part.Count) }
+func (p *Player) callsAtOnce() int { return max(2, min(64, 1024/p.Part.Count)) }
 
 // Prepare connects to the stations, and registers and subscribes to the part's queries. Close must follow.
 func (p *Player) Prepare(ctx context.Context) (err error) {
@@ -118,6 +118,9 @@ func (p *Player) showProgress(ctx context.Context, start reading.Second) {
 func (p *Player) Tidy(ctx context.Context) {
 	if p.audience != nil {
 		p.audience.disperse(ctx, p.callsAtOnce())
+	}
+	if p.leads() {
+		_ = p.audience.client(0).DeleteQuery(ctx, p.signalID()) // if it stays, it costs next to nothing
 	}
 }
 

@@ -12,6 +12,12 @@ import (
 	"github.com/gridline/gridline/internal/wire"
 )
 
+// Only a peer with something to send holds a buffer: a coordinator has thousands of idle ones.
+var (
+	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	none    bytes.Buffer // the queue of an idle peer; never written to
+)
+
 // A peer is the queue and the connections for one other node.
 type peer struct {
 	mesh *Mesh
@@ -20,7 +26,6 @@ type peer struct {
 	mu          sync.Mutex
 	conns       []*conn // two when both sides dialled at once; the last one is written to
 	queue       *bytes.Buffer
-	spare       *bytes.Buffer
 	hasWriter   bool
 	writing     int // bytes that the writer has taken from the queue
 	dialling    bool
@@ -28,7 +33,7 @@ type peer struct {
 }
 
 func newPeer(m *Mesh, name string) *peer {
-	return &peer{mesh: m, name: name, queue: new(bytes.Buffer), spare: new(bytes.Buffer)}
+	return &peer{mesh: m, name: name, queue: &none}
 }
 
 func (p *peer) queued() int { return p.queue.Len() + p.writing }
@@ -45,6 +50,9 @@ func (p *peer) send(address string, m wire.Message) bool {
 		}
 		p.dialling = true
 		go p.dial(address)
+	}
+	if p.queue == &none {
+		p.queue = buffers.Get().(*bytes.Buffer)
 	}
 	start := p.queue.Len()
 	p.queue.Write(make([]byte, lengthSize))
@@ -67,16 +75,15 @@ func (p *peer) write() {
 	defer p.mu.Unlock()
 	for p.queue.Len() > 0 && len(p.conns) > 0 {
 		c, out := p.conns[len(p.conns)-1], p.queue
-		p.queue, p.writing = p.spare, out.Len()
+		p.queue, p.writing = &none, out.Len()
 		p.mu.Unlock()
 		if err := p.mesh.write(c, out.Bytes()); err != nil {
 			p.drop(c)
 		}
-		if out.Reset(); out.Cap() > keptBuffer {
-			out = new(bytes.Buffer)
+		if out.Reset(); out.Cap() <= keptBuffer {
+			buffers.Put(out)
 		}
 		p.mu.Lock()
-		p.spare = out
 	}
 	p.hasWriter, p.writing = false, 0
 }
@@ -92,7 +99,7 @@ func (p *peer) dial(address string) {
 	p.dialling = false
 	lost := len(p.conns) == 0
 	if lost {
-		p.queue = new(bytes.Buffer)
+		p.queue = &none
 		p.unreachable = time.Now().Add(redialAfter)
 	}
 	p.mu.Unlock()
@@ -153,7 +160,7 @@ func (p *peer) drop(broken *conn) {
 		for _, c := range p.conns {
 			c.Close()
 		}
-		p.conns, p.queue = nil, new(bytes.Buffer)
+		p.conns, p.queue = nil, &none
 	}
 	p.mu.Unlock()
 	if current {
