@@ -7,7 +7,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"github.com/gridline/gridline/internal/audit"
 	"github.com/gridline/gridline/internal/bench"
@@ -39,7 +38,7 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 
 func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 	town, records := startHamlet(t), t.TempDir()
-	part := fmt.Sprintf("bench part --profile stadium --checks 0 --start %d %s --rate 400", time.Now().Unix()+4, briefLoad)
+	part := fmt.Sprintf("bench part --profile stadium --checks 0 %s --rate 400", briefLoad)
 	var parts []*program
 	for i := range 2 {
 		parts = append(parts, launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(town.API, ","), town.Token, records, i)))
