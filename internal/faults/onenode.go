@@ -88,21 +88,26 @@ func skewClock(s *scene) {
 	if s.random.IntN(2) == 0 {
 		s.kill(s.victim)
 		s.restart(s.victim)
+		// A station runs its program anew as it starts, and that puts the clock right again.
+		for range 10 {
+			s.shiftClock(by)
+			sleep(s.ctx, 10*time.Millisecond)
+		}
+		sleep(s.ctx, 200*time.Millisecond)
 	}
-	s.shiftClock(by)
+	s.must(s.shiftClock(by))
+	s.say("the clock of %s is off by %v", s.victim, by)
 	s.hold()
 	s.hold()
-	s.shiftClock(0)
+	s.must(s.shiftClock(0))
+	s.say("the clock of %s is right again", s.victim)
 }
 
-func (s *scene) shiftClock(by time.Duration) {
+func (s *scene) shiftClock(by time.Duration) error {
 	s.cluster.Signal(s.victim, syscall.SIGSTOP)
+	defer s.cluster.Signal(s.victim, syscall.SIGCONT)
 	time.Sleep(2 * time.Millisecond) // for its threads to stop
-	if err := clock.Shift(s.cluster.Node(s.victim).PID, by); s.cluster.Running(s.victim) {
-		s.must(err)
-	}
-	s.cluster.Signal(s.victim, syscall.SIGCONT)
-	s.say("the clock of %s is off by %v", s.victim, by)
+	return clock.Shift(s.cluster.Node(s.victim).PID, by)
 }
 
 func (s *scene) reboot(harm drive.Harm) {

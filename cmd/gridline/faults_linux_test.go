@@ -1,0 +1,87 @@
+package main
+
+import (
+	"flag"
+	"path/filepath"
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/audit"
+	"github.com/gridline/gridline/internal/faults"
+	"github.com/gridline/gridline/internal/plant"
+)
+
+var planted = flag.Bool("planted", false, "also show that the faults command catches planted bugs, which takes some minutes")
+
+func injectFaults(t *testing.T, flags string) (report faults.Report, succeeded bool) {
+	t.Helper()
+	if err := faults.Possible(); err != nil {
+		t.Skip(err)
+	}
+	run := launch(t, "faults --json --seed 1 --stations 6 --rate 600 --dir "+t.TempDir()+" "+flags)
+	run.lastLine(t, &report)
+	return report, run.ProcessState.Success()
+}
+
+func TestPromisesAreKeptThroughFaults(t *testing.T) {
+	if testing.Short() {
+		t.Skip("a cluster is broken for a minute")
+	}
+	report, succeeded := injectFaults(t, "--faults 8 --together 5 --only "+
+		"blackout,lose-two,empty-disk-station,mute-station,clock-station,pause-leader,kill-merger,power-gateway")
+	if !succeeded || report.Faults != 8 || report.Checked == 0 || report.Fates.Saved == 0 || report.HistorySeconds == 0 {
+		t.Errorf("%d faults, %d readings saved, %d answers checked: %v", report.Faults, report.Fates.Saved, report.Checked, report.Err())
+	}
+}
+
+// Each bug that faults bring out, the faults that do, and the ways in which it may show.
+var bugsUnderFaults = []struct {
+	plant.Bug
+	faults string
+	shows  []audit.Kind
+}{
+	{
+		plant.Bug{Name: "skipped-sync", Edits: []plant.Edit{ // the log's, and only for every other batch
+			{Package: "internal/replica/wal", After: "s.note(records)", Code: "if !end && s.used/4096%2 == 0 { return nil }"}}},
+		"--faults 6 --only blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
+	},
+	{
+		plant.Bug{Name: "no-repeat-check", Edits: []plant.Edit{
+			{Package: "internal/ledger", After: "r := page.parcel.At(i)", Code: "if *set.find(r) != 0 { set.records = append(set.records, r) }"}}},
+		"--faults 1 --only kill-station", []audit.Kind{audit.WrongCount},
+	},
+	{
+		plant.Bug{Name: "acknowledgement-after-the-seal", Edits: []plant.Edit{
+			{Package: "internal/ledger", After: "} else if !saved.has(r) {", Code: "continue"}}},
+		"--faults 1 --only pause-station", []audit.Kind{audit.WrongCount},
+	},
+	{
+		plant.Bug{Name: "unfenced-leader", Edits: []plant.Edit{
+			{Package: "internal/etcd", After: "t.ctx, t.cancel = context.WithCancelCause(ctx)", Code: "t.cancel = func(error) {}"},
+			{Package: "internal/etcd", After: "func (t *Term) fenced(ops ...clientv3.Op) (*clientv3.TxnResponse, error) {",
+				Code: "return t.client.Txn(t.ctx).Then(ops...).Commit()"}}},
+		"--faults 8 --only pause-leader", []audit.Kind{faults.LostQuery, audit.Missing, faults.Stuck, faults.Crash},
+	},
+}
+
+func TestFaultsBringOutPlantedBugs(t *testing.T) {
+	if !*planted {
+		t.Skip("go test ./cmd/gridline -run FaultsBringOut -planted -v")
+	}
+	var bugs []plant.Bug
+	for _, b := range bugsUnderFaults {
+		bugs = append(bugs, b.Bug)
+	}
+	programs := t.TempDir()
+	check(t, plant.Build(t.Context(), programs, bugs...))
+	for _, b := range bugsUnderFaults {
+		t.Run(b.Name, func(t *testing.T) {
+			t.Parallel()
+			report, succeeded := injectFaults(t, b.faults+" --node-binary "+filepath.Join(programs, b.Name))
+			if succeeded || !slices.ContainsFunc(b.shows, func(kind audit.Kind) bool { return report.Kinds[kind] > 0 }) {
+				t.Fatalf("it did not show as any of %v: %v", b.shows, report.Kinds)
+			}
+			t.Logf("after %d faults: %v, such as %v", report.Faults, report.Kinds, report.Examples[0])
+		})
+	}
+}

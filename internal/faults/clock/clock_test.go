@@ -1,0 +1,53 @@
+//go:build linux
+
+package clock
+
+import (
+	"bufio"
+	"fmt"
+	"os"
+	"os/exec"
+	"testing"
+	"time"
+)
+
+// TestMain is also a child that tells its two clocks whenever it is sent a line.
+func TestMain(m *testing.M) {
+	if os.Getenv("TELL_THE_TIME") == "" {
+		os.Exit(m.Run())
+	}
+	born := time.Now()
+	for lines := bufio.NewScanner(os.Stdin); lines.Scan(); {
+		fmt.Println(time.Now().Unix(), int64(time.Since(born).Seconds()))
+	}
+}
+
+func TestAShiftMovesTheWallClockAndNoOther(t *testing.T) {
+	if !Available {
+		t.Skip("not on this processor")
+	}
+	child := exec.CommandContext(t.Context(), "/proc/self/exe")
+	child.Env = []string{"TELL_THE_TIME=1"}
+	ask, _ := child.StdinPipe()
+	told, _ := child.StdoutPipe()
+	if err := child.Start(); err != nil {
+		t.Fatal(err)
+	}
+	hoursOff := func() (wall, monotonic time.Duration) {
+		var seconds, age int64
+		fmt.Fprintln(ask)
+		if _, err := fmt.Fscanln(told, &seconds, &age); err != nil {
+			t.Fatal(err)
+		}
+		return time.Until(time.Unix(seconds, 0)).Round(time.Hour), (time.Duration(age) * time.Second).Round(time.Hour)
+	}
+	hoursOff()
+	for _, by := range []time.Duration{time.Hour, -time.Hour, 0} {
+		if err := Shift(child.Process.Pid, by); err != nil {
+			t.Fatal(err)
+		}
+		if wall, monotonic := hoursOff(); wall != by || monotonic != 0 {
+			t.Errorf("shifted by %v, the wall clock is off by %v and the monotonic one by %v", by, wall, monotonic)
+		}
+	}
+}
