@@ -169,6 +169,18 @@ func TestTrueAnswersPass(t *testing.T) {
 	}
 }
 
+func TestRankErrorIsMeasuredEvenWhereTheCountIsWrong(t *testing.T) {
+	s := newStory()
+	miscounted, misplaced := s.sorted(13_000), s.sorted(14_000)
+	miscounted.Count++
+	misplaced.Count++
+	misplaced.Values[1].SpeedMPS += 3
+	got := Measure(t.Context(), []Claim{{s.query, miscounted}, {s.query, misplaced}}, TruthOf(s.readings, nil))
+	if got[0].Count != miscounted.Count-1 || got[0].BreaksBound() || !got[1].BreaksBound() || got[1].RankError < 0.05 {
+		t.Errorf("%+v", got)
+	}
+}
+
 func TestEachBreachIsCaught(t *testing.T) {
 	for name, c := range map[string]struct {
 		kind   Kind

@@ -36,6 +36,45 @@ type Claim struct {
 // It goes through the readings once. Each second is indexed, counted by speed for every query
 // with a claim that includes it, and at once reduced to the few ranks that those claims turn on.
 func Verify(ctx context.Context, claims []Claim, truth Truth) Result {
+	var result Result
+	for _, c := range countAll(ctx, claims, truth) {
+		for i := range c.tallies {
+			c.tallies[i].judge(c.query, &result)
+		}
+	}
+	return result
+}
+
+// A Measurement is how far an answer is from the saved readings.
+type Measurement struct {
+	Claim
+	Count     uint64  // the true one
+	RankError float64 // the greatest among the answer's values
+}
+
+// BreaksBound reports whether a value is further from its quantile than the query allows, or is missing or made up.
+func (m Measurement) BreaksBound() bool {
+	return m.RankError > m.Query.Asked.Epsilon+roundOff || (m.Count == 0) != (len(m.Answer.Values) == 0)
+}
+
+// Measure counts as Verify does, but passes no judgement. It is for the answers of other
+// systems, which state no band and may miscount, and whose rank errors are wanted all the same.
+func Measure(ctx context.Context, claims []Claim, truth Truth) []Measurement {
+	var measurements []Measurement
+	for _, c := range countAll(ctx, claims, truth) {
+		for _, t := range c.tallies {
+			m := Measurement{Claim: Claim{c.query, *t.answer}, Count: t.count}
+			for i := 0; i < len(t.marks) && t.count > 0; i++ {
+				m.RankError = max(m.RankError, t.rankError(i))
+			}
+			measurements = append(measurements, m)
+		}
+	}
+	return measurements
+}
+
+// countAll tallies the readings for every claim.
+func countAll(ctx context.Context, claims []Claim, truth Truth) []*queryCase {
 	cases := casesOf(claims)
 	grid := newLattice(pointOf(truth.SouthWest), pointOf(truth.NorthEast), max(64, min(truth.Rate/4, 4<<20)))
 	inParallel(ctx, int64(len(cases)), func() func(int64) {
@@ -45,13 +84,7 @@ func Verify(ctx context.Context, claims []Claim, truth Truth) Result {
 		c := &counter{index: index{lattice: &grid}}
 		return func(i int64) { c.countSecond(cases, truth, truth.First+i) }
 	})
-	var result Result
-	for _, c := range cases {
-		for i := range c.tallies {
-			c.tallies[i].judge(c.query, &result)
-		}
-	}
-	return result
+	return cases
 }
 
 // inParallel does jobs 0 to n-1 with one worker for each core.

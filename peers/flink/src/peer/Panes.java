@@ -1,0 +1,159 @@
+package peer;
+
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.apache.flink.api.java.tuple.Tuple3;
+import org.apache.flink.streaming.api.operators.AbstractStreamOperator;
+import org.apache.flink.streaming.api.operators.OneInputStreamOperator;
+import org.apache.flink.streaming.api.watermark.Watermark;
+import org.apache.flink.streaming.runtime.streamrecord.StreamRecord;
+
+/** Makes, of each second in one territory, a pane for every query that reaches into it. */
+final class Panes extends AbstractStreamOperator<Tuple3<Integer, Long, byte[]>>
+    implements OneInputStreamOperator<Tuple3<Integer, Long, byte[]>, Tuple3<Integer, Long, byte[]>> {
+
+  /** A query's tiles as (first cell, end cell), and its terms as (cell, low, high, a, b, c, sign), one after another. */
+  private record Part(Index.Query query, int[] tiles, long[] terms) {
+    long firstCell() {
+      return terms.length > 0 ? terms[0] : tiles[0];
+    }
+  }
+
+  private static final int TERM = 7;
+
+  private final Summary summary;
+  private transient Summary.Builder builder;
+  private transient List<Part> parts;
+  private transient Map<Long, List<byte[]>> open;
+
+  // The sealed second's readings in order of cell, and room to clip them.
+  private transient int[] starts, windings;
+  private transient char[] xs, ys, speeds, inside;
+
+  Panes(Summary summary) {
+    this.summary = summary;
+  }
+
+  @Override
+  public void open() {
+    Index index = Index.get();
+    int mine = getRuntimeContext().getTaskInfo().getIndexOfThisSubtask();
+    byte[] territoryOf = index.territories(getRuntimeContext().getTaskInfo().getNumberOfParallelSubtasks());
+    parts = new ArrayList<>();
+    for (Index.Query q : index.queries) {
+      int[] tiles = q.tiles().stream().map(t -> new int[] {(int) t[1] << 2 * t[0], (int) (t[1] + 1) << 2 * t[0]})
+          .filter(t -> territoryOf[t[0]] == mine).flatMapToInt(Arrays::stream).toArray();
+      long[] terms = q.terms().stream().filter(t -> territoryOf[(int) t[0]] == mine).flatMapToLong(Arrays::stream).toArray();
+      if (tiles.length + terms.length > 0) {
+        parts.add(new Part(q, tiles, terms));
+      }
+    }
+    parts.sort(Comparator.comparingLong(Part::firstCell)); // neighbours find their cells in cache
+    builder = summary.builder();
+    open = new HashMap<>();
+    starts = new int[index.cells + 2];
+    speeds = new char[0];
+  }
+
+  @Override
+  public void processElement(StreamRecord<Tuple3<Integer, Long, byte[]>> lot) {
+    open.computeIfAbsent(lot.getValue().f1, second -> new ArrayList<>()).add(lot.getValue().f2);
+  }
+
+  @Override
+  public void processWatermark(Watermark seal) throws Exception {
+    List<byte[]> lots = open.remove(seal.getTimestamp());
+    if (lots != null) {
+      sort(lots);
+      builder.beginSecond();
+      for (Part part : parts) {
+        output.collect(new StreamRecord<>(Tuple3.of(part.query.id(), seal.getTimestamp(), pane(part))));
+      }
+    }
+    super.processWatermark(seal);
+  }
+
+  private void sort(List<byte[]> lots) {
+    int count = lots.stream().mapToInt(lot -> lot.length / Feed.PLACED).sum();
+    if (speeds.length <= count) {
+      int room = count + count / 4 + 1;
+      xs = new char[room];
+      ys = new char[room];
+      speeds = new char[room];
+      inside = new char[room];
+      windings = new int[room];
+    }
+    Arrays.fill(starts, 0);
+    lots.forEach(lot -> count(Feed.wrap(lot)));
+    for (int cell = 1; cell < starts.length; cell++) {
+      starts[cell] += starts[cell - 1];
+    }
+    lots.forEach(lot -> place(Feed.wrap(lot)));
+  }
+
+  private void count(ByteBuffer lot) {
+    for (int at = 0; at < lot.limit(); at += Feed.PLACED) {
+      starts[lot.getInt(at) + 2]++;
+    }
+  }
+
+  private void place(ByteBuffer lot) {
+    for (int at = 0; at < lot.limit(); at += Feed.PLACED) {
+      int to = starts[lot.getInt(at) + 1]++;
+      xs[to] = lot.getChar(at + 4);
+      ys[to] = lot.getChar(at + 6);
+      speeds[to] = lot.getChar(at + 8);
+    }
+  }
+
+  private byte[] pane(Part part) {
+    builder.beginPane(part.query);
+    for (int i = 0; i < part.tiles.length; i += 2) {
+      builder.addTile(speeds, starts[part.tiles[i]], starts[part.tiles[i + 1]]);
+    }
+    long[] terms = part.terms;
+    int found = 0;
+    for (int first = 0, end = 0; first < terms.length; first = end) {
+      int cell = (int) terms[first], from = starts[cell], to = starts[cell + 1];
+      while (end < terms.length && terms[end] == cell) {
+        end += TERM;
+      }
+      boolean halfPlane = end - first == TERM && terms[first + 1] == 0 && terms[first + 2] == builder.index.height;
+      found = halfPlane ? clip(terms, first, from, to, found) : wind(terms, first, end, from, to, found);
+    }
+    builder.add(inside, 0, found);
+    return builder.endPane();
+  }
+
+  /** Appends the speeds on one side of a line to inside. Like wind, it has no branch to mispredict. */
+  private int clip(long[] terms, int term, int from, int to, int found) {
+    long a = terms[term + 3], b = terms[term + 4], c = terms[term + 5];
+    for (int i = from; i < to; i++) {
+      inside[found] = speeds[i];
+      found += (int) (~(a * xs[i] + b * ys[i] + c) >>> 63);
+    }
+    return found;
+  }
+
+  private int wind(long[] terms, int first, int end, int from, int to, int found) {
+    Arrays.fill(windings, 0, to - from, 0);
+    for (int term = first; term < end; term += TERM) {
+      long low = terms[term + 1], top = terms[term + 2] - 1, a = terms[term + 3], b = terms[term + 4], c = terms[term + 5];
+      int sign = (int) terms[term + 6];
+      for (int i = from; i < to; i++) {
+        long y = ys[i];
+        windings[i - from] += sign & (int) (~(a * xs[i] + b * y + c | y - low | top - y) >> 63);
+      }
+    }
+    for (int i = from; i < to; i++) {
+      inside[found] = speeds[i];
+      found += windings[i - from] & 1;
+    }
+    return found;
+  }
+}

@@ -1,0 +1,123 @@
+package main
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/audit"
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/traffic"
+)
+
+// A workload is the traffic and the standing queries of a run. Queries are known by their place in the list.
+type workload struct {
+	Options
+	model   *traffic.Model
+	grid    grid.Grid // of the peer's index, which need not be the city's
+	queries []traffic.Query
+	audited []*audit.Query
+}
+
+func newWorkload(o Options) (*workload, error) {
+	c, err := city.New(traffic.NewCity(o.Stations, o.Seed))
+	if err != nil {
+		return nil, err
+	}
+	w := &workload{Options: o, model: traffic.New(c, o.Rate, o.Seed)}
+	if w.grid, err = grid.New(c.Grid.Box, o.CellM); err != nil {
+		return nil, err
+	}
+	for n := range o.Queries {
+		q := w.model.Query(n, traffic.Mix{})
+		audited, err := audit.NewQuery(q.Request(), client.Registered{ID: q.ID})
+		if err != nil {
+			return nil, err
+		}
+		w.queries, w.audited = append(w.queries, q), append(w.audited, audited)
+	}
+	return w, nil
+}
+
+// write leaves in dir all that a peer is told beforehand.
+func (w *workload) write(dir string) (err error) {
+	if err := os.MkdirAll(dir, 0o755); err != nil {
+		return err
+	}
+	table := func(name string, rows func(out *bufio.Writer)) {
+		file, failure := os.Create(filepath.Join(dir, name))
+		if failure == nil {
+			out := bufio.NewWriter(file)
+			rows(out)
+			failure = errors.Join(out.Flush(), file.Close())
+		}
+		err = errors.Join(err, failure)
+	}
+	loads, speeds := w.survey()
+	covers := make([]cover, len(w.queries))
+	var cutting sync.WaitGroup
+	for i, q := range w.queries {
+		cutting.Go(func() { covers[i] = coverOf(&w.grid, q.Area, w.Snapped) })
+	}
+	cutting.Wait()
+	table("city.properties", func(out *bufio.Writer) {
+		g := &w.grid
+		fmt.Fprintf(out, "west=%d\nsouth=%d\nwidth=%d\nheight=%d\ncolumns=%d\nrows=%d\nspeeds=%d\nlevels=%s\n",
+			g.Box.Min.X, g.Box.Min.Y, g.Width, g.Height, g.Cols, g.Rows, speeds, commas(w.Levels))
+	})
+	table("loads.tsv", func(out *bufio.Writer) {
+		for cell, n := range loads {
+			fmt.Fprintf(out, "%d\t%d\n", morton(w.grid.ColRow(grid.Cell(cell))), n)
+		}
+	})
+	table("queries.tsv", func(out *bufio.Writer) {
+		for i, q := range w.queries {
+			fmt.Fprintf(out, "%d\t%d\t%d\t%v\t[%s]\n", i, q.Window, q.Refresh, q.Epsilon, commas(q.Quantiles))
+		}
+	})
+	table("tiles.tsv", func(out *bufio.Writer) {
+		for i, c := range covers {
+			for _, t := range tilesOf(c.inner, w.Levels) {
+				fmt.Fprintf(out, "%d\t%d\t%d\n", i, t.level, t.number)
+			}
+		}
+	})
+	table("borders.tsv", func(out *bufio.Writer) {
+		for i, c := range covers {
+			for _, t := range c.border {
+				fmt.Fprintf(out, "%d\t%d\t%d\t%d\t%d\t%d\t%d\t%d\n", i, t.cell, t.low, t.high, t.a, t.b, t.c, t.sign)
+			}
+		}
+	})
+	return err
+}
+
+// survey returns each cell's readings in a typical second, and a number above every speed.
+// It looks at several phases of the five-minute waves of congestion.
+func (w *workload) survey() (loads []int, speeds int) {
+	const phases, margin = 5, 64
+	loads = make([]int, w.grid.Cells())
+	var readings []reading.Reading
+	for phase := range reading.Second(phases) {
+		readings = w.model.Readings(readings[:0], phase*300/phases, 0)
+		for _, r := range readings {
+			speeds = max(speeds, int(r.Speed)+margin)
+		}
+	}
+	for _, r := range readings {
+		cell, _, _ := w.grid.Locate(r.Position)
+		loads[cell]++
+	}
+	return loads, speeds
+}
+
+func commas[T any](values []T) string {
+	return strings.ReplaceAll(strings.Trim(fmt.Sprint(values), "[]"), " ", ",")
+}
