@@ -87,8 +87,8 @@ func newCluster(seed uint64) *cluster {
 		c.After(c.Between(0, 500*ms), func() { c.start(m) })
 	}
 	c.Every(100*ms, c.campaign)
-	c.tell("%d stations, %d cells, %d mergers; grace %d ms, commit %d ms, horizon %d s, replace after %v, links of %v",
-		len(c.city.Stations), c.city.Grid.Cells(), len(c.all(view.Merger)), c.city.GraceMS, c.city.CommitMS, c.city.ResendHorizonS, c.replaceAfter, c.Delay)
+	c.tell("%d stations, %d cells, %d mergers; grace %d ms, commit %d ms, horizon %d s, retention %d s, replace after %v, links of %v",
+		len(c.city.Stations), c.city.Grid.Cells(), len(c.all(view.Merger)), c.city.GraceMS, c.city.CommitMS, c.city.ResendHorizonS, c.city.RetentionS, c.replaceAfter, c.Delay)
 	return c
 }
 
@@ -97,7 +97,8 @@ func pick[T any](c *cluster, among ...T) T { return among[c.Random.IntN(len(amon
 func (c *cluster) drawCity() *city.City {
 	f := city.File{
 		BBox: []float64{west, south, west + side, south + side}, CellM: pick(c, 300.0, 450),
-		GraceMS: pick(c, 500, 500, 500, 1200), CommitMS: pick(c, 250, 250, 250, 150, 400), ResendHorizonS: pick(c, 8, 15, 25, 60),
+		GraceMS: pick(c, 500, 500, 500, 500, 200, 1200, 3000), CommitMS: pick(c, 250, 250, 250, 150, 400, 1000),
+		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30),
 	}
 	for id := range city.StationID(pick(c, 3, 4, 5, 6, 6, 6, 7, 7, 9)) {
 		f.Stations = append(f.Stations, city.Station{ID: id, Lon: west + side*c.Random.Float64(), Lat: south + side*c.Random.Float64()})

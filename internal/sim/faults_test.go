@@ -84,8 +84,13 @@ func (c *cluster) later(d time.Duration, do func()) {
 }
 
 func pause(c *cluster, m *machine) func() {
-	c.announce("%s is paused", m.Name)
-	m.Pause()
+	if c.Chance(0.3) {
+		c.announce("%s is suspended, with its monotonic clock", m.Name)
+		m.Suspend()
+	} else {
+		c.announce("%s is paused", m.Name)
+		m.Pause()
+	}
 	return m.Resume
 }
 

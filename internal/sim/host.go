@@ -49,8 +49,9 @@ type process struct {
 	born  time.Duration
 	wake  time.Duration
 
-	paused  bool
-	backlog []func() // what came up during the pause
+	paused    bool
+	suspended time.Duration // since when, or never
+	backlog   []func()      // what came up during the pause
 
 	sockets     []*socket
 	unreachable map[string]time.Duration // until when
@@ -59,7 +60,7 @@ type process struct {
 // Start kills any process that runs, and starts another with the logic that open returns.
 func (h *Host) Start(open func(node.Env) node.Logic) {
 	h.Kill()
-	p := &process{World: h.world, host: h, born: h.world.now, wake: never, unreachable: map[string]time.Duration{}}
+	p := &process{World: h.world, host: h, born: h.world.now, wake: never, suspended: never, unreachable: map[string]time.Duration{}}
 	h.process, h.dark = p, false
 	h.starts++
 	p.logic = open(p)
@@ -109,11 +110,21 @@ func (h *Host) Pause() {
 	}
 }
 
+// Suspend is like Pause, but the monotonic clock stands still as well, as that of a machine that sleeps does.
+func (h *Host) Suspend() {
+	if h.Awake() {
+		h.process.paused, h.process.suspended = true, h.world.now
+	}
+}
+
 // Resume wakes the process, whose timer may fire before or after it has read its sockets.
 func (h *Host) Resume() {
 	p := h.process
 	if p == nil || !p.paused {
 		return
+	}
+	if p.suspended != never {
+		p.born, p.suspended = p.born+p.now-p.suspended, never
 	}
 	backlog := p.backlog
 	p.paused, p.backlog = false, nil

@@ -86,6 +86,11 @@ func (c *cluster) recuperate() {
 	c.tally[fmt.Sprintf("seeds well within %2.0f s of healing", ((c.troubleAt-healed)/(5*s)*5*s+5*s).Seconds())]++
 }
 
+// newestSealed is the newest second that should be sealed by now.
+func (c *cluster) newestSealed() reading.Second {
+	return reading.SecondOf(c.Millis()-int64(c.city.GraceMS)) - 1
+}
+
 func (c *cluster) lostMachines() []*machine {
 	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return !m.lost })
 }
@@ -102,7 +107,7 @@ func (c *cluster) lookForTrouble() {
 	}
 	for _, q := range c.standing() {
 		for _, sub := range c.subscribers {
-			if due := max(q.row.FirstEnd, sub.last[q.row.ID]+reading.Second(q.row.Refresh)); sub.follows(q) && due < c.Second()-2 {
+			if due := max(q.row.FirstEnd, sub.last[q.row.ID]+reading.Second(q.row.Refresh)); sub.follows(q) && due < c.newestSealed()-1 {
 				c.trouble("a subscriber waits for the window of %s that ends at %.0f", q.row.ID, at(due.Millis()))
 			}
 		}
@@ -131,13 +136,14 @@ func (c *cluster) recall() {
 	if c.breached != "" {
 		return
 	}
-	c.parked, c.excused, c.owedThrough = true, nil, c.Second()-3
-	c.Run(4 * s)
+	c.parked, c.excused, c.owedThrough = true, nil, c.newestSealed()-1
+	c.Run(6 * s)
 	c.tell("everything is started again, and asked about the past")
 	c.powerOff(c.machines...)()
 	var questions []*query
-	span := 2 + (c.Second()-sim.Dawn)/8
-	for end := c.Second() - 1; end > sim.Dawn; end -= span {
+	kept := max(sim.Dawn-10, c.Second()+10-reading.Second(c.city.RetentionS))
+	span := 2 + (c.Second()-kept)/8
+	for end := c.newestSealed(); end-span >= kept; end -= span {
 		questions = append(questions, c.create(client.Query{
 			Area: everywhere, Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: int(span), RefreshS: 1, PatienceS: new(15.0),
 		}, end))

@@ -12,7 +12,7 @@ import (
 )
 
 // replyTimeout is a little longer than a station tries to settle a reading that is stamped ahead.
-const replyTimeout = 5 * s
+const replyTimeout = 6 * s
 
 // senders are the city's vehicles, and the record of what they were told.
 type senders struct {

@@ -83,6 +83,20 @@ func TestAClockThatIsAnHourOffChangesNothing(t *testing.T) {
 	}
 }
 
+func TestASealThatFallsBehindCatchesUpWithoutWaitingForARound(t *testing.T) {
+	w := newTown(t, 1, func(f *city.File) { f.CommitMS = 1000 })
+	w.delay = 20 * ms // so the others' clocks seem a little short in every round
+	for _, skew := range []time.Duration{-2 * time.Second, 0} {
+		for _, s := range w.sites {
+			s.skew = skew
+		}
+		w.run(5 * time.Second)
+	}
+	clear(w.wholeAt)
+	w.run(3 * time.Second)
+	w.mustBePrompt(700 * ms)
+}
+
 func TestSlotsAreLentMovedAndGivenBackWithoutLosingTime(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += 90 * ms {
 		w := newTown(t, uint64(phase))

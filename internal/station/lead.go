@@ -208,4 +208,8 @@ func (l *leader) sealed(now node.Now) {
 	s.metrics.sealDelay.Observe(millis(s.clock(now) - s.rounds.sealTime(l.ledger.Sealed())).Seconds())
 	l.log.Lull()
 	l.lookUpStragglers()
+	// The clocks may have vouched for less than was due. Waiting for a round would leave every later seal as far behind.
+	if l.station.clock(now)+clockTolerance >= l.station.rounds.sealTime(l.sealing+1) {
+		l.sealAt, l.wake = now.Mono, now.Mono
+	}
 }
