@@ -27,10 +27,14 @@ const (
 	NoData    = "no_data"    // the newest window was incomplete or a gap, or the query is gone
 )
 
+// Hidden stands for a webhook, or for its error, where the caller may not see it.
+const Hidden = "hidden"
+
 // An Alert is a rule and its state, as one gateway sees it.
 type Alert struct {
 	ID        string `json:"id"`
 	CreatedMS int64  `json:"created_ms"`
+	Owner     string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token. Only it and administrators are shown the webhook."`
 	Rule
 
 	State         string `json:"state" enum:"normal,pending,firing,no_traffic,no_data"`

@@ -11,6 +11,8 @@ import (
 	"embed"
 	"encoding/json"
 	"net/http"
+
+	"github.com/gridline/gridline/internal/access"
 )
 
 //go:embed page
@@ -29,9 +31,9 @@ type Settings struct {
 const policy = "default-src 'self'; img-src * data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
 // Mount serves the page at / and its parts under /page/.
-func Mount(mux *http.ServeMux, settings Settings) {
+func Mount(mux *access.Router, settings Settings) {
 	serve := func(pattern string, handler http.HandlerFunc) {
-		mux.HandleFunc(pattern, func(w http.ResponseWriter, r *http.Request) {
+		mux.HandleFunc(pattern, access.Public, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", policy)
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Cache-Control", "no-cache")

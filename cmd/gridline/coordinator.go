@@ -1,12 +1,20 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
+	"crypto/tls"
 	"errors"
+	"fmt"
+	"net"
+	"net/url"
 	"path/filepath"
+	"slices"
 	"strings"
 	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/coordinator"
@@ -26,6 +34,9 @@ type coordinatorCommand struct {
 	EtcdClient string            `placeholder:"URL" help:"Also serve the embedded etcd to clients such as etcdctl."`
 	Etcd       []string          `placeholder:"URL" help:"Use an outside etcd in place of an embedded one."`
 	EtcdPrefix string            `default:"gridline/" help:"Start of every key in an outside etcd."`
+	EtcdCA     string            `type:"path" placeholder:"FILE" help:"The authority of an outside etcd, if not that of --tls-ca."`
+	EtcdCert   string            `type:"path" placeholder:"FILE" and:"etcd" help:"The certificate to show an outside etcd, if not that of --tls-cert."`
+	EtcdKey    string            `type:"path" placeholder:"FILE" and:"etcd" help:"That certificate's key."`
 
 	Plan         plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station: nothing (off), lending fractions of its cells (fractions), or thinning them as well (full)."`
 	Allowance    float64       `default:"0.5" env:"GRIDLINE_ALLOWANCE" help:"The part of each query's bound that a thinned cell may spend."`
@@ -68,10 +79,46 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 
 func (c *coordinatorCommand) backend(p *process.Process) (etcd.Backend, error) {
 	if len(c.Etcd) > 0 {
-		return etcd.Dial(c.Etcd, c.EtcdPrefix, c.Name, nil)
+		security, err := c.toOutsideEtcd()
+		if err != nil {
+			return nil, fmt.Errorf("--etcd: %w", err)
+		}
+		return etcd.Dial(c.Etcd, c.EtcdPrefix, c.Name, security)
+	}
+	for flag, address := range map[string]string{"--etcd-peers": cmp.Or(c.EtcdListen, hostOf(c.EtcdPeers[c.Name])), "--etcd-client": hostOf(c.EtcdClient)} {
+		if err := p.CheckExposure(address); address != "" && err != nil {
+			return nil, fmt.Errorf("%s: %w", flag, err)
+		}
 	}
 	return etcd.Embed(etcd.Config{
-		Name: c.Name, Dir: filepath.Join(c.Dir, "etcd"), Log: p.Log,
+		Name: c.Name, Dir: filepath.Join(c.Dir, "etcd"), Log: p.Log, Identity: p.Identity,
 		Peers: c.EtcdPeers, Listen: c.EtcdListen, ClientURL: c.EtcdClient,
 	})
+}
+
+// toOutsideEtcd returns no settings for an etcd without TLS, which has to be on this machine.
+func (c *coordinatorCommand) toOutsideEtcd() (*tls.Config, error) {
+	plain := slices.DeleteFunc(slices.Clone(c.Etcd), func(u string) bool { return strings.HasPrefix(u, "https://") })
+	if len(plain) == 0 {
+		return transport.TLSInfo{
+			TrustedCAFile: cmp.Or(c.EtcdCA, c.TLS.CA), CertFile: cmp.Or(c.EtcdCert, c.TLS.Cert), KeyFile: cmp.Or(c.EtcdKey, c.TLS.Key),
+		}.ClientConfig()
+	}
+	if len(plain) < len(c.Etcd) {
+		return nil, errors.New("either all URLs are https, or none")
+	}
+	for _, u := range plain {
+		if address, err := net.ResolveTCPAddr("tcp", hostOf(u)); !c.InsecureNetwork && (err != nil || !address.IP.IsLoopback()) {
+			return nil, fmt.Errorf("%s is not on this machine: use https, or give --insecure-network", u)
+		}
+	}
+	return nil, nil
+}
+
+// hostOf returns the host and port of a URL, which may lack a scheme.
+func hostOf(address string) string {
+	if u, err := url.Parse(address); err == nil && u.Host != "" {
+		return u.Host
+	}
+	return address
 }

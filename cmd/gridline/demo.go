@@ -115,7 +115,7 @@ There you can draw an area, empty the stadium, or kill a station. Or, in another
     %[3]s watch downtown%[4]s
     %[3]s query list%[4]s
     %[3]s status%[4]s
-    curl %[5]s/v1/queries/expressway/latest
+    curl -H "Authorization: Bearer %[6]s" %[5]s/v1/queries/expressway/latest
 
 docs/tutorial.md goes on from here. Ctrl-C stops the demo and deletes its data.`
 
@@ -124,7 +124,9 @@ func (c *demoCommand) welcome(running *cluster.Cluster) error {
 	if usual, _ := filepath.Abs("gridline-data"); running.Dir() != usual {
 		where = " --dir " + running.Dir()
 	}
-	return c.say(serving, demoWelcome, demo.Rate, serving.Page, invocation(), where, serving.API[0])
+	token := running.Manifest().Token // which ends with the demo, so it may be printed anywhere
+	serving.Page = serving.API[0] + "/#token=" + token
+	return c.say(serving, demoWelcome, demo.Rate, serving.Page, invocation(), where, serving.API[0], token)
 }
 
 // invocation is what to type in order to run this program.

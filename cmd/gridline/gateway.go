@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/alert"
 	"github.com/gridline/gridline/internal/api"
 	"github.com/gridline/gridline/internal/demo"
@@ -31,9 +32,10 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	server := api.New(ctx, p, api.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks})
+	server.Control.Identify(p.ToCoordinators())
 	server.Mount(p.Mux)
 	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {
-		p.Mux.Handle(demo.Path, demo.Relay(c.DemoControls))
+		p.Mux.Handle(demo.Path, access.Administer, demo.Relay(c.DemoControls))
 	}
 	web.Mount(p.Mux, c.Page)
 	p.Metrics.MustRegister(server.Collector())

@@ -12,11 +12,12 @@ import (
 
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/trust"
 )
 
-type machineCommand struct {
+// partFlags say which nodes a machine runs.
+type partFlags struct {
 	City         string           `required:"" type:"path" help:"The city file, the same on every machine."`
-	Dir          string           `default:"gridline-data" type:"path" help:"Folder for this machine's data. The same folder again resumes."`
 	Coordinators []string         `required:"" placeholder:"HOST" help:"The coordinators' hosts, in the same order on every machine. A machine that is listed runs one."`
 	Host         string           `help:"The name or address by which others reach this machine. By default its host name."`
 	Zone         string           `help:"This machine's zone. Copies are kept in different zones where that is possible."`
@@ -24,7 +25,15 @@ type machineCommand struct {
 	Stations     []city.StationID `placeholder:"ID" help:"Run these stations. An id that the city file lacks adds a spare one."`
 	Mergers      int              `help:"Number of mergers to run here."`
 	Gateways     int              `help:"Number of gateways to run here, from port 8410."`
-	MQTT         bool             `help:"Give each station an MQTT port too. They are listed in cluster.json."`
+}
+
+type machineCommand struct {
+	partFlags
+	Dir  string `default:"gridline-data" type:"path" help:"Folder for this machine's data. The same folder again resumes."`
+	MQTT bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
+
+	Secrets         string `type:"existingdir" placeholder:"DIR" help:"This machine's folder from \"gridline certs machine\". With --insecure-network it may hold just a file root-token, for tokens without TLS."`
+	InsecureNetwork bool   `help:"Do without TLS, and without tokens too unless --secrets has one. Whoever can reach the nodes can then read and change everything."`
 
 	NodeFlags map[string]string `mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role, such as station='--uplink-mbit 50'."`
 	jsonFlag
@@ -35,6 +44,10 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	config.Dir, config.APIPort, config.MQTT = c.Dir, usualAPIPort, c.MQTT
+	config.Secrets, config.Insecure = trust.Secrets(c.Secrets), c.InsecureNetwork
+	config.Args = func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) }
+	config.Waiting = func(node string, why error) { slog.Info("not ready yet", "node", node, "why", why) }
 	running, err := cluster.Launch(config)
 	if err != nil {
 		return err
@@ -63,7 +76,7 @@ func (c *machineCommand) announceServing(ctx context.Context, running *cluster.C
 	}
 }
 
-func (c *machineCommand) config() (cluster.Config, error) {
+func (c *partFlags) config() (cluster.Config, error) {
 	place, err := city.Load(c.City)
 	if err != nil {
 		return cluster.Config{}, err
@@ -83,9 +96,5 @@ func (c *machineCommand) config() (cluster.Config, error) {
 			part.Stations = append(part.Stations, s.ID)
 		}
 	}
-	return cluster.Config{
-		City: place, Dir: c.Dir, Part: part, Mergers: c.Mergers, Gateways: c.Gateways, APIPort: usualAPIPort, MQTT: c.MQTT,
-		Args:    func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) },
-		Waiting: func(node string, why error) { slog.Info("not ready yet", "node", node, "why", why) },
-	}, nil
+	return cluster.Config{City: place, Part: part, Mergers: c.Mergers, Gateways: c.Gateways}, nil
 }

@@ -26,6 +26,8 @@ type commands struct {
 	Plan   planCommand   `cmd:"" group:"Using one" help:"Show the cells that are split or thinned, and why."`
 
 	// Looking after one.
+	Token        tokenCommand        `cmd:"" group:"Looking after one" help:"Make, list and revoke tokens."`
+	Certs        certsCommand        `cmd:"" group:"Looking after one" help:"Make the certificates and the root token of a cluster on several machines."`
 	Drain        drainCommand        `cmd:"" group:"Looking after one" help:"Move a node's work to others, so that it can be stopped."`
 	Forget       forgetCommand       `cmd:"" group:"Looking after one" help:"Remove a node that is drained and stopped."`
 	Backup       backupCommand       `cmd:"" group:"Looking after one" help:"Save the queries and alert rules in a file."`

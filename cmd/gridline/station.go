@@ -2,9 +2,7 @@ package main
 
 import (
 	"context"
-	"fmt"
 	"math/rand/v2"
-	"net"
 	"os"
 	"runtime"
 	"runtime/debug"
@@ -41,11 +39,11 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	senders.Mount(p.Mux)
 	logic.Collect = senders.Collect
 	if c.MQTT != "" {
-		listener, err := net.Listen("tcp", c.MQTT)
+		listener, err := p.ListenForClients("--mqtt", c.MQTT)
 		if err != nil {
-			return fmt.Errorf("--mqtt: %w", err)
+			return err
 		}
-		go senders.ServeMQTT(ctx, listener)
+		go senders.ServeMQTT(ctx, listener, p.Mux.Keyring())
 	}
 	p.Ready(logic.Healthy)
 	return p.Serve(ctx, logic)

@@ -23,6 +23,7 @@ type upCommand struct {
 	Mergers      int    `default:"2" help:"Number of mergers. Each pair has a territory."`
 	Gateways     int    `default:"2" help:"Number of gateways."`
 	MQTT         bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
+	TLS          bool   `help:"Use TLS on every connection, with an authority of the cluster's own. The folder then keeps to it."`
 
 	WebhookAllow []string `placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
 	jsonFlag
@@ -37,7 +38,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	running, err := startCluster(ctx, cluster.Config{
-		City: place, Dir: c.Dir, APIPort: usualAPIPort, MQTT: c.MQTT,
+		City: place, Dir: c.Dir, APIPort: usualAPIPort, MQTT: c.MQTT, Protection: cluster.Protection{TLS: c.TLS},
 		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, Args: c.nodeFlags,
 	})
 	if err != nil {
@@ -88,5 +89,14 @@ func describeServing(running *cluster.Cluster) serving {
 	if len(m.API) > 0 {
 		s.Page = m.API[0] + "/"
 	}
+	if s.Page != "" && m.Token != "" && terminal() {
+		s.Page += "#token=" + m.Token // a browser sends no server what follows the #
+	}
 	return s
+}
+
+// terminal reports whether a person reads what is printed. Otherwise it may go to a log, which is no place for the root token.
+func terminal() bool {
+	info, err := os.Stdout.Stat()
+	return err == nil && info.Mode()&os.ModeCharDevice != 0
 }

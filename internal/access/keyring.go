@@ -65,7 +65,7 @@ func (k *Keyring) Find(ctx context.Context, secret string) (*Pass, error) {
 		return k.rootPass, nil
 	}
 	if secret == "" {
-		return nil, refuse(http.StatusUnauthorized, "this needs a token: send \"Authorization: Bearer TOKEN\"")
+		return nil, refuse(http.StatusUnauthorized, "this needs a token: send \"Authorization: Bearer TOKEN\", or in MQTT give it as the password")
 	}
 	// The time that a comparison of digests takes tells nothing about a secret.
 	digest := DigestOf(secret)

@@ -123,8 +123,15 @@ func (p *Pass) Connect(conn io.Closer) (leave func(), err error) {
 	}, nil
 }
 
-// Took counts bytes that have come in, and reports whether more may follow at once. It does not wait.
-func (p *Pass) Took(bytes int) (more bool) { return !p.Limited() || p.in.charge(bytes) <= 0 }
+// Took counts bytes that have come in, for a caller that must not wait.
+func (p *Pass) Took(bytes int) {
+	if p.Limited() {
+		p.in.charge(bytes)
+	}
+}
+
+// Overdrawn reports whether no more bytes may come in for now.
+func (p *Pass) Overdrawn() bool { return p.Limited() && p.in.charge(0) > 0 }
 
 // Pace counts bytes that have come in, and waits until more may follow.
 func (p *Pass) Pace(bytes int) {

@@ -21,6 +21,7 @@ import (
 type Rule struct {
 	ID        string `json:"id"`
 	CreatedMS int64  `json:"created_ms"`
+	Owner     string `json:"owner,omitempty"` // the name of the token that made it
 	client.Rule
 }
 

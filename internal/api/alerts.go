@@ -14,6 +14,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/alert"
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/node"
@@ -26,9 +27,9 @@ const (
 
 func (s *Server) registerAlerts() {
 	register(s, operation{
-		route: "PUT /v1/alerts/{id}", right: Manage, id: "put-rule", summary: "Make an alert rule",
+		route: "PUT /v1/alerts/{id}", right: Read | Manage, id: "put-rule", summary: "Make an alert rule",
 		details:  "The same body again is harmless; another body under the same id is a conflict.",
-		refusals: []int{http.StatusNotFound, http.StatusConflict, http.StatusTooManyRequests}, maxBody: maxRuleBytes,
+		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxRuleBytes,
 		replies: map[string]*huma.Response{"201": content[client.Alert](s, "The rule is new.", "application/json")},
 	}, s.putRule)
 	register(s, operation{
@@ -64,8 +65,31 @@ func (s *Server) checkRule(ctx context.Context, id string, r *client.Rule) error
 		if len(s.monitors) >= maxRules && s.monitors[id] == nil {
 			return huma.Error429TooManyRequests("there are as many rules as gateways can judge; delete some first")
 		}
+		if pass := access.PassOf(ctx); pass.Limited() && s.monitors[id] == nil && s.rulesOf(pass.Name) >= pass.Limits.Rules {
+			return pass.Exceeds("rules", pass.Limits.Rules)
+		}
 		return s.Ready(now)
 	})
+}
+
+// rulesOf is called within the logic.
+func (s *Server) rulesOf(owner string) (n int) {
+	for _, m := range s.monitors {
+		if m.rule.Owner == owner {
+			n++
+		}
+	}
+	return n
+}
+
+// shownTo hides a webhook from all but its owner and administrators: its URL is often a secret.
+func shownTo(ctx context.Context, a client.Alert) client.Alert {
+	if a.Webhook != "" && !access.PassOf(ctx).Owns(a.Owner) {
+		if a.Webhook = client.Hidden; a.DeliveryError != "" {
+			a.DeliveryError = client.Hidden
+		}
+	}
+	return a
 }
 
 func (s *Server) putRule(ctx context.Context, in *struct {
@@ -82,7 +106,7 @@ func (s *Server) putRule(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	rule := alert.Rule{ID: in.ID, CreatedMS: created, Rule: in.Body}
+	rule := alert.Rule{ID: in.ID, CreatedMS: created, Owner: access.PassOf(ctx).Name, Rule: in.Body}
 	record, _ := json.Marshal(rule)
 	err = s.Control.SwapRecord(ctx, ruleRecord+in.ID, nil, record)
 	fresh := err == nil
@@ -92,7 +116,7 @@ func (s *Server) putRule(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	shown := client.Alert{ID: rule.ID, CreatedMS: rule.CreatedMS, Rule: rule.Rule, State: client.Normal}
+	shown := client.Alert{ID: rule.ID, CreatedMS: rule.CreatedMS, Owner: rule.Owner, Rule: rule.Rule, State: client.Normal}
 	if m, _ := s.monitor(in.ID); m != nil && m.rule.CreatedMS == rule.CreatedMS {
 		shown = m.describe()
 	}
@@ -105,7 +129,7 @@ func (s *Server) sameRule(ctx context.Context, wanted alert.Rule) (saved alert.R
 	if err != nil {
 		return saved, err
 	}
-	if json.Unmarshal(record, &saved) != nil || !reflect.DeepEqual(saved.Rule, wanted.Rule) {
+	if json.Unmarshal(record, &saved) != nil || !access.PassOf(ctx).Owns(saved.Owner) || !reflect.DeepEqual(saved.Rule, wanted.Rule) {
 		return saved, refuse(http.StatusConflict, "path.id", "%q is another rule's; delete that first, or choose another id", wanted.ID)
 	}
 	return saved, nil
@@ -130,7 +154,7 @@ func (s *Server) getAlert(ctx context.Context, in *Named) (*reply[client.Alert],
 	case m == nil:
 		return nil, unknownRule(in.ID)
 	}
-	return &reply[client.Alert]{m.describe()}, nil
+	return &reply[client.Alert]{shownTo(ctx, m.describe())}, nil
 }
 
 func (s *Server) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
@@ -139,6 +163,10 @@ func (s *Server) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
 		return nil, unknownRule(in.ID)
 	} else if err != nil {
 		return nil, err
+	}
+	var rule alert.Rule
+	if _ = json.Unmarshal(record, &rule); !access.PassOf(ctx).Owns(rule.Owner) {
+		return nil, anothers(in.ID)
 	}
 	// A conflict means that the rule is gone already, and that a newer one has its id.
 	if err = s.Control.SwapRecord(ctx, ruleRecord+in.ID, record, nil); errors.Is(err, control.ErrConflict) {
@@ -150,6 +178,9 @@ func (s *Server) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
 func (s *Server) listAlerts(ctx context.Context, _ *struct{}) (*reply[client.AlertList], error) {
 	_ = s.catchUp(ctx) // without a leader the rules that are known are still judged
 	alerts, err := s.alerts()
+	for i, a := range alerts {
+		alerts[i] = shownTo(ctx, a)
+	}
 	return &reply[client.AlertList]{client.AlertList{Alerts: alerts}}, err
 }
 

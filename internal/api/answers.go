@@ -29,12 +29,12 @@ func (s *Server) registerAnswers() {
 		return map[string]*huma.Response{"200": content[string](s, "Server-sent events. The data of each is one Answer in JSON.", "text/event-stream")}
 	}
 	register(s, operation{
-		route: "GET /v1/answers", right: Read, id: "watch", summary: "Stream answers",
+		route: "GET /v1/answers", right: Read, lasting: true, id: "watch", summary: "Stream answers",
 		details:  "Every window of each query comes once and in order. The stream ends when all the queries named have been deleted.",
 		refusals: []int{http.StatusNotFound}, replies: events(),
 	}, s.watchByURL)
 	register(s, operation{
-		route: "POST /v1/answers", right: Read, id: "watch-many", summary: "Stream answers, from a place for each query",
+		route: "POST /v1/answers", right: Read, lasting: true, id: "watch-many", summary: "Stream answers, from a place for each query",
 		refusals: []int{http.StatusNotFound}, replies: events(), maxBody: maxWatchBytes,
 	}, func(ctx context.Context, in *struct{ Body client.WatchRequest }) (*huma.StreamResponse, error) {
 		return s.watch(ctx, in.Body, "body.queries", "body.last_event_id")
@@ -93,7 +93,7 @@ func (s *Server) watch(ctx context.Context, r client.WatchRequest, queriesField,
 	if err != nil {
 		return nil, err
 	}
-	f, err := s.follow(wants)
+	f, err := s.followFor(ctx, wants)
 	if err != nil {
 		return nil, err
 	}

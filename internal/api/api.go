@@ -23,6 +23,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/alert"
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/gateway"
@@ -62,7 +63,9 @@ type Server struct {
 	mux     *http.ServeMux
 	huma    huma.API
 	methods map[string][]string // by path
-	asking  chan struct{}       // has an element for each one-off question under way
+	routes  []operation
+	keyring *access.Keyring
+	asking  chan struct{} // has an element for each one-off question under way
 
 	// These belong to the logic.
 	changed  chan struct{}       // closed and replaced when the view changes
@@ -80,25 +83,38 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	config.Info.Description = "Standing percentile queries over live vehicle speeds, with guaranteed bounds."
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
 	config.Transformers = []huma.Transformer{tidyProblem}
+	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshal}
+	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	s.huma = humago.New(s.mux, config)
 	s.registerQueries()
 	s.registerAnswers()
 	s.registerExports()
 	s.registerAlerts()
 	s.registerCluster()
-	s.refuseTheRest()
+	s.registerTokens()
 	go s.learnTime(ctx)
 	return s
 }
 
 // Mount serves the API and its OpenAPI document on mux.
-func (s *Server) Mount(mux *http.ServeMux) {
-	for _, pattern := range []string{"/v1/", "/openapi.json", "/openapi.yaml"} {
-		mux.Handle(pattern, s)
+func (s *Server) Mount(mux *access.Router) {
+	s.keyring = mux.Keyring()
+	for _, o := range s.routes {
+		mux.HandleFunc(o.route, o.right, func(w http.ResponseWriter, r *http.Request) {
+			if o.lasting {
+				s.serve(w, r)
+			} else {
+				access.PassOf(r.Context()).InTurn(r.Context(), func() { s.serve(w, r) })
+			}
+		})
 	}
+	mux.Handle("/v1/", access.AnyToken, s.refusals())
+	mux.HandleFunc("GET /openapi.json", access.Public, s.serve)
+	mux.HandleFunc("GET /openapi.yaml", access.Public, s.serve)
 }
 
-func (s *Server) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	// curl calls every body a form unless told otherwise. A page of another site can
 	// POST a form, but cannot PUT one, so only a PUT is given the benefit of the doubt.
 	if r.Method == http.MethodPut {
@@ -126,19 +142,15 @@ func (s *Server) See(now node.Now, v *view.View, u *view.Update) {
 	s.changed = make(chan struct{})
 }
 
-// A Right is what a caller must be allowed in order to use an operation.
-type Right string
-
-const (
-	Read       Right = "read"       // answers, queries, and the state of the cluster
-	Manage     Right = "manage"     // queries and alert rules
-	Administer Right = "administer" // nodes and groups
-)
+// The rights that operations need. One that shows what an answer says needs Read, whatever else it needs.
+const Read, Manage, Administer = access.Read, access.Manage, access.Administer
 
 // An operation is one method on one path.
 type operation struct {
 	route    string // such as "GET /v1/queries"
-	right    Right
+	right    access.Rights
+	lasting  bool // it may wait for long, so it has a limit of its own and takes none of its token's turns
+	status   int  // of success, if not the usual
 	id       string
 	summary  string
 	details  string
@@ -151,14 +163,15 @@ type operation struct {
 func register[I, O any](s *Server, o operation, handler func(context.Context, *I) (*O, error)) {
 	method, path, _ := strings.Cut(o.route, " ")
 	s.methods[path] = append(s.methods[path], method)
-	refusals := append(o.refusals, http.StatusServiceUnavailable)
+	s.routes = append(s.routes, o)
+	refusals := append(o.refusals, http.StatusUnauthorized, http.StatusForbidden, http.StatusTooManyRequests, http.StatusServiceUnavailable)
 	if o.maxBody > 0 {
 		refusals = append(refusals, http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType)
 	}
 	huma.Register(s.huma, huma.Operation{
 		Method: method, Path: path, OperationID: o.id, Summary: o.summary, Description: o.details,
 		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
-		Extensions: map[string]any{"x-right": o.right},
+		DefaultStatus: o.status, Security: []map[string][]string{{"token": o.right.Names()}},
 	}, func(ctx context.Context, in *I) (*O, error) {
 		out, err := handler(ctx, in)
 		return out, asProblem(err)

@@ -9,6 +9,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
@@ -25,16 +26,17 @@ const (
 
 // ask makes a query with a single window, waits for its answer, and deletes it.
 func (s *Server) ask(ctx context.Context, in *struct{ Body client.Question }) (*reply[client.Answer], error) {
-	q, err := s.compileQuestion(in.Body)
+	q, err := s.compileQuestion(ctx, in.Body)
+	if err == nil {
+		err = s.makeRoomToAsk(ctx)
+	}
 	if err != nil {
 		return nil, err
 	}
-	select {
-	case s.asking <- struct{}{}:
-	default:
-		return nil, huma.Error429TooManyRequests("this gateway is answering as many one-off questions as it can; ask again shortly")
-	}
 	defer func() { go s.withdraw(context.WithoutCancel(ctx), q.ID) }()
+	if err := s.chargeHistory(ctx, q); err != nil {
+		return nil, err
+	}
 	f, err := s.follow(gateway.Subscription{Queries: []string{q.ID}})
 	if err != nil {
 		return nil, err
@@ -60,13 +62,29 @@ func (s *Server) ask(ctx context.Context, in *struct{ Body client.Question }) (*
 	}
 }
 
+// makeRoomToAsk takes one of the token's places and one of the gateway's, which withdraw gives back.
+func (s *Server) makeRoomToAsk(ctx context.Context) error {
+	pass := access.PassOf(ctx)
+	if err := pass.Hold(access.Questions, 1); err != nil {
+		return err
+	}
+	select {
+	case s.asking <- struct{}{}:
+		return nil
+	default:
+		pass.Release(access.Questions, 1)
+		return huma.Error429TooManyRequests("this gateway is answering as many one-off questions as it can; ask again shortly")
+	}
+}
+
 // withdraw deletes a question. If it cannot, the leader does so in time.
 func (s *Server) withdraw(ctx context.Context, id string) {
 	_ = s.Control.DeleteQuery(ctx, id)
 	<-s.asking
+	access.PassOf(ctx).Release(access.Questions, 1)
 }
 
-func (s *Server) compileQuestion(question client.Question) (q view.Query, err error) {
+func (s *Server) compileQuestion(ctx context.Context, question client.Question) (q view.Query, err error) {
 	c, err := s.city()
 	if err != nil {
 		return q, err
@@ -74,7 +92,7 @@ func (s *Server) compileQuestion(question client.Question) (q view.Query, err er
 	if question.PatienceS == nil {
 		question.PatienceS = new(questionPatienceS)
 	}
-	q, err = compile("ask-"+rand.Text(), client.Query{
+	q, err = compileFor(ctx, "ask-"+rand.Text(), client.Query{
 		Area: question.Area, WidthM: question.WidthM, Quantiles: question.Quantiles, WindowS: question.WindowS, RefreshS: 1,
 		Epsilon: question.Epsilon, PatienceS: question.PatienceS, MinSpeedMPS: question.MinSpeedMPS, MinCount: question.MinCount,
 	}, "body.area", c)

@@ -42,17 +42,20 @@ func compile(id string, q client.Query, areaField string, c *city.City) (view.Qu
 	if err != nil {
 		return view.Query{}, err
 	}
-	if area.Cost(&c.Grid, shape) > maxAreaCost {
+	crossings := area.Cost(&c.Grid, shape)
+	if crossings > maxAreaCost {
 		return view.Query{}, invalid(areaField, "its edges cross over %d cells in all; simplify it", maxAreaCost)
 	}
 	if q.PatienceS == nil {
 		q.PatienceS = new(usualPatienceS)
 	}
 	request, err := canonical(q)
-	return view.Query{
+	compiled := view.Query{
 		ID: id, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
 		Patience: int64(math.Round(*q.PatienceS * 1000)), MinSpeed: leastSpeed(q.MinSpeedMPS), MinCount: q.MinCount, Request: request,
-	}, err
+	}
+	compiled.Cost = costOf(&compiled, crossings)
+	return compiled, err
 }
 
 // leastSpeed is the slowest saved speed that is not slower than mps.
@@ -98,7 +101,7 @@ func canonical(q client.Query) (text []byte, err error) {
 
 // registered is a saved query as the API shows it.
 func registered(q *view.Query, digest string) (client.Registered, error) {
-	r := client.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.Created, Digest: digest}
+	r := client.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.Created, Digest: digest, Owner: q.Owner, Cost: q.Cost}
 	err := json.Unmarshal(q.Request, &r.Query)
 	return r, err
 }

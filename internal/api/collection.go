@@ -17,9 +17,12 @@ import (
 func featureField(i int) string { return fmt.Sprintf("body.areas.features[%d]", i) }
 
 func (s *Server) putCollection(ctx context.Context, in *struct{ Body client.Collection }) (*reply[client.QueryList], error) {
-	queries, err := s.compileCollection(&in.Body)
+	queries, err := s.compileCollection(ctx, &in.Body)
 	if err == nil {
 		err = s.checkFree(ctx, queries)
+	}
+	if err == nil {
+		err = s.chargeHistory(ctx, queries...)
 	}
 	if err != nil {
 		return nil, err
@@ -44,7 +47,7 @@ func (s *Server) putCollection(ctx context.Context, in *struct{ Body client.Coll
 	return &reply[client.QueryList]{list}, nil
 }
 
-func (s *Server) compileCollection(c *client.Collection) ([]view.Query, error) {
+func (s *Server) compileCollection(ctx context.Context, c *client.Collection) ([]view.Query, error) {
 	city, err := s.city()
 	if err != nil {
 		return nil, err
@@ -64,7 +67,7 @@ func (s *Server) compileCollection(c *client.Collection) ([]view.Query, error) {
 			return nil, invalid(featureField(i), "%q is also the name of feature %d", name, other)
 		}
 		seen[id] = i
-		if queries[i], err = compile(id, featureQuery(f, c), featureField(i)+".geometry", city); err != nil {
+		if queries[i], err = compileFor(ctx, id, featureQuery(f, c), featureField(i)+".geometry", city); err != nil {
 			return nil, err
 		}
 	}

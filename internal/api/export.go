@@ -23,7 +23,7 @@ const exportLimit = 10 * time.Minute
 
 func (s *Server) registerExports() {
 	register(s, operation{
-		route: "GET /v1/export", right: Read, id: "export", summary: "Download the answers that are kept, as a table",
+		route: "GET /v1/export", right: Read, lasting: true, id: "export", summary: "Download the answers that are kept, as a table",
 		details:  "By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.",
 		refusals: []int{http.StatusNotFound},
 		replies:  map[string]*huma.Response{"200": content[string](s, "The table.", export.Formats["csv"].MediaType, export.Formats["parquet"].MediaType)},
@@ -54,7 +54,7 @@ func (s *Server) export(ctx context.Context, in *struct {
 	if in.after == nil {
 		in.AfterMS = millis - (5 * time.Minute).Milliseconds()
 	}
-	f, err := s.follow(gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
+	f, err := s.followFor(ctx, gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
 	if err != nil {
 		return nil, err
 	}

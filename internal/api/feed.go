@@ -1,7 +1,9 @@
 package api
 
 import (
+	"context"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/answer"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/node"
@@ -20,6 +22,8 @@ type feed struct {
 
 	mark  gateway.Mark // from before the events last read
 	ended bool
+
+	release func() // what it holds of a token's limits, if anything
 }
 
 func (s *Server) follow(wants gateway.Subscription) (*feed, error) {
@@ -44,6 +48,31 @@ func (s *Server) follow(wants gateway.Subscription) (*feed, error) {
 	})
 }
 
+// followFor is follow within the limits of the caller's token.
+func (s *Server) followFor(ctx context.Context, wants gateway.Subscription) (*feed, error) {
+	pass, followed := access.PassOf(ctx), len(wants.Queries)
+	if followed == 0 {
+		followed, _ = inspect(s, func(node.Now) int { return len(s.View().Queries) })
+	}
+	followed = max(followed, len(wants.AfterOf)) // whose ids take memory even if they are no queries'
+	if err := pass.Hold(access.Subscribers, 1); err != nil {
+		return nil, err
+	}
+	if err := pass.Hold(access.Followed, followed); err != nil {
+		pass.Release(access.Subscribers, 1)
+		return nil, err
+	}
+	release := func() {
+		pass.Release(access.Subscribers, 1)
+		pass.Release(access.Followed, followed)
+	}
+	f, err := s.follow(wants)
+	if f.release = release; err != nil {
+		release()
+	}
+	return f, err
+}
+
 // read returns events that are valid until the next call. Unless they fill the feed, there are no more until it wakes.
 func (f *feed) read() (events []gateway.Event, err error) {
 	err = f.server.do(func(now node.Now) error {
@@ -57,7 +86,12 @@ func (f *feed) read() (events []gateway.Event, err error) {
 
 func (f *feed) full(events []gateway.Event) bool { return len(events) == len(f.events) }
 
-func (f *feed) close() { f.server.host.Do(func(node.Now) { f.subscriber.Close() }) }
+func (f *feed) close() {
+	f.server.host.Do(func(node.Now) { f.subscriber.Close() })
+	if f.release != nil {
+		f.release()
+	}
+}
 
 // answerOf is an event in the client's types, for uses that are not in a hurry.
 func answerOf(e *gateway.Event) client.Answer {

@@ -190,7 +190,7 @@ func (m *monitor) keepSaved(ctx context.Context) {
 }
 
 func (m *monitor) describe() client.Alert {
-	a := client.Alert{ID: m.rule.ID, CreatedMS: m.rule.CreatedMS, Rule: m.rule.Rule}
+	a := client.Alert{ID: m.rule.ID, CreatedMS: m.rule.CreatedMS, Owner: m.rule.Owner, Rule: m.rule.Rule}
 	a.State, a.SinceMS = m.current().Name()
 	if err := m.courier.Failure(); err != nil {
 		a.DeliveryError = err.Error()

@@ -1,7 +1,6 @@
 package api
 
 import (
-	"encoding/json"
 	"errors"
 	"fmt"
 	"net/http"
@@ -10,6 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/control"
 )
 
@@ -32,6 +32,9 @@ func asProblem(err error) error {
 	}
 	if problem, ok := errors.AsType[huma.StatusError](err); ok {
 		return problem
+	}
+	if refusal, ok := errors.AsType[*access.Refusal](err); ok {
+		return huma.ErrorWithHeaders(huma.NewError(refusal.Status, refusal.Detail), refusal.Header())
 	}
 	if failure, ok := errors.AsType[*control.Failure](err); ok {
 		return huma.NewError(failure.Status, failure.Detail)
@@ -63,26 +66,26 @@ func tidyProblem(_ huma.Context, _ string, body any) (any, error) {
 	return problem, nil
 }
 
-// refuseTheRest answers unknown paths and methods with problems too.
-func (s *Server) refuseTheRest() {
+// refusals answers unknown paths and methods with problems too.
+func (s *Server) refusals() http.Handler {
+	mux := http.NewServeMux()
 	for path, methods := range s.methods {
 		allowed := strings.Join(methods, ", ")
-		s.mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) {
+		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Allow", allowed)
 			writeProblem(w, http.StatusMethodNotAllowed, "this path takes only "+allowed)
 		})
 	}
-	s.mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
+	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
 		detail := "there is no such path; /openapi.yaml lists them all"
 		if r.URL.Path == "/v1/readings" {
 			detail = "readings go to a station, not to a gateway; /v1/city gives the stations' URLs"
 		}
 		writeProblem(w, http.StatusNotFound, detail)
 	})
+	return mux
 }
 
 func writeProblem(w http.ResponseWriter, status int, detail string) {
-	w.Header().Set("Content-Type", "application/problem+json")
-	w.WriteHeader(status)
-	_ = json.NewEncoder(w).Encode(huma.ErrorModel{Type: "about:blank", Title: http.StatusText(status), Status: status, Detail: detail})
+	(&access.Refusal{Status: status, Detail: detail}).Write(w)
 }

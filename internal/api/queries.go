@@ -11,6 +11,7 @@ import (
 	"github.com/danielgtaylor/huma/v2"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/area"
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/control"
@@ -43,8 +44,8 @@ func (s *Server) registerQueries() {
 		refusals: []int{http.StatusConflict}, maxBody: maxCollectionBytes,
 	}, s.putCollection)
 	register(s, operation{
-		route: "POST /v1/ask", right: Manage, id: "ask", summary: "Ask once about a window within retention",
-		refusals: []int{http.StatusTooManyRequests}, maxBody: maxQueryBytes,
+		route: "POST /v1/ask", right: Read | Manage, lasting: true, id: "ask", summary: "Ask once about a window within retention",
+		maxBody: maxQueryBytes,
 	}, s.ask)
 }
 
@@ -95,7 +96,10 @@ func (s *Server) putQuery(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	q, err := compile(in.ID, in.Body, "body.area", c)
+	q, err := compileFor(ctx, in.ID, in.Body, "body.area", c)
+	if err == nil {
+		err = s.chargeHistory(ctx, q)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -111,6 +115,10 @@ func (s *Server) putQuery(ctx context.Context, in *struct {
 
 func taken(field, id string) error {
 	return refuse(http.StatusConflict, field, "%q is another query's; delete that first, or choose another id", id)
+}
+
+func anothers(id string) error {
+	return refuse(http.StatusForbidden, "path.id", "%q was made with another token, so deleting it needs the right to administer", id)
 }
 
 func unknownQuery(field, id string) error {
@@ -160,7 +168,12 @@ func (s *Server) getQuery(ctx context.Context, in *Named) (*reply[client.Registe
 }
 
 func (s *Server) deleteQuery(ctx context.Context, in *Named) (*struct{}, error) {
-	err := s.Control.DeleteQuery(ctx, in.ID)
+	q, err := s.Control.GetQuery(ctx, in.ID)
+	if err == nil && !access.PassOf(ctx).Owns(q.Owner) {
+		return nil, anothers(in.ID)
+	} else if err == nil {
+		_, err = s.Control.Call(ctx, &control.Request{DeleteQuery: &control.QueryRef{ID: q.ID, Key: q.Key}})
+	}
 	if errors.Is(err, control.ErrNotFound) {
 		return nil, unknownQuery("path.id", in.ID)
 	} else if err != nil {

@@ -180,7 +180,7 @@ func FuzzNoBodyMakesAQueryThatANodeCannotRun(f *testing.F) {
 	f.Fuzz(func(t *testing.T, body string) {
 		r := newRig(t, 1)
 		w := httptest.NewRecorder()
-		r.gateways[0].ServeHTTP(w, httptest.NewRequest("PUT", "/v1/queries/q", strings.NewReader(body)))
+		r.gateways[0].web.Config.Handler.ServeHTTP(w, httptest.NewRequest("PUT", "/v1/queries/q", strings.NewReader(body)))
 		q := r.view.Queries["q"]
 		sound := q.Refresh >= 1 && q.Window >= 1 && len(q.Quantiles) > 0 && len(q.Area) > 0 && q.Epsilon >= 0 && q.Epsilon <= 0.5 && q.Patience >= 0
 		if w.Code/100 != 4 && !sound {

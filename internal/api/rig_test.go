@@ -15,6 +15,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/alert"
 	"github.com/gridline/gridline/internal/answer"
 	"github.com/gridline/gridline/internal/city"
@@ -32,6 +33,7 @@ const epoch reading.Second = 1_800_000_000
 type rig struct {
 	t        testing.TB
 	webhooks alert.Allowed
+	root     access.Digest // for the gateways that start from now on; empty for open ones
 	leader   *httptest.Server
 
 	mu       sync.Mutex
@@ -82,8 +84,10 @@ func (r *rig) start() *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	ctx := r.t.Context()
 	h.Server = New(ctx, h, Options{Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks})
+	mux := access.NewRouter(access.NewKeyring(r.root))
+	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
-		h.ServeHTTP(freezer{w, h}, request)
+		mux.ServeHTTP(freezer{w, h}, request)
 	}))
 	r.t.Cleanup(h.kill)
 	r.mu.Lock()
@@ -111,6 +115,7 @@ func (h *host) see(u *view.Update) {
 	h.Do(func(now node.Now) {
 		own := *u
 		h.view.Apply(&own)
+		h.keyring.See(h.view.Records)
 		h.See(now, &h.view, &own)
 	})
 }

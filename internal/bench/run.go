@@ -10,7 +10,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/load"
@@ -62,7 +61,10 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	fmt.Fprintf(o.Progress, "%d nodes are serving after %.1f s, in %s.\n", len(running.Nodes()), time.Since(began).Seconds(), running.Dir())
 
 	manifest := running.Manifest()
-	player := &Player{Profile: p, Part: Part{0, 1}, Cluster: client.Options{API: manifest.API, Token: manifest.Token}, Nodes: manifest.Nodes, Progress: o.Progress}
+	player := &Player{Profile: p, Part: Part{0, 1}, Nodes: manifest.Nodes, Progress: o.Progress}
+	if player.Cluster, err = manifest.Options(); err != nil {
+		return nil, err
+	}
 	defer player.Close()
 	if err := o.prepare(ctx, player); err != nil {
 		return nil, err

@@ -20,12 +20,14 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/trust"
 	"github.com/gridline/gridline/internal/view"
 )
 
 const (
-	cityFile = "city.json"
-	logDir   = "logs"
+	cityFile  = "city.json"
+	portsFile = "ports.json"
+	logDir    = "logs"
 
 	startTimeout = 5 * time.Minute
 	stopTimeout  = 10 * time.Second
@@ -34,11 +36,13 @@ const (
 
 // A Cluster is the processes that were started from one folder. It is safe for concurrent use.
 type Cluster struct {
-	dir     string
-	lock    *os.File
-	started func(Node) error
-	waiting func(node string, why error)
-	enter   func(name string) error
+	dir       string
+	lock      *os.File
+	token, ca string
+	prober    *http.Client
+	started   func(Node) error
+	waiting   func(node string, why error)
+	enter     func(name string) error
 
 	mu       sync.Mutex
 	nodes    []Node
@@ -67,9 +71,7 @@ func Launch(config Config) (*Cluster, error) {
 		return nil, err
 	}
 	config.Dir, c.started, c.waiting, c.enter = c.dir, config.Started, config.Waiting, config.Enter
-	if err = c.keepCity(config.City); err == nil {
-		c.nodes, err = config.nodes()
-	}
+	err = c.prepare(config)
 	for _, n := range c.Nodes() {
 		if err == nil {
 			err = c.Restart(n.Name)
@@ -80,6 +82,23 @@ func Launch(config Config) (*Cluster, error) {
 		return nil, err
 	}
 	return c, nil
+}
+
+// prepare writes all that the nodes need, and works out their command lines.
+func (c *Cluster) prepare(config Config) (err error) {
+	if err := c.keepCity(config.City); err != nil {
+		return err
+	}
+	if err := config.prepareSecrets(); err != nil {
+		return err
+	}
+	if c.nodes, err = config.nodes(); err != nil {
+		return err
+	}
+	c.token, c.ca = config.credentials()
+	security, err := trust.ForClient(c.ca)
+	c.prober = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}
+	return errors.Join(err, config.certify(c.nodes))
 }
 
 func open(dir string) (*Cluster, error) {
@@ -133,7 +152,7 @@ func (c *Cluster) AwaitHealthy(ctx context.Context, name string) error {
 
 func (c *Cluster) await(ctx context.Context, n Node, needed []Node) error {
 	for told := time.Now(); ; {
-		why := health(ctx, n)
+		why := c.health(ctx, n)
 		if why == nil {
 			return nil
 		}
@@ -155,16 +174,14 @@ func (c *Cluster) await(ctx context.Context, n Node, needed []Node) error {
 }
 
 // Health says why a node's /healthz does not say 200, or returns nil.
-func (c *Cluster) Health(ctx context.Context, name string) error { return health(ctx, c.Node(name)) }
+func (c *Cluster) Health(ctx context.Context, name string) error { return c.health(ctx, c.Node(name)) }
 
-var prober = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true}}
-
-func health(ctx context.Context, n Node) error {
+func (c *Cluster) health(ctx context.Context, n Node) error {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, n.HTTP+"/healthz", nil)
 	if err != nil {
 		return err
 	}
-	response, err := prober.Do(request)
+	response, err := c.prober.Do(request)
 	if err != nil {
 		return err
 	}
@@ -199,7 +216,7 @@ func (c *Cluster) node(name string) *Node {
 
 // Manifest describes the cluster as it is now.
 func (c *Cluster) Manifest() *Manifest {
-	m := &Manifest{API: []string{}, Nodes: c.Nodes()}
+	m := &Manifest{API: []string{}, Token: c.token, CA: c.ca, Nodes: c.Nodes()}
 	for _, n := range m.Nodes {
 		if n.Role == view.Gateway {
 			m.API = append(m.API, n.HTTP)

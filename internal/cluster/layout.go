@@ -22,6 +22,7 @@ type Config struct {
 	Coordinators, Mergers, Gateways int
 	// Part, if set, makes this machine one of several. It then has only the mergers and gateways asked for.
 	Part *Part
+	Protection
 
 	APIPort int                 // the first gateway's, if it is free; otherwise any
 	MQTT    bool                // whether stations listen for MQTT
@@ -71,7 +72,7 @@ func (c Config) nodes() ([]Node, error) {
 		return nil, err
 	}
 	d := draft{Config: c, listen: map[string]int{}, bind: loopback, host: loopback}
-	if d.ports, err = openPorts(filepath.Join(c.Dir, "ports.json"), c.Part != nil); err != nil {
+	if d.ports, err = openPorts(filepath.Join(c.Dir, portsFile), c.Part != nil); err != nil {
 		return nil, err
 	}
 	if c.Part != nil {
@@ -112,7 +113,7 @@ func (d *draft) listPart() {
 
 func (d *draft) listCoordinator(name, host string, port, peerPort int) {
 	d.coordinators = append(d.coordinators, name+"="+address(host, port))
-	d.etcdPeers = append(d.etcdPeers, name+"=http://"+address(host, peerPort))
+	d.etcdPeers = append(d.etcdPeers, name+"="+d.scheme()+address(host, peerPort))
 	if host == d.host {
 		d.nodes = append(d.nodes, Node{Name: name, Role: view.Coordinator})
 		d.listen[name], d.listen[name+" etcd"] = port, peerPort
@@ -148,11 +149,11 @@ func (d *draft) complete(n *Node, binary string) {
 	if !known {
 		nodes = d.ports.port(n.Name+" nodes", 0)
 	}
-	n.HTTP = "http://" + address(d.host, clients)
+	n.HTTP = d.scheme() + address(d.host, clients)
 	n.DataDir, n.Log = filepath.Join(d.Dir, n.Name), filepath.Join(d.Dir, logDir, n.Name+".log")
 	n.Argv = slices.Concat([]string{binary, string(n.Role), "--dir", n.DataDir,
 		"--http", address(d.bind, clients), "--listen", address(d.bind, nodes),
-		"--coordinators", strings.Join(d.coordinators, ",")}, d.roleFlags(n))
+		"--coordinators", strings.Join(d.coordinators, ",")}, d.roleFlags(n), d.protectionFlags(n))
 	if d.MQTT && n.Role == view.Station {
 		port := d.ports.port(n.Name+" MQTT", 0)
 		n.MQTT, n.Argv = address(d.host, port), append(n.Argv, "--mqtt", address(d.bind, port))

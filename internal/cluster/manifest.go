@@ -6,7 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/trust"
 	"github.com/gridline/gridline/internal/view"
 )
 
@@ -16,8 +18,15 @@ const ManifestFile = "cluster.json"
 // A Manifest tells clients and operators where everything is.
 type Manifest struct {
 	API   []string `json:"api"`
-	Token string   `json:"token,omitempty"`
+	Token string   `json:"token,omitempty"` // the root token
+	CA    string   `json:"ca,omitempty"`    // with TLS: the file of the authority's certificate
 	Nodes []Node   `json:"nodes"`
+}
+
+// Options returns what a client needs in order to use the cluster as its root.
+func (m *Manifest) Options() (client.Options, error) {
+	security, err := trust.ForClient(m.CA)
+	return client.Options{API: m.API, Token: m.Token, TLS: security}, err
 }
 
 // A Node is one process. Running its Argv starts it again.

@@ -23,7 +23,8 @@ func (p Put) Fill(q *view.Query) { q.Key, q.Created, q.FirstEnd = p.Key, p.Creat
 
 // PutQuery makes a checked query durable, and fills in its Key, Created and FirstEnd. A query that
 // is Once keeps a FirstEnd that it already has. If the id is taken by a query with the same
-// Request, that one's fields are filled in, and fresh is false.
+// Request, that one's fields are filled in, and fresh is false. It returns
+// ErrOverLimit if the queries of its Owner would cost more than that token may spend.
 func (c *Client) PutQuery(ctx context.Context, q *view.Query) (fresh bool, err error) {
 	puts, err := c.PutQueries(ctx, []view.Query{*q})
 	if err != nil {

@@ -3,6 +3,7 @@ package control
 import (
 	"bytes"
 	"context"
+	"crypto/tls"
 	"fmt"
 	"io"
 	"net/http"
@@ -26,7 +27,8 @@ const (
 
 // A Client calls whichever coordinator leads. It is safe for concurrent use.
 type Client struct {
-	HTTP *http.Client
+	HTTP  *http.Client
+	token string
 
 	mu     sync.Mutex
 	urls   []string
@@ -37,6 +39,11 @@ type Client struct {
 func NewClient(urls ...string) *Client {
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}
 	return &Client{HTTP: &http.Client{Transport: transport}, urls: urls}
+}
+
+// Identify sets the token or the certificate that the client shows. It must come before any call.
+func (c *Client) Identify(token string, security *tls.Config) {
+	c.token, c.HTTP.Transport.(*http.Transport).TLSClientConfig = token, security
 }
 
 // See takes the coordinators' URLs from a view that has just changed by u.
@@ -94,6 +101,9 @@ func (c *Client) try(ctx context.Context, url string, body []byte, limit time.Du
 		return nil, err
 	}
 	request.Header.Set("Content-Type", "application/cbor")
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
 	response, err := c.HTTP.Do(request)
 	if err != nil {
 		return nil, err

@@ -1,6 +1,7 @@
 // Package control is the coordinators' HTTP API, and a client of it that rides out a failover.
 //
-// Gateways are its only callers. Every call is a POST of one Request in CBOR, which only the leader
+// Gateways are its only callers, though an administrator's token opens it too.
+// Every call is a POST of one Request in CBOR, which only the leader
 // answers. A Reply leaves the leader after etcd has confirmed that it still leads and that the
 // change is durable, so a read sees every write that was acknowledged before it, through any
 // gateway. Every request is harmless to repeat: that is what lets a client try again, at another
@@ -90,6 +91,7 @@ var (
 	ErrInvalid     = &Failure{http.StatusUnprocessableEntity, "invalid"}
 	ErrNotFound    = &Failure{http.StatusNotFound, "not found"}
 	ErrConflict    = &Failure{http.StatusConflict, "conflict"}
+	ErrOverLimit   = &Failure{http.StatusTooManyRequests, "over a limit"}
 	ErrUnavailable = &Failure{http.StatusServiceUnavailable, "no coordinator leads"} // the request may yet take effect
 )
 

@@ -34,6 +34,7 @@ type leader struct {
 	atlas   *plan.Atlas
 	planner *plan.Planner
 	once    map[string]int64 // when each query that is asked only once is to be removed
+	owners  owners
 
 	calls      []call // waiting for a commit
 	callBytes  int
@@ -61,7 +62,7 @@ type call struct {
 func newLeader(now node.Now, c *Coordinator, store Store, state *State) *leader {
 	l := &leader{
 		Coordinator: c, store: store, state: state, began: now.Mono, surveyAt: now.Mono,
-		roster: newRoster(now), atlas: plan.NewAtlas(c.config.City), once: map[string]int64{},
+		roster: newRoster(now), atlas: plan.NewAtlas(c.config.City), once: map[string]int64{}, owners: owners{},
 	}
 	l.briefer = briefer{env: c.env, state: state, parcels: map[parcelKey]*parcel{}}
 	l.planner = plan.NewPlanner(c.config.Plan, c.config.City, l.atlas, &state.view)
@@ -210,7 +211,7 @@ func (l *leader) see(now node.Now, u *view.Update) {
 		delete(l.once, id)
 	}
 	for id, q := range u.Queries.Put {
-		if q.Once {
+		if l.owners.add(&q); q.Once {
 			l.once[id] = max(q.Created, q.FirstEnd.Millis()) + q.Patience + keepOnce.Milliseconds()
 		}
 	}

@@ -27,8 +27,9 @@ func (l *leader) serve(now node.Now, b *batch, r *control.Request) *control.Repl
 	case !l.state.founded():
 		reply.Failure = control.ErrUnavailable.Because("the cluster is not founded yet")
 	case len(r.PutQueries) > 0:
+		purse := l.purseOf(b, r.PutQueries[0].Owner) // a request has one sender
 		for _, q := range r.PutQueries {
-			reply.Puts = append(reply.Puts, l.putQuery(now, b, q))
+			reply.Puts = append(reply.Puts, l.putQuery(now, b, q, purse))
 		}
 	case r.GetQuery != nil:
 		reply.Query, reply.Failure = l.getQuery(b, *r.GetQuery)
@@ -63,7 +64,7 @@ func (l *leader) getQuery(b *batch, id string) (*view.Query, *control.Failure) {
 	return nil, control.ErrNotFound.Because("there is no query %q", id)
 }
 
-func (l *leader) putQuery(now node.Now, b *batch, q view.Query) control.Put {
+func (l *leader) putQuery(now node.Now, b *batch, q view.Query, purse *purse) control.Put {
 	old, exists := lookUp(l.state.view.Queries, &b.Queries, q.ID)
 	limit := min(l.store.MaxRowBytes(), control.MaxRowBytes)
 	switch {
@@ -77,7 +78,12 @@ func (l *leader) putQuery(now node.Now, b *batch, q view.Query) control.Put {
 		return control.Put{Failure: control.ErrInvalid.Because("area: the query takes more than the %d bytes that can be stored", limit)}
 	case len(l.state.view.Queries)+len(b.Queries.Put) >= maxQueries:
 		return control.Put{Failure: control.ErrInvalid.Because("the cluster has %d queries already", maxQueries)}
+	case q.Cost > purse.limit-purse.spent:
+		return control.Put{Failure: control.ErrOverLimit.Because("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
+			q.Owner, purse.limit, purse.spent, q.Cost)}
 	}
+	purse.spent += q.Cost
+	l.owners.add(&q)
 	b.head.LastKey++
 	q.Key, q.Created = b.head.LastKey, l.clock.millis(now)
 	if !q.Once || q.FirstEnd == 0 {

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/plan"
+	"github.com/gridline/gridline/internal/trust"
 	"github.com/gridline/gridline/internal/view"
 	"github.com/gridline/gridline/internal/wire"
 )
@@ -192,6 +193,8 @@ func (l *leader) refusal(from string, r *wire.Report) string {
 		return fmt.Sprintf("it connected as %s, but calls itself %s", from, n.Name)
 	case !slices.Contains([]view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator}, n.Role):
 		return fmt.Sprintf("%q is not a role", n.Role)
+	case cmp.Or(trust.RoleOf(from), n.Role) != n.Role: // a certificate is for a name, so this holds a node to its role
+		return fmt.Sprintf("the name %s is not for a %s", from, n.Role)
 	case len(n.Address)+len(n.HTTP)+len(n.Machine)+len(n.Zone) > 2048:
 		return "its addresses, machine and zone are too long"
 	case known != nil && known.Role != n.Role:

@@ -11,6 +11,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/etcd"
 	"github.com/gridline/gridline/internal/grid"
@@ -37,8 +38,6 @@ const (
 )
 
 var topicNames = [topics]string{"node", "group", "plan", "token", "layout", "cluster", "query", "record"}
-
-const tokenPrefix = "token/"
 
 // A table moves one topic's rows between updates, views and the store.
 type table interface {
@@ -75,7 +74,7 @@ func records(tokens bool) table {
 	return keyed[string, []byte]{
 		func(u *view.Update) *view.Changes[string, []byte] { return &u.Records },
 		func(v *view.View) map[string][]byte { return v.Records },
-		func(key string) bool { return strings.HasPrefix(key, tokenPrefix) == tokens }}
+		func(key string) bool { return strings.HasPrefix(key, access.RecordPrefix) == tokens }}
 }
 
 type key interface {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/etcd"
 	"github.com/gridline/gridline/internal/node"
@@ -19,7 +20,7 @@ import (
 func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Backend) error {
 	c := New(config, p)
 	p.Ready(c.Ready)
-	p.Mux.Handle("POST "+control.Path, api{p, c})
+	p.Mux.Handle("POST "+control.Path, access.Administer, api{p, c})
 	p.Metrics.MustRegister(metrics{p, c})
 
 	ctx, stop := context.WithCancel(ctx)
@@ -62,6 +63,7 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 	if err := backend.Start(ctx); err != nil {
 		return err
 	}
+	go followTokens(ctx, backend, p.Mux.Keyring())
 	follow := func(leader string) { p.Do(func(now node.Now) { c.Follow(now, leader) }) }
 	for {
 		term, err := backend.Campaign(ctx, follow)

@@ -2,17 +2,22 @@ package etcd
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"net"
 	"net/http"
 	"net/url"
 	"os"
+	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
 
+	"go.etcd.io/etcd/client/pkg/v3/transport"
 	"go.etcd.io/etcd/client/pkg/v3/types"
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
@@ -24,6 +29,8 @@ import (
 	"go.uber.org/zap/zapcore"
 
 	"github.com/gridline/gridline/internal/disk"
+	"github.com/gridline/gridline/internal/trust"
+	"github.com/gridline/gridline/internal/view"
 )
 
 const (
@@ -49,6 +56,9 @@ type Config struct {
 	ClientURL string            // for etcdctl; none if empty
 	Election  time.Duration     // silence after which a member stands for election; 0 for the usual
 	Log       *slog.Logger
+
+	// Identity, if set, makes the member talk to coordinators only. All URLs must then be https.
+	Identity *trust.Identity
 }
 
 // Embedded is a member of an etcd cluster that runs in this process.
@@ -81,7 +91,11 @@ func Embed(c Config) (*Embedded, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--etcd-peers: %w", err)
 	}
-	e := &Embedded{config: c, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}}
+	security, err := c.security()
+	if err != nil {
+		return nil, err
+	}
+	e := &Embedded{config: c, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}}
 	if e.peers, err = membership.NewClusterFromURLsMap(zap.NewNop(), token, urls); err != nil {
 		return nil, fmt.Errorf("--etcd-peers: %w", err)
 	}
@@ -93,6 +107,9 @@ func Embed(c Config) (*Embedded, error) {
 	if err != nil {
 		return nil, fmt.Errorf("--etcd-peers: %w", err)
 	}
+	if security != nil {
+		listener = tls.NewListener(listener, security)
+	}
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+standingPath, e.serveStanding)
 	mux.HandleFunc("GET "+imagePath, e.serveImage)
@@ -100,6 +117,20 @@ func Embed(c Config) (*Embedded, error) {
 	e.server = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
 	go e.server.Serve(listener)
 	return e, nil
+}
+
+// security returns the TLS settings among members, if they have any, and checks that every URL agrees.
+func (c *Config) security() (security *tls.Config, _ error) {
+	scheme, why := "http://", "without"
+	if c.Identity != nil {
+		scheme, why, security = "https://", "with", c.Identity.AmongNodes(view.Coordinator)
+	}
+	for _, u := range append(slices.Collect(maps.Values(c.Peers)), c.ClientURL) {
+		if u != "" && !strings.HasPrefix(u, scheme) {
+			return nil, fmt.Errorf("etcd's URL %s must begin with %s on a coordinator %s --tls-cert", u, scheme, why)
+		}
+	}
+	return security, nil
 }
 
 func (e *Embedded) serveRaft(w http.ResponseWriter, r *http.Request) {
@@ -150,6 +181,12 @@ func (e *Embedded) settings() (*embed.Config, error) {
 		}
 		c.ListenClientUrls, c.AdvertiseClientUrls, c.EnableGRPCGateway = []url.URL{*u}, []url.URL{*u}, false
 	}
+	if id := e.config.Identity; id != nil {
+		c.PeerTLSInfo = transport.TLSInfo{
+			CertFile: id.Cert, KeyFile: id.Key, TrustedCAFile: id.CA, ClientCertAuth: true, AllowedCNs: slices.Collect(maps.Keys(e.config.Peers)),
+		}
+		c.ClientTLSInfo = c.PeerTLSInfo
+	}
 	election := e.config.Election
 	if election == 0 {
 		election = usualElection
@@ -177,6 +214,11 @@ func (e *Embedded) Close() {
 		impatience.Stop()
 	}
 	e.server.Close()
+}
+
+// Glance implements Backend. It must follow Start.
+func (e *Embedded) Glance(ctx context.Context, prefix string) ([]Row, error) {
+	return glance(ctx, e.running.Load().client, Prefix+rowsKey, prefix)
 }
 
 // ErrStopped means that the embedded member has given up.

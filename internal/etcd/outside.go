@@ -41,6 +41,11 @@ func (o *Outside) Start(context.Context) error { return nil }
 // Close implements Backend.
 func (o *Outside) Close() { o.client.Close() }
 
+// Glance implements Backend.
+func (o *Outside) Glance(ctx context.Context, prefix string) ([]Row, error) {
+	return glance(ctx, o.client, o.prefix+rowsKey, prefix)
+}
+
 // Campaign implements Backend.
 func (o *Outside) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
 	key := o.prefix + leaderKey

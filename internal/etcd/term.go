@@ -54,7 +54,22 @@ type Backend interface {
 	Start(ctx context.Context) error
 	// Campaign returns when this coordinator has begun a term. Meanwhile it calls follow with each leader that it learns of.
 	Campaign(ctx context.Context, follow func(leader string)) (*Term, error)
+	// Glance returns the rows whose keys have a prefix. It needs no leader, and may be out of date.
+	Glance(ctx context.Context, prefix string) ([]Row, error)
 	Close()
+}
+
+func glance(ctx context.Context, client *clientv3.Client, start, prefix string) (rows []Row, err error) {
+	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	found, err := client.Get(ctx, start+prefix, clientv3.WithPrefix(), clientv3.WithSerializable())
+	if err != nil {
+		return nil, err
+	}
+	for _, kv := range found.Kvs {
+		rows = append(rows, Row{strings.TrimPrefix(string(kv.Key), start), kv.Value})
+	}
+	return rows, nil
 }
 
 // limits are what one transaction may hold.

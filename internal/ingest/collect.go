@@ -48,6 +48,7 @@ func (st *stream) readSocket() {
 		ended, full = st.ended, st.unread
 	}
 	for !ended && st.awaitWindow(streamWindow) {
+		st.pass.Pace(0)
 		err := st.socket.onReadable(func() (stop bool) {
 			ended = true // unless the logic is still there to say otherwise
 			st.server.do(woken)
@@ -69,9 +70,10 @@ func (st *stream) noteWake(now node.Now) {
 
 // drain offers what is in the socket, without waiting, and returns how many bytes that was.
 func (st *stream) drain(now node.Now) (total int) {
-	for st.unread = true; st.unread && !st.ended && total < mostReadBytes && !st.windowIsFull(); {
+	for st.unread = true; st.unread && !st.ended && total < mostReadBytes && !st.windowIsFull() && !st.pass.Overdrawn(); {
 		n, err := st.socket.read(st.room())
 		total += n
+		st.pass.Took(n)
 		st.unread = st.filled(n)
 		st.offerBatches(now)
 		st.ended = st.ended || err != nil

@@ -1,12 +1,12 @@
 package ingest
 
 import (
-	"net/http"
 	"net/http/httptest"
 	"sync"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
 )
@@ -14,7 +14,7 @@ import (
 // A fakeStation gives each reading the status that its vehicle's number names, and saves all others.
 type fakeStation struct {
 	*Server
-	mux *http.ServeMux
+	mux *access.Router
 
 	mu      sync.Mutex
 	holding bool
@@ -22,8 +22,10 @@ type fakeStation struct {
 	offered []reading.Reading
 }
 
-func newStation() *fakeStation {
-	s := &fakeStation{mux: http.NewServeMux()}
+func newStation() *fakeStation { return newStationWith(access.NewKeyring("")) }
+
+func newStationWith(keyring *access.Keyring) *fakeStation {
+	s := &fakeStation{mux: access.NewRouter(keyring)}
 	s.Server = New(s.do, s)
 	s.Mount(s.mux)
 	return s

@@ -13,6 +13,8 @@ import (
 
 	"github.com/eclipse/paho.golang/packets"
 	"golang.org/x/sync/semaphore"
+
+	"github.com/gridline/gridline/internal/access"
 )
 
 // A station speaks MQTT, but is no broker: it passes no message on and remembers no session.
@@ -23,16 +25,19 @@ const (
 	// RefusalsTopic is the one topic that can be subscribed to. It carries a connection's own refusals.
 	RefusalsTopic = "gridline/refusals"
 
-	maxMQTTClients = 1 << 14
-	maxPacketBytes = 256 << 10
-	maxUnanswered  = 256 // messages on one connection; it is not read beyond that
-	connectTimeout = 10 * time.Second
+	maxMQTTClients  = 1 << 14
+	maxPacketBytes  = 256 << 10
+	maxConnectBytes = 8 << 10
+	maxUnanswered   = 256 // messages on one connection; it is not read beyond that
+	connectTimeout  = 10 * time.Second
 )
 
 // ServeMQTT takes readings from MQTT clients until ctx ends. It closes the listener.
-func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener) {
+// A client gives its token as the password.
+func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *access.Keyring) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	clients := semaphore.NewWeighted(maxMQTTClients)
+	var lobby access.Lobby
 	for clients.Acquire(ctx, 1) == nil {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -47,7 +52,12 @@ func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener) {
 			defer clients.Release(1)
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			defer conn.Close()
-			(&mqttClient{server: s, conn: conn, in: bufio.NewReaderSize(conn, 1024), out: bufio.NewWriterSize(conn, 256)}).run()
+			c := &mqttClient{server: s, conn: conn, in: bufio.NewReaderSize(conn, 1024), out: bufio.NewWriterSize(conn, 256)}
+			c.leave = lobby.Enter(access.SocketOf(conn))
+			defer func() { c.leave() }()
+			if c.connect(ctx, keyring) == nil {
+				c.run()
+			}
 		}()
 	}
 }
@@ -57,8 +67,10 @@ type mqttClient struct {
 	server *Server
 	conn   net.Conn
 	in     *bufio.Reader
+	leave  func() // the lobby, or the token's connections
 
 	// Fixed by the CONNECT.
+	pass         *access.Pass
 	version      byte
 	silence      time.Duration // after which the client counts as gone; 0 for never
 	largest      int           // packet that the client takes
@@ -71,10 +83,6 @@ type mqttClient struct {
 }
 
 func (c *mqttClient) run() {
-	_ = c.conn.SetReadDeadline(time.Now().Add(connectTimeout))
-	if c.connect() != nil {
-		return
-	}
 	messages := make(chan *message, maxUnanswered)
 	var answering sync.WaitGroup
 	answering.Go(func() { c.answer(messages) })
@@ -94,10 +102,9 @@ type violation byte
 
 func (violation) Error() string { return "the client broke the protocol" }
 
-func (c *mqttClient) connect() error {
-	room := &allowance{bodies: c.server.bodies}
-	defer room.release()
-	b, err := readPacket(c.in, room)
+func (c *mqttClient) connect(ctx context.Context, keyring *access.Keyring) error {
+	_ = c.conn.SetDeadline(time.Now().Add(connectTimeout))
+	b, err := readPacket(c.in, c.in, maxConnectBytes) // a stranger gets none of the room for bodies
 	if err != nil {
 		return err
 	}
@@ -109,6 +116,10 @@ func (c *mqttClient) connect() error {
 	hello, ok := p.(*packets.Connect)
 	if err != nil || !ok {
 		return violation(packets.DisconnectProtocolError)
+	}
+	if refusal, refused := errors.AsType[*access.Refusal](c.admit(ctx, keyring, string(hello.Password))); refused {
+		c.sendNow(&packets.Connack{ReasonCode: connectRefusal(refusal.Status, c.version), Properties: &packets.Properties{ReasonString: refusal.Detail}})
+		return refusal
 	}
 	c.silence = time.Duration(hello.KeepAlive) * 1500 * time.Millisecond
 	c.largest, c.wantsReasons = 1<<28, true
@@ -129,6 +140,21 @@ func (c *mqttClient) connect() error {
 	return nil
 }
 
+func (c *mqttClient) admit(ctx context.Context, keyring *access.Keyring, token string) (err error) {
+	if c.pass, err = keyring.Find(ctx, token); err != nil {
+		return err
+	}
+	if err := c.pass.Admit(access.Send); err != nil {
+		return err
+	}
+	leave, err := c.pass.Connect(access.SocketOf(c.conn))
+	if err == nil {
+		c.leave()
+		c.leave = leave
+	}
+	return err
+}
+
 // next handles one packet. An error ends the connection.
 func (c *mqttClient) next(messages chan<- *message) error {
 	var deadline time.Time
@@ -140,7 +166,7 @@ func (c *mqttClient) next(messages chan<- *message) error {
 		return err
 	}
 	_ = c.conn.SetReadDeadline(time.Now().Add(senderTimeout))
-	room := &allowance{bodies: c.server.bodies}
+	room := &allowance{bodies: c.server.bodies, pass: c.pass}
 	p, err := c.read(room)
 	if publish, ok := p.(*packets.Publish); ok {
 		messages <- c.take(publish, room)
@@ -168,10 +194,11 @@ func (c *mqttClient) next(messages chan<- *message) error {
 }
 
 func (c *mqttClient) read(room *allowance) (packets.Packet, error) {
-	b, err := readPacket(c.in, room)
+	b, err := readPacket(c.in, allowedReader{room, c.in}, maxPacketBytes)
 	if err != nil {
 		return nil, err
 	}
+	c.pass.Pace(batchBytes + len(b))
 	return decodePacket(b, c.version)
 }
 

@@ -24,7 +24,7 @@ func (s *fakeStation) connectDevice(t *testing.T) device {
 	if err != nil {
 		t.Fatal(err)
 	}
-	go s.ServeMQTT(t.Context(), listener)
+	go s.ServeMQTT(t.Context(), listener, s.mux.Keyring())
 	conn, err := net.Dial("tcp", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)

@@ -5,6 +5,7 @@ import (
 	"bytes"
 	"encoding/binary"
 	"io"
+	"net/http"
 
 	"github.com/eclipse/paho.golang/packets"
 	old "github.com/eclipse/paho.mqtt.golang/packets"
@@ -19,7 +20,7 @@ const (
 )
 
 // readPacket returns a packet's bytes. It checks their number first, which the codecs would allocate unseen.
-func readPacket(r *bufio.Reader, room *allowance) ([]byte, error) {
+func readPacket(r *bufio.Reader, body io.Reader, most uint64) ([]byte, error) {
 	kind, err := r.ReadByte()
 	if err != nil {
 		return nil, err
@@ -28,17 +29,34 @@ func readPacket(r *bufio.Reader, room *allowance) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if length > maxPacketBytes {
+	if length > most {
 		return nil, violation(packets.DisconnectPacketTooLarge)
 	}
 	b := bytes.NewBuffer(binary.AppendUvarint([]byte{kind}, length))
-	if _, err := io.CopyN(b, allowedReader{room, r}, int64(length)); err != nil {
+	if _, err := io.CopyN(b, body, int64(length)); err != nil {
 		if err == errNoRoom {
 			return nil, violation(packets.DisconnectServerBusy)
 		}
 		return nil, err
 	}
 	return b.Bytes(), nil
+}
+
+// connectRefusal is the code of a CONNACK that says the same as an HTTP status.
+func connectRefusal(status int, version byte) byte {
+	code, oldCode := byte(packets.ConnackServerUnavailable), byte(old.ErrRefusedServerUnavailable)
+	switch status {
+	case http.StatusUnauthorized:
+		code, oldCode = packets.ConnackBadUsernameOrPassword, old.ErrRefusedBadUsernameOrPassword
+	case http.StatusForbidden:
+		code, oldCode = packets.ConnackNotAuthorized, old.ErrRefusedNotAuthorised
+	case http.StatusTooManyRequests:
+		code = packets.ConnackQuotaExceeded
+	}
+	if version < mqtt5 {
+		return oldCode
+	}
+	return code
 }
 
 // versionOf finds the version in a CONNECT, just after the protocol's name. It returns 0 for anything else.

@@ -9,6 +9,8 @@ import (
 	"net/http"
 	"sync"
 	"time"
+
+	"github.com/gridline/gridline/internal/access"
 )
 
 const (
@@ -23,17 +25,17 @@ var bodyPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
 
 func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 	if r.ContentLength > MaxBodyBytes {
-		refuseSize(w)
+		refuseSize(w, MaxBodyBytes)
 		return
 	}
-	room := &allowance{bodies: s.bodies}
+	room := &allowance{bodies: s.bodies, pass: access.PassOf(r.Context())}
 	defer room.release()
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(senderTimeout))
 	sent, err := readBody(room, http.MaxBytesReader(w, r.Body, MaxBodyBytes))
-	switch {
-	case errors.As(err, new(*http.MaxBytesError)):
-		refuseSize(w)
+	switch tooLarge, _ := errors.AsType[*http.MaxBytesError](err); {
+	case tooLarge != nil:
+		refuseSize(w, tooLarge.Limit)
 	case errors.Is(err, errTooMany):
 		refuse(w, http.StatusRequestEntityTooLarge, err.Error())
 	case errors.Is(err, errNoRoom):
@@ -49,8 +51,8 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 	}
 }
 
-func refuseSize(w http.ResponseWriter) {
-	refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is larger than %d MiB: send smaller batches", MaxBodyBytes>>20))
+func refuseSize(w http.ResponseWriter, limit int64) {
+	refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is larger than %d bytes: send smaller batches", limit))
 }
 
 func readBody(room *allowance, r io.Reader) (submission, error) {

@@ -11,11 +11,11 @@
 package ingest
 
 import (
-	"encoding/json"
 	"net/http"
 
 	"golang.org/x/sync/semaphore"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/batch"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
@@ -54,9 +54,9 @@ func New(do func(func(node.Now)), station Station) *Server {
 }
 
 // Mount adds the server's routes.
-func (s *Server) Mount(mux *http.ServeMux) {
-	mux.HandleFunc("/v1/readings", only(http.MethodPost, s.post))
-	mux.HandleFunc(batch.Path, only(http.MethodGet, s.upgrade))
+func (s *Server) Mount(mux *access.Router) {
+	mux.HandleFunc("/v1/readings", access.Send, only(http.MethodPost, s.post))
+	mux.HandleFunc(batch.Path, access.Send, only(http.MethodGet, s.upgrade))
 }
 
 func only(method string, handle http.HandlerFunc) http.HandlerFunc {
@@ -72,15 +72,5 @@ func only(method string, handle http.HandlerFunc) http.HandlerFunc {
 
 // refuse answers with an RFC 9457 problem.
 func refuse(w http.ResponseWriter, code int, detail string) {
-	w.Header().Set("Content-Type", "application/problem+json")
-	if code == http.StatusServiceUnavailable {
-		w.Header().Set("Retry-After", "1")
-	}
-	w.WriteHeader(code)
-	_ = json.NewEncoder(w).Encode(struct {
-		Type   string `json:"type"`
-		Title  string `json:"title"`
-		Status int    `json:"status"`
-		Detail string `json:"detail"`
-	}{"about:blank", http.StatusText(code), code, detail})
+	(&access.Refusal{Status: code, Detail: detail}).Write(w)
 }

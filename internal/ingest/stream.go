@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/batch"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/quiet"
@@ -24,6 +25,9 @@ const (
 	// Batches from all streams are answered unknown while this many readings wait for a verdict.
 	maxWaiting = 1 << 21
 
+	// A batch or an MQTT packet counts against its token's rate as this many bytes more than it has.
+	batchBytes = 256
+
 	leastReadBytes = 4 << 10
 	mostReadBytes  = 1 << 20
 )
@@ -31,6 +35,7 @@ const (
 // A stream is one sender's connection. Its handler reads, a second goroutine writes, and the logic stands between them.
 type stream struct {
 	server *Server
+	pass   *access.Pass
 	conn   net.Conn
 	socket socket // not usable under TLS
 
@@ -72,7 +77,7 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	st := &stream{server: s, conn: conn, socket: socketOf(conn), in: slices.Clone(early), heardAt: -idleGap, wake: make(chan struct{}, 1)}
+	st := &stream{server: s, pass: access.PassOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), heardAt: -idleGap, wake: make(chan struct{}, 1)}
 	st.changed.L = &st.mu
 	st.run()
 }
@@ -98,6 +103,7 @@ func (st *stream) readConn() {
 	for more := true; more && st.awaitWindow(streamWindow); {
 		n, err := st.conn.Read(st.room())
 		st.filled(n)
+		st.pass.Pace(n)
 		more = false
 		st.server.do(func(now node.Now) {
 			st.offerBatches(now)
@@ -156,6 +162,7 @@ func (st *stream) offer(now node.Now, m batch.Message) {
 		o.settled = o.settle
 	}
 	o.stream, o.number, o.readings = st, m.Number, m.Readings(o.readings)
+	st.pass.Took(batchBytes)
 	st.mu.Lock()
 	st.window += o.weight()
 	st.mu.Unlock()
@@ -217,7 +224,7 @@ func (st *stream) fail() {
 	st.broken = true
 	st.mu.Unlock()
 	st.changed.Signal()
-	st.conn.Close()
+	access.SocketOf(st.conn).Close()
 }
 
 // awaitWindow waits until the window is below limit. It reports false if the stream has broken.

@@ -2,6 +2,7 @@ package mesh
 
 import (
 	"context"
+	"crypto/tls"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/quiet"
+	"github.com/gridline/gridline/internal/trust"
 	"github.com/gridline/gridline/internal/wire"
 )
 
@@ -49,19 +51,34 @@ func readGreeting(r io.Reader) (greeting, error) {
 
 type conn struct {
 	net.Conn
+	socket  net.Conn // under any TLS
 	remote  greeting
 	dialled bool // by this side
 	since   time.Time
 }
 
+// Close does not take leave as TLS would, which could wait for the other side.
+func (c *conn) Close() error { return c.socket.Close() }
+
 // greet exchanges greetings, and closes the socket if that fails.
 func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 	giveUpWhenStalled(socket, stallTimeout)
-	c := &conn{Conn: quiet.Conn(socket), dialled: dialled, since: time.Now()}
+	c := &conn{Conn: quiet.Conn(socket), socket: socket, dialled: dialled, since: time.Now()}
+	switch {
+	case m.TLS != nil && dialled:
+		c.Conn = tls.Client(c.Conn, m.TLS)
+	case m.TLS != nil:
+		c.Conn = tls.Server(c.Conn, m.TLS)
+	}
 	c.SetDeadline(c.since.Add(dialTimeout))
 	_, err := c.Write(m.self.encode())
 	if err == nil {
 		c.remote, err = readGreeting(c)
+	}
+	if secured, ok := c.Conn.(*tls.Conn); ok && err == nil {
+		if proved := trust.PeerName(new(secured.ConnectionState())); proved != c.remote.Name {
+			err = fmt.Errorf("%s poses as %q", proved, c.remote.Name)
+		}
 	}
 	if err != nil {
 		c.Close()

@@ -3,10 +3,13 @@
 // A connection is made when there is first something to send, and serves both ways, so a node
 // can answer a peer whose address it does not know. Nothing is retried here: when a connection
 // breaks, what was queued for that peer is dropped, and both sides are told.
+//
+// With TLS, both sides show a certificate, and each must greet by the name in its own.
 package mesh
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"log/slog"
 	"math/rand/v2"
@@ -17,6 +20,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/wire"
 )
 
@@ -39,6 +43,10 @@ type Handler interface {
 
 // A Mesh is one node's connections.
 type Mesh struct {
+	// TLS, if set before the mesh is used, secures every connection. It must demand and check a certificate at both ends.
+	TLS *tls.Config
+
+	lobby    access.Lobby
 	self     greeting
 	listener net.Listener
 	handler  Handler
@@ -52,6 +60,7 @@ type Mesh struct {
 	peers map[string]*peer
 
 	Sent, Received, Dropped atomic.Uint64 // bytes, bytes and messages
+	Refused                 atomic.Uint64 // connections
 }
 
 // New returns the mesh of the node with that name. Uplink is in bytes a second, and 0 is no limit.
@@ -83,8 +92,10 @@ func (m *Mesh) Accept() {
 			continue
 		}
 		go func() {
+			leave := m.lobby.Enter(socket)
 			c, err := m.greet(socket, false)
-			if err != nil {
+			if leave(); err != nil {
+				m.Refused.Add(1)
 				m.log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
 				return
 			}

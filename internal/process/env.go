@@ -1,10 +1,12 @@
 package process
 
 import (
+	"fmt"
 	"runtime"
 	"time"
 
 	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/trust"
 	"github.com/gridline/gridline/internal/wire"
 )
 
@@ -67,7 +69,13 @@ type arrivals Process
 func (a *arrivals) Receive(from string, messages []wire.Message) {
 	(*Process)(a).Do(func(now node.Now) {
 		for _, m := range messages {
-			a.logic.Receive(now, from, m)
+			if a.Identity == nil || mayCome(trust.RoleOf(from), m) {
+				a.logic.Receive(now, from, m)
+			} else {
+				a.complain.Do(func() {
+					a.Log.Error("dropping a message that is not for its sender's role", "peer", from, "kind", fmt.Sprintf("%T", m))
+				})
+			}
 		}
 	})
 }

@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/collectors"
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/node"
 )
 
@@ -27,12 +28,21 @@ func (p *Process) serveOperators() {
 		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
 		counter("gridline_sent_bytes_total", "Bytes sent to other nodes.", &p.mesh.Sent),
 		counter("gridline_received_bytes_total", "Bytes received from other nodes.", &p.mesh.Received),
-		counter("gridline_dropped_messages_total", "Messages not sent because the peer was unreachable or its queue was full.", &p.mesh.Dropped))
-	p.Mux.Handle("GET /metrics", promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
-	p.Mux.HandleFunc("GET /healthz", p.serveHealth)
-	p.Mux.HandleFunc("GET /debug/pprof/", pprof.Index)
-	p.Mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
-	p.Mux.HandleFunc("GET /debug/pprof/trace", pprof.Trace)
+		counter("gridline_dropped_messages_total", "Messages not sent because the peer was unreachable or its queue was full.", &p.mesh.Dropped),
+		counter("gridline_refused_nodes_total", "Connections to the nodes' port that showed no good certificate or greeting.", &p.mesh.Refused),
+		counter("gridline_refused_strangers_total", "Requests without a good token.", &p.Mux.Refused.Strangers),
+		counter("gridline_refused_forbidden_total", "Requests whose token lacks a right.", &p.Mux.Refused.Forbidden),
+		counter("gridline_refused_limited_total", "Requests over their token's limit on connections, rate or size.", &p.Mux.Refused.Limited))
+	if p.Identity != nil {
+		expiry := prometheus.NewGauge(prometheus.GaugeOpts{Name: "gridline_certificate_expiry_seconds", Help: "Unix time at which this node's certificate ends."})
+		expiry.Set(float64(p.Identity.Expiry().Unix()))
+		p.Metrics.MustRegister(expiry)
+	}
+	p.Mux.Handle("GET /metrics", access.Local|access.Read, promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	p.Mux.HandleFunc("GET /healthz", access.Public, p.serveHealth)
+	p.Mux.HandleFunc("GET /debug/pprof/", access.Administer, pprof.Index)
+	p.Mux.HandleFunc("GET /debug/pprof/profile", access.Administer, pprof.Profile)
+	p.Mux.HandleFunc("GET /debug/pprof/trace", access.Administer, pprof.Trace)
 }
 
 func (p *Process) serveHealth(w http.ResponseWriter, _ *http.Request) {
@@ -61,10 +71,7 @@ func (p *Process) onceStarted(next http.Handler) http.Handler {
 		if !started.Load() && strings.HasPrefix(r.URL.Path, "/v1/") {
 			p.Do(func(node.Now) { started.Store(p.attached.Started()) })
 			if !started.Load() {
-				w.Header().Set("Content-Type", "application/problem+json")
-				w.Header().Set("Retry-After", "1")
-				w.WriteHeader(http.StatusServiceUnavailable)
-				fmt.Fprintf(w, `{"title":"Service Unavailable","status":503,"detail":%q}`, errNotStarted)
+				(&access.Refusal{Status: http.StatusServiceUnavailable, Detail: errNotStarted.Error()}).Write(w)
 				return
 			}
 		}

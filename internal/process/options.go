@@ -11,6 +11,8 @@ type Options struct {
 	Zone         string            `help:"Name of this machine's zone, to keep copies apart."`
 	UplinkMbit   float64           `help:"Limit on what this node sends to other nodes, in Mbit/s."`
 	Verbose      bool              `help:"Log more."`
+
+	Protection `group:"Keeping strangers out"`
 }
 
 // uplink is the limit in bytes a second.

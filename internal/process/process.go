@@ -6,6 +6,7 @@ package process
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -19,9 +20,12 @@ import (
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
 
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/mesh"
 	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/trust"
 	"github.com/gridline/gridline/internal/view"
 )
 
@@ -29,8 +33,13 @@ import (
 type Process struct {
 	Self    view.Node
 	Log     *slog.Logger
-	Mux     *http.ServeMux       // already serves /metrics and /healthz
+	Mux     *access.Router       // already serves /metrics and /healthz
 	Metrics *prometheus.Registry // served at /metrics
+
+	Identity  *trust.Identity // nil without TLS
+	toClients *tls.Config
+	complain  rate.Sometimes
+	rootToken string // empty if the node knows only its digest
 
 	options  Options
 	folder   *folder
@@ -48,29 +57,11 @@ type Process struct {
 	wake  time.Duration // for when the timer is set
 }
 
-// Open locks the node's folder and binds its ports. Self needs only a name, a role and a station's id.
-func Open(o Options, self view.Node) (*Process, error) {
-	folder, err := openFolder(o.Dir, self.Name)
-	if err != nil {
-		return nil, err
-	}
-	nodes, err := net.Listen("tcp", o.Listen)
-	if err != nil {
-		folder.close()
-		return nil, fmt.Errorf("--listen: %w", err)
-	}
-	clients, err := net.Listen("tcp", o.HTTP)
-	if err != nil {
-		folder.close()
-		nodes.Close()
-		return nil, fmt.Errorf("--http: %w", err)
-	}
-	self.Machine, self.Zone = o.Machine, o.Zone
-	if self.Machine == "" {
-		self.Machine, _ = os.Hostname()
-	}
-	self.Address, self.HTTP = advertised(o.Advertise, nodes), "http://"+advertised(o.Advertise, clients)
+// headerTimeout is how long a client may take over a handshake, and over a request's header.
+const headerTimeout = 10 * time.Second
 
+// Open locks the node's folder and binds its ports. Self needs only a name, a role and a station's id.
+func Open(o Options, self view.Node) (_ *Process, err error) {
 	level := slog.LevelInfo
 	if o.Verbose {
 		level = slog.LevelDebug
@@ -78,16 +69,48 @@ func Open(o Options, self view.Node) (*Process, error) {
 	p := &Process{
 		Self:    self,
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
-		Mux:     http.NewServeMux(),
 		Metrics: prometheus.NewRegistry(),
-		options: o, folder: folder, clients: clients,
+		options: o, complain: rate.Sometimes{Interval: time.Minute},
 		born:    time.Now(),
 		failure: make(chan error, 1),
 	}
-	p.mesh = mesh.New(self.Name, nodes, o.uplink(), (*arrivals)(p), p.Log)
+	if err := p.protect(); err != nil {
+		return nil, err
+	}
+	if p.folder, err = openFolder(o.Dir, self.Name); err != nil {
+		return nil, err
+	}
+	if err := p.bind(); err != nil {
+		p.folder.close()
+		return nil, err
+	}
+	p.Self.Machine, p.Self.Zone = o.Machine, o.Zone
+	if o.Machine == "" {
+		p.Self.Machine, _ = os.Hostname()
+	}
 	p.serveOperators()
 	p.publishCapacity()
 	return p, nil
+}
+
+// bind opens the ports for nodes and for clients.
+func (p *Process) bind() error {
+	o := &p.options
+	nodes, err := p.listen("--listen", o.Listen)
+	if err != nil {
+		return err
+	}
+	if p.clients, err = p.listen("--http", o.HTTP); err != nil {
+		nodes.Close()
+		return err
+	}
+	p.mesh = mesh.New(p.Self.Name, nodes, o.uplink(), (*arrivals)(p), p.Log)
+	scheme := "http://"
+	if p.Identity != nil {
+		scheme, p.mesh.TLS = "https://", p.Identity.AmongNodes()
+	}
+	p.Self.Address, p.Self.HTTP = advertised(o.Advertise, nodes), scheme+advertised(o.Advertise, p.clients)
+	return nil
 }
 
 // advertised is the address by which others reach a listener.
@@ -113,7 +136,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	if len(coordinators) == 0 {
 		return errors.New("--coordinators: none given")
 	}
-	p.attached = node.Attach(newMetered(role, p), p, p.Self, p.folder.Cluster, coordinators)
+	p.attached = node.Attach(&informed{Role: newMetered(role, p), keyring: p.Mux.Keyring()}, p, p.Self, p.folder.Cluster, coordinators)
 	p.attached.Founded = p.folder.join
 	return p.Run(ctx, p.attached)
 }
@@ -128,10 +151,14 @@ func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 
 	server := &http.Server{
 		Handler:           p.onceStarted(p.Mux),
-		ReadHeaderTimeout: 10 * time.Second,
+		ReadHeaderTimeout: headerTimeout,
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelDebug),
 	}
+	if p.toClients != nil {
+		server.Handler, p.clients = onlyProbesInPlain(server.Handler), listenTwoWays(p.clients, p.toClients)
+	}
+	access.Guard(server)
 	go p.mesh.Accept()
 	go func() { p.Fail(server.Serve(p.clients)) }()
 	p.Log.Info("listening", "nodes", p.Self.Address, "clients", p.Self.HTTP)

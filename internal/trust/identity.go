@@ -15,6 +15,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"time"
 
 	"github.com/gridline/gridline/internal/view"
 )
@@ -58,6 +59,9 @@ func Load(f Files) (*Identity, error) {
 	}
 	return id, nil
 }
+
+// Expiry is when the certificate ends.
+func (id *Identity) Expiry() time.Time { return id.own.Leaf.NotAfter }
 
 // ReadRoots reads a file of authorities' certificates.
 func ReadRoots(path string) (*x509.CertPool, error) {

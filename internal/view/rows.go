@@ -72,6 +72,9 @@ type Query struct {
 	FirstEnd reading.Second // the end of its first window
 	Once     bool           // the first window is the only one, and may lie in the past
 
+	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
+	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
+
 	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
 }
 

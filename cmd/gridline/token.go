@@ -1,0 +1,86 @@
+package main
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"fmt"
+	"os"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/gridline/gridline/client"
+)
+
+type tokenCommand struct {
+	Create tokenCreateCommand `cmd:"" help:"Make a token, and print its secret, which cannot be had again."`
+	List   tokenListCommand   `cmd:"" help:"List the tokens. With --json, their limits too."`
+	Revoke tokenRevokeCommand `cmd:"" help:"End a token, and its connections. Its queries and rules stay."`
+}
+
+type tokenCreateCommand struct {
+	Name   string         `arg:"" help:"Whose or what for it is."`
+	Rights []string       `required:"" enum:"send,read,manage,administer" placeholder:"RIGHT" help:"Any of send, read, manage and administer."`
+	Limit  map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the usual, such as connections=5000. docs/security.md lists them."`
+	jsonFlag
+	clusterFlags
+}
+
+func (c *tokenCreateCommand) Run(ctx context.Context) error {
+	grant := client.Grant{Rights: c.Rights}
+	text, _ := json.Marshal(c.Limit)
+	limits := json.NewDecoder(bytes.NewReader(text))
+	if limits.DisallowUnknownFields(); limits.Decode(&grant.Limits) != nil {
+		return fmt.Errorf("--limit: not all of %s are limits; \"gridline token list --json\" shows their names", text)
+	}
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	token, err := api.CreateToken(ctx, c.Name, grant)
+	if err != nil {
+		return err
+	}
+	fmt.Fprintf(os.Stderr, "Token %s may %s. Its secret is shown only now.\n", token.Name, strings.Join(token.Rights, ", "))
+	return c.say(token, "%s", token.Secret)
+}
+
+type tokenListCommand struct {
+	jsonFlag
+	clusterFlags
+}
+
+func (c *tokenListCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err != nil {
+		return err
+	}
+	tokens, err := api.Tokens(ctx)
+	if err != nil {
+		return err
+	}
+	return c.print(client.TokenList{Tokens: tokens}, func(table *tabwriter.Writer) {
+		fmt.Fprintln(table, "NAME\tRIGHTS\tMADE")
+		for _, t := range tokens {
+			fmt.Fprintf(table, "%s\t%s\t%s\n", t.Name, strings.Join(t.Rights, ","), time.UnixMilli(t.CreatedMS).Format(time.DateTime))
+		}
+	})
+}
+
+type tokenRevokeCommand struct {
+	Name string `arg:"" help:"The token's name."`
+	jsonFlag
+	clusterFlags
+}
+
+func (c *tokenRevokeCommand) Run(ctx context.Context) error {
+	api, err := c.connect()
+	if err == nil {
+		err = api.RevokeToken(ctx, c.Name)
+	}
+	if err != nil {
+		return err
+	}
+	return c.say(map[string]string{"token": c.Name, "state": "revoked"}, "%s is revoked.", c.Name)
+}

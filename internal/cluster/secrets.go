@@ -1,0 +1,106 @@
+package cluster
+
+import (
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+
+	"github.com/gridline/gridline/internal/access"
+	"github.com/gridline/gridline/internal/trust"
+	"github.com/gridline/gridline/internal/view"
+)
+
+// secretsDir is beside the nodes' folders, so that a node whose own has been emptied can still start.
+const secretsDir = "secrets"
+
+// Protection says how the nodes keep strangers out. A whole cluster
+// makes its own secrets, and keeps them. A Part has only those that it is given.
+type Protection struct {
+	TLS      bool // for a whole cluster; one that was made with it keeps it
+	NoTokens bool // for a whole cluster: let everybody do everything
+
+	Secrets  trust.Secrets // for a Part: a folder that "gridline certs" made, or one with just a root-token
+	Insecure bool          // let nodes listen beyond loopback without TLS or tokens
+}
+
+// prepareSecrets makes a whole cluster's secrets, or looks at those that a Part was given.
+func (c *Config) prepareSecrets() error {
+	if c.Part != nil {
+		if c.TLS = c.Secrets != "" && c.Secrets.HasCA(); !c.TLS && !c.Insecure {
+			return errors.New("nodes will not listen beyond loopback unprotected: " +
+				"give --secrets a folder from \"gridline certs machine\", or give --insecure-network")
+		}
+		c.NoTokens = c.Secrets == ""
+		return nil
+	}
+	c.Secrets = trust.Secrets(filepath.Join(c.Dir, secretsDir))
+	if _, err := os.Stat(filepath.Join(c.Dir, portsFile)); err == nil && c.TLS && !c.Secrets.HasCA() {
+		return fmt.Errorf("%s holds a cluster that was made without TLS, which cannot be added later", c.Dir)
+	}
+	if err := c.Secrets.MakeRootToken(); err != nil {
+		return err
+	}
+	if c.TLS = c.TLS || c.Secrets.HasCA(); c.TLS {
+		return c.Secrets.MakeAuthority()
+	}
+	return nil
+}
+
+// certify gives a whole cluster's nodes new certificates, as it does at every start.
+func (c *Config) certify(nodes []Node) error {
+	if !c.TLS || c.Part != nil {
+		return nil
+	}
+	return c.Secrets.Issue(c.Secrets, names(nodes), []string{loopback, "localhost"}, trust.UsualLife)
+}
+
+func names(nodes []Node) (names []string) {
+	for _, n := range nodes {
+		names = append(names, n.Name)
+	}
+	return names
+}
+
+// PartNames returns the names of the nodes that a Part will have.
+func (c Config) PartNames() []string {
+	d := draft{Config: c, listen: map[string]int{}}
+	d.listPart()
+	return names(d.nodes)
+}
+
+func (c *Config) scheme() string {
+	if c.TLS {
+		return "https://"
+	}
+	return "http://"
+}
+
+// protectionFlags name files, and never hold a secret: anybody on the machine can read a command line.
+func (c *Config) protectionFlags(n *Node) (flags []string) {
+	if !c.NoTokens {
+		file := c.Secrets.RootDigest()
+		if _, err := os.Stat(file); err != nil || n.Role == view.Gateway && !c.TLS {
+			file = c.Secrets.RootToken()
+		}
+		flags = append(flags, "--root-token-file", file)
+	}
+	if own := c.Secrets.Of(n.Name); c.TLS {
+		flags = append(flags, "--tls-ca", own.CA, "--tls-cert", own.Cert, "--tls-key", own.Key)
+	}
+	if c.Insecure {
+		flags = append(flags, "--insecure-network")
+	}
+	return flags
+}
+
+// credentials returns what the manifest tells clients. A machine need not have been given the root token.
+func (c *Config) credentials() (token, ca string) {
+	if !c.NoTokens {
+		token, _, _ = access.ReadRoot(c.Secrets.RootToken())
+	}
+	if c.TLS {
+		ca = c.Secrets.CA()
+	}
+	return token, ca
+}
