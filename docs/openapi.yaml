@@ -35,6 +35,9 @@ components:
           description: Added to each alert, for routing.
           maxProperties: 32
           type: object
+        owner:
+          description: The name of the token that made it, unless that is the root token. Only it and administrators are shown the webhook.
+          type: string
         quantile:
           description: One of the query's quantiles.
           format: double
@@ -577,6 +580,25 @@ components:
         - type
         - coordinates
       type: object
+    Grant:
+      additionalProperties: false
+      properties:
+        limits:
+          $ref: "#/components/schemas/Limits"
+        rights:
+          items:
+            enum:
+              - send
+              - read
+              - manage
+              - administer
+            type: string
+          maxItems: 4
+          minItems: 1
+          type: array
+      required:
+        - rights
+      type: object
     Grid:
       additionalProperties: false
       properties:
@@ -682,6 +704,82 @@ components:
         - layout
         - caught_up
         - territories
+      type: object
+    Limits:
+      additionalProperties: false
+      properties:
+        body_bytes:
+          description: Of one request.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        bytes_in_per_s:
+          description: Of bodies, streams and MQTT messages, at each node. A faster client is slowed down.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        bytes_out_per_s:
+          description: Of replies and streams of answers, at each node. A faster client is slowed down.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        connections:
+          description: Open at each node.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        followed:
+          description: Queries followed by all those together.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        history_per_s:
+          description: Cell-seconds of saved readings that its new queries and questions may read, at each gateway.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        query_cost:
+          description: The costs of all its queries added up, over the whole cluster. The cheapest query costs 1.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        questions:
+          description: One-off questions under way at each gateway.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        requests_per_s:
+          description: At each node.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        rules:
+          description: Alert rules.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        subscribers:
+          description: Streams of answers and exports, at each gateway.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
+        vertices:
+          description: Of one area.
+          format: int64
+          maximum: 1000000000000
+          minimum: 0
+          type: integer
       type: object
     Load:
       additionalProperties: false
@@ -905,6 +1003,10 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        cost:
+          description: What it counts against that token's query_cost.
+          format: int64
+          type: integer
         created_ms:
           format: int64
           type: integer
@@ -934,6 +1036,9 @@ components:
           maximum: 163.8
           minimum: 0
           type: number
+        owner:
+          description: The name of the token that made it, unless that is the root token.
+          type: string
         patience_s:
           description: How long after a window's end missing data is waited for. By default 5.
           format: double
@@ -969,6 +1074,7 @@ components:
         - first_end_ms
         - created_ms
         - digest
+        - cost
         - area
         - quantiles
         - window_s
@@ -1065,6 +1171,47 @@ components:
         - mergers
         - stations
       type: object
+    Token:
+      additionalProperties: false
+      properties:
+        created_ms:
+          format: int64
+          type: integer
+        limits:
+          $ref: "#/components/schemas/Limits"
+        name:
+          type: string
+        rights:
+          items:
+            enum:
+              - send
+              - read
+              - manage
+              - administer
+            type: string
+          maxItems: 4
+          minItems: 1
+          type: array
+        secret:
+          description: "What goes after \"Authorization: Bearer\". It is shown only when the token is made."
+          type: string
+      required:
+        - name
+        - created_ms
+        - rights
+      type: object
+    TokenList:
+      additionalProperties: false
+      properties:
+        tokens:
+          items:
+            $ref: "#/components/schemas/Token"
+          type:
+            - array
+            - "null"
+      required:
+        - tokens
+      type: object
     Value:
       additionalProperties: false
       properties:
@@ -1120,6 +1267,10 @@ components:
           description: Refuse with 503 if this gateway is out of touch with the mergers.
           type: boolean
       type: object
+  securitySchemes:
+    token:
+      scheme: bearer
+      type: http
 info:
   description: Standing percentile queries over live vehicle speeds, with guaranteed bounds.
   title: Gridline
@@ -1136,6 +1287,24 @@ paths:
               schema:
                 $ref: "#/components/schemas/AlertList"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1148,8 +1317,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: List the rules and their states
-      x-right: read
   /v1/alerts/{id}:
     delete:
       operationId: delete-rule
@@ -1166,6 +1337,18 @@ paths:
       responses:
         "204":
           description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1178,6 +1361,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1190,8 +1379,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - manage
       summary: Remove a rule, and resolve its alerts
-      x-right: manage
     get:
       operationId: get-alert
       parameters:
@@ -1211,6 +1402,18 @@ paths:
               schema:
                 $ref: "#/components/schemas/Alert"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1223,6 +1426,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1235,8 +1444,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Show a rule and its state
-      x-right: read
     put:
       description: The same body again is harmless; another body under the same id is a conflict.
       operationId: put-rule
@@ -1275,6 +1486,18 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1329,8 +1552,11 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
+            - manage
       summary: Make an alert rule
-      x-right: manage
   /v1/answers:
     get:
       description: Every window of each query comes once and in order. The stream ends when all the queries named have been deleted.
@@ -1379,6 +1605,18 @@ paths:
               schema:
                 type: string
           description: Server-sent events. The data of each is one Answer in JSON.
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1391,6 +1629,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1403,8 +1647,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Stream answers
-      x-right: read
     post:
       operationId: watch-many
       requestBody:
@@ -1426,72 +1672,24 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Not Found
-        "408":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Request Timeout
-        "413":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Request Entity Too Large
-        "415":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Unsupported Media Type
-        "422":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Unprocessable Entity
-        "500":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Internal Server Error
-        "503":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Service Unavailable
-      summary: Stream answers, from a place for each query
-      x-right: read
-  /v1/ask:
-    post:
-      operationId: ask
-      requestBody:
-        content:
-          application/json:
-            schema:
-              $ref: "#/components/schemas/Question"
-        required: true
-      responses:
-        "200":
-          content:
-            application/json:
-              schema:
-                $ref: "#/components/schemas/Answer"
-          description: OK
-        "400":
-          content:
-            application/problem+json:
-              schema:
-                $ref: "#/components/schemas/ErrorModel"
-          description: Bad Request
         "408":
           content:
             application/problem+json:
@@ -1534,8 +1732,91 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Stream answers, from a place for each query
+  /v1/ask:
+    post:
+      operationId: ask
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Question"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Answer"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+            - manage
       summary: Ask once about a window within retention
-      x-right: manage
   /v1/cells:
     get:
       operationId: cells
@@ -1546,6 +1827,24 @@ paths:
               schema:
                 $ref: "#/components/schemas/Cells"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1558,8 +1857,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Show each cell's current median speed, for a map
-      x-right: read
   /v1/city:
     get:
       operationId: city
@@ -1570,6 +1871,24 @@ paths:
               schema:
                 $ref: "#/components/schemas/City"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1582,8 +1901,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Show the city's box, stations, grid and settings
-      x-right: read
   /v1/export:
     get:
       description: By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.
@@ -1627,6 +1948,18 @@ paths:
               schema:
                 type: string
           description: The table.
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1639,6 +1972,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1651,8 +1990,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Download the answers that are kept, as a table
-      x-right: read
   /v1/groups/{group}/replace:
     post:
       description: A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group reports.
@@ -1687,6 +2028,18 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1723,6 +2076,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1735,8 +2094,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - administer
       summary: Give up a station's log as lost for good
-      x-right: administer
   /v1/metrics:
     get:
       operationId: answer-metrics
@@ -1759,6 +2120,18 @@ paths:
               schema:
                 type: string
           description: The metrics.
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1771,6 +2144,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1783,8 +2162,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Show the newest answers and the alerts' states as Prometheus metrics
-      x-right: read
   /v1/nodes/{name}:
     delete:
       operationId: forget
@@ -1801,6 +2182,18 @@ paths:
       responses:
         "204":
           description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1819,6 +2212,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1831,8 +2230,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - administer
       summary: Remove a node that is drained and stopped
-      x-right: administer
   /v1/nodes/{name}/drain:
     delete:
       operationId: undrain
@@ -1849,6 +2250,18 @@ paths:
       responses:
         "204":
           description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1867,6 +2280,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1879,8 +2298,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - administer
       summary: Give a node work again
-      x-right: administer
     put:
       operationId: drain
       parameters:
@@ -1896,6 +2317,18 @@ paths:
       responses:
         "204":
           description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -1914,6 +2347,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1926,8 +2365,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - administer
       summary: Move a node's work to others
-      x-right: administer
   /v1/plan:
     get:
       operationId: plan
@@ -1938,6 +2379,24 @@ paths:
               schema:
                 $ref: "#/components/schemas/Plan"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1950,8 +2409,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Show the cells that are split or thinned, and why
-      x-right: read
   /v1/queries:
     get:
       operationId: list-queries
@@ -1962,6 +2423,24 @@ paths:
               schema:
                 $ref: "#/components/schemas/QueryList"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -1974,8 +2453,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: List the queries
-      x-right: read
     post:
       description: Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.
       operationId: put-collection
@@ -1998,6 +2479,18 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "408":
           content:
             application/problem+json:
@@ -2028,6 +2521,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -2040,8 +2539,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - manage
       summary: Register a query for each feature of a FeatureCollection
-      x-right: manage
   /v1/queries/{id}:
     delete:
       operationId: delete-query
@@ -2058,6 +2559,18 @@ paths:
       responses:
         "204":
           description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -2070,6 +2583,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -2082,8 +2601,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - manage
       summary: End a query
-      x-right: manage
     get:
       operationId: get-query
       parameters:
@@ -2103,6 +2624,18 @@ paths:
               schema:
                 $ref: "#/components/schemas/Registered"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -2115,6 +2648,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -2127,8 +2666,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Show a query
-      x-right: read
     put:
       description: The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.
       operationId: put-query
@@ -2167,6 +2708,18 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "408":
           content:
             application/problem+json:
@@ -2197,6 +2750,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -2209,8 +2768,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - manage
       summary: Register a standing query
-      x-right: manage
   /v1/queries/{id}/latest:
     get:
       operationId: latest
@@ -2231,6 +2792,18 @@ paths:
               schema:
                 $ref: "#/components/schemas/Answer"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
         "404":
           content:
             application/problem+json:
@@ -2243,6 +2816,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -2255,8 +2834,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Show a query's newest answer
-      x-right: read
   /v1/status:
     get:
       description: While no coordinator leads, leader is empty and the rest is only what this gateway remembers.
@@ -2268,6 +2849,24 @@ paths:
               schema:
                 $ref: "#/components/schemas/ClusterReport"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -2280,8 +2879,10 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: Show the state of the cluster
-      x-right: read
   /v1/targets:
     get:
       operationId: targets
@@ -2296,6 +2897,24 @@ paths:
                   - array
                   - "null"
           description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
         "500":
           content:
             application/problem+json:
@@ -2308,5 +2927,206 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Service Unavailable
+      security:
+        - token:
+            - read
       summary: List the nodes, for Prometheus's service discovery
-      x-right: read
+  /v1/tokens:
+    get:
+      operationId: list-tokens
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/TokenList"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: List the tokens, without their secrets
+  /v1/tokens/{name}:
+    delete:
+      description: Each node closes the token's connections when it hears of this. Its queries and rules stay.
+      operationId: revoke-token
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            pattern: ^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$
+            patternDescription: 1 to 64 letters, digits and ._@- that begin with a letter or digit
+            type: string
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Revoke a token
+    put:
+      description: The reply holds the secret, which cannot be had again. A token made under a revoked one's name takes over its queries and rules.
+      operationId: create-token
+      parameters:
+        - in: path
+          name: name
+          required: true
+          schema:
+            pattern: ^[A-Za-z0-9][A-Za-z0-9._@-]{0,63}$
+            patternDescription: 1 to 64 letters, digits and ._@- that begin with a letter or digit
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Grant"
+        required: true
+      responses:
+        "201":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Token"
+          description: Created
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Make a token

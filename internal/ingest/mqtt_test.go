@@ -180,7 +180,10 @@ func FuzzAnyMQTTConversationEndsAndGivesItsRoomBack(f *testing.F) {
 	f.Add([]byte("\x10\x0c\x00\x04MQTT\x04\x02\x00\x00\x00\x00" + "\x34\x17\x00\x11gridline/readings\x00\x01{}" + "\x62\x02\x00\x01\xc0\x00\xe0\x00"))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		s := newStation()
-		(&mqttClient{server: s.Server, conn: recording{}, in: bufio.NewReader(bytes.NewReader(b)), out: bufio.NewWriter(io.Discard)}).run()
+		c := &mqttClient{leave: func() {}, server: s.Server, conn: recording{}, in: bufio.NewReader(bytes.NewReader(b)), out: bufio.NewWriter(io.Discard)}
+		if c.connect(t.Context(), s.mux.Keyring()) == nil {
+			c.run()
+		}
 		if !s.bodies.TryAcquire(maxBodiesBytes) {
 			t.Fatal("room was not given back")
 		}
