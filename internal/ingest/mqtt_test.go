@@ -170,6 +170,7 @@ type recording struct{ net.Conn }
 func (recording) SetReadDeadline(time.Time) error  { return nil }
 func (recording) SetWriteDeadline(time.Time) error { return nil }
 func (recording) Close() error                     { return nil }
+func (recording) SetDeadline(time.Time) error      { return nil }
 
 func FuzzAnyMQTTConversationEndsAndGivesItsRoomBack(f *testing.F) {
 	var b bytes.Buffer
