@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/frame"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/thinning"
 )
 
 // stretchBytes is about the most that is read in one call.
@@ -26,9 +27,11 @@ func (it item) onDisk() bool { return it.segment != 0 }
 type readJob struct {
 	items     []item // in order of second
 	cells     []grid.Span
+	recipe    *thinning.Recipe
 	checkOnly bool
 
-	frames  [][]byte // valid until release
+	frames  [][]byte // or their extracts; valid until release
+	taken   int      // bytes of whole frames
 	through reading.Second
 
 	*buffers
@@ -37,7 +40,7 @@ type readJob struct {
 }
 
 // buffers are pooled because replies are large and frequent, and an idle station should hold none.
-type buffers struct{ stretch, reply []byte }
+type buffers struct{ stretch, selected, reply []byte }
 
 var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
@@ -101,8 +104,11 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 // take adds a frame to the reply. If that moves the buffer, earlier frames stay sound where they were.
 func (j *readJob) take(b []byte) {
 	start := len(j.reply)
-	switch {
+	switch j.taken += len(b); {
 	case j.checkOnly:
+	case j.recipe != nil:
+		j.selected, _ = frame.Select(j.selected[:0], b, j.cells)
+		j.reply = j.recipe.AppendExtract(j.reply, j.selected)
 	case len(j.cells) == 0:
 		j.reply = append(j.reply, b...)
 	default:

@@ -158,8 +158,8 @@ func (a *Archive) ask(e *errand) bool {
 func (a *Archive) receiveWant(now node.Now, from string, m *wire.Want) {
 	a.request(now, request{
 		peer: from, group: m.Group, from: m.From, to: m.To, except: slices.Sorted(slices.Values(m.Have)),
-		reply: func(frames [][]byte, through reading.Second) wire.Message {
-			return &wire.Spares{ID: m.ID, Frames: frames, Through: through}
+		reply: func(j *readJob) wire.Message {
+			return &wire.Spares{ID: m.ID, Frames: j.frames, Through: j.through}
 		},
 	})
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/thinning"
 	"github.com/gridline/gridline/internal/wire"
 )
 
@@ -43,19 +44,25 @@ type request struct {
 	peer     string // none for a scrub
 	group    city.StationID
 	from, to reading.Second
-	cells    []grid.Span // none means all
-	except   []uint64    // checksums, in order
-	reply    func(frames [][]byte, through reading.Second) wire.Message
+	cells    []grid.Span      // none means all
+	except   []uint64         // checksums, in order
+	recipe   *thinning.Recipe // if extracts are wanted
+	reply    func(*readJob) wire.Message
 	expires  time.Duration
 }
 
 func (a *Archive) receiveFetch(now node.Now, from string, m *wire.Fetch) {
-	a.request(now, request{
-		peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells,
-		reply: func(frames [][]byte, through reading.Second) wire.Message {
-			return &wire.Fetched{ID: m.ID, Frames: frames, Through: through}
-		},
-	})
+	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells}
+	if len(m.Recipe) > 0 && len(m.Cells) > 0 {
+		r.recipe, _ = thinning.ReadRecipe(m.Recipe) // without one, the frames will do
+	}
+	r.reply = func(j *readJob) wire.Message {
+		if j.recipe != nil {
+			return &wire.Fetched{ID: m.ID, Extracts: j.frames, Read: j.taken, Through: j.through}
+		}
+		return &wire.Fetched{ID: m.ID, Frames: j.frames, Through: j.through}
+	}
+	a.request(now, r)
 }
 
 func (a *Archive) request(now node.Now, r request) {
@@ -123,7 +130,7 @@ func (a *Archive) start(r request) {
 
 // plan copies from the index all that a read needs.
 func (a *Archive) plan(r request) *readJob {
-	job := &readJob{cells: r.cells, checkOnly: r.peer == "", through: r.from - 1}
+	job := &readJob{cells: r.cells, recipe: r.recipe, checkOnly: r.peer == "", through: r.from - 1}
 	s := a.shelf(r.group)
 	if s == nil {
 		return job
@@ -151,7 +158,7 @@ func (a *Archive) plan(r request) *readJob {
 func (a *Archive) finish(r request, job *readJob) {
 	defer job.release()
 	if r.peer != "" {
-		a.env.Send(r.peer, r.reply(job.frames, job.through))
+		a.env.Send(r.peer, r.reply(job))
 	} else if len(job.items) > 0 && job.through < r.to && len(a.requests) < maxRequests {
 		r.from = job.through + 1
 		a.requests = append(a.requests, r)

@@ -14,10 +14,11 @@ import (
 const (
 	kindParcels byte = 1 + iota // then parcels, end to end
 	kindSeal                    // then a second
-	kindGive                    // this and the rest: then CBOR
+	kindGive                    // this and the next three: then CBOR
 	kindOffer
 	kindReceipt
 	kindBegin
+	kindNotice // then a second
 )
 
 // ParcelsEntry starts an entry in buf, to which any number of checked parcels can be appended.
@@ -26,6 +27,11 @@ func ParcelsEntry(buf []byte) []byte { return append(buf[:0], kindParcels) }
 // SealEntry returns the entry that seals every second up to and including through.
 func SealEntry(through reading.Second) []byte {
 	return le.AppendUint64([]byte{kindSeal}, uint64(through))
+}
+
+// NoticeEntry returns the entry that gives notice of a second's seal.
+func NoticeEntry(second reading.Second) []byte {
+	return le.AppendUint64([]byte{kindNotice}, uint64(second))
 }
 
 // Entry returns the entry that makes the gift.
@@ -47,15 +53,17 @@ func (l *Ledger) Apply(entry []byte, o Observer) error {
 	if len(entry) == 0 {
 		return errors.New("entry is empty")
 	}
-	switch kind, body := entry[0], entry[1:]; kind {
+	kind, body := entry[0], entry[1:]
+	if kind != kindParcels && kind != kindSeal {
+		l.draft = nil
+	}
+	switch kind {
 	case kindParcels:
 		return l.applyParcels(body, o)
 	case kindSeal:
-		if len(body) != 8 || !plausible(reading.Second(le.Uint64(body))) {
-			return errors.New("seal entry does not hold a second")
-		}
-		l.seal(reading.Second(le.Uint64(body)), o)
-		return nil
+		return secondAnd(l.seal, body, o)
+	case kindNotice:
+		return secondAnd(l.notice, body, o)
 	case kindGive:
 		return decodeAnd(l.give, body, o)
 	case kindOffer:
@@ -96,6 +104,14 @@ func encode(kind byte, v any) []byte {
 		panic(fmt.Sprintf("ledger: encoding %T: %v", v, err))
 	}
 	return append([]byte{kind}, body...)
+}
+
+func secondAnd(apply func(reading.Second, Observer), body []byte, o Observer) error {
+	if len(body) != 8 || !plausible(reading.Second(le.Uint64(body))) {
+		return errors.New("entry does not hold a second")
+	}
+	apply(reading.Second(le.Uint64(body)), o)
+	return nil
 }
 
 func decodeAnd[T any](apply func(T, Observer), body []byte, o Observer) error {

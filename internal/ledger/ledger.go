@@ -2,7 +2,7 @@
 //
 // A ledger is a state machine with no clock and no I/O. Every member of a group applies the same
 // entries in the same order, and so comes to the same verdicts and makes the same frames. There
-// are three families of entry: parcels of readings, seals, and the steps of a hand-over.
+// are three families of entry: parcels of readings, seals and their notices, and the steps of a hand-over.
 //
 // # Readings
 //
@@ -11,6 +11,11 @@
 // before the acknowledgement: the ledger only keeps a reference to the entry's bytes. Repeats are
 // dropped when the second is sealed and its frame is made. From then on the set of saved readings
 // is final, and [Ledger.Lookup] tells saved from late without another entry.
+//
+// # Notices
+//
+// A notice changes no verdict and no frame. It is a leader's word to its successors, that it may hand
+// out a second's frame before the seal is committed. They must then leave that second as they find it.
 //
 // # Hand-overs
 //
@@ -70,6 +75,7 @@ type Ledger struct {
 
 	sealed   reading.Second // the newest sealed second
 	accepted reading.Second // the newest second in which a reading was saved
+	noticed  reading.Second // the newest second of whose seal notice was given
 	begun    reading.Second // the group owns its home cells from here on
 	holdings holdings
 	peers    []*peer // in order of group
@@ -79,6 +85,7 @@ type Ledger struct {
 	known  reading.Second
 	sheets map[reading.Second][]*sheet
 	press  press
+	draft  []byte   // the noticed second's frame, until an entry may have changed it
 	asked  []*sheet // those that have an index
 }
 

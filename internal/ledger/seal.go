@@ -18,16 +18,35 @@ func (l *Ledger) seal(through reading.Second, o Observer) {
 	for second := max(first, l.known, l.retained()); second <= through; second++ {
 		o.Framed(second, l.frame(second))
 	}
+	l.draft = nil
 	horizon := l.Horizon()
 	maps.DeleteFunc(l.sheets, func(second reading.Second, _ []*sheet) bool { return second < horizon })
 	l.dropIndexes(l.sealed - indexIdle)
 	l.holdings.forget(horizon)
 }
 
+func (l *Ledger) notice(second reading.Second, _ Observer) { l.noticed = max(l.noticed, second) }
+
+// Noticed returns the newest second of whose seal notice was given.
+func (l *Ledger) Noticed() reading.Second { return l.noticed }
+
+// Draft returns the frame that the noticed second would have if it were sealed now, or nil if it is
+// sealed or would have none. While nothing changes that frame, it is made once, for the seal too.
+func (l *Ledger) Draft() []byte {
+	if l.noticed <= l.sealed || l.noticed < l.known {
+		return nil
+	}
+	l.draft = l.frame(l.noticed)
+	return l.draft
+}
+
 // retained returns the oldest second whose frame is worth making.
 func (l *Ledger) retained() reading.Second { return l.sealed - reading.Second(l.City.RetentionS) }
 
 func (l *Ledger) frame(second reading.Second) []byte {
+	if second == l.noticed && l.draft != nil {
+		return l.draft
+	}
 	p := &l.press
 	f := frame.Frame{Group: l.Self.Group, Second: second, Shares: p.shares[:0]}
 	for _, h := range l.holdings.all {

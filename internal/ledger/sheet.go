@@ -41,7 +41,9 @@ func (l *Ledger) accept(p Parcel) []reading.Status {
 		}
 	}
 	if saved > 0 {
-		l.accepted = max(l.accepted, second)
+		if l.accepted = max(l.accepted, second); second == l.noticed {
+			l.draft = nil
+		}
 		s := l.sheet(second, p.Block())
 		if s == nil {
 			s = &sheet{block: p.Block()}

@@ -11,14 +11,15 @@ const snapshotVersion = 1
 
 type snapshot struct {
 	Sealed, Accepted, Begun reading.Second
-	Loans                   []Loan `cbor:",omitempty"`
-	Peers                   []peer `cbor:",omitempty"`
+	Noticed                 reading.Second `cbor:",omitempty"`
+	Loans                   []Loan         `cbor:",omitempty"`
+	Peers                   []peer         `cbor:",omitempty"`
 }
 
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
 // from it has no frames or verdicts for the seconds before what is now Untouched.
 func (l *Ledger) Snapshot() []byte {
-	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun}
+	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, Noticed: l.noticed}
 	for _, h := range l.holdings.all {
 		s.Loans = append(s.Loans, h.loans...)
 	}
@@ -41,7 +42,7 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 		return nil, errors.New("snapshot has a second out of range")
 	}
 	l := New(c)
-	l.sealed, l.accepted, l.begun = s.Sealed, s.Accepted, s.Begun
+	l.sealed, l.accepted, l.begun, l.noticed = s.Sealed, s.Accepted, s.Begun, s.Noticed
 	l.known = l.Untouched()
 	for _, loan := range s.Loans {
 		if int(loan.Cell) >= c.City.Grid.Cells() {

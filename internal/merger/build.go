@@ -25,7 +25,8 @@ type instalment struct {
 type yield struct {
 	lack  timeline.Lack // once this instalment is counted
 	pane  sketch.Pane
-	unmet bool // the query cannot use one of the thinned shares
+	ready sketch.Pane // of further readings, from the head start or the stations' extracts
+	unmet bool        // the query cannot use one of the thinned shares
 }
 
 // builder is an engine's means of building. Live seconds are built on the spot, since answers wait
@@ -61,6 +62,7 @@ func (e *engine) buildDue(now node.Now) time.Duration {
 			return false
 		case e.isLive(c):
 			in := e.cut(c)
+			e.useHeadStart(in)
 			e.flat = in.buildWith(e.set, e.flat)
 			e.count(now, in)
 			e.outbox.Flush(now)
@@ -123,7 +125,7 @@ func (e *engine) cut(c *claim) *instalment {
 // buildEach builds each query's pane by itself. There must be no thinned shares.
 func (in *instalment) buildEach() {
 	for i, q := range in.queries {
-		in.yields[i].pane = q.compiled.Pane(in.shares...)
+		in.yields[i].pane, in.yields[i].ready = q.compiled.Pane(in.shares...), sketch.Merge(q.Epsilon, in.extracted...)
 	}
 }
 
@@ -132,6 +134,9 @@ func (in *instalment) buildEach() {
 func (in *instalment) buildWith(set *pane.Set, flat []frame.Share) []frame.Share {
 	for _, shares := range in.shares {
 		flat = append(flat, shares...)
+	}
+	if len(flat)+len(in.thinned) == 0 {
+		return flat
 	}
 	i := 0
 	for _, r := range set.Panes(flat, in.thinned) {
@@ -186,6 +191,7 @@ func (e *engine) count(now node.Now, in *instalment) {
 			q.replace(own, s, sketch.Pane{})
 			own.known.Clear(s, s+1)
 		} else {
+			q.add(own, s, y.ready)
 			q.add(own, s, y.pane)
 			own.known.Set(s, s+1, y.lack)
 		}

@@ -8,9 +8,11 @@ import (
 	"runtime"
 	"runtime/debug"
 	"slices"
-	"syscall"
 	"testing"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"golang.org/x/sys/unix"
 
 	"github.com/gridline/gridline/internal/answer"
 	"github.com/gridline/gridline/internal/city"
@@ -30,6 +32,10 @@ var (
 	cityWorkers = flag.Int("city.workers", 0, "the merger's workers")
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
 	cityFetch   = flag.Int("city.fetch", 0, "the merger's rate of fetching, in MB a second")
+	cityPlain   = flag.Bool("city.plain", false, "stations send neither drafts nor extracts")
+	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
+	cityWindow  = flag.Int("city.window", 0, "give every query this window")
+	cityEpsilon = flag.Float64("city.epsilon", -1, "give every query this bound")
 )
 
 // BenchmarkCity is one second of a merger in the city, from encoded messages to encoded
@@ -79,11 +85,12 @@ type benchCity struct {
 	pending []func()
 	buf     bytes.Buffer
 
-	late    int             // groups whose frames come after the others' have been built
-	latency []time.Duration // from a second's last frame until its answers are sent
-	fetched int
-	waiting map[uint64]reading.Second // newcomers without a whole answer, and their first windows
-	waits   []int                     // seconds from then to the first whole answer
+	late     int             // groups whose frames come after the others' have been built
+	latency  []time.Duration // from a second's first frame, or its first late one, until its answers are sent
+	fetched  int
+	stations time.Duration             // the time that they took over fetches
+	waiting  map[uint64]reading.Second // newcomers without a whole answer, and their first windows
+	waits    []int                     // seconds from then to the first whole answer
 }
 
 func newBenchCity(b *testing.B) *benchCity {
@@ -134,8 +141,12 @@ func (c *benchCity) start() {
 
 func (c *benchCity) replaceQueries(n int) {
 	u := &view.Update{Since: 1, Revision: 1, Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
+	mix := traffic.Mix{Cells: *cityCells, Window: *cityWindow}
+	if *cityEpsilon >= 0 {
+		mix.Epsilon = cityEpsilon
+	}
 	for range n {
-		q := c.model.Query(c.asked, traffic.Mix{})
+		q := c.model.Query(c.asked, mix)
 		c.asked++
 		id, refresh := fmt.Sprint(c.asked%*cityQueries), reading.Second(q.Refresh)
 		u.Queries.Put[id] = view.Query{ID: id, Key: uint64(c.asked), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window,
@@ -151,13 +162,14 @@ func (c *benchCity) replaceQueries(n int) {
 }
 
 func (c *benchCity) measure(b *testing.B, before func()) {
-	c.latency, c.fetched = nil, 0
-	start := cpu()
+	c.latency, c.fetched, c.stations = nil, 0, 0
+	start := cpu(unix.CLOCK_PROCESS_CPUTIME_ID)
 	for b.Loop() {
 		before()
 		c.second()
 	}
-	b.ReportMetric((cpu()-start).Seconds()/float64(b.N), "core-s/op")
+	b.ReportMetric((cpu(unix.CLOCK_PROCESS_CPUTIME_ID)-start-c.stations).Seconds()/float64(b.N), "core-s/op")
+	b.ReportMetric(c.stations.Seconds()/float64(b.N), "stations-core-s/op")
 	slices.Sort(c.latency)
 	b.ReportMetric(c.latency[len(c.latency)/2].Seconds()*1000, "median-ms")
 	b.ReportMetric(c.latency[len(c.latency)-1].Seconds()*1000, "worst-ms")
@@ -167,27 +179,35 @@ func (c *benchCity) measure(b *testing.B, before func()) {
 	b.ReportMetric(float64((stats.Sys-stats.HeapReleased)>>20), "held-MB")
 }
 
-func cpu() time.Duration {
-	var usage syscall.Rusage
-	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
-	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+func cpu(clock int32) time.Duration {
+	var used unix.Timespec
+	_ = unix.ClockGettime(clock, &used)
+	return time.Duration(used.Nano())
 }
 
 // second delivers one second's frames, and then runs all the background work that follows.
 func (c *benchCity) second() {
 	c.next++
+	groups := len(c.frames[0])
+	frames := make([]wire.Message, groups)
+	for group := range city.StationID(groups) {
+		encoded := c.frame(group, c.next-1)
+		if frames[group] = (&wire.Delivery{Frame: encoded}); !*cityPlain && c.late == 0 {
+			c.receive(&wire.Draft{Frame: encoded})
+			frames[group] = &wire.Confirm{Group: group, Second: c.next - 1, Sum: xxhash.Sum64(encoded)}
+		}
+	}
 	c.now = time.Duration(c.next-epoch) * time.Second
 	c.merger.Receive(c.clock(), "gateway", &wire.Tail{})
-	groups := len(c.frames[0])
-	var began time.Time
+	began := time.Now()
 	for i := range groups {
 		if i == groups-c.late {
 			c.now += 200 * time.Millisecond
 			c.merger.Advance(c.clock())
+			began = time.Now()
 		}
 		const scatter = 173 // shares no factor with the number of groups
-		began = time.Now()
-		c.receive(&wire.Delivery{Frame: c.frame(city.StationID(i*scatter%groups), c.next-1)})
+		c.receive(frames[i*scatter%groups])
 	}
 	c.latency = append(c.latency, time.Since(began))
 	for c.now%time.Second < time.Second-tick {
@@ -232,16 +252,28 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 			}
 		}
 	case *wire.Fetch:
-		c.pending = append(c.pending, func() {
-			reply := &wire.Fetched{ID: m.ID, Through: min(m.To, c.next-1)}
-			for s := m.From; s <= reply.Through; s++ {
-				reply.Frames = append(reply.Frames, filter(c.frame(m.Group, s), m.Cells))
-				c.fetched += len(reply.Frames[len(reply.Frames)-1])
-			}
-			c.receive(reply)
-		})
+		c.pending = append(c.pending, func() { c.serve(m) })
 	}
 	return true
+}
+
+// serve plays a station, whose time is counted apart from the merger's.
+func (c *benchCity) serve(m *wire.Fetch) {
+	runtime.LockOSThread()
+	began := cpu(unix.CLOCK_THREAD_CPUTIME_ID)
+	reply := &wire.Fetched{ID: m.ID, Through: min(m.To, c.next-1)}
+	for s := m.From; s <= reply.Through; s++ {
+		selected, _ := frame.Select(nil, c.frame(m.Group, s), m.Cells)
+		reply.Frames = append(reply.Frames, selected)
+	}
+	if !*cityPlain {
+		extract(m, reply)
+	}
+	encoded := wire.EncodeOnce(reply)
+	c.fetched += len(encoded)
+	c.stations += cpu(unix.CLOCK_THREAD_CPUTIME_ID) - began
+	runtime.UnlockOSThread()
+	c.receive(encoded)
 }
 
 func (c *benchCity) Queued(string) int { return 0 }

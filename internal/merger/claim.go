@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/pane"
 	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/sketch"
 )
 
 // A claim is what some queries are still owed of one second. It is a supply.Want.
@@ -21,8 +22,9 @@ type claim struct {
 	lane    supply.Lane
 	queries []*standing // in order of key; each leaves when its second is whole. None closes the claim.
 	account *account.Account
-	stretch *stretch // the filler's, until the first instalment
-	asked   bool     // the supply is fetching what is owed
+	stretch *stretch    // the filler's, until the first instalment
+	lone    *pane.Query // its only query, if stations may send extracts for that
+	asked   bool        // the supply is fetching what is owed
 
 	taken    taken         // since the last instalment
 	stirred  bool          // an instalment is wanted
@@ -33,9 +35,10 @@ type claim struct {
 
 // taken is shares that an account has taken.
 type taken struct {
-	shares  [][]frame.Share
-	thinned []pane.Thinned
-	bytes   int
+	shares    [][]frame.Share
+	thinned   []pane.Thinned
+	extracted []sketch.Pane
+	bytes     int
 }
 
 func (c *claim) Second() reading.Second { return c.second }
@@ -92,7 +95,9 @@ func (e *engine) openClaim(now node.Now, s reading.Second, lane supply.Lane, que
 		e.unasked = append(e.unasked, c)
 		return
 	}
-	st.open++
+	if st.open++; st.kind == far {
+		c.lone = c.queries[0].compiled
+	}
 	e.ask(now, c)
 	e.stir(now, c)
 }
@@ -136,8 +141,13 @@ func (e *engine) offer(now node.Now, c *claim, f *recent.Frame) {
 		}
 	}
 	e.unbuilt += c.taken.bytes - before
+	e.followLoans(now, c, f.Loans, news)
+}
+
+// followLoans ends an offer: it looks for what the loans say is elsewhere, and stirs the claim if there is news.
+func (e *engine) followLoans(now node.Now, c *claim, loans []frame.Loan, news bool) {
 	var borrowers []city.StationID
-	for _, loan := range f.Loans {
+	for _, loan := range loans {
 		if c.account.Lend(loan) && !slices.Contains(borrowers, loan.To) {
 			borrowers = append(borrowers, loan.To)
 		}

@@ -45,6 +45,8 @@ type engine struct {
 	woke     int64          // when time last leapt, by the clock; patience counts from then
 	deadline int64          // no query's patience ends before this
 
+	headStart headStart
+
 	claimTable
 	builder
 	filler
@@ -198,6 +200,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	if e.fill(now, ticked) {
 		wake = e.buildDue(now)
 	}
+	wake = min(wake, e.startAhead(now))
 	if ticked {
 		e.chaseLive(now)
 		e.chasePanes(now)

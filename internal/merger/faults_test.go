@@ -26,7 +26,11 @@ func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 	for seed := range n {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			storm(t, uint64(seed))
+			storm(t, uint64(seed), false)
+		})
+		t.Run(fmt.Sprint(seed, " with drafts and extracts"), func(t *testing.T) {
+			t.Parallel()
+			storm(t, uint64(seed), true)
 		})
 	}
 }
@@ -35,16 +39,16 @@ func TestASeedReplays(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs a storm twice")
 	}
-	if first, second := storm(t, 2), storm(t, 2); first != second {
+	if first, second := storm(t, 2, true), storm(t, 2, true); first != second {
 		t.Error("two runs of one seed sent different messages")
 	}
 }
 
 var allMergers = []string{"a", "b", "c", "d"}
 
-func storm(t *testing.T, seed uint64) (trace uint64) {
+func storm(t *testing.T, seed uint64, eager bool) (trace uint64) {
 	w := newWorld(t, options{seed: seed, history: 50_000 << (seed % 5)})
-	w.hot = 300
+	w.hot, w.eager, w.fickle = 300, eager, 0.1*float64(seed%3)
 	for _, name := range allMergers[1:] {
 		w.start(name)
 	}

@@ -132,7 +132,10 @@ func (e *engine) openStretch(now node.Now, k kind) bool {
 		to = max(to, run.To)
 	}
 	reach := e.reachOf(queries, to)
-	from := to - reading.Second(min(1+stretchBytes/e.bytesOf(reach), stretchSeconds))
+	from := to - stretchSeconds
+	if k != far { // extracts take little room
+		from = max(from, to-1-reading.Second(stretchBytes/e.bytesOf(reach)))
+	}
 	if oldest, _ := e.recent.Oldest(); k == near {
 		from = max(from, oldest)
 	}

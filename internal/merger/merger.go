@@ -10,6 +10,8 @@
 //   - What a claim has taken is built into panes in instalments: at once when nothing is owed,
 //     otherwise after a short wait. So a query waits only for the stations that it needs, and
 //     data that comes late costs only its own size.
+//   - Most readings come a round before their seal, in drafts. Their panes are built then, and used if
+//     the frames bear them out, so that little is left to do when the grace ends.
 //   - A query's window is whole when its timelines say so. Otherwise it is answered as incomplete,
 //     once its patience has run out by a clock that is set from the stations' seals.
 //   - An engine does all this for one territory of one layout. A query that spans territories has its
@@ -86,6 +88,7 @@ type Merger struct {
 	clock    clock
 	supply   *supply.Supply
 	recent   *recent.Store
+	drafts   map[city.StationID]draft
 	outbox   *outbox.Outbox
 	engines  []*engine // in order of layout and territory
 	orders   orders
@@ -102,6 +105,7 @@ func New(env node.Env, c Config) *Merger {
 		env:     env,
 		metrics: newMetrics(c.Metrics),
 		recent:  recent.NewStore(c.HistoryBytes),
+		drafts:  map[city.StationID]draft{},
 		outbox:  outbox.New(env, c.Run),
 	}
 }
@@ -163,6 +167,10 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Delivery:
 		m.delivered(now, from, message)
+	case *wire.Draft:
+		m.drafted(now, from, message)
+	case *wire.Confirm:
+		m.confirmed(now, message)
 	case *wire.Fetched:
 		m.fetched(now, from, message)
 	case *wire.Panes:
@@ -188,9 +196,16 @@ func (m *Merger) delivered(now node.Now, from string, d *wire.Delivery) {
 		return
 	}
 	m.metrics.delivered.Add(float64(len(d.Frame) + len(d.Thinned)))
+	m.takeLive(now, f)
+}
+
+func (m *Merger) takeLive(now node.Now, f *recent.Frame) {
+	if d, held := m.drafts[f.Group]; held && d.Second <= f.Second {
+		delete(m.drafts, f.Group)
+	}
 	m.clock.sealed(now, f.Second)
 	m.outbox.Sealed(f.Second)
-	m.supply.Delivered(now, f.Group, len(d.Frame))
+	m.supply.Delivered(now, f.Group, len(f.Encoded))
 	for _, e := range m.engines {
 		e.keepTime(now)
 		for _, loan := range f.Loans {
@@ -208,6 +223,10 @@ func (m *Merger) fetched(now node.Now, from string, reply *wire.Fetched) {
 		if f := m.decode(now, from, encoded, nil); f != nil {
 			m.take(now, f)
 		}
+	}
+	for _, encoded := range reply.Extracts {
+		m.metrics.fetched.Add(float64(len(encoded)))
+		m.takeExtract(now, from, encoded)
 	}
 	m.supply.Fetched(now, reply)
 }

@@ -10,10 +10,10 @@ import (
 )
 
 type metrics struct {
-	delivered, fetched, unmet prometheus.Counter
-	answers                   [answer.Incomplete + 1]prometheus.Counter
-	alarms, instalments       *prometheus.CounterVec
-	gathering                 prometheus.Histogram
+	delivered, fetched, unmet, wasted prometheus.Counter
+	answers                           [answer.Incomplete + 1]prometheus.Counter
+	alarms, instalments               *prometheus.CounterVec
+	gathering                         prometheus.Histogram
 
 	queries, filling, claims, silent, newest, history prometheus.Gauge
 	memory                                            *prometheus.GaugeVec
@@ -32,6 +32,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		delivered:   frames.WithLabelValues("delivery"),
 		fetched:     frames.WithLabelValues("fetch"),
 		unmet:       counters("unmet_seconds_total", "Seconds of queries that could not use a thinned share, and fetched the exact one.").WithLabelValues(),
+		wasted:      counters("wasted_head_starts_total", "Seconds that were built from drafts, and had to be built again.").WithLabelValues(),
 		alarms:      counters("refusals_total", "Data that no correct node sends, and that was not counted. Any is a fault.", "kind"),
 		instalments: counters("instalments_total", "Times that part or all of a second was built into panes.", "where"),
 		gathering: with.NewHistogram(prometheus.HistogramOpts{

@@ -29,6 +29,7 @@ type standing struct {
 	// until their window's turn, since an earlier one may still be waiting for data.
 	sum    sketch.Window
 	summed reading.Second
+	early  earlyPane
 
 	since    int64             // when it was admitted, by the clock
 	unfilled timeline.Timeline // not blank: seconds that it needs, and for which it is in no claim

@@ -1,9 +1,12 @@
 package merger
 
 import (
+	"bytes"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/frame"
@@ -33,7 +36,12 @@ type stations struct {
 	deaf     bool                        // to every Follow
 	contacts map[[2]string]bool
 
-	fetchedFrames, thinnedDeliveries int
+	eager   bool    // they send drafts and extracts
+	fickle  float64 // the chance that a draft is not borne out
+	drafts  map[reading.Second][]reading.Reading
+	drafted [stationCount][]byte
+
+	fetchedFrames, extracts, thinnedDeliveries int
 }
 
 type follow struct {
@@ -56,14 +64,38 @@ func (w *world) startStations() {
 
 func (w *world) seal(s reading.Second) {
 	w.after(time.Second, func() { w.seal(s + 1) })
-	w.saved[s] = w.drive()
-	for _, f := range w.frames(s) {
+	if w.saved[s] = w.drafts[s]; w.saved[s] == nil {
+		w.saved[s] = w.drive()
+	}
+	if w.eager {
+		w.after(770*time.Millisecond, func() { w.draft(s + 1) })
+	}
+	for _, f := range w.frames(s, w.saved[s]) {
 		encoded := f.Encode()
 		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
 		w.after(w.lag[f.Group], func() { w.deliver(f.Group, encoded) })
 	}
 	for _, archive := range w.archives {
 		delete(archive, s-reading.Second(w.view.City.RetentionS))
+	}
+}
+
+// draft sends the drafts of a second. They may lack some of its readings, or have one that will not be in it.
+func (w *world) draft(s reading.Second) {
+	readings := w.drive()
+	w.drafts = map[reading.Second][]reading.Reading{s: slices.Clone(readings)}
+	readings = slices.DeleteFunc(readings, func(reading.Reading) bool { return w.rand.Float64() < w.fickle/10 })
+	if w.rand.Float64() < w.fickle {
+		readings[0].Speed = 0
+		readings[0].Position = w.view.City.Grid.Box.Min
+	}
+	for _, f := range w.frames(s, readings)[:stationCount] {
+		w.drafted[f.Group] = f.Encode()
+		for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
+			if !w.silent[f.Group] {
+				w.send(f.Group.Name(), merger, &wire.Draft{Frame: w.drafted[f.Group]})
+			}
+		}
 	}
 }
 
@@ -84,10 +116,10 @@ func (w *world) drive() (readings []reading.Reading) {
 
 // frames cuts a second into each group's frame. A loan to the cell's own home stands for one that was
 // given back late: the home's frame names a borrower that has nothing, and a further frame has the slots.
-func (w *world) frames(s reading.Second) []frame.Frame {
+func (w *world) frames(s reading.Second, readings []reading.Reading) []frame.Frame {
 	c := w.view.City
 	byCell := map[grid.Cell][]reading.Reading{}
-	for _, r := range w.saved[s] {
+	for _, r := range readings {
 		cell, _, _ := c.Grid.Locate(r.Position)
 		byCell[cell] = append(byCell[cell], r)
 	}
@@ -139,6 +171,10 @@ func (w *world) deliver(group city.StationID, encoded []byte) {
 		if err != nil {
 			w.t.Fatal(err)
 		}
+		if _, second, _ := frame.Peek(encoded); len(l.groups[i].Thinning) == 0 && bytes.Equal(encoded, w.drafted[group]) {
+			w.send(members[leader].Name(), merger, &wire.Confirm{Group: group, Second: second, Sum: xxhash.Sum64(encoded)})
+			continue
+		}
 		var d wire.Delivery
 		if d.Frame, d.Thinned = orders.Apply(encoded); d.Thinned != nil {
 			w.thinnedDeliveries++
@@ -174,8 +210,23 @@ func (w *world) fetch(m *wire.Fetch) *wire.Fetched {
 		}
 		reply.Through = s
 	}
-	w.fetchedFrames += len(reply.Frames)
+	if w.eager {
+		extract(m, reply)
+	}
+	w.fetchedFrames, w.extracts = w.fetchedFrames+len(reply.Frames), w.extracts+len(reply.Extracts)
 	return reply
+}
+
+// extract replaces a reply's frames by their extracts, if the fetch has a recipe.
+func extract(m *wire.Fetch, reply *wire.Fetched) {
+	recipe, err := thinning.ReadRecipe(m.Recipe)
+	if err != nil {
+		return
+	}
+	for _, encoded := range reply.Frames {
+		reply.Extracts, reply.Read = append(reply.Extracts, recipe.AppendExtract(nil, encoded)), reply.Read+len(encoded)
+	}
+	reply.Frames = nil
 }
 
 func filter(encoded []byte, cells []grid.Span) []byte {

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/area"
 	"github.com/gridline/gridline/internal/audit"
@@ -25,6 +27,7 @@ type witness struct {
 	ledAt     map[control.GroupRef]time.Duration
 	voters    map[control.GroupRef][]city.StationID
 	shares    map[cellSecond][]frame.Share
+	drafts    map[uint64][]byte
 	wholeFrom reading.Second // earlier seconds may have been lost with a group
 
 	excused     func(*query) bool // from being whole; nil excuses all
@@ -46,7 +49,7 @@ type cellSecond struct {
 func newWitness() witness {
 	return witness{
 		borrowers: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
-		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{},
+		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{}, drafts: map[uint64][]byte{},
 	}
 }
 
@@ -69,6 +72,11 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 	case *wire.Delivery:
 		c.overhearFrames(from, m.Frame)
 		c.tally["thinned deliveries"] += min(1, len(m.Thinned))
+	case *wire.Draft:
+		c.drafts[xxhash.Sum64(m.Frame)] = m.Frame
+	case *wire.Confirm:
+		c.overhearFrames(from, c.drafts[m.Sum])
+		c.tally["drafts confirmed"]++
 	case *wire.Fetched:
 		c.overhearFrames(from, m.Frames...)
 	case *wire.HandedOver:

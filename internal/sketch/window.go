@@ -27,6 +27,13 @@ func (w *Window) Add(p Pane) {
 	w.apply(&c, 1)
 }
 
+// Reserve makes room for a pane, so that adding it later takes no memory.
+func (w *Window) Reserve(p Pane) {
+	if c := p.open(); c.count > 0 {
+		w.makeRoom(&c)
+	}
+}
+
 // Subtract takes away a pane that was added.
 func (w *Window) Subtract(p Pane) {
 	c := p.open()
@@ -135,7 +142,7 @@ func (w *Window) makeRoom(c *contents) {
 
 func lengthen[T any](list []T, n int) []T {
 	longer := make([]T, n)
-	copy(longer, list)
+	clear(longer[copy(longer, list):]) // fresh pages are faulted in now, and not by the first answer
 	return longer
 }
 

@@ -1,9 +1,13 @@
 package station
 
 import (
+	"bytes"
 	"cmp"
+	"iter"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/node"
@@ -47,17 +51,61 @@ func (s *Station) takeFollow(now node.Now, from string, m *wire.Follow) {
 
 func (s *Station) dropFollower(name string) {
 	s.followers = slices.DeleteFunc(s.followers, func(f *follower) bool { return f.name == name })
+	for _, m := range s.members {
+		if m.leader != nil {
+			d := &m.leader.ahead.draft
+			d.holders = slices.DeleteFunc(d.holders, func(holder string) bool { return holder == name })
+		}
+	}
 }
 
 // deliver sends a frame to those who follow its group. One that is dropped on the way is fetched.
-func (s *Station) deliver(now node.Now, group city.StationID, frame []byte) {
-	for _, f := range s.followers {
-		if orders, follows := f.orders[group]; follows && now.Mono < f.expiry {
+func (l *leader) deliver(now node.Now, frame []byte) {
+	s, d := l.station, &l.ahead.draft
+	drafted := bytes.Equal(frame, d.frame)
+	for f, orders := range s.followersOf(now, l.log.ID) {
+		var m wire.Message = &d.confirm
+		size := 0
+		if !drafted || !slices.Contains(d.holders, f.name) {
 			rest, thinned := orders.Apply(frame)
-			if s.Env.Send(f.name, &wire.Delivery{Frame: rest, Thinned: thinned}) {
-				s.metrics.delivered.Add(float64(len(rest) + len(thinned)))
-			} else {
-				s.metrics.undelivered.Inc()
+			m, size = &wire.Delivery{Frame: rest, Thinned: thinned}, len(rest)+len(thinned)
+		}
+		if s.Env.Send(f.name, m) {
+			s.metrics.delivered.Add(float64(size))
+		} else {
+			s.metrics.undelivered.Inc()
+		}
+	}
+}
+
+// A draft is a frame that was sent before its seal.
+type draft struct {
+	frame   []byte
+	holders []string
+	confirm wire.Confirm
+}
+
+// sendDraft leaves out the followers that ask for thinning: the uplink may have no room for a frame twice.
+func (l *leader) sendDraft(now node.Now) {
+	s, d := l.station, draft{frame: l.ledger.Draft()}
+	if d.frame == nil {
+		return
+	}
+	d.confirm = wire.Confirm{Group: l.log.ID, Second: l.ledger.Noticed(), Sum: xxhash.Sum64(d.frame)}
+	for f, orders := range s.followersOf(now, l.log.ID) {
+		if orders == nil && s.Env.Send(f.name, &wire.Draft{Frame: d.frame}) {
+			d.holders = append(d.holders, f.name)
+			s.metrics.delivered.Add(float64(len(d.frame)))
+		}
+	}
+	l.ahead.draft = d
+}
+
+func (s *Station) followersOf(now node.Now, group city.StationID) iter.Seq2[*follower, *thinning.Orders] {
+	return func(yield func(*follower, *thinning.Orders) bool) {
+		for _, f := range s.followers {
+			if orders, follows := f.orders[group]; follows && now.Mono < f.expiry && !yield(f, orders) {
+				return
 			}
 		}
 	}

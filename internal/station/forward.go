@@ -141,7 +141,7 @@ func (h *hearer) load(now node.Now, l *lane, forwards *postbag[wire.Forward], cl
 			f := forwards.to(l.leader)
 			f.Parcels = append(f.Parcels, wire.Forwarded{ID: p.id, Group: l.group, Parcel: p.contents})
 			p.stage, p.sentAt, room = sent, now.Mono, room-len(p.contents)
-			p.expected = s.rounds.commitAt + silence
+			p.expected = s.rounds.proposedBy() + silence
 		}
 		if p.stage == sent && p.expected > now.Mono {
 			h.doubtAt = min(h.doubtAt, p.expected)

@@ -44,6 +44,8 @@ type leader struct {
 	settled time.Duration // when it may first seal
 	sealAt  time.Duration
 	sealing reading.Second // the newest second that it has proposed to seal
+	closed  reading.Second // the newest whose frame must not change; ahead of sealing only after a notice
+	ahead   ahead
 
 	lending lending
 	offered ledger.Tally   // since the last report
@@ -55,6 +57,7 @@ type proposal struct {
 	entry       []byte  // until it is proposed
 	claims      []claim // one for each parcel
 	parcelBytes int
+	oldest      reading.Second // it changes no frame of an earlier second
 	then        func(node.Now)
 
 	at     time.Duration // when it was begun, and later when it was proposed
@@ -64,6 +67,7 @@ type proposal struct {
 func newLeader(now node.Now, m *member) *leader {
 	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: ledger.Tally{}, lending: newLending()}
 	l.sealAt, l.sealing = l.settled, m.ledger.Sealed()
+	l.closed = max(l.sealing, m.ledger.Noticed()) // whoever gave that notice may have delivered the frame
 	l.reconsider(now)
 	return l
 }
@@ -79,20 +83,22 @@ func (l *leader) admit(now node.Now, c claim, p ledger.Parcel) {
 	case p.Second() > l.ledger.Sealed() && l.backlogBytes+len(p) > maxBacklog:
 		l.station.load.shed += p.Len()
 		l.refuse(c)
-	case p.Second() <= l.sealing:
+	case p.Second() <= l.closed:
 		l.lookUp(c, p)
 	default:
 		l.enqueue(now.Mono, c, p)
+		l.hurry(now, p.Second())
 	}
 }
 
 func (l *leader) enqueue(at time.Duration, c claim, p ledger.Parcel) {
 	if l.due == len(l.backlog) {
-		l.backlog = append(l.backlog, proposal{entry: ledger.ParcelsEntry(l.spare), at: at})
+		l.backlog = append(l.backlog, proposal{entry: ledger.ParcelsEntry(l.spare), oldest: ledger.Forever, at: at})
 		l.spare = nil
 	}
 	last := &l.backlog[len(l.backlog)-1]
 	last.entry, last.claims, last.parcelBytes = append(last.entry, p...), append(last.claims, c), last.parcelBytes+len(p)
+	last.oldest = min(last.oldest, p.Second())
 	l.backlogBytes += len(p)
 	if len(last.entry) >= min(entrySize, l.window.size) {
 		l.due, l.wake = len(l.backlog), at
@@ -108,10 +114,15 @@ func (l *leader) advance(now node.Now) {
 	if now.Mono < l.wake {
 		return
 	}
+	if wait := l.closeAhead(now); wait > 0 {
+		l.wake = now.Mono + wait
+		return
+	}
 	l.drain(now)
 	if now.Mono >= l.sealAt {
 		l.seal(now)
 	}
+	l.giveNotice(now)
 	if now.Mono >= l.lending.at {
 		l.tendLoans(now)
 	}
@@ -176,12 +187,18 @@ func (l *leader) seal(now node.Now) {
 	s.hearer.dispatch(now, toSelf)
 	l.due = len(l.backlog)
 	l.drain(now)
-	if !l.propose(now, proposal{entry: ledger.SealEntry(through), then: l.sealed}) {
+	if !l.proposeSeal(now, through) {
 		l.sealAt = now.Mono + sealRetry
-		return
 	}
-	l.sealing = through
+}
+
+func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
+	if !l.propose(now, proposal{entry: ledger.SealEntry(through), oldest: ledger.Forever, then: l.sealed}) {
+		return false
+	}
+	l.sealing, l.closed = through, max(l.closed, through)
 	l.sift()
+	return true
 }
 
 // sift takes out of the backlog the parcels that a seal has just overtaken.
@@ -204,12 +221,18 @@ func (l *leader) sift() {
 }
 
 func (l *leader) sealed(now node.Now) {
-	s := l.station
-	s.metrics.sealDelay.Observe(millis(s.clock(now) - s.rounds.sealTime(l.ledger.Sealed())).Seconds())
+	if l.ledger.Sealed() > l.ahead.delivered {
+		l.timeFrame(now, l.ledger.Sealed())
+	}
 	l.log.Lull()
 	l.lookUpStragglers()
 	// The clocks may have vouched for less than was due. Waiting for a round would leave every later seal as far behind.
 	if l.station.clock(now)+clockTolerance >= l.station.rounds.sealTime(l.sealing+1) {
 		l.sealAt, l.wake = now.Mono, now.Mono
 	}
+}
+
+func (l *leader) timeFrame(now node.Now, second reading.Second) {
+	s := l.station
+	s.metrics.sealDelay.Observe(millis(s.clock(now) - s.rounds.sealTime(second)).Seconds())
 }

@@ -98,7 +98,7 @@ func (l *leader) gifts() map[city.StationID][]ledger.Part {
 
 // attempt proposes an entry unless one for the same chore is on its way. Whatever needs it will ask again.
 func (l *leader) attempt(now node.Now, c chore, entry []byte, then func(node.Now)) {
-	if l.lending.pending[c] {
+	if l.lending.pending[c] || !l.mayMoveSlots(now) {
 		return
 	}
 	l.lending.pending[c] = l.propose(now, proposal{entry: entry, then: func(now node.Now) {

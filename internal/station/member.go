@@ -135,7 +135,7 @@ func (m *member) Lead(now node.Now, leading bool) {
 		m.leader = newLeader(now, m)
 		s.hearer.turn(now, s.hearer.laneTo(m.log.ID), s.name)
 		for _, f := range m.recent {
-			s.deliver(now, m.log.ID, f.encoded)
+			m.leader.deliver(now, f.encoded)
 		}
 		for _, hearer := range slices.Sorted(maps.Keys(m.seekers)) {
 			if now.Mono < m.seekers[hearer] {
@@ -177,8 +177,8 @@ func (a *application) Missed(p ledger.Parcel) {
 func (a *application) Framed(second reading.Second, encoded []byte) {
 	m, s := a.member, a.member.station
 	age := m.ledger.Sealed() - second
-	if m.leader != nil && age < deliveredBack {
-		s.deliver(a.now, m.log.ID, encoded)
+	if l := m.leader; l != nil && age < deliveredBack && !l.ahead.hasDelivered(second, encoded) {
+		l.deliver(a.now, encoded)
 	}
 	if age < redelivered {
 		m.recent = append(m.recent, sealedFrame{second, encoded})

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gridline/gridline/internal/frame"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/node"
@@ -22,6 +24,7 @@ type record struct {
 	shares  map[cellSecond][]frame.Share
 	wholeAt map[cellSecond]time.Duration
 	fetched reading.Second
+	drafts  map[uint64][]byte
 }
 
 type cellSecond struct {
@@ -32,7 +35,7 @@ type cellSecond struct {
 func newRecord() record {
 	return record{
 		fates: map[reading.Reading]reading.Status{}, told: map[reading.Status]int{},
-		shares: map[cellSecond][]frame.Share{}, wholeAt: map[cellSecond]time.Duration{},
+		shares: map[cellSecond][]frame.Share{}, wholeAt: map[cellSecond]time.Duration{}, drafts: map[uint64][]byte{},
 	}
 }
 
@@ -108,6 +111,10 @@ func (w *town) merge(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Delivery:
 		frames = [][]byte{m.Frame}
+	case *wire.Draft:
+		w.drafts[xxhash.Sum64(m.Frame)] = m.Frame
+	case *wire.Confirm:
+		frames = [][]byte{w.drafts[m.Sum]}
 	case *wire.Fetched:
 		frames, w.fetched = m.Frames, m.Through
 	}

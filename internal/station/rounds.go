@@ -49,6 +49,17 @@ func (r *rounds) schedule(now node.Now, clock int64) {
 // sealable returns the newest second whose grace is over at a time.
 func (r *rounds) sealable(clock int64) reading.Second { return reading.SecondOf(clock-r.grace) - 1 }
 
+// nextSealable returns the newest second whose grace is over at the next commit.
+func (r *rounds) nextSealable() reading.Second { return r.sealable(r.zero + r.commitAt.Milliseconds()) }
+
+// proposedBy returns when leaders will have begun the next commit. That of a seal may wait for the answers.
+func (r *rounds) proposedBy() time.Duration {
+	if r.sealTime(r.nextSealable()) == r.zero+r.commitAt.Milliseconds() {
+		return r.commitAt + hush
+	}
+	return r.commitAt
+}
+
 // sealTime is the inverse of sealable.
 func (r *rounds) sealTime(second reading.Second) int64 { return (second + 1).Millis() + r.grace }
 
@@ -65,7 +76,7 @@ func (s *Station) playRound(now node.Now) {
 		if s.Collect != nil {
 			s.Collect(now)
 		}
-		r.forwardAt, r.closing = never, r.sealable(r.zero+r.commitAt.Milliseconds())
+		r.forwardAt, r.closing = never, r.nextSealable()
 		s.hearer.dispatch(now, toOthers)
 	}
 	if now.Mono >= r.commitAt {

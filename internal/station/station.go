@@ -4,7 +4,7 @@
 // and forwards each parcel to the leader of the group that owns its slots (hear.go, routes.go,
 // forward.go). As a member of a few groups it applies their logs to ledgers and keeps their
 // frames (member.go); where it leads, it also commits parcels, seals seconds, delivers frames
-// and follows the coordinator's plan (lead.go, verdicts.go, deliver.go, loans.go).
+// and follows the coordinator's plan (lead.go, ahead.go, verdicts.go, deliver.go, loans.go).
 //
 // The two parts meet only in messages, even within one station. A hearer keeps nothing on disk,
 // and all that it believes about owners and leaders is a guess. It may send a parcel twice, or

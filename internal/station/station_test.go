@@ -32,8 +32,8 @@ func TestReadingsHeardAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testi
 		w.run(10 * time.Second)
 		w.audit(founded, w.stop())
 		w.mustHaveSavedAll()
-		w.mustBePrompt(510*ms + 3*delay)
-		if w.slowestAck > 330*ms+4*delay { // a round, the margin, and the log's wait for other groups
+		w.mustBePrompt(525*ms + 3*delay)
+		if w.slowestAck > 330*ms+hush+4*delay { // a round, the margin, the hush, and the log's wait for other groups
 			t.Errorf("a batch was answered after %v", w.slowestAck)
 		}
 		for _, s := range w.sites {
@@ -87,7 +87,7 @@ func TestTheSealIsARoundWhateverTheSettings(t *testing.T) {
 		w.drive(everywhere...)
 		w.run(3 * time.Second)
 		w.audit(founded, w.stop())
-		w.mustBePrompt(time.Duration(c[0]+10) * ms)
+		w.mustBePrompt(time.Duration(c[0]+25) * ms)
 	}
 }
 

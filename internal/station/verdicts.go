@@ -16,7 +16,7 @@ type claim struct {
 	size   int // of the parcel, in bytes
 }
 
-// A straggler is a parcel whose second's seal is proposed and not yet applied.
+// A straggler is a parcel whose second is closed, while its seal is not yet applied.
 type straggler struct {
 	claim
 	parcel ledger.Parcel

@@ -9,6 +9,8 @@
 // Orders are advice. A pane carries its own slack, which the merger holds against each query's
 // bound, and the exact frame stays on the station's disk for any query that the order did not
 // foresee. So a stale order can cost a fetch, and never a wrong answer.
+//
+// Old frames are thinned too, for a new query that needs many of them (extract.go).
 package thinning
 
 import (

@@ -141,7 +141,7 @@ func TestASmallShareIsLeftExact(t *testing.T) {
 	}
 }
 
-func FuzzOrdersAndThinnedShares(f *testing.F) {
+func FuzzOrdersRecipesAndWhatIsMadeByThem(f *testing.F) {
 	s := newStadium(f, 4, 0, 3)
 	cell := s.set.Panes(s.frame(1).Shares, nil)[0].Query.Cover.Border()[0]
 	share := frame.Share{Cell: cell, Speeds: make([]reading.Speed, 40), X: make([]uint16, 40), Y: make([]uint16, 40)}
@@ -153,9 +153,18 @@ func FuzzOrdersAndThinnedShares(f *testing.F) {
 	_, thinned := must(ReadOrders(order)).Apply(exact)
 	f.Add(order)
 	f.Add(thinned)
+	recipe := AppendRecipe(nil, s.set.Touching(cell)[0], []grid.Span{{First: cell, Last: cell}})
+	f.Add(recipe)
+	f.Add(must(ReadRecipe(recipe)).AppendExtract(nil, exact))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if orders, err := ReadOrders(b); err == nil {
 			orders.Apply(exact)
+		}
+		if recipe, err := ReadRecipe(b); err == nil {
+			must(ReadExtract(recipe.AppendExtract(nil, exact)))
+		}
+		if x, err := ReadExtract(b); err == nil {
+			sketch.Merge(0.01, x.Pane)
 		}
 		if thinned, err := Read(b); err == nil {
 			s.set.Panes(nil, thinned)

@@ -12,6 +12,8 @@ func init() {
 	register[Delivery](61)
 	register[Fetch](62)
 	register[Fetched](63)
+	register[Draft](64)
+	register[Confirm](65)
 }
 
 // FollowLeaseSeconds is how long a Follow lasts unless it is renewed.
@@ -37,12 +39,26 @@ type Delivery struct {
 	Thinned []byte `cbor:",omitempty"`
 }
 
+// A Draft is what a frame will be, unless more is saved before its seal. It counts for nothing by itself.
+type Draft struct {
+	Frame []byte
+}
+
+// A Confirm stands for the Delivery of a frame that was sent as a Draft, and has not changed.
+type Confirm struct {
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Second reading.Second
+	Sum    uint64 // the frame's xxHash
+}
+
 // Fetch asks any member for a group's exact frames of the seconds From to To inclusive.
 type Fetch struct {
 	ID       uint64
 	Group    city.StationID
 	From, To reading.Second
 	Cells    []grid.Span `cbor:",omitempty"` // in order; only these cells' shares and loans are wanted. None means all.
+	Recipe   []byte      `cbor:",omitempty"` // in the encoding of package thinning; extracts by it would do as well as frames
 }
 
 // Fetched answers a Fetch with the frames that the member has of the seconds From to Through, oldest
@@ -52,4 +68,7 @@ type Fetched struct {
 	ID      uint64
 	Frames  [][]byte
 	Through reading.Second
+
+	Extracts [][]byte `cbor:",omitempty"` // in place of the frames
+	Read     int      `cbor:",omitempty"` // the bytes of frames that they were made from
 }

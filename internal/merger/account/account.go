@@ -66,18 +66,39 @@ func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {
 	case slots&^owed != 0:
 		return Overlaps
 	}
+	a.pay(place, i, slots)
+	return Taken
+}
+
+// TakeAll takes some shares, which are in order of cell, if it would take each of them.
+func (a *Account) TakeAll(shares []frame.Share) bool {
+	type spot struct{ place, i int }
+	spots := make([]spot, 0, 128)
+	for n, s := range shares {
+		place, i, owed := a.find(s.Cell)
+		if s.Slots == 0 || s.Slots&^owed != 0 || n > 0 && shares[n-1].Cell >= s.Cell {
+			return false
+		}
+		spots = append(spots, spot{place, i})
+	}
+	for n, at := range spots {
+		a.pay(at.place, at.i, shares[n].Slots)
+	}
+	return true
+}
+
+func (a *Account) pay(place, i int, slots reading.Slots) {
 	d := a.debts[place]
 	if d.slots == nil {
 		d.slots = slices.Repeat([]reading.Slots{reading.AllSlots}, len(d.cells))
 	}
 	if d.slots[i] &^= slots; d.slots[i] != 0 {
-		return Taken
+		return
 	}
 	if d.open--; d.open == 0 {
 		d.slots, a.debts[place] = nil, nil
 		a.open--
 	}
-	return Taken
 }
 
 // Lend notes a loan, and reports whether it is news about slots that are still owed.

@@ -35,6 +35,20 @@ func NewAtlas(c *city.City, homes []city.StationID) *Atlas {
 // Homes returns the territory's stations, in order. The caller must not change them.
 func (a *Atlas) Homes() []city.StationID { return a.homes }
 
+// IsHome reports whether a station is one of the Homes.
+func (a *Atlas) IsHome(id city.StationID) bool {
+	_, ok := a.index[id]
+	return ok
+}
+
+// Size is the number of cells.
+func (a *Atlas) Size() (cells int) {
+	for _, own := range a.cells {
+		cells += len(own)
+	}
+	return cells
+}
+
 // Cells returns the territory's cells, in order.
 func (a *Atlas) Cells() []grid.Cell {
 	cells := slices.Concat(a.cells...)

@@ -16,6 +16,10 @@ type Want interface {
 	Second() reading.Second
 	// OwedBy returns the cells that are still wanted from a group. None ends the want.
 	OwedBy(group city.StationID) []grid.Cell
+	// Extractor names the query whose extracts would do in place of frames, if there is one.
+	Extractor() (key uint64, ok bool)
+	// Recipe returns that query's recipe for some of the cells that are owed.
+	Recipe(cells []grid.Span) []byte
 }
 
 // A Lane is a kind of fetch. Each has its own limits, so that none waits behind another.
@@ -31,10 +35,11 @@ const (
 func (l Lane) String() string { return [...]string{"live", "fresh", "bulk"}[l] }
 
 const (
-	mostSeconds = 32 // in one fetch
-	demoteAfter = 4 * time.Second
-	longestRest = time.Second     // of a queue that keeps failing
-	longestWait = 8 * time.Second // of a want that nobody has been able to meet
+	mostSeconds  = 64 // in one fetch
+	readsPerByte = 16 // that a station goes through to make extracts, which count as one byte fetched
+	demoteAfter  = 4 * time.Second
+	longestRest  = time.Second     // of a queue that keeps failing
+	longestWait  = 8 * time.Second // of a want that nobody has been able to meet
 )
 
 type lane struct {
@@ -77,6 +82,20 @@ type want struct {
 	since, due time.Duration
 	tries      int
 	place      int // of the member to try next, once one has been tried
+}
+
+// A form is how a want is asked for. Only those of one form can share a fetch.
+type form struct {
+	extract bool
+	key     uint64
+}
+
+// form is that of frames after the first try, since an extract is of no use if part of it has come already.
+func (w *want) form() form {
+	if key, ok := w.Extractor(); ok && w.tries == 0 {
+		return form{true, key}
+	}
+	return form{}
 }
 
 type flight struct {
@@ -147,6 +166,9 @@ func (s *Supply) launch(now node.Now, q *queue) bool {
 	}
 	s.lastID++
 	m := &wire.Fetch{ID: s.lastID, Group: q.group.id, From: wants[0].Second(), To: wants[len(wants)-1].Second(), Cells: spansOwed(wants, q.group.id)}
+	if wants[0].form().extract {
+		m.Recipe = wants[0].Recipe(m.Cells)
+	}
 	members := slices.DeleteFunc(slices.Concat(q.group.members, q.group.formers), func(id city.StationID) bool {
 		return now.Mono < s.shunned[id.Name()] && !slices.Contains(q.group.members, id)
 	})
@@ -190,28 +212,31 @@ func (q *queue) choose(now node.Now) (wants []*want, turn int) {
 	if len(q.wants) == 0 {
 		return nil, 0
 	}
-	first := 0
-	for i, w := range q.wants {
-		if w.due <= q.wants[first].due {
-			first = i
+	lead := q.wants[0]
+	for _, w := range q.wants {
+		if w.due <= lead.due {
+			lead = w
 		}
 	}
-	lead, last := q.wants[first], first
 	if lead.due > now.Mono {
 		q.idle = lead.due
 		return nil, 0
 	}
-	second := func(i int) reading.Second { return q.wants[i].Second() }
-	for first > 0 && q.wants[first-1].tries <= lead.tries && second(first)-second(first-1) <= 1 && second(last)-second(first-1) < mostSeconds {
-		first--
-	}
-	for last+1 < len(q.wants) && q.wants[last+1].tries <= lead.tries && second(last+1)-second(last) <= 1 && second(last+1)-second(first) < mostSeconds {
-		last++
-	}
 	if turn = lead.place; lead.tries == 0 {
 		turn = q.favourite
 	}
-	return slices.Clone(q.wants[first : last+1]), turn
+	form := lead.form()
+	wants = slices.DeleteFunc(slices.Clone(q.wants), func(w *want) bool { return w.form() != form })
+	first := slices.Index(wants, lead)
+	last := first
+	second := func(i int) reading.Second { return wants[i].Second() }
+	for first > 0 && wants[first-1].tries <= lead.tries && second(first)-second(first-1) <= 1 && second(last)-second(first-1) < mostSeconds {
+		first--
+	}
+	for last+1 < len(wants) && wants[last+1].tries <= lead.tries && second(last+1)-second(last) <= 1 && second(last+1)-second(first) < mostSeconds {
+		last++
+	}
+	return wants[first : last+1], turn
 }
 
 func spansOwed(wants []*want, id city.StationID) (spans []grid.Span) {
@@ -238,7 +263,7 @@ func (s *Supply) Fetched(now node.Now, m *wire.Fetched) {
 	switch {
 	case q == nil:
 		return
-	case len(m.Frames) == 0:
+	case len(m.Frames)+len(m.Extracts) == 0:
 		s.fail(now, q)
 		return
 	}
@@ -249,19 +274,20 @@ func (s *Supply) Fetched(now node.Now, m *wire.Fetched) {
 		q.favourite = f.place
 	}
 	if q.lane != Live {
-		s.pace(now, q, now.Mono-f.sent, m.Frames)
+		s.pace(now, q, now.Mono-f.sent, m)
 	}
 }
 
 // pace charges history to its lane's rate. That bounds the total, but not what one station bears.
 // A slow reply means a narrow uplink or a busy machine, so the group is then left alone for twice as long.
-func (s *Supply) pace(now node.Now, q *queue, took time.Duration, frames [][]byte) {
+func (s *Supply) pace(now node.Now, q *queue, took time.Duration, m *wire.Fetched) {
 	const burst, prompt = 250 * time.Millisecond, 40 * time.Millisecond
 	l := &s.lanes[q.lane]
-	l.paidAt = max(l.paidAt, now.Mono-burst)
-	for _, frame := range frames {
-		l.paidAt += time.Duration(float64(len(frame)) / l.rate * float64(time.Second))
+	bytes := max(m.Read, 0) / readsPerByte
+	for _, encoded := range slices.Concat(m.Frames, m.Extracts) {
+		bytes += len(encoded)
 	}
+	l.paidAt = max(l.paidAt, now.Mono-burst) + time.Duration(float64(bytes)/l.rate*float64(time.Second))
 	q.rest = now.Mono + min(2*(took-prompt), longestRest)
 }
 

@@ -40,6 +40,9 @@ func (n *need) OwedBy(city.StationID) []grid.Cell {
 	return []grid.Cell{3, 4}
 }
 
+func (n *need) Extractor() (uint64, bool) { return 0, false }
+func (n *need) Recipe([]grid.Span) []byte { return nil }
+
 const rate = 1 << 20
 
 func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *members {

@@ -1,0 +1,103 @@
+package station
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/ledger"
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+const (
+	// hush is how long a seal's commit waits when the frame has gone without it.
+	// Where stations share a machine with mergers, that leaves the cores to the answers.
+	hush = 30 * time.Millisecond
+	// catchUp is how long a parcel that has missed the notice waits for others, before it is committed out of turn.
+	catchUp = 5 * time.Millisecond
+)
+
+// ahead is how a leader keeps the commit, and so the disks, out of the way of the answers.
+//
+// Usually all of a second's readings are committed a round before its seal. In that round the leader
+// also commits a notice, and then sends the frame as a draft. It goes on saving readings of that second
+// until the grace is over. If by then nothing that could change the frame is uncommitted, it closes
+// the second and delivers the frame at once. The seal follows in the log.
+//
+// That frame is final, even if the leader has been deposed and does not know. The notice is
+// committed, so every successor finds it, and proposes nothing that could change the frame.
+// The price is that after a change of leader, a reading is late if it comes between the notice and the seal.
+// So no notice is given where readings are still coming at that time.
+type ahead struct {
+	noticed reading.Second // the newest second of which this leader has proposed a notice
+	tardy   reading.Second // the newest of which readings came in its seal's own round
+	draft   draft
+
+	delivered reading.Second // the newest second whose frame went before its seal
+	frame     []byte
+}
+
+func (a *ahead) hasDelivered(second reading.Second, frame []byte) bool {
+	return second == a.delivered && bytes.Equal(frame, a.frame)
+}
+
+// giveNotice does so in the last round before a seal, behind that round's parcels.
+func (l *leader) giveNotice(now node.Now) {
+	s, a, second := l.station, &l.ahead, l.sealing+1
+	if second != s.rounds.nextSealable() || second >= s.second(now) || second <= max(a.noticed, l.closed) ||
+		a.tardy >= second-1 || l.due > 0 || now.Mono < l.settled {
+		return
+	}
+	if l.propose(now, proposal{entry: ledger.NoticeEntry(second), oldest: ledger.Forever, then: l.sendDraft}) {
+		a.noticed = second
+	}
+}
+
+// hurry takes note of a parcel that is in the backlog. One that has missed the notice is committed out of turn.
+func (l *leader) hurry(now node.Now, second reading.Second) {
+	s := l.station
+	if millis(s.rounds.sealTime(second)-s.clock(now)) < 2*forwardMargin {
+		l.ahead.tardy = max(l.ahead.tardy, second)
+	}
+	if second == l.ahead.noticed {
+		l.due, l.wake = len(l.backlog), min(l.wake, now.Mono+catchUp)
+	}
+}
+
+// closeAhead delivers the noticed second's frame, if its time has come and it can no
+// longer change. It returns how long the rest of the round should wait.
+func (l *leader) closeAhead(now node.Now) time.Duration {
+	s, second := l.station, l.ledger.Noticed()
+	if now.Mono < l.sealAt || second <= max(l.sealing, l.ahead.delivered) {
+		return 0
+	}
+	vouched, ok := l.log.Vouched(now)
+	left := millis(s.rounds.sealTime(second) - vouched)
+	if !ok || left > hush/2 {
+		return 0
+	}
+	s.hearer.dispatch(now, toSelf)
+	if l.mayChange(second) || l.ledger.Draft() == nil {
+		return 0
+	}
+	if left > 0 {
+		return left
+	}
+	l.closed, l.ahead.delivered, l.ahead.frame = second, second, l.ledger.Draft()
+	l.deliver(now, l.ahead.frame)
+	l.timeFrame(now, second)
+	return hush
+}
+
+// mayChange reports whether anything that is not yet applied could change a second's frame.
+func (l *leader) mayChange(second reading.Second) bool {
+	touches := func(p proposal) bool { return p.oldest <= second }
+	return slices.ContainsFunc(l.proposed, touches) || slices.ContainsFunc(l.backlog, touches)
+}
+
+// mayMoveSlots reports whether a step of a hand-over can be proposed. Since that could change
+// the frame of a second that is closed, it must follow the seal, which need not wait out the hush.
+func (l *leader) mayMoveSlots(now node.Now) bool {
+	return l.closed == l.sealing || l.closed == l.ahead.delivered && l.proposeSeal(now, l.closed)
+}

@@ -1,0 +1,78 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+)
+
+// drivePromptly starts traffic of which nothing is still on its way in the last round before a seal.
+func (w *town) drivePromptly(hearer int) {
+	w.every(47*ms, func() {
+		if !w.quiet {
+			w.sites[hearer].offer(w.reading(0, w.clock()), w.reading(9, w.clock()))
+		}
+	})
+}
+
+func TestFramesDoNotWaitForDisksWhenReadingsArePrompt(t *testing.T) {
+	w := newTown(t, 1)
+	for _, s := range w.sites {
+		s.syncTime = 90 * ms
+	}
+	w.drivePromptly(3)
+	w.run(6 * time.Second)
+	w.audit(founded, w.stop())
+	w.mustHaveSavedAll()
+	w.mustBePrompt(503 * ms)
+	if w.sent["*wire.Confirm"] == 0 {
+		t.Error("no draft was confirmed")
+	}
+}
+
+func TestAReadingThatComesAfterTheDraftIsInTheFrame(t *testing.T) {
+	for _, phase := range []time.Duration{300 * ms, 455 * ms, 490 * ms} {
+		w := newTown(t, 1)
+		w.drivePromptly(3)
+		w.run(2*time.Second + phase)
+		own, forwarded := w.sites[0].offer(w.reading(0, w.clock()-1000)), w.sites[0].offer(w.reading(9, w.clock()-1000))
+		w.run(time.Second)
+		expect(t, own, reading.Saved)
+		expect(t, forwarded, reading.Saved)
+		w.audit(founded, w.stop())
+	}
+}
+
+// The old leader cannot know that it has been replaced, and delivers its frame when the grace ends.
+func TestASuccessorLeavesANoticedSecondAsItFindsIt(t *testing.T) {
+	w := newTown(t, 1)
+	w.drivePromptly(3)
+	w.run(2*time.Second + 280*ms)
+	old := w.sites[0]
+	old.cut = true
+	for _, s := range w.sites[1:] {
+		s.later(0, func(now node.Now) { s.station.Lost(now, old.id.Name()) })
+	}
+	w.run(120 * ms)
+	if old.station.leaderOf(0) == nil || w.sites[1].station.leaderOf(0) == nil {
+		t.Fatal("there are not two leaders")
+	}
+	got := w.sites[1].offer(w.reading(0, w.clock()-1000))
+	w.run(2 * time.Second)
+	old.cut = false
+	expect(t, got, reading.Late)
+	w.audit(founded, w.stop())
+}
+
+func TestNoNoticeIsGivenWhileReadingsComeUpToTheSeal(t *testing.T) {
+	w := newTown(t, 1)
+	w.every(20*ms, func() { w.sites[3].offer(w.reading(0, w.clock()-400)) })
+	w.run(2*time.Second + 280*ms)
+	w.sites[0].kill()
+	w.run(100 * ms)
+	got := w.sites[1].offer(w.reading(0, w.clock()-1000))
+	w.run(time.Second)
+	expect(t, got, reading.Saved)
+}
