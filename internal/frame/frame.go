@@ -77,6 +77,22 @@ func (f *Frame) Encode() []byte {
 // Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds
 // are in order and in range; whether the cells exist is for the caller, who knows the grid.
 func Decode(b []byte) (Frame, error) {
+	f, err := open(b)
+	for i := range f.Shares {
+		if !ascending(f.Shares[i].Speeds) {
+			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", f.Shares[i].Cell)
+		}
+	}
+	return f, err
+}
+
+// Reopen is Decode for bytes that have passed it before. It looks at no reading.
+func Reopen(b []byte) Frame {
+	f, _ := open(b)
+	return f
+}
+
+func open(b []byte) (Frame, error) {
 	if len(b) < headerSize {
 		return Frame{}, errCutShort
 	}
@@ -98,9 +114,6 @@ func Decode(b []byte) (Frame, error) {
 			return Frame{}, errCutShort
 		}
 		f.Shares[i] = Share{cell, slots, column[reading.Speed](columns, n), column[uint16](columns[2*n:], n), column[uint16](columns[4*n:], n)}
-		if !ascending(f.Shares[i].Speeds) {
-			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", cell)
-		}
 		columns = columns[readingSize*n:]
 	}
 	for i := range loans {
@@ -123,7 +136,18 @@ func readRow(b []byte) (grid.Cell, uint32, reading.Slots) {
 	return grid.Cell(le.Uint32(b)), le.Uint32(b[4:]), reading.Slots(le.Uint64(b[8:]))
 }
 
+// ascending compares four speeds at a time with their successors. A speed in range lacks the top bit,
+// so with that set in each successor, it survives the subtraction only where the order is right.
 func ascending(speeds []reading.Speed) bool {
+	const tops = 0x8000_8000_8000_8000
+	ordered := uint64(tops)
+	for b := bytesOf(speeds); len(b) >= 10; b, speeds = b[8:], speeds[4:] {
+		these, next := le.Uint64(b), le.Uint64(b[2:])
+		ordered &= ((next | tops) - these) &^ these
+	}
+	if ordered != tops {
+		return false
+	}
 	var last reading.Speed
 	for _, s := range speeds {
 		if s < last {

@@ -3,6 +3,7 @@ package frame
 import (
 	"bytes"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/internal/reading"
@@ -39,4 +40,37 @@ func FuzzDecode(f *testing.F) {
 			t.Fatal("decoding changed the frame")
 		}
 	})
+}
+
+func TestSpeedsOutOfOrderOrRangeAreRefusedWhereverTheyAre(t *testing.T) {
+	for n := 1; n < 14; n++ {
+		for at := range n {
+			for _, odd := range []reading.Speed{0, 100, 104, 113, reading.MaxSpeed, reading.MaxSpeed + 1, 0x8000, 0x8068, 0xffff} {
+				speeds := make([]reading.Speed, n)
+				for i := range speeds {
+					speeds[i] = reading.Speed(100 + i)
+				}
+				speeds[at] = odd
+				if want := slices.IsSorted(speeds) && odd <= reading.MaxSpeed; ascending(speeds) != want {
+					t.Fatalf("%v is taken: %v, want %v", speeds, !want, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAShareLessAnEarlierStateOfItIsWhatCameSince(t *testing.T) {
+	share := func(speeds ...reading.Speed) *Share {
+		return &Share{Speeds: speeds, X: make([]uint16, len(speeds)), Y: make([]uint16, len(speeds))}
+	}
+	if rest, ok := share(1, 2, 2, 5).Without(share(2, 5)); !ok || !slices.Equal(rest.Speeds, []reading.Speed{1, 2}) {
+		t.Errorf("the rest is %v, %v", rest.Speeds, ok)
+	}
+	moved := share(2)
+	moved.X[0] = 1
+	for _, part := range []*Share{share(3), share(2, 2, 2), moved} {
+		if _, ok := share(1, 2, 2).Without(part); ok {
+			t.Errorf("%+v is taken for a part", part)
+		}
+	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/thinning"
 	"github.com/gridline/gridline/internal/traffic"
 	"github.com/gridline/gridline/internal/view"
 	"github.com/gridline/gridline/internal/wire"
@@ -74,16 +75,17 @@ func BenchmarkCity(b *testing.B) {
 
 // A benchCity is a merger's node.Env. Its stations repeat a few seconds of traffic, and its time is make-believe.
 type benchCity struct {
-	b       *testing.B
-	model   *traffic.Model
-	frames  [][][]byte // by second and group
-	view    view.View
-	merger  *Merger
-	now     time.Duration
-	next    reading.Second
-	asked   int
-	pending []func()
-	buf     bytes.Buffer
+	b        *testing.B
+	model    *traffic.Model
+	frames   [][][]byte // by second and group
+	view     view.View
+	merger   *Merger
+	now      time.Duration
+	next     reading.Second
+	asked    int
+	pending  []func()
+	buf      bytes.Buffer
+	selected []byte
 
 	late     int             // groups whose frames come after the others' have been built
 	latency  []time.Duration // from a second's first frame, or its first late one, until its answers are sent
@@ -230,6 +232,10 @@ func (c *benchCity) frame(group city.StationID, s reading.Second) []byte {
 func (c *benchCity) receive(m wire.Message) {
 	c.buf.Reset()
 	wire.Encode(&c.buf, m)
+	c.receiveEncoded()
+}
+
+func (c *benchCity) receiveEncoded() {
 	m, err := wire.Decode(c.buf.Bytes())
 	if err != nil {
 		c.b.Fatal(err)
@@ -262,18 +268,23 @@ func (c *benchCity) serve(m *wire.Fetch) {
 	runtime.LockOSThread()
 	began := cpu(unix.CLOCK_THREAD_CPUTIME_ID)
 	reply := &wire.Fetched{ID: m.ID, Through: min(m.To, c.next-1)}
+	recipe, err := thinning.ReadRecipe(m.Recipe)
+	c.selected = c.selected[:0]
 	for s := m.From; s <= reply.Through; s++ {
-		selected, _ := frame.Select(nil, c.frame(m.Group, s), m.Cells)
-		reply.Frames = append(reply.Frames, selected)
+		start, whole := len(c.selected), c.frame(m.Group, s)
+		if c.selected, _ = frame.Select(c.selected, whole, m.Cells); *cityPlain || err != nil {
+			reply.Frames = append(reply.Frames, c.selected[start:])
+			continue
+		}
+		reply.Extracts, reply.Read = append(reply.Extracts, recipe.AppendExtract(nil, c.selected[start:])), reply.Read+len(whole)
+		c.selected = c.selected[:start]
 	}
-	if !*cityPlain {
-		extract(m, reply)
-	}
-	encoded := wire.EncodeOnce(reply)
-	c.fetched += len(encoded)
+	c.buf.Reset()
+	wire.Encode(&c.buf, reply)
+	c.fetched += c.buf.Len()
 	c.stations += cpu(unix.CLOCK_THREAD_CPUTIME_ID) - began
 	runtime.UnlockOSThread()
-	c.receive(encoded)
+	c.receiveEncoded()
 }
 
 func (c *benchCity) Queued(string) int { return 0 }

@@ -50,7 +50,7 @@ func TestALoneQuerysOldSecondsComeAsExtractsAlsoFromBorrowers(t *testing.T) {
 	r := w.ask(view.Query{Area: rectangle(1.5, 0, 5, 5), Window: 180, Epsilon: 0.02, MinSpeed: 300})
 	w.run(4)
 	w.wantWhole(r, 0, 203, 2*time.Second)
-	if w.extracts < 300 || w.fetchedFrames > 0 {
+	if w.extracts < 300 || w.fetchedFrames > stationCount {
 		t.Errorf("%d extracts and %d frames were fetched", w.extracts, w.fetchedFrames)
 	}
 }

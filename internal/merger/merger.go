@@ -200,9 +200,6 @@ func (m *Merger) delivered(now node.Now, from string, d *wire.Delivery) {
 }
 
 func (m *Merger) takeLive(now node.Now, f *recent.Frame) {
-	if d, held := m.drafts[f.Group]; held && d.Second <= f.Second {
-		delete(m.drafts, f.Group)
-	}
 	m.clock.sealed(now, f.Second)
 	m.outbox.Sealed(f.Second)
 	m.supply.Delivered(now, f.Group, len(f.Encoded))

@@ -75,8 +75,10 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 	case *wire.Draft:
 		c.drafts[xxhash.Sum64(m.Frame)] = m.Frame
 	case *wire.Confirm:
-		c.overhearFrames(from, c.drafts[m.Sum])
-		c.tally["drafts confirmed"]++
+		if draft, arrived := c.drafts[m.Sum]; arrived {
+			c.overhearFrames(from, draft)
+			c.tally["drafts confirmed"]++
+		}
 	case *wire.Fetched:
 		c.overhearFrames(from, m.Frames...)
 	case *wire.HandedOver:

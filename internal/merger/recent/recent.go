@@ -2,6 +2,8 @@
 //
 // It is only a cache. It may hold a share twice or not at all, since whoever reads it goes by
 // the slots, and fetches what it does not find.
+//
+// Frames are kept encoded. Decoded, a minute of a city is millions of pointers for the collector to follow.
 package recent
 
 import (
@@ -23,10 +25,16 @@ type Frame struct {
 	Thinned []pane.Thinned
 }
 
-// Size is about the memory that the frame takes.
-func (f *Frame) Size() int {
-	size := int(unsafe.Sizeof(*f)) + cap(f.Encoded) + len(f.Shares)*int(unsafe.Sizeof(frame.Share{}))
-	for _, t := range f.Thinned {
+// A kept frame is one that has been checked.
+type kept struct {
+	encoded []byte
+	thinned []pane.Thinned
+}
+
+// size is about the memory that the frame takes.
+func (k *kept) size() int {
+	size := int(unsafe.Sizeof(*k)) + cap(k.encoded)
+	for _, t := range k.thinned {
 		size += t.Whole.Size()
 		for _, c := range t.Cuts {
 			size += c.Pane.Size()
@@ -38,31 +46,32 @@ func (f *Frame) Size() int {
 // A Store holds the newest seconds that fit in its budget.
 type Store struct {
 	budget, size int
-	seconds      map[reading.Second]map[city.StationID][]*Frame
+	seconds      map[reading.Second]map[city.StationID][]kept
 	order        []reading.Second // the keys of seconds, oldest first
 	floor        reading.Second   // older seconds were let go, and are not taken in again
 }
 
 // NewStore returns a store that holds about the given number of bytes.
 func NewStore(budget int) *Store {
-	return &Store{budget: budget, seconds: map[reading.Second]map[city.StationID][]*Frame{}}
+	return &Store{budget: budget, seconds: map[reading.Second]map[city.StationID][]kept{}}
 }
 
 // Add keeps a frame, unless it is too old or is kept already.
 func (s *Store) Add(f *Frame) {
-	same := func(g *Frame) bool { return bytes.Equal(f.Encoded, g.Encoded) }
-	if f.Second < s.floor || slices.ContainsFunc(s.Frames(f.Second, f.Group), same) {
+	same := func(k kept) bool { return bytes.Equal(f.Encoded, k.encoded) }
+	if f.Second < s.floor || slices.ContainsFunc(s.seconds[f.Second][f.Group], same) {
 		return
 	}
 	groups := s.seconds[f.Second]
 	if groups == nil {
-		groups = map[city.StationID][]*Frame{}
+		groups = map[city.StationID][]kept{}
 		s.seconds[f.Second] = groups
 		i, _ := slices.BinarySearch(s.order, f.Second)
 		s.order = slices.Insert(s.order, i, f.Second)
 	}
-	groups[f.Group] = append(groups[f.Group], f)
-	s.size += f.Size()
+	k := kept{f.Encoded, f.Thinned}
+	groups[f.Group] = append(groups[f.Group], k)
+	s.size += k.size()
 	for s.size > s.budget {
 		s.Forget(s.order[0] + 1)
 	}
@@ -74,16 +83,19 @@ func (s *Store) Forget(before reading.Second) {
 	for ; len(s.order) > 0 && s.order[0] < before; s.order = s.order[1:] {
 		for _, frames := range s.seconds[s.order[0]] {
 			for _, f := range frames {
-				s.size -= f.Size()
+				s.size -= f.size()
 			}
 		}
 		delete(s.seconds, s.order[0])
 	}
 }
 
-// Frames returns what is kept of one group's second. The caller must not change the slice.
-func (s *Store) Frames(second reading.Second, group city.StationID) []*Frame {
-	return s.seconds[second][group]
+// Frames returns what is kept of one group's second.
+func (s *Store) Frames(second reading.Second, group city.StationID) (frames []*Frame) {
+	for _, k := range s.seconds[second][group] {
+		frames = append(frames, &Frame{frame.Reopen(k.encoded), k.encoded, k.thinned})
+	}
+	return frames
 }
 
 // Groups returns, in order, the groups of which something of a second is kept.
