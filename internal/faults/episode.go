@@ -109,6 +109,8 @@ func (r *run) awaitWhole(ctx context.Context, away ...string) bool {
 			if !r.cluster.Running(name) {
 				r.breach(Crash, "%s stopped: %s", name, r.cluster.LastWords(name))
 			}
+		}
+		for _, name := range without(r.names, away...) {
 			if err := r.cluster.Health(ctx, name); err != nil {
 				return fmt.Errorf("%s is not healthy: %w", name, err)
 			}

@@ -26,6 +26,9 @@ func (g *Group) borrow(now node.Now) {
 	if g.node == nil || r.reached || now.Mono < g.election.campaignAt+borrowAfter {
 		return
 	}
+	if slices.ContainsFunc(r.answered(), func(s city.StationID) bool { return r.standings[s].Leading && g.host.heardLately(now, s) }) {
+		return // the leader is sending it, however slowly
+	}
 	lenders := slices.DeleteFunc(r.answered(), func(s city.StationID) bool { return r.standings[s].Last.Compare(r.floor) < 0 })
 	if len(lenders) > 0 {
 		out := &g.host.peer(lenders[r.asked%len(lenders)]).out
@@ -36,7 +39,7 @@ func (g *Group) borrow(now node.Now) {
 // lend sends the log from where the borrower's is surely the same, until it is ahead of the borrower's and some more.
 func (g *Group) lend(to *peer, borrower wire.Standing) {
 	c := g.log
-	if c.last().Compare(borrower.Last) <= 0 || borrower.Applied.Index > c.last().Index {
+	if c.last().Compare(borrower.Last) <= 0 || borrower.Applied.Index > c.last().Index || g.host.backedUp(to) {
 		return
 	}
 	copied := wire.Excerpt{Group: g.ID, Epoch: g.Epoch, After: borrower.Applied, Commit: c.commit}
@@ -44,7 +47,7 @@ func (g *Group) lend(to *peer, borrower wire.Standing) {
 		copied.After, copied.Snapshot = c.base.At, c.base
 	}
 	entries, n := c.after(copied.After.Index), 0
-	for extra := 0; n < len(entries) && extra < maxAppend; n++ {
+	for extra := 0; n < len(entries) && extra < maxMessage; n++ {
 		if c.at(entries[n].GetIndex()).Compare(borrower.Last) > 0 {
 			extra += len(entries[n].Data)
 		}

@@ -45,6 +45,10 @@ type cluster struct {
 	quiet    bool // nothing is proposed
 	padding  int  // bytes in each entry beyond its serial number
 
+	linkRate     int // bytes a second from each station to each other; 0 is no limit
+	busyUntil    map[[2]string]time.Duration
+	longestQueue time.Duration
+
 	history  map[logID]map[uint64]uint64 // the digest of each log up to each index, as first applied
 	newest   map[logID]uint64
 	messages int
@@ -78,6 +82,7 @@ func newCluster(t testing.TB, seed uint64, n int) *cluster {
 	c := &cluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 1)), groups: map[city.StationID]view.Group{},
 		cut: map[[2]city.StationID]bool{}, history: map[logID]map[uint64]uint64{}, newest: map[logID]uint64{},
+		busyUntil: map[[2]string]time.Duration{},
 	}
 	c.trace.Reset()
 	for g := range city.StationID(min(n, 3)) {
@@ -334,6 +339,10 @@ func (s *station) Send(name string, m wire.Message) bool {
 		return true
 	}
 	delay := ms/2 + s.upTo(s.jitter)
+	if link := [2]string{s.id.Name(), name}; s.linkRate > 0 {
+		s.busyUntil[link] = max(s.now, s.busyUntil[link]) + time.Duration(buf.Len())*time.Second/time.Duration(s.linkRate)
+		delay, s.longestQueue = s.busyUntil[link]-s.now+ms, max(s.longestQueue, s.busyUntil[link]-s.now)
+	}
 	if s.random.Float64() < s.loss/4 { // A straggler, which may outlive both ends.
 		s.deliver(to, s.upTo(3*time.Second), buf.Bytes())
 	}
@@ -353,7 +362,9 @@ func (s *station) deliver(to *station, delay time.Duration, b []byte) {
 	})
 }
 
-func (s *station) Queued(string) int { return 0 }
+func (s *station) Queued(name string) int {
+	return int(max(0, s.busyUntil[[2]string{s.id.Name(), name}]-s.now).Seconds() * float64(s.linkRate))
+}
 
 func (s *station) Background(work func(), then func(node.Now)) {
 	s.call(s.syncTime/2+s.upTo(s.syncTime/2), func(node.Now) {

@@ -31,6 +31,7 @@ type follower struct {
 	id                      city.StationID
 	sentAt, beatAt, heardAt time.Duration
 	match                   uint64
+	held                    []wire.Step // appends that wait for room on the way to it
 
 	// It is well while it keeps reaching the index at which the log ended a moment before.
 	goal      uint64
@@ -78,7 +79,7 @@ func (g *Group) quorum() int { return len(g.roster.Voters)/2 + 1 }
 
 func (g *Group) loseFollower(id city.StationID) {
 	if f := g.follower(id); f != nil && g.node != nil {
-		f.well = false
+		f.well, f.held = false, nil
 		g.node.ReportUnreachable(raftID(id))
 	}
 }
@@ -117,7 +118,7 @@ func (g *Group) govern(now node.Now) time.Duration {
 	due, heard := now.Mono+beatAfter, 1
 	for _, f := range g.lead.followers {
 		f.well = f.well && now.Mono-f.goalAt < maxLag
-		if now.Mono >= f.beatDue() {
+		if due = min(due, g.letGo(now, f)); now.Mono >= f.beatDue() {
 			g.beat(now, f)
 		}
 		due = min(due, f.beatDue())

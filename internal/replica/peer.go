@@ -154,6 +154,11 @@ func (p *peer) discard() {
 	p.out, p.outSize, p.greet = wire.Raft{Steps: p.out.Steps[:0]}, 0, false
 }
 
+func (h *Host) heardLately(now node.Now, id city.StationID) bool {
+	p := h.findPeer(id)
+	return p != nil && now.Mono-p.heardAt < maxLag
+}
+
 // fellow reports whether a station shares a group with this one.
 func (h *Host) fellow(id city.StationID) bool {
 	return slices.ContainsFunc(h.groups, func(g *Group) bool { return enrolled(g.roster, id) || slices.Contains(g.wanted, id) })

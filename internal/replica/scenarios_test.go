@@ -166,6 +166,19 @@ func TestALostMemberIsReplacedAndDeletesItsCopyWhenItReturns(t *testing.T) {
 	c.settle(6 * sec)
 }
 
+func TestCatchingUpOverASlowLinkLeavesRoomForOtherMessages(t *testing.T) {
+	c := running(t, 3)
+	c.padding = 40 << 10
+	c.run(10 * sec)
+	c.padding, c.linkRate = 0, 200<<10
+	c.stations[2].powerOff()
+	c.stations[2].disk.Wipe()
+	c.stations[2].start()
+	if c.settle(20 * sec); c.longestQueue > 500*ms {
+		t.Errorf("a message waited %v behind others", c.longestQueue)
+	}
+}
+
 func TestAGroupMovesToAllNewMembersAndBack(t *testing.T) {
 	c := running(t, 6)
 	c.setMembers(0, 3, 4, 5)

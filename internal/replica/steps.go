@@ -13,8 +13,8 @@ import (
 )
 
 const (
-	maxAppend   = 1 << 20 // bytes of entries in a step, unless one alone is larger
-	maxInFlight = 4 << 20 // bytes sent to a follower and not yet acknowledged
+	maxAppend   = 48 << 10 // bytes of entries in a step, unless one alone is larger
+	maxInFlight = 4 << 20  // bytes sent to a follower and not yet acknowledged
 )
 
 // startRaft makes a follower of the copy as it stands. Raft is never ticked: its timeouts
@@ -194,6 +194,9 @@ func (g *Group) send(now node.Now, m *raftpb.Message) {
 func (g *Group) post(now node.Now, to city.StationID, s wire.Step) {
 	s.Group, s.Epoch = g.ID, g.Epoch
 	if f := g.follower(to); f != nil && raftpb.MessageType(s.Type) != raftpb.MsgAppResp {
+		if g.hold(now, f, s) {
+			return
+		}
 		f.sentAt = now.Mono
 	}
 	g.host.post(now, to, s)
