@@ -55,6 +55,7 @@ type Registered struct {
 	FirstEndMS int64  `json:"first_end_ms" doc:"The end of the query's first window."`
 	CreatedMS  int64  `json:"created_ms"`
 	Digest     string `json:"digest" doc:"Of the area, as in each answer."`
+	Stale      bool   `json:"stale,omitempty" doc:"The gateway could reach no leading coordinator, so the query may have been deleted since."`
 	Owner      string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
 	Cost       int    `json:"cost" doc:"What it counts against that token's query_cost."`
 	Query

@@ -1059,6 +1059,9 @@ components:
           maximum: 3600
           minimum: 1
           type: integer
+        stale:
+          description: The gateway could reach no leading coordinator, so the query may have been deleted since.
+          type: boolean
         width_m:
           description: The corridor's whole width, when the area is a LineString.
           exclusiveMinimum: 0

@@ -164,6 +164,7 @@ func (s *Server) getQuery(ctx context.Context, in *Named) (*reply[client.Registe
 		return nil, unknownQuery("path.id", in.ID)
 	}
 	r, err := registered(&q.Query, q.Digest)
+	r.Stale = stale != nil
 	return &reply[client.Registered]{r}, err
 }
 

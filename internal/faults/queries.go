@@ -161,7 +161,9 @@ func (t *town) visit(n int) error {
 
 func (t *town) lookUp(id string) (kept client.Registered, err error) {
 	_, err = t.persist(t.leave, func(c *client.Client) (err error) {
-		kept, err = c.Query(t.leave, id)
+		if kept, err = c.Query(t.leave, id); kept.Stale {
+			return errors.New("the gateway says that it may be out of date")
+		}
 		return err
 	})
 	return kept, err
