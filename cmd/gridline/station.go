@@ -31,13 +31,13 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics})
+	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics, Spent: p.Spent})
 	if err != nil {
 		return err
 	}
 	senders := ingest.New(p.Do, logic)
 	senders.Mount(p.Mux)
-	logic.Collect = senders.Collect
+	logic.Collect, senders.Respite = senders.Collect, logic.Respite
 	if c.MQTT != "" {
 		listener, err := p.ListenForClients("--mqtt", c.MQTT)
 		if err != nil {

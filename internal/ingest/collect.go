@@ -49,6 +49,7 @@ func (st *stream) readSocket() {
 	}
 	for !ended && st.awaitWindow(streamWindow) {
 		st.pass.Pace(0)
+		st.server.rest()
 		err := st.socket.onReadable(func() (stop bool) {
 			ended = true // unless the logic is still there to say otherwise
 			st.server.do(woken)
@@ -68,9 +69,13 @@ func (st *stream) noteWake(now node.Now) {
 	st.heardAt = now.Mono
 }
 
+func (st *stream) mayRead() bool {
+	return !st.windowIsFull() && !st.pass.Overdrawn() && st.server.restLeft() <= 0
+}
+
 // drain offers what is in the socket, without waiting, and returns how many bytes that was.
 func (st *stream) drain(now node.Now) (total int) {
-	for st.unread = true; st.unread && !st.ended && total < mostReadBytes && !st.windowIsFull() && !st.pass.Overdrawn(); {
+	for st.unread = true; st.unread && !st.ended && total < mostReadBytes && st.mayRead(); {
 		n, err := st.socket.read(st.room())
 		total += n
 		st.pass.Took(n)

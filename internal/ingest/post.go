@@ -28,6 +28,7 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		refuseSize(w, MaxBodyBytes)
 		return
 	}
+	s.rest()
 	room := &allowance{bodies: s.bodies, pass: access.PassOf(r.Context())}
 	defer room.release()
 	control := http.NewResponseController(w)

@@ -42,7 +42,7 @@ func (s *Server) submit(sent submission) *ticket {
 	s.do(func(now node.Now) {
 		for first := 0; first < len(readings); first += batch.MaxReadings {
 			offered = true
-			s.station.Offer(now, readings[first:min(first+batch.MaxReadings, len(readings))], func(statuses []reading.Status) {
+			s.offer(now, readings[first:min(first+batch.MaxReadings, len(readings))], func(statuses []reading.Status) {
 				if left -= copy(t.statuses[first:], statuses); left == 0 {
 					close(t.settled)
 				}

@@ -12,6 +12,8 @@ package ingest
 
 import (
 	"net/http"
+	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -31,6 +33,11 @@ type Station interface {
 
 // A Server takes readings from senders and offers them to a station.
 type Server struct {
+	// Respite, if set, is asked after each offer how long the station needs before it reads any more.
+	Respite   func(node.Now) time.Duration
+	restUntil atomic.Int64 // since born
+	born      time.Time
+
 	do      func(func(node.Now))
 	station Station
 
@@ -46,10 +53,31 @@ type Server struct {
 // New returns a server that reaches the station's logic through do.
 func New(do func(func(node.Now)), station Station) *Server {
 	return &Server{
+		born:    time.Now(),
 		do:      do,
 		station: station,
 		bodies:  semaphore.NewWeighted(maxBodiesBytes),
 		streams: semaphore.NewWeighted(maxStreams),
+	}
+}
+
+func (s *Server) offer(now node.Now, readings []reading.Reading, settled func([]reading.Status)) {
+	if s.station.Offer(now, readings, settled); s.Respite == nil {
+		return
+	}
+	if respite := s.Respite(now); respite > 0 {
+		s.restUntil.Store(int64(time.Since(s.born) + respite))
+	}
+}
+
+// restLeft is how long senders' bytes must still be left in their sockets.
+func (s *Server) restLeft() time.Duration {
+	return time.Duration(s.restUntil.Load()) - time.Since(s.born)
+}
+
+func (s *Server) rest() {
+	for left := s.restLeft(); left > 0; left = s.restLeft() {
+		time.Sleep(left)
 	}
 }
 

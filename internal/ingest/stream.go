@@ -101,6 +101,7 @@ func (st *stream) run() {
 // readConn offers batches as they arrive.
 func (st *stream) readConn() {
 	for more := true; more && st.awaitWindow(streamWindow); {
+		st.server.rest()
 		n, err := st.conn.Read(st.room())
 		st.filled(n)
 		st.pass.Pace(n)
@@ -170,7 +171,7 @@ func (st *stream) offer(now node.Now, m batch.Message) {
 		o.settle(slices.Repeat([]reading.Status{reading.Unknown}, len(o.readings)))
 		return
 	}
-	st.server.station.Offer(now, o.readings, o.settled)
+	st.server.offer(now, o.readings, o.settled)
 }
 
 func (o *offer) weight() int { return len(o.readings) + batchWeight }

@@ -1,6 +1,7 @@
 package load
 
 import (
+	"math/rand/v2"
 	"time"
 
 	"github.com/gridline/gridline/client"
@@ -10,12 +11,18 @@ import (
 // Until its second is sealed every moment counts; after that a resend only finds out what happened.
 const promptTries = 3
 
+// A station that says unknown at once is short of capacity. When several in a row have, asking again soon
+// would only add to their load, so the pause is this long, and then twice and four times as long.
+const atOnce, afterRefusals = 500 * time.Millisecond, 4 * time.Second
+
 // A parcel is some of a lot's readings that travel together.
 type parcel struct {
 	lot     *Lot
 	indexes []int32
 	due     time.Time
-	tries   int  // its place on the route of the lot's station
+	tries   int // its place on the route of the lot's station
+	sent    time.Time
+	refused int  // times in a row
 	echo    bool // it is of second copies, whose waits are not counted
 }
 
@@ -36,6 +43,9 @@ func (p parcel) settle(verdicts []client.Verdict) {
 		p.lot.letGo()
 		return
 	}
+	if p.refused++; time.Since(p.sent) > atOnce {
+		p.refused = 0
+	}
 	p.sendOn()
 }
 
@@ -51,12 +61,17 @@ func (p parcel) sendOn() {
 	route := s.target.route(p.lot.Station)
 	next := s.links[route[p.tries%len(route)]]
 	send := func() {
+		p.sent = time.Now()
 		next.post(p)
 		next.flush()
 	}
-	if p.tries < promptTries {
+	switch beyond := p.refused - promptTries - 1; {
+	case p.tries < promptTries:
 		send()
-	} else {
+	case beyond >= 0:
+		pause := afterRefusals << min(beyond, 2)
+		time.AfterFunc(pause/2+rand.N(pause/2), send)
+	default:
 		time.AfterFunc(min(tick<<min(p.tries-promptTries, 8), time.Second), send)
 	}
 }

@@ -19,6 +19,9 @@ type Now struct {
 	Mono time.Duration // since the node started. Every timeout uses this one.
 }
 
+// Spent is how long all of a node's work so far would take at the limits of its CPU and of its uplink.
+type Spent struct{ CPU, Uplink time.Duration }
+
 // Logic is a state machine that talks to other nodes.
 type Logic interface {
 	// Receive hands over a message, which the logic may keep.

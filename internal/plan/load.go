@@ -109,7 +109,8 @@ func (s *station) room(w work, ceiling float64) float64 {
 
 // take notes a report. Best is the pace of the busiest station, in which the cost of merely running counts least.
 func (s *station) take(now time.Duration, load *wire.StationLoad, best float64) {
-	w := work{heard: float64(load.Heard), followed: float64(load.Followed)}
+	// What it refused unheard comes again and again, and would pass for a steep rise in very cheap readings.
+	w := work{heard: float64(load.Heard - load.Unheard), followed: float64(load.Followed)}
 	for _, g := range load.Groups {
 		w.owned += float64(g.Readings)
 	}
@@ -125,7 +126,7 @@ func (s *station) take(now time.Duration, load *wire.StationLoad, best float64) 
 	if s.pace = load.CPU / max(w.cost(cpu), 1); load.CPU < s.limit[cpu]/3 && best > 0 {
 		s.pace = min(s.pace, best)
 	}
-	s.takeDemand(now, float64(load.Refused)/max(w.heard, w.owned, 1))
+	s.takeDemand(now, min(1, float64(load.Refused)/max(float64(load.Heard), w.owned, 1)))
 }
 
 // takeRise expects a steep rise to go on, for by the time that a second report confirms it the hand-over
@@ -147,7 +148,7 @@ func (s *station) takeRise(now time.Duration, heard float64) {
 func (s *station) takeDemand(now time.Duration, refused float64) {
 	full := false
 	for r := range resources {
-		if s.use[r] >= saturated*s.limit[r] {
+		if s.use[r] >= saturated*s.limit[r] || refused > 0.01 && s.use[r] >= targetMark*s.limit[r] {
 			full, s.use[r] = true, max(s.use[r], s.limit[r])*(1.1+refused)
 		}
 	}

@@ -41,7 +41,12 @@ func (p *Process) Send(to string, m wire.Message) bool {
 	if !ok && p.attached != nil {
 		address = p.attached.View().Nodes[to].Address
 	}
-	return p.mesh.Send(to, address, m)
+	before := p.mesh.Taken.Load()
+	queued := p.mesh.Send(to, address, m)
+	if _, history := m.(*wire.Fetched); history {
+		p.meter.history += p.mesh.Taken.Load() - before
+	}
+	return queued
 }
 
 // Queued implements node.Env.

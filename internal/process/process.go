@@ -53,6 +53,7 @@ type Process struct {
 
 	mu    sync.Mutex // held while the logic runs
 	logic node.Logic // nil before Run and after it
+	meter meter
 	timer *time.Timer
 	wake  time.Duration // for when the timer is set
 }

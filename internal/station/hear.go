@@ -113,6 +113,7 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, settled func([
 	t := &ticket{statuses: make([]reading.Status, len(readings)), offered: now.Mono, settled: settled}
 	h, g, clock := &s.hearer, &s.view.City.Grid, s.clock(now)
 	oldest, newest := max(0, clock-1000*int64(s.view.City.ResendHorizonS)), clock+maxAhead
+	admitted := s.admitsFrom(now).Millis()
 	for i := range readings {
 		switch r := &readings[i]; {
 		case !g.Box.Contains(r.Position) || r.Speed > reading.MaxSpeed:
@@ -121,6 +122,9 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, settled func([
 			t.statuses[i] = reading.Early
 		case r.Time < oldest:
 			t.statuses[i] = reading.Expired
+		case r.Time < admitted:
+			t.statuses[i] = reading.Unknown
+			s.load.unheard++
 		default:
 			second := r.Second()
 			cell, block, record := ledger.Pack(g, r, second)

@@ -78,7 +78,7 @@ func (l *leader) admit(now node.Now, c claim, p ledger.Parcel) {
 		l.refuse(c)
 		return
 	}
-	l.offered.Add(p)
+	l.count(p)
 	switch {
 	case p.Second() > l.ledger.Sealed() && l.backlogBytes+len(p) > maxBacklog:
 		l.station.load.shed += p.Len()

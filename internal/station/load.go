@@ -22,6 +22,7 @@ const (
 type load struct {
 	heard      int // from senders
 	refused    int // of those, for lack of room in the hearer
+	unheard    int // of those, for lack of CPU or uplink
 	redirected int
 	shed       int // by a leader, for lack of room in its log
 	followed   int
@@ -54,11 +55,18 @@ func (s *Station) Report(now node.Now, r *wire.Report) {
 func (s *Station) takeRates(now node.Now, rate func(int) int) {
 	l := s.load
 	s.metrics.count(l)
-	s.load = load{since: now.Mono, rates: wire.StationLoad{Heard: rate(l.heard), Refused: rate(l.refused + l.shed), Followed: rate(l.followed)}}
+	s.load = load{since: now.Mono, rates: wire.StationLoad{Heard: rate(l.heard), Refused: rate(l.refused + l.unheard + l.shed), Unheard: rate(l.unheard), Followed: rate(l.followed)}}
 	for _, m := range s.members {
 		if m.leader != nil {
 			m.leader.takeRates(rate)
 		}
+	}
+}
+
+// count notes a parcel as the group's load, unless its second is long sealed: no loan could take that away.
+func (l *leader) count(p ledger.Parcel) {
+	if p.Second() >= l.sealing {
+		l.offered.Add(p)
 	}
 }
 

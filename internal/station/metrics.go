@@ -13,7 +13,7 @@ import (
 
 type metrics struct {
 	readings               [reading.Expired + 1]prometheus.Counter
-	refused, shed          prometheus.Counter
+	refused, unheard, shed prometheus.Counter
 	redirected, followed   prometheus.Counter
 	delivered, undelivered prometheus.Counter
 
@@ -45,6 +45,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	refusals := counters("refused_readings_total", "Readings turned away for lack of capacity, by the queue that was full.", "queue")
 	m := &metrics{
 		refused:      refusals.WithLabelValues("forwarding"),
+		unheard:      refusals.WithLabelValues("admission"),
 		shed:         refusals.WithLabelValues("log"),
 		redirected:   counter("redirected_readings_total", "Readings that were forwarded again because a group did not own their slots."),
 		followed:     counter("followed_readings_total", "Readings logged for groups that other stations lead."),
@@ -70,19 +71,20 @@ func newMetrics(r prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) answered(statuses []reading.Status, delay time.Duration) {
-	saved := len(statuses)
-	for _, status := range statuses {
-		if status != reading.Saved {
-			m.readings[status].Inc()
-			saved--
+	for len(statuses) > 0 {
+		run := 1
+		for run < len(statuses) && statuses[run] == statuses[0] {
+			run++
 		}
+		m.readings[statuses[0]].Add(float64(run))
+		statuses = statuses[run:]
 	}
-	m.readings[reading.Saved].Add(float64(saved))
 	m.ackDelay.Observe(delay.Seconds())
 }
 
 func (m *metrics) count(l load) {
 	m.refused.Add(float64(l.refused))
+	m.unheard.Add(float64(l.unheard))
 	m.shed.Add(float64(l.shed))
 	m.redirected.Add(float64(l.redirected))
 	m.followed.Add(float64(l.followed))

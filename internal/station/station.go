@@ -44,6 +44,8 @@ type Config struct {
 
 	// Collect, if set, is called at the start of each round, and may call Offer.
 	Collect func(node.Now)
+	// Spent, if set, lets the station turn away what it has no capacity for.
+	Spent func(node.Now) node.Spent
 }
 
 // A Station is a node.Role, and an ingest.Station.
@@ -63,6 +65,7 @@ type Station struct {
 	followers  []*follower    // in order of name
 	nextSecure time.Duration
 	load       load
+	admission  admission
 }
 
 // never is a time on the monotonic clock that does not come.
@@ -139,6 +142,9 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.Follow:
 		s.takeFollow(now, from, m)
 	default:
+		if _, fetch := m.(*wire.Fetch); fetch && s.strain(now) > pastLimit {
+			return // another member will be asked
+		}
 		if !s.archive.Receive(now, from, m) {
 			s.host.Receive(now, from, m)
 		}

@@ -25,10 +25,14 @@ type straggler struct {
 // takeForward gives each parcel to its group, or returns it.
 func (s *Station) takeForward(now node.Now, from string, f *wire.Forward) {
 	for _, p := range f.Parcels {
-		if l := s.leaderOf(p.Group); l != nil {
-			l.admit(now, claim{from, p.ID, len(p.Parcel)}, p.Parcel)
-		} else {
-			s.returnParcel(claim{hearer: from, id: p.ID})
+		switch l, c, parcel := s.leaderOf(p.Group), (claim{from, p.ID, len(p.Parcel)}), ledger.Parcel(p.Parcel); {
+		case l == nil:
+			s.returnParcel(c)
+		case from != s.name && parcel.Check() == nil && parcel.Second() < s.admitsFrom(now):
+			s.load.shed += parcel.Len()
+			l.refuse(c)
+		default:
+			l.admit(now, c, parcel)
 		}
 	}
 	for _, group := range f.Seeking {

@@ -40,6 +40,7 @@ type StationLoad struct {
 	Uplink, UplinkLimit float64 // bytes sent to other nodes; a limit of 0 means none
 	Heard               int     // readings from senders
 	Refused             int     // of those, turned away for lack of capacity
+	Unheard             int     `cbor:",omitempty"` // of those, before they had cost anything
 	Followed            int     // readings logged for groups that others lead
 	Groups              []GroupLoad
 	Unbequeathed        int `cbor:",omitempty"` // groups that it has left, and whose members may lack some of its frames
