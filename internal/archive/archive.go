@@ -75,6 +75,9 @@ func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (
 	if err != nil {
 		return nil, fmt.Errorf("listing frames: %w", err)
 	}
+	if i := slices.IndexFunc(names, ofNewerFormat); i >= 0 {
+		return nil, fmt.Errorf("the frames in %s are in a format that a newer version must have written", names[i])
+	}
 	for _, name := range names {
 		if number, ok := segmentNumber(name); ok {
 			a.lastSegment = number

@@ -53,6 +53,12 @@ func segmentNumber(name string) (uint32, bool) {
 	return uint32(number), err == nil && number > 0 && name == segmentName(uint32(number))
 }
 
+func ofNewerFormat(name string) bool {
+	_, version, _ := strings.Cut(name, ".frames")
+	n, _ := strconv.Atoi(version)
+	return n > 1
+}
+
 // An openSegment is the one that is being appended to. Its size and records are those of its durable part.
 type openSegment struct {
 	number  uint32

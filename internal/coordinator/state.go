@@ -50,13 +50,17 @@ type change struct {
 func Load(rows []etcd.Row) (*State, error) {
 	s := &State{head: head{Format: format}}
 	var whole view.Update
+	var unreadable error
 	for _, row := range rows {
-		if err := s.load(&whole, row); err != nil {
-			return nil, fmt.Errorf("stored row %q: %w", row.Key, err)
+		if err := s.load(&whole, row); err != nil && unreadable == nil {
+			unreadable = fmt.Errorf("stored row %q: %w", row.Key, err)
 		}
 	}
 	if s.head.Format != format {
 		return nil, fmt.Errorf("the stored rows have format %d, and this version reads %d", s.head.Format, format)
+	}
+	if unreadable != nil {
+		return nil, unreadable
 	}
 	for t := range s.history {
 		slices.SortStableFunc(s.history[t].changes, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })

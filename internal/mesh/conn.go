@@ -22,6 +22,8 @@ const (
 	pacedChunk = 8 << 10 // small, so that peers share a limited uplink evenly
 )
 
+var errVersion = errors.New("the other node speaks another version of the protocol")
+
 type greeting struct {
 	Name string
 	Run  uint64 // differs after a restart
@@ -42,7 +44,7 @@ func readGreeting(r io.Reader) (greeting, error) {
 	}
 	rest := head[len(magic):]
 	if rest[0] != wire.Version {
-		return greeting{}, fmt.Errorf("the other node speaks version %d, and this one %d", rest[0], wire.Version)
+		return greeting{}, fmt.Errorf("%w: it has %d, and this one %d", errVersion, rest[0], wire.Version)
 	}
 	name := make([]byte, rest[1])
 	_, err := io.ReadFull(r, name)
@@ -79,6 +81,9 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 		if proved := trust.PeerName(new(secured.ConnectionState())); proved != c.remote.Name {
 			err = fmt.Errorf("%s poses as %q", proved, c.remote.Name)
 		}
+	}
+	if errors.Is(err, errVersion) {
+		m.versionWarning.Do(func() { m.log.Error("cannot talk to a node", "address", socket.RemoteAddr(), "error", err) })
 	}
 	if err != nil {
 		c.Close()

@@ -53,6 +53,8 @@ type Mesh struct {
 	log      *slog.Logger
 	uplink   *rate.Limiter // nil without a limit
 
+	versionWarning rate.Sometimes
+
 	ctx   context.Context
 	close context.CancelFunc
 
@@ -72,6 +74,8 @@ func New(name string, listener net.Listener, uplink float64, handler Handler, lo
 		handler:  handler,
 		log:      log,
 		peers:    map[string]*peer{},
+
+		versionWarning: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	if uplink > 0 {
 		m.uplink = rate.NewLimiter(rate.Limit(uplink), 4*pacedChunk)

@@ -1,8 +1,10 @@
 package mesh
 
 import (
+	"errors"
 	"log/slog"
 	"net"
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/internal/wire"
@@ -75,6 +77,16 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 	if queued := a.Queued("b"); queued > maxQueued+2<<20 || a.Dropped.Load() == 0 {
 		t.Fatalf("%d bytes are queued", queued)
+	}
+}
+
+func TestTheGreetingOfVersion1IsReadAndThatOfANewerOneRefused(t *testing.T) {
+	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me"
+	if g, err := readGreeting(strings.NewReader("gridline\x01" + rest)); err != nil || g.Name != "me" || g.Run != 7 {
+		t.Errorf("got %+v, %v", g, err)
+	}
+	if _, err := readGreeting(strings.NewReader("gridline\x02" + rest)); !errors.Is(err, errVersion) {
+		t.Errorf("got %v", err)
 	}
 }
 

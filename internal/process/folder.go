@@ -21,7 +21,12 @@ type folder struct {
 	dir *os.File
 }
 
-const ownerFile = "owner.json"
+const (
+	ownerFile = "owner.json"
+	// A version that writes anything which this one would misread first makes an empty file "format-2" in the
+	// folder. A name cannot be damaged into it, and it covers what has no version of ours, such as etcd's files.
+	folderFormat = 1
+)
 
 func openFolder(path, name string) (*folder, error) {
 	if _, err := disk.OS(path); err != nil {
@@ -42,6 +47,13 @@ func openFolder(path, name string) (*folder, error) {
 func (f *folder) claim(name string) error {
 	if err := syscall.Flock(int(f.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("another process is using it: %w", err)
+	}
+	names, _ := f.dir.Readdirnames(0)
+	for _, name := range names {
+		var format int
+		if fmt.Sscanf(name, "format-%d", &format); format > folderFormat {
+			return fmt.Errorf("a newer version has changed it to format %d, and this one reads %d", format, folderFormat)
+		}
 	}
 	text, err := os.ReadFile(filepath.Join(f.dir.Name(), ownerFile))
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {

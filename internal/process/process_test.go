@@ -1,6 +1,8 @@
 package process
 
 import (
+	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -24,4 +26,6 @@ func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
 	first.folder.join("ours")
 	first.folder.close()
 	refused(options, "merger-1", "holds the data of merger-0")
+	os.WriteFile(filepath.Join(options.Dir, "format-2"), nil, 0o600)
+	refused(options, "merger-0", "format 2")
 }
