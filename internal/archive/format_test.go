@@ -21,6 +21,7 @@ func TestAFileOfTheFirstFormatStaysReadable(t *testing.T) {
 		if err := disk.WriteFile(s.disk, name, file); err != nil {
 			t.Fatal(err)
 		}
+		s.world.made, s.world.next = frames, first+2
 		s.start()
 		s.mustHold(frames)
 	}
