@@ -57,6 +57,9 @@ func Take(ctx context.Context, api *client.Client) (*Backup, error) {
 		b.Queries[q.ID] = q.Query
 	}
 	for _, a := range alerts {
+		if a.Webhook == client.Hidden {
+			return nil, fmt.Errorf("this token may not see the webhook of rule %q: use one with the rights read, manage and administer", a.ID)
+		}
 		b.Rules[a.ID] = a.Rule
 	}
 	return b, nil
@@ -101,7 +104,8 @@ type Result struct {
 	Refused []string `json:"refused,omitempty"`
 }
 
-// Restore registers the queries and then the rules. One that is refused does not stop the others; any other failure does.
+// Restore registers the queries and then the rules, which become the caller's.
+// One that is refused does not stop the others; any other failure does.
 func (b *Backup) Restore(ctx context.Context, api *client.Client, replace bool) (r Result, err error) {
 	queries := shelf[client.Query, client.Registered]{"query", api.PutQuery, api.DeleteQuery, replace}
 	rules := shelf[client.Rule, client.Alert]{"rule", api.PutRule, api.DeleteRule, replace}
