@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/disk/memdisk"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
 	"github.com/gridline/gridline/internal/sim"
 	"github.com/gridline/gridline/internal/view"
 	"github.com/gridline/gridline/internal/wire"
@@ -21,7 +22,7 @@ import (
 type harm struct {
 	unhealed   int
 	impatient  bool     // queries may have any patience
-	wrongClock *machine // the only one whose clock is ever far off
+	wrongClock *machine // its clock is far off, or lately was
 	forgetful  *machine // it has lost data, and not yet caught up
 	wellSince  time.Duration
 	backups    map[*machine]memdisk.Image
@@ -221,7 +222,7 @@ func (c *cluster) keepWatch() {
 	if c.unhealed > 0 || c.unwell() != nil {
 		c.wellSince = c.Elapsed()
 	} else if c.Elapsed()-c.wellSince > 3*s {
-		c.forgetful = nil
+		c.forgetful, c.wrongClock = nil, nil
 	}
 }
 
@@ -263,6 +264,25 @@ func failedCreation(c *cluster, _ *machine) func() {
 		c.term.Tear(c.Random.IntN(3))
 	} else {
 		c.later(c.Between(0, 3*ms+c.Delay), func() { c.inflict(pick(c, crash, pause, cutOff), leader, c.Between(s, 6*s)) })
+	}
+	return func() {}
+}
+
+// crowd creates so many queries at once that mergers fill them together, or asks about the past.
+func crowd(c *cluster, _ *machine) func() {
+	if len(c.queries) > 30 {
+		return nil
+	}
+	if c.Chance(0.8) {
+		c.announce("a question is asked about the past")
+		question := c.drawQuery()
+		question.RefreshS = 1
+		c.create(question, c.Second()-reading.Second(c.Random.IntN(15)))
+		return func() {}
+	}
+	c.announce("a crowd of queries is created")
+	for range 35 {
+		c.create(c.drawQuery(), 0)
 	}
 	return func() {}
 }

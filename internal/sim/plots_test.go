@@ -55,20 +55,23 @@ func (c *cluster) steady() {
 }
 
 // oneAtATime harms one node, and waits until the cluster is well before it harms the next.
-// No window may then be incomplete, and the loss of a process may delay none beyond two seconds.
+// No window may then be incomplete, or take over two seconds with the usual grace. The death of a merger,
+// a gateway or a coordinator may hardly show.
 func (c *cluster) oneAtATime() {
 	c.tell("faults come one at a time")
 	c.Run(2 * s)
 	c.steady()
 	c.excused = func(*query) bool { return false }
 	for range 5 {
-		f := pick[fault](c, powerLoss, pause, cutOff, slowDisk, wrongClock, badDisk, forgetfulDisk, drain, growth, overload)
+		f, victim := pick[fault](c, powerLoss, pause, cutOff, slowDisk, wrongClock, badDisk, forgetfulDisk, drain, growth, overload), c.victim()
+		c.Run(3 * s)
+		c.promptFrom, c.promptWithin = c.Millis(), 1500*ms
 		if c.Chance(0.3) {
-			f = crash
-			c.Run(3 * s)
-			c.promptFrom = c.Millis()
+			if f = crash; victim.self.Role != view.Station {
+				c.promptWithin = usualDelay + 150*ms
+			}
 		}
-		c.inflict(f, c.victim(), c.Between(200*ms, 8*s))
+		c.inflict(f, victim, c.Between(200*ms, 8*s))
 		c.After(c.Between(0, 3*s), func() { c.create(c.drawQuery(), 0) })
 		c.Run(s)
 		c.steady()
@@ -146,13 +149,14 @@ func (c *cluster) retire(m *machine) {
 		c.tell("%s is drained, and taken away", m.Name)
 		m.Kill()
 		m.retired = true
+		c.later(5*s, func() { c.call(control.Request{Forget: &m.Name}, func(*control.Reply) {}) })
 	})
 }
 
 var stormFaults = []fault{
 	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, partition, badLinks, badLinks,
 	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, blackout, massacre, failedCreation, stalledSubscriber,
-	drain, growth, overload, overload, ambush, ambush,
+	crowd, drain, growth, overload, overload, ambush, ambush,
 }
 
 // storm piles faults on each other. Each seed uses only some kinds, so that rare pairs meet more often.
@@ -167,8 +171,8 @@ func (c *cluster) storm() {
 		faults = append(faults, overload, ambush, ambush)
 		c.inflict(overload, nil, c.Between(8*s, 20*s))
 	}
-	if len(c.city.Stations) >= 5 && c.Chance(0.15) {
-		c.After(c.Between(5*s, 25*s), c.loseStations)
+	if len(c.city.Stations) >= 5 && c.Chance(0.25) {
+		c.later(c.Between(3*s, 20*s), pick(c, c.loseStations, c.loseGroup))
 	}
 	if c.Chance(0.04) { // longer than anything is remembered
 		c.After(c.Between(5*s, 25*s), func() {
@@ -203,6 +207,35 @@ func (c *cluster) loseStations() {
 		c.powerOff(m)
 		c.abandon(m)
 	}
+}
+
+// loseGroup takes away two members of a group, and has the operator replace it at once, whatever else is going on.
+// That is safe if the members have never changed, for then those two are surely a majority.
+func (c *cluster) loseGroup() {
+	id := pick(c, c.city.Stations...).ID
+	founders := c.view.Groups[id].Founders
+	if len(founders) == 0 || c.regrouped[id] {
+		return
+	}
+	victims := []*machine{c.machine(founders[c.Random.IntN(2)].Name()), c.machine(founders[2].Name())}
+	c.announce("%v are lost, and group %d is to be replaced", names(victims...), id)
+	comeBack := c.powerOff(victims...)
+	c.abandon(victims...)
+	var replace func(tries int)
+	replace = func(tries int) {
+		c.unhealed++
+		c.call(control.Request{ReplaceGroup: &control.GroupRef{Group: id}}, func(reply *control.Reply) {
+			switch c.unhealed--; {
+			case reply.Failure != nil && tries > 0 && !c.regrouped[id]:
+				c.later(s, func() { replace(tries - 1) })
+			case c.Chance(0.5):
+				c.announce("the members of a replaced group come back")
+				victims[0].lost, victims[1].lost = false, false
+				comeBack()
+			}
+		})
+	}
+	replace(30)
 }
 
 func (c *cluster) abandon(machines ...*machine) {

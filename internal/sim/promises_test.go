@@ -16,7 +16,9 @@ import (
 const (
 	// After the last fault has healed, the cluster has this long to stop failing its clients in any way.
 	recoveryLimit = 20 * s
-	// It must then stay like that for this long, and until it has taken back all its loans and retired its old layouts.
+	// A replaced group's past spoils windows for as long as the longest lasts, and then for the longest patience and grace.
+	mourning = (12 + 9 + 3 + 2) * s
+	// The cluster must then stay well for this long, and until it has taken back all its loans and retired its old layouts.
 	calmSpan  = 6 * s
 	tidyLimit = 5 * time.Minute
 
@@ -56,7 +58,7 @@ func (c *cluster) judge(q *query, a *client.Answer, sub *subscriber) {
 		c.breach("%s, and no fault excuses that: %v%s", what(), a.Missing, a.Reason)
 	case a.Status == client.Incomplete || a.Status == client.Gap:
 		c.trouble("%s: %v%s", what(), a.Missing, a.Reason)
-	case !excused && c.promptFrom != 0 && a.EndMS >= c.promptFrom && delay > grace+1500*ms:
+	case !excused && c.promptFrom != 0 && a.EndMS >= c.promptFrom && q.row.Created < c.promptFrom && delay > grace+c.promptWithin:
 		c.breach("%s only after %v", what(), delay)
 	case delay > grace+usualDelay:
 		c.trouble("%s after %v", what(), delay)
@@ -75,7 +77,7 @@ func (c *cluster) recuperate() {
 	c.troubleAt = healed
 	calm := c.await(tidyLimit, func() bool {
 		c.lookForTrouble()
-		if c.troubleAt-healed > limit && c.troubleAt-time.Duration(c.wholeFrom-sim.Dawn)*s > limit {
+		if c.troubleAt > max(healed+limit, time.Duration(c.wholeFrom-sim.Dawn)*s+mourning) {
 			c.breach("%v after healing, %s", (c.troubleAt - healed).Round(s), c.lastTrouble())
 		}
 		return c.Elapsed()-c.troubleAt >= calmSpan && c.untidy() == ""

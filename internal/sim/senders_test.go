@@ -16,11 +16,10 @@ const replyTimeout = 6 * s
 
 // senders are the city's vehicles, and the record of what they were told.
 type senders struct {
-	record   audit.Record
-	vehicles uint64
-	surges   []*surge
-	parked   bool // no more readings are made
-	onSaved  func()
+	record  audit.Record
+	surges  []*surge
+	parked  bool // no more readings are made
+	onSaved func()
 }
 
 // A surge is many readings in one cell.
@@ -49,9 +48,8 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 	age := pick(c, 0, 0, 0, 0, 0, 0, c.Between(-1500*ms, 0), c.Between(0, 2*s))
 	batch := make([]reading.Reading, n)
 	for i := range batch {
-		c.vehicles++
 		batch[i] = reading.Reading{
-			Vehicle: c.vehicles, Time: c.Millis() - (age + c.Between(0, 50*ms)).Milliseconds(),
+			Vehicle: c.Random.Uint64N(5000), Time: c.Millis() - (age + c.Between(0, 50*ms)).Milliseconds(),
 			Position: c.pointIn(cell), Speed: reading.Speed(pick(c, 0, 1389, c.Random.IntN(3000), c.Random.IntN(3000))),
 		}
 		c.record.Verdict(batch[i], reading.Unknown)

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/json"
 	"maps"
+	"slices"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gateway"
@@ -47,10 +48,11 @@ func (c *cluster) connect(sub *subscriber) {
 	if old := sub.feed; old != nil && sub.at.Starts() == sub.starts {
 		sub.at.Do(func(node.Now) { old.Close() })
 	}
-	m := pick(c, c.all(view.Gateway)...)
-	if sub.feed = nil; !c.serves(m) {
+	serving := slices.DeleteFunc(c.all(view.Gateway), func(m *machine) bool { return !c.serves(m) })
+	if sub.feed = nil; len(serving) == 0 {
 		return
 	}
+	m := pick(c, serving...)
 	wants := gateway.Subscription{Queries: sub.queries, Mark: sub.mark, Wake: func() { c.After(c.Delay, func() { c.read(sub) }) }}
 	if !sub.byMark {
 		wants.AfterOf = maps.Clone(sub.last)

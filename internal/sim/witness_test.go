@@ -24,15 +24,17 @@ import (
 type witness struct {
 	view      view.View                      // the newest that any gateway was sent
 	borrowers map[grid.Cell][]city.StationID // that any plan has named
+	regrouped map[city.StationID]bool        // its members have changed
 	ledAt     map[control.GroupRef]time.Duration
 	voters    map[control.GroupRef][]city.StationID
 	shares    map[cellSecond][]frame.Share
 	drafts    map[uint64][]byte
 	wholeFrom reading.Second // earlier seconds may have been lost with a group
 
-	excused     func(*query) bool // from being whole; nil excuses all
-	promptFrom  int64             // unless 0, windows that end from then on must be answered in time
-	owedThrough reading.Second
+	excused      func(*query) bool // from being whole; nil excuses all
+	promptWithin time.Duration     // of their grace
+	promptFrom   int64             // unless 0, windows that end from then on must be answered in time
+	owedThrough  reading.Second
 
 	dark                []city.StationID // groups that had no majority
 	darkFrom, darkUntil int64
@@ -50,6 +52,7 @@ func newWitness() witness {
 	return witness{
 		borrowers: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
 		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{}, drafts: map[uint64][]byte{},
+		regrouped: map[city.StationID]bool{},
 	}
 }
 
@@ -98,7 +101,8 @@ func (c *cluster) overhearUpdate(u view.Update, to view.Role) {
 			}
 		}
 	}
-	for _, g := range u.Groups.Put {
+	for id, g := range u.Groups.Put {
+		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.Founders)
 		if g.Epoch > 0 {
 			c.wholeFrom = max(c.wholeFrom, g.First)
 		}
@@ -220,7 +224,8 @@ func (c *cluster) expectOutage(lost []city.StationID) {
 		}
 	}
 	slices.Sort(c.dark)
-	c.darkFrom, c.darkUntil, c.promptFrom = c.Millis(), math.MaxInt64, c.Millis()
+	c.darkFrom, c.darkUntil = c.Millis(), math.MaxInt64
+	c.promptFrom, c.promptWithin = c.Millis(), 1500*ms
 	c.excused = func(q *query) bool {
 		_, needs := c.share(c.groundOf(q), c.dark...)
 		return needs
