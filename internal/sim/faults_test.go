@@ -121,6 +121,15 @@ func estranged(c *cluster, m *machine) func() {
 	return c.Impair(sim.Across(m.Name, other.Name), sim.Conditions{Cut: true})
 }
 
+// snubbed breaks the connections between a node and its own kind, who replace it at once, while it still reaches the rest.
+func snubbed(c *cluster, m *machine) func() {
+	c.announce("%s loses its connections to every other %s", m.Name, m.self.Role)
+	fellows := names(c.all(m.self.Role)...)
+	return c.Impair(func(from, to string) bool {
+		return sim.Around(m.Name)(from, to) && slices.Contains(fellows, from) && slices.Contains(fellows, to)
+	}, sim.Conditions{Breaks: 1})
+}
+
 func partition(c *cluster, _ *machine) func() {
 	side := names(slices.DeleteFunc(slices.Clone(c.machines), func(*machine) bool { return c.Chance(0.6) })...)
 	c.announce("%v are cut off together", side)
@@ -140,7 +149,7 @@ func badLinks(c *cluster, m *machine) func() {
 }
 
 func slowDisk(c *cluster, m *machine) func() {
-	m.WorkTime = pick(c, 100*ms, 600*ms, 3*s)
+	m.WorkTime = c.Between(20*ms, pick(c, 150*ms, 800*ms, 3*s)).Round(ms)
 	c.announce("%s takes %v for a sync or other work", m.Name, m.WorkTime)
 	return func() { m.WorkTime = 2 * ms }
 }
@@ -351,12 +360,19 @@ var steps = []struct {
 	is   func(wire.Message) bool
 }{
 	{"a change of the plan", briefs(func(u *view.Update) bool { return len(u.Plan.Put)+len(u.Plan.Drop) > 0 })},
-	{"an offer of slots", func(m wire.Message) bool { _, is := m.(*wire.HandOver); return is }},
-	{"a receipt for slots", func(m wire.Message) bool { _, is := m.(*wire.HandedOver); return is }},
+	{"an offer of slots", is[*wire.HandOver]},
+	{"a receipt for slots", is[*wire.HandedOver]},
+	{"a draft", is[*wire.Draft]},
+	{"a draft's confirmation", is[*wire.Confirm]},
 	{"a change of a group", briefs(func(u *view.Update) bool { return len(u.Groups.Put) > 0 })},
 	{"a change of the layouts", briefs(func(u *view.Update) bool { return len(u.Layouts.Put)+len(u.Layouts.Drop) > 0 })},
 	{"a change of a roster", takes(func(s wire.Step) bool { return len(s.Entries) > 0 && s.Entries[len(s.Entries)-1].Change })},
 	{"a vote", takes(func(s wire.Step) bool { return s.Type == int32(raftpb.MsgVoteResp) })},
+}
+
+func is[M wire.Message](m wire.Message) bool {
+	_, is := m.(M)
+	return is
 }
 
 func briefs(of func(*view.Update) bool) func(wire.Message) bool {
@@ -381,10 +397,10 @@ func ambush(c *cluster, _ *machine) func() {
 		if !step.is(m) {
 			return false
 		}
-		c.later(c.Between(0, 4*ms+3*c.Delay), func() {
+		c.later(c.Between(0, pick(c, 4*ms+3*c.Delay, 4*ms+3*c.Delay, 300*ms)), func() {
 			c.tally["ambushes at "+step.name]++
 			victim := pick(c, c.machine(from), c.machine(from), c.machine(to), c.machine(to), c.leader())
-			c.inflict(pick(c, crash, powerLoss, pause, cutOff, deaf, forgetfulDisk), victim, pick(c, c.Between(0, 300*ms), c.Between(0, 6*s)))
+			c.inflict(pick(c, crash, powerLoss, pause, cutOff, deaf, snubbed, forgetfulDisk), victim, pick(c, c.Between(0, 300*ms), c.Between(0, 6*s)))
 		})
 		return true
 	})

@@ -18,7 +18,7 @@ const (
 type Host struct {
 	Name     string
 	Skew     time.Duration // of its wall clock
-	WorkTime time.Duration // that background work, such as a sync, takes: this at most, and half at least
+	WorkTime time.Duration // that background work, such as a sync, takes
 	Sent     int           // bytes, by all its processes
 
 	// Knows says whether the node has a peer's address, without which it can only reply. Nil means that it has all.
@@ -180,7 +180,7 @@ func (p *process) sleep(d time.Duration) {
 
 // Background implements node.Env. The process may die before the work, or between the work and its sequel.
 func (p *process) Background(work func(), then func(node.Now)) {
-	took := p.Between(p.host.WorkTime/2, p.host.WorkTime)
+	took := p.host.WorkTime + p.Between(0, p.Jitter)
 	done := p.Between(0, took)
 	p.After(done, func() {
 		p.run(func() {

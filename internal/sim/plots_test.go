@@ -154,7 +154,7 @@ func (c *cluster) retire(m *machine) {
 }
 
 var stormFaults = []fault{
-	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, partition, badLinks, badLinks,
+	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, snubbed, partition, badLinks, badLinks,
 	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, blackout, massacre, failedCreation, stalledSubscriber,
 	crowd, drain, growth, overload, overload, ambush, ambush,
 }

@@ -80,10 +80,12 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 	case *wire.Confirm:
 		if draft, arrived := c.drafts[m.Sum]; arrived {
 			c.overhearFrames(from, draft)
+			c.tally["confirmed drafts"]++
 			c.tally["drafts confirmed"]++
 		}
 	case *wire.Fetched:
 		c.overhearFrames(from, m.Frames...)
+		c.tally["extracts"] += len(m.Extracts)
 	case *wire.HandedOver:
 		c.tally["hand-overs"]++
 	case *wire.Panes:

@@ -31,7 +31,7 @@ const Dawn reading.Second = 1_800_000_000
 // A World is some hosts, the network between them, and all that is yet to happen.
 type World struct {
 	Random *rand.Rand
-	// Delay is the least time that a message takes, and Jitter the most that chance adds to it.
+	// Delay is the least time that a message takes, and Jitter the most that chance adds to it, or to any work.
 	Delay, Jitter time.Duration
 	// Tap, if set, is shown each message just before its receiver is. It must not change it.
 	Tap func(from, to string, m wire.Message)

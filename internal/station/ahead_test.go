@@ -10,9 +10,9 @@ import (
 
 // drivePromptly starts traffic of which nothing is still on its way in the last round before a seal.
 func (w *town) drivePromptly(hearer int) {
-	w.every(47*ms, func() {
+	w.Every(47*ms, func() {
 		if !w.quiet {
-			w.sites[hearer].offer(w.reading(0, w.clock()), w.reading(9, w.clock()))
+			w.sites[hearer].offer(w.reading(0, w.Millis()), w.reading(9, w.Millis()))
 		}
 	})
 }
@@ -20,10 +20,10 @@ func (w *town) drivePromptly(hearer int) {
 func TestFramesDoNotWaitForDisksWhenReadingsArePrompt(t *testing.T) {
 	w := newTown(t, 1)
 	for _, s := range w.sites {
-		s.syncTime = 90 * ms
+		s.WorkTime = 90 * ms
 	}
 	w.drivePromptly(3)
-	w.run(6 * time.Second)
+	w.Run(6 * time.Second)
 	w.audit(founded, w.stop())
 	w.mustHaveSavedAll()
 	w.mustBePrompt(503 * ms)
@@ -36,9 +36,9 @@ func TestAReadingThatComesAfterTheDraftIsInTheFrame(t *testing.T) {
 	for _, phase := range []time.Duration{300 * ms, 455 * ms, 490 * ms} {
 		w := newTown(t, 1)
 		w.drivePromptly(3)
-		w.run(2*time.Second + phase)
-		own, forwarded := w.sites[0].offer(w.reading(0, w.clock()-1000)), w.sites[0].offer(w.reading(9, w.clock()-1000))
-		w.run(time.Second)
+		w.Run(2*time.Second + phase)
+		own, forwarded := w.sites[0].offer(w.reading(0, w.Millis()-1000)), w.sites[0].offer(w.reading(9, w.Millis()-1000))
+		w.Run(time.Second)
 		expect(t, own, reading.Saved)
 		expect(t, forwarded, reading.Saved)
 		w.audit(founded, w.stop())
@@ -49,18 +49,18 @@ func TestAReadingThatComesAfterTheDraftIsInTheFrame(t *testing.T) {
 func TestASuccessorLeavesANoticedSecondAsItFindsIt(t *testing.T) {
 	w := newTown(t, 1)
 	w.drivePromptly(3)
-	w.run(2*time.Second + 280*ms)
+	w.Run(2*time.Second + 280*ms)
 	old := w.sites[0]
 	old.cut = true
 	for _, s := range w.sites[1:] {
-		s.later(0, func(now node.Now) { s.station.Lost(now, old.id.Name()) })
+		s.Do(func(now node.Now) { s.station.Lost(now, old.id.Name()) })
 	}
-	w.run(120 * ms)
+	w.Run(120 * ms)
 	if old.station.leaderOf(0) == nil || w.sites[1].station.leaderOf(0) == nil {
 		t.Fatal("there are not two leaders")
 	}
-	got := w.sites[1].offer(w.reading(0, w.clock()-1000))
-	w.run(2 * time.Second)
+	got := w.sites[1].offer(w.reading(0, w.Millis()-1000))
+	w.Run(2 * time.Second)
 	old.cut = false
 	expect(t, got, reading.Late)
 	w.audit(founded, w.stop())
@@ -68,11 +68,11 @@ func TestASuccessorLeavesANoticedSecondAsItFindsIt(t *testing.T) {
 
 func TestNoNoticeIsGivenWhileReadingsComeUpToTheSeal(t *testing.T) {
 	w := newTown(t, 1)
-	w.every(20*ms, func() { w.sites[3].offer(w.reading(0, w.clock()-400)) })
-	w.run(2*time.Second + 280*ms)
+	w.Every(20*ms, func() { w.sites[3].offer(w.reading(0, w.Millis()-400)) })
+	w.Run(2*time.Second + 280*ms)
 	w.sites[0].kill()
-	w.run(100 * ms)
-	got := w.sites[1].offer(w.reading(0, w.clock()-1000))
-	w.run(time.Second)
+	w.Run(100 * ms)
+	got := w.sites[1].offer(w.reading(0, w.Millis()-1000))
+	w.Run(time.Second)
 	expect(t, got, reading.Saved)
 }

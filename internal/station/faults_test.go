@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/sim"
 	"github.com/gridline/gridline/internal/view"
 )
 
@@ -16,11 +17,11 @@ func TestLosingALeaderAtAnyMomentLosesNoReadingAndDelaysLittle(t *testing.T) {
 		t.Run(fmt.Sprint(phase), func(t *testing.T) {
 			w := newTown(t, uint64(phase))
 			w.drive(1, 2, 3, 4, 5)
-			w.run(2*time.Second + phase)
+			w.Run(2*time.Second + phase)
 			w.sites[0].kill()
-			w.run(3 * time.Second)
+			w.Run(3 * time.Second)
 			w.sites[0].start()
-			w.run(6 * time.Second)
+			w.Run(6 * time.Second)
 			w.audit(founded, w.stop())
 			w.mustHaveSavedAll()
 			w.mustBePrompt(time.Second)
@@ -35,11 +36,11 @@ func TestALeaderThatIsCutOffSilentlyIsReplacedBeforeItsReadingsAreGivenUp(t *tes
 	for phase := time.Duration(0); phase < time.Second; phase += 130 * ms {
 		w := newTown(t, uint64(phase))
 		w.drive(1, 2, 3, 4, 5)
-		w.run(2*time.Second + phase)
+		w.Run(2*time.Second + phase)
 		w.sites[0].cut = true
-		w.run(5 * time.Second)
+		w.Run(5 * time.Second)
 		w.sites[0].cut = false
-		w.run(3 * time.Second)
+		w.Run(3 * time.Second)
 		w.audit(founded, w.stop())
 		w.mustHaveSavedAll()
 		w.mustBePrompt(2 * time.Second)
@@ -50,15 +51,15 @@ func TestAllThatWasSavedOutlivesAPowerLossEverywhere(t *testing.T) {
 	for seed := range uint64(5) {
 		w := newTown(t, seed, func(f *city.File) { f.ResendHorizonS = 12 })
 		w.drive(everywhere...)
-		w.run(25*time.Second + time.Duration(seed)*251*ms)
+		w.Run(25*time.Second + time.Duration(seed)*251*ms)
 		for _, s := range w.sites {
 			s.kill()
 		}
-		w.run(2 * time.Second)
+		w.Run(2 * time.Second)
 		for _, s := range w.sites {
 			s.start()
 		}
-		w.run(5 * time.Second)
+		w.Run(5 * time.Second)
 		last := w.stop()
 		clear(w.shares)
 		clear(w.wholeAt)
@@ -74,9 +75,9 @@ func TestAClockThatIsAnHourOffChangesNothing(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		w := newTown(t, 1)
 		w.drive(everywhere...)
-		w.run(1300 * ms)
-		w.sites[0].skew = skew
-		w.run(5 * time.Second)
+		w.Run(1300 * ms)
+		w.sites[0].Skew = skew
+		w.Run(5 * time.Second)
 		w.audit(founded, w.stop())
 		w.mustHaveSavedAll()
 		w.mustBePrompt(800 * ms)
@@ -85,15 +86,15 @@ func TestAClockThatIsAnHourOffChangesNothing(t *testing.T) {
 
 func TestASealThatFallsBehindCatchesUpWithoutWaitingForARound(t *testing.T) {
 	w := newTown(t, 1, func(f *city.File) { f.CommitMS = 1000 })
-	w.delay = 20 * ms // so the others' clocks seem a little short in every round
+	w.Delay = 20 * ms // so the others' clocks seem a little short in every round
 	for _, skew := range []time.Duration{-2 * time.Second, 0} {
 		for _, s := range w.sites {
-			s.skew = skew
+			s.Skew = skew
 		}
-		w.run(5 * time.Second)
+		w.Run(5 * time.Second)
 	}
 	clear(w.wholeAt)
-	w.run(3 * time.Second)
+	w.Run(3 * time.Second)
 	w.mustBePrompt(700 * ms)
 }
 
@@ -101,20 +102,20 @@ func TestSlotsAreLentMovedAndGivenBackWithoutLosingTime(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += 90 * ms {
 		w := newTown(t, uint64(phase))
 		w.drive(everywhere...)
-		w.run(time.Second + phase)
+		w.Run(time.Second + phase)
 		for _, loans := range [][]view.Loan{
 			{{To: 3, Slots: 0xffff_ffff}, {To: townSize, Slots: 0xffff << 32}},
 			{{To: 4, Slots: 0xffff}, {To: 3, Slots: 0xffff_ffff << 16}},
 			nil,
 		} {
 			w.plan(0, loans...)
-			w.run(600 * ms)
+			w.Run(600 * ms)
 			for _, loan := range loans {
-				if got := w.sites[loan.To].station.leaderOf(loan.To).ledger.Owned(0, w.second()+2); got != loan.Slots {
+				if got := w.sites[loan.To].station.leaderOf(loan.To).ledger.Owned(0, w.Second()+2); got != loan.Slots {
 					t.Fatalf("group %d owns %x, want %x", loan.To, got, loan.Slots)
 				}
 			}
-			w.run(2400 * ms)
+			w.Run(2400 * ms)
 		}
 		w.audit(founded, w.stop())
 		w.mustHaveSavedAll()
@@ -126,11 +127,11 @@ func TestAHearerWithAStalePlanLearnsFromTheOwners(t *testing.T) {
 	w := newTown(t, 1)
 	w.sites[5].stale = true
 	w.drive(5)
-	w.run(time.Second)
+	w.Run(time.Second)
 	w.plan(0, view.Loan{To: 3, Slots: reading.AllSlots})
-	w.run(4 * time.Second)
+	w.Run(4 * time.Second)
 	w.plan(0)
-	w.run(4 * time.Second)
+	w.Run(4 * time.Second)
 	w.audit(founded, w.stop())
 	w.mustHaveSavedAll()
 }
@@ -144,16 +145,16 @@ func TestAReplacedGroupIsWholeAgainWithItsLoansInBothDirections(t *testing.T) {
 	w.plan(0, view.Loan{To: 3, Slots: 0xffff_ffff})
 	w.plan(borrowed, view.Loan{To: 0, Slots: 0xffff_ffff})
 	w.drive(2, 3, 4, 5)
-	w.run(10 * time.Second)
+	w.Run(10 * time.Second)
 	w.sites[0].kill()
 	w.sites[1].kill()
-	w.run(3 * time.Second)
+	w.Run(3 * time.Second)
 
-	first, members := w.second()+3, []city.StationID{2, 4, 5}
+	first, members := w.Second()+3, []city.StationID{2, 4, 5}
 	w.regroup(0, view.Group{Members: members, Founders: members, Epoch: 1, First: first})
-	w.run(8 * time.Second)
+	w.Run(8 * time.Second)
 	w.audit(first, w.stop())
-	if got := w.sites[3].station.leaderOf(3).ledger.Owned(0, w.second()); got != 0xffff_ffff {
+	if got := w.sites[3].station.leaderOf(3).ledger.Owned(0, w.Second()); got != 0xffff_ffff {
 		t.Errorf("the borrower owns %x of the new epoch's cell", got)
 	}
 }
@@ -168,15 +169,15 @@ func TestCountsStayExactThroughRandomFaultsAndPlans(t *testing.T) {
 			w := newTown(t, seed, func(f *city.File) { f.ResendHorizonS = 25 })
 			w.drive(everywhere...)
 			for range 25 {
-				w.plan(grid.Cell(3*w.random.IntN(3)), view.Loan{To: city.StationID(w.random.IntN(townSize + 1)), Slots: reading.Slots(w.random.Uint64())})
+				w.plan(grid.Cell(3*w.Random.IntN(3)), view.Loan{To: city.StationID(w.Random.IntN(townSize + 1)), Slots: reading.Slots(w.Random.Uint64())})
 				// The steps of a hand-over are milliseconds apart.
-				w.run(time.Duration(w.random.IntN(40)) * ms)
-				heal := w.sites[w.random.IntN(len(w.sites))].harm()
-				w.run(time.Duration(w.random.IntN(2500)) * ms)
+				w.Run(time.Duration(w.Random.IntN(40)) * ms)
+				heal := w.sites[w.Random.IntN(len(w.sites))].harm()
+				w.Run(time.Duration(w.Random.IntN(2500)) * ms)
 				heal()
-				w.run(time.Duration(w.random.IntN(1000)) * ms)
+				w.Run(time.Duration(w.Random.IntN(1000)) * ms)
 			}
-			w.run(5 * time.Second)
+			w.Run(5 * time.Second)
 			last := w.stop()
 			w.fetch()
 			w.audit(founded, last)
@@ -186,21 +187,21 @@ func TestCountsStayExactThroughRandomFaultsAndPlans(t *testing.T) {
 
 // harm does something to a station, and returns what undoes it.
 func (s *site) harm() (heal func()) {
-	switch s.random.IntN(6) {
+	switch s.Random.IntN(6) {
 	case 0:
 		s.cut = true
 	case 1:
 		s.stale = true
 	case 2:
-		s.loss = 0.2
+		return s.Impair(func(_, to string) bool { return to != merger }, sim.Conditions{Loses: 0.2})
 	case 3:
-		s.syncTime = 400 * ms
+		s.WorkTime = 400 * ms
 	default:
 		s.kill()
 		return s.start
 	}
 	return func() {
-		s.cut, s.stale, s.loss, s.syncTime = false, false, 0, 2*ms
+		s.cut, s.stale, s.WorkTime = false, false, 2*ms
 		s.brief()
 	}
 }

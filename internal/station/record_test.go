@@ -42,23 +42,23 @@ func newRecord() record {
 // reading makes up a reading of a new vehicle.
 func (w *town) reading(cell grid.Cell, time int64) reading.Reading {
 	w.vehicles++
-	return reading.Reading{Vehicle: w.vehicles, Time: time, Position: w.view.City.Grid.Bounds(cell).Min, Speed: reading.Speed(w.random.IntN(4000))}
+	return reading.Reading{Vehicle: w.vehicles, Time: time, Position: w.view.City.Grid.Bounds(cell).Min, Speed: reading.Speed(w.Random.IntN(4000))}
 }
 
 // offer sends readings once. The result holds their statuses when they have come.
 func (s *site) offer(readings ...reading.Reading) *[]reading.Status {
-	result, began := new([]reading.Status), s.now
+	result, began := new([]reading.Status), s.age()
 	for _, r := range readings {
 		if _, before := s.fates[r]; !before {
 			s.fates[r] = reading.Unknown
 		}
 	}
-	s.call(func(now node.Now) {
+	s.Do(func(now node.Now) {
 		s.station.Offer(now, readings, func(statuses []reading.Status) {
 			if *result != nil {
 				s.t.Fatal("a batch is settled twice")
 			}
-			*result, s.slowestAck = slices.Clone(statuses), max(s.slowestAck, s.now-began)
+			*result, s.slowestAck = slices.Clone(statuses), max(s.slowestAck, s.age()-began)
 			for i, status := range statuses {
 				s.note(readings[i], status)
 			}
@@ -83,24 +83,24 @@ func (w *town) note(r reading.Reading, status reading.Status) {
 func (w *town) drive(hearers ...int) {
 	var send func([]reading.Reading)
 	send = func(readings []reading.Reading) {
-		result := w.sites[hearers[w.random.IntN(len(hearers))]].offer(readings...)
-		w.after(3*time.Second, func() {
+		result := w.sites[hearers[w.Random.IntN(len(hearers))]].offer(readings...)
+		w.After(3*time.Second, func() {
 			if *result == nil || slices.Contains(*result, reading.Unknown) {
 				send(readings)
 			}
 		})
 	}
-	w.every(47*time.Millisecond, func() {
+	w.Every(47*time.Millisecond, func() {
 		if w.quiet {
 			return
 		}
 		var readings []reading.Reading
 		for cell := range grid.Cell(w.view.City.Grid.Cells()) {
-			readings = append(readings, w.reading(cell, max(founded.Millis(), w.clock()-w.random.Int64N(100))))
+			readings = append(readings, w.reading(cell, max(founded.Millis(), w.Millis()-w.Random.Int64N(100))))
 		}
 		send(readings)
-		if w.random.IntN(5) == 0 {
-			w.after(time.Duration(w.random.IntN(2000))*time.Millisecond, func() { send(readings) })
+		if w.Random.IntN(5) == 0 {
+			w.After(time.Duration(w.Random.IntN(2000))*time.Millisecond, func() { send(readings) })
 		}
 	})
 }
@@ -142,15 +142,15 @@ func (w *town) mergeShare(at cellSecond, share frame.Share) {
 	}
 	w.shares[at] = append(w.shares[at], share)
 	if covered == reading.AllSlots {
-		w.wholeAt[at] = w.now
+		w.wholeAt[at] = w.age() - w.Delay // when it was sent
 	}
 }
 
 // stop ends the traffic, lets all be settled, and returns the last second that had any.
 func (w *town) stop() reading.Second {
-	last := w.second()
+	last := w.Second()
 	w.quiet = true
-	w.run(9 * time.Second)
+	w.Run(9 * time.Second)
 	return last
 }
 
@@ -158,10 +158,10 @@ func (w *town) stop() reading.Second {
 func (w *town) fetch() {
 	for _, s := range w.sites {
 		for _, group := range w.sites {
-			s.call(func(now node.Now) {
-				s.station.Receive(now, merger, &wire.Fetch{Group: group.id, From: founded, To: w.second()})
+			s.Do(func(now node.Now) {
+				s.station.Receive(now, merger, &wire.Fetch{Group: group.id, From: founded, To: w.Second()})
 			})
-			w.run(20 * time.Millisecond)
+			w.Run(20 * time.Millisecond)
 		}
 	}
 }

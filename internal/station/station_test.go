@@ -27,9 +27,9 @@ func expect(t *testing.T, got *[]reading.Status, want ...reading.Status) {
 func TestReadingsHeardAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testing.T) {
 	for _, delay := range []time.Duration{ms, 20 * ms} {
 		w := newTown(t, 1)
-		w.delay = delay
+		w.Delay = delay
 		w.drive(everywhere...)
-		w.run(10 * time.Second)
+		w.Run(10 * time.Second)
 		w.audit(founded, w.stop())
 		w.mustHaveSavedAll()
 		w.mustBePrompt(525*ms + 3*delay)
@@ -46,36 +46,36 @@ func TestReadingsHeardAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testi
 
 func TestEachReadingOfABatchGetsItsOwnStatus(t *testing.T) {
 	w := newTown(t, 1, func(f *city.File) { f.ResendHorizonS = 8 })
-	w.run(5 * time.Second)
-	at := func(offset int64) reading.Reading { return w.reading(9, w.clock()+offset) }
+	w.Run(5 * time.Second)
+	at := func(offset int64) reading.Reading { return w.reading(9, w.Millis()+offset) }
 	outside, fast := at(0), at(0)
 	outside.Position.Y, fast.Speed = -1, reading.MaxSpeed+1
 	got := w.sites[0].offer(at(0), at(-2000), at(-6000), at(-8001), at(5001), outside, fast, w.reading(9, math.MinInt64), w.reading(9, math.MaxInt64))
-	w.run(400 * ms)
+	w.Run(400 * ms)
 	expect(t, got, reading.Saved, reading.Late, reading.Late, reading.Expired, reading.Early, reading.Invalid, reading.Invalid, reading.Expired, reading.Early)
 }
 
 func TestAReadingStampedAheadIsHeldUntilItsSecondBegins(t *testing.T) {
 	w := newTown(t, 1)
-	got := w.sites[0].offer(w.reading(0, w.clock()+4500), w.reading(9, w.clock()+5000))
-	w.run(4900 * ms)
+	got := w.sites[0].offer(w.reading(0, w.Millis()+4500), w.reading(9, w.Millis()+5000))
+	w.Run(4900 * ms)
 	expect(t, got)
-	w.run(500 * ms)
+	w.Run(500 * ms)
 	expect(t, got, reading.Saved, reading.Saved)
 	w.audit(founded, w.stop())
 }
 
 func TestAReadingThatReachesAnyStationJustBeforeTheSealIsSaved(t *testing.T) {
 	w := newTown(t, 1)
-	w.delay = 20 * ms
-	w.run(time.Second)
+	w.Delay = 20 * ms
+	w.Run(time.Second)
 	for _, c := range []struct {
 		phase time.Duration
 		want  reading.Status
 	}{{440 * ms, reading.Saved}, {470 * ms, reading.Saved}, {530 * ms, reading.Late}} {
 		w.runTo(c.phase)
-		got := w.sites[0].offer(w.reading(0, w.clock()-1000), w.reading(9, w.clock()-1000))
-		w.run(400 * ms)
+		got := w.sites[0].offer(w.reading(0, w.Millis()-1000), w.reading(9, w.Millis()-1000))
+		w.Run(400 * ms)
 		expect(t, got, c.want, c.want)
 	}
 	w.audit(founded, w.stop())
@@ -85,7 +85,7 @@ func TestTheSealIsARoundWhateverTheSettings(t *testing.T) {
 	for _, c := range [][2]int{{50, 10}, {500, 1000}, {730, 300}, {3200, 250}} {
 		w := newTown(t, 1, func(f *city.File) { f.GraceMS, f.CommitMS = c[0], c[1] })
 		w.drive(everywhere...)
-		w.run(3 * time.Second)
+		w.Run(3 * time.Second)
 		w.audit(founded, w.stop())
 		w.mustBePrompt(time.Duration(c[0]+25) * ms)
 	}
@@ -94,9 +94,9 @@ func TestTheSealIsARoundWhateverTheSettings(t *testing.T) {
 func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
 	w := newTown(t, 1)
 	w.drive(0)
-	w.run(2 * time.Second)
+	w.Run(2 * time.Second)
 	clear(w.sent)
-	w.run(time.Second)
+	w.Run(time.Second)
 	for _, kind := range []string{"*wire.Forward", "*wire.Verdicts"} {
 		// Resends into sealed seconds are answered without waiting for the commit.
 		if n := w.sent[kind]; n < 4*(townSize-1) || n > 6*(townSize-1) {
@@ -111,11 +111,11 @@ func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
 	hearer, stuck := w.sites[4], w.view.City.CellsOf(1)[0]
 	flood, unknown := make([]reading.Reading, 1<<14), 0
 	for i := range flood {
-		flood[i] = w.reading(stuck, w.clock())
+		flood[i] = w.reading(stuck, w.Millis())
 	}
 	const batches = 80
 	for range batches {
-		hearer.call(func(now node.Now) {
+		hearer.Do(func(now node.Now) {
 			hearer.station.Offer(now, flood, func(statuses []reading.Status) {
 				if !slices.ContainsFunc(statuses, func(s reading.Status) bool { return s != reading.Unknown }) {
 					unknown++
@@ -126,10 +126,10 @@ func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
 	if held := hearer.station.hearer.held; held > maxHeldPerGroup {
 		t.Errorf("%d readings are held", held)
 	}
-	got := hearer.offer(w.reading(w.view.City.CellsOf(3)[0], w.clock()))
-	w.run(300 * ms)
+	got := hearer.offer(w.reading(w.view.City.CellsOf(3)[0], w.Millis()))
+	w.Run(300 * ms)
 	expect(t, got, reading.Saved)
-	w.run(patience)
+	w.Run(patience)
 	if unknown != batches || hearer.station.hearer.held > 0 {
 		t.Errorf("%d of %d batches are unknown, and %d readings are held", unknown, batches, hearer.station.hearer.held)
 	}
@@ -138,19 +138,19 @@ func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
 func TestAnOwnerThatIsOfferedTooMuchTurnsTheExcessAwayAndStillSeals(t *testing.T) {
 	w := newTown(t, 1)
 	hot := w.sites[0]
-	hot.uplink = 1 << 20 // enough to replicate some 30,000 readings a second
-	w.run(time.Second)
+	hot.SetUplink(1 << 20) // enough to replicate some 30,000 readings a second
+	w.Run(time.Second)
 	clear(w.wholeAt)
 	for range 160 {
 		readings := make([]reading.Reading, 2000)
 		for i := range readings {
-			readings[i] = w.reading(0, w.clock())
+			readings[i] = w.reading(0, w.Millis())
 		}
 		hot.offer(readings...)
-		w.run(25 * ms)
+		w.Run(25 * ms)
 	}
-	elsewhere := w.sites[4].offer(w.reading(9, w.clock()))
-	w.audit(w.second()+1, w.stop())
+	elsewhere := w.sites[4].offer(w.reading(9, w.Millis()))
+	w.audit(w.Second()+1, w.stop())
 	expect(t, elsewhere, reading.Saved)
 	w.mustBePrompt(2 * time.Second)
 	if saved := w.told[reading.Saved]; saved < 100_000 || w.told[reading.Unknown] == 0 {
@@ -163,11 +163,11 @@ func TestAnOwnerThatIsOfferedTooMuchTurnsTheExcessAwayAndStillSeals(t *testing.T
 
 func TestAReportHasRatesByGroupAndByCell(t *testing.T) {
 	w := newTown(t, 1)
-	w.every(10*ms, func() { w.sites[0].offer(w.reading(0, w.clock()), w.reading(1, w.clock()), w.reading(1, w.clock())) })
+	w.Every(10*ms, func() { w.sites[0].offer(w.reading(0, w.Millis()), w.reading(1, w.Millis()), w.reading(1, w.Millis())) })
 	var r wire.Report
 	for range 3 {
-		w.run(time.Second)
-		w.sites[0].call(func(now node.Now) { w.sites[0].station.Report(now, &r) })
+		w.Run(time.Second)
+		w.sites[0].Do(func(now node.Now) { w.sites[0].station.Report(now, &r) })
 	}
 	want := []wire.CellLoad{{Cell: 1, Slots: reading.AllSlots, Readings: 200}, {Cell: 0, Slots: reading.AllSlots, Readings: 100}}
 	if g := r.Station.Groups[0]; r.Station.Heard != 300 || !g.Leading || g.Readings != 300 || !slices.Equal(g.Cells, want) {
@@ -180,9 +180,9 @@ func BenchmarkForwarding(b *testing.B) {
 	w := newTown(b, 1)
 	s, batch := w.sites[townSize].station, make([]reading.Reading, 1000)
 	for i := range batch {
-		batch[i] = w.reading(grid.Cell(w.random.IntN(w.view.City.Grid.Cells())), w.clock())
+		batch[i] = w.reading(grid.Cell(w.Random.IntN(w.view.City.Grid.Cells())), w.Millis())
 	}
-	now := node.Now{Wall: w.clock(), Mono: w.now - w.sites[townSize].born}
+	now := node.Now{Wall: w.Millis(), Mono: w.Elapsed()}
 	b.ReportAllocs()
 	for b.Loop() {
 		for range 10 {

@@ -1,11 +1,7 @@
 package station
 
 import (
-	"bytes"
-	"cmp"
 	"fmt"
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
@@ -13,58 +9,44 @@ import (
 	"github.com/gridline/gridline/internal/disk/memdisk"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/sim"
 	"github.com/gridline/gridline/internal/view"
 	"github.com/gridline/gridline/internal/wire"
 )
 
 const (
-	founded  reading.Second = 1_800_000_000
-	townSize                = 6 // and one more station, which is not in the city file
-	merger                  = "merger-0"
+	founded  = sim.Dawn + 3
+	townSize = 6 // and one more station, which is not in the city file
+	merger   = "merger-0"
 )
 
-// A town is some stations on a network and disks that exist only in memory, in a time of its own.
+// A town is some stations in a simulated world. It plays the coordinators' part, and is itself the merger.
 type town struct {
-	t      testing.TB
-	random *rand.Rand
-	now    time.Duration // since the cluster's first second began
-	events []event       // latest first
-	view   view.View
-	sites  []*site
-	delay  time.Duration // of every link
-	loss   float64
+	*sim.World
+	t     testing.TB
+	view  view.View
+	sites []*site
 
 	sent map[string]int // messages, by type
 	record
 }
 
-type event struct {
-	at time.Duration
-	do func()
-}
-
-// A site is a station's place: its disk and clock, and the node.Env of one run after another.
+// A site is a station's place: its host and its disk, and one run of the station after another.
 type site struct {
 	*town
+	*sim.Host
 	id      city.StationID
 	disk    *memdisk.Disk
-	station *Station // nil while it is down
+	station *Station
 	seen    *view.View
-	born    time.Duration
-	wake    time.Duration
 
-	skew      time.Duration
-	syncTime  time.Duration
-	uplink    int // bytes a second to other stations; 0 is no limit
-	busyUntil time.Duration
-	cut       bool // from all other stations
-	stale     bool // it hears of no change to the view
+	cut   bool // from all other stations
+	stale bool // it hears of no change to the view
 }
 
 // newTown starts a town in which group i is kept by the stations i, i+1 and i+2.
 func newTown(t testing.TB, seed uint64, adjust ...func(*city.File)) *town {
-	w := &town{t: t, random: rand.New(rand.NewPCG(seed, 0)), delay: time.Millisecond, sent: map[string]int{}, record: newRecord()}
+	w := &town{World: sim.New(seed), t: t, sent: map[string]int{}, record: newRecord()}
 	file := city.File{BBox: []float64{0, 0, 0.018, 0.001}, CellM: 112}
 	groups := map[city.StationID]view.Group{}
 	for id := range city.StationID(townSize + 1) {
@@ -73,52 +55,49 @@ func newTown(t testing.TB, seed uint64, adjust ...func(*city.File)) *town {
 		}
 		members := []city.StationID{id, (id + 1) % townSize, (id + 2) % townSize}
 		groups[id] = view.Group{Members: members, Founders: members, First: founded}
-		w.sites = append(w.sites, &site{town: w, id: id, disk: memdisk.New(seed + uint64(id)), syncTime: 2 * time.Millisecond})
+		w.sites = append(w.sites, &site{town: w, Host: w.Host(id.Name()), id: id, disk: memdisk.New(seed + uint64(id))})
 	}
 	for _, f := range adjust {
 		f(&file)
 	}
 	w.change(view.Update{Cluster: &view.Cluster{ID: "test", City: file, First: founded}, Groups: view.Changes[city.StationID, view.Group]{Put: groups}})
-	w.now = -3 * time.Second
+	w.Tap = w.overhear
+	w.Impair(func(from, to string) bool {
+		return from != merger && to != merger && (w.site(from).cut || w.site(to).cut)
+	}, sim.Conditions{Loses: 1})
+	w.Host(merger).Start(func(node.Env) node.Logic { return listener{} })
 	for _, s := range w.sites {
 		s.start()
 	}
-	w.every(5*time.Second, func() {
+	w.Every(5*time.Second, func() {
 		for _, s := range w.sites {
 			s.follow()
 		}
 	})
-	w.run(3 * time.Second)
+	w.Run(3 * time.Second)
 	return w
 }
 
-func (w *town) after(d time.Duration, do func()) {
-	at, _ := slices.BinarySearchFunc(w.events, w.now+d, func(e event, at time.Duration) int { return cmp.Compare(at, e.at) })
-	w.events = slices.Insert(w.events, at, event{w.now + d, do})
-}
+// A listener does nothing with what it is sent, which the town has overheard.
+type listener struct{}
 
-func (w *town) every(d time.Duration, do func()) {
-	w.after(d, func() { do(); w.every(d, do) })
-}
+func (listener) Receive(node.Now, string, wire.Message) {}
+func (listener) Lost(node.Now, string)                  {}
+func (listener) Advance(node.Now) time.Duration         { return time.Hour }
 
-func (w *town) run(d time.Duration) {
-	w.t.Helper()
-	end := w.now + d
-	for n := len(w.events); n > 0 && w.events[n-1].at <= end; n = len(w.events) {
-		e := w.events[n-1]
-		w.events, w.now = w.events[:n-1], e.at
-		e.do()
+func (w *town) overhear(_, to string, m wire.Message) {
+	if w.sent[fmt.Sprintf("%T", m)]++; to == merger {
+		w.merge(m)
 	}
-	w.now = end
 }
+
+// age is the time since the cluster's first second began.
+func (w *town) age() time.Duration { return w.Elapsed() - time.Duration(founded-sim.Dawn)*time.Second }
 
 // runTo runs until the next time that is so far into a second.
 func (w *town) runTo(phase time.Duration) {
-	w.run((phase - w.now%time.Second + time.Second) % time.Second)
+	w.Run((phase - w.age()%time.Second + time.Second) % time.Second)
 }
-
-func (w *town) clock() int64           { return founded.Millis() + w.now.Milliseconds() }
-func (w *town) second() reading.Second { return reading.SecondOf(w.clock()) }
 
 // change does what the coordinators would.
 func (w *town) change(u view.Update) {
@@ -127,7 +106,7 @@ func (w *town) change(u view.Update) {
 		w.t.Fatal(err)
 	}
 	for _, s := range w.sites {
-		w.after(time.Duration(w.random.IntN(20))*time.Millisecond, s.brief)
+		w.After(time.Duration(w.Random.IntN(20))*time.Millisecond, s.brief)
 	}
 }
 
@@ -149,22 +128,25 @@ func (w *town) site(name string) *site {
 }
 
 func (s *site) start() {
-	station, err := Open(Config{ID: s.id, Env: s, Disk: s.disk, Run: s.random.Uint64()})
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	s.station, s.seen, s.born, s.wake = station, &view.View{}, s.now, never
+	s.Start(func(env node.Env) node.Logic {
+		var err error
+		if s.station, err = Open(Config{ID: s.id, Env: env, Disk: s.disk, Run: s.Random.Uint64()}); err != nil {
+			s.t.Fatal(err)
+		}
+		return s.station
+	})
+	s.seen = &view.View{}
 	s.brief()
 	s.follow()
 }
 
 func (s *site) brief() {
-	if s.station == nil || s.seen.City != nil && (s.stale || s.seen.Revision == s.view.Revision) {
+	if !s.Running() || s.seen.City != nil && (s.stale || s.seen.Revision == s.view.Revision) {
 		return
 	}
 	u := s.view.Whole()
 	s.seen.Apply(u)
-	s.call(func(now node.Now) { s.station.See(now, s.seen, u) })
+	s.Do(func(now node.Now) { s.station.See(now, s.seen, u) })
 }
 
 func (s *site) follow() {
@@ -172,75 +154,11 @@ func (s *site) follow() {
 	for _, other := range s.sites {
 		follow.Groups = append(follow.Groups, wire.Followed{Group: other.id})
 	}
-	s.call(func(now node.Now) { s.station.Receive(now, merger, &follow) })
+	s.Do(func(now node.Now) { s.station.Receive(now, merger, &follow) })
 }
 
 // kill ends a station, whose peers notice, and drops what it had not synced.
 func (s *site) kill() {
-	s.station = nil
+	s.Kill()
 	s.disk.PowerLoss()
-	for _, peer := range s.sites {
-		peer.later(s.delay, func(now node.Now) { peer.station.Lost(now, s.id.Name()) })
-	}
 }
-
-func (s *site) call(f func(node.Now)) {
-	if s.station == nil {
-		return
-	}
-	now := node.Now{Wall: s.clock() + s.skew.Milliseconds(), Mono: s.now - s.born}
-	f(now)
-	sleep := max(s.station.Advance(now), 10*time.Microsecond)
-	if wake := s.now + sleep; wake < s.wake {
-		station := s.station
-		s.wake = wake
-		s.after(sleep, func() {
-			if s.station == station && s.wake == wake {
-				s.call(func(node.Now) { s.wake = never })
-			}
-		})
-	}
-}
-
-// later calls the station after a while, if it is still in the same run.
-func (s *site) later(d time.Duration, f func(node.Now)) {
-	station := s.station
-	s.after(d, func() {
-		if s.station == station {
-			s.call(f)
-		}
-	})
-}
-
-func (s *site) Send(to string, m wire.Message) bool {
-	s.sent[fmt.Sprintf("%T", m)]++
-	var encoded bytes.Buffer
-	wire.Encode(&encoded, m)
-	m, err := wire.Decode(encoded.Bytes())
-	if err != nil {
-		s.t.Fatal(err)
-	}
-	if to == merger {
-		s.merge(m)
-		return true
-	}
-	peer := s.site(to)
-	if peer == s || peer == nil {
-		s.t.Fatalf("%s sends a %T to %s", s.id.Name(), m, to)
-	}
-	if s.busyUntil = max(s.busyUntil, s.now); s.uplink > 0 {
-		s.busyUntil += time.Second * time.Duration(encoded.Len()) / time.Duration(s.uplink)
-	}
-	if !s.cut && !peer.cut && s.random.Float64() >= s.loss {
-		peer.later(s.busyUntil-s.now+s.delay, func(now node.Now) { peer.station.Receive(now, s.id.Name(), m) })
-	}
-	return peer.station != nil || s.cut || peer.cut
-}
-
-func (s *site) Queued(string) int { return 0 }
-
-func (s *site) Background(work func(), then func(node.Now)) {
-	s.later(s.syncTime, func(now node.Now) { work(); then(now) })
-}
-
-func (s *site) Fail(err error) { s.t.Fatalf("%s fails: %v", s.id.Name(), err) }
