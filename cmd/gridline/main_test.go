@@ -88,21 +88,39 @@ const hamlet = " --stations 4 --grace-ms 1500 "
 type running struct {
 	*program
 	*cluster.Manifest
-	dir, cityFile string
+	dir, cityFile, flags string
 }
 
-func startHamlet(t *testing.T) *running {
+func startHamlet(t *testing.T) *running { return startHamletWith(t, "") }
+
+func startHamletWith(t *testing.T, flags string) *running {
 	t.Helper()
-	r := &running{dir: t.TempDir(), cityFile: filepath.Join(t.TempDir(), "city.json")}
-	check(t, os.WriteFile(r.cityFile, launch(t, "bench city-file --seed 1"+hamlet).output(t), 0o600))
+	r := &running{dir: t.TempDir(), cityFile: writeCity(t), flags: flags}
 	r.up(t)
 	return r
+}
+
+func writeCity(t *testing.T) string {
+	t.Helper()
+	path := filepath.Join(t.TempDir(), "city.json")
+	check(t, os.WriteFile(path, launch(t, "bench city-file --seed 1"+hamlet).output(t), 0o600))
+	return path
+}
+
+// await waits for something that is bound to happen.
+func await(t *testing.T, what string, happened func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(hangs); !happened(); time.Sleep(50 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			t.Fatalf("it never came about that %s", what)
+		}
+	}
 }
 
 func (r *running) up(t *testing.T) {
 	t.Helper()
 	os.Remove(filepath.Join(r.dir, cluster.ManifestFile))
-	r.program = launch(t, "up --city "+r.cityFile+" --dir "+r.dir)
+	r.program = launch(t, "up --city "+r.cityFile+" --dir "+r.dir+" "+r.flags)
 	for {
 		if manifest, err := cluster.ReadManifest(r.dir); err == nil {
 			r.Manifest = manifest
@@ -116,7 +134,10 @@ func (r *running) up(t *testing.T) {
 	}
 }
 
-func (r *running) options() client.Options { return client.Options{API: r.API, Token: r.Token} }
+func (r *running) options() client.Options {
+	options, _ := r.Options() // without its authority, every call fails
+	return options
+}
 
 func (r *running) connect(t *testing.T) *client.Client {
 	t.Helper()

@@ -79,7 +79,13 @@ func (v *visit) claim(p *Pass) error {
 // SocketOf returns what lies under any TLS. Closing that never waits for the other side.
 func SocketOf(conn net.Conn) net.Conn {
 	if secured, ok := conn.(*tls.Conn); ok {
-		return secured.NetConn()
+		conn = secured.NetConn()
+	}
+	if under, ok := conn.(*UnderTLS); ok {
+		conn = under.Conn
 	}
 	return conn
 }
+
+// UnderTLS is a socket that a handler can replace, beneath TLS, once it has taken the connection over.
+type UnderTLS struct{ net.Conn }

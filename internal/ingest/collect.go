@@ -27,7 +27,8 @@ func (s *Server) Collect(now node.Now) {
 		if st.drain(now) > 0 {
 			st.heardAt = now.Mono
 		}
-		if st.ended || now.Mono-st.heardAt >= idleGap {
+		// Bytes that TLS has already taken from the socket would wake nobody.
+		if st.ended || now.Mono-st.heardAt >= idleGap && !st.unread {
 			st.collected = false
 			st.socket.wakeAt(1)
 		}
@@ -76,7 +77,7 @@ func (st *stream) mayRead() bool {
 // drain offers what is in the socket, without waiting, and returns how many bytes that was.
 func (st *stream) drain(now node.Now) (total int) {
 	for st.unread = true; st.unread && !st.ended && total < mostReadBytes && st.mayRead(); {
-		n, err := st.socket.read(st.room())
+		n, err := st.readNow(st.room())
 		total += n
 		st.pass.Took(n)
 		st.unread = st.filled(n)

@@ -34,10 +34,11 @@ const (
 
 // A stream is one sender's connection. Its handler reads, a second goroutine writes, and the logic stands between them.
 type stream struct {
-	server *Server
-	pass   *access.Pass
-	conn   net.Conn
-	socket socket // not usable under TLS
+	server        *Server
+	pass          *access.Pass
+	conn          net.Conn
+	socket        socket                    // not usable on every system
+	readNow, send func([]byte) (int, error) // through TLS, if there is any; readNow needs the socket
 
 	// These belong to the logic, and in to the handler while it reads a connection without a socket.
 	in        []byte // read, and not yet a whole batch
@@ -78,7 +79,10 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	st := &stream{server: s, pass: access.PassOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), heardAt: -idleGap, wake: make(chan struct{}, 1)}
-	st.changed.L = &st.mu
+	st.readNow, st.send, st.changed.L = st.socket.read, quiet.Conn(conn).Write, &st.mu
+	if s := secure(conn); s != nil {
+		st.socket, st.readNow, st.send = s.socket, s.read, s.write
+	}
 	st.run()
 }
 
@@ -209,7 +213,7 @@ func (st *stream) write(stop <-chan struct{}) {
 		if len(verdicts) == 0 {
 			continue
 		}
-		if _, err := quiet.Conn(st.conn).Write(verdicts); err != nil {
+		if _, err := st.send(verdicts); err != nil {
 			st.fail()
 			return
 		}

@@ -17,6 +17,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/batch"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
@@ -52,8 +53,23 @@ func sendChecked(t *testing.T, stream *client.Stream, done *sync.WaitGroup, n in
 	}
 }
 
+// newCollectableTLSServer wraps its sockets as a node does.
+func newCollectableTLSServer(h http.Handler) *httptest.Server {
+	server := httptest.NewUnstartedServer(h)
+	server.Listener = underTLS{server.Listener}
+	server.StartTLS()
+	return server
+}
+
+type underTLS struct{ net.Listener }
+
+func (l underTLS) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &access.UnderTLS{Conn: conn}, err
+}
+
 func TestEveryBatchGetsItsOwnVerdictWhileRoundsGoOn(t *testing.T) {
-	for _, start := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer} {
+	for _, start := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer, newCollectableTLSServer} {
 		s := newStation()
 		server := start(s.mux)
 		defer server.Close()
@@ -81,8 +97,19 @@ func TestABusyStreamWaitsToBeCollectedAndAnIdleOneDoesNot(t *testing.T) {
 	if runtime.GOOS != "linux" {
 		t.Skip("streams are collected on Linux only")
 	}
-	s := newStation()
-	stream := dial(t, s.listen(t), client.SendOptions{})
+	t.Run("plain", func(t *testing.T) {
+		s := newStation()
+		collectAndLetGo(t, s, dial(t, s.listen(t), client.SendOptions{}))
+	})
+	t.Run("TLS", func(t *testing.T) {
+		s := newStation()
+		server := newCollectableTLSServer(s.mux)
+		defer server.Close()
+		collectAndLetGo(t, s, dial(t, server.URL, client.SendOptions{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}))
+	})
+}
+
+func collectAndLetGo(t *testing.T, s *fakeStation, stream *client.Stream) {
 	var done sync.WaitGroup
 	s.do(s.Collect)
 	for range 2 {

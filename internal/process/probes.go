@@ -82,7 +82,7 @@ func (t *twoWayListener) choose(conn *net.TCPConn) net.Conn {
 	if 'A' <= first[0] && first[0] <= 'Z' {
 		return conn
 	}
-	return tls.Server(conn, t.security)
+	return tls.Server(&access.UnderTLS{Conn: conn}, t.security)
 }
 
 // onlyProbesInPlain keeps a client that has forgotten the s of https from seeming to work.
