@@ -14,6 +14,7 @@ type faultsCommand struct {
 	Stations   int    `group:"Changing the cluster" default:"9" help:"Number of stations."`
 	Mergers    int    `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
 	Rate       int    `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
+	TLS        bool   `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
 	NodeBinary string `group:"Changing the cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes of another build of gridline."`
 	Dir        string `group:"Changing the cluster" type:"existingdir" help:"Where to make the folder for the nodes' logs. By default among temporary files."`
 	Keep       bool   `group:"Changing the cluster" help:"Keep the logs even if no promise is broken."`

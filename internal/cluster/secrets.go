@@ -52,7 +52,13 @@ func (c *Config) certify(nodes []Node) error {
 	if !c.TLS || c.Part != nil {
 		return nil
 	}
-	return c.Secrets.Issue(c.Secrets, names(nodes), []string{loopback, "localhost"}, trust.UsualLife)
+	hosts := []string{loopback, "localhost"}
+	if c.Host != nil {
+		for _, n := range nodes {
+			hosts = append(hosts, c.Host(n.Name))
+		}
+	}
+	return c.Secrets.Issue(c.Secrets, names(nodes), hosts, trust.UsualLife)
 }
 
 func names(nodes []Node) (names []string) {

@@ -40,6 +40,7 @@ type Options struct {
 
 	Stations, Mergers int
 	Rate              int // readings a second, without the surge
+	TLS               bool
 	Binary            string
 	Dir               string // where to make the folder for the nodes' logs
 	Keep              bool   // the logs, even of a run that finds nothing

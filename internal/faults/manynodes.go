@@ -4,7 +4,6 @@ package faults
 
 import (
 	"context"
-	"net/http"
 	"slices"
 	"time"
 
@@ -92,9 +91,7 @@ func stallSubscribers(s *scene) {
 	ctx, hangUp := context.WithCancel(s.ctx)
 	defer hangUp()
 	for _, api := range slices.Repeat(s.options.API, 10) {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, api+"/v1/answers?after_ms=1", nil)
-		request.Header.Set("Authorization", "Bearer "+s.options.Token)
-		_, err := http.DefaultClient.Do(request) // the body is closed by hanging up
+		_, err := s.get(ctx, api+"/v1/answers?after_ms=1")
 		s.must(err)
 	}
 	s.say("subscribers stop reading")

@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/faults/drive"
@@ -29,6 +30,7 @@ type rig struct {
 	city    *city.City
 	names   []string
 	cluster *cluster.Cluster
+	options client.Options
 	network *network.Network
 	drives  map[string]*drive.Drive
 }
@@ -51,10 +53,28 @@ func newRig(ctx context.Context, o Options) (r *rig, err error) {
 		r.drives[name] = d
 	}
 	r.cluster, err = cluster.Start(ctx, cluster.Config{
-		City: r.city, Dir: o.Dir, Mergers: o.Mergers, Binary: o.Binary,
+		City: r.city, Dir: o.Dir, Mergers: o.Mergers, Binary: o.Binary, Protection: cluster.Protection{TLS: o.TLS},
 		Host: r.network.Address, Enter: r.network.Enter, Args: o.nodeFlags,
 	})
+	if err == nil {
+		r.options, err = r.cluster.Manifest().Options()
+		r.options.Timeout = 5 * time.Second
+	}
 	return r, err
+}
+
+// get makes a request with the cluster's token. Its connection is closed when ctx ends.
+func (r *rig) get(ctx context.Context, url string) (io.Reader, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Authorization", "Bearer "+r.options.Token)
+	response, err := (&http.Transport{TLSClientConfig: r.options.TLS, DisableKeepAlives: true}).RoundTrip(request)
+	if err != nil {
+		return nil, err
+	}
+	return response.Body, nil
 }
 
 func numbered(role view.Role, count int) (names []string) {
@@ -91,11 +111,8 @@ func (r *rig) dumpStacks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	for _, n := range r.cluster.Nodes() {
-		request, _ := http.NewRequestWithContext(ctx, http.MethodGet, n.HTTP+"/debug/pprof/goroutine?debug=1", nil)
-		request.Header.Set("Authorization", "Bearer "+r.cluster.Manifest().Token)
-		if response, err := http.DefaultClient.Do(request); err == nil {
-			stacks, _ := io.ReadAll(response.Body)
-			response.Body.Close()
+		if body, err := r.get(ctx, n.HTTP+"/debug/pprof/goroutine?debug=1"); err == nil {
+			stacks, _ := io.ReadAll(body)
 			os.WriteFile(n.Log+".stacks", stacks, 0o600)
 		}
 	}

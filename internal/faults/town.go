@@ -19,7 +19,6 @@ type town struct {
 	run     *run
 	model   *traffic.Model
 	record  audit.Record
-	options client.Options
 	clients []*client.Client // each starts with another gateway
 	single  []*client.Client // each knows only one
 
@@ -41,18 +40,17 @@ type town struct {
 }
 
 func newTown(r *run) *town {
-	manifest := r.cluster.Manifest()
+	gateways := r.options.API
 	t := &town{run: r, model: traffic.New(r.city, r.Rate, r.Seed), lent: map[grid.Cell]time.Time{}}
-	t.options = client.Options{API: manifest.API, Token: manifest.Token, Timeout: 5 * time.Second}
-	for i, api := range manifest.API {
-		t.clients = append(t.clients, t.connect(slices.Concat(manifest.API[i:], manifest.API[:i])...))
+	for i, api := range gateways {
+		t.clients = append(t.clients, t.connect(slices.Concat(gateways[i:], gateways[:i])...))
 		t.single = append(t.single, t.connect(api))
 	}
 	return t
 }
 
 func (t *town) connect(gateways ...string) *client.Client {
-	o := t.options
+	o := t.run.options
 	o.API = gateways
 	c, _ := client.New(o) // the URLs are the cluster's own
 	return c

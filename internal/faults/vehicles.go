@@ -40,7 +40,7 @@ func newVehicles(t *town) (v *vehicles, err error) {
 	for _, s := range t.run.city.Stations {
 		urls = append(urls, t.run.cluster.Node(s.ID.Name()).HTTP)
 	}
-	options := client.SendOptions{Token: t.options.Token, TLS: t.options.TLS}
+	options := client.SendOptions{Token: t.run.options.Token, TLS: t.run.options.TLS}
 	v = &vehicles{town: t, sender: load.NewSender(load.NewTarget(t.run.city, urls), options), first: reading.SecondOf(time.Now().UnixMilli()) + 2}
 	if v.again, err = client.NewSender(urls, options); err != nil {
 		return nil, err
