@@ -18,7 +18,6 @@ import (
 type stationCommand struct {
 	process.Options `embed:""`
 	ID              city.StationID `required:"" help:"The station's id in the city file, or a new one for a station that only helps others."`
-	Spill           bool           `hidden:""`
 	MQTT            string         `placeholder:"HOST:PORT" help:"Address on which to take readings over MQTT as well."`
 }
 
@@ -32,7 +31,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics, Spent: p.Spent, Spill: c.Spill})
+	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics, Spent: p.Spent})
 	if err != nil {
 		return err
 	}

@@ -132,7 +132,6 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, settled func([
 		}
 	}
 	s.load.heard += len(readings)
-	s.spilling.heard += len(readings)
 	if h.hasBurst() {
 		h.wake = now.Mono
 	}

@@ -85,12 +85,6 @@ func (l *leader) gifts() map[city.StationID][]ledger.Part {
 	}
 	for cell, home := range l.ledger.Cells() {
 		plan, held := v.Plan[cell], l.ledger.Owned(cell, ledger.Forever-1)
-		if l.station.Spill {
-			if !home || self != l.station.ID {
-				continue
-			}
-			plan = l.station.spillPlan(cell)
-		}
 		if !home {
 			give(v.City.Home(cell), cell, held&^wanted(plan, self))
 			continue

@@ -85,7 +85,6 @@ func (s *Station) playRound(now node.Now) {
 }
 
 func (s *Station) commitRound(now node.Now) {
-	s.considerSpilling(now)
 	s.hearer.dispatch(now, toSelf)
 	for _, m := range s.members {
 		if m.leader != nil {

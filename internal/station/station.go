@@ -44,8 +44,6 @@ type Config struct {
 
 	// Collect, if set, is called at the start of each round, and may call Offer.
 	Collect func(node.Now)
-	// Spill has the station lend on its own word, in place of the plan.
-	Spill bool
 	// Spent, if set, lets the station turn away what it has no capacity for.
 	Spent func(node.Now) node.Spent
 }
@@ -68,7 +66,6 @@ type Station struct {
 	nextSecure time.Duration
 	load       load
 	admission  admission
-	spilling   spilling
 }
 
 // never is a time on the monotonic clock that does not come.
