@@ -29,7 +29,7 @@ type Logic interface {
 	// Lost says that a connection broke or could not be made. It is a hint: a cut gives none.
 	Lost(now Now, peer string)
 	// Advance does what is due, and returns how long the logic can sleep. It is called
-	// after every run of other calls, so it must be cheap when nothing is due.
+	// after a run of other calls, which may be of any length, and must be cheap when nothing is due.
 	Advance(now Now) time.Duration
 }
 

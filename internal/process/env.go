@@ -13,16 +13,42 @@ import (
 // Do calls f as it would a method of the logic, and returns when f has. It is how HTTP handlers
 // reach the logic; they are not served before a role's first See. Once the node has stopped, f is not called.
 func (p *Process) Do(f func(node.Now)) {
+	p.waiting.Add(1)
 	p.mu.Lock()
 	defer p.mu.Unlock()
+	p.waiting.Add(-1)
 	if p.logic == nil || p.failed.Load() {
 		return
 	}
-	if f(p.now()); p.failed.Load() {
+	if f(p.now()); !p.failed.Load() {
+		p.advance(p.now())
+	}
+}
+
+// advance lets the logic judge what is overdue, but only once it has been handed what has arrived.
+// A node that is behind would otherwise blame its peers, ask them again, and fall further behind.
+func (p *Process) advance(now node.Now) {
+	if now.Mono < p.listenUntil {
+		p.wakeAt(now, p.listenUntil)
 		return
 	}
-	now := p.now()
+	if p.waiting.Load() > 0 && now.Mono-p.advanced < longestBacklog {
+		return // the last of them will advance
+	}
 	wake := now.Mono + max(0, p.logic.Advance(now))
+	p.advanced = time.Since(p.born)
+	if busy := p.advanced - now.Mono; busy > longCall {
+		p.listenUntil = p.advanced + min(busy/16, longCall) // the connections' readers may not have had a core yet
+	}
+	p.wakeAt(now, wake)
+}
+
+const (
+	longCall       = 20 * time.Millisecond
+	longestBacklog = 200 * time.Millisecond
+)
+
+func (p *Process) wakeAt(now node.Now, wake time.Duration) {
 	// A logic that sleeps until a time on the wall clock, which has whole milliseconds, asks for nearly the same time again and again.
 	if p.wake <= now.Mono || (wake-p.wake).Abs() > time.Millisecond {
 		p.wake = wake

@@ -56,6 +56,10 @@ type Process struct {
 	meter meter
 	timer *time.Timer
 	wake  time.Duration // for when the timer is set
+
+	waiting     atomic.Int32  // callers of Do, for the lock
+	advanced    time.Duration // when the last Advance ended
+	listenUntil time.Duration // there is no Advance before this
 }
 
 // headerTimeout is how long a client may take over a handshake, and over a request's header.

@@ -3,9 +3,13 @@ package process
 import (
 	"os"
 	"path/filepath"
+	"runtime"
 	"strings"
+	"sync"
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/view"
 )
 
@@ -28,4 +32,30 @@ func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
 	refused(options, "merger-1", "holds the data of merger-0")
 	os.WriteFile(filepath.Join(options.Dir, "format-2"), nil, 0o600)
 	refused(options, "merger-0", "format 2")
+}
+
+// advances counts the calls of Advance.
+type advances struct {
+	node.Logic
+	count int
+}
+
+func (a *advances) Advance(node.Now) time.Duration { a.count++; return time.Hour }
+
+func TestABacklogIsHandedOverBeforeAnythingIsJudgedOverdue(t *testing.T) {
+	const backlog = 10
+	logic := &advances{}
+	p := &Process{logic: logic, born: time.Now(), advanced: time.Hour, timer: time.NewTimer(time.Hour)}
+	var callers sync.WaitGroup
+	p.Do(func(node.Now) {
+		for range backlog {
+			callers.Go(func() { p.Do(func(node.Now) {}) })
+		}
+		for p.waiting.Load() < backlog {
+			runtime.Gosched()
+		}
+	})
+	if callers.Wait(); logic.count != 1 {
+		t.Fatalf("the logic advanced %d times", logic.count)
+	}
 }
