@@ -108,18 +108,19 @@ type benchRunCommand struct {
 	loadFlags
 	reportFlags
 
-	Dir          string            `group:"Changing the cluster" type:"existingdir" help:"Where to make the run's folder. By default among temporary files, which must be on a real disk."`
-	Keep         bool              `group:"Changing the cluster" help:"Keep the run's folder, with the nodes' data and logs."`
-	Mergers      int               `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
-	Gateways     int               `group:"Changing the cluster" default:"2" help:"Number of gateways."`
-	Plan         string            `group:"Changing the cluster" enum:",off,fractions,full" default:"" help:"What the planner may do for a hot station: off, fractions or full."`
-	StationCores []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are dealt to the stations in turn."`
-	StationMbit  []float64         `group:"Changing the cluster" placeholder:"MBIT" help:"Limit each station's uplink, likewise."`
-	TLS          bool              `group:"Changing the cluster" help:"Use TLS on every connection."`
-	NoTokens     bool              `group:"Changing the cluster" help:"Ask for no tokens, which an older --node-binary may not know of."`
-	NodeFlags    map[string]string `group:"Changing the cluster" mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role or for one node, such as station='--uplink-mbit 50'."`
-	NodeBinary   string            `group:"Changing the cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes of another build of gridline."`
-	CPUProfiles  string            `group:"Changing the cluster" type:"path" placeholder:"DIR" help:"Write each node's CPU and heap profile there."`
+	Dir            string            `group:"Changing the cluster" type:"existingdir" help:"Where to make the run's folder. By default among temporary files, which must be on a real disk."`
+	Keep           bool              `group:"Changing the cluster" help:"Keep the run's folder, with the nodes' data and logs."`
+	Mergers        int               `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
+	Gateways       int               `group:"Changing the cluster" default:"2" help:"Number of gateways."`
+	Plan           string            `group:"Changing the cluster" enum:",off,fractions,full" default:"" help:"What the planner may do for a hot station: off, fractions or full."`
+	RollingRestart bool              `group:"Changing the cluster" help:"Stop and start every node in turn during the run."`
+	StationCores   []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are dealt to the stations in turn."`
+	StationMbit    []float64         `group:"Changing the cluster" placeholder:"MBIT" help:"Limit each station's uplink, likewise."`
+	TLS            bool              `group:"Changing the cluster" help:"Use TLS on every connection."`
+	NoTokens       bool              `group:"Changing the cluster" help:"Ask for no tokens, which an older --node-binary may not know of."`
+	NodeFlags      map[string]string `group:"Changing the cluster" mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role or for one node, such as station='--uplink-mbit 50'."`
+	NodeBinary     string            `group:"Changing the cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes of another build of gridline."`
+	CPUProfiles    string            `group:"Changing the cluster" type:"path" placeholder:"DIR" help:"Write each node's CPU and heap profile there."`
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {
@@ -133,7 +134,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	}
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
-		Roadside: bench.Roadside{Cores: c.StationCores, Mbit: c.StationMbit},
+		Roadside: bench.Roadside{Cores: c.StationCores, Mbit: c.StationMbit}, Roll: c.RollingRestart,
 		Cluster: cluster.Config{
 			City: place, Dir: c.Dir, Mergers: c.Mergers, Gateways: c.Gateways, Binary: c.NodeBinary, Args: c.nodeArgs,
 			Protection: cluster.Protection{TLS: c.TLS, NoTokens: c.NoTokens},

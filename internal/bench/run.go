@@ -3,6 +3,7 @@ package bench
 import (
 	"cmp"
 	"context"
+	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -22,6 +23,7 @@ type Options struct {
 	Profile  Profile
 	Cluster  cluster.Config // its Dir is the parent of the run's own folder; by default the system's temporary one
 	Roadside Roadside
+	Roll     bool // restart every node in turn during the run
 
 	Keep        bool   // the run's folder, with the nodes' data and logs
 	CPUProfiles string // a folder for profiles of the nodes
@@ -80,6 +82,10 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if o.CPUProfiles != "" {
 		beside.Go(func() { profileErr = takeProfiles(ctx, o.CPUProfiles, player, start) })
 	}
+	var rollErr error
+	if o.Roll {
+		beside.Go(func() { rollErr = roll(ctx, running, p, start) })
+	}
 	var relief *Relief
 	if p.Surge && len(o.Roadside.Cores)+len(o.Roadside.Mbit) > 0 {
 		beside.Go(func() {
@@ -90,6 +96,9 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	record, err := player.Play(ctx, start)
 	beside.Wait()
 	record.Relief = relief
+	if rollErr != nil {
+		record.Void = append(record.Void, "the rolling restart failed: "+rollErr.Error())
+	}
 	if crashErr != nil {
 		record.Void = append(record.Void, "the crash did not go as planned: "+crashErr.Error())
 	} else if p.Crash {
@@ -176,6 +185,20 @@ func crash(ctx context.Context, running *cluster.Cluster, player *Player, start 
 		}
 	}
 	return fmt.Sprintf("%v were killed after %.3f s, and started again %d s later", victims, float64(from)+phase.Seconds(), until-from), nil
+}
+
+// roll stops and starts every node, each as soon as the one before is healthy.
+func roll(ctx context.Context, running *cluster.Cluster, p Profile, start reading.Second) error {
+	load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(p.steadyFrom())).Millis()))
+	ctx, cancel := context.WithDeadlineCause(ctx, time.UnixMilli((start + reading.Second(p.Seconds)).Millis()), errors.New("the run is too short"))
+	defer cancel()
+	for _, n := range running.Nodes() {
+		running.Terminate(n.Name)
+		if err := cmp.Or(running.Restart(n.Name), running.AwaitHealthy(ctx, n.Name)); err != nil {
+			return errors.Join(context.Cause(ctx), err)
+		}
+	}
+	return nil
 }
 
 func firstOf(running *cluster.Cluster, role view.Role) string {
