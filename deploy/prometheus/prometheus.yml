@@ -9,6 +9,7 @@ scrape_configs:
   # The rules and the dashboard rely on this job's name, and on the labels that discovery gives.
   - job_name: gridline
     authorization: &token
+      type: Bearer
       credentials_file: token # a token with the right to read
     # Any gateway lists all the nodes. Name two, so that a restart of Prometheus does not depend on one.
     http_sd_configs:

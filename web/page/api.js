@@ -39,7 +39,7 @@ export async function send(method, path, body, signal) {
   }
 }
 
-export const get = async (path) => (await send("GET", path, undefined, AbortSignal.timeout(15_000))).json();
+export const get = async (path) => (await send("GET", path, undefined, AbortSignal.timeout(6000))).json();
 
 export const pathOf = (kind, id) => `v1/${kind}/${encodeURIComponent(id)}`;
 

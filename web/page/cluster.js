@@ -38,7 +38,8 @@ const heading = (words, title) => h("th.number", { title }, words);
 function showStations(map, city, switchOf) {
   const stations = stationStates();
   // A few stations keep their places in the table. Of many, those that need attention come first.
-  if (stations.length > MOST_ROWS) stations.sort((a, b) => (b.tone === "bad") - (a.tone === "bad") || b.strain - a.strain);
+  const step = ({ strain }) => Math.round(10 * strain); // or the rows would never keep still
+  if (stations.length > MOST_ROWS) stations.sort((a, b) => (b.tone === "bad") - (a.tone === "bad") || step(b) - step(a) || a.id - b.id);
   const goTo = (id) => city.stations.filter((s) => s.id === id).forEach(({ lon, lat }) => map.panTo([lat, lon]));
   show($("station-table"),
     h("table",

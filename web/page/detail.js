@@ -67,5 +67,4 @@ async function remove({ id }) {
   if (!confirm(`Remove “${id}”? Its answers will stop for everyone who uses them.`)) return;
   await send("DELETE", pathOf("queries", id));
   await loadQueries();
-  chosenID.set(queries.value[0]?.id);
 }

@@ -93,7 +93,9 @@ async function register() {
     id = areas.features[0].id;
   } else {
     draft.check();
-    await send("PUT", pathOf("queries", id), { ...terms, area: draft.geometry() });
+    await send("PUT", pathOf("queries", id), { ...terms, area: draft.geometry() }).catch((error) => {
+      throw error.message.includes("self-crossing") ? new Error("The outline crosses itself. Drag a corner to untangle it.") : error;
+    });
   }
   await loadQueries();
   chosenID.set(id);

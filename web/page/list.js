@@ -40,7 +40,7 @@ export function startList(map) {
     show($("query-list"),
       listed.value.map((query) => h("li", item(map, query, newest.value.get(query.id)))),
       matches > MOST_LISTED && h("li.hint", `… and ${whole(matches - MOST_LISTED)} more. Find them by name.`),
-      matches === 0 && h("li.hint", queries.value.length > 0 ? "No query has that name." : "There are none yet. Draw an area or a road."));
+      matches === 0 && h("li.hint", status.value.queries === 0 ? "There are none yet. Draw an area or a road." : $("search").value ? "No query has that name." : "Loading…"));
   });
 }
 

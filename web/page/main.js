@@ -10,15 +10,14 @@ import { readAddress, startHeader } from "./header.js";
 import { startList } from "./list.js";
 import { startMap } from "./map.js";
 import { startSpeeds } from "./speeds.js";
-import { chosen, chosenID, keepUpToDate, loadQueries, loadStatus, queries } from "./state.js";
+import { chosenID, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
 
 readAddress();
 const settings = await insist(() => get("page/settings.json"));
 const city = await insist(() => get("v1/city"));
 await insist(loadStatus);
-await insist(loadQueries);
-if (!chosen()) chosenID.set(settings.demo && queries.value.some(({ id }) => id === "stadium") ? "stadium" : queries.value[0]?.id);
+if (settings.demo && !chosenID.value) chosenID.set("stadium");
 
 const map = startMap(city, settings);
 startHeader(map, settings);

@@ -1,7 +1,7 @@
 // The map, and the outlines of the queries on it.
 
 import { $, h } from "./dom.js";
-import { chosen, chosenID, listed, queries, unit, watch } from "./state.js";
+import { chosen, chosenID, listed, queries, unit, view, watch } from "./state.js";
 
 export const INK = "#1b2733";
 
@@ -20,9 +20,10 @@ export function startMap(city, { demo }) {
   new ResizeObserver(() => map.invalidateSize()).observe($("map"));
 
   const outlines = L.layerGroup().addTo(map);
-  watch([listed, queries, chosenID], () => {
+  watch([listed, queries, chosenID, view], () => {
     outlines.clearLayers();
-    for (const query of listed.value) if (query.id !== chosenID.value) outlines.addLayer(outline(query));
+    const others = view.value === "traffic" ? listed.value.filter(({ id }) => id !== chosenID.value) : [];
+    for (const query of others) outlines.addLayer(outline(query));
     if (chosen()) outlines.addLayer(highlight(chosen()));
   });
   return map;

@@ -1,6 +1,6 @@
 // What the page knows. Each part of the page watches the facts that it shows.
 
-import { every, get } from "./api.js";
+import { every, get, send } from "./api.js";
 
 class Fact {
   watchers = new Set();
@@ -50,18 +50,24 @@ export const now = () => performance.now() + clockOffset;
 export async function loadStatus() {
   try {
     const told = await get("v1/status");
-    clockOffset = told.time_ms - performance.now();
+    clockOffset = (told.time_ms || Date.now()) - performance.now();
     status.set({ ...told, nodes: told.nodes ?? [], groups: told.groups ?? [] });
-  } finally {
-    reachable.set(Math.abs(now() - status.value?.time_ms) < 500);
+    reachable.set(true);
+  } catch (error) {
+    reachable.set(false);
+    throw error;
   }
 }
 
-let loaded = {}; // the status and time at which the queries were last fetched
+let loaded = { at: 0 }; // the status and time at which the queries were last fetched
+
+const byName = new Intl.Collator("en", { numeric: true }).compare;
 
 export async function loadQueries() {
   const at = { ...status.value, at: now() };
-  queries.set((await get("v1/queries")).queries ?? []);
+  const list = await (await send("GET", "v1/queries")).json();
+  queries.set((list.queries ?? []).sort((a, b) => byName(a.id, b.id)));
+  if (!chosen()) chosenID.set(queries.value[0]?.id);
   loaded = at;
 }
 

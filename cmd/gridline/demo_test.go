@@ -1,0 +1,87 @@
+package main
+
+import (
+	"context"
+	"net/http"
+	"os"
+	"path/filepath"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
+)
+
+// startDemo returns once the demo that was asked to use dir is serving in wantDir, and its stations are being heard.
+func startDemo(t *testing.T, dir, wantDir string) *running {
+	t.Helper()
+	if testing.Short() {
+		t.Skip("the demo is too many processes for a short run")
+	}
+	r := &running{dir: wantDir, program: launch(t, "demo --json --dir "+dir)}
+	eventually(t, "the demo answers", func() bool {
+		var err error
+		if r.Manifest, err = cluster.ReadManifest(wantDir); err != nil {
+			return false
+		}
+		api, err := client.New(r.options())
+		check(t, err)
+		defer api.Close()
+		ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the manifest may be a killed demo's
+		defer cancel()
+		a, err := api.Latest(ctx, "downtown")
+		return err == nil && a.Status == client.OK
+	})
+	return r
+}
+
+// eventually waits for something. Its limit is only there to name what a stuck test was waiting for.
+func eventually(t *testing.T, what string, done func() bool) {
+	t.Helper()
+	for limit := time.Now().Add(2 * time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
+		if time.Now().After(limit) {
+			t.Fatal("still waiting until " + what)
+		}
+	}
+}
+
+func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	killed := startDemo(t, dir, dir)
+	beside := startDemo(t, dir, dir+"-2")
+	killed.Process.Kill()
+	<-killed.ended
+	for _, demo := range []*running{beside, startDemo(t, dir, dir)} {
+		demo.Process.Signal(syscall.SIGINT)
+		var told serving
+		if demo.lastLine(t, &told); !demo.ProcessState.Success() || told.Dir != demo.dir || !strings.HasPrefix(told.Page, demo.API[0]) {
+			t.Errorf("the demo in %s ended with %v, having said %+v", demo.dir, demo.ProcessState, told)
+		}
+		for _, n := range demo.Nodes {
+			if syscall.Kill(n.PID, 0) == nil {
+				t.Errorf("%s is still running", n.Name)
+			}
+		}
+	}
+	if left, _ := os.ReadDir(filepath.Dir(dir)); len(left) > 0 {
+		t.Errorf("%v is left behind", left)
+	}
+}
+
+func TestAnOrdinaryClusterHasThePageButNoControls(t *testing.T) {
+	r := startHamlet(t)
+	for _, gateway := range r.API {
+		for route, want := range map[string]int{"GET /": 200, "GET /page/main.js": 200, "GET /v1/demo/state": 404, "PUT /v1/demo/stopped/station-0": 404} {
+			method, path, _ := strings.Cut(route, " ")
+			request, _ := http.NewRequest(method, gateway+path, nil)
+			request.Header.Set("Authorization", "Bearer "+r.Token)
+			response, err := http.DefaultClient.Do(request)
+			check(t, err)
+			if response.Body.Close(); response.StatusCode != want {
+				t.Errorf("%s: got %s, want %d", route, response.Status, want)
+			}
+		}
+	}
+}

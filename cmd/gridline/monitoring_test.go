@@ -1,0 +1,131 @@
+package main
+
+import (
+	"encoding/json"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+)
+
+const rulesFile, dashboardFile = "../../deploy/prometheus/rules.yml", "../../deploy/grafana/gridline.json"
+
+func readText(t *testing.T, path string) string {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	check(t, err)
+	return string(text)
+}
+
+func matches(pattern, text string) (found []string) {
+	for _, match := range regexp.MustCompile(pattern).FindAllStringSubmatch(text, -1) {
+		found = append(found, match[1])
+	}
+	return found
+}
+
+func TestTheRunbookHasASectionForEachAlert(t *testing.T) {
+	alerts, sections := matches(`alert: (\w+)`, readText(t, rulesFile)), matches(`### (Gridline\w+)`, readText(t, "../../docs/runbook.md"))
+	if !slices.Equal(alerts, sections) {
+		t.Errorf("the alerts are\n%v\nand the sections\n%v", alerts, sections)
+	}
+}
+
+// A prometheus is a real one, with the files in deploy and shorter times in them.
+type prometheus struct {
+	t   *testing.T
+	url string
+}
+
+func startPrometheus(t *testing.T, r *running) prometheus {
+	dir := t.TempDir()
+	for name, text := range map[string]string{
+		"token":     r.Token,
+		"rules.yml": regexp.MustCompile(`for: \w+`).ReplaceAllString(readText(t, rulesFile), "for: 1s"),
+		"prometheus.yml": strings.NewReplacer("10s", "500ms", "127.0.0.1:8410", r.API[0][len("http://"):], "127.0.0.1:8411", r.API[1][len("http://"):]).
+			Replace(readText(t, "../../deploy/prometheus/prometheus.yml")),
+	} {
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+	}
+	free, err := net.Listen("tcp", "127.0.0.1:0")
+	check(t, err)
+	free.Close()
+	server := exec.Command("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+free.Addr().String())
+	server.Dir = dir
+	check(t, server.Start())
+	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
+	return prometheus{t, "http://" + free.Addr().String()}
+}
+
+// finds waits until an expression has a value that is a number.
+func (p prometheus) finds(expression string) {
+	p.t.Helper()
+	eventually(p.t, "Prometheus finds "+expression, func() bool {
+		response, err := http.PostForm(p.url+"/api/v1/query", url.Values{"query": {"(" + expression + ") >= 0"}})
+		if err != nil {
+			return false
+		}
+		defer response.Body.Close()
+		var reply struct{ Data struct{ Result []any } }
+		return json.NewDecoder(response.Body).Decode(&reply) == nil && len(reply.Data.Result) > 0
+	})
+}
+
+func (p prometheus) fires(alerts ...string) {
+	p.t.Helper()
+	for _, name := range alerts {
+		p.finds(`ALERTS{alertstate="firing", alertname="Gridline` + name + `"}`)
+	}
+}
+
+func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
+	if _, err := exec.LookPath("prometheus"); err != nil {
+		t.Skip("the dashboard and the alert rules are NOT tested: there is no prometheus on PATH")
+	}
+	dir := filepath.Join(t.TempDir(), "data")
+	demo := startDemo(t, dir, dir)
+	p := startPrometheus(t, demo)
+	p.finds(`count(up{job="gridline"} == 1) == ` + strconv.Itoa(len(demo.Nodes)))
+	p.finds(`gridline_answer_speed_meters_per_second{query="downtown", percentile="85"}`)
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	check(t, json.Unmarshal([]byte(readText(t, dashboardFile)), &dashboard))
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			p.finds(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
+		}
+	}
+	for _, metric := range matches(`\b((?:gridline|process)_\w+)`, readText(t, rulesFile)) {
+		if metric != "gridline_certificate_expiry_seconds" { // the demo has no certificates
+			p.finds(metric)
+		}
+	}
+
+	kill := func(prefixes ...string) {
+		for _, n := range demo.Nodes {
+			if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(n.Name+".", prefix) }) {
+				syscall.Kill(n.PID, syscall.SIGKILL)
+			}
+		}
+	}
+	status, err := demo.connect(t).Status(t.Context())
+	check(t, err)
+	p.finds(`absent(ALERTS{alertname=~"Gridline(NodeDown|NoLeader|NoMerger|LogStopped|LogShortOfCopies|Unwatched)"})`)
+	kill(status.Groups[0].Members[0].Name() + ".")
+	p.fires("NodeDown", "LogShortOfCopies")
+	kill(status.Groups[0].Members[1].Name() + ".")
+	p.fires("LogStopped", "AnswersMissing", "ReadingsRefused")
+	kill("merger", "coordinator")
+	p.fires("NoLeader", "NoMerger")
+	demo.Process.Signal(syscall.SIGINT)
+	p.fires("Unwatched")
+}

@@ -1,0 +1,90 @@
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+)
+
+// The tutorial's blocks are told apart by what follows the opening fence:
+//
+//	sh              commands, all run by one shell
+//	sh terminal=2   a command that stays running, in place of the last such one
+//	text            lines that the commands before it print, whatever their numbers and spaces
+//	LANGUAGE NAME   a file
+var fenced = regexp.MustCompile("(?ms)^```(\\w+) ?(\\S*)\n(.*?)^```$")
+
+// secondTerminal does what a reader does: Ctrl-C, the next command, and a wait for its welcome.
+const secondTerminal = `
+[ -z "$second" ] || { kill $second; wait $second; }
+%[1]s >%[2]s & second=$!
+until [ -s %[2]s ]; do kill -0 $second; sleep 0.1; done
+`
+
+func TestTheTutorialWorksAsWritten(t *testing.T) {
+	for _, needed := range []string{"bash", "curl", "python3"} {
+		if _, err := exec.LookPath(needed); err != nil {
+			t.Skip("the tutorial is NOT tested: ", err)
+		}
+	}
+	if testing.Short() {
+		t.Skip("the demo is too many processes for a short run")
+	}
+	dir, script, printed := t.TempDir(), "trap 'kill $(jobs -p); wait' EXIT\n", ""
+	expected := map[string]string{} // by the file that has what was printed
+	for i, block := range fenced.FindAllStringSubmatch(readText(t, "../../docs/tutorial.md"), -1) {
+		switch language, name, text := block[1], block[2], block[3]; {
+		case language == "text":
+			expected[printed] = text
+		case language != "sh":
+			check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
+		case name == "terminal=2":
+			script += fmt.Sprintf(secondTerminal, strings.TrimSpace(text), fmt.Sprint("printed-", i))
+		default:
+			printed = fmt.Sprint("printed-", i)
+			script += fmt.Sprintf("{\n%s} >%s\n", text, printed)
+		}
+	}
+	runScript(t, dir, script)
+	for file, lines := range expected {
+		got := readText(t, filepath.Join(dir, file))
+		for line := range strings.Lines(lines) {
+			if !strings.Contains(shapeOf(got), shapeOf(line)) {
+				t.Errorf("the tutorial shows\n%sbut the command printed\n%s", line, got)
+			}
+		}
+	}
+}
+
+// shapeOf keeps a lone 0 apart from other numbers, so that "0 saved" is not taken for success.
+func shapeOf(text string) string {
+	return regexp.MustCompile(`[0-9][0-9.:]*`).ReplaceAllStringFunc(strings.Join(strings.Fields(text), " "), func(number string) string {
+		if number == "0" {
+			return number
+		}
+		return "N"
+	})
+}
+
+func runScript(t *testing.T, dir, script string) {
+	self, err := os.Executable()
+	check(t, err)
+	bin := t.TempDir()
+	check(t, os.Symlink(self, filepath.Join(bin, "gridline")))
+	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
+	defer cancel()
+	shell := exec.CommandContext(ctx, "bash", "-exc", script)
+	shell.Dir, shell.Env = dir, append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
+	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
+	if trace, err := shell.CombinedOutput(); err != nil {
+		t.Fatalf("%v\n%s", err, regexp.MustCompile(`(?m)^\+ (\[|'\['|kill -0|sleep 0\.1).*\n`).ReplaceAll(trace, nil))
+	}
+}

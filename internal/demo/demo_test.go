@@ -1,0 +1,75 @@
+package demo
+
+import (
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/gridline/gridline/internal/load"
+)
+
+// killed is the names of the nodes that are not running.
+type killed map[string]bool
+
+func (k killed) Running(name string) bool  { return !k[name] }
+func (k killed) Kill(name string)          { k[name] = true }
+func (k killed) Restart(name string) error { delete(k, name); return nil }
+
+func TestOnlyThisSiteCanKillAndOnlyStations(t *testing.T) {
+	town, err := NewTown()
+	check(t, err)
+	socket, err := net.Listen("unix", filepath.Join(t.TempDir(), "s"))
+	check(t, err)
+	defer socket.Close()
+	nodes := killed{}
+	go http.Serve(socket, Controls(town, &load.Stadium{}, nodes))
+	gateway := Relay(socket.Addr().String())
+
+	for _, c := range []struct {
+		who, method, host, node string
+		header                  http.Header
+		want                    int
+	}{
+		{"another site", "PUT", "127.0.0.1:8410", "station-1", http.Header{"Sec-Fetch-Site": {"cross-site"}}, 403},
+		{"another port", "PUT", "localhost:8410", "station-1", http.Header{"Sec-Fetch-Site": {"same-site"}}, 403},
+		{"an old browser", "PUT", "127.0.0.1:8410", "station-1", http.Header{"Origin": {"http://example.org"}}, 403},
+		{"a name pointed here", "PUT", "example.org:8410", "station-1", http.Header{"Sec-Fetch-Site": {"same-origin"}}, 403},
+		{"an image", "GET", "127.0.0.1:8410", "station-1", http.Header{}, 405},
+		{"a preflight", "OPTIONS", "127.0.0.1:8410", "station-1", http.Header{"Origin": {"http://example.org"}}, 405},
+		{"the page, of a merger", "PUT", "127.0.0.1:8410", "merger-0", http.Header{"Sec-Fetch-Site": {"same-origin"}}, 404},
+		{"the page", "PUT", "127.0.0.1:8410", "station-2", http.Header{"Sec-Fetch-Site": {"same-origin"}}, 200},
+	} {
+		request, response := httptest.NewRequest(c.method, "http://"+c.host+Path+"stopped/"+c.node, nil), httptest.NewRecorder()
+		request.Header = c.header
+		if gateway.ServeHTTP(response, request); response.Code != c.want {
+			t.Errorf("%s got %d, want %d", c.who, response.Code, c.want)
+		}
+	}
+	if len(nodes) != 1 || !nodes["station-2"] {
+		t.Errorf("killed %v", nodes)
+	}
+}
+
+func TestAFolderOfSomebodyElsesIsLeftAlone(t *testing.T) {
+	for _, name := range []string{"city.json", markFile} {
+		dir := filepath.Join(t.TempDir(), "data")
+		check(t, os.Mkdir(dir, 0o700))
+		check(t, os.WriteFile(filepath.Join(dir, name), []byte("precious"), 0o600))
+		f, err := ClaimFolder(dir)
+		check(t, err)
+		check(t, f.Remove())
+		if text, _ := os.ReadFile(filepath.Join(dir, name)); string(text) != "precious" || f.Path != dir+"-2" {
+			t.Errorf("took %s, and left %q in %s", f.Path, text, name)
+		}
+	}
+}
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
