@@ -21,6 +21,8 @@ type Grant struct {
 
 // Limits keep one token from making others late. One that is left out, or 0, gets the usual value.
 type Limits struct {
+	_ struct{} `nullable:"true"`
+
 	Connections  int `json:"connections,omitempty" minimum:"0" maximum:"1000000000000" doc:"Open at each node."`
 	RequestsPerS int `json:"requests_per_s,omitempty" minimum:"0" maximum:"1000000000000" doc:"At each node."`
 	BodyBytes    int `json:"body_bytes,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of one request."`

@@ -8,25 +8,33 @@ components:
           format: double
           maximum: 163.8
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         below_mps:
           description: Fire when the percentile is surely below this. Give this or above_mps.
           format: double
           maximum: 163.8
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         created_ms:
           format: int64
           type: integer
         delivery_error:
           description: Why the last call of the webhook failed, if it did.
-          type: string
+          type:
+            - string
+            - "null"
         hold_s:
           description: How long the breach, or a lack of data, must last.
           format: int64
           maximum: 86400
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         id:
           type: string
         labels:
@@ -34,10 +42,14 @@ components:
             type: string
           description: Added to each alert, for routing.
           maxProperties: 32
-          type: object
+          type:
+            - object
+            - "null"
         owner:
           description: The name of the token that made it, unless that is the root token. Only it and administrators are shown the webhook.
-          type: string
+          type:
+            - string
+            - "null"
         quantile:
           description: One of the query's quantiles.
           format: double
@@ -51,7 +63,9 @@ components:
         since_ms:
           description: "When pending, firing or without data: the end of the first window that was so."
           format: int64
-          type: integer
+          type:
+            - integer
+            - "null"
         state:
           enum:
             - normal
@@ -63,7 +77,9 @@ components:
         webhook:
           description: URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it.
           maxLength: 2000
-          type: string
+          type:
+            - string
+            - "null"
       required:
         - id
         - created_ms
@@ -92,11 +108,15 @@ components:
           description: "When ok or empty: the exact number of saved readings."
           format: int64
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         covered:
           description: "When incomplete: the share of the area's cell-seconds that is accounted for."
           format: double
-          type: number
+          type:
+            - number
+            - "null"
         end_ms:
           format: int64
           type: integer
@@ -106,11 +126,15 @@ components:
         error:
           description: "When ok: the rank error proved for every value, at most epsilon."
           format: double
-          type: number
+          type:
+            - number
+            - "null"
         first_end_ms:
           description: "When a gap: the end of its first window. start_ms and end_ms are those of its last."
           format: int64
-          type: integer
+          type:
+            - integer
+            - "null"
         missing:
           description: "When incomplete: the ids of the stations whose data is out of reach."
           items:
@@ -123,7 +147,9 @@ components:
           type: string
         reason:
           description: "When a gap: why."
-          type: string
+          type:
+            - string
+            - "null"
         start_ms:
           format: int64
           type: integer
@@ -319,7 +345,9 @@ components:
           format: double
           type: number
         url:
-          type: string
+          type:
+            - string
+            - "null"
       required:
         - id
         - lon
@@ -388,24 +416,34 @@ components:
           type: number
         id_prefix:
           description: Goes before each name.
-          type: string
+          type:
+            - string
+            - "null"
         id_property:
           description: The property that names each query. By default a feature's id, or else its name.
-          type: string
+          type:
+            - string
+            - "null"
         min_count:
           format: int64
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         min_speed_mps:
           format: double
           maximum: 163.8
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         patience_s:
           format: double
           maximum: 3600
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         quantiles:
           items:
             format: double
@@ -422,7 +460,9 @@ components:
           description: For each LineString that has no width_m property.
           exclusiveMinimum: 0
           format: double
-          type: number
+          type:
+            - number
+            - "null"
         window_s:
           format: int64
           maximum: 3600
@@ -440,10 +480,14 @@ components:
       properties:
         location:
           description: Where the error occurred, e.g. 'body.items[3].tags' or 'path.thing-id'
-          type: string
+          type:
+            - string
+            - "null"
         message:
           description: Error message text
-          type: string
+          type:
+            - string
+            - "null"
         value:
           description: The value at the given location
       type: object
@@ -454,7 +498,9 @@ components:
           description: A human-readable explanation specific to this occurrence of the problem.
           examples:
             - Property foo is required but is missing.
-          type: string
+          type:
+            - string
+            - "null"
         errors:
           description: Optional list of individual error details
           items:
@@ -467,25 +513,33 @@ components:
           examples:
             - https://example.com/error-log/abc123
           format: uri
-          type: string
+          type:
+            - string
+            - "null"
         status:
           description: HTTP status code
           examples:
             - 400
           format: int64
-          type: integer
+          type:
+            - integer
+            - "null"
         title:
           description: A short, human-readable summary of the problem type. This value should not change between occurrences of the error.
           examples:
             - Bad Request
-          type: string
+          type:
+            - string
+            - "null"
         type:
           default: about:blank
           description: A URI reference to human-readable documentation for the error.
           examples:
             - https://example.com/errors/example
           format: uri
-          type: string
+          type:
+            - string
+            - "null"
       type: object
     Feature:
       additionalProperties: true
@@ -656,7 +710,9 @@ components:
           format: int64
           type: integer
         leader:
-          type: string
+          type:
+            - string
+            - "null"
         members:
           items:
             format: int32
@@ -713,74 +769,100 @@ components:
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         bytes_in_per_s:
           description: Of bodies, streams and MQTT messages, at each node. A faster client is slowed down.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         bytes_out_per_s:
           description: Of replies and streams of answers, at each node. A faster client is slowed down.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         connections:
           description: Open at each node.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         followed:
           description: Queries followed by all those together.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         history_per_s:
           description: Cell-seconds of saved readings that its new queries and questions may read, at each gateway.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         query_cost:
           description: The costs of all its queries added up, over the whole cluster. The cheapest query costs 1.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         questions:
           description: One-off questions under way at each gateway.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         requests_per_s:
           description: At each node.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         rules:
           description: Alert rules.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         subscribers:
           description: Streams of answers and exports, at each gateway.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         vertices:
           description: Of one area.
           format: int64
           maximum: 1000000000000
           minimum: 0
-          type: integer
-      type: object
+          type:
+            - integer
+            - "null"
+      type:
+        - object
+        - "null"
     Load:
       additionalProperties: false
       properties:
@@ -810,7 +892,9 @@ components:
           type: number
         uplink_limit_bytes_per_s:
           format: double
-          type: number
+          type:
+            - number
+            - "null"
       required:
         - station
         - cores
@@ -827,15 +911,21 @@ components:
         alive:
           type: boolean
         drained:
-          type: boolean
+          type:
+            - boolean
+            - "null"
         draining:
-          type: boolean
+          type:
+            - boolean
+            - "null"
         http:
           type: string
         load:
           $ref: "#/components/schemas/Load"
         machine:
-          type: string
+          type:
+            - string
+            - "null"
         name:
           type: string
         role:
@@ -847,7 +937,9 @@ components:
           format: int64
           type: integer
         zone:
-          type: string
+          type:
+            - string
+            - "null"
       required:
         - name
         - role
@@ -886,19 +978,25 @@ components:
           description: An answer over fewer readings is withheld.
           format: int64
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         min_speed_mps:
           description: Slower readings are left out.
           format: double
           maximum: 163.8
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         patience_s:
           description: How long after a window's end missing data is waited for. By default 5.
           format: double
           maximum: 3600
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         quantiles:
           description: "Each from 0 to 1: 0.85 is the 85th percentile."
           items:
@@ -917,7 +1015,9 @@ components:
           description: The corridor's whole width, when the area is a LineString.
           exclusiveMinimum: 0
           format: double
-          type: number
+          type:
+            - number
+            - "null"
         window_s:
           format: int64
           maximum: 3600
@@ -941,7 +1041,9 @@ components:
             - "null"
         stale:
           description: No coordinator leads, so the newest changes may be missing.
-          type: boolean
+          type:
+            - boolean
+            - "null"
       required:
         - queries
       type: object
@@ -955,7 +1057,9 @@ components:
           format: int64
           minimum: 0
           multipleOf: 1000
-          type: integer
+          type:
+            - integer
+            - "null"
         epsilon:
           format: double
           maximum: 0.5
@@ -964,18 +1068,24 @@ components:
         min_count:
           format: int64
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         min_speed_mps:
           format: double
           maximum: 163.8
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         patience_s:
           description: How long the saved readings are waited for. By default 30.
           format: double
           maximum: 300
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         quantiles:
           items:
             format: double
@@ -986,7 +1096,9 @@ components:
         width_m:
           exclusiveMinimum: 0
           format: double
-          type: number
+          type:
+            - number
+            - "null"
         window_s:
           format: int64
           maximum: 3600
@@ -1029,22 +1141,30 @@ components:
           description: An answer over fewer readings is withheld.
           format: int64
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         min_speed_mps:
           description: Slower readings are left out.
           format: double
           maximum: 163.8
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         owner:
           description: The name of the token that made it, unless that is the root token.
-          type: string
+          type:
+            - string
+            - "null"
         patience_s:
           description: How long after a window's end missing data is waited for. By default 5.
           format: double
           maximum: 3600
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         quantiles:
           description: "Each from 0 to 1: 0.85 is the 85th percentile."
           items:
@@ -1061,12 +1181,16 @@ components:
           type: integer
         stale:
           description: The gateway could reach no leading coordinator, so the query may have been deleted since.
-          type: boolean
+          type:
+            - boolean
+            - "null"
         width_m:
           description: The corridor's whole width, when the area is a LineString.
           exclusiveMinimum: 0
           format: double
-          type: number
+          type:
+            - number
+            - "null"
         window_s:
           format: int64
           maximum: 3600
@@ -1104,25 +1228,33 @@ components:
           format: double
           maximum: 163.8
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         below_mps:
           description: Fire when the percentile is surely below this. Give this or above_mps.
           format: double
           maximum: 163.8
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         hold_s:
           description: How long the breach, or a lack of data, must last.
           format: int64
           maximum: 86400
           minimum: 0
-          type: integer
+          type:
+            - integer
+            - "null"
         labels:
           additionalProperties:
             type: string
           description: Added to each alert, for routing.
           maxProperties: 32
-          type: object
+          type:
+            - object
+            - "null"
         quantile:
           description: One of the query's quantiles.
           format: double
@@ -1136,7 +1268,9 @@ components:
         webhook:
           description: URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it.
           maxLength: 2000
-          type: string
+          type:
+            - string
+            - "null"
       required:
         - query
         - quantile
@@ -1197,7 +1331,9 @@ components:
           type: array
         secret:
           description: "What goes after \"Authorization: Bearer\". It is shown only when the token is made."
-          type: string
+          type:
+            - string
+            - "null"
       required:
         - name
         - created_ms
@@ -1242,22 +1378,30 @@ components:
         after_ms:
           description: Start with the windows that end after this time.
           format: int64
-          type: integer
+          type:
+            - integer
+            - "null"
         after_ms_of:
           additionalProperties:
             format: int64
             type: integer
           description: The end of the last window received of each query, so that none is repeated.
-          type: object
+          type:
+            - object
+            - "null"
         keep_alive_ms:
           description: Write a comment after so much silence. By default 5000.
           format: int64
           maximum: 60000
           minimum: 20
-          type: integer
+          type:
+            - integer
+            - "null"
         last_event_id:
           pattern: ^[0-9]{1,18}(-[0-9]{1,19})?$
-          type: string
+          type:
+            - string
+            - "null"
         queries:
           description: None means all of them, later ones too.
           items:
@@ -1268,7 +1412,9 @@ components:
             - "null"
         unless_deaf:
           description: Refuse with 503 if this gateway is out of touch with the mergers.
-          type: boolean
+          type:
+            - boolean
+            - "null"
       type: object
   securitySchemes:
     token:

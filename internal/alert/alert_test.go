@@ -85,6 +85,8 @@ func TestWebhooksLieUnderAnAllowedPrefix(t *testing.T) {
 	}
 	for url, want := range map[string]bool{
 		"http://ops:9093/api/v2/alerts": true, "http://OPS:9093/api/v2": true, "https://hooks.example.com/x?key=1": true,
+		"http://ops:9093/api/v2/..%20/x": false, "http://ops:9093/api/v2/..%00/x": false, "http://ops:9093/api/v2/%EF%BC%8E%EF%BC%8E/x": false,
+		"http://op\u017f:9093/api/v2": false, "http://ops:9093#@evil/api/v2": false, "http://evil?@ops:9093/api/v2": false, "http:ops:9093/api/v2": false,
 		"http://ops:9093/api/v22": false, "http://ops:9094/api/v2": false, "https://ops:9093/api/v2": false,
 		"http://ops:9093/api/v2/../../-/quit": false, "http://ops:9093/api/v2/%2e%2e/x": false, "http://ops:9093/api/v2/..;/x": false,
 		"https://hooks.example.com.evil.test": false, "https://hooks.example.com@evil.test": false, "file:///etc/passwd": false,

@@ -93,6 +93,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	s.registerAlerts()
 	s.registerCluster()
 	s.registerTokens()
+	allowNulls(s.OpenAPI())
 	go s.learnTime(ctx)
 	return s
 }

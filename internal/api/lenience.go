@@ -5,8 +5,10 @@ import (
 	"encoding/json"
 	"errors"
 	"math"
+	"slices"
 	"strconv"
 
+	"github.com/danielgtaylor/huma/v2"
 	"github.com/go-json-experiment/json/jsontext"
 )
 
@@ -33,6 +35,17 @@ func withPlainIntegers(text []byte) (plain []byte) {
 		spelt, end := token.String(), int(d.InputOffset())
 		if x, _ := strconv.ParseFloat(spelt, 64); x == math.Trunc(x) && math.Abs(x) <= 1<<53 {
 			plain, copied = strconv.AppendInt(append(plain, text[copied:end-len(spelt)]...), int64(x), 10), end
+		}
+	}
+}
+
+// allowNulls makes the document say what the validator does, which takes null for a member that may be left out.
+func allowNulls(document *huma.OpenAPI) {
+	for _, schema := range document.Components.Schemas.Map() {
+		for name, member := range schema.Properties {
+			if member.Type != "" && !slices.Contains(schema.Required, name) {
+				member.Nullable = true
+			}
 		}
 	}
 }

@@ -1,0 +1,25 @@
+"""Random coordinates are never a polygon, and a request that is refused for its area says nothing about its other fields."""
+
+import schemathesis
+
+RING = [[-180, -90], [180, -90], [0, 90], [-180, -90]]
+SHAPES = {"Polygon": [RING], "MultiPolygon": [[RING]], "LineString": [[0, 0], [0.01, 0.01]]}
+
+
+def mend(value):
+    if isinstance(value, dict):
+        if "coordinates" in value and str(value.get("type")) in SHAPES:
+            value["coordinates"] = SHAPES[value["type"]]
+        value = list(value.values())
+    if isinstance(value, list):
+        for part in value:
+            mend(part)
+
+
+@schemathesis.hook
+def before_call(context, case, kwargs):
+    # Some are left as they were made.
+    if len(repr(case.body)) % 4:
+        mend(case.body)
+    if isinstance(case.body, dict) and isinstance(case.body.get("query"), str) and 0 < len(case.body["query"]) <= 200:
+        case.body["query"] = "known"

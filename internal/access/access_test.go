@@ -1,0 +1,193 @@
+package access
+
+import (
+	"encoding/json"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"github.com/gridline/gridline/client"
+)
+
+// recordsOf makes tokens that may read, and whose secrets are their names.
+func recordsOf(limits client.Limits, names ...string) map[string][]byte {
+	records := map[string][]byte{}
+	for _, name := range names {
+		token := client.Token{Name: name, Grant: client.Grant{Rights: []string{client.RightRead}, Limits: limits}}
+		records[RecordPrefix+name], _ = json.Marshal(Record{token, DigestOf(name)})
+	}
+	return records
+}
+
+func routerOf(limits client.Limits, names ...string) *Router {
+	r := NewRouter(NewKeyring(DigestOf("root")))
+	r.keyring.See(recordsOf(limits, names...))
+	r.HandleFunc("/echo", Read, func(w http.ResponseWriter, r *http.Request) { io.Copy(w, r.Body) })
+	r.HandleFunc("/metrics", Local|Read, func(http.ResponseWriter, *http.Request) {})
+	return r
+}
+
+// serve makes a request from another machine.
+func serve(r *Router, path, token, body string) int {
+	request, w := httptest.NewRequest("POST", path, strings.NewReader(body)), httptest.NewRecorder()
+	request.Header.Set("Authorization", "Bearer "+token)
+	r.ServeHTTP(w, request)
+	return w.Code
+}
+
+func statusOf(_ *Pass, err error) int {
+	if refusal, refused := errors.AsType[*Refusal](err); refused {
+		return refusal.Status
+	}
+	return http.StatusOK
+}
+
+func TestATokenThatIsOnItsWayIsWaitedForAndNoneIsCalledBadBeforeAnyAreKnown(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := NewKeyring(DigestOf("root"))
+		early := statusOf(k.Find(t.Context(), "a"))
+		time.AfterFunc(newsDelay/2, func() { k.See(recordsOf(client.Limits{}, "a")) })
+		if got := [...]int{early, statusOf(k.Find(t.Context(), "a")), statusOf(k.Find(t.Context(), "b"))}; got != [...]int{503, 200, 401} {
+			t.Errorf("got %v", got)
+		}
+	})
+}
+
+type closer struct{ closed atomic.Bool }
+
+func (c *closer) Close() error { c.closed.Store(true); return nil }
+
+func TestRevokingATokenClosesItsConnectionsAndNoOthers(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		k := routerOf(client.Limits{}, "a", "b").keyring
+		var conns [3]closer
+		for i, token := range []string{"a", "a", "b"} {
+			p, _ := k.Find(t.Context(), token)
+			if leave, _ := p.Connect(&conns[i]); i == 1 {
+				leave() // a proxy has given the connection to another token
+			}
+		}
+		k.See(recordsOf(client.Limits{}, "b"))
+		time.Sleep(2 * lastWords)
+		if got := [...]bool{conns[0].closed.Load(), conns[1].closed.Load(), conns[2].closed.Load()}; got != [...]bool{true, false, false} {
+			t.Errorf("closed: %v", got)
+		}
+	})
+}
+
+func TestAFloodGetsItsRateAndEvenItsRefusalsAreSlow(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		r, start := routerOf(client.Limits{RequestsPerS: 10}, "flood", "calm"), time.Now()
+		var served, refused atomic.Int64
+		var flood sync.WaitGroup
+		for range 50 {
+			flood.Go(func() {
+				for time.Since(start) < 10*time.Second {
+					if serve(r, "/echo", "flood", "") == http.StatusOK {
+						served.Add(1)
+					} else {
+						refused.Add(1)
+					}
+				}
+			})
+		}
+		time.Sleep(5 * time.Second)
+		if serve(r, "/echo", "calm", "") != http.StatusOK || time.Since(start) != 5*time.Second {
+			t.Error("another token was held up")
+		}
+		if flood.Wait(); served.Load() < 100 || served.Load() > 135 || refused.Load() > 500 {
+			t.Errorf("%d served and %d refused", served.Load(), refused.Load())
+		}
+	})
+}
+
+func TestBytesArePacedEachWayButNotForTheRoot(t *testing.T) {
+	for _, limits := range []client.Limits{{BytesInPerS: 100_000}, {BytesOutPerS: 100_000}} {
+		synctest.Test(t, func(t *testing.T) {
+			for token, want := range map[string]time.Duration{"a": 9 * time.Second, "root": 0} {
+				start := time.Now()
+				serve(routerOf(limits, "a"), "/echo", token, strings.Repeat("x", 1_000_000))
+				if took := time.Since(start).Round(time.Second); took != want {
+					t.Errorf("%s took %v under %+v", token, took, limits)
+				}
+			}
+		})
+	}
+}
+
+func TestMetricsNeedATokenFromAnotherMachine(t *testing.T) {
+	r := routerOf(client.Limits{}, "a")
+	if got := [...]int{serve(r, "/metrics", "", ""), serve(r, "/metrics", "a", "")}; got != [...]int{401, 200} {
+		t.Errorf("got %v", got)
+	}
+}
+
+func TestIdleConnectionsCountAgainstTheirTokenUntilTheyClose(t *testing.T) {
+	server := httptest.NewUnstartedServer(routerOf(client.Limits{Connections: 1}, "a", "b"))
+	Guard(server.Config)
+	server.Start()
+	defer server.Close()
+	get := func(over *http.Transport, token string) int {
+		request, _ := http.NewRequest("GET", server.URL+"/echo", nil)
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := over.RoundTrip(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		io.Copy(io.Discard, response.Body)
+		return response.StatusCode
+	}
+	first, second := new(http.Transport), new(http.Transport)
+	if got := [...]int{get(first, "a"), get(second, "a"), get(second, "b")}; got != [...]int{200, 429, 200} {
+		t.Errorf("got %v", got)
+	}
+	for first.CloseIdleConnections(); get(second, "a") != http.StatusOK; {
+	}
+}
+
+func TestAFullLobbyClosesTheConnectionThatHasWaitedLongest(t *testing.T) {
+	var lobby Lobby
+	conns := make([]closer, maxStrangers+2)
+	for i := range conns {
+		if leave := lobby.Enter(&conns[i]); i == 0 {
+			leave()
+		}
+	}
+	for i := range conns {
+		if conns[i].closed.Load() != (i == 1) {
+			t.Errorf("connection %d: closed is %v", i, conns[i].closed.Load())
+		}
+	}
+}
+
+func TestARootFileHoldsALongTokenOrADigest(t *testing.T) {
+	secret, path := NewSecret(), filepath.Join(t.TempDir(), "root")
+	for text, want := range map[string]Digest{secret + "\n": DigestOf(secret), string(DigestOf(secret)): DigestOf(secret), "": "", "password": "", "sha256:" + secret: ""} {
+		os.WriteFile(path, []byte(text), 0o600)
+		if _, digest, err := ReadRoot(path); digest != want || (err == nil) != (want != "") {
+			t.Errorf("%q: %q, %v", text, digest, err)
+		}
+	}
+}
+
+func FuzzNoRecordMakesATokenTheRoot(f *testing.F) {
+	f.Add([]byte(`{"name": "", "rights": ["public", "read"], "digest": "` + DigestOf("a") + `"}`))
+	f.Fuzz(func(t *testing.T, record []byte) {
+		k := NewKeyring(DigestOf("root"))
+		k.See(map[string][]byte{RecordPrefix + "a": record})
+		for _, p := range k.passes {
+			if !p.Limited() || p.rights&^everything != 0 {
+				t.Errorf("%s gives %v", record, p.rights.Names())
+			}
+		}
+	})
+}
