@@ -1,6 +1,8 @@
 package cluster
 
 import (
+	"cmp"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -14,6 +16,7 @@ import (
 type child struct {
 	process *os.Process
 	ended   chan struct{}
+	exit    error // once it has ended
 }
 
 // Restart runs the command line of a node that is not running.
@@ -42,9 +45,9 @@ func spawn(n Node, enter func(name string) error) (*child, error) {
 	defer log.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
 	command.Stdout, command.Stderr, command.SysProcAttr = log, log, dieWithParent()
-	started, ended := make(chan error), make(chan struct{})
+	started, ch := make(chan error), &child{ended: make(chan struct{})}
 	go func() {
-		defer close(ended)
+		defer close(ch.ended)
 		// The "parent" that a child dies with is the thread that started it. The thread is never used again.
 		runtime.LockOSThread()
 		var err error
@@ -55,13 +58,14 @@ func spawn(n Node, enter func(name string) error) (*child, error) {
 			err = command.Start()
 		}
 		if started <- err; err == nil {
-			command.Wait()
+			ch.exit = command.Wait()
 		}
 	}()
 	if err := <-started; err != nil {
 		return nil, err
 	}
-	return &child{command.Process, ended}, nil
+	ch.process = command.Process
+	return ch, nil
 }
 
 func (c *Cluster) child(name string) *child {
@@ -112,8 +116,10 @@ func (c *Cluster) Terminate(name string) {
 	}
 }
 
-// LastWords says why a node stopped.
-func (c *Cluster) LastWords(name string) string { return lastWords(c.Node(name).Log) }
+// LastWords says why a node that is not running stopped.
+func (c *Cluster) LastWords(name string) string {
+	return fmt.Sprintf("%s (%v)", lastWords(c.Node(name).Log), cmp.Or(c.child(name).exit, errors.New("exit status 0")))
+}
 
 // lastWords is the line of a log that best says why its node stopped.
 func lastWords(log string) string {
