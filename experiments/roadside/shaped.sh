@@ -5,7 +5,7 @@
 #   sudo experiments/roadside/shaped.sh ./gridline MBIT off|fractions|full ['STATION FLAGS']
 set -eu
 gridline=$(realpath "$1") mbit=$2 plan=$3 flags=${4:-}
-stations=48 centre=10.77.0.1 net=gridline$$ seed=$RANDOM work=$(mktemp -d -p "${DATA:-/dev/shm}")
+stations=48 centre=10.77.0.1 net=gridline$$ seed=$((RANDOM + 1)) work=$(mktemp -d -p "${DATA:-/dev/shm}")
 clear_up() {
   kill $(jobs -p) 2>/dev/null || true
   wait
@@ -39,5 +39,5 @@ for i in centre $(seq 0 $((stations - 1))); do
 done
 
 ip netns exec $net-centre "$gridline" bench part --profile stadium --queries 600 --seconds 28 --seed $seed \
-  --start $(($(date +%s) + 6)) --part 0/1 --dir "$work/centre" --out "$work/record" >&2
+  --part 0/1 --dir "$work/centre" --out "$work/record" >&2
 "$gridline" bench combine --city "$work/city.json" --json "$work/record"
