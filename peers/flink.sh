@@ -18,5 +18,5 @@ fi
 [[ $way == install ]] && exit
 
 # shellcheck disable=SC2086 # JAVA_FLAGS is a list of words
-exec .cache/referee "$@" java -Xms16g -Xmx48g -XX:+UseTransparentHugePages ${JAVA_FLAGS:--XX:+UseParallelGC -XX:ParallelGCThreads=8} \
+exec .cache/referee "$@" java -Xms24g -Xmx24g -Xmn2g -XX:+AlwaysPreTouch -XX:+UseTransparentHugePages ${JAVA_FLAGS:--XX:+UseParallelGC -XX:ParallelGCThreads=8 -XX:MaxTenuringThreshold=1} \
 	-cp '.cache/flink/classes:.cache/flink/dependency/*' peer.Job "$way" "${PARALLELISM:-4}"

@@ -22,7 +22,7 @@ final class Index {
   final List<Query> queries = new ArrayList<>();
 
   private final Path dir = Path.of(System.getenv("PEER_DIR"));
-  private final long[] loads;
+  private final long[] loads, work;
   private static Index shared;
 
   static synchronized Index get() {
@@ -55,14 +55,28 @@ final class Index {
     });
     rows("tiles.tsv", f -> queries.get(Integer.parseInt(f[0])).tiles.add(rest(f)));
     rows("borders.tsv", f -> queries.get(Integer.parseInt(f[0])).terms.add(rest(f)));
+    work = work();
   }
 
-  /** Cuts the cells into ranges of whole tiles with about equal loads, and returns the territory of each cell. */
+  /** Estimates the work for each cell, in readings handled: once for each term and small tile that has them, and to sort them. */
+  private long[] work() {
+    long[] work = Arrays.stream(loads).map(load -> 10 * load).toArray();
+    for (Query q : queries) {
+      q.terms.forEach(term -> work[(int) term[0]] += loads[(int) term[0]]);
+      for (long[] tile : q.tiles) {
+        int first = (int) tile[1] << 2 * tile[0];
+        work[first] += Math.min(1000, Arrays.stream(loads, first, first + (1 << 2 * tile[0])).sum());
+      }
+    }
+    return work;
+  }
+
+  /** Cuts the cells into ranges of whole tiles with about equal work, and returns the territory of each cell. */
   byte[] territories(int count) {
     byte[] territories = new byte[cells];
-    long total = Arrays.stream(loads).sum() + 1, before = 0;
+    long total = Arrays.stream(work).sum() + 1, before = 0;
     for (int first = 0, size = 1 << 2 * topLevel; first < cells; first += size) {
-      long load = Arrays.stream(loads, first, first + size).sum();
+      long load = Arrays.stream(work, first, first + size).sum();
       Arrays.fill(territories, first, first + size, (byte) ((before + load / 2) * count / total));
       before += load;
     }
