@@ -5,7 +5,7 @@ package sim_test
 //   - It is founded, with a shape and settings that the seed chooses (this file).
 //   - Senders offer readings and resend until they know their fate (senders_test.go). Queries come
 //     and go (queries_test.go), and subscribers follow them from gateway to gateway (subscribers_test.go).
-//   - Meanwhile things go wrong (faults_test.go), in one of four plots (plots_test.go).
+//   - Meanwhile things go wrong (faults_test.go, disks_test.go, ambush_test.go), in one of four plots (plots_test.go).
 //   - Everything heals. The cluster must become whole and prompt again, and all that its
 //     clients were ever told is held against the promises (promises_test.go).
 
@@ -177,7 +177,11 @@ func (c *cluster) role(m *machine, env node.Env) node.Role {
 		return merger.New(env, merger.Config{Name: m.Name, Run: run, Workers: 1, HistoryBytes: pick(c, 8<<10, 64<<20), Log: c.logOf(m)})
 	}
 	var err error
-	m.station, err = station.Open(station.Config{ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m)})
+	before := m.Sending
+	m.station, err = station.Open(station.Config{
+		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m),
+		Spent: func(node.Now) node.Spent { return node.Spent{Uplink: m.Sending - before} },
+	})
 	if err != nil {
 		env.Fail(err)
 	}

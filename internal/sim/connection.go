@@ -148,7 +148,8 @@ func (s *socket) push(bytes []byte) {
 				sharers++
 			}
 		}
-		s.busyUntil += time.Second * time.Duration(sharers*len(bytes)) / time.Duration(h.uplink)
+		alone := time.Second * time.Duration(len(bytes)) / time.Duration(h.uplink)
+		s.busyUntil, h.Sending = s.busyUntil+time.Duration(sharers)*alone, h.Sending+alone
 	}
 	c := p.conditions(h.Name, s.peer)
 	s.queue = append(s.queue, packet{bytes, s.busyUntil, s.busyUntil + p.Between(c.Delay, c.Delay+c.Jitter)})

@@ -2,16 +2,12 @@ package sim_test
 
 import (
 	"cmp"
-	"fmt"
 	"slices"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/disk/memdisk"
 	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
 	"github.com/gridline/gridline/internal/sim"
 	"github.com/gridline/gridline/internal/view"
@@ -148,103 +144,12 @@ func badLinks(c *cluster, m *machine) func() {
 	return c.Impair(sim.Around(m.Name), conditions)
 }
 
-func slowDisk(c *cluster, m *machine) func() {
-	m.WorkTime = c.Between(20*ms, pick(c, 150*ms, 800*ms, 3*s)).Round(ms)
-	c.announce("%s takes %v for a sync or other work", m.Name, m.WorkTime)
-	return func() { m.WorkTime = 2 * ms }
-}
-
 func wrongClock(c *cluster, m *machine) func() {
 	m = cmp.Or(c.wrongClock, m)
 	c.wrongClock = m
 	m.Skew = pick(c, time.Hour, -time.Hour, time.Hour, -time.Hour, 3*s, -3*s)
 	c.announce("the clock of %s is off by %v", m.Name, m.Skew)
 	return func() { m.Skew = 0 }
-}
-
-// badDisk lets a station's disk stop it. It is started again with a disk that works, with or without a power loss in between.
-func badDisk(c *cluster, m *machine) func() {
-	if m.disk == nil || m.failing {
-		return nil
-	}
-	m.failing = true
-	switch c.Random.IntN(3) {
-	case 0:
-		c.announce("the disk of %s is full", m.Name)
-		m.disk.SetFull(true)
-	case 1:
-		c.announce("the disk of %s fails a sync", m.Name)
-		m.disk.FailSyncs(1 + c.Random.IntN(2))
-	default:
-		c.announce("the disk of %s stops in the middle of its work", m.Name)
-		m.disk.CutAfter(c.Random.IntN(8))
-	}
-	return func() {
-		m.disk.SetFull(false)
-		m.disk.FailSyncs(0)
-		m.disk.CutAfter(-1)
-		// An error may be on its way from the background.
-		c.later(m.WorkTime+3*s, func() { m.failing = false; c.start(m) })
-		if !m.Running() && c.Chance(0.5) {
-			m.disk.PowerLoss()
-		}
-		c.start(m)
-	}
-}
-
-// stopped is told when a node has stopped itself.
-func (c *cluster) stopped(m *machine, err error) {
-	if c.tell("%s stops: %v", m.Name, err); !m.failing {
-		c.breach("%s stops for no fault of its disk: %v", m.Name, err)
-	}
-}
-
-// forgetfulDisk loses data that was synced. That may happen to only one station at a time.
-func forgetfulDisk(c *cluster, m *machine) func() {
-	if m.disk == nil || m.lost {
-		return nil
-	}
-	m = cmp.Or(c.forgetful, m)
-	c.forgetful = m
-	heal := c.powerOff(m)
-	switch c.Random.IntN(4) {
-	case 0:
-		c.announce("the disk of %s is emptied", m.Name)
-		m.disk.Wipe()
-		m.cluster = ""
-	case 1:
-		c.announce("the disk of %s is put back from a copy", m.Name)
-		m.disk.Rollback(c.backups[m])
-	case 2:
-		c.announce("%s has flipped bits in %s and %s", m.Name, m.disk.FlipBit(), m.disk.FlipBit())
-	default:
-		c.announce("%s loses the file %s", m.Name, m.disk.LoseFile())
-	}
-	return heal
-}
-
-// keepWatch takes backups now and then, and sees when a forgetful disk has had time to be repaired.
-func (c *cluster) keepWatch() {
-	if m := pick(c, c.all(view.Station)...); c.backups[m] == nil || c.Chance(0.3) {
-		c.backups[m] = m.disk.Snapshot()
-	}
-	if c.unhealed > 0 || c.unwell() != nil {
-		c.wellSince = c.Elapsed()
-	} else if c.Elapsed()-c.wellSince > 3*s {
-		c.forgetful, c.wrongClock = nil, nil
-	}
-}
-
-// unwell returns why some station is not serving all its groups.
-func (c *cluster) unwell() (err error) {
-	for _, m := range c.all(view.Station) {
-		m.Do(func(now node.Now) {
-			if why := m.station.Healthy(now); why != nil {
-				err = fmt.Errorf("%s: %w", m.Name, why)
-			}
-		})
-	}
-	return err
 }
 
 // blackout cuts the power of all stations, and perhaps of everything, right after an acknowledgement.
@@ -352,57 +257,4 @@ func overload(c *cluster, _ *machine) func() {
 		c.surges = slices.DeleteFunc(c.surges, func(other *surge) bool { return other == hot })
 		home.SetUplink(0)
 	}
-}
-
-// steps are the moments at which something delicate is half done.
-var steps = []struct {
-	name string
-	is   func(wire.Message) bool
-}{
-	{"a change of the plan", briefs(func(u *view.Update) bool { return len(u.Plan.Put)+len(u.Plan.Drop) > 0 })},
-	{"an offer of slots", is[*wire.HandOver]},
-	{"a receipt for slots", is[*wire.HandedOver]},
-	{"a draft", is[*wire.Draft]},
-	{"a draft's confirmation", is[*wire.Confirm]},
-	{"a change of a group", briefs(func(u *view.Update) bool { return len(u.Groups.Put) > 0 })},
-	{"a change of the layouts", briefs(func(u *view.Update) bool { return len(u.Layouts.Put)+len(u.Layouts.Drop) > 0 })},
-	{"a change of a roster", takes(func(s wire.Step) bool { return len(s.Entries) > 0 && s.Entries[len(s.Entries)-1].Change })},
-	{"a vote", takes(func(s wire.Step) bool { return s.Type == int32(raftpb.MsgVoteResp) })},
-}
-
-func is[M wire.Message](m wire.Message) bool {
-	_, is := m.(M)
-	return is
-}
-
-func briefs(of func(*view.Update) bool) func(wire.Message) bool {
-	return func(m wire.Message) bool {
-		b, is := m.(*wire.Briefing)
-		return is && b.Update != nil && b.Update.Since > 0 && of(b.Update)
-	}
-}
-
-func takes(step func(wire.Step) bool) func(wire.Message) bool {
-	return func(m wire.Message) bool {
-		r, is := m.(*wire.Raft)
-		return is && slices.ContainsFunc(r.Steps, step)
-	}
-}
-
-// ambush waits for a step, and strikes one of the parties to it or the leading coordinator.
-func ambush(c *cluster, _ *machine) func() {
-	step := pick(c, steps...)
-	c.announce("an ambush waits for %s", step.name)
-	c.ambushes = append(c.ambushes, func(from, to string, m wire.Message) bool {
-		if !step.is(m) {
-			return false
-		}
-		c.later(c.Between(0, pick(c, 4*ms+3*c.Delay, 4*ms+3*c.Delay, 300*ms)), func() {
-			c.tally["ambushes at "+step.name]++
-			victim := pick(c, c.machine(from), c.machine(from), c.machine(to), c.machine(to), c.leader())
-			c.inflict(pick(c, crash, powerLoss, pause, cutOff, deaf, snubbed, forgetfulDisk), victim, pick(c, c.Between(0, 300*ms), c.Between(0, 6*s)))
-		})
-		return true
-	})
-	return func() {}
 }

@@ -20,6 +20,7 @@ type Host struct {
 	Skew     time.Duration // of its wall clock
 	WorkTime time.Duration // that background work, such as a sync, takes
 	Sent     int           // bytes, by all its processes
+	Sending  time.Duration // that those took of its uplink
 
 	// Knows says whether the node has a peer's address, without which it can only reply. Nil means that it has all.
 	Knows func(peer string) bool

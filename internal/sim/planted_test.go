@@ -20,6 +20,7 @@ var plantedBugs = []plant.Bug{
 	bug("a-member-trusts-its-disk", "replica", "needed, silent := witnesses(best), 0", "return best, term, true"),
 	bug("one-clock-can-seal", "replica", "func (g *Group) Vouched(now node.Now) (int64, bool) {", "return now.Wall, true"),
 	bug("a-loan-includes-saved-readings", "ledger", "from := max(l.Untouched(), l.begun, to.Party.First)", "from = max(l.sealed+1, l.begun, to.Party.First)"),
+	bug("a-successor-ignores-a-notice", "station", "m.ledger.Noticed()) // whoever gave that notice may have delivered the frame", "l.closed = l.sealing"),
 	bug("a-share-is-taken-twice", "merger/account", "func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {",
 		"if _, _, owed := a.find(cell); owed&slots == 0 && slots != reading.AllSlots { return Taken }"),
 	bug("a-query-is-acknowledged-before-its-commit", "coordinator", "c.result = l.serve(now, b, c.request)", "c.reply(c.result)"),

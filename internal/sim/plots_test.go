@@ -155,7 +155,7 @@ func (c *cluster) retire(m *machine) {
 
 var stormFaults = []fault{
 	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, snubbed, partition, badLinks, badLinks,
-	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, blackout, massacre, failedCreation, stalledSubscriber,
+	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, amnesia, amnesia, blackout, massacre, failedCreation, stalledSubscriber,
 	crowd, drain, growth, overload, overload, ambush, ambush,
 }
 

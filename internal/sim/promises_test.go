@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gridline/gridline/client"
@@ -36,7 +37,7 @@ func (c *cluster) trouble(format string, args ...any) {
 
 // judge checks of an answer what depends on when it came. The audit does the rest.
 func (c *cluster) judge(q *query, a *client.Answer, sub *subscriber) {
-	c.tally["answers: "+a.Status]++
+	c.tally[strings.TrimSpace("answers: "+a.Status+" "+a.Reason)]++
 	what := func() string {
 		return fmt.Sprintf("%s is %s at %s for the window ending %.0f", a.Query, a.Status, sub.at.Name, at(a.EndMS))
 	}
