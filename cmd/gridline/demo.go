@@ -43,6 +43,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		Args: func(n cluster.Node) []string {
 			return map[view.Role][]string{
 				view.Station: {"--uplink-mbit", fmt.Sprint(demo.UplinkMbit)},
+				view.Merger:  {"--history-mb", "100"},
 				view.Gateway: {"--demo-controls", socket.Addr().String()},
 			}[n.Role]
 		},

@@ -83,6 +83,27 @@ func TestLastEventIDResumesOneQueryExactlyAndSeveralWithoutLoss(t *testing.T) {
 	}
 }
 
+func TestAPlaceForEachQueryIsEnoughToResumeFrom(t *testing.T) {
+	r := newRig(t, 1)
+	r.add("a", "b")
+	r.request("GET", "/v1/queries", "") // waits until the gateway has seen them
+	for end := 1; end <= 30; end++ {
+		r.say(r.ok("a", end, 100), r.ok("b", end, 100))
+	}
+	body := fmt.Sprintf(`{"after_ms_of": {"a": %d}}`, (epoch + 4).Millis())
+	lines := bufio.NewScanner(r.request("POST", "/v1/answers", body, "Content-Type", "application/json").Body)
+	r.say(r.ok("a", 31, 100), r.ok("b", 31, 100))
+	first := map[string]reading.Second{}
+	for len(first) < 2 {
+		if _, a := nextEvent(lines); first[a.Query] == 0 {
+			first[a.Query] = reading.SecondOf(a.EndMS) - epoch
+		}
+	}
+	if first["a"] != 5 || first["b"] != 31 {
+		t.Errorf("the streams began at %v; want a at its place, and b, which has none, live", first)
+	}
+}
+
 func TestASubscriptionToAnUnknownQueryIsRefused(t *testing.T) {
 	r := newRig(t, 1)
 	r.add("a")

@@ -63,7 +63,7 @@ func (t Town) Ask(ctx context.Context, api *client.Client) error {
 			return fmt.Errorf("query %s: %w", id, err)
 		}
 	}
-	crawl := 40 / 3.6
+	crawl := 50 / 3.6
 	_, err := api.PutRule(ctx, "stadium-jam", client.Rule{Query: "stadium", Quantile: 0.85, BelowMPS: &crawl, HoldS: 5})
 	return err
 }

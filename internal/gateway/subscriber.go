@@ -61,7 +61,7 @@ func ParseMark(text string) (m Mark, err error) {
 type Subscription struct {
 	Queries []string // followed by id, whether or not they exist yet; none means all the standing ones
 
-	Live    bool // start with the windows that are still to be settled; the gateway must be Ready
+	Live    bool // start with the windows that are still to be settled, unless AfterOf says where; the gateway must be Ready
 	After   reading.Second
 	Mark    Mark
 	AfterOf map[string]reading.Second
@@ -119,7 +119,7 @@ func (g *Gateway) Subscribe(now node.Now, wants Subscription) (*Subscriber, erro
 			continue
 		}
 		next := s.start(t)
-		if wants.Live {
+		if _, placed := wants.AfterOf[t.ID]; wants.Live && !placed {
 			next = max(next, t.current(g.clock.millis(now)))
 		}
 		s.attach(t, next)

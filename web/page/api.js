@@ -31,7 +31,8 @@ export async function send(method, path, body, signal) {
       throw new Error("The gateway cannot be reached.");
     });
     if (response.ok) return response;
-    if (response.status !== 401) {
+    // A token that may not read is as good as none.
+    if (response.status !== 401 && !(response.status === 403 && path === "v1/city")) {
       const problem = await response.json().catch(() => ({}));
       throw new Error(problem.detail ?? response.statusText);
     }

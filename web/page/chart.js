@@ -3,7 +3,7 @@
 
 import { h } from "./dom.js";
 import { now, unit } from "./state.js";
-import { NUMBERLESS, fromMPS, threshold, timeOfDay } from "./words.js";
+import { NUMBERLESS, fromMPS, percentile, threshold, timeOfDay } from "./words.js";
 
 export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d"];
 
@@ -105,7 +105,7 @@ export class Chart {
     }
     for (const rule of this.rules) {
       const mps = rule.below_mps ?? rule.above_mps;
-      dash(ctx, `Alert ${"below_mps" in rule ? "below" : "above"} ${threshold(mps)}`, this.plot.valToPos(fromMPS(mps), "y"), width);
+      dash(ctx, `Alert: ${percentile(rule.quantile)} ${"below_mps" in rule ? "below" : "above"} ${threshold(mps)}`, this.plot.valToPos(fromMPS(mps), "y"), width);
     }
     ctx.restore();
   }

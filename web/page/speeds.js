@@ -20,7 +20,7 @@ const MEMORY = 0.85;
 export function startSpeeds(map, city) {
   const survey = fact({ missing: [], end_ms: now() });
   const picture = new Picture(city);
-  const layer = new Tiles({ picture, city, maxZoom: 20, zIndex: 1 }).addTo(map);
+  const layer = new Tiles({ picture, city, className: "speeds", maxZoom: 20, zIndex: 1 }).addTo(map);
   const stale = () => now() - survey.value.end_ms > STALE_MS;
   every(1000, async () => {
     const told = await get("v1/cells");
