@@ -8,7 +8,7 @@ import "golang.org/x/sys/cpu"
 var ways = []func(*Selection){(*Selection).runPortable}
 
 func init() {
-	if cpu.X86.HasAVX2 && cpu.X86.HasBMI1 {
+	if cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 {
 		ways = append(ways, (*Selection).runAVX2)
 	}
 	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 {
@@ -17,21 +17,34 @@ func init() {
 }
 
 func (s *Selection) runAVX2() {
-	s.runWith(func(c *Clip, x, y []uint16) (inside, doubtful uint32) {
-		if len(x) == batch {
-			return testAVX2(c, (*[batch]uint16)(x), (*[batch]uint16)(y))
+	for s.job < len(s.jobs) {
+		if inside, doubtful := selectAVX2(s); doubtful != 0 {
+			s.settle(inside, doubtful)
+		} else if s.job < len(s.jobs) {
+			j := &s.jobs[s.job]
+			s.settle(j.clip.test(j.batchAt(s.point)))
 		}
-		var xs, ys [batch]uint16
-		copy(xs[:], x)
-		copy(ys[:], y)
-		inside, doubtful = testAVX2(c, &xs, &ys)
-		exist := uint32(1)<<len(x) - 1
-		return inside & exist, doubtful & exist
-	})
+	}
 }
 
+// selectAVX2 is selectAVX512 without masks. It reads whole batches, and so past the end of a list.
+// Where that would reach into another page, which may not exist, it stops and returns zeros.
+//
 //go:noescape
-func testAVX2(c *Clip, x, y *[batch]uint16) (inside, doubtful uint32)
+func selectAVX2(s *Selection) (inside, doubtful uint32)
+
+// packings has, for each choice among eight words, the shuffle of bytes that moves those to the front.
+var packings = func() (table [256][16]byte) {
+	for choice := range table {
+		shuffle := table[choice][:0]
+		for word := range byte(8) {
+			if choice>>word&1 != 0 {
+				shuffle = append(shuffle, 2*word, 2*word+1)
+			}
+		}
+	}
+	return table
+}()
 
 func (s *Selection) runAVX512() {
 	for s.job < len(s.jobs) {

@@ -40,33 +40,61 @@
 	ORL     AX, BX               \
 	XORL    AX, DX
 
+// OPEN loads the progress of the selection at R12: job R9, point CX, moving DI and taken R13. It starts the fetching.
+#define OPEN \
+	MOVQ  (Selection_jobs+LENGTH)(R12), AX \
+	DECQ  AX                               \
+	IMULQ $job__size, AX                   \
+	ADDQ  Selection_jobs(R12), AX          \
+	MOVQ  AX, last-8(SP)                   \
+	MOVQ  PROGRESS(progress_job), R9       \
+	IMULQ $job__size, R9                   \
+	ADDQ  Selection_jobs(R12), R9          \
+	MOVQ  PROGRESS(progress_point), CX     \
+	MOVQ  PROGRESS(progress_moving), DI    \
+	MOVQ  PROGRESS(progress_taken), R13    \
+	MOVQ  R9, R10                          \
+	MOVQ  CX, R11                          \
+	MOVL  $LOOKAHEAD, DX                   \
+warm:                                      \
+	FETCH                                  \
+	DECL  DX                               \
+	JNZ   warm
+
+// EXISTING sets AX to the number of points in the batch, and R15 to a bit for each.
+#define EXISTING \
+	MOVQ    (job_speeds+LENGTH)(R9), AX \
+	SUBQ    CX, AX                      \
+	MOVL    $const_batch, BX            \
+	CMPQ    AX, BX                      \
+	CMOVQGT BX, AX                      \
+	MOVL    $-1, R15                    \
+	BZHIL   AX, R15, R15
+
+// NEXT goes on to the next batch or job. After the last, and at done, it saves the progress.
+#define NEXT \
+	ADDQ $const_batch, CX              \
+	CMPQ CX, (job_speeds+LENGTH)(R9)   \
+	JLT  batch                         \
+	MOVQ DI, job_end(R9)               \
+	INCQ PROGRESS(progress_job)        \
+	XORL CX, CX                        \
+	ADDQ $job__size, R9                \
+	CMPQ R9, last-8(SP)                \
+	JLS  job                           \
+done:                                  \
+	MOVQ CX, PROGRESS(progress_point)  \
+	MOVQ DI, PROGRESS(progress_moving) \
+	MOVQ R13, PROGRESS(progress_taken)
+
 // func selectAVX512(s *Selection) (inside, doubtful uint32)
 TEXT ·selectAVX512(SB), NOSPLIT, $8-16
 	MOVQ         s+0(FP), R12
-	MOVQ         (Selection_jobs+LENGTH)(R12), AX
-	DECQ         AX
-	IMULQ        $job__size, AX
-	ADDQ         Selection_jobs(R12), AX
-	MOVQ         AX, last-8(SP)
-	MOVQ         PROGRESS(progress_job), R9
-	IMULQ        $job__size, R9
-	ADDQ         Selection_jobs(R12), R9     // the job
-	MOVQ         PROGRESS(progress_point), CX
-	MOVQ         PROGRESS(progress_moving), DI
-	MOVQ         PROGRESS(progress_taken), R13
+	OPEN
 	MOVL         $const_middle, AX
 	VPBROADCASTW AX, Z16
 	MOVL         $const_doubtWidth, AX
 	VPBROADCASTW AX, Z17
-
-	MOVQ R9, R10
-	MOVQ CX, R11
-	MOVL $LOOKAHEAD, DX
-
-warm:
-	FETCH
-	DECL DX
-	JNZ  warm
 
 job:
 	MOVQ         (job_clip+Clip_cover)(R9), AX
@@ -78,13 +106,7 @@ job:
 
 batch:
 	FETCH
-	MOVQ        (job_speeds+LENGTH)(R9), AX
-	SUBQ        CX, AX
-	MOVL        $const_batch, BX
-	CMPQ        AX, BX
-	CMOVQGT     BX, AX
-	MOVL        $-1, R15
-	BZHIL       AX, R15, R15 // the points that exist
+	EXISTING
 	KMOVD       R15, K1
 	MOVQ        job_x(R9), AX
 	VMOVDQU16.Z (AX)(CX*2), K1, Z18
@@ -144,21 +166,7 @@ flip:
 	POPCNTL     BX, AX
 	ADDQ        AX, R13
 
-	ADDQ $const_batch, CX
-	CMPQ CX, (job_speeds+LENGTH)(R9)
-	JLT  batch
-
-	MOVQ DI, job_end(R9)
-	INCQ PROGRESS(progress_job)
-	XORL CX, CX
-	ADDQ $job__size, R9
-	CMPQ R9, last-8(SP)
-	JLS  job
-
-done:
-	MOVQ CX, PROGRESS(progress_point)
-	MOVQ DI, PROGRESS(progress_moving)
-	MOVQ R13, PROGRESS(progress_taken)
+	NEXT
 	MOVL BX, inside+8(FP)
 	MOVL DX, doubtful+12(FP)
 	RET
@@ -182,36 +190,72 @@ done:
 	VPCMPEQW height, Y15, Y15   \
 	VPAND    Y15, flips, flips
 
-// func testAVX2(c *Clip, x, y *[batch]uint16) (inside, doubtful uint32)
-TEXT ·testAVX2(SB), NOSPLIT, $0-32
-	MOVQ         c+0(FP), DI
-	MOVQ         x+8(FP), R9
-	MOVQ         y+16(FP), R10
-	MOVQ         Clip_terms(DI), SI
-	MOVQ         (Clip_terms+LENGTH)(DI), R8
-	MOVQ         Clip_cover(DI), DI
-	VMOVDQU      (R9), Y0
-	VMOVDQU      32(R9), Y1
-	VMOVDQU      (R10), Y4
-	VMOVDQU      32(R10), Y5
-	VMOVQ        (Cover_stretch+stretch_x)(DI), X9
-	VMOVQ        (Cover_stretch+stretch_y)(DI), X10
-	VPSLLW       X9, Y0, Y0
-	VPSLLW       X9, Y1, Y1
-	VPSLLW       X10, Y4, Y2
-	VPSLLW       X10, Y5, Y3
-	VPCMPEQW     Y6, Y6, Y6 // with Y7, the least d that is not negative
-	VPCMPEQW     Y7, Y7, Y7
-	VPSLLW       $15, Y6, Y9
-	VPXOR        Y9, Y0, Y0
-	VPXOR        Y9, Y1, Y1
-	VPXOR        Y9, Y2, Y2
-	VPXOR        Y9, Y3, Y3
+// REACH sets bit 12 of DX if a whole batch of a column ends in another page than its AX points do.
+#define REACH(column) \
+	MOVQ column(R9), SI       \
+	LEAQ (SI)(CX*2), SI       \
+	LEAQ -1(SI)(AX*2), BX     \
+	ADDQ $(2*const_batch-1), SI \
+	XORL BX, SI               \
+	ORL  SI, DX
+
+// PACK appends to the room at R14 those of the eight speeds at SI that the low byte of BX chooses.
+#define PACK(offset) \
+	MOVBLZX BX, AX               \
+	SHRL    $8, BX               \
+	VMOVDQU offset(SI), X0       \
+	SHLL    $4, AX               \
+	VPSHUFB (R15)(AX*1), X0, X0  \
+	VMOVDQU X0, (R14)(DI*2)      \
+	POPCNTL AX, AX               \
+	ADDQ    AX, DI
+
+// func selectAVX2(s *Selection) (inside, doubtful uint32)
+TEXT ·selectAVX2(SB), NOSPLIT, $8-16
+	MOVQ         s+0(FP), R12
+	OPEN
 	MOVL         $(const_doubtWidth-1), AX
 	VMOVD        AX, X8
 	VPBROADCASTW X8, Y8
-	XORL         BX, BX
-	XORL         DX, DX
+
+job:
+	MOVQ  (job_clip+Clip_terms+LENGTH)(R9), R8
+	IMULQ $term__size, R8
+	ADDQ  (job_clip+Clip_terms)(R9), R8        // the end of its terms
+
+batch:
+	FETCH
+	EXISTING
+	XORL  DX, DX
+	REACH(job_x)
+	REACH(job_y)
+	REACH(job_speeds)
+	XORL  BX, BX     // inside
+	TESTL $4096, DX
+	MOVL  BX, DX     // odd
+	JNZ   done
+
+	MOVQ     job_x(R9), AX
+	VMOVDQU  (AX)(CX*2), Y0
+	VMOVDQU  32(AX)(CX*2), Y1
+	MOVQ     job_y(R9), AX
+	VMOVDQU  (AX)(CX*2), Y4
+	VMOVDQU  32(AX)(CX*2), Y5
+	MOVQ     (job_clip+Clip_cover)(R9), AX
+	VMOVQ    (Cover_stretch+stretch_x)(AX), X9
+	VMOVQ    (Cover_stretch+stretch_y)(AX), X10
+	VPSLLW   X9, Y0, Y0
+	VPSLLW   X9, Y1, Y1
+	VPSLLW   X10, Y4, Y2
+	VPSLLW   X10, Y5, Y3
+	VPCMPEQW Y6, Y6, Y6 // with Y7, the least d that is not negative
+	VPCMPEQW Y7, Y7, Y7
+	VPSLLW   $15, Y6, Y9
+	VPXOR    Y9, Y0, Y0
+	VPXOR    Y9, Y1, Y1
+	VPXOR    Y9, Y2, Y2
+	VPXOR    Y9, Y3, Y3
+	MOVQ     (job_clip+Clip_terms)(R9), SI
 
 term:
 	VPBROADCASTW term_a(SI), Y9
@@ -222,22 +266,44 @@ term:
 	HALF(Y0, Y2, Y4, Y6, Y14)
 	HALF(Y1, Y3, Y5, Y7, Y9)
 	BITS(Y14, Y9)
-	MOVWLZX      term_head(SI), CX // a head below the foot leaves no height
-	CMPW         CX, term_foot(SI)
-	SBBL         CX, CX
-	ANDNL        AX, CX, AX
+	MOVWLZX      term_head(SI), R14 // a head below the foot leaves no height
+	CMPW         R14, term_foot(SI)
+	SBBL         R14, R14
+	ANDNL        AX, R14, AX
 	XORL         AX, DX
 	CLOSE
 	ADDQ         $term__size, SI
-	DECQ         R8
-	JNZ          term
+	CMPQ         SI, R8
+	JCS          term
 
-	MOVL     BX, inside+24(FP)
+	ANDL     R15, BX
 	VPMINUW  Y8, Y6, Y0
 	VPMINUW  Y8, Y7, Y1
 	VPCMPEQW Y0, Y6, Y6
 	VPCMPEQW Y1, Y7, Y7
 	BITS(Y6, Y7)
-	MOVL     AX, doubtful+28(FP)
+	MOVL     AX, DX
+	ANDL     R15, DX
+	JNZ      done
+
+	POPCNTL  BX, AX
+	ADDQ     AX, R13
+	MOVQ     job_speeds(R9), SI
+	LEAQ     (SI)(CX*2), SI
+	VPXOR    Y1, Y1, Y1
+	VPCMPEQW (SI), Y1, Y0
+	VPCMPEQW 32(SI), Y1, Y1
+	BITS(Y0, Y1)
+	ANDNL    BX, AX, BX // inside and moving
+	MOVQ     Selection_room(R12), R14
+	LEAQ     ·packings(SB), R15
+	PACK(0)
+	PACK(16)
+	PACK(32)
+	PACK(48)
+
+	NEXT
+	MOVL BX, inside+8(FP)
+	MOVL DX, doubtful+12(FP)
 	VZEROUPPER
 	RET

@@ -69,10 +69,7 @@ func (s *Selection) prepare() {
 	s.progress = progress{}
 }
 
-func (s *Selection) runPortable() { s.runWith((*Clip).test) }
-
-// runWith goes through the jobs with a function that does what Clip.test does.
-func (s *Selection) runWith(test func(c *Clip, x, y []uint16) (inside, doubtful uint32)) {
+func (s *Selection) runPortable() {
 	for s.job < len(s.jobs) {
 		j := &s.jobs[s.job]
 		if s.point == 0 {
@@ -82,8 +79,7 @@ func (s *Selection) runWith(test func(c *Clip, x, y []uint16) (inside, doubtful 
 			prefetch.Start(y)
 			prefetch.Start(next.speeds)
 		}
-		x, y := j.batchAt(s.point)
-		s.settle(test(&j.clip, x, y))
+		s.settle(j.clip.test(j.batchAt(s.point)))
 	}
 }
 

@@ -8,9 +8,6 @@ DATA backwards<>+16(SB)/8, $0x08090a0b0c0d0e0f
 DATA backwards<>+24(SB)/8, $0x0001020304050607
 GLOBL backwards<>(SB), RODATA|NOPTR, $32
 
-DATA beyond<>+0(SB)/2, $0xffff
-GLOBL beyond<>(SB), RODATA|NOPTR, $2
-
 // CLAIM sets K7 to the first 32 or fewer of count places, and AX to their number, which it takes off count.
 #define CLAIM(count) \
 	MOVL    $32, AX     \
@@ -65,7 +62,7 @@ TEXT ·mergeAVX512(SB), NOSPLIT, $0-40
 	MOVQ            b+24(FP), R8
 	MOVQ            bCount+32(FP), R9
 	LEAQ            (CX)(R9*1), DX
-	LEAQ            beyond<>(SB), R13
+	LEAQ            ·beyond(SB), R13
 	MOVL            $-1, R12
 	VPBROADCASTD    R12, Z16
 	VPMOVZXBW       backwards<>(SB), Z17
@@ -102,4 +99,90 @@ round:
 	ADDQ      $64, DI
 	TESTQ     DX, DX
 	JNZ       round
+	RET
+
+DATA mirror<>+0(SB)/8, $0x09080b0a0d0c0f0e
+DATA mirror<>+8(SB)/8, $0x0100030205040706
+GLOBL mirror<>(SB), RODATA|NOPTR, $16
+
+// AIM points a list at its tail when less than a block is left, and beyond when nothing is.
+#define AIM(list, count, tail) \
+	CMPQ    count, $16   \
+	CMOVQLT tail, list   \
+	TESTQ   count, count \
+	CMOVQLE R13, list
+
+// TAKE_BLOCK loads the next block of the list at SI.
+#define TAKE_BLOCK(y) \
+	VMOVDQU (SI), y \
+	ADDQ    $32, SI \
+	SUBQ    $16, CX \
+	AIM(SI, CX, R10)
+
+// SWAP exchanges two registers if the carry is set.
+#define SWAP(one, other) \
+	MOVQ    one, AX    \
+	CMOVQCS other, one \
+	CMOVQCS AX, other
+
+// SORT_BLOCK is SORT for a block.
+#define SORT_BLOCK(y, t, u) \
+	VPERMQ   $0x4e, y, t    \
+	VPMAXUW  y, t, u        \
+	VPMINUW  y, t, y        \
+	VPBLENDD $0xf0, u, y, y \
+	VPSHUFD  $0x4e, y, t    \
+	VPMAXUW  y, t, u        \
+	VPMINUW  y, t, y        \
+	VPBLENDD $0xcc, u, y, y \
+	VPSHUFD  $0xb1, y, t    \
+	VPMAXUW  y, t, u        \
+	VPMINUW  y, t, y        \
+	VPBLENDD $0xaa, u, y, y \
+	VPSHUFB  Y8, y, t       \
+	VPMAXUW  y, t, u        \
+	VPMINUW  y, t, y        \
+	VPBLENDW $0xaa, u, y, y
+
+// The same merge, sixteen speeds at a time. Y0 holds the greatest.
+//
+// func mergeAVX2(dst, a *reading.Speed, aCount int, b *reading.Speed, bCount int, tails *[3]block)
+TEXT ·mergeAVX2(SB), NOSPLIT, $0-48
+	MOVQ           dst+0(FP), DI
+	MOVQ           a+8(FP), SI
+	MOVQ           aCount+16(FP), CX
+	MOVQ           b+24(FP), R8
+	MOVQ           bCount+32(FP), R9
+	MOVQ           tails+40(FP), R10
+	LEAQ           32(R10), R11
+	LEAQ           64(R10), R12
+	LEAQ           (CX)(R9*1), DX
+	LEAQ           ·beyond(SB), R13
+	VBROADCASTI128 neighbours<>(SB), Y8
+	VBROADCASTI128 mirror<>(SB), Y9
+	AIM(SI, CX, R10)
+	AIM(R8, R9, R11)
+	TAKE_BLOCK(Y0)
+
+round:
+	MOVWLZX (SI), AX
+	MOVWLZX (R8), BX
+	CMPL    BX, AX
+	SWAP(SI, R8)
+	SWAP(CX, R9)
+	SWAP(R10, R11)
+
+	TAKE_BLOCK(Y1)
+	VPSHUFB Y9, Y1, Y1
+	VPERMQ  $0x4e, Y1, Y1
+	VPMINUW Y0, Y1, Y2
+	VPMAXUW Y0, Y1, Y0
+	SORT_BLOCK(Y0, Y3, Y4)
+	SORT_BLOCK(Y2, Y5, Y6)
+	SUBQ    $16, DX
+	CMOVQLT R12, DI
+	VMOVDQU Y2, (DI)
+	LEAQ    32(DI), DI
+	JGT     round
+	VZEROUPPER
 	RET

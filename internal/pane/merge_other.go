@@ -4,4 +4,4 @@ package pane
 
 import "github.com/gridline/gridline/internal/reading"
 
-func merge(dst, a, b []reading.Speed) { mergePortable(dst, a, b) }
+var merges = []func(dst, a, b []reading.Speed){mergePortable}

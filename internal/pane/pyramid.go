@@ -152,7 +152,7 @@ func (p *pyramid) join(a, b contents, depth, firstShare int) contents {
 		c.moving = a.moving
 	default:
 		c.moving = p.room[p.placeOf(depth, firstShare):][:len(a.moving)+len(b.moving)]
-		merge(c.moving, a.moving, b.moving)
+		merges[len(merges)-1](c.moving, a.moving, b.moving)
 	}
 	return c
 }

@@ -187,7 +187,7 @@ func TestMergeSorts(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		a, b := lists.Draw(t, "a"), lists.Draw(t, "b")
 		want := append(slices.Sorted(slices.Values(slices.Concat(a, b))), make([]reading.Speed, 40)...)
-		for _, merge := range []func(dst, a, b []reading.Speed){merge, mergePortable} {
+		for _, merge := range merges {
 			got := make([]reading.Speed, len(want))
 			if merge(got[:len(a)+len(b)], a, b); !slices.Equal(got, want) {
 				t.Fatalf("got %v", got)

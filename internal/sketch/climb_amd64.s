@@ -70,3 +70,74 @@ advance:
 	JLS  next
 	MOVQ DI, ret+48(FP)
 	RET
+
+DATA turn<>+0(SB)/8, $0x0605040302010007
+GLOBL turn<>(SB), RODATA|NOPTR, $8
+
+// The same in eight lanes. It has no branch for counts that are all zero, which here would often be mispredicted.
+//
+// func climbAVX2(counts *uint32, first, last uint64, start int32, perUnit float32, speeds, levels *uint32) int
+TEXT ·climbAVX2(SB), NOSPLIT, $0-56
+	MOVQ         counts+0(FP), SI
+	MOVQ         first+8(FP), CX
+	MOVQ         last+16(FP), DX
+	MOVL         start+24(FP), AX
+	VMOVD        AX, X1
+	VPBROADCASTD X1, Y1              // the running total so far, in every lane
+	VBROADCASTSS perUnit+28(FP), Y2
+	MOVQ         speeds+32(FP), R8
+	MOVQ         levels+40(FP), R9
+	LEAQ         ·chosen(SB), R10
+	VPXOR        Y0, Y0, Y0          // zero
+	VPXOR        Y3, Y3, Y3          // the last level, in the first lane
+	MOVL         $0x3f000000, AX
+	VMOVD        AX, X4
+	VPBROADCASTD X4, Y4
+	VMULPS       Y2, Y4, Y4          // half a reading, in units
+	VPMOVZXBD    turn<>(SB), Y5
+	VPBROADCASTD X5, Y6              // the last lane's number
+	XORQ         DI, DI
+
+next:
+	VMOVDQU (SI)(CX*4), Y7
+	VMOVDQU Y0, (SI)(CX*4)
+
+	// Running totals.
+	VPSLLDQ    $4, Y7, Y8
+	VPADDD     Y8, Y7, Y7
+	VPSLLDQ    $8, Y7, Y8
+	VPADDD     Y8, Y7, Y7
+	VPSHUFD    $0xff, Y7, Y8
+	VPERM2I128 $0x08, Y8, Y8, Y8
+	VPADDD     Y8, Y7, Y7
+	VPERMD     Y7, Y6, Y8
+	VPADDD     Y1, Y7, Y7
+	VPADDD     Y8, Y1, Y1
+
+	VCVTDQ2PS   Y7, Y7
+	VFMADD213PS Y4, Y2, Y7
+	VCVTTPS2DQ  Y7, Y7
+
+	// Keep the speeds whose level differs from the one before.
+	VPERMD       Y7, Y5, Y8
+	VPBLENDD     $1, Y3, Y8, Y9
+	VMOVDQA      Y8, Y3
+	VPCMPEQD     Y9, Y7, Y9
+	VMOVMSKPS    Y9, AX
+	XORL         $0xff, AX
+	VPMOVZXBD    (R10)(AX*8), Y9
+	VPERMD       Y7, Y9, Y7
+	VMOVD        CX, X8
+	VPBROADCASTD X8, Y8
+	VPOR         Y9, Y8, Y8
+	VMOVDQU      Y8, (R8)(DI*4)
+	VMOVDQU      Y7, (R9)(DI*4)
+	POPCNTL      AX, AX
+	ADDQ         AX, DI
+
+	ADDQ $8, CX
+	CMPQ CX, DX
+	JLS  next
+	MOVQ DI, ret+48(FP)
+	VZEROUPPER
+	RET
