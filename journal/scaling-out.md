@@ -1,0 +1,54 @@
+# What broke on the way to many machines
+
+The machines are virtual ones whose traffic goes through tunnels that use their own cores, and whose processors differ by up to a factor of two.
+[docs/deployment.md](../docs/deployment.md) has the commands and the final figures. Before paying for a thousand machines we ran `region`
+(4,000 stations, 100,000 queries) on 55: 28 with 8 cores for the stations, and 2 cores each for 20 mergers, 4 gateways and 3 coordinators.
+It failed twice. Nothing that failed had shown itself on one machine.
+
+## A host name
+
+The very first run, on 13 machines, never started: the embedded etcd binds only to addresses, and had been given the machine's name.
+It now binds to all addresses for its peers, and has no client port at all.
+
+## The leader held 6.5 GB
+
+Founding 4,000 stations took 17 s and was otherwise quiet. But a heap profile of the leading coordinator showed 3.2 GB in the mesh. Each station had once
+been sent the directory of all nodes, about 450 KB, and each peer kept its two send buffers for next time. Buffers now come from a pool, and a peer
+holds one only while it has something to send. In the next run the leader had 1.6 GB, with the 100,000 queries.
+
+## The benchmark missed its own start
+
+Parts were given a start 60 s ahead. Registering the queries took 115 s, because 56 calls at a time each waited for a commit. The parts then
+sent 50 s of overdue readings at once, and the run measured nothing. Guessing a longer lead would waste a thousand machines' time, so parts now
+agree on the start through the cluster itself (`bench/muster.go`). With 1,000 calls at a time, which the leader batches, registering took 36 s.
+
+## A merger that fell behind never caught up
+
+The second run saved 99.92% of 800 M readings with no wrong answer among 2,836 checked, and its median answer took 908 ms. But 23% of windows
+were incomplete, from the third second to the last. Eight of the 20 mergers sat at 100% of both cores; the others used 0.5 to 0.9.
+
+The metrics of one showed 203 of its 400 groups as silent, and 504 MB fetched against 256 MB delivered. The stations were well.
+
+The merger was blaming others for its own backlog. While it built a second's panes, frames queued for its lock. The process then handed over *one*
+connection's messages and called `Advance`, which found that 300 ms had passed: it built the few frames that it had, at the full cost of visiting
+every query, and fetched the rest, which were in the queue. Each of those made the queue longer. The slow first seconds of the load were enough to start it.
+
+| option | |
+|---|---|
+| Larger mergers | Moves the cliff, and does not remove it. |
+| Longer waits before fetching | Costs time when a frame really is lost, and any fixed wait is too short for some backlog. |
+| Timeouts on a clock that stops while the logic runs | Right, but every timeout of every role would have to choose between two clocks. |
+| **Hand over all that has arrived before calling `Advance`** | Chosen. One rule in `process.Do`, for every role. The further behind a node is, the larger its batches, and the less each costs. |
+
+To reproduce it on one busy machine we ran `gridline bench --profile city --stations 120 --rate 1000000 --queries 14000 --mergers 4 --seconds 35 --seed 5`
+with `GOMAXPROCS=1` for the mergers, and stopped half of the stations for 1.5 s in the sixth second. Old and new ran alternately, twice each:
+
+| | back under 1.2 s after | windows complete |
+|---|---|---|
+| before | never; 12 s | 56%; 100% |
+| after | 3 s; 4 s | 100%; 100% |
+
+## The first seconds
+
+The same run called 0.08% of its readings late, in the part that we looked at all in the first five seconds, when 4,000 stations dialled their neighbours for the first time.
+A station now connects to its neighbours when it starts.
