@@ -15,6 +15,7 @@ type (
 	GroupStatus   = control.GroupStatus
 	Plan          = control.Plan
 	CellPlan      = control.CellPlan
+	Fraction      = control.Fraction
 )
 
 // Status is the cluster as its leader sees it. While no coordinator leads, Leader

@@ -42,7 +42,7 @@ type visitor struct {
 	without map[string]string // and one with all the others
 }
 
-func visit(t *testing.T, flags string) *visitor {
+func knock(t *testing.T, flags string) *visitor {
 	v := &visitor{running: startHamletWith(t, "--mqtt "+flags), only: map[string]string{}, without: map[string]string{}}
 	v.Options, v.root = v.options(), v.connect(t)
 	v.web = &http.Client{Transport: &http.Transport{TLSClientConfig: v.TLS, DisableKeepAlives: true}}
@@ -82,12 +82,12 @@ func TestWithoutTLS(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the same is tried with TLS")
 	}
-	visit(t, "").tryTokens(t)
+	knock(t, "").tryTokens(t)
 }
 
 func TestWithTLS(t *testing.T) {
 	t.Parallel()
-	v := visit(t, "--tls")
+	v := knock(t, "--tls")
 	v.tryTokens(t)
 	t.Run("only a probe on this machine may do without", v.tryPlainHTTP)
 	t.Run("a node needs its own certificate", v.tryToJoin)
