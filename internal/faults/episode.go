@@ -48,6 +48,9 @@ func (r *run) episode(ctx context.Context, cards []card) bool {
 		r.tell("  whole after %.1f s. Of %d answers, %d incomplete, %d gaps, the slowest after %d ms.",
 			float64(e.RecoveryMS)/1000, e.Answers, e.Incomplete, e.Gaps, e.SlowestMS)
 	}
+	if len(e.Missing) > 0 {
+		r.tell("  The incomplete ones lacked stations %v.", e.Missing)
+	}
 	if r.Timed && len(cards) == 1 {
 		r.holdToTime(&e, cards[0])
 	}
@@ -63,6 +66,7 @@ func (r *run) reckon(e *Episode) {
 		switch h.Status {
 		case client.Incomplete:
 			e.Incomplete++
+			e.Missing = slices.Compact(slices.Sorted(slices.Values(append(e.Missing, h.Missing...))))
 		case client.Gap:
 			e.Gaps++
 		}

@@ -64,6 +64,7 @@ type Episode struct {
 	Loans      bool      `json:"loans"` // slots were on loan meanwhile
 	Answers    int       `json:"answers"`
 	Incomplete int       `json:"incomplete"`
+	Missing    []int     `json:"missing,omitempty"` // the stations that incomplete answers named
 	Gaps       int       `json:"gaps"`
 	SlowestMS  int64     `json:"slowest_ms"`
 	RecoveryMS int64     `json:"recovery_ms"` // from the lifting of the last fault until the cluster was seen to be whole
