@@ -107,6 +107,9 @@ func (f *foe) costly() (bodies [][]byte) {
 // queries are made until there are 2,000, and then made anew, so that history is read again and again.
 func (f *foe) queries() {
 	bodies := f.costly()
+	if *kind >= 0 {
+		bodies = bodies[*kind:][:1]
+	}
 	f.swarm("queries", 16, func(i int) any {
 		url := fmt.Sprint(f.gateway(i/4), "/v1/queries/hostile-", i%2000)
 		if i >= 2000 {

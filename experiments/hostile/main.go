@@ -24,6 +24,7 @@ var (
 	dir     = flag.String("dir", "gridline-data", "the cluster's folder")
 	length  = flag.Duration("for", 30*time.Second, "how long to go on")
 	asRoot  = flag.Bool("root", false, "use the root token, to see what happens without limits")
+	kind    = flag.Int("kind", -1, "make only one kind of costly query, from 0 to 3")
 	attacks = flag.String("attacks", "strangers,requests,subscribers,queries,questions,bodies,streams", "which; \"crowding\" sends readings that are saved, and so spoils the benchmark's check")
 )
 

@@ -18,6 +18,8 @@ const (
 	lastWords = 250 * time.Millisecond
 	// turns is how many of a token's short requests a gateway works on at a time.
 	turns = 4
+	// toilShare is the part of a core that checking a token's areas may take.
+	toilShare = 0.25
 )
 
 // A Pass is one token at one node: its rights, and what it is using. It is safe for concurrent use.
@@ -31,10 +33,10 @@ type Pass struct {
 	revoked context.Context
 	revoke  context.CancelFunc
 
-	requests, in, out, history meter
+	requests, in, out, history, toil meter
 
-	turns chan struct{}
-	toil  sync.Mutex
+	turns   chan struct{}
+	toiling sync.Mutex
 
 	mu   sync.Mutex
 	left [stocks]int
@@ -50,6 +52,7 @@ func newPass(r Record, record string) *Pass {
 		in:       meter{perSecond: float64(l.BytesInPerS), credit: time.Second},
 		out:      meter{perSecond: float64(l.BytesOutPerS), credit: time.Second},
 		history:  meter{perSecond: float64(l.HistoryPerS), credit: 10 * time.Minute},
+		toil:     meter{perSecond: toilShare * float64(time.Second), credit: 20 * time.Second},
 		turns:    make(chan struct{}, turns), left: stocksOf(l),
 	}
 	p.revoked, p.revoke = context.WithCancel(context.Background())
@@ -140,6 +143,13 @@ func (p *Pass) Pace(bytes int) {
 	}
 }
 
+// PaceReply counts bytes that are to go out, and waits until they may.
+func (p *Pass) PaceReply(bytes int) {
+	if p.Limited() {
+		p.sleep(p.out.charge(bytes))
+	}
+}
+
 // ReadHistory counts cell-seconds of saved readings. One read may be of any size, and the next then waits its turn.
 func (p *Pass) ReadHistory(cellSeconds int) error {
 	if !p.Limited() || cellSeconds == 0 {
@@ -166,11 +176,13 @@ func (p *Pass) InTurn(ctx context.Context, f func()) {
 	f()
 }
 
-// Toil calls f, which may compute for long, when no other call for the token does. So that takes one core at most.
+// Toil calls f, which may compute for long, when no other call for the token does, and keeps all such calls to a part of one core.
 func (p *Pass) Toil(f func()) {
 	if p.Limited() {
-		p.toil.Lock()
-		defer p.toil.Unlock()
+		p.toiling.Lock()
+		defer p.toiling.Unlock()
+		p.sleep(p.toil.charge(0))
+		defer func(began time.Time) { p.toil.charge(int(time.Since(began))) }(time.Now())
 	}
 	f()
 }

@@ -141,7 +141,7 @@ type pacedReply struct {
 }
 
 func (w pacedReply) Write(b []byte) (int, error) {
-	w.pass.sleep(w.pass.out.charge(len(b)))
+	w.pass.PaceReply(len(b))
 	return w.ResponseWriter.Write(b)
 }
 

@@ -14,8 +14,8 @@ import (
 	"github.com/gridline/gridline/internal/view"
 )
 
-// How much of each thing that a query asks of a merger costs 1. They were chosen
-// so that the worst use of 1 is about 100 kB, or 50 µs a second: see journal/security.md.
+// How much of each thing that a query asks of a merger costs 1. They are rough:
+// 1 is meant to be at most about 100 kB, or some tens of microseconds a second.
 const (
 	crossingsPerCost = 25     // of an edge through a cell, each of which is tested against that cell's readings
 	speedsPerCost    = 2000   // in the pane that is made each second

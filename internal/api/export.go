@@ -12,6 +12,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/export"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/node"
@@ -20,6 +21,9 @@ import (
 
 // exportLimit ends an export whose reader is too slow to finish within the answers that are kept.
 const exportLimit = 10 * time.Minute
+
+// exportedBytes is what an answer counts against a token's rate, besides its real bytes. Those may be few, but are no less work to make.
+const exportedBytes = 300
 
 func (s *Server) registerExports() {
 	register(s, operation{
@@ -64,16 +68,17 @@ func (s *Server) export(ctx context.Context, in *struct {
 		w.Header().Set("Content-Type", export.Formats[in.Format].MediaType)
 		w.Header().Set("Content-Disposition", "attachment; filename=answers."+in.Format)
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(exportLimit))
-		if f.copyTo(export.Formats[in.Format].New(w), reading.SecondOf(millis)) != nil {
+		if f.copyTo(export.Formats[in.Format].New(w), reading.SecondOf(millis), access.PassOf(ctx.Context())) != nil {
 			panic(http.ErrAbortHandler) // so that half a table does not pass for a whole one
 		}
 	}}, nil
 }
 
 // copyTo writes what is settled of the windows that end by last.
-func (f *feed) copyTo(table export.Writer, last reading.Second) error {
+func (f *feed) copyTo(table export.Writer, last reading.Second, pass *access.Pass) error {
 	for {
 		events, err := f.read()
+		pass.PaceReply(exportedBytes * len(events))
 		for i := 0; err == nil && i < len(events); i++ {
 			if e := &events[i]; e.Answer.End <= last || e.Gap != "" && e.GapFrom <= last {
 				err = table.Write(new(answerOf(e)))
