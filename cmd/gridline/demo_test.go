@@ -49,6 +49,10 @@ func eventually(t *testing.T, what string, done func() bool) {
 
 func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {
 	dir := filepath.Join(t.TempDir(), "data")
+	sockets, err := os.MkdirTemp("", "") // short enough for a socket's path; a killed demo leaves its own behind
+	check(t, err)
+	defer os.RemoveAll(sockets)
+	t.Setenv("TMPDIR", sockets)
 	killed := startDemo(t, dir, dir)
 	beside := startDemo(t, dir, dir+"-2")
 	killed.Process.Kill()

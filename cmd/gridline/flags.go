@@ -67,6 +67,22 @@ func (f jsonFlag) say(v any, format string, args ...any) error {
 	return f.print(v, func(w *tabwriter.Writer) { fmt.Fprintf(w, format+"\n", args...) })
 }
 
+// showWaiting says every few seconds what is taking so long, until done is called.
+func showWaiting(what string) (done func()) {
+	began, ticker, ended := time.Now(), time.NewTicker(3*time.Second), make(chan struct{})
+	go func() {
+		for {
+			select {
+			case <-ticker.C:
+				fmt.Fprintf(os.Stderr, "%s: %.0f s so far ...\n", what, time.Since(began).Seconds())
+			case <-ended:
+				return
+			}
+		}
+	}()
+	return func() { close(ended) }
+}
+
 // unitFlag chooses the unit of the speeds that people type and read.
 type unitFlag struct {
 	Unit string `env:"GRIDLINE_UNIT" enum:"kmh,mph,mps" default:"kmh" help:"Unit of speeds: kmh, mph or mps. JSON is always in m/s."`

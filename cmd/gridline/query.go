@@ -139,11 +139,13 @@ func (c *queryAddCommand) Run(ctx context.Context) error {
 }
 
 func (c *queryAddCommand) addCollection(ctx context.Context, api *client.Client, q client.Query, features []client.Feature) error {
+	done := showWaiting(fmt.Sprintf("Registering %d queries", len(features)))
 	queries, err := api.PutCollection(ctx, client.Collection{
 		Areas: client.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID,
 		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
 		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
 	})
+	done()
 	if err != nil {
 		return err
 	}
@@ -260,10 +262,12 @@ func (c *queryAskCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	done := showWaiting("Fetching the saved readings")
 	a, err := api.Ask(ctx, client.Question{
 		Area: q.Area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, EndMS: int64(c.End), Epsilon: q.Epsilon,
 		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
 	})
+	done()
 	if err != nil {
 		return err
 	}

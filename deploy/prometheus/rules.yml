@@ -165,6 +165,14 @@ groups:
           summary: "The clocks of {{ $value }} nodes are over a second out."
           runbook: docs/runbook.md#gridlineclockwrong
 
+      - alert: GridlineStrangersRefused
+        expr: rate(gridline_refused_strangers_total[5m]) + rate(gridline_refused_nodes_total[5m]) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} keeps refusing callers that have no good token or certificate."
+          runbook: docs/runbook.md#gridlinestrangersrefused
+
       - alert: GridlineCertificateExpiring
         expr: min by (machine) (gridline_certificate_expiry_seconds) - time() < 14 * 86400
         for: 5m
