@@ -39,7 +39,11 @@ func (p *parser) parse(data []byte, a *Answer) (*seenQuery, error) {
 	if q == nil {
 		q = p.add(a)
 	}
-	if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(`,"error":`)); 0 < from && from < to {
+	afterMiddle := `,"error":`
+	if a.Status == Empty {
+		afterMiddle = `,"count":`
+	}
+	if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(afterMiddle)); 0 < from && from < to && !bytes.Equal(data[from:to], q.middle) {
 		q.learn(data[from:to])
 	}
 	return q, nil

@@ -28,6 +28,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(merger.GCPercent)
 	}
+	process.PreferHugePages(2 * c.HistoryMB << 20)
 	m := merger.New(p, merger.Config{
 		Name:         c.Name,
 		Run:          rand.Uint64(),

@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/frame"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/process"
 	"github.com/gridline/gridline/internal/reading"
 	"github.com/gridline/gridline/internal/thinning"
 	"github.com/gridline/gridline/internal/traffic"
@@ -33,6 +34,7 @@ var (
 	cityWorkers = flag.Int("city.workers", 0, "the merger's workers")
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
 	cityFetch   = flag.Int("city.fetch", 0, "the merger's rate of fetching, in MB a second")
+	cityHuge    = flag.Bool("city.huge", true, "ask for huge pages, as a merger does")
 	cityPlain   = flag.Bool("city.plain", false, "stations send neither drafts nor extracts")
 	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
 	cityWindow  = flag.Int("city.window", 0, "give every query this window")
@@ -43,6 +45,9 @@ var (
 // answers, with everything but the sockets. Run it with -benchtime 30x.
 func BenchmarkCity(b *testing.B) {
 	defer debug.SetGCPercent(debug.SetGCPercent(GCPercent))
+	if *cityHuge {
+		process.PreferHugePages(3 << 30)
+	}
 	c := newBenchCity(b)
 	for range *cityAge {
 		c.second()

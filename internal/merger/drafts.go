@@ -113,12 +113,9 @@ func (e *engine) startAhead(now node.Now) time.Duration {
 	}
 	in := &instalment{taken: taken{shares: [][]frame.Share{h.shares}}, queries: queries, yields: make([]yield, len(queries))}
 	e.flat = in.buildWith(e.set, e.flat)
-	spreadQueries(e.config.Workers, len(queries), func(_, i int) {
-		q := queries[i]
-		if q.early = (earlyPane{h.second, in.yields[i].pane}); q.home == e.place {
-			q.sum.Reserve(q.early.pane)
-		}
-	})
+	for i, q := range queries {
+		q.early = earlyPane{h.second, in.yields[i].pane}
+	}
 	e.metrics.instalments.WithLabelValues("ahead").Inc()
 	return math.MaxInt64
 }

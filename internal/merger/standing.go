@@ -60,8 +60,14 @@ func newStanding(l *layout, place int, t *pane.Territory, row view.Query) *stand
 			q.parts = append(q.parts, part{territory: other, blank: a.Blank(a.Reach(q.compiled.Cover))})
 		}
 	}
+	if home == place {
+		q.sum.Reserve(motorwaySpeed)
+	}
 	return q
 }
+
+// motorwaySpeed is as fast as most windows ever need. When traffic begins, thousands of them would otherwise grow at once.
+const motorwaySpeed = 4000
 
 // begin starts with the first window that ends at or after a second. Time before the cluster began is whole.
 func (q *standing) begin(clusterFirst, earliestEnd reading.Second) {

@@ -27,11 +27,9 @@ func (w *Window) Add(p Pane) {
 	w.apply(&c, 1)
 }
 
-// Reserve makes room for a pane, so that adding it later takes no memory.
-func (w *Window) Reserve(p Pane) {
-	if c := p.open(); c.count > 0 {
-		w.makeRoom(&c)
-	}
+// Reserve makes room for speeds up to the given one, so that adding them later takes no memory.
+func (w *Window) Reserve(fastest reading.Speed) {
+	w.makeRoom(&contents{summary: summary{greatest: uint64(fastest)}})
 }
 
 // Subtract takes away a pane that was added.
