@@ -4,8 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/frame"
 	"github.com/gridline/gridline/internal/grid"
@@ -24,13 +22,13 @@ type draft struct {
 
 // drafted keeps a group's draft, in place of its last.
 func (m *Merger) drafted(now node.Now, from string, d *wire.Draft) {
-	f := m.decode(now, from, d.Frame, nil)
+	f := m.decode(now, from, d.Frame, d.Thinned)
 	if f == nil {
 		return
 	}
 	if _, exists := m.view.Groups[f.Group]; exists {
-		m.metrics.delivered.Add(float64(len(d.Frame)))
-		m.drafts[f.Group] = draft{f, xxhash.Sum64(d.Frame)}
+		m.metrics.delivered.Add(float64(len(d.Frame) + len(d.Thinned)))
+		m.drafts[f.Group] = draft{f, d.Sum()}
 		for _, e := range m.engines {
 			e.noteDraft(now, f)
 		}

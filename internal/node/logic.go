@@ -20,7 +20,10 @@ type Now struct {
 }
 
 // Spent is how long all of a node's work so far would take at the limits of its CPU and of its uplink.
-type Spent struct{ CPU, Uplink time.Duration }
+type Spent struct {
+	CPU, Uplink time.Duration
+	UplinkLimit float64 // bytes a second; 0 for none
+}
 
 // Logic is a state machine that talks to other nodes.
 type Logic interface {

@@ -31,8 +31,8 @@ func (m *meter) limit(now node.Now) float64 {
 func (p *Process) Spent(now node.Now) (spent node.Spent) {
 	m, cpu := &p.meter, cpuTime()
 	m.cpu, m.cpuSpent = cpu, m.cpuSpent+time.Duration(float64(cpu-m.cpu)/m.limit(now))
-	if limit := p.options.uplink(); limit > 0 {
-		spent.Uplink = time.Duration(float64(p.mesh.Taken.Load()-m.history) / limit * float64(time.Second))
+	if spent.UplinkLimit = p.options.uplink(); spent.UplinkLimit > 0 {
+		spent.Uplink = time.Duration(float64(p.mesh.Taken.Load()-m.history) / spent.UplinkLimit * float64(time.Second))
 	}
 	spent.CPU = m.cpuSpent
 	return spent

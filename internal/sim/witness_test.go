@@ -6,8 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/area"
 	"github.com/gridline/gridline/internal/audit"
@@ -76,7 +74,8 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 		c.overhearFrames(from, m.Frame)
 		c.tally["thinned deliveries"] += min(1, len(m.Thinned))
 	case *wire.Draft:
-		c.drafts[xxhash.Sum64(m.Frame)] = m.Frame
+		c.drafts[m.Sum()] = m.Frame
+		c.tally["thinned drafts"] += min(1, len(m.Thinned))
 	case *wire.Confirm:
 		if draft, arrived := c.drafts[m.Sum]; arrived {
 			c.overhearFrames(from, draft)

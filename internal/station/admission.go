@@ -3,6 +3,7 @@ package station
 import (
 	"time"
 
+	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
 )
@@ -16,6 +17,7 @@ import (
 type admission struct {
 	cpu, uplink debt
 	at          time.Duration
+	uplinkLimit float64
 }
 
 type debt struct {
@@ -58,9 +60,30 @@ func (s *Station) strain(now node.Now) strain {
 		spent := s.Spent(now)
 		a.cpu.run(cpuBudget, spent.CPU, elapsed)
 		a.uplink.run(uplinkBudget, spent.Uplink, elapsed)
-		a.at = now.Mono
+		a.at, a.uplinkLimit = now.Mono, spent.UplinkLimit
 	}
-	return max(a.cpu.strain(cpuBudget), a.uplink.strain(uplinkBudget))
+	worst := max(a.cpu.strain(cpuBudget), a.uplink.strain(uplinkBudget))
+	if a.uplinkLimit > 0 {
+		// What waits for the next round has cost the uplink nothing yet, and may have a burst of its own.
+		promised := a.uplink.owed + time.Duration(float64(s.bytesPromised())/a.uplinkLimit*float64(time.Second))
+		worst = max(worst, strain(promised)/strain(2*uplinkBudget.burst))
+	}
+	return worst
+}
+
+// bytesPromised is about what the next round will send: readings once to their owner, or from here to two followers.
+func (s *Station) bytesPromised() (bytes int) {
+	for _, l := range s.hearer.lanes {
+		if bytes += l.fresh * ledger.RecordSize; l.leader == s.name {
+			bytes += l.fresh * ledger.RecordSize
+		}
+	}
+	for _, m := range s.members {
+		if m.leader != nil {
+			bytes += 2 * m.leader.backlogBytes
+		}
+	}
+	return bytes
 }
 
 // admitsFrom returns the oldest second for whose readings the station has capacity.

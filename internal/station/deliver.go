@@ -7,8 +7,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/thinning"
@@ -53,8 +51,7 @@ func (s *Station) dropFollower(name string) {
 	s.followers = slices.DeleteFunc(s.followers, func(f *follower) bool { return f.name == name })
 	for _, m := range s.members {
 		if m.leader != nil {
-			d := &m.leader.ahead.draft
-			d.holders = slices.DeleteFunc(d.holders, func(holder string) bool { return holder == name })
+			delete(m.leader.ahead.draft.confirms, name)
 		}
 	}
 }
@@ -64,9 +61,9 @@ func (l *leader) deliver(now node.Now, frame []byte) {
 	s, d := l.station, &l.ahead.draft
 	drafted := bytes.Equal(frame, d.frame)
 	for f, orders := range s.followersOf(now, l.log.ID) {
-		var m wire.Message = &d.confirm
+		var m wire.Message = d.confirms[f.name]
 		size := 0
-		if !drafted || !slices.Contains(d.holders, f.name) {
+		if !drafted || d.confirms[f.name] == nil {
 			rest, thinned := orders.Apply(frame)
 			m, size = &wire.Delivery{Frame: rest, Thinned: thinned}, len(rest)+len(thinned)
 		}
@@ -80,22 +77,20 @@ func (l *leader) deliver(now node.Now, frame []byte) {
 
 // A draft is a frame that was sent before its seal.
 type draft struct {
-	frame   []byte
-	holders []string
-	confirm wire.Confirm
+	frame    []byte
+	confirms map[string]*wire.Confirm // for each follower that was sent it
 }
 
-// sendDraft leaves out the followers that ask for thinning: the uplink may have no room for a frame twice.
 func (l *leader) sendDraft(now node.Now) {
-	s, d := l.station, draft{frame: l.ledger.Draft()}
+	s, d := l.station, draft{l.ledger.Draft(), map[string]*wire.Confirm{}}
 	if d.frame == nil {
 		return
 	}
-	d.confirm = wire.Confirm{Group: l.log.ID, Second: l.ledger.Noticed(), Sum: xxhash.Sum64(d.frame)}
 	for f, orders := range s.followersOf(now, l.log.ID) {
-		if orders == nil && s.Env.Send(f.name, &wire.Draft{Frame: d.frame}) {
-			d.holders = append(d.holders, f.name)
-			s.metrics.delivered.Add(float64(len(d.frame)))
+		var m wire.Draft
+		if m.Frame, m.Thinned = orders.Apply(d.frame); s.Env.Send(f.name, &m) {
+			d.confirms[f.name] = &wire.Confirm{Group: l.log.ID, Second: l.ledger.Noticed(), Sum: m.Sum()}
+			s.metrics.delivered.Add(float64(len(m.Frame) + len(m.Thinned)))
 		}
 	}
 	l.ahead.draft = d

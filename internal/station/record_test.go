@@ -4,8 +4,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/gridline/gridline/internal/frame"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/node"
@@ -112,7 +110,7 @@ func (w *town) merge(m wire.Message) {
 	case *wire.Delivery:
 		frames = [][]byte{m.Frame}
 	case *wire.Draft:
-		w.drafts[xxhash.Sum64(m.Frame)] = m.Frame
+		w.drafts[m.Sum()] = m.Frame
 	case *wire.Confirm:
 		frames = [][]byte{w.drafts[m.Sum]}
 	case *wire.Fetched:

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"github.com/cespare/xxhash/v2"
+
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/reading"
@@ -41,7 +43,16 @@ type Delivery struct {
 
 // A Draft is what a frame will be, unless more is saved before its seal. It counts for nothing by itself.
 type Draft struct {
-	Frame []byte
+	Frame   []byte
+	Thinned []byte `cbor:",omitempty"` // as in a Delivery
+}
+
+// Sum tells drafts apart.
+func (d *Draft) Sum() uint64 {
+	h := xxhash.New()
+	h.Write(d.Frame)
+	h.Write(d.Thinned)
+	return h.Sum64()
 }
 
 // A Confirm stands for the Delivery of a frame that was sent as a Draft, and has not changed.
@@ -49,7 +60,7 @@ type Confirm struct {
 	_      struct{} `cbor:",toarray"`
 	Group  city.StationID
 	Second reading.Second
-	Sum    uint64 // the frame's xxHash
+	Sum    uint64 // the draft's
 }
 
 // Fetch asks any member for a group's exact frames of the seconds From to To inclusive.
