@@ -46,7 +46,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	}
 	defer running.Stop()
 	s := describeServing(running)
-	if err := c.say(s, "  Page:  %s\n  API:   %s\n  Nodes: %s\nPress Ctrl-C to stop.", s.Page, strings.Join(s.API, "  "), s.Manifest); err != nil {
+	if err := c.say(s, "  Page:  %s\n  API:   %s\n  Nodes: %s, which also has the root token\nPress Ctrl-C to stop.", s.Page, strings.Join(s.API, "  "), s.Manifest); err != nil {
 		return err
 	}
 	<-ctx.Done()

@@ -41,7 +41,8 @@ func Load(f Files) (*Identity, error) {
 	if f == (Files{}) {
 		return nil, nil
 	}
-	roots, err := ReadRoots(f.CA)
+	roots := x509.NewCertPool()
+	err := addRoots(roots, f.CA)
 	if err != nil {
 		return nil, err
 	}
@@ -63,26 +64,26 @@ func Load(f Files) (*Identity, error) {
 // Expiry is when the certificate ends.
 func (id *Identity) Expiry() time.Time { return id.own.Leaf.NotAfter }
 
-// ReadRoots reads a file of authorities' certificates.
-func ReadRoots(path string) (*x509.CertPool, error) {
+// addRoots reads a file of authorities' certificates.
+func addRoots(roots *x509.CertPool, path string) error {
 	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, err
+	if err == nil && !roots.AppendCertsFromPEM(text) {
+		return fmt.Errorf("%s holds no certificate", path)
 	}
-	roots := x509.NewCertPool()
-	if !roots.AppendCertsFromPEM(text) {
-		return nil, fmt.Errorf("%s holds no certificate", path)
-	}
-	return roots, nil
+	return err
 }
 
-// ForClient returns the settings of a client that trusts the authorities in a file. With no file, it returns nil.
+// ForClient returns the settings of a client that trusts the authorities in a file, and
+// the system's too, since a node may show it a public certificate. With no file, it returns nil.
 func ForClient(path string) (*tls.Config, error) {
 	if path == "" {
 		return nil, nil
 	}
-	roots, err := ReadRoots(path)
-	return &tls.Config{RootCAs: roots}, err
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		roots = x509.NewCertPool()
+	}
+	return &tls.Config{RootCAs: roots}, addRoots(roots, path)
 }
 
 // RoleOf returns the role with which a name begins, or none.
@@ -147,7 +148,7 @@ func (id *Identity) ToClients(extra ...tls.Certificate) *tls.Config {
 		MinVersion: tls.VersionTLS12,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
 			for i := range extra {
-				if hello.SupportsCertificate(&extra[i]) == nil {
+				if hello.ServerName != "" && hello.SupportsCertificate(&extra[i]) == nil {
 					return &extra[i], nil
 				}
 			}
