@@ -82,8 +82,8 @@ func (b browser) fill(selector, value string) {
 func (b browser) paints(selector, colour string) {
 	b.t.Helper()
 	eventually(b.t, selector+" is painted "+colour, func() bool {
-		return "true" == b.run(`[...document.querySelectorAll(%q + " canvas")].some((c) =>
+		return b.run(`[...document.querySelectorAll(%q + " canvas")].some((c) =>
 			new Uint32Array(c.getContext("2d").getImageData(0, 0, c.width, c.height).data.buffer).some((abgr) =>
-				abgr && ("#" + abgr.toString(16).padStart(8, 0).match(/../g).reverse().join("")).startsWith(%q)))`, selector, colour)
+				abgr && ("#" + abgr.toString(16).padStart(8, 0).match(/../g).reverse().join("")).startsWith(%q)))`, selector, colour) == "true"
 	})
 }
