@@ -1,0 +1,234 @@
+#!/usr/bin/env python3
+"""Holds a record against each promise of README.md, and prints a table. Exits with 1 if any is broken."""
+
+import json
+import math
+import sys
+from bisect import bisect_left, bisect_right
+from collections import Counter, defaultdict
+from fractions import Fraction
+
+import geometry
+from truth import Truth
+from wire import VERDICTS
+
+PROMISES = {
+    "R1": "no reading is both saved and late",
+    "R2": "a resend within the horizon ends in saved or late",
+    "R3": "every verdict is one that the contract allows",
+    "A1": "the count is exactly that of the saved readings",
+    "A2": "rank error <= stated error <= epsilon",
+    "A3": "the exact percentile lies in the band",
+    "A4": "an answer states its window, area and bound",
+    "A5": "incomplete has covered and missing, and no number",
+    "A6": "in the end every saved reading can be counted again",
+    "S1": "every window comes once and in order",
+    "S2": "resuming skips nothing, and repeats nothing of one query",
+    "S3": "every window up to the end is delivered",
+    "Q1": "a query is accepted, and begins within a refresh and 2 s",
+    "Q2": "an acknowledged query stays, and a deleted one stays away",
+    "T1": "with no fault, answers are whole and come within 2 s",
+    "T2": "one lost node makes no window incomplete or a gap",
+    "X1": "the recorder itself ran to its end",
+}
+RECOVERY_MS = 8000  # after a fault has been undone, until times are normal again
+
+
+def first_end(answer):
+    return answer["first_end_ms"] if answer["status"] == "gap" else answer["end_ms"]
+
+
+def hundredths(mps):
+    return round(mps * 100)
+
+
+class Check:
+    def __init__(self, lines, truth=None):
+        self.lines, self.of = lines, defaultdict(list)
+        for line in lines:
+            self.of[line["kind"]].append(line)
+        self.truth = truth or Truth(self.of["readings"])
+        self.queries = {put["query"]: put for put in self.of["put"] if put["status"] in (200, 201)}
+        self.deletions = {deletion["query"]: deletion for deletion in self.of["delete"]}
+        self.checked, self.broken, self.notes = Counter(), defaultdict(list), Counter()
+
+    def hold(self, promise, kept, *evidence):
+        self.checked[promise] += 1
+        if not kept:
+            self.broken[promise].append(evidence)
+
+    def run(self):
+        self.hold("X1", self.of["end"] and not self.of["crash"], self.of["crash"][:1])
+        for step in (self.readings, self.answers, self.streams, self.registrations, self.timeliness):
+            step()
+        return self
+
+    def readings(self):
+        for reading, verdicts in self.truth.verdicts.items():
+            self.hold("R1", not {"saved", "late"} <= verdicts, reading)
+            self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"}, reading, verdicts)
+            self.notes["readings " + next((v for v in VERDICTS if v in verdicts), "other")] += 1
+        for batch in self.of["readings"]:
+            clocks_agree = not any(fault.get("skews") for fault in self.faults_during(batch["sent"], batch["at"]))
+            for (_, time_ms, *_), verdict in zip(batch["readings"], batch["verdicts"]):
+                allowed = {"saved": batch["at"] >= time_ms - time_ms % 1000 - 100, "unknown": True,
+                           "late": batch["at"] >= time_ms - time_ms % 1000 + 1400,
+                           "early": time_ms > batch["sent"] + 4900 or not clocks_agree,
+                           "expired": time_ms < batch["at"] - 59_000 or not clocks_agree}
+                self.hold("R3", allowed.get(verdict), verdict, time_ms, batch["sent"], batch["at"], batch["station"])
+
+    def answers(self):
+        distinct = defaultdict(dict)
+        for line in self.of["answer"]:
+            distinct[line["answer"]["query"], line["answer"]["end_ms"]][repr(line["answer"])] = line["answer"]
+        for (name, _), answers in distinct.items():
+            self.hold("Q2", name in self.queries, "an answer to a query that was never acknowledged", name)
+            if name in self.queries:
+                self.judge(self.queries[name]["body"], answers.values())
+        for ask in self.of["ask"]:
+            self.hold("A4", ask["answer"]["end_ms"] == ask["body"]["end_ms"], ask["answer"])
+            self.judge(ask["body"], [ask["answer"]])
+        totals = [line["answer"]["status"] for line in self.of["answer"] if line["answer"]["query"] == "everything"]
+        self.hold("A6", totals and set(totals) == {"ok"}, totals)
+
+    def judge(self, query, answers):
+        """Judges the answers that different subscribers got for one window."""
+        window = None
+        for answer in answers:
+            status = answer["status"]
+            self.notes["answers " + status] += 1
+            if status == "gap":
+                self.hold("A4", answer.get("reason") and answer["first_end_ms"] <= answer["end_ms"] and not answer.get("values"), answer)
+                continue
+            self.hold("A4", self.is_labelled(query, answer), answer)
+            if status == "incomplete":
+                has_number = answer.get("values") or answer.get("count")
+                self.hold("A5", 0 <= answer.get("covered", -1) < 1 and answer.get("missing") and not has_number, answer)
+                continue
+            window = window or self.truth.view(query)(answer["end_ms"] - query["window_s"] * 1000, answer["end_ms"])
+            self.judge_numbers(query, answer, *window)
+
+    def is_labelled(self, query, answer):
+        box = geometry.bounds(geometry.from_geojson(query["area"]))
+        return (answer["status"] in ("ok", "empty", "incomplete", "withheld")
+                and answer["end_ms"] - answer["start_ms"] == query["window_s"] * 1000
+                and answer["end_ms"] % (query.get("refresh_s", 1) * 1000) == 0
+                and answer["epsilon"] == query["epsilon"] and answer["area"]["digest"]
+                and tuple(round(edge * 1e7) for edge in answer["area"]["bbox"]) == box)
+
+    def judge_numbers(self, query, answer, speeds, doubtful):
+        n, least = len(speeds), query.get("min_count", 0)
+        if answer["status"] == "withheld":
+            self.hold("A1", n < least and not answer.get("values") and not answer.get("count"), answer, n)
+            return
+        is_ok = answer["status"] == "ok"
+        self.hold("A1", n <= answer["count"] <= n + doubtful and is_ok == (answer["count"] > 0), answer, "saved", n)
+        self.hold("A4", [value["quantile"] for value in answer.get("values", [])] == (query["quantiles"] if is_ok else []), answer)
+        if is_ok and answer["count"] == n:
+            self.hold("A1", n >= least, answer)
+            for value in answer["values"]:
+                self.judge_value(query, answer, value, speeds)
+
+    def judge_value(self, query, answer, value, speeds):
+        n, q, speed = len(speeds), Fraction(str(value["quantile"])), hundredths(value["speed_mps"])
+        error = max(0, Fraction(bisect_left(speeds, speed), n) - q, q - Fraction(bisect_right(speeds, speed), n))
+        self.hold("A2", error <= Fraction(answer["error"]) <= Fraction(query["epsilon"]), answer, float(error))
+        exact = speeds[max(1, math.ceil(q * n)) - 1]
+        self.hold("A3", hundredths(value["low_mps"]) <= exact <= hundredths(value["high_mps"]), answer, "exact", exact)
+
+    def streams(self):
+        for subscription in self.of["subscribe"]:
+            self.stream(subscription)
+
+    def stream(self, subscription):
+        """Follows one subscriber through all its connections."""
+        who, named = subscription["subscriber"], subscription["queries"]
+        step = {name: put["body"]["refresh_s"] * 1000 for name, put in self.queries.items() if not named or name in named}
+        owed = {name: self.queries[name]["reply"]["first_end_ms"] for name in step}  # the next window that is new
+        on_this_connection = {}
+        for line in self.lines:
+            if line.get("subscriber") != who:
+                continue
+            if line["kind"] == "connect":
+                self.hold("Q2", line["status"] in (200, 503), "a subscription was refused", line)
+                on_this_connection = {}
+            elif line["kind"] == "answer":
+                name, first, last = line["answer"]["query"], first_end(line["answer"]), line["answer"]["end_ms"]
+                if name not in step:
+                    self.hold("S1", False, "not asked for", line)
+                    continue
+                if name in on_this_connection:
+                    self.hold("S1", first == on_this_connection[name] + step[name], "after", on_this_connection[name], line)
+                else:
+                    may_repeat = len(named) != 1 and first >= self.queries[name]["reply"]["first_end_ms"]
+                    self.hold("S2", first == owed[name] or (may_repeat and first < owed[name]), "owed", owed[name], line)
+                on_this_connection[name] = last
+                owed[name] = max(owed[name], last + step[name])
+        for end in self.of["end"]:
+            for name in owed.keys() - self.deletions.keys():
+                self.hold("S3", owed[name] > end["at"] - 3000, who, name, "stopped before", owed[name])
+
+    def registrations(self):
+        for put in self.of["put"]:
+            accepted = put["status"] in (200, 201)
+            self.hold("Q1", accepted, put["query"], put["status"], put["reply"])
+            if accepted:
+                first, slack = put["reply"]["first_end_ms"], put["body"]["refresh_s"] * 1000 + 2000
+                self.hold("Q1", put["sent"] - slack <= first <= put["at"] + slack, put["query"], first, put["sent"], put["at"])
+        for listing in self.of["list"]:
+            for name, put in self.queries.items():
+                deletion = self.deletions.get(name)
+                if put["at"] <= listing["sent"] and not (deletion and deletion["sent"] <= listing["at"]):
+                    self.hold("Q2", listing["queries"].get(name) == put["reply"]["first_end_ms"], name, "is lost at", listing["at"])
+                elif deletion and deletion["at"] <= listing["sent"]:
+                    self.hold("Q2", name not in listing["queries"], name, "is back at", listing["at"])
+
+    def faults_during(self, start, end):
+        return [fault for fault in self.of["fault"] if fault["from"] <= end and start <= fault["at"] + RECOVERY_MS]
+
+    def timeliness(self):
+        """Only steady subscribers are timed, each window at the first of them to have it whole."""
+        best = {}
+        for line in self.of["answer"]:
+            answer = line["answer"]
+            if line["subscriber"].startswith("steady") and answer["query"] in self.queries:
+                key = answer["query"], answer["end_ms"]
+                arrival = answer["status"] in ("incomplete", "gap"), line["at"]
+                best[key] = min(best.get(key, arrival), arrival)
+        self.costs = defaultdict(lambda: [0, 0])  # for each fault: windows that were not whole, and the worst delay
+        for (name, end), (lacking, at) in best.items():
+            delay, faults = at - max(end, self.queries[name]["at"]), self.faults_during(end, at)
+            if not faults:
+                self.hold("T1", not lacking and (delay <= 2000 or name == "everything"), name, end, "delay", delay, "lacking", lacking)
+                continue
+            if all(fault["single"] for fault in faults):
+                self.hold("T2", not lacking, name, end, [fault["what"] for fault in faults])
+            blamed = max(faults, key=lambda fault: (fault["from"] <= end + 1500, fault["from"]))
+            cost = self.costs[blamed["from"]]
+            cost[:] = cost[0] + lacking, max(cost[1], delay)
+
+    def report(self):
+        print(f"{'at s':>5} {'for s':>5} {'not whole':>9} {'worst ms':>8}  fault")
+        for fault in self.of["fault"]:
+            lacking, delay = self.costs[fault["from"]]
+            start, length = (fault["from"] - self.of["begin"][0]["at"]) / 1000, (fault["at"] - fault["from"]) / 1000
+            print(f"{start:5.0f} {length:5.1f} {lacking:9} {delay:8}  {fault['what']}")
+        print("\n" + ", ".join(f"{count:,} {what}" for what, count in sorted(self.notes.items())) + "\n")
+        print(f"   {'promise':60} {'checked':>10} {'broken':>7}")
+        for promise, words in PROMISES.items():
+            print(f"{promise} {words:60} {self.checked[promise]:10,} {len(self.broken.get(promise, [])):7,}")
+        for promise, cases in self.broken.items():
+            for evidence in cases[:2] + cases[2:][-1:]:
+                print(f"\n{promise}:", " ".join(map(str, evidence))[:600])
+
+
+def read(*paths):
+    return [json.loads(line) for path in paths for line in open(path)]
+
+
+if __name__ == "__main__":
+    if len(sys.argv) < 2:
+        sys.exit("usage: check.py RECORD [FAULTS]\n" + __doc__)
+    check = Check(read(*sys.argv[1:])).run()
+    check.report()
+    sys.exit(1 if check.broken else 0)

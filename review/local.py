@@ -1,0 +1,103 @@
+"""A cluster on this machine, handled only as the contract allows: `up`, cluster.json, signals and each node's argv."""
+
+import json
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+from wire import Cluster
+
+
+def wait_for(condition, seconds, what):
+    deadline = time.monotonic() + seconds
+    while not condition():
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"{what} took over {seconds} s")
+        time.sleep(0.05)
+
+
+def is_running(pid):
+    """A process whose first thread has ended holds its ports and files until its last one has."""
+    try:
+        state = Path(f"/proc/{pid}/stat").read_text().rpartition(")")[2].split()[0]
+        return state != "Z" or len(os.listdir(f"/proc/{pid}/task")) > 1
+    except (FileNotFoundError, ProcessLookupError):
+        return False
+
+
+class Local:
+    def __init__(self, program, folder, city, flags=()):
+        self.program, self.folder, self.flags = str(program), Path(folder), list(flags)
+        self.folder.mkdir(parents=True, exist_ok=True)
+        self.city_path, self.manifest_path = self.folder / "city.json", self.folder / "cluster" / "cluster.json"
+        self.city_path.write_text(json.dumps(city))
+        self.launcher, self.nodes = None, {}
+
+    def __enter__(self):
+        try:
+            self.up()
+        except BaseException:
+            self.kill_everything()
+            raise
+        return self
+
+    def __exit__(self, *_):
+        self.kill_everything()
+
+    def spawn(self, argv, log):
+        with open(self.folder / f"{log}.log", "ab") as output:
+            return subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+
+    def up_argv(self):
+        return [self.program, "up", "--city", str(self.city_path), "--dir", str(self.manifest_path.parent), *self.flags]
+
+    def up(self):
+        before = self.manifest_text()
+        self.launcher = self.spawn(self.up_argv(), "up")
+        wait_for(lambda: self.manifest_text() not in (before, "") or self.launcher.poll() is not None, 90, "up")
+        if self.launcher.poll() is not None:
+            raise RuntimeError("up failed: " + (self.folder / "up.log").read_text()[-500:])
+        self.manifest = json.loads(self.manifest_text())
+        self.nodes = {node["name"]: node for node in self.manifest["nodes"]}
+        self.cluster = Cluster.from_manifest(self.manifest)
+
+    def manifest_text(self):
+        try:
+            return self.manifest_path.read_text()
+        except FileNotFoundError:
+            return ""
+
+    def named(self, role):
+        return [name for name, node in self.nodes.items() if node["role"] == role]
+
+    def leader(self):
+        status = self.cluster.call("GET", self.cluster.gateways[0] + "/v1/status")
+        return status.body["leader"] if status.status == 200 else ""
+
+    def send(self, names, number):
+        for name in names:
+            if is_running(self.nodes[name]["pid"]):
+                os.kill(self.nodes[name]["pid"], number)
+
+    def kill(self, names, number=signal.SIGKILL):
+        self.send(names, number)
+        wait_for(lambda: not any(is_running(self.nodes[name]["pid"]) for name in names), 30, f"the end of {names}")
+
+    def restart(self, names):
+        for name in names:
+            self.nodes[name]["pid"] = self.spawn(self.nodes[name]["argv"], name).pid
+
+    def kill_everything(self):
+        self.send(self.nodes, signal.SIGKILL)
+        if self.nodes:
+            self.launcher.kill()
+        else:
+            self.launcher.terminate()  # it alone knows the nodes that it has started so far
+        self.launcher.wait()
+        self.kill(self.nodes)
+
+    def await_health(self):
+        for name, node in self.nodes.items():
+            wait_for(lambda: self.cluster.call("GET", node["http"] + "/healthz").status == 200, 60, f"the recovery of {name}")

@@ -1,0 +1,177 @@
+#!/usr/bin/env python3
+"""Uses a running cluster as its clients would, and writes down all that is sent and received, one JSON object a line."""
+
+import argparse
+import itertools
+import json
+import threading
+import time
+import traceback
+from random import Random
+from urllib.parse import urlencode
+
+import geometry
+from senders import Senders
+from town import Town
+from wire import BROKEN, Cluster, events, now_ms
+
+
+class Record:
+    def __init__(self, path):
+        self.file, self.lock = open(path, "w"), threading.Lock()
+
+    def write(self, kind, **facts):
+        line = json.dumps({"kind": kind, "at": now_ms(), **facts}, separators=(",", ":"))
+        with self.lock:
+            print(line, file=self.file, flush=True)
+
+    def guard(self, work):
+        """A thread that dies must fail the check, or its silence would pass for good behaviour."""
+        def guarded(*arguments):
+            try:
+                work(*arguments)
+            except Exception:
+                self.write("crash", trace=traceback.format_exc())
+        return guarded
+
+
+class Recorder:
+    def __init__(self, cluster, record, seed, rate):
+        self.cluster, self.record, self.seed = cluster, record, seed
+        self.town = Town(seed)
+        self.senders = Senders(cluster, self.town, record, seed, rate)
+        self.stopping, self.finished = threading.Event(), threading.Event()
+        self.began = now_ms()
+        self.standing = [f"standing-{n}" for n in range(len(self.town.areas))]
+        self.workers, self.listeners = [], []
+
+    def spawn(self, threads, work, *arguments):
+        threads.append(threading.Thread(target=self.record.guard(work), args=arguments, daemon=True))
+        threads[-1].start()
+
+    def start(self):
+        random = Random(f"standing {self.seed}")
+        self.record.write("begin", seed=self.seed, box=self.town.box)
+        for number, gateway in enumerate(self.cluster.gateways):
+            self.spawn(self.listeners, self.subscribe, f"steady-{number}", [], "id", [gateway])
+        self.put(random, "census", self.census(window=1))
+        for name, area in zip(self.standing, self.town.areas):
+            self.put(random, name, self.town.query(random, area))
+        for way in ("id", "after_ms"):
+            self.spawn(self.listeners, self.subscribe, f"roaming-census-{way}", ["census"], way)
+            self.spawn(self.listeners, self.subscribe, f"roaming-one-{way}", random.sample(self.standing, 1), way)
+        self.spawn(self.listeners, self.subscribe, "roaming-several", random.sample(self.standing, 6), "id")
+        self.spawn(self.listeners, self.subscribe, "roaming-all", [], "id")
+        self.spawn(self.listeners, self.subscribe, "stalling", [], "id")
+        self.spawn(self.workers, self.senders.run, self.stopping)
+        self.spawn(self.workers, self.churn)
+
+    def finish(self):
+        """Settles every reading, and then asks for all of them again, from the stations' disks if need be."""
+        self.stopping.set()
+        self.record.write("stop")
+        for worker in self.workers:
+            worker.join()
+        random = Random(f"finish {self.seed}")
+        self.put(random, "everything", self.census(window=3600) | {"patience_s": 20})
+        for number, gateway in enumerate(self.cluster.gateways):
+            self.spawn(self.listeners, self.subscribe, f"latecomer-{number}", [], "id", [gateway])
+            self.list_queries(gateway)
+        for _ in range(6):
+            self.ask(random)
+        time.sleep(6)
+        self.record.write("end")
+        self.finished.set()
+        for listener in self.listeners:
+            listener.join()
+
+    def census(self, window):
+        return {"area": geometry.to_geojson(self.town.areas[0]), "quantiles": [0, 0.25, 0.5, 0.75, 1],
+                "window_s": window, "refresh_s": 1, "epsilon": 0}
+
+    def insist(self, random, method, name, body=None):
+        """Repeats a change at any gateway until there is a definite reply."""
+        first_sent = now_ms()
+        for attempt in range(1, 200):
+            reply = self.cluster.call(method, f"{random.choice(self.cluster.gateways)}/v1/queries/{name}", body, timeout=8)
+            if reply.status not in (0, 503):
+                break
+            time.sleep(0.4)
+        self.record.write(method.lower(), query=name, body=body, sent=first_sent, attempts=attempt, status=reply.status, reply=reply.body)
+
+    def put(self, random, name, body):
+        self.insist(random, "PUT", name, body)
+
+    def list_queries(self, gateway):
+        sent, reply = now_ms(), self.cluster.call("GET", gateway + "/v1/queries")
+        if reply.status == 200 and not reply.body.get("stale"):
+            self.record.write("list", sent=sent, queries={query["id"]: query["first_end_ms"] for query in reply.body["queries"]})
+
+    def ask(self, random):
+        body = self.town.query(random) | {"end_ms": random.randint(self.began, now_ms()) // 1000 * 1000, "patience_s": 5}
+        del body["refresh_s"]
+        reply = self.cluster.call("POST", random.choice(self.cluster.gateways) + "/v1/ask", body, timeout=10)
+        if reply.status == 200:
+            self.record.write("ask", body=body, answer=reply.body)
+
+    def churn(self):
+        random, living = Random(f"churn {self.seed}"), []
+        for number in itertools.count():
+            if self.stopping.wait(0.7):
+                return
+            living.append(f"passing-{number}")
+            self.put(random, living[-1], self.town.query(random))
+            if len(living) > 20:
+                self.insist(random, "DELETE", living.pop(random.randrange(15)))
+            self.list_queries(random.choice(self.cluster.gateways))
+            if number % 4 == 0:
+                self.spawn(self.listeners, self.ask, Random(random.random()))
+
+    def subscribe(self, name, queries, resume_by, gateways=None):
+        """Listens until the end. A roaming subscriber also hangs up by itself, and a stalling one stops reading."""
+        random = Random(f"{name} {self.seed}")
+        place = {"after_ms": self.began, "id": None}
+        self.record.write("subscribe", subscriber=name, queries=queries, after_ms=self.began)
+        while not self.finished.is_set():
+            gateway = random.choice(gateways or self.cluster.gateways)
+            url = f"{gateway}/v1/answers?" + urlencode({"query": queries, "after_ms": place["after_ms"]}, doseq=True)
+            try:
+                with self.cluster.open("GET", url, headers={"Last-Event-ID": place["id"]} if place["id"] else {}, timeout=7) as response:
+                    self.record.write("connect", subscriber=name, gateway=gateway, status=response.status, place=place)
+                    if response.status == 200:
+                        self.listen(name, response, random, place, resume_by)
+            except BROKEN:
+                pass
+            time.sleep(0.1)
+
+    def listen(self, name, response, random, place, resume_by):
+        leave_at = now_ms() + (random.randint(0, 6000) if name.startswith("roaming") else 10**9)
+        for event_id, answer in events(response):
+            if answer:
+                self.record.write("answer", subscriber=name, id=event_id, answer=answer)
+                place[resume_by] = event_id if resume_by == "id" else answer["end_ms"]
+            if self.finished.is_set() or now_ms() > leave_at:
+                return
+            if name == "stalling" and random.random() < 0.002:
+                self.stopping.wait(25)
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--api", required=True, help="the gateways' URLs, with commas between")
+    parser.add_argument("--token", default="")
+    parser.add_argument("--seed", type=int, required=True, help="the seed that the city file was made with")
+    parser.add_argument("--seconds", type=int, default=120)
+    parser.add_argument("--rate", type=int, default=1000, help="ordinary readings a second; surges and resends come on top")
+    parser.add_argument("--out", required=True)
+    options = parser.parse_args()
+    cluster = Cluster(options.api.split(","), [], options.token)
+    cluster.stations = [station["url"] for station in cluster.call("GET", cluster.gateways[0] + "/v1/city").body["stations"]]
+    recorder = Recorder(cluster, Record(options.out), options.seed, options.rate)
+    recorder.start()
+    time.sleep(options.seconds)
+    recorder.finish()
+
+
+if __name__ == "__main__":
+    main()

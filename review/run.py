@@ -1,0 +1,61 @@
+#!/usr/bin/env python3
+"""Starts a cluster on this machine, records its clients while nodes fail, and checks the record."""
+
+import argparse
+import shutil
+import subprocess
+import sys
+import tempfile
+import time
+from pathlib import Path
+from random import randrange
+
+from check import RECOVERY_MS, Check, read
+from faults import Faults
+from local import Local
+from record import Record, Recorder
+from town import Town
+
+CALM_S = 8  # without faults, at the beginning and again at the end
+
+
+def build(folder):
+    program = folder / "gridline"
+    subprocess.run(["go", "build", "-o", program, "./cmd/gridline"], cwd=Path(__file__).parent.parent, check=True)
+    return program
+
+
+def record_under_faults(options, folder):
+    city = Town(options.seed).city_file(options.stations)
+    flags = ["--mergers", "4" if options.seed % 2 else "2"]
+    with Local(options.program or build(folder), folder, city, flags) as local:
+        record = Record(folder / "record.jsonl")
+        recorder = Recorder(local.cluster, record, options.seed, options.rate)
+        recorder.start()
+        time.sleep(CALM_S)
+        Faults(local, record, options.seed).run(options.seconds)
+        time.sleep(RECOVERY_MS / 1000 + CALM_S)
+        recorder.finish()
+
+
+def main():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--seed", type=int, default=randrange(10**6), help="by default a new one")
+    parser.add_argument("--seconds", type=int, default=150, help="how long faults go on")
+    parser.add_argument("--stations", type=int, default=9)
+    parser.add_argument("--rate", type=int, default=1000, help="ordinary readings a second; surges and resends come on top")
+    parser.add_argument("--program", type=Path, help="by default it is built from this tree")
+    parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
+    options = parser.parse_args()
+    folder = Path(tempfile.mkdtemp(prefix=f"gridline-review-{options.seed}-"))
+    print(f"seed {options.seed}, in {folder}", flush=True)
+    record_under_faults(options, folder)
+    check = Check(read(folder / "record.jsonl")).run()
+    check.report()
+    if not check.broken and not options.keep:
+        shutil.rmtree(folder)
+    return 1 if check.broken else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,94 @@
+"""Sends readings as a careless fleet would, and sends each again until its fate is known."""
+
+import heapq
+import itertools
+import threading
+import time
+from concurrent.futures import ThreadPoolExecutor
+from random import Random
+
+from wire import now_ms
+
+RESEND_FOR_MS = 55_000  # a little under the resend horizon
+
+
+class Senders:
+    def __init__(self, cluster, town, record, seed, rate):
+        self.cluster, self.town, self.record, self.rate = cluster, town, record, rate
+        self.random = Random(f"senders {seed}")
+        self.vehicles = itertools.count(self.random.choice((1, 2**63, 2**64 - 10**9)))
+        self.pool = ThreadPoolExecutor(300)
+        self.lock = threading.Lock()
+        self.resends = []  # a heap of (when, reading)
+        self.unsettled = set()
+
+    def run(self, stopping):
+        """Sends new readings until told to stop, and then only resends, until none is in doubt."""
+        while not stopping.is_set() or self.in_doubt():
+            pause = self.random.uniform(0.02, 0.14)
+            time.sleep(pause)
+            if not stopping.is_set():
+                self.send_new(int(self.rate * pause))
+            due = self.take_due()
+            for first in range(0, len(due), 2000):
+                self.send(due[first:first + 2000])
+        self.pool.shutdown()
+
+    def send_new(self, count):
+        random, now = self.random, now_ms()
+        second = now - now % 1000
+        surging = now // 20_000 % 2 == 0
+        ordinary = self.make(count, self.town.places, lambda: now - random.randint(0, 60))
+        self.send(ordinary)
+        self.send(random.sample(ordinary, count // 5) * 2)  # twice in one batch, and heard by a second station
+        self.send([(v, t + 1, x, y, s) for v, t, x, y, s in ordinary[:3]] +  # alike, but not the same readings
+                  [(v, t, *random.choice(self.town.places), s) for v, t, _, _, s in ordinary[3:6]])
+        if surging:
+            self.send(self.make(count * 2, self.town.crowd, lambda: now))
+        at_the_grace = self.make(count // 10, self.town.places, lambda: second - random.choice((1, 1000, 500)))
+        self.send(at_the_grace)
+        self.send(at_the_grace)
+        if random.random() < 0.3:
+            ahead = self.make(count // 5, self.town.places, lambda: second + random.choice((1000, 1999, 3000, 5500, 8000)))
+            self.send(ahead, timeout=9)
+
+    def make(self, count, places, stamp):
+        return [(next(self.vehicles), stamp(), *self.random.choice(places), self.town.speed(self.random)) for _ in range(count)]
+
+    def send(self, readings, timeout=3):
+        if not readings:
+            return
+        stations = self.cluster.stations
+        station = self.random.choices(stations, [1 / (rank + 2) for rank in range(len(stations))])[0]
+        way = self.random.choice((self.cluster.post_readings, self.cluster.stream_readings))
+        self.pool.submit(self.record.guard(self.deliver), way, station, readings, timeout)
+
+    def deliver(self, way, station, readings, timeout):
+        sent = now_ms()
+        verdicts = way(station, readings, timeout)
+        self.record.write("readings", sent=sent, station=station, readings=readings, verdicts=verdicts)
+        now = now_ms()
+        with self.lock:
+            for reading, verdict in zip(readings, verdicts):
+                self.follow_up(reading, verdict, now)
+
+    def follow_up(self, reading, verdict, now):
+        if verdict in ("saved", "late"):
+            self.unsettled.discard(reading)
+            if self.random.random() < 0.05:  # a settled reading must get the same verdict later, from anyone
+                heapq.heappush(self.resends, (now + self.random.choice((0, 400, 3000, 20_000, 45_000)), reading))
+        elif verdict != "early" or reading in self.unsettled:
+            self.unsettled.add(reading)
+            wait = min(3000, max(0, now - reading[1]) // 2)
+            heapq.heappush(self.resends, (now + wait, reading))
+
+    def take_due(self):
+        now, due = now_ms(), []
+        with self.lock:
+            while self.resends and self.resends[0][0] <= now:
+                due.append(heapq.heappop(self.resends)[1])
+        return [reading for reading in due if now - reading[1] < RESEND_FOR_MS]
+
+    def in_doubt(self):
+        with self.lock:
+            return any(now_ms() - reading[1] < RESEND_FOR_MS for reading in self.unsettled)

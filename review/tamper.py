@@ -1,0 +1,96 @@
+#!/usr/bin/env python3
+"""Shows that the checker can fail: spoils a good record in one small way at a time, and expects the right promise to break."""
+
+import copy
+import sys
+
+from check import Check, read
+
+
+def edit(lines, wanted, change):
+    """Returns the record with one line changed, from the middle of those wanted. `change` may return lines to go in its place."""
+    places = [place for place, line in enumerate(lines) if wanted(line)]
+    place = places[len(places) // 2]
+    line = copy.deepcopy(lines[place])
+    replacement = change(line)
+    return lines[:place] + ([line] if replacement is None else replacement) + lines[place + 1:]
+
+
+def census(line):
+    return line.get("subscriber") == "steady-0" and line["kind"] == "answer" and line["answer"]["query"] == "census" and line["answer"]["status"] == "ok"
+
+
+def kind(name):
+    return lambda line: line["kind"] == name
+
+
+def shift(place, key, by):
+    place[key] += by
+
+
+def saved_batch(line):
+    return line["kind"] == "readings" and line["verdicts"][0] == "saved"
+
+
+def one_more_reading(verdict):
+    def change(line):
+        line["readings"].append([0, *line["readings"][0][1:]])
+        line["verdicts"].append(verdict)
+    return change
+
+
+def swap(lines):
+    first, second = [place for place, line in enumerate(lines) if census(line)][3:5]
+    swapped = list(lines)
+    swapped[first], swapped[second] = lines[second], lines[first]
+    return swapped
+
+
+def repeat_on_resuming(line):
+    return [line, {"kind": "connect", "subscriber": line["subscriber"], "status": 200}, line]
+
+
+def spoilings(lines):
+    end = next(line["at"] for line in lines if line["kind"] == "end")
+    yield "R1", "a saved reading is later called late", edit(lines, saved_batch, lambda l: [l, l | {"verdicts": ["late"]}])
+    yield "R2", "a reading is never settled", edit(lines, saved_batch, one_more_reading("unknown"))
+    yield "R3", "a good reading is called invalid", edit(lines, saved_batch, one_more_reading("invalid"))
+    yield "A1", "one saved reading is not counted", edit(lines, saved_batch, one_more_reading("saved"))
+    yield "A1", "one reading is counted twice", edit(lines, census, lambda l: shift(l["answer"], "count", 1))
+    yield "A2", "an exact minimum is 0.01 m/s off", edit(lines, census, lambda l: shift(l["answer"]["values"][0], "speed_mps", 0.01))
+    yield "A2", "the stated error is above epsilon", edit(lines, census, lambda l: shift(l["answer"], "error", 1e-12))
+    yield "A3", "a band is 0.01 m/s short", edit(lines, census, lambda l: shift(l["answer"]["values"][-1], "high_mps", -0.01))
+    yield "A4", "a window is a second too long", edit(lines, census, lambda l: shift(l["answer"], "start_ms", -1000))
+    yield "A5", "an incomplete has a number", edit(lines, census, lambda l: l["answer"].update(status="incomplete", covered=0.5, missing=[1]))
+    yield "A6", "the last count never comes", [l for l in lines if l.get("answer", {}).get("query") != "everything"]
+    yield "S1", "a window is dropped", edit(lines, census, lambda l: [])
+    yield "S1", "a window is repeated", edit(lines, census, lambda l: [l, l])
+    yield "S1", "two windows change places", swap(lines)
+    yield "S2", "resuming repeats a window", edit(lines, lambda l: l.get("subscriber") == "roaming-census-id" and "answer" in l, repeat_on_resuming)
+    yield "S3", "a stream falls silent", [l for l in lines if l.get("subscriber") != "steady-0" or l["at"] < end - 5000]
+    yield "Q1", "a query begins late", edit(lines, kind("put"), lambda l: shift(l["reply"], "first_end_ms", 21_000))
+    yield "Q2", "a query is lost", edit(lines, kind("list"), lambda l: l["queries"].__delitem__("census"))
+    yield "T1", "answers are 2 s slower", [l | {"at": l["at"] + 2000} if l["kind"] == "answer" else l for l in lines]
+    yield "T2", "one fault costs every window", [
+        l | {"answer": l["answer"] | {"status": "incomplete"}} if l["kind"] == "answer" else l for l in lines]
+    yield "X1", "the record is cut short", [l for l in lines if l["kind"] != "end"]
+
+
+def main():
+    if len(sys.argv) != 2:
+        sys.exit("usage: tamper.py RECORD\n" + __doc__)
+    lines = read(sys.argv[1])
+    good = Check(lines).run()
+    if good.broken:
+        sys.exit(f"the record already breaks {sorted(good.broken)}")
+    missed = 0
+    for promise, what, spoiled in spoilings(lines):
+        same_readings = [line for line in spoiled if line["kind"] == "readings"] == good.of["readings"]
+        broken = Check(spoiled, good.truth if same_readings else None).run().broken
+        missed += promise not in broken
+        print(f"{'caught' if promise in broken else 'MISSED'}  {promise}  {what:40} breaks {' '.join(sorted(broken))}", flush=True)
+    return 1 if missed else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,122 @@
+"""The public contract at its barest: HTTP, server-sent events and the binary stream.
+
+Nothing here retries, reorders or drops a repeat, so the record shows what the cluster really did.
+"""
+
+import http.client
+import json
+import socket
+import struct
+import time
+from dataclasses import dataclass, field
+from urllib.parse import urlsplit
+
+BROKEN = (OSError, http.client.HTTPException)
+VERDICTS = ["saved", "late", "early", "invalid", "unknown", "expired"]
+
+
+def now_ms():
+    return int(time.time() * 1000)
+
+
+@dataclass
+class Reply:
+    status: int  # 0 when there was no reply
+    body: object = None
+    headers: dict = field(default_factory=dict)
+
+
+@dataclass
+class Cluster:
+    """Where a cluster is, and how to speak to it."""
+
+    gateways: list
+    stations: list
+    token: str = ""
+
+    @classmethod
+    def from_manifest(cls, manifest):
+        stations = [node["http"] for node in manifest["nodes"] if node["role"] == "station"]
+        return cls(manifest["api"], stations, manifest.get("token", ""))
+
+    def open(self, method, url, body=None, headers=None, timeout=5):
+        parts = urlsplit(url)
+        headers = {"Connection": "close", **(headers or {})}
+        if self.token:
+            headers.setdefault("Authorization", "Bearer " + self.token)
+        if body is not None:
+            headers.setdefault("Content-Type", "application/json")
+            body = body if isinstance(body, bytes) else json.dumps(body).encode()
+        connection = http.client.HTTPConnection(parts.netloc, timeout=timeout)
+        connection.request(method, parts.path + ("?" + parts.query if parts.query else ""), body, headers)
+        return connection.getresponse()
+
+    def call(self, method, url, body=None, headers=None, timeout=5):
+        try:
+            with self.open(method, url, body, headers, timeout) as response:
+                text = response.read().decode(errors="replace")
+        except BROKEN as error:
+            return Reply(0, repr(error))
+        headers = {name.lower(): value for name, value in response.getheaders()}
+        is_json = text and "json" in headers.get("content-type", "")
+        return Reply(response.status, json.loads(text) if is_json else text, headers)
+
+    def post_readings(self, station, readings, timeout):
+        """Sends readings as JSON, and returns a verdict for each."""
+        reply = self.call("POST", station + "/v1/readings", {"readings": [as_json(r) for r in readings]}, timeout=timeout)
+        if reply.status in (0, 503):
+            return ["unknown"] * len(readings)
+        if reply.status != 200 or reply.body["saved"] + len(reply.body["others"]) != len(readings):
+            return [f"malformed reply {reply.status}"] * len(readings)
+        others = {other["index"]: other["status"] for other in reply.body["others"]}
+        return [others.get(index, "saved") for index in range(len(readings))]
+
+    def stream_readings(self, station, readings, timeout):
+        """Sends readings as one binary batch, and returns a verdict for each."""
+        parts = urlsplit(station)
+        greeting = (f"GET /v1/readings/stream HTTP/1.1\r\nHost: {parts.netloc}\r\nConnection: Upgrade\r\n"
+                    f"Upgrade: gridline-readings/1\r\nAuthorization: Bearer {self.token}\r\n\r\n")
+        batch = struct.pack("<II", 7, len(readings)) + b"".join(struct.pack("<QqiiH", *r) for r in readings)
+        try:
+            with socket.create_connection((parts.hostname, parts.port), timeout) as link, link.makefile("rb") as incoming:
+                link.sendall(greeting.encode())
+                if b" 101 " not in incoming.readline():
+                    return ["unknown"] * len(readings)
+                while incoming.readline().strip():
+                    pass
+                link.sendall(batch)
+                _, runs = struct.unpack("<II", incoming.read(8))
+                verdicts = ["saved"] * len(readings)
+                for _ in range(runs):
+                    first, count, code = struct.unpack("<HHB", incoming.read(5))
+                    verdicts[first:first + count] = [VERDICTS[code]] * count
+                return verdicts
+        except (OSError, struct.error):
+            return ["unknown"] * len(readings)
+
+
+def as_json(reading):
+    """Writes a reading with more digits than are saved, so that the station has to round to nearest."""
+    vehicle, time_ms, lon, lat, speed = reading
+    excess = (vehicle % 9 - 4) / 10
+    return {"vehicle": str(vehicle), "time_ms": time_ms, "lon": (lon + excess) / 1e7, "lat": (lat - excess) / 1e7,
+            "speed_mps": (speed + (excess if 0 < speed < 16380 else 0)) / 100}
+
+
+def events(response):
+    """Yields the id and the data of each whole event. One that the end of the stream cuts short does not count."""
+    last_id, data = None, []
+    for raw in response:
+        if not raw.endswith(b"\n"):
+            return
+        line = raw.decode().rstrip("\r\n")
+        name, _, value = line.partition(":")
+        if name == "id":
+            last_id = value.removeprefix(" ")
+        elif name == "data":
+            data.append(value)
+        elif not line and data:
+            yield last_id, json.loads("\n".join(data))
+            data = []
+        elif line.startswith(":"):
+            yield last_id, None
