@@ -14,10 +14,11 @@ from wire import now_ms
 
 class Commands(Probe):
     def gridline(self, *arguments):
-        return subprocess.run([self.program, *map(str, arguments)], capture_output=True, text=True, timeout=60)
+        """A command that should have ended is stopped with SIGTERM, so that it takes its nodes with it."""
+        return subprocess.run(["timeout", "30", self.program, *map(str, arguments)], capture_output=True, text=True)
 
     def assertRefused(self, result, naming):
-        self.assertGreater(result.returncode, 0)
+        self.assertNotIn(result.returncode, (0, 124))
         self.assertIn(naming, result.stderr)
         self.assertNotIn("goroutine ", result.stderr)
 
@@ -61,10 +62,18 @@ class Commands(Probe):
         registered = self.put(window_s=600)
         self.send(reading(time_ms=coming_second()))
         local.kill_everything()
-        for name in ("station-0", "gateway-0", "coordinator-0"):
-            self.enterContext(socket.create_server(("127.0.0.1", urlsplit(local.nodes[name]["http"]).port)))
+        for node in local.nodes.values():
+            for address in (node["http"], "//" + node["argv"][node["argv"].index("--listen") + 1]):
+                self.enterContext(socket.create_server(("127.0.0.1", urlsplit(address).port)))
         local.up()
         self.assertEqual(self.window(registered, coming_second())["count"], 1)
+
+    def test_up_is_refused_while_a_node_restarted_by_hand_runs(self):
+        local = self.fresh()
+        local.kill_everything()
+        local.restart(["station-2"])
+        time.sleep(1)
+        self.assertRefused(self.gridline(*local.up_argv()[1:]), "station-2")
 
     def test_a_folder_in_use_is_refused_and_unharmed(self):
         local = self.fresh()
@@ -82,7 +91,7 @@ class Commands(Probe):
 
     def test_a_bad_city_file_is_refused_in_words(self):
         station, path = CITY["stations"][0], self.folder / "bad.json"
-        cases = [("bbox", {"bbox": [1, 2, 3]}), ("bbox", {"bbox": [-3.03, 53.3, -3.09, 53.34]}), ("station", {"stations": []}),
+        cases = [("bbox", {"bbox": [1, 2, 3]}), ("bbox", {"bbox": [-3.03, 53.3, -3.09, 53.34]}), ("station", {"stations": CITY["stations"][:2]}),
                  ("station", {"stations": CITY["stations"] + [station]}), ("station", {"stations": CITY["stations"] + [{"id": 9}]}),
                  ("cell_m", {"cell_m": -1}), ("cell_m", {"cell_m": 0.001}), ("retention_s", {"retention_s": -1}), ("grace_ms", {"grace_ms": -1})]
         for naming, text in [(naming, json.dumps(CITY | change)) for naming, change in cases] + [("bad.json", "{")]:
@@ -91,7 +100,7 @@ class Commands(Probe):
                 self.assertRefused(self.gridline("up", "--city", path, "--dir", self.folder / "never"), naming)
 
     def test_the_smallest_cities_and_odd_ids_work(self):
-        for ids in ([0], [0, 1], [5, 900, 17], [1, 2, 3, 4]):
+        for ids in ([5, 900, 17], [1, 2, 3, 4]):
             with self.subTest(ids):
                 self.fresh(CITY | {"stations": [station | {"id": n} for n, station in zip(ids, CITY["stations"])]})
                 registered, second = self.put(), coming_second()

@@ -48,13 +48,15 @@ type commands struct {
 }
 
 func main() {
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
 	command := kong.Parse(&commands{},
 		kong.Name("gridline"),
 		kong.Description("Standing percentile queries over live vehicle speeds, with guaranteed bounds."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 		kong.WithHyphenPrefixedParameters(true), // a longitude may be negative
-		kong.BindTo(ctx, (*context.Context)(nil)))
+	)
+	// Not before parsing: a station may then run the program again, which would lose a signal that had been caught.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command.BindTo(ctx, (*context.Context)(nil))
 	command.FatalIfErrorf(command.Run())
 }

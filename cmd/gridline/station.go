@@ -22,7 +22,6 @@ type stationCommand struct {
 }
 
 func (c *stationCommand) Run(ctx context.Context) error {
-	tuneForStation()
 	p, err := process.Open(c.Options, view.Node{Name: c.ID.Name(), Role: view.Station, Station: c.ID})
 	if err != nil {
 		return err
@@ -49,8 +48,8 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	return p.Serve(ctx, logic)
 }
 
-// tuneForStation sets up Go's runtime, unless the environment already has.
-func tuneForStation() {
+// AfterApply, which the parser calls, sets up Go's runtime, unless the environment already has.
+func (*stationCommand) AfterApply() error {
 	process.CoarsenTimers()
 	// The logic runs on one thread, and idle ones would only spin looking for work.
 	if os.Getenv("GOMAXPROCS") == "" {
@@ -60,4 +59,5 @@ func tuneForStation() {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(40)
 	}
+	return nil
 }

@@ -63,8 +63,20 @@ func (r *Router) Handle(pattern string, needs Rights, h http.Handler) {
 		if p.Limited() {
 			request.Body, w = pacedBody{http.MaxBytesReader(w, request.Body, int64(p.Limits.BodyBytes)), p}, pacedReply{w, p}
 		}
+		if request.ContentLength != 0 && request.Header.Get("Expect") == "" {
+			defer hearOut(w, request.Body)
+			request.Body = io.NopCloser(request.Body)
+		}
 		h.ServeHTTP(w, request)
 	})
+}
+
+// hearOut reads what a handler has left of a body. Many clients write all of theirs before they read,
+// and would get a reset connection in place of the refusal that says what is wrong.
+func hearOut(w http.ResponseWriter, body io.Reader) {
+	const most, longest = 256 << 20, 5 * time.Second
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(longest))
+	_, _ = io.CopyN(io.Discard, body, most)
 }
 
 // HandleFunc is Handle for a function.

@@ -70,7 +70,23 @@ func Parse(text []byte) (*City, error) {
 	if err := json.NewDecoder(bytes.NewReader(text)).Decode(&f); err != nil {
 		return nil, fmt.Errorf("not valid JSON for a city: %w", err)
 	}
-	return New(f)
+	c, err := New(f)
+	if err != nil {
+		return nil, err
+	}
+	return c, checkPlacesGiven(text)
+}
+
+// checkPlacesGiven catches a position that is left out or misspelt, which would be taken for 0.
+func checkPlacesGiven(text []byte) error {
+	var f struct{ Stations []struct{ Lon, Lat *float64 } }
+	err := json.NewDecoder(bytes.NewReader(text)).Decode(&f)
+	for i, s := range f.Stations {
+		if s.Lon == nil || s.Lat == nil {
+			return fmt.Errorf("stations[%d]: lon and lat are both needed", i)
+		}
+	}
+	return err
 }
 
 // New checks f and fills in its defaults.

@@ -18,6 +18,7 @@ func TestABadCityFileNamesItsFault(t *testing.T) {
 		`{"bbox": [0, 0, 1, 91]}`: "latitudes",
 		`{"bbox": [0, 0, 1, 1]}`:  "stations",
 		`{"bbox": [0, 0, 1, 1], "stations": [{"id": 1}, {"id": 1}, {"id": 2}]}`: "stations[1].id",
+		`{"bbox": [0, 0, 1, 1], "stations": [{"id": 0}, {"id": 1}, {"id": 2}]}`: "lon and lat",
 		`{"bbox": [0, 0, 1, 1], "cell_m": -5, ` + threeStations + `}`:           "cell_m",
 		`{"bbox": [0, 0, 1, 1], "cell_m": 1, ` + threeStations + `}`:            "cells is more than",
 		`{"bbox": [0, 0, 1, 1], "grace_ms": 1, ` + threeStations + `}`:          "grace_ms",

@@ -38,6 +38,7 @@ const (
 type Cluster struct {
 	dir       string
 	lock      *os.File
+	ports     *ports
 	token, ca string
 	prober    *http.Client
 	started   func(Node) error
@@ -92,7 +93,13 @@ func (c *Cluster) prepare(config Config) (err error) {
 	if err := config.prepareSecrets(); err != nil {
 		return err
 	}
-	if c.nodes, err = config.nodes(); err != nil {
+	if err := c.awaitVacancy(); err != nil {
+		return err
+	}
+	if c.ports, err = openPorts(filepath.Join(c.dir, portsFile), config.Part != nil); err != nil {
+		return err
+	}
+	if c.nodes, err = config.nodes(c.ports); err != nil {
 		return err
 	}
 	c.token, c.ca = config.credentials()
@@ -119,6 +126,28 @@ func open(dir string) (*Cluster, error) {
 	}
 	os.Remove(filepath.Join(dir, ManifestFile)) // its presence says that the cluster serves
 	return &Cluster{dir: dir, lock: lock, children: map[string]*child{}}, nil
+}
+
+// awaitVacancy fails if a node from before still runs, as one that somebody restarted by hand may.
+// Each holds a lock on its folder. After this, whoever has one of the cluster's ports is a stranger.
+func (c *Cluster) awaitVacancy() error {
+	entries, err := os.ReadDir(c.dir)
+	for _, entry := range entries {
+		if entry.IsDir() && !soon(func() bool { return !locked(filepath.Join(c.dir, entry.Name())) }) {
+			return fmt.Errorf("%s is still running in %s: stop it first", entry.Name(), c.dir)
+		}
+	}
+	return err
+}
+
+func locked(path string) bool {
+	folder, err := os.Open(path)
+	if err != nil {
+		return false
+	}
+	defer folder.Close()
+	defer syscall.Flock(int(folder.Fd()), syscall.LOCK_UN) // closing is not enough while a fork shares the file
+	return errors.Is(syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
 // keepCity copies the city into the folder, or checks that it is the one already there.
@@ -233,5 +262,8 @@ func (c *Cluster) Stop() {
 	}
 	stopping.Wait()
 	os.Remove(filepath.Join(c.dir, ManifestFile))
+	if c.ports != nil {
+		c.ports.release()
+	}
 	c.lock.Close()
 }

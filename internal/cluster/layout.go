@@ -63,7 +63,7 @@ type draft struct {
 }
 
 // nodes works out every node's ports and command line.
-func (c Config) nodes() ([]Node, error) {
+func (c Config) nodes(ports *ports) ([]Node, error) {
 	binary, err := os.Executable()
 	if c.Binary != "" {
 		binary, err = filepath.Abs(c.Binary)
@@ -71,10 +71,7 @@ func (c Config) nodes() ([]Node, error) {
 	if err != nil {
 		return nil, err
 	}
-	d := draft{Config: c, listen: map[string]int{}, bind: loopback, host: loopback}
-	if d.ports, err = openPorts(filepath.Join(c.Dir, portsFile), c.Part != nil); err != nil {
-		return nil, err
-	}
+	d := draft{Config: c, ports: ports, listen: map[string]int{}, bind: loopback, host: loopback}
 	if c.Part != nil {
 		d.listPart()
 	} else {
@@ -90,7 +87,7 @@ func (d *draft) listWhole() {
 	for i := range cmp.Or(d.Coordinators, 3) {
 		name := fmt.Sprint("coordinator-", i)
 		d.settle(name)
-		d.listCoordinator(name, d.host, d.ports.port(name+" nodes", 0), d.ports.port(name+" etcd peers", 0))
+		d.listCoordinator(name, d.host, d.ports.port(name+" nodes", 0), d.ports.fixed(name+" etcd peers", 0))
 	}
 	d.listNumbered(view.Gateway, "", cmp.Or(d.Gateways, 2))
 	d.listNumbered(view.Merger, "", cmp.Or(d.Mergers, 2))

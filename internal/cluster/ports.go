@@ -3,6 +3,7 @@ package cluster
 import (
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"math/rand/v2"
 	"net"
@@ -22,13 +23,16 @@ type ports struct {
 	taken map[int]bool
 	next  int
 	err   error // the first failure
+
+	movable bool        // nobody else has been told the ports, so one that is in use can be given up
+	claims  []io.Closer // on the ports that were wished for
 }
 
-// openPorts reads the ports given before. New ones are given in order: from the first, which
-// suits a firewall, or from anywhere, so that clusters that start together on one machine do not collide.
-func openPorts(path string, fromFirst bool) (*ports, error) {
-	p := &ports{path: path, byUse: map[string]int{}, taken: map[int]bool{}}
-	if !fromFirst {
+// openPorts reads the ports given before. New ones are given in order: for one machine's part from the
+// first, which suits a firewall, and otherwise from anywhere, so that clusters that start together do not collide.
+func openPorts(path string, part bool) (*ports, error) {
+	p := &ports{path: path, byUse: map[string]int{}, taken: map[int]bool{}, movable: !part}
+	if !part {
 		p.next = rand.IntN(portCount)
 	}
 	if err := readJSON(path, &p.byUse); err != nil && !errors.Is(err, fs.ErrNotExist) {
@@ -43,17 +47,46 @@ func openPorts(path string, fromFirst bool) (*ports, error) {
 // port returns the port for a use. If it has none yet, a wish other than 0 is tried first.
 func (p *ports) port(use string, wish int) int {
 	port, known := p.byUse[use]
+	if !known || !p.movable {
+		return p.fixed(use, wish)
+	}
+	if (port != wish || p.claim(port)) && free(port) {
+		return port
+	}
+	delete(p.byUse, use)
+	return p.fixed(use, wish)
+}
+
+// fixed is port for a use that can never have another, as etcd knows its members by theirs.
+func (p *ports) fixed(use string, wish int) int {
+	port, known := p.byUse[use]
 	if !known {
 		port = p.pick(wish)
 		p.byUse[use], p.taken[port] = port, true
-	} else if p.err == nil && !freeSoon(port) {
+	} else if p.err == nil && !soon(func() bool { return free(port) }) {
 		p.err = fmt.Errorf("port %d, which is for %s, is in use: is part of this cluster still running?", port, use)
 	}
 	return port
 }
 
+// claim keeps other launchers, which all wish for the same ports, off one that is free only because
+// its node has not started yet, or has died. The token is the UDP port of that number.
+func (p *ports) claim(port int) bool {
+	token, err := net.ListenPacket("udp", address(loopback, port))
+	if err == nil {
+		p.claims = append(p.claims, token)
+	}
+	return err == nil
+}
+
+func (p *ports) release() {
+	for _, token := range p.claims {
+		token.Close()
+	}
+}
+
 func (p *ports) pick(wish int) int {
-	if wish != 0 && !p.taken[wish] && free(wish) {
+	if wish != 0 && !p.taken[wish] && p.claim(wish) && free(wish) {
 		return wish
 	}
 	for range portCount {
@@ -81,10 +114,10 @@ func free(port int) bool {
 	return err == nil
 }
 
-// freeSoon allows for a process that was killed a moment ago.
-func freeSoon(port int) bool {
+// soon allows for a process that was killed a moment ago.
+func soon(gone func() bool) bool {
 	for range 50 {
-		if free(port) {
+		if gone() {
 			return true
 		}
 		time.Sleep(100 * time.Millisecond)

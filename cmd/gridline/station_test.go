@@ -1,0 +1,20 @@
+package main
+
+import (
+	"syscall"
+	"testing"
+	"time"
+)
+
+func TestAStationHeedsSIGTERMAtAnyMomentOfItsStart(t *testing.T) {
+	for delay := time.Millisecond; delay < 200*time.Millisecond; delay += delay / 8 {
+		p := launch(t, "station --id 0 --http 127.0.0.1:0 --listen 127.0.0.1:0 --coordinators c=127.0.0.1:1 --dir "+t.TempDir())
+		time.Sleep(delay)
+		check(t, p.Process.Signal(syscall.SIGTERM))
+		select {
+		case <-p.ended:
+		case <-time.After(30 * time.Second):
+			t.Fatalf("it ignored a signal %v after its start", delay)
+		}
+	}
+}
