@@ -30,7 +30,7 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics, Spent: p.Spent})
+	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics, Spent: p.Spent, Hurry: p.Hurry})
 	if err != nil {
 		return err
 	}

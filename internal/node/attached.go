@@ -62,6 +62,9 @@ func (a *Attached) View() *view.View { return &a.view }
 // Started reports whether the role has seen a founded cluster.
 func (a *Attached) Started() bool { return a.started }
 
+// Hurry has the next report made at once. It is for the role to call.
+func (a *Attached) Hurry() { a.due = 0 }
+
 // Receive takes briefings, and gives the role everything else.
 func (a *Attached) Receive(now Now, from string, m wire.Message) {
 	if b, ok := m.(*wire.Briefing); ok {

@@ -132,7 +132,7 @@ func (s *station) take(now time.Duration, load *wire.StationLoad, best float64) 
 // takeRise expects a steep rise to go on, for by the time that a second report confirms it the hand-over
 // comes too late. A load that rises from nothing has only been switched on.
 func (s *station) takeRise(now time.Duration, heard float64) {
-	if now-s.at < time.Second/2 {
+	if now-s.at < 400*time.Millisecond {
 		return // a report out of turn repeats the last rates
 	}
 	if s.busy++; !s.fresh(now) || heard == 0 {

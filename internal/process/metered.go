@@ -38,6 +38,9 @@ func (p *Process) Spent(now node.Now) (spent node.Spent) {
 	return spent
 }
 
+// Hurry has the next report made at once. It is called as a method of the logic.
+func (p *Process) Hurry() { p.attached.Hurry() }
+
 // metered adds the meter's figures to a station's reports.
 type metered struct {
 	node.Role

@@ -50,3 +50,23 @@ func TestAStationPastALimitRefusesThePastFirstAndRecoversByItself(t *testing.T) 
 		}
 	}
 }
+
+func TestOnlyASteepRiseIsReportedOutOfTurn(t *testing.T) {
+	half := node.Now{Mono: time.Second / 2}
+	for _, c := range []struct {
+		before, heard, unheard int
+		now                    node.Now
+		want                   bool
+	}{
+		{5000, 25_000, 0, half, true},
+		{5000, 25_000, 0, node.Now{Mono: time.Second / 4}, false},
+		{5000, 25_000, 20_000, half, false},
+		{50, 2500, 0, half, false},
+		{200_000, 125_000, 0, half, false},
+	} {
+		l := load{heard: c.heard, unheard: c.unheard}
+		if l.rates.Heard = c.before; l.soars(c.now) != c.want {
+			t.Errorf("%+v", c)
+		}
+	}
+}

@@ -14,6 +14,10 @@ import (
 const (
 	// Work comes in rounds, so rates are not taken over less time than this. A report out of turn repeats the last ones.
 	leastSpan = 700 * time.Millisecond
+	// A load that has risen by half, and by this many readings a second, is reported after
+	// two rounds. A loan begins with a whole second, so a few tenths can bring it a second sooner.
+	steepRise  = 10_000
+	urgentSpan = 450 * time.Millisecond
 	// busiestCells is how many cells of a group are reported, besides those with loans.
 	busiestCells = 32
 )
@@ -31,12 +35,17 @@ type load struct {
 	rates wire.StationLoad
 }
 
+func (l *load) soars(now node.Now) bool {
+	span := now.Mono - l.since
+	return span >= urgentSpan && float64(l.heard-l.unheard)/span.Seconds() > 1.5*float64(l.rates.Heard)+steepRise
+}
+
 // Report implements node.Role.
 func (s *Station) Report(now node.Now, r *wire.Report) {
 	if s.view == nil {
 		return
 	}
-	if span := now.Mono - s.load.since; span >= leastSpan {
+	if span := now.Mono - s.load.since; span >= leastSpan || s.load.soars(now) {
 		s.takeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	report := s.load.rates

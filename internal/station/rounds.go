@@ -94,6 +94,9 @@ func (s *Station) commitRound(now node.Now) {
 	s.secureFrames(now)
 	s.hearer.routes.forget(s.second(now))
 	s.publishGauges(now)
+	if s.Hurry != nil && s.load.soars(now) {
+		s.Hurry()
+	}
 
 	clock := now.Wall
 	if median := s.host.Clock(now); max(median-clock, clock-median) > clockTolerance {

@@ -44,6 +44,8 @@ type Config struct {
 
 	// Collect, if set, is called at the start of each round, and may call Offer.
 	Collect func(node.Now)
+	// Hurry, if set, has the next report made at once.
+	Hurry func()
 	// Spent, if set, lets the station turn away what it has no capacity for.
 	Spent func(node.Now) node.Spent
 }
