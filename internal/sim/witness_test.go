@@ -85,6 +85,7 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 	case *wire.Fetched:
 		c.overhearFrames(from, m.Frames...)
 		c.tally["extracts"] += len(m.Extracts)
+		c.tally["extracts"] += len(m.Extracts)
 	case *wire.HandedOver:
 		c.tally["hand-overs"]++
 	case *wire.Panes:
