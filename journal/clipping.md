@@ -45,7 +45,19 @@ All versions give the same bytes, and the tests hold each against the portable o
 | | whole panes, ms | how to run |
 |---|---|---|
 | AVX-512 with VBMI2 | 98 to 155 | `go test ./internal/pane -run - -bench City/panes -cpu 1` |
-| AVX2, for the point test only | 295 | the same with `GODEBUG=cpu.avx512f=off` |
+| AVX2, for the point test only | 295 | the same with `GODEBUG=cpu.avx512f=off`, at `baseline` |
 | Plain Go | 606 | the same with `-tags purego` |
 
-With AVX2 most of the rest is copying out the selected speeds, and merging tiles. There is no version for ARM's vectors.
+That first AVX2 version tested points in vectors and did the rest in Go. Of its time, 30% went on copying out the selected speeds one by one, and 19% on
+merging tiles. Rented machines often lack AVX-512, so all three loops now have a version in AVX2 (commit "Clip, merge and round with AVX2 where there is no AVX-512").
+The three ran side by side, twice, on a machine with a load average of 130:
+
+| | whole panes, ms of CPU |
+|---|---|
+| AVX2, for the point test only | 364, 340 |
+| **AVX2 throughout** | 190, 183 |
+| AVX-512 | 135, 160 |
+
+AVX2 can neither load a part of a vector of 16-bit numbers nor pack chosen lanes together. Packing is by a table of shuffles. The merge works on padded copies of the lists'
+tails. Clipping could not afford such copies, with a third of a million short lists, so it reads past their ends and masks the result, except where that would
+reach into another page. A test puts lists against a page that may not be read. There is no version for ARM's vectors.

@@ -21,4 +21,4 @@ after a seal should leave the cores to the stations that have not sealed yet. Th
 No gain that one run can show, so it was taken out. The likely reason is that all stations pass through the steps of a commit together, and few verdicts
 exist before most seals are done. In both runs the p99 comes from the first five seconds; in the last five it was 671 and 648 ms.
 
-**Not tried:** a fifth round that carries only the seal. It would take the readings' bytes off the path, at the cost of one more commit a second.
+Shortening the commit was the wrong aim. [ahead-of-the-seal.md](ahead-of-the-seal.md) takes it off the path altogether.

@@ -80,11 +80,9 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 		if draft, arrived := c.drafts[m.Sum]; arrived {
 			c.overhearFrames(from, draft)
 			c.tally["confirmed drafts"]++
-			c.tally["drafts confirmed"]++
 		}
 	case *wire.Fetched:
 		c.overhearFrames(from, m.Frames...)
-		c.tally["extracts"] += len(m.Extracts)
 		c.tally["extracts"] += len(m.Extracts)
 	case *wire.HandedOver:
 		c.tally["hand-overs"]++

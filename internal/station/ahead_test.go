@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/view"
 )
 
 // drivePromptly starts traffic of which nothing is still on its way in the last round before a seal.
@@ -45,20 +46,37 @@ func TestAReadingThatComesAfterTheDraftIsInTheFrame(t *testing.T) {
 	}
 }
 
-// The old leader cannot know that it has been replaced, and delivers its frame when the grace ends.
-func TestASuccessorLeavesANoticedSecondAsItFindsIt(t *testing.T) {
-	w := newTown(t, 1)
-	w.drivePromptly(3)
+// deposeAfterNotice replaces the leader of group 0 between a notice and its seal.
+// The old one cannot know, and delivers its frame when the grace ends.
+func (w *town) deposeAfterNotice() (old *site) {
 	w.Run(2*time.Second + 280*ms)
-	old := w.sites[0]
+	old = w.sites[0]
 	old.cut = true
 	for _, s := range w.sites[1:] {
 		s.Do(func(now node.Now) { s.station.Lost(now, old.id.Name()) })
 	}
 	w.Run(120 * ms)
 	if old.station.leaderOf(0) == nil || w.sites[1].station.leaderOf(0) == nil {
-		t.Fatal("there are not two leaders")
+		w.t.Fatal("there are not two leaders")
 	}
+	return old
+}
+
+// With no readings saved, the ledger would lend from the noticed second on.
+func TestASuccessorLendsNoSlotsOfANoticedSecond(t *testing.T) {
+	w := newTown(t, 1)
+	old := w.deposeAfterNotice()
+	old.stale = true
+	w.plan(0, view.Loan{To: 3, Slots: 0xffff})
+	w.Run(2 * time.Second)
+	old.cut = false
+	w.audit(founded, w.stop())
+}
+
+func TestASuccessorSavesNoReadingIntoANoticedSecond(t *testing.T) {
+	w := newTown(t, 1)
+	w.drivePromptly(3)
+	old := w.deposeAfterNotice()
 	got := w.sites[1].offer(w.reading(0, w.Millis()-1000))
 	w.Run(2 * time.Second)
 	old.cut = false
