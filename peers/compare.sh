@@ -12,6 +12,7 @@ snapped=(--seed "${SEED:-1}" --seconds $((${LENGTH:-70} - 30)) --snapped)
 run() {
 	case $1 in
 	gridline) ./gridline.sh "${exact[@]}" ;;
+	gridline-no-churn) ./gridline.sh "${exact[@]}" --churn 0 ;;
 	flink-counts) PARALLELISM=3 ./flink.sh counts "${exact[@]}" --warm-up 20 --cell-m 25 --levels 2,3,4,5,6 ;;
 	flink-kll) PARALLELISM=20 ./flink.sh kll "${exact[@]}" --warm-up 20 --cell-m 50 --levels 2,3,4 ;;
 	clickhouse) THREADS=12 ./clickhouse.sh "${exact[@]}" --warm-up 20 --cell-m 50 --levels 3,4,5,6 ;;
@@ -22,7 +23,7 @@ run() {
 	esac
 }
 
-(($#)) || set -- gridline flink-counts flink-kll clickhouse flink-counts-snapped flink-kll-snapped clickhouse-snapped
+(($#)) || set -- gridline gridline-no-churn flink-counts flink-kll clickhouse flink-counts-snapped flink-kll-snapped clickhouse-snapped
 for entrant; do
 	report=$(run "$entrant")
 	echo "{\"entrant\":\"$entrant\",${report#\{}"
