@@ -63,7 +63,7 @@ func (e *engine) buildDue(now node.Now) time.Duration {
 		case e.isLive(c):
 			in := e.cut(c)
 			e.useHeadStart(in)
-			e.flat = in.buildWith(e.set, e.flat)
+			e.flat = in.buildWith(e.set.Panes, e.flat)
 			e.count(now, in)
 			e.outbox.Flush(now)
 			e.metrics.instalments.WithLabelValues("live").Inc()
@@ -129,9 +129,9 @@ func (in *instalment) buildEach() {
 	}
 }
 
-// buildWith builds the panes with a set that holds at least those of the instalment's queries that
+// buildWith builds the panes with the method of a set that holds at least those of the instalment's queries that
 // still need its second. It returns flat, which it uses for scratch.
-func (in *instalment) buildWith(set *pane.Set, flat []frame.Share) []frame.Share {
+func (in *instalment) buildWith(panes func([]frame.Share, []pane.Thinned) []pane.Result, flat []frame.Share) []frame.Share {
 	for _, shares := range in.shares {
 		flat = append(flat, shares...)
 	}
@@ -139,7 +139,7 @@ func (in *instalment) buildWith(set *pane.Set, flat []frame.Share) []frame.Share
 		return flat
 	}
 	i := 0
-	for _, r := range set.Panes(flat, in.thinned) {
+	for _, r := range panes(flat, in.thinned) {
 		for i < len(in.queries) && in.queries[i].Key < r.Query.Key {
 			i++
 		}
@@ -176,7 +176,7 @@ func (c *crew) build(in *instalment) {
 	for _, q := range old {
 		c.set.Remove(q.Key)
 	}
-	c.members, c.flat = members, in.buildWith(c.set, c.flat)
+	c.members, c.flat = members, in.buildWith(c.set.Panes, c.flat)
 }
 
 // count adds an instalment's panes to their queries, and gives the answers that this makes possible.

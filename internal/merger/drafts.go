@@ -110,7 +110,7 @@ func (e *engine) startAhead(now node.Now) time.Duration {
 		}
 	}
 	in := &instalment{taken: taken{shares: [][]frame.Share{h.shares}}, queries: queries, yields: make([]yield, len(queries))}
-	e.flat = in.buildWith(e.set, e.flat)
+	e.flat = in.buildWith(e.set.PanesAtLeisure, e.flat)
 	for i, q := range queries {
 		q.early = earlyPane{h.second, in.yields[i].pane}
 	}

@@ -14,6 +14,7 @@ import (
 // A Set is the standing queries of a merger. It is not safe for concurrent use.
 type Set struct {
 	workers int
+	pairs   int // of a query and one of its tiles or border cells
 	byKey   []*Result
 	byPlace []*Result // so that one query finds in the cache what the one before it read
 	pyramid *pyramid
@@ -43,6 +44,7 @@ func (s *Set) Add(q *Query) {
 	i, _ := slices.BinarySearchFunc(s.byKey, q.Key, compareKey)
 	j, _ := slices.BinarySearchFunc(s.byPlace, q, comparePlace)
 	s.byKey, s.byPlace = slices.Insert(s.byKey, i, r), slices.Insert(s.byPlace, j, r)
+	s.pairs += len(q.tiles) + len(q.border)
 	for _, t := range q.tiles {
 		s.pyramid.users[t]++
 	}
@@ -57,6 +59,7 @@ func (s *Set) Remove(key uint64) {
 	q := s.byKey[i].Query
 	j, _ := slices.BinarySearchFunc(s.byPlace, q, comparePlace)
 	s.byKey, s.byPlace = slices.Delete(s.byKey, i, i+1), slices.Delete(s.byPlace, j, j+1)
+	s.pairs -= len(q.tiles) + len(q.border)
 	for _, t := range q.tiles {
 		s.pyramid.users[t]--
 	}
@@ -83,12 +86,31 @@ func (s *Set) placeOf(cell grid.Cell) tile {
 // The shares may be a whole second or a few late ones, in any order, several to a cell: the cost follows them.
 // They are not kept. The slice returned is good until the next call, and the panes for ever.
 func (s *Set) Panes(shares []frame.Share, thinned []Thinned) []Result {
+	return s.panes(shares, thinned, s.workers)
+}
+
+// PanesAtLeisure is Panes on as few goroutines as will take some tens of milliseconds. That
+// costs less in all, because each core that takes part has to fetch most of the readings for itself.
+func (s *Set) PanesAtLeisure(shares []frame.Share, thinned []Thinned) []Result {
+	const (
+		readingsPerPair = 150        // that cost as much as the pair itself
+		workerReadings  = 50_000_000 // and their like
+	)
+	readings := 0
+	for i := range shares {
+		readings += len(shares[i].Speeds)
+	}
+	work := s.pairs * (readingsPerPair + readings/max(1, len(shares)))
+	return s.panes(shares, thinned, min(s.workers, 1+work/workerReadings))
+}
+
+func (s *Set) panes(shares []frame.Share, thinned []Thinned, workers int) []Result {
 	p := s.pyramid
 	roots := p.load(shares)
 	defer p.unload(roots)
 	// Waking a goroutine costs about as much as this many readings do.
 	const readingsPerWorker = 10_000
-	workers := min(s.workers, 1+p.starts[len(p.shares)]/readingsPerWorker+len(thinned)/4)
+	workers = min(workers, 1+p.starts[len(p.shares)]/readingsPerWorker+len(thinned)/4)
 	inParallel(workers, len(roots), 1, func(_ *Gatherer, i int) { p.build(roots[i], 0, false) })
 
 	call := call{pyramid: p, thinned: thinned}
