@@ -13,13 +13,28 @@ type clock struct {
 	offset  int64 // to the leader's monotonic clock, in milliseconds
 	vouched bool
 	tried   time.Duration
+	own     int64         // the leader's wall clock less its monotonic one
+	since   time.Duration // reports that were read before then may have waited through a pause
+}
+
+// backlogTime is how long a leader takes to read the reports that have waited for it.
+const backlogTime = 250 * time.Millisecond
+
+// watch notices that the leader has not been running. If its two clocks have moved apart, it may have been
+// suspended with the monotonic one, and what it knew of the time is void.
+func (c *clock) watch(now node.Now, paused bool) {
+	own := now.Wall - now.Mono.Milliseconds()
+	jumped := c.own != 0 && max(own-c.own, c.own-own) > 1000
+	if c.own, c.vouched = own, c.vouched && !jumped; paused || jumped {
+		c.since = now.Mono + backlogTime
+	}
 }
 
 // set takes the median. It is vouched for once most of at least three clocks are within a second of it.
 func (c *clock) set(now node.Now, r *roster) {
 	offsets := make([]int64, 0, len(r.order))
 	for _, m := range r.order {
-		if m.alive(now) {
+		if m.alive(now) && m.heard >= c.since {
 			offsets = append(offsets, m.offset)
 		}
 	}
@@ -45,7 +60,7 @@ func (c *clock) known(now node.Now, r *roster, began time.Duration) bool {
 		c.tried = now.Mono
 		c.set(now, r)
 	}
-	return c.vouched || now.Mono-began > 2*silenceLimit
+	return c.vouched || now.Mono-max(began, c.since) > 2*silenceLimit
 }
 
 func (c *clock) millis(now node.Now) int64 { return now.Mono.Milliseconds() + c.offset }

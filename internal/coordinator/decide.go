@@ -138,6 +138,11 @@ func (l *leader) arrangeMergers(now node.Now, b *batch) {
 	usable := l.usableMergers(now)
 	leaving := func(name string) bool { return l.roster.members[name] == nil || l.roster.members[name].Draining }
 	switch {
+	case len(all) > 1 && l.atlas.Outdated(newest, usable, leaving) && l.layoutCaughtUp(now, all[0]) &&
+		!l.atlas.Outdated(l.state.view.Layouts[all[0]], usable, leaving):
+		// The reason for the change has gone, and going through with it could leave a merger without its twin.
+		l.config.Log.Info("calling off a layout", "layout", id)
+		b.Layouts.Drop = all[1:]
 	case len(all) > 1 && l.caughtUp > 0:
 		if now.Mono-l.caughtUp >= layoutOverlap {
 			l.config.Log.Info("retiring a layout", "layout", all[0])

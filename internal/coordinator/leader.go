@@ -95,6 +95,7 @@ func (l *leader) accept(request *control.Request, reply func(*control.Reply)) {
 }
 
 func (l *leader) advance(now node.Now) time.Duration {
+	l.clock.watch(now, now.Mono-l.surveyAt > surveyEvery/2)
 	if now.Mono >= l.surveyAt {
 		l.survey(now)
 	}

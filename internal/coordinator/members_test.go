@@ -236,6 +236,17 @@ func TestAnOldLayoutStaysUntilTheNewHasCaughtUp(t *testing.T) {
 	}
 }
 
+func TestALayoutIsCalledOffWhenItsReasonHasGone(t *testing.T) {
+	w := foundedWorld(t, 6)
+	before := maps.Clone(w.view().Layouts)
+	w.expect(nil, control.Request{Drain: new("merger-1")})
+	w.Run(6 * time.Second)
+	w.expect(nil, control.Request{Undrain: new("merger-1")})
+	if w.Run(2 * time.Second); !reflect.DeepEqual(w.view().Layouts, before) {
+		t.Fatal(w.view().Layouts)
+	}
+}
+
 func TestTheOnlyPairIsNotRearrangedWhenOneOfItIsAway(t *testing.T) {
 	w := foundedWorld(t, 6)
 	before := maps.Clone(w.view().Layouts)

@@ -65,6 +65,25 @@ func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 	}
 }
 
+func TestALeaderThatWakesDoesNotTakeTheTimeFromBeforeItsSleep(t *testing.T) {
+	for _, sleep := range []func(*sim.Host){(*sim.Host).Pause, (*sim.Host).Suspend} {
+		w := foundedWorld(t, 6)
+		w.elect("coordinator-0")
+		sleep(w.leader.Host)
+		w.Run(9 * time.Second)
+		w.leader.Resume()
+		if created := w.put(testQuery("a"))[0].Created; created < w.Millis()-100 {
+			t.Errorf("the query was created %d ms ago", w.Millis()-created)
+		}
+		sleep(w.leader.Host)
+		w.Run(9 * time.Second)
+		w.leader.Resume()
+		if created := w.put(testQuery("b"))[0].Created; created < w.Millis()-100 {
+			t.Errorf("the next query was created %d ms ago", w.Millis()-created)
+		}
+	}
+}
+
 func TestADeposedLeaderAcknowledgesNothing(t *testing.T) {
 	for _, request := range []control.Request{{PutQueries: testQueries("a", 1)}, {GetQuery: new("a")}} {
 		w := foundedWorld(t, 6)

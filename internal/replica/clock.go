@@ -42,10 +42,16 @@ func (p *peer) read(mono time.Duration) (wall int64, ok bool) {
 
 // Clock is the cluster's time in Unix milliseconds: the median of this station's wall
 // clock and those of its fellow members. One wrong clock in three does not move it.
+// Those that have fallen silent while others have not are left out: the monotonic clock, by which
+// theirs are carried forward, stands still while a machine is suspended.
 func (h *Host) Clock(now node.Now) int64 {
 	clocks := append(make([]int64, 0, 16), now.Wall)
+	var latest time.Duration
 	for _, p := range h.peers {
-		if wall, ok := p.read(now.Mono); ok {
+		latest = max(latest, p.heardAt)
+	}
+	for _, p := range h.peers {
+		if wall, ok := p.read(now.Mono); ok && p.heardAt >= latest-2*clockSpan {
 			clocks = append(clocks, wall)
 		}
 	}

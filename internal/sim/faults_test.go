@@ -16,6 +16,7 @@ import (
 
 // harm is what is wrong at the moment, and what keeps the faults within those that the cluster claims to survive.
 type harm struct {
+	healed     bool // for good
 	unhealed   int
 	impatient  bool     // queries may have any patience
 	wrongClock *machine // its clock is far off, or lately was

@@ -59,7 +59,7 @@ func (c *cluster) judge(q *query, a *client.Answer, sub *subscriber) {
 		c.breach("%s, and no fault excuses that: %v%s", what(), a.Missing, a.Reason)
 	case a.Status == client.Incomplete || a.Status == client.Gap:
 		c.trouble("%s: %v%s", what(), a.Missing, a.Reason)
-	case !excused && c.promptFrom != 0 && a.EndMS >= c.promptFrom && q.row.Created < c.promptFrom && delay > grace+c.promptWithin:
+	case !excused && c.promptFrom != 0 && a.EndMS >= c.promptFrom && q.acked != nil && q.ackedAt < c.promptFrom && delay > grace+c.promptWithin:
 		c.breach("%s only after %v", what(), delay)
 	case delay > grace+usualDelay:
 		c.trouble("%s after %v", what(), delay)
@@ -73,6 +73,7 @@ func (c *cluster) recuperate() {
 	}
 	c.replaceLostGroups()
 	c.tell("all has healed")
+	c.healed = true
 	healed := c.Elapsed()
 	limit := recoveryLimit + c.replaceAfter*time.Duration(min(1, len(c.lostMachines())))
 	c.troubleAt = healed

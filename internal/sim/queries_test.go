@@ -19,7 +19,8 @@ type query struct {
 	row     view.Query
 	asked   client.Query
 	acked   *audit.Query // nil until it is acknowledged
-	deleted bool         // or about to be
+	ackedAt int64
+	deleted bool // or about to be
 	ground  *ground
 }
 
@@ -97,7 +98,7 @@ func (c *cluster) acknowledge(q *query, put control.Put, askedAt int64) {
 	if put.Failure != nil {
 		panic(put.Failure)
 	}
-	q.row.Key, q.row.Created, q.row.FirstEnd = put.Key, put.Created, put.FirstEnd
+	q.row.Key, q.row.Created, q.row.FirstEnd, q.ackedAt = put.Key, put.Created, put.FirstEnd, c.Millis()
 	var err error
 	q.acked, err = audit.NewQuery(q.asked, client.Registered{ID: q.row.ID, FirstEndMS: put.FirstEnd.Millis()})
 	must(err)

@@ -59,7 +59,7 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 	if !first.Running() || c.Chance(0.2) {
 		first = pick(c, stations...)
 	}
-	c.send(first, batch, age <= 0)
+	c.send(first, batch, age <= 0 && c.city.CommitMS < c.city.GraceMS)
 	// Another station overhears the batch, or the sender asks again long after it knows.
 	if c.Chance(0.2) {
 		later := pick(c, 0, c.Between(0, 2*s), c.Between(0, time.Duration(c.city.ResendHorizonS+3)*s))
@@ -80,7 +80,7 @@ func (c *cluster) pointIn(cell grid.Cell) grid.Point {
 }
 
 // send offers a batch, and whatever that leaves unsettled to other stations, until it is beyond the horizon.
-// A batch that is fresh has nothing but a fault to stop it from being saved.
+// A batch is fresh if it has a round to spare for a wrong guess at its owner. Only a fault can then stop it from being saved.
 func (c *cluster) send(to *machine, batch []reading.Reading, fresh bool) {
 	waiting, answered := true, false
 	resend := func(rest []reading.Reading) {

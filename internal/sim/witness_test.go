@@ -28,6 +28,7 @@ type witness struct {
 	shares    map[cellSecond][]frame.Share
 	drafts    map[uint64][]byte
 	wholeFrom reading.Second // earlier seconds may have been lost with a group
+	lostLoans bool           // that had lent slots, so its successor begins only when the borrowers can be reached
 
 	excused      func(*query) bool // from being whole; nil excuses all
 	promptWithin time.Duration     // of their grace
@@ -79,7 +80,6 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 	case *wire.Confirm:
 		if draft, arrived := c.drafts[m.Sum]; arrived {
 			c.overhearFrames(from, draft)
-			c.tally["confirmed drafts"]++
 		}
 	case *wire.Fetched:
 		c.overhearFrames(from, m.Frames...)
@@ -105,6 +105,7 @@ func (c *cluster) overhearUpdate(u view.Update, to view.Role) {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.Founders)
 		if g.Epoch > 0 {
 			c.wholeFrom = max(c.wholeFrom, g.First)
+			c.lostLoans = c.lostLoans || slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.borrowers[cell] != nil })
 		}
 	}
 	if to != view.Station && u.Since <= c.view.Revision && u.Revision > c.view.Revision {

@@ -1,0 +1,25 @@
+package replica
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/node"
+)
+
+func TestFormerFellowsDoNotHoldBackTheClockOfAStationThatWasSuspended(t *testing.T) {
+	var h Host
+	hear := func(now node.Now, peers ...city.StationID) {
+		for _, id := range peers {
+			p := h.peer(id)
+			p.heardAt = now.Mono
+			p.clock.sample(now.Mono, now.Wall)
+		}
+	}
+	hear(node.Now{Wall: 1_000_000}, 1, 2, 3, 4, 5, 6)
+	now := node.Now{Wall: 1_065_000, Mono: 5 * time.Second}
+	if hear(now, 1, 2); h.Clock(now) != now.Wall {
+		t.Errorf("the clock is %d ms behind", now.Wall-h.Clock(now))
+	}
+}
