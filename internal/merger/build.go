@@ -60,14 +60,13 @@ func (e *engine) buildDue(now node.Now) time.Duration {
 		case c.due > now.Mono:
 			wake = min(wake, c.due)
 			return false
+		case e.isLive(c) && e.buildWholeQueries(now, c):
+			wake = min(wake, c.due)
+			return false
 		case e.isLive(c):
 			in := e.cut(c)
-			e.useHeadStart(in)
-			e.flat = in.buildWith(e.set.Panes, e.flat)
-			e.count(now, in)
-			e.outbox.Flush(now)
-			e.metrics.instalments.WithLabelValues("live").Inc()
-			e.metrics.gathering.Observe((now.Mono - c.first).Seconds())
+			e.spendHeadStart(in)
+			e.buildLive(now, in)
 		case len(c.queries) <= fewQueries && c.lane != supply.Live:
 			c.building, e.few.claims = true, append(e.few.claims, c)
 		default:
@@ -86,6 +85,16 @@ func (e *engine) buildDue(now node.Now) time.Duration {
 		e.launch(&e.many, e.crew.build)
 	}
 	return wake
+}
+
+func (e *engine) buildLive(now node.Now, in *instalment) {
+	if len(in.queries) > 0 {
+		e.flat = in.buildWith(e.set.Panes, e.flat)
+	}
+	e.count(now, in)
+	e.outbox.Flush(now)
+	e.metrics.instalments.WithLabelValues("live").Inc()
+	e.metrics.gathering.Observe((now.Mono - in.claim.first).Seconds())
 }
 
 // launch builds the first few claims of a backlog in the background.

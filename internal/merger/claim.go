@@ -65,6 +65,7 @@ type wait struct{ quiet, most time.Duration }
 
 var (
 	liveWait    = wait{30 * time.Millisecond, 120 * time.Millisecond}
+	aheadWait   = wait{10 * time.Millisecond, 120 * time.Millisecond}
 	lateWait    = wait{200 * time.Millisecond, time.Second}
 	historyWait = wait{time.Second, 5 * time.Second}
 	// What silent groups owe is not waited for.
@@ -197,6 +198,8 @@ func (e *engine) stir(now node.Now, c *claim) {
 	case c.account.Settled():
 	case !c.account.Awaits(func(group city.StationID) bool { return !e.supply.Silent(now, group) }):
 		w = hopelessWait
+	case e.isLive(c) && e.hasHeadStart(c):
+		w = aheadWait
 	case e.isLive(c):
 		w = liveWait
 	case c.lane == supply.Live:

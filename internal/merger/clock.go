@@ -45,6 +45,11 @@ func (c *clock) millis(now node.Now) int64 {
 	return now.Mono.Milliseconds() + max(c.offset, c.previous)
 }
 
+// untilSealed is how long it is until a second should be sealed.
+func (c *clock) untilSealed(now node.Now, s reading.Second) time.Duration {
+	return time.Duration((s+1).Millis()+c.grace-c.millis(now)) * time.Millisecond
+}
+
 // newest is the newest second that should have been sealed.
 func (c *clock) newest(now node.Now) reading.Second { return c.newestFor(now, 0) }
 

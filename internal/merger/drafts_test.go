@@ -29,6 +29,18 @@ func TestPanesAreBuiltFromDraftsAlsoForAQueryThatComesAfterThem(t *testing.T) {
 	}
 }
 
+func TestALateConfirmationDelaysOnlyWhatNeedsItAndWastesNoHeadStart(t *testing.T) {
+	w := newWorld(t, options{})
+	w.eager, w.lag[0] = true, 80*time.Millisecond
+	near, far := w.ask(view.Query{Area: everywhere, Epsilon: 0.05}), w.ask(view.Query{Area: northEast})
+	w.run(10)
+	w.wantWhole(far, 3, 9, 525*time.Millisecond)
+	w.wantWhole(near, 3, 9, prompt)
+	if built, wasted := w.headStarts(); built < 7 || wasted > 0 {
+		t.Errorf("%v head starts were built, and %v wasted", built, wasted)
+	}
+}
+
 func TestADraftThatIsNotBorneOutCountsForNothing(t *testing.T) {
 	w := newWorld(t, options{})
 	w.eager, w.fickle = true, 0.5

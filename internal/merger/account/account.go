@@ -48,6 +48,12 @@ func (a *Atlas) Open(r Reach) *Account {
 // Settled reports whether nothing is owed.
 func (a *Account) Settled() bool { return a.open == 0 }
 
+// Owes reports whether any slot of a cell is still owed.
+func (a *Account) Owes(cell grid.Cell) bool {
+	_, _, owed := a.find(cell)
+	return owed != 0
+}
+
 // A Verdict is what an account makes of a share.
 type Verdict uint8
 
