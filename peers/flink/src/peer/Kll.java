@@ -1,11 +1,11 @@
 package peer;
 
+import java.lang.foreign.MemorySegment;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.datasketches.kll.KllFloatsSketch;
 import org.apache.datasketches.kll.KllSketch;
-import org.apache.datasketches.memory.Memory;
 import org.apache.datasketches.quantilescommon.QuantileSearchCriteria;
 
 /**
@@ -13,7 +13,7 @@ import org.apache.datasketches.quantilescommon.QuantileSearchCriteria;
  * error with 99% confidence, so one who must keep the bound asks for some times less: tighten.
  */
 record Kll(double tighten) implements Summary {
-  private static final int SHARED_FROM = Integer.getInteger("share.from", 2);
+  private static final int SHARED_FROM = Integer.getInteger("share.from", 1);
 
   private int k(Index.Query query) {
     return KllSketch.getKFromEpsilon(query.epsilon() / tighten, false);
@@ -35,7 +35,7 @@ record Kll(double tighten) implements Summary {
         update(pane, speeds, from, to);
       }
 
-      /** A sketch holds up to 3k items, and one that has hardly compressed is slower to merge than its speeds. */
+      /** A sketch of fewer than k readings has not compressed them, and is no faster to merge. */
       @Override
       void addTile(char[] speeds, int from, int to) {
         int k = pane.getK();
@@ -94,8 +94,8 @@ record Kll(double tighten) implements Summary {
         turn();
       }
       older.pop();
-      KllFloatsSketch second = panes.isEmpty() ? merged() : KllFloatsSketch.heapify(Memory.wrap(panes.get(0)));
-      panes.stream().skip(1).forEach(pane -> second.merge(KllFloatsSketch.heapify(Memory.wrap(pane))));
+      KllFloatsSketch second = panes.isEmpty() ? merged() : KllFloatsSketch.heapify(MemorySegment.ofArray(panes.get(0)));
+      panes.stream().skip(1).forEach(pane -> second.merge(KllFloatsSketch.heapify(MemorySegment.ofArray(pane))));
       newer.add(second);
       allNewer.merge(second);
     }
