@@ -27,9 +27,10 @@ func TestPromisesAreKeptThroughFaults(t *testing.T) {
 	if testing.Short() {
 		t.Skip("a cluster is broken for a minute")
 	}
-	report, succeeded := injectFaults(t, "--faults 8 --together 5 --only "+
-		"blackout,lose-two,empty-disk-station,mute-station,clock-station,pause-leader,kill-merger,power-gateway")
-	if !succeeded || report.Faults != 8 || report.Checked == 0 || report.Fates.Saved == 0 || report.HistorySeconds == 0 {
+	// The second blackout strikes files that were made in recovering from the first.
+	report, succeeded := injectFaults(t, "--faults 9 --together 5 --only "+
+		"blackout,blackout,lose-two,empty-disk-station,mute-station,clock-station,pause-leader,kill-merger,power-gateway")
+	if !succeeded || report.Faults != 9 || report.Checked == 0 || report.Fates.Saved == 0 || report.HistorySeconds == 0 {
 		t.Errorf("%d faults, %d readings saved, %d answers checked: %v", report.Faults, report.Fates.Saved, report.Checked, report.Err())
 	}
 }

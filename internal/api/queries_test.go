@@ -169,6 +169,9 @@ func TestWithoutCoordinatorsAnswersGoOnAndTheStatusSaysSo(t *testing.T) {
 	if status, err := c.Status(t.Context()); err != nil || status.Leader != "" || status.Queries != 1 {
 		t.Errorf("got %+v, %v", status, err)
 	}
+	if q, err := c.Query(t.Context(), "q"); err != nil || !q.Stale {
+		t.Errorf("a query that may have been deleted: stale is %v, %v", q.Stale, err)
+	}
 	if _, err := c.Latest(t.Context(), "unheard-of"); client.StatusOf(err) != http.StatusServiceUnavailable {
 		t.Errorf("a query that may exist: %v", err)
 	}

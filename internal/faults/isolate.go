@@ -43,7 +43,7 @@ func Possible() error {
 		}
 		f.Close()
 	}
-	// The kernel makes the namespaces, and a mount namespace, before it finds that there is nothing to run.
+	// The kernel makes the namespaces before it finds that there is nothing to run.
 	probe := isolated(context.Background())
 	probe.Path = "/proc/self/nothing"
 	if err := probe.Run(); !errors.Is(err, os.ErrNotExist) {
