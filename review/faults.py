@@ -27,11 +27,17 @@ class Faults:
             single = elapsed < seconds / 3 or self.random.random() < 0.3
             choices = ((self.kill_one, self.pause_one, self.spoil_one, self.spoil_one) if single else
                        (self.kill_many, self.pause_many, self.kill_a_role, self.spoil_among_many, self.flap, self.kill_everything))
-            start = now_ms()
-            what = self.random.choice(choices)()
-            self.local.await_health()
-            self.record.write("fault", what=what, single=single, **{"from": start})
+            self.cause(self.random.choice(choices), single)
             self.linger(0, 3)
+        self.cause(self.stay_away, single=False)
+        self.cause(self.empty_each_in_turn, single=False)
+        self.cause(self.forget_recent_frames, single=False)
+
+    def cause(self, fault, single):
+        start = now_ms()
+        what = fault()
+        self.local.await_health()
+        self.record.write("fault", what=what, single=single, **{"from": start})
 
     def linger(self, least=0.2, most=7):
         time.sleep(self.random.uniform(least, most))
@@ -111,15 +117,37 @@ class Faults:
         self.local.up()
         return "kill everything, " + what
 
+    def stay_away(self):
+        """Long enough to be replaced in its groups, and then back with the disk from the very beginning."""
+        name = self.random.choice(self.local.named("station"))
+        self.local.kill([name])
+        self.linger(30, 40)
+        what = self.spoil_disk(name, "roll back")
+        self.local.restart([name])
+        return what + " after a long absence"
+
+    def empty_each_in_turn(self):
+        """As an operator would who replaces every disk, and trusts /healthz to say when to go on."""
+        for name in self.local.named("station") + self.local.named("coordinator"):
+            self.local.kill([name])
+            self.spoil_disk(name, "empty")
+            self.local.restart([name])
+            self.local.await_health()
+        return "empty every station and coordinator in turn"
+
+    def forget_recent_frames(self):
+        """After this, whatever is counted has come from the stations' disks."""
+        return self.outage(self.local.named("merger"), most=0)
+
     def copy_disk(self, name):
         self.local.send([name], signal.SIGSTOP)
         shutil.copytree(self.local.nodes[name]["data_dir"], self.old_disks / name)
         self.local.send([name], signal.SIGCONT)
 
-    def spoil_disk(self, name):
+    def spoil_disk(self, name, how=None):
         disk = Path(self.local.nodes[name]["data_dir"])
         files = sorted(path for path in disk.rglob("*") if path.is_file() and path.stat().st_size)
-        how = self.random.choice(("empty", "roll back", "flip bits of", "truncate files of", "remove files of"))
+        how = how or self.random.choice(("empty", "roll back", "flip bits of", "truncate files of", "remove files of"))
         if how in ("empty", "roll back"):
             shutil.rmtree(disk)
             disk.mkdir()
