@@ -51,6 +51,7 @@ class Check:
         self.queries = {put["query"]: put for put in self.of["put"] if put["status"] in (200, 201)}
         self.deletions = {deletion["query"]: deletion for deletion in self.of["delete"]}
         self.checked, self.broken, self.notes = Counter(), defaultdict(list), Counter()
+        self.costs = defaultdict(lambda: [0, 0])  # for each fault: windows that were not whole, and the worst delay
 
     def hold(self, promise, kept, *evidence):
         self.checked[promise] += 1
@@ -195,7 +196,6 @@ class Check:
                 key = answer["query"], answer["end_ms"]
                 arrival = answer["status"] in ("incomplete", "gap"), line["at"]
                 best[key] = min(best.get(key, arrival), arrival)
-        self.costs = defaultdict(lambda: [0, 0])  # for each fault: windows that were not whole, and the worst delay
         for (name, end), (lacking, at) in best.items():
             delay, faults = at - max(end, self.queries[name]["at"]), self.faults_during(end, at)
             if not faults:

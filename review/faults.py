@@ -18,13 +18,12 @@ class Faults:
         self.local, self.record, self.random = local, record, Random(f"faults {seed}")
         self.old_disks = local.folder / "old-disks"
 
-    def run(self, seconds):
-        """Begins with the faults of one node, which should cost no window, and goes on to mix them with worse."""
-        began = time.monotonic()
+    def run(self, count):
+        """Begins with the faults of one node, which should cost no window, goes on to mix them with worse, and always ends alike."""
         for name in self.local.nodes:
             self.copy_disk(name)
-        while (elapsed := time.monotonic() - began) < seconds:
-            single = elapsed < seconds / 3 or self.random.random() < 0.3
+        for number in range(count):
+            single = number < count / 3 or self.random.random() < 0.3
             choices = ((self.kill_one, self.pause_one, self.spoil_one, self.spoil_one) if single else
                        (self.kill_many, self.pause_many, self.kill_a_role, self.spoil_among_many, self.flap, self.kill_everything))
             self.cause(self.random.choice(choices), single)

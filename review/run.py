@@ -33,7 +33,7 @@ def record_under_faults(options, folder):
         recorder = Recorder(local.cluster, record, options.seed, options.rate)
         recorder.start()
         time.sleep(CALM_S)
-        Faults(local, record, options.seed).run(options.seconds)
+        Faults(local, record, options.seed).run(options.faults)
         time.sleep(RECOVERY_MS / 1000 + CALM_S)
         recorder.finish()
 
@@ -41,7 +41,7 @@ def record_under_faults(options, folder):
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--seed", type=int, default=randrange(10**6), help="by default a new one")
-    parser.add_argument("--seconds", type=int, default=150, help="how long faults go on")
+    parser.add_argument("--faults", type=int, default=30, help="how many to draw, at about 6 s each")
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=1000, help="ordinary readings a second; surges and resends come on top")
     parser.add_argument("--program", type=Path, help="by default it is built from this tree")

@@ -176,3 +176,20 @@ class Commands(Probe):
         gap = self.window(registered, end)
         self.assertEqual((gap["status"], gap["first_end_ms"]), ("gap", end))
         self.assertTrue(gap["reason"])
+
+    def test_answers_are_kept_for_five_minutes_and_then_are_a_gap(self):
+        local = self.fresh()
+        registered = self.put()
+        time.sleep(345)
+        for name in ("merger-0", "gateway-1"):
+            local.kill([name])
+            local.restart([name])
+            local.await_health()
+        for gateway in (0, 1):
+            now, owed = now_ms(), registered["first_end_ms"]
+            for answer in self.watch(f"query={registered['id']}&after_ms=0", gateway):
+                self.assertEqual(answer.get("first_end_ms", answer["end_ms"]), owed)
+                self.assertTrue(answer["status"] == "empty" or answer["end_ms"] < now - 300_000, answer)
+                if (owed := answer["end_ms"] + 1000) > now:
+                    break
+            self.assertGreater(owed, now)

@@ -1,6 +1,8 @@
 """A seeded town that is made to be awkward: its areas, the places where readings fall, and its queries."""
 
+import json
 import math
+import sys
 from random import Random
 
 import geometry
@@ -95,3 +97,9 @@ class Town:
     def speed(self, random):
         """Many ties: standing traffic, the speed limit and both extremes."""
         return random.choice((0, 1388, 1388, 16380, random.randint(0, 16380), random.randint(800, 2000), random.randint(800, 2000)))
+
+
+if __name__ == "__main__":
+    if len(sys.argv) != 3:
+        sys.exit("usage: town.py SEED STATIONS > city.json")
+    print(json.dumps(Town(int(sys.argv[1])).city_file(int(sys.argv[2]))))

@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 from functools import cache
+from itertools import chain
 
 import geometry
 
@@ -41,13 +42,6 @@ class Truth:
 
         def window(start_ms, end_ms):
             seconds = [one_second(second) for second in range(start_ms // 1000, end_ms // 1000)]
-            return sorted(sum_lists(speeds for speeds, _ in seconds)), sum(doubtful for _, doubtful in seconds)
+            return sorted(chain.from_iterable(speeds for speeds, _ in seconds)), sum(doubtful for _, doubtful in seconds)
 
         return window
-
-
-def sum_lists(lists):
-    total = []
-    for each in lists:
-        total += each
-    return total

@@ -15,7 +15,8 @@
 // data. To the rest of the package a damaged frame is simply one that is missing. Stations
 // that hold frames of a group tell its members so from time to time, and a member fetches
 // what it lacks (repair.go). That one mechanism covers a new member, an emptied disk, a lost
-// file and a flipped bit. A station that has left a group goes on offering its frames until
+// file and a flipped bit, and a station that starts is not healthy until it has been through it
+// (restore.go). A station that has left a group goes on offering its frames until
 // they expire, and if it is being drained waits to hear that they were taken (bequest.go).
 //
 // Frames expire by the newest sealed second, never by this station's clock, which may be wrong.
@@ -88,6 +89,7 @@ func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (
 			}
 		}
 	}
+	a.beginRestoring()
 	return a, nil
 }
 

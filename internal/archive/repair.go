@@ -62,11 +62,12 @@ func (a *Archive) sendInventories(now node.Now) {
 			g.hurry()
 		}
 		bequeaths := a.bequeaths(s)
-		if now.Mono < g.at && !bequeaths {
+		_, restores := a.awaited(s)
+		if now.Mono < g.at && !bequeaths && !restores {
 			continue
 		}
 		m := a.inventory(s)
-		m.Ask = g.interval < inventoryInterval && a.isMember(s.group)
+		m.Ask = restores || g.interval < inventoryInterval && a.isMember(s.group)
 		if bequeaths {
 			m.Bequest = s.bequest.contents
 		}
@@ -75,8 +76,10 @@ func (a *Archive) sendInventories(now node.Now) {
 				a.env.Send(member.Name(), m)
 			}
 		}
-		g.interval = min(max(2*g.interval, 2*time.Second), inventoryInterval)
-		g.at = now.Mono + g.interval/2 + a.stagger(g.interval)
+		if now.Mono >= g.at || bequeaths {
+			g.interval = min(max(2*g.interval, 2*time.Second), inventoryInterval)
+			g.at = now.Mono + g.interval/2 + a.stagger(g.interval)
+		}
 	}
 }
 
@@ -115,7 +118,7 @@ func (a *Archive) receiveInventory(from string, m *wire.Inventory) {
 	underWay := slices.ContainsFunc(a.errands, func(o *errand) bool { return o.peer == from && o.group == m.Group })
 	switch {
 	case len(e.spans) == 0:
-		a.inherit(e)
+		a.conclude(e)
 	case !underWay && len(a.errands) < maxErrands:
 		a.errands = append(a.errands, e)
 	}
@@ -151,8 +154,14 @@ func (a *Archive) ask(e *errand) bool {
 			return a.env.Send(e.peer, &wire.Want{ID: a.wantID, Group: e.group, From: p.next, To: p.to, Have: s.sums(p.next, p.to)})
 		}
 	}
-	a.inherit(e)
+	a.conclude(e)
 	return false
+}
+
+// conclude is called when the station has all that an inventory offered.
+func (a *Archive) conclude(e *errand) {
+	a.inherit(e)
+	a.restore(e)
 }
 
 func (a *Archive) receiveWant(now node.Now, from string, m *wire.Want) {

@@ -32,6 +32,29 @@ func TestAnEmptiedDiskIsRefilledAtABoundedRateWithEachFrameOnce(t *testing.T) {
 	}
 }
 
+func TestEveryDiskCanBeEmptiedInTurnAsSoonAsTheOneBeforeIsRestored(t *testing.T) {
+	w := newWorld(t, 1, 3)
+	w.seal(200, 1500)
+	w.run(time.Minute)
+	w.loss = 0.1
+	fresh := len(w.made) - freshSeconds // the log would make these again
+	for _, s := range w.stations {
+		s.disk.Wipe()
+		s.start()
+		for began := w.now.Mono; s.Restored() != nil; w.run(tick) {
+			if w.now.Mono-began > 10*time.Minute {
+				t.Fatal(s.Restored())
+			}
+		}
+		s.disk.PowerLoss()
+		s.start()
+		for _, b := range w.made[fresh:] {
+			s.Add(w.now, b)
+		}
+	}
+	w.mustBeWhole()
+}
+
 func TestFormerMembersHandOnTheirFrames(t *testing.T) {
 	w := newWorld(t, 1, 6)
 	w.seal(150, 5)

@@ -35,11 +35,12 @@ func (r record) key() key { return key{r.group, r.second, r.sum} }
 
 // A shelf is the index of one group's frames.
 type shelf struct {
-	group   city.StationID
-	entries []entry        // in order of second
-	newest  reading.Second // that is known to be sealed
-	gossip  gossip
-	bequest bequest
+	group       city.StationID
+	entries     []entry        // in order of second
+	newest      reading.Second // that is known to be sealed
+	gossip      gossip
+	bequest     bequest
+	restoration restoration
 }
 
 // search returns the place of the first entry that is not before second.

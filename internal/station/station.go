@@ -195,12 +195,15 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	return max(0, min(sleep, wake-now.Mono))
 }
 
-// Healthy returns nil once the station votes in each of its groups, and each has a leader.
+// Healthy returns nil once the station votes in each of its groups, each has a leader, and it has their old frames.
 func (s *Station) Healthy(node.Now) error {
 	if s.view == nil {
 		return errors.New("waiting for the coordinators")
 	}
-	return s.host.Healthy()
+	if err := s.host.Healthy(); err != nil {
+		return err
+	}
+	return s.archive.Restored()
 }
 
 // Close releases the logs' files. No background work may be running.
