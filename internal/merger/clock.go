@@ -3,6 +3,7 @@ package merger
 import (
 	"time"
 
+	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
 )
@@ -15,6 +16,9 @@ const lastSecond = reading.Second(1) << 40
 // A frame proves that its second and the grace have passed, by two stations' clocks. The
 // quickest recent frame therefore gives a lower bound on the time, which the monotonic clock
 // carries forward, through any silence. Being behind is safe: it only makes for more patience.
+//
+// Being ahead is not, for a window that has been given up cannot be answered again. One group with two
+// wrong clocks must not do that to every query, so the clock leaps only when most groups have.
 type clock struct {
 	grace int64 // milliseconds
 	set   bool
@@ -23,14 +27,35 @@ type clock struct {
 	// Older ones are let go, so that a monotonic clock that runs fast cannot drift ahead.
 	offset, previous int64
 	periodEnd        time.Duration
+
+	seals              map[city.StationID]seal // each group's latest
+	listening, heardAt time.Duration           // the first and the last of them since a silence
 }
 
-const clockPeriod = 30 * time.Second
+// A seal is the offset that a frame proves, and when it came.
+type seal struct {
+	offset int64
+	at     time.Duration
+}
 
-// sealed takes note of a live frame.
-func (c *clock) sealed(now node.Now, s reading.Second) {
+const (
+	clockPeriod = 30 * time.Second
+	// leap is how many milliseconds one group can put the clock forward at a time.
+	leap = 2000
+	// Every group that is well delivers within this time.
+	everyGroupWithin = 1200 * time.Millisecond
+)
+
+// sealed takes note of a live frame from one of a number of groups, and reports whether it is believed.
+func (c *clock) sealed(now node.Now, group city.StationID, s reading.Second, groups int) bool {
 	offset := (s + 1).Millis() + c.grace - now.Mono.Milliseconds()
+	if c.seals == nil || now.Mono-c.heardAt > everyGroupWithin {
+		c.seals, c.listening = map[city.StationID]seal{}, now.Mono
+	}
+	c.seals[group], c.heardAt = seal{offset, now.Mono}, now.Mono
 	switch {
+	case (!c.set || offset > max(c.offset, c.previous)+leap) && !c.borneOut(now, offset, groups):
+		return false
 	case !c.set:
 		c.set, c.offset, c.previous, c.periodEnd = true, offset, offset, now.Mono+clockPeriod
 	case now.Mono >= c.periodEnd:
@@ -38,6 +63,21 @@ func (c *clock) sealed(now node.Now, s reading.Second) {
 	default:
 		c.offset = max(c.offset, offset)
 	}
+	return true
+}
+
+// borneOut reports whether most groups have come about as far as an offset. Those that
+// are silent count against it only until they have had time to speak.
+func (c *clock) borneOut(now node.Now, offset int64, groups int) bool {
+	heard, agreed := 0, 0
+	for _, s := range c.seals {
+		if now.Mono-s.at < everyGroupWithin {
+			if heard++; s.offset >= offset-leap {
+				agreed++
+			}
+		}
+	}
+	return 2*agreed > groups || 2*agreed > heard && now.Mono-c.listening >= everyGroupWithin
 }
 
 // millis is the cluster's time in Unix milliseconds.

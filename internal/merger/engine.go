@@ -167,7 +167,7 @@ func (e *engine) admit(now node.Now, compiled []*standing) {
 // keepTime opens the live claims of the seconds that should have been sealed by now.
 func (e *engine) keepTime(now node.Now) {
 	newest := e.clock.newest(now)
-	if newest <= e.opened {
+	if !e.clock.set || newest <= e.opened {
 		return
 	}
 	for _, q := range e.queries {

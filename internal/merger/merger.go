@@ -200,8 +200,9 @@ func (m *Merger) delivered(now node.Now, from string, d *wire.Delivery) {
 }
 
 func (m *Merger) takeLive(now node.Now, f *recent.Frame) {
-	m.clock.sealed(now, f.Second)
-	m.outbox.Sealed(f.Second)
+	if _, exists := m.view.Groups[f.Group]; exists && m.clock.sealed(now, f.Group, f.Second, m.supply.Followed()) {
+		m.outbox.Sealed(f.Second)
+	}
 	m.supply.Delivered(now, f.Group, len(f.Encoded))
 	for _, e := range m.engines {
 		e.keepTime(now)

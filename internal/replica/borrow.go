@@ -66,7 +66,8 @@ func (g *Group) adopt(now node.Now, x *wire.Excerpt) {
 		last = wire.Position{Term: x.Entries[n-1].Term, Index: x.After.Index + uint64(n)}
 	}
 	joins := x.After.Index >= c.base.At.Index && x.After.Index <= c.last().Index && c.at(x.After.Index) == x.After
-	if last.Compare(c.last()) <= 0 || last.Term > c.term || !joins && (x.Snapshot == nil || x.After.Index <= c.commit) {
+	fits := joins && c.keepsCommitted(x) || !joins && x.Snapshot != nil && x.After.Index > c.commit
+	if !fits || last.Compare(c.last()) <= 0 || last.Term > c.term {
 		return
 	}
 	g.logger.Info("copying the log of a member that cannot lead", "index", last.Index)

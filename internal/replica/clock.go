@@ -42,22 +42,28 @@ func (p *peer) read(mono time.Duration) (wall int64, ok bool) {
 
 // Clock is the cluster's time in Unix milliseconds: the median of this station's wall
 // clock and those of its fellow members. One wrong clock in three does not move it.
-// Those that have fallen silent while others have not are left out: the monotonic clock, by which
+// Those that have fallen silent while others have not only break a tie: the monotonic clock, by which
 // theirs are carried forward, stands still while a machine is suspended.
 func (h *Host) Clock(now node.Now) int64 {
-	clocks := append(make([]int64, 0, 16), now.Wall)
+	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
 	var latest time.Duration
 	for _, p := range h.peers {
 		latest = max(latest, p.heardAt)
 	}
 	for _, p := range h.peers {
-		if wall, ok := p.read(now.Mono); ok && p.heardAt >= latest-2*clockSpan {
-			clocks = append(clocks, wall)
+		if wall, ok := p.read(now.Mono); ok {
+			if known = append(known, wall); p.heardAt >= latest-2*clockSpan {
+				heard = append(heard, wall)
+			}
 		}
 	}
+	return median(heard, median(known, now.Wall))
+}
+
+// median sorts the clocks. Where two are in the middle, it takes the time between them that is nearest to a guess.
+func median(clocks []int64, guess int64) int64 {
 	slices.Sort(clocks)
-	// Of two in the middle, the station trusts the one nearer to its own.
-	return min(max(now.Wall, clocks[(len(clocks)-1)/2]), clocks[len(clocks)/2])
+	return min(max(guess, clocks[(len(clocks)-1)/2]), clocks[len(clocks)/2])
 }
 
 // Vouched is the latest Unix millisecond that the clocks of a majority of members have reached. It may

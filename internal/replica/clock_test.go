@@ -23,3 +23,18 @@ func TestFormerFellowsDoNotHoldBackTheClockOfAStationThatWasSuspended(t *testing
 		t.Errorf("the clock is %d ms behind", now.Wall-h.Clock(now))
 	}
 }
+
+func TestAWrongClockIsStillOutvotedWhileOneFellowIsAway(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		c := running(t, 3)
+		c.stations[0].skew = skew
+		c.run(sec)
+		c.stations[2].kill()
+		c.run(20 * sec)
+		for _, s := range c.stations[:2] {
+			if off := s.host.Clock(s.clocks()) - c.stations[1].clocks().Wall; off < -2 || off > 0 {
+				t.Errorf("station 0 is off by %v, and the cluster's time at station %d by %d ms", skew, s.id, off)
+			}
+		}
+	}
+}

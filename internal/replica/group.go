@@ -2,8 +2,10 @@ package replica
 
 import (
 	"errors"
+	"fmt"
 	"log/slog"
 	"slices"
+	"strings"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -144,7 +146,7 @@ func (g *Group) healthy() error {
 	case !slices.Contains(g.wanted, g.host.Self):
 		return nil
 	case g.node == nil:
-		return errors.New("waiting to compare logs with the other members")
+		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.awaited(), " and "))
 	case !g.voting() || g.applied < g.log.commit:
 		return errors.New("catching up")
 	case g.soft.Lead == raft.None:

@@ -90,6 +90,15 @@ func (h *Host) Healthy() error {
 	return nil
 }
 
+// Outdates reports whether the disk holds a log of a later epoch than a view knows of, as one from a
+// deposed coordinator may not. The host must not be shown that view: a machine is made by its epoch's row.
+func (h *Host) Outdates(v *view.View) bool {
+	return slices.ContainsFunc(h.copies, func(c *logCopy) bool {
+		row, listed := v.Groups[c.group]
+		return c.kept() && (!listed || row.Epoch < c.epoch)
+	})
+}
+
 // See follows the view's groups.
 func (h *Host) See(now node.Now, v *view.View, u *view.Update) {
 	if h.view == nil || len(u.Groups.Put) > 0 {

@@ -88,6 +88,8 @@ func (g *Group) hearFollower(now node.Now, from city.StationID, m *raftpb.Messag
 	if f := g.follower(from); f != nil && m.GetTerm() == g.lead.term {
 		f.heardAt = now.Mono
 		switch {
+		case !m.GetReject() && m.GetIndex() > g.log.last().Index:
+			return // it acknowledges what was never sent
 		case m.GetReject() && m.GetRejectHint() < f.match:
 			// Raft never sends again what a follower has acknowledged in this term. So a new term begins.
 			g.logger.Warn("a member has lost entries", "station", from, "had", f.match, "has", m.GetRejectHint())

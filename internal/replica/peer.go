@@ -59,6 +59,10 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	if p == nil || p.name != from || !h.admit(now, p, in) {
 		return
 	}
+	if !soundMessage(in) {
+		h.Log.Error("dropped a message that no member could have sent", "from", from)
+		return
+	}
 	// Only a message that names this run is sure to have been written after it began.
 	fresh := in.ToRun == h.Run
 	p.greet = p.greet || !fresh

@@ -181,6 +181,17 @@ func (g *Group) survey() (best wire.Standing, term uint64, enough bool) {
 	return best, term, silent <= (len(best.Roster.Voters)-1)/2
 }
 
+// awaited names the stations that keep a member mute. The view may no longer list them.
+func (g *Group) awaited() (names []string) {
+	best, _, _ := g.survey()
+	for _, s := range witnesses(best) {
+		if _, answered := g.recovery.standings[s]; !answered && s != g.host.Self {
+			names = append(names, s.Name())
+		}
+	}
+	return names
+}
+
 // witnesses are the stations that may lately have stood for election or helped to commit.
 func witnesses(s wire.Standing) []city.StationID {
 	return union(s.Roster.Voters, s.Roster.Leaving, s.Promoted)

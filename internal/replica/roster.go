@@ -45,7 +45,7 @@ func (c change) raft() *raftpb.ConfChange {
 // apply returns the next roster. Rosters are shared, so none is changed in place.
 func (c change) apply(r wire.Roster) wire.Roster {
 	next := wire.Roster{Voters: r.Voters, Learners: r.Learners}
-	switch c.kind {
+	switch c.within(r).kind {
 	case admit:
 		next.Learners = with(r.Learners, c.station)
 	case promote:
@@ -60,6 +60,7 @@ func (c change) apply(r wire.Roster) wire.Roster {
 }
 
 func (g *Group) changeRoster(now node.Now, c change) {
+	c = c.within(g.roster)
 	g.roster = c.apply(g.roster)
 	if g.node == nil {
 		return

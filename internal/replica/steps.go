@@ -69,9 +69,6 @@ func (g *Group) follow(now node.Now, from city.StationID, m *raftpb.Message, sna
 		g.local(m)
 		return
 	}
-	if snapshot == nil {
-		return
-	}
 	// A snapshot is usually older than a newcomer's admission, and Raft takes none that leaves out the receiver.
 	roster := snapshot.Roster
 	if !slices.Contains(roster.Voters, g.host.Self) {

@@ -2,11 +2,14 @@ package station
 
 import (
 	"fmt"
+	"maps"
+	"strings"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
 	"github.com/gridline/gridline/internal/sim"
 	"github.com/gridline/gridline/internal/view"
@@ -203,5 +206,59 @@ func (s *site) harm() (heal func()) {
 	return func() {
 		s.cut, s.stale, s.WorkTime = false, false, 2*ms
 		s.brief()
+	}
+}
+
+// A member that restarts waits for both of its fellows. If one is gone for good, any empty disk can stand for it.
+func TestAnEmptyStationInADeadOnesNameFreesItsGroupsAndLosesNothing(t *testing.T) {
+	w := newTown(t, 1, func(f *city.File) { f.ResendHorizonS = 20 })
+	w.drive(3, 4, 5)
+	w.Run(35 * time.Second)
+	w.sites[0].kill()
+	w.Run(2 * time.Second)
+	w.sites[1].kill()
+	w.sites[1].start()
+	w.Run(5 * time.Second)
+	if err := w.sites[1].station.Healthy(node.Now{}); err == nil || !strings.Contains(err.Error(), "station-0") {
+		t.Errorf("the station that waits says %v, which does not name station-0", err)
+	}
+	w.sites[0].disk.Wipe()
+	w.sites[0].start()
+	w.Run(5 * time.Second)
+	last := w.stop()
+	clear(w.shares)
+	clear(w.wholeAt)
+	w.fetch()
+	w.audit(founded, last)
+}
+
+// A deposed coordinator may brief a station that has just started with a view from before the group was replaced.
+func TestALogIsNotAppliedByTheViewOfAnEarlierEpoch(t *testing.T) {
+	w := newTown(t, 1)
+	old := w.view
+	old.Groups = maps.Clone(old.Groups)
+	w.drive(3, 4, 5)
+	w.Run(2 * time.Second)
+	w.sites[0].cut, w.sites[1].cut = true, true
+	w.Run(3 * time.Second)
+	first, members := w.Second()+3, []city.StationID{2, 4, 5}
+	w.sites[0].cut, w.sites[1].cut = false, false
+	w.regroup(0, view.Group{Members: members, Founders: members, Epoch: 1, First: first})
+	w.Run(8 * time.Second)
+
+	w.sites[2].kill()
+	current := w.view
+	w.view = old
+	w.sites[2].start()
+	w.view = current
+	w.Run(time.Second)
+	w.sites[2].brief()
+	w.sites[2].follow()
+	w.Run(8 * time.Second)
+	last := w.stop()
+	w.fetch()
+	w.audit(first+2, last)
+	if w.sites[2].station.leaderOf(0) == nil {
+		t.Error("the station does not lead the new epoch again")
 	}
 }

@@ -92,6 +92,10 @@ func Open(c Config) (*Station, error) {
 // See follows the view's groups and its plan.
 func (s *Station) See(now node.Now, v *view.View, u *view.Update) {
 	if s.view == nil {
+		if s.host.Outdates(v) {
+			s.Log.Warn("waiting for a view that is as new as this station's logs", "revision", v.Revision)
+			return
+		}
 		if err := s.start(now, v); err != nil {
 			s.Env.Fail(err)
 			return

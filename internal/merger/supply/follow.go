@@ -22,6 +22,7 @@ const (
 type following struct {
 	members []*member // in order of id
 	byName  map[string]*member
+	count   int  // of the groups
 	stale   bool // members no longer reflects the groups
 }
 
@@ -51,6 +52,9 @@ func (s *Supply) Borrows(now node.Now, id city.StationID) {
 		s.stale = s.stale || !g.followed
 	}
 }
+
+// Followed is the number of groups that are followed.
+func (s *Supply) Followed() int { return s.count }
 
 // Order sets the thinning orders of all groups.
 func (s *Supply) Order(orders map[city.StationID][]byte) {
@@ -85,9 +89,9 @@ func (s *Supply) Follow(now node.Now) {
 
 // regroup works out each member's Follow. Those that did not change are not sent early.
 func (s *Supply) regroup(now node.Now) {
-	wanted := s.followedByMember(now)
 	old, oldByName := s.members, s.byName
 	s.following = following{byName: map[string]*member{}}
+	wanted := s.followedByMember(now)
 	for _, id := range slices.Sorted(maps.Keys(wanted)) {
 		m := &member{name: id.Name(), groups: wanted[id]}
 		for _, g := range m.groups {
@@ -113,6 +117,7 @@ func (s *Supply) followedByMember(now node.Now) map[city.StationID][]*group {
 			g.heard = now.Mono
 		}
 		if g.followed = g.needed || g.borrows > now.Mono; g.followed {
+			s.count++
 			for _, member := range g.members {
 				wanted[member] = append(wanted[member], g)
 			}
