@@ -22,6 +22,8 @@ const (
 	lookback = 60
 	// When time leaps by more seconds than this, the merger was paused. What it missed is history.
 	longestStep = 3
+	// usualReadings is about how many a cell has each second in a busy city.
+	usualReadings = 100
 )
 
 // An engine answers for one territory of one layout.
@@ -58,6 +60,7 @@ func newEngine(m *Merger, l *layout, place int) *engine {
 	e := &engine{Merger: m, layout: l, place: place, atlas: l.atlases[place], keys: map[string]uint64{}}
 	e.territory = pane.NewTerritory(g, e.atlas.Cells())
 	e.set = pane.NewSet(g, m.config.Workers)
+	e.set.Reserve(usualReadings * e.atlas.Size())
 	e.claims = map[reading.Second][]*claim{}
 	e.post = make([]parcel, len(l.atlases))
 	e.see(view.Changes[string, view.Query]{Put: m.view.Queries})

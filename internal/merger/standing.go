@@ -67,7 +67,7 @@ func newStanding(l *layout, place int, t *pane.Territory, row view.Query) *stand
 }
 
 // motorwaySpeed is as fast as most windows ever need. When traffic begins, thousands of them would otherwise grow at once.
-const motorwaySpeed = 4000
+const motorwaySpeed = 5000
 
 // begin starts with the first window that ends at or after a second. Time before the cluster began is whole.
 func (q *standing) begin(clusterFirst, earliestEnd reading.Second) {

@@ -81,13 +81,17 @@ func (p *pyramid) load(shares []frame.Share) []branch {
 		total, mostInCell = total+roundUp(len(s.Speeds)), max(mostInCell, inCell)
 		p.shares, p.starts = append(p.shares, s), append(p.starts, total)
 	}
+	p.makeRoom(total, mostInCell)
+	return p.roots(nil, branch{wholeGrid(p.grid), 0, len(p.keys)})
+}
+
+func (p *pyramid) makeRoom(readings, sharesInCell int) {
 	// Halving an odd side leaves a larger half, which can add a depth for each of the two sides.
-	depths := bits.Len(maxTileCells) + 2 + bits.Len(uint(mostInCell))
-	if need := depths * total; len(p.room) < need {
+	depths := bits.Len(maxTileCells) + 2 + bits.Len(uint(sharesInCell))
+	if need := depths * readings; len(p.room) < need {
 		p.room = make([]reading.Speed, need+need/4)
 		p.digests = make([]reading.Speed, len(p.room)/sketch.DigestStep)
 	}
-	return p.roots(nil, branch{wholeGrid(p.grid), 0, len(p.keys)})
 }
 
 // roundUp makes a share's room a whole number of a digest's steps, so that digests do not overlap.

@@ -31,6 +31,13 @@ type Result struct {
 // NewSet returns an empty set whose Panes uses up to the given number of goroutines.
 func NewSet(g *grid.Grid, workers int) *Set { return &Set{workers: workers, pyramid: newPyramid(g)} }
 
+// Reserve takes the memory for so many readings now, and faults it in, to spare the first call of Panes.
+func (s *Set) Reserve(readings int) {
+	s.pyramid.makeRoom(readings, 1)
+	clear(s.pyramid.room)
+	clear(s.pyramid.digests)
+}
+
 func compareKey(r *Result, key uint64) int { return cmp.Compare(r.Query.Key, key) }
 
 func comparePlace(r *Result, q *Query) int {

@@ -13,7 +13,7 @@ import (
 const (
 	// hush is how long a seal's commit waits when the frame has gone without it.
 	// Where stations share a machine with mergers, that leaves the cores to the answers.
-	hush = 30 * time.Millisecond
+	hush = 45 * time.Millisecond
 	// catchUp is how long a parcel that has missed the notice waits for others, before it is committed out of turn.
 	catchUp = 5 * time.Millisecond
 )
