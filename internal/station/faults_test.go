@@ -262,3 +262,27 @@ func TestALogIsNotAppliedByTheViewOfAnEarlierEpoch(t *testing.T) {
 		t.Error("the station does not lead the new epoch again")
 	}
 }
+
+func TestAnOutageLongerThanTheHorizonOrTheRetentionEndsLikeAnyOther(t *testing.T) {
+	for _, retention := range []int{3600, 30} {
+		w := newTown(t, 1, func(f *city.File) { f.RetentionS = retention })
+		w.drive(everywhere...)
+		w.Run(3 * time.Second)
+		w.stop()
+		w.sites[0].offer(w.reading(0, w.Millis()))
+		w.Run(300 * ms)
+		for _, s := range w.sites {
+			s.kill()
+		}
+		w.Run(200 * time.Second)
+		for _, s := range w.sites {
+			s.start()
+		}
+		w.Run(2 * time.Second)
+		w.quiet = false
+		w.Run(3 * time.Second)
+		last := w.stop()
+		w.fetch()
+		w.audit(max(founded, last-reading.Second(retention)), last)
+	}
+}
