@@ -99,5 +99,10 @@ class Local:
         self.kill(self.nodes)
 
     def await_health(self):
-        for name, node in self.nodes.items():
-            wait_for(lambda: self.cluster.call("GET", node["http"] + "/healthz").status == 200, 60, f"the recovery of {name}")
+        for name in self.nodes:
+            wait_for(lambda: self.is_healthy(name), 60, f"the recovery of {name}")
+
+    def is_healthy(self, name):
+        if not is_running(self.nodes[name]["pid"]):
+            raise RuntimeError(f"{name} has stopped by itself: see its log in {self.folder}")
+        return self.cluster.call("GET", self.nodes[name]["http"] + "/healthz").status == 200

@@ -24,14 +24,14 @@ type ports struct {
 	next  int
 	err   error // the first failure
 
-	movable bool        // nobody else has been told the ports, so one that is in use can be given up
-	claims  []io.Closer // on the ports that were wished for
+	movable bool              // nobody else has been told the ports, so one that is in use can be given up
+	claims  map[int]io.Closer // by the first port of a block
 }
 
 // openPorts reads the ports given before. New ones are given in order: for one machine's part from the
 // first, which suits a firewall, and otherwise from anywhere, so that clusters that start together do not collide.
 func openPorts(path string, part bool) (*ports, error) {
-	p := &ports{path: path, byUse: map[string]int{}, taken: map[int]bool{}, movable: !part}
+	p := &ports{path: path, byUse: map[string]int{}, taken: map[int]bool{}, movable: !part, claims: map[int]io.Closer{}}
 	if !part {
 		p.next = rand.IntN(portCount)
 	}
@@ -50,7 +50,7 @@ func (p *ports) port(use string, wish int) int {
 	if !known || !p.movable {
 		return p.fixed(use, wish)
 	}
-	if (port != wish || p.claim(port)) && free(port) {
+	if p.claim(port) && free(port) {
 		return port
 	}
 	delete(p.byUse, use)
@@ -63,20 +63,27 @@ func (p *ports) fixed(use string, wish int) int {
 	if !known {
 		port = p.pick(wish)
 		p.byUse[use], p.taken[port] = port, true
-	} else if p.err == nil && !soon(func() bool { return free(port) }) {
+	} else if p.claim(port); p.err == nil && !soon(func() bool { return free(port) }) {
 		p.err = fmt.Errorf("port %d, which is for %s, is in use: is part of this cluster still running?", port, use)
 	}
 	return port
 }
 
-// claim keeps other launchers, which all wish for the same ports, off one that is free only because
-// its node has not started yet, or has died. The token is the UDP port of that number.
+// claim keeps other launchers off a port that is free only because its node has not started yet, or has died.
+// The token is a UDP port, and stands for a block, so that thousands of nodes need few of them.
 func (p *ports) claim(port int) bool {
-	token, err := net.ListenPacket("udp", address(loopback, port))
-	if err == nil {
-		p.claims = append(p.claims, token)
+	const block = 16
+	if port >= firstPort {
+		port -= port % block
 	}
-	return err == nil
+	if p.claims[port] == nil {
+		token, err := net.ListenPacket("udp", address(loopback, port))
+		if err != nil {
+			return false
+		}
+		p.claims[port] = token
+	}
+	return true
 }
 
 func (p *ports) release() {
@@ -91,7 +98,7 @@ func (p *ports) pick(wish int) int {
 	}
 	for range portCount {
 		p.next++
-		if port := firstPort + p.next%portCount; !p.taken[port] && free(port) {
+		if port := firstPort + p.next%portCount; !p.taken[port] && p.claim(port) && free(port) {
 			return port
 		}
 	}

@@ -24,16 +24,18 @@ func TestAResumedClusterKeepsItsPortsButForThoseThatAStrangerHas(t *testing.T) {
 		t.Fatal(err, first.save())
 	}
 	defer stranger.Close()
+	first.release()
 	second := mustOpenPorts(t, dir)
 	if second.port("kept", 0) != kept || second.port("lost", 0) == lost || second.save() != nil {
 		t.Errorf("%v became %v: %v", first.byUse, second.byUse, second.save())
 	}
 }
 
-func TestTwoLaunchersAreNeverGrantedTheSameWish(t *testing.T) {
+func TestALauncherLeavesAloneThePortsOfAnotherEvenWhileNothingListens(t *testing.T) {
 	first, second := mustOpenPorts(t, t.TempDir()), mustOpenPorts(t, t.TempDir())
-	wish := first.pick(0)
-	if a, b := first.port("gateway", wish), second.port("gateway", wish); a != wish || b == wish {
-		t.Errorf("for %d they got %d and %d", wish, a, b)
+	second.next = first.next
+	port := first.port("station", 0)
+	if second.port("station", 0) == port || second.port("gateway", port) == port {
+		t.Errorf("%v and %v", first.byUse, second.byUse)
 	}
 }
