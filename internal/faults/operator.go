@@ -6,6 +6,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"math"
 	"os"
 	"os/exec"
 	"strings"
@@ -69,6 +70,7 @@ func loseTwoForGood(s *scene) {
 		return
 	}
 	o := s.loseTwo()
+	s.vehicles.givenUpMS.Store(math.MaxInt64)
 	status, _ := s.status(s.ctx)
 	for _, g := range status.Groups {
 		if len(g.Voting) < 2 && !s.operate("replace-group", "--yes", fmt.Sprint(g.Group)) {
@@ -77,6 +79,7 @@ func loseTwoForGood(s *scene) {
 	}
 	_ = s.need(s.awaitWhole(s.ctx, o.down...)) && s.operate("forget", o.down[0])
 	s.historyMS = time.Now().UnixMilli()
+	s.vehicles.givenUpMS.Store(s.historyMS)
 	s.powerOn(o.down[0], drive.Empty)
 	s.powerOn(o.down[1], nil)
 	s.restart(o.down...)

@@ -17,12 +17,13 @@ import (
 
 // The ways to break a promise that only a run with faults can show.
 const (
-	LostReadings audit.Kind = "lost readings" // the stations can no longer account for some past second
-	LostQuery    audit.Kind = "lost query"    // an acknowledged creation or deletion was undone, or a good one refused
-	Coverage     audit.Kind = "coverage"      // an answer is incomplete without need, or misstates how much it covers
-	Slow         audit.Kind = "slow"          // a fault that should cost no time did
-	Stuck        audit.Kind = "stuck"         // the cluster did not recover when the faults were lifted
-	Crash        audit.Kind = "crash"         // a node stopped, though its disk worked
+	LostReadings  audit.Kind = "lost readings"  // the stations can no longer account for some past second
+	ForgottenFate audit.Kind = "forgotten fate" // a reading was called expired within the resend horizon
+	LostQuery     audit.Kind = "lost query"     // an acknowledged creation or deletion was undone, or a good one refused
+	Coverage      audit.Kind = "coverage"       // an answer is incomplete without need, or misstates how much it covers
+	Slow          audit.Kind = "slow"           // a fault that should cost no time did
+	Stuck         audit.Kind = "stuck"          // the cluster did not recover when the faults were lifted
+	Crash         audit.Kind = "crash"          // a node stopped, though its disk worked
 )
 
 // A Promise is one of docs/guarantees.md, and how often it was broken.
@@ -33,7 +34,7 @@ type Promise struct {
 }
 
 var promises = []Promise{
-	{Text: "An acknowledged reading is counted exactly once", kinds: []audit.Kind{audit.Contradiction, audit.WrongCount, LostReadings}},
+	{Text: "An acknowledged reading is counted exactly once", kinds: []audit.Kind{audit.Contradiction, audit.WrongCount, LostReadings, ForgottenFate}},
 	{Text: "An answer is within its bound, or says how much it lacks", kinds: []audit.Kind{audit.WrongRank, audit.WrongBand, audit.Malformed, Coverage}},
 	{Text: "Answers come in order, and normally on time", kinds: []audit.Kind{audit.Disorder, Slow}},
 	{Text: "An acknowledged query lasts, and no window is passed over", kinds: []audit.Kind{audit.Missing, LostQuery}},

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/client"
@@ -27,9 +28,10 @@ const (
 // vehicles send the readings.
 type vehicles struct {
 	*town
-	sender *load.Sender
-	again  *client.Sender
-	first  reading.Second
+	sender    *load.Sender
+	again     *client.Sender
+	first     reading.Second
+	givenUpMS atomic.Int64 // readings from before it may have been in a log that was replaced
 
 	mu      sync.Mutex
 	doubted []client.Reading
@@ -66,7 +68,7 @@ func (v *vehicles) note(lot *load.Lot) {
 	for i, fate := range lot.Fates {
 		for verdict := range client.Verdict(8) {
 			if fate.Has(verdict) {
-				v.record.Verdict(lot.Readings[i], verdict)
+				v.told(lot.Readings[i], verdict)
 			}
 		}
 	}
@@ -76,6 +78,16 @@ func (v *vehicles) note(lot *load.Lot) {
 		v.doubted = append(v.doubted, lot.Readings[rand.IntN(len(lot.Readings))])
 	}
 	v.doubted = v.doubted[max(0, len(v.doubted)-doubtedKept):]
+}
+
+// told records a verdict. A fate must be known throughout the resend horizon, unless an operator has given up a log.
+func (v *vehicles) told(r client.Reading, verdict client.Verdict) {
+	if v.record.Verdict(r, verdict); verdict != client.Expired || r.Time < v.givenUpMS.Load() {
+		return
+	}
+	if age := time.Since(time.UnixMilli(r.Time)); age < time.Duration(v.run.city.ResendHorizonS-1)*time.Second {
+		v.run.breach(ForgottenFate, "the reading at %d from %d, %d was called expired after %.1f s", r.Time, r.Position.X, r.Position.Y, age.Seconds())
+	}
 }
 
 // askAgain resends readings from before the latest faults. One that was saved must not now be late, nor the reverse.
@@ -95,7 +107,7 @@ func (v *vehicles) askAgain() {
 		verdicts, _ := v.again.Send(ctx, slices.Clone(readings))
 		cancel()
 		for i, verdict := range verdicts {
-			v.record.Verdict(readings[i], verdict)
+			v.told(readings[i], verdict)
 		}
 	}
 }

@@ -87,6 +87,22 @@ func TestAClockThatIsAnHourOffChangesNothing(t *testing.T) {
 	}
 }
 
+func TestAStationThatStartsWithAWrongClockCallsNoFreshReadingExpiredOrEarly(t *testing.T) {
+	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
+		w := newTown(t, 1)
+		w.Run(time.Second)
+		w.sites[0].kill()
+		w.sites[0].Skew = skew
+		w.sites[0].start()
+		got := w.sites[0].offer(w.reading(9, w.Millis()))
+		w.Run(time.Second)
+		expect(t, got, reading.Unknown)
+		got = w.sites[0].offer(w.reading(9, w.Millis()), w.reading(9, w.Millis()-100_000))
+		w.Run(time.Second)
+		expect(t, got, reading.Saved, reading.Expired)
+	}
+}
+
 func TestASealThatFallsBehindCatchesUpWithoutWaitingForARound(t *testing.T) {
 	w := newTown(t, 1, func(f *city.File) { f.CommitMS = 1000 })
 	w.Delay = 20 * ms // so the others' clocks seem a little short in every round

@@ -118,6 +118,8 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, settled func([
 		switch r := &readings[i]; {
 		case !g.Box.Contains(r.Position) || r.Speed > reading.MaxSpeed:
 			t.statuses[i] = reading.Invalid
+		case (r.Time > newest || r.Time < oldest) && !s.knowsTheTime(now):
+			t.statuses[i] = reading.Unknown
 		case r.Time > newest:
 			t.statuses[i] = reading.Early
 		case r.Time < oldest:

@@ -68,6 +68,11 @@ func millis(ms int64) time.Duration { return time.Duration(ms) * time.Millisecon
 // clock returns the cluster's time in Unix milliseconds.
 func (s *Station) clock(now node.Now) int64 { return s.rounds.zero + now.Mono.Milliseconds() }
 
+// knowsTheTime reports whether the clock is fit to tell a sender to give up on a reading.
+func (s *Station) knowsTheTime(now node.Now) bool {
+	return len(s.view.City.Stations) == 1 || s.host.Seconded(now, s.clock(now))
+}
+
 func (s *Station) second(now node.Now) reading.Second { return reading.SecondOf(s.clock(now)) }
 
 func (s *Station) playRound(now node.Now) {
