@@ -67,19 +67,19 @@ func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 
 func TestALeaderThatWakesDoesNotTakeTheTimeFromBeforeItsSleep(t *testing.T) {
 	for _, sleep := range []func(*sim.Host){(*sim.Host).Pause, (*sim.Host).Suspend} {
-		w := foundedWorld(t, 6)
-		w.elect("coordinator-0")
-		sleep(w.leader.Host)
-		w.Run(9 * time.Second)
-		w.leader.Resume()
-		if created := w.put(testQuery("a"))[0].Created; created < w.Millis()-100 {
-			t.Errorf("the query was created %d ms ago", w.Millis()-created)
-		}
-		sleep(w.leader.Host)
-		w.Run(9 * time.Second)
-		w.leader.Resume()
-		if created := w.put(testQuery("b"))[0].Created; created < w.Millis()-100 {
-			t.Errorf("the next query was created %d ms ago", w.Millis()-created)
+		for _, inOffice := range []time.Duration{0, 2 * time.Second} {
+			w := foundedWorld(t, 6)
+			w.elect("coordinator-0")
+			w.Run(inOffice)
+			sleep(w.leader.Host)
+			w.Run(2 * time.Second)
+			heal := w.cut(sim.To("coordinator-0")) // so the reports that wait for it are all old
+			w.Run(7 * time.Second)
+			heal()
+			w.leader.Resume()
+			if created := w.put(testQuery("a"))[0].Created; created < w.Millis()-100 {
+				t.Errorf("after %v in office, the query was created %d ms ago", inOffice, w.Millis()-created)
+			}
 		}
 	}
 }
