@@ -50,7 +50,7 @@ One that was still waiting at the end counts with its wait so far, so the larges
 | 150 | 64 | 63 | 1 | 9 | 122 | 0.22 |
 | 1,500 | 32 | 31 | 0 | 7 | 122 | 0.20 |
 | 1,500 | 64 | 61 | 0 | 4 | 60 | 0.25 |
-| **1,500** | **128** | 101 | 0 | 2 | 12 | 0.35 |
+| 1,500 | **128** | 101 | 0 | 2 | 12 | 0.35 |
 | 1,500 | 256 | 103 | 0 | 0 | 4 | 0.36 |
 
 We began with 64 MB/s and it was too little: below the demand, the largest queries wait for minutes. The default is 128, which is 0.3 MB/s
@@ -74,7 +74,33 @@ whole cluster would leave gaps for data that is all on disk. The price is that i
 - The count of bytes waiting to be built went negative, which switched off the bound on memory. It was Go's order of evaluation in a double
   assignment. No test saw it; the gauge on a real cluster did. The seeded test now checks it.
 
-## Not done
+## Extracts: the stations thin old frames
 
-The demand itself could be cut. Stations could return a query's pane in place of its readings, or the merger could keep a thinned pane
-for each station's cells long after the frames have gone. Neither is built. With newcomers at this rate in an old cluster, a merger is above 0.35 core-s a second.
+All of the above left a merger in an old cluster at twice its budget of 0.35 core-s a second, and the largest newcomers waiting for 12 s. The demand itself had to go.
+
+| option | |
+|---|---|
+| More memory | 900 s of frames is 11 GB a merger. |
+| The merger keeps a thinned pane for each station's cells | About 500 MB at the strictest usual bound, of no use to an exact query, and every station on a border is still fetched. Not built. |
+| Thinning orders, as for hot cells | They give a pane for each cell, and a cell's 100 readings do not compress. |
+| **One pane for each frame, made at the station for that query** | Chosen. The station has to read and check the whole frame anyway. |
+
+A lone query's fetch carries its bound and the clips of its border cells. The reply is an *extract* for each frame: the cells and slots that it accounts for, and one pane that
+spends half of the bound. The account takes all of an extract's slots or none, so exactly-once counting rests on what it did before. If that fails, or the member does not answer, the next try is
+for plain frames. A crowd still fetches frames, which it shares.
+
+Extracts are small, so a stretch is now always 64 s, where one of the whole city was 5. The rate limit counts a sixteenth of the bytes that stations read for them.
+
+`docs/performance/history -city.workers 4` at `ca228b9`: a city 900 s old, on a Xeon with a load average of over 100. The stand-in stations' time is now counted apart, and leaves out their disks.
+
+| | merger, core-s a second | stations | fetched, MB/s | newcomers' wait p50 / p90 / p99, s |
+|---|---|---|---|---|
+| no newcomers | 0.16 to 0.17 | | | |
+| frames, at up to 128 MB/s | 0.37 | 0.03 | 117 | 0 / 5 / 25 |
+| **extracts** | 0.30 | 0.06 | 4.3 | 0 / 0 / 1 |
+
+So the gain is mostly in waiting and in bytes. Much of the CPU that we had blamed on fetching was the collector's, and both rows are after that was mended.
+With extracts, memory for frames matters less: 1,000 MB costs the merger the same as 1,500 (0.32 both, at `-city.age 330`), and the process holds 2.3 GB in place of 3.0. That is now the default. It keeps 80 s of the city.
+
+**The first measurement said that extracts were worse:** 0.83 core-s against 0.64. The stand-in stations' garbage was being charged to the merger, and made it collect far more often.
+That collections were so dear was a real fault, and is in [slow-seconds.md](slow-seconds.md).

@@ -15,8 +15,8 @@ type mergerCommand struct {
 	process.Options `embed:""`
 
 	Name      string `required:"" help:"This merger's name, unique in the cluster."`
-	HistoryMB int    `default:"1500" env:"GRIDLINE_HISTORY_MB" help:"Memory for recent frames, from which new queries are filled without asking the stations."`
-	FetchMB   int    `default:"128" env:"GRIDLINE_FETCH_MB" help:"Megabytes a second of older frames to fetch for new queries, and as much again for a rebuild."`
+	HistoryMB int    `default:"1000" env:"GRIDLINE_HISTORY_MB" help:"Memory for recent frames, from which new queries are filled without asking the stations."`
+	FetchMB   int    `default:"128" env:"GRIDLINE_FETCH_MB" help:"Megabytes a second of older frames to fetch for new queries, and as much again for a rebuild. Those that stations thin first count a sixteenth."`
 	Workers   int    `help:"Threads over which a second's work is spread. By default one a core, up to 16."`
 }
 
@@ -28,7 +28,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(merger.GCPercent)
 	}
-	process.PreferHugePages(2 * c.HistoryMB << 20)
+	process.PreferHugePages(3 * c.HistoryMB << 20)
 	m := merger.New(p, merger.Config{
 		Name:         c.Name,
 		Run:          rand.Uint64(),

@@ -55,7 +55,7 @@ type Config struct {
 
 func (c *Config) settle() {
 	if c.HistoryBytes <= 0 {
-		c.HistoryBytes = 1500 << 20
+		c.HistoryBytes = 1000 << 20
 	}
 	if c.FetchRate <= 0 {
 		c.FetchRate = 128 << 20

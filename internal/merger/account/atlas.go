@@ -11,22 +11,23 @@ import (
 
 // An Atlas is a territory's cells, arranged by their home stations. It is immutable.
 type Atlas struct {
-	city  *city.City
-	homes []city.StationID // in order
-	index map[city.StationID]int
-	cells [][]grid.Cell // of each home, in order
+	homes  []city.StationID // in order
+	index  map[city.StationID]int
+	cells  [][]grid.Cell // of each home, in order
+	places []int32       // by cell: its home's place among the homes, or -1
 }
 
 // NewAtlas returns the atlas of the cells whose homes are the given stations.
 func NewAtlas(c *city.City, homes []city.StationID) *Atlas {
-	a := &Atlas{city: c, homes: slices.Compact(slices.Sorted(slices.Values(homes))), index: map[city.StationID]int{}}
+	a := &Atlas{homes: slices.Compact(slices.Sorted(slices.Values(homes))), index: map[city.StationID]int{}}
 	for i, id := range a.homes {
 		a.index[id] = i
 	}
 	a.cells = make([][]grid.Cell, len(a.homes))
+	a.places = slices.Repeat([]int32{-1}, c.Grid.Cells())
 	for cell := range grid.Cell(c.Grid.Cells()) {
 		if i, ok := a.index[c.Home(cell)]; ok {
-			a.cells[i] = append(a.cells[i], cell)
+			a.cells[i], a.places[cell] = append(a.cells[i], cell), int32(i)
 		}
 	}
 	return a
@@ -63,11 +64,10 @@ func (a *Atlas) Has(cell grid.Cell) bool {
 }
 
 func (a *Atlas) place(cell grid.Cell) (int, bool) {
-	if int(cell) >= a.city.Grid.Cells() {
+	if int(cell) >= len(a.places) || a.places[cell] < 0 {
 		return 0, false
 	}
-	i, ok := a.index[a.city.Home(cell)]
-	return i, ok
+	return int(a.places[cell]), true
 }
 
 // A Reach is the cells of a territory that something needs. It is immutable.
