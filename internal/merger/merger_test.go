@@ -224,7 +224,7 @@ func TestThinnedSharesKeepEveryBoundEvenThatOfAStricterNewcomer(t *testing.T) {
 	if w.thinnedDeliveries < 10 || w.fetchedFrames > stationCount {
 		t.Fatalf("%d deliveries were thinned, and %d frames fetched", w.thinnedDeliveries, w.fetchedFrames)
 	}
-	w.loss = 1 // the stations do not hear of the newcomers
+	w.loss, w.deaf = 1, true // the stations do not hear of the newcomers
 	strict := w.ask(view.Query{Area: southWest})
 	other := w.ask(view.Query{Area: rectangle(0, 1.5, 5, 5), Epsilon: 0.05})
 	w.run(0.5)

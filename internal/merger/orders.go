@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/merger/supply"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/pane"
 	"github.com/gridline/gridline/internal/thinning"
@@ -48,7 +49,7 @@ func (m *Merger) giveOrders(now node.Now) {
 	cells := slices.DeleteFunc(slices.Sorted(maps.Keys(m.view.Plan)), func(cell grid.Cell) bool {
 		return m.view.Plan[cell].Allowance <= 0 || !slices.ContainsFunc(m.engines, func(e *engine) bool { return e.atlas.Has(cell) })
 	})
-	byGroup := map[city.StationID][]byte{}
+	byGroup := map[city.StationID]supply.Orders{}
 	for _, cell := range cells {
 		plan := m.view.Plan[cell]
 		o := old[cell]
@@ -60,9 +61,11 @@ func (m *Merger) giveOrders(now node.Now) {
 		for _, loan := range plan.Loans {
 			groups = append(groups, loan.To)
 		}
-		slices.Sort(groups)
-		for _, group := range slices.Compact(groups) {
-			byGroup[group] = append(byGroup[group], o.encoded...)
+		for _, group := range groups {
+			if byGroup[group] == nil {
+				byGroup[group] = supply.Orders{}
+			}
+			byGroup[group][cell] = o.encoded
 		}
 	}
 	m.supply.Order(byGroup)

@@ -193,6 +193,11 @@ func (w *world) stationReceives(from, to string, m wire.Message) {
 			if !w.deaf {
 				w.follows[follow{from, id}] = lease{m.Groups, w.now + wire.FollowLeaseSeconds*time.Second}
 			}
+		case *wire.Amend: // of two orders for a cell, the later is read
+			groups := w.follows[follow{from, id}].groups
+			if i := slices.IndexFunc(groups, func(g wire.Followed) bool { return g.Group == m.Group }); i >= 0 && !w.deaf {
+				groups[i].Thinning = slices.Concat(groups[i].Thinning, m.Thinning)
+			}
 		case *wire.Fetch:
 			if !w.silent[m.Group] {
 				w.send(to, from, w.fetch(m))

@@ -131,7 +131,7 @@ func mayCome(from view.Role, m wire.Message) bool {
 		return from == view.Coordinator
 	case *wire.Tail, *wire.Recall, *wire.Survey:
 		return from == view.Gateway
-	case *wire.Answers, *wire.Recalled, *wire.Surveyed, *wire.Panes, *wire.MissedPanes, *wire.Follow, *wire.Fetch:
+	case *wire.Answers, *wire.Recalled, *wire.Surveyed, *wire.Panes, *wire.MissedPanes, *wire.Follow, *wire.Amend, *wire.Fetch:
 		return from == view.Merger
 	}
 	return from == view.Station

@@ -40,7 +40,8 @@ var (
 type strain float64
 
 const (
-	pastLimit    strain = 0.6 // questions about sealed seconds, which can be asked again later
+	pastLimit    strain = 0.2 // readings of sealed seconds: their fate can be asked again later
+	fetchLimit   strain = 0.6 // frames, which other members have too
 	freshLimit   strain = 1   // readings that could still be saved
 	hearingLimit strain = 1.5 // even to refuse readings costs too much, so senders are left waiting
 	worstStrain  strain = 4   // more is forgiven, or a long replay after a start would be paid for twice

@@ -35,7 +35,7 @@ func TestAStationPastALimitRefusesThePastFirstAndRecoversByItself(t *testing.T) 
 			}
 			return past, present
 		}
-		if past, _ := work(0.8, time.Minute); past != 0 {
+		if _, present := work(0.8, time.Minute); present != 0 {
 			t.Errorf("%s: refused at the planner's high mark", name)
 		}
 		if past, present := work(map[string]float64{"CPU": 1, "uplink": 1.2}[name], time.Minute); past == 0 || present <= past {
@@ -45,7 +45,7 @@ func TestAStationPastALimitRefusesThePastFirstAndRecoversByItself(t *testing.T) 
 			t.Errorf("%s: senders are left waiting: %v", name, rests)
 		}
 		work(0.1, 2*time.Second)
-		if past, _ := work(0.8, time.Minute); past != 0 || s.Respite(now) > 0 {
+		if past, _ := work(0.5, time.Minute); past != 0 || s.Respite(now) > 0 {
 			t.Errorf("%s: still refusing after the overload", name)
 		}
 	}

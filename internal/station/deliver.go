@@ -47,6 +47,19 @@ func (s *Station) takeFollow(now node.Now, from string, m *wire.Follow) {
 	}
 }
 
+func (s *Station) takeAmend(from string, m *wire.Amend) {
+	changes, err := thinning.ReadOrders(m.Thinning)
+	if err != nil {
+		s.Log.Warn("keeping the last orders for thinning", "merger", from, "error", err)
+		return
+	}
+	for _, f := range s.followers {
+		if orders, follows := f.orders[m.Group]; follows && f.name == from {
+			f.orders[m.Group] = orders.With(changes)
+		}
+	}
+}
+
 func (s *Station) dropFollower(name string) {
 	s.followers = slices.DeleteFunc(s.followers, func(f *follower) bool { return f.name == name })
 	for _, m := range s.members {

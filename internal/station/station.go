@@ -148,10 +148,12 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		if l := s.leaderOf(m.Receipt.To.Group); l != nil {
 			l.takeReceipt(now, m.Receipt)
 		}
+	case *wire.Amend:
+		s.takeAmend(from, m)
 	case *wire.Follow:
 		s.takeFollow(now, from, m)
 	default:
-		if _, fetch := m.(*wire.Fetch); fetch && s.strain(now) > pastLimit {
+		if _, fetch := m.(*wire.Fetch); fetch && s.strain(now) > fetchLimit {
 			return // another member will be asked
 		}
 		if !s.archive.Receive(now, from, m) {

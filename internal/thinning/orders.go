@@ -3,6 +3,7 @@ package thinning
 import (
 	"encoding/binary"
 	"errors"
+	"maps"
 	"math"
 
 	"github.com/gridline/gridline/internal/area"
@@ -75,6 +76,16 @@ func ReadOrders(b []byte) (*Orders, error) {
 		return nil, r.err
 	}
 	return orders, nil
+}
+
+// With returns o, which may be nil, with the orders of some cells added or replaced.
+func (o *Orders) With(changes *Orders) *Orders {
+	if o == nil {
+		return changes
+	}
+	amended := &Orders{maps.Clone(o.byCell)}
+	maps.Copy(amended.byCell, changes.byCell)
+	return amended
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

@@ -16,6 +16,7 @@ func init() {
 	register[Fetched](63)
 	register[Draft](64)
 	register[Confirm](65)
+	register[Amend](66)
 }
 
 // FollowLeaseSeconds is how long a Follow lasts unless it is renewed.
@@ -34,6 +35,9 @@ type Followed struct {
 	Group    city.StationID
 	Thinning []byte `cbor:",omitempty"` // orders, in the encoding of package thinning
 }
+
+// Amend replaces the orders for some cells of a group that the sender follows. If it is lost, the next Follow does.
+type Amend Followed
 
 // A Delivery is one live frame. With thinning, Frame lacks the shares that are in Thinned.
 type Delivery struct {

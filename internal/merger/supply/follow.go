@@ -1,7 +1,6 @@
 package supply
 
 import (
-	"bytes"
 	"maps"
 	"slices"
 	"time"
@@ -29,7 +28,6 @@ type following struct {
 type member struct {
 	name      string
 	groups    []*group
-	follow    wire.Follow
 	sent, due time.Duration
 }
 
@@ -56,15 +54,6 @@ func (s *Supply) Borrows(now node.Now, id city.StationID) {
 // Followed is the number of groups that are followed.
 func (s *Supply) Followed() int { return s.count }
 
-// Order sets the thinning orders of all groups.
-func (s *Supply) Order(orders map[city.StationID][]byte) {
-	for id, g := range s.groups {
-		if !bytes.Equal(g.orders, orders[id]) {
-			g.orders, s.stale = orders[id], true
-		}
-	}
-}
-
 // Follow sends every Follow that is new, or due to be repeated. It looks at each member.
 func (s *Supply) Follow(now node.Now) {
 	if s.stale {
@@ -81,10 +70,18 @@ func (s *Supply) Follow(now node.Now) {
 			continue
 		}
 		m.sent, m.due = now.Mono, now.Mono+renewAfter
-		if !s.env.Send(m.name, &m.follow) {
+		if !s.env.Send(m.name, m.follow()) {
 			m.due = now.Mono + refollowAfter
 		}
 	}
+}
+
+func (m *member) follow() *wire.Follow {
+	var f wire.Follow
+	for _, g := range m.groups {
+		f.Groups = append(f.Groups, wire.Followed{Group: g.id, Thinning: g.orders.beyond(nil)})
+	}
+	return &f
 }
 
 // regroup works out each member's Follow. Those that did not change are not sent early.
@@ -94,10 +91,7 @@ func (s *Supply) regroup(now node.Now) {
 	wanted := s.followedByMember(now)
 	for _, id := range slices.Sorted(maps.Keys(wanted)) {
 		m := &member{name: id.Name(), groups: wanted[id]}
-		for _, g := range m.groups {
-			m.follow.Groups = append(m.follow.Groups, wire.Followed{Group: g.id, Thinning: g.orders})
-		}
-		if was := oldByName[m.name]; was != nil && slices.EqualFunc(was.follow.Groups, m.follow.Groups, sameFollowed) {
+		if was := oldByName[m.name]; was != nil && slices.Equal(was.groups, m.groups) {
 			m.sent, m.due = was.sent, was.due
 		}
 		s.members, s.byName[m.name] = append(s.members, m), m
@@ -124,8 +118,4 @@ func (s *Supply) followedByMember(now node.Now) map[city.StationID][]*group {
 		}
 	}
 	return wanted
-}
-
-func sameFollowed(a, b wire.Followed) bool {
-	return a.Group == b.Group && bytes.Equal(a.Thinning, b.Thinning)
 }

@@ -46,7 +46,7 @@ type group struct {
 	followed bool
 	needed   bool          // it is a home of the territory, or the plan lends to it
 	borrows  time.Duration // until when it is followed because frames name it in loans
-	orders   []byte
+	orders   Orders
 	queues   [laneCount]queue
 }
 
