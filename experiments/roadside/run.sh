@@ -4,13 +4,13 @@
 #
 #   experiments/roadside/list.sh 0.08 | sudo AT_ONCE=6 experiments/roadside/run.sh ./gridline OUT
 #
-# The nodes' data goes to DATA, by default in memory: each real station would have a disk of its own.
+# The nodes' data goes to SCRATCH, by default in memory: each real station would have a disk of its own.
 set -u
 gridline=$1 out=$2 started=0
 mkdir -p "$out"
 while read -r name flags; do
   report=$(mktemp "$out/$name.XXXX.json")
-  "$gridline" bench --profile stadium --stations 48 --queries 600 --seconds 28 --dir "${DATA:-/dev/shm}" --json $flags \
+  "$gridline" bench --profile stadium --stations 48 --queries 600 --seconds 28 --dir "${SCRATCH:-/dev/shm}" --json $flags \
     </dev/null >"$report" 2>"${report%json}log" &
   # Runs go in step, because checking one takes every core.
   ((++started % ${AT_ONCE:-1})) || wait

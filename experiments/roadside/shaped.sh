@@ -5,7 +5,7 @@
 #   sudo experiments/roadside/shaped.sh ./gridline MBIT off|fractions|full ['STATION FLAGS']
 set -eu
 gridline=$(realpath "$1") mbit=$2 plan=$3 flags=${4:-}
-stations=48 centre=10.77.0.1 net=gridline$$ seed=$((RANDOM + 1)) work=$(mktemp -d -p "${DATA:-/dev/shm}")
+stations=48 centre=198.18.0.1 net=gridline$$ seed=$((RANDOM + 1)) work=$(mktemp -d -p "${SCRATCH:-/dev/shm}")
 clear_up() {
   kill $(jobs -p) 2>/dev/null || true
   wait
@@ -29,10 +29,10 @@ machine centre --host $centre --mergers 2 --gateways 1 --node-flags coordinator=
 for i in $(seq 0 $((stations - 1))); do
   ip netns add $net-$i
   ip -n $net-centre link add name "to$i" master hub up type veth peer name uplink netns $net-$i
-  ip -n $net-$i address add 10.77.0.$((10 + i))/24 dev uplink
+  ip -n $net-$i address add 198.18.0.$((10 + i))/24 dev uplink
   ip -n $net-$i link set uplink up
   tc -n $net-$i qdisc add dev uplink root tbf rate "${mbit}mbit" burst 32k latency 50ms
-  machine "$i" --host 10.77.0.$((10 + i)) --part "$i/$stations" --node-flags station="$flags"
+  machine "$i" --host 198.18.0.$((10 + i)) --part "$i/$stations" --node-flags station="$flags"
 done
 for i in centre $(seq 0 $((stations - 1))); do
   timeout 90 sh -c "until [ -e '$work/$i/cluster.json' ]; do sleep 0.2; done"
