@@ -63,7 +63,7 @@ records are whole batches and whole panes, the operators keep their own windows,
 | exact counts, a fifth of it | Java 17 and Java 25 both 0.21 |
 | KLL, whole city | cells of 100 m 8.9 to 9.8; 50 m 7.1; 25 m 7.4 |
 | KLL, a fifth of it | Java 17 with DataSketches 6.2 1.14 against Java 25 with 9.0 0.73 |
-| | a tile gets a sketch from 5k readings 0.80, from 2k 0.66 to 0.72, from k 0.61 |
+| | a tile gets a sketch from 5 × k readings 0.80, from 2 × k 0.66 to 0.72, from k 0.61 |
 
 Two thirds of KLL's time on Java 17 was the sort in its compactions, which is why we tried a newer Java: from 22 on it sorts with vector instructions.
 Merging windows, which we had feared, took under a tenth once they were two stacks that turn at different times. Territories are cut by
@@ -71,7 +71,7 @@ estimated work, since queries gather even more than traffic does, and the heap i
 
 ## What it says about Gridline
 
-- **Answering is cheap for anyone who has the ideas.** Some 500 lines of Java with no vector instructions and no thinning cost about what a
+- **Answering is cheap for anyone who has the ideas.** Under 800 lines of Java with no vector instructions and no thinning cost about what a
   merger does. The merger's process does more (400 connections, new queries filled from history, proof of coverage, bands), but it is not ahead.
 - **Finer cells are worth a trial in the merger.** Going from 100 m to 25 m saved the Java job a quarter, since a border cell then holds a sixteenth of the readings.
 - **Four fifths of Gridline's cores are the stations'**: 400 processes that drop repeats, replicate, sync and acknowledge. No peer was
