@@ -6,7 +6,7 @@ When three stations go to 250,000 readings a second within 5 s, what should move
 
 A station that lends a reading still hears it, and must forward it: about 16 bytes, where owning it costs about 45. On real
 processes a station that owned 54,000 readings a second sent 2.6 MB/s, and one that heard 250,000 and owned none sent
-4.1 MB/s. So loans help a station whose uplink is between a third of the need and all of it. Below that nothing does.
+4.1 MB/s. So loans help a station whose uplink is between a third of the need and all of it. Below that only its neighbours can, by hearing for it ([overload.md](overload.md)).
 
 The planner uses those prices only to predict the effect of a move. What a station *uses* is measured, so a wrong price is
 corrected by the next reports. The tests' model of a station has different prices on purpose, with noise and delays.
@@ -31,7 +31,7 @@ One run each, on a 32-core machine that was busy with other work (load averages 
 Fractions turn a failing run into a passing one. Allowances gained 30 to 50 ms here, which single runs cannot tell from noise.
 Thinning saves at most the 12 bytes of delivery out of the 45, and costs CPU ([thinning.md](thinning.md)). So it is allowed only where a
 limited uplink would take over 100 ms to deliver a sealed second, never for lack of CPU, and never under a query that wants exact answers.
-Relief of a limited CPU has been tested on the model only.
+[docs/plan.md](../docs/plan.md) has later runs, with limited CPUs too.
 
 ## Wrong guesses
 

@@ -22,6 +22,6 @@ One second of the stadium's 79 cells, under 5,200 queries, on one core of a shar
 
 No threshold is set, because the break-even depends on the queries. A station gives up on a share as soon as its panes are as large as its readings.
 
-The orders for these cells are 310 KB, nearly all clips. They travel the other way, but are sent whole each time; sending only changes would be the next step.
+The orders for these cells are 310 KB, nearly all clips. They travel the other way, and only the cells that change are sent again ([overload.md](overload.md)).
 
 **A stricter query that comes later** needs no protocol. Each pane carries its slack, a query takes it only if that is within its own bound, and otherwise the merger fetches the exact frame.

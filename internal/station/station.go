@@ -11,7 +11,8 @@
 // to the wrong place: only a ledger says saved or late, and only from what is committed.
 //
 // What a station costs is its wake-ups, messages and syncs, and hardly its readings. So all
-// stations work in rounds, a few each second and at the same instants (rounds.go).
+// stations work in rounds, a few each second and at the same instants (rounds.go). One that
+// is past its CPU or its uplink turns work away, so that its rounds stay on time (admission.go).
 package station
 
 import (
