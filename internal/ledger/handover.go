@@ -222,8 +222,11 @@ func (l *Ledger) Consider(offer Offer) (receipt *Receipt, commit bool) {
 	if p.Party.Epoch < offer.From.Epoch || p.awaits(offer) {
 		return nil, true
 	}
-	// What this group's own lost epochs had borrowed is unknown, but they stopped at First.
-	return &Receipt{From: l.Self, To: p.Party, Adopted: p.Adopted, Clear: max(p.Clear, l.Self.First)}, false
+	receipt = &Receipt{From: l.Self, To: p.Party, Adopted: p.Adopted, Clear: p.Clear}
+	if l.Self.Epoch > 0 { // What this group's own lost epochs had borrowed is unknown, but they stopped at First.
+		receipt.Clear = max(p.Clear, l.Self.First)
+	}
+	return receipt, false
 }
 
 func (l *Ledger) is(p Party) bool { return p.Group == l.Self.Group && p.Epoch == l.Self.Epoch }

@@ -45,6 +45,15 @@ func TestAGroupThatWasAddedLaterSendsOlderReadingsToTheirOwner(t *testing.T) {
 	expect(t, "a reading from before the group", added.offer(w.reading(1, 0, founded+2, 10)), NotMine)
 }
 
+func TestAGroupThatWasAddedLaterDoesNotPutOffANewEpochsBeginning(t *testing.T) {
+	w := newWorld(t)
+	successor := w.replace(0, founded+3)
+	w.groups[3] = w.newGroup(Party{Group: 3, First: founded + 9})
+	if r := w.handOver(Offer{From: successor.Self, To: w.groups[3].Self}); r == nil || r.Clear > founded+3 {
+		t.Errorf("the receipt is %+v", r)
+	}
+}
+
 func TestAnImpossibleSpeedIsNotSaved(t *testing.T) {
 	w := newWorld(t)
 	expect(t, "the reading", w.groups[0].offer(w.reading(1, 0, founded, reading.MaxSpeed+1)), reading.Invalid)
