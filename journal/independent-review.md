@@ -1,0 +1,72 @@
+# An independent review
+
+The authors' fault tests share the authors' blind spots. So someone who wrote none of the code listed what the brief, the contract and `docs/` promise,
+and wrote a recorder and a checker that share nothing with the program: [review/](../review), whose README has the list. They were written before reading those tests.
+
+**No run had a wrong answer, a doubled reading, a lost query, or a window missing or out of order. One run lost saved readings.** That and five lesser faults are mended.
+
+## What it found
+
+| | how it showed | the mend |
+|---|---|---|
+| **Replacing every disk in turn, as the runbook said, lost saved readings for good.** `/healthz` said 200 once the log had caught up, but the log brings back only the last minute. The older frames were still on their way when the next disk went. | Seed 8: three groups lost their first seconds. Windows over them were truthfully `incomplete`, for ever. The limit was written down, but the one signal that operators were told to wait for did not cover it. | A station is not healthy until it has compared its frames with both fellows, and synced what it lacked (`internal/archive/restore.go`). |
+| `up` would not resume if anything had taken one of its ports. Every cluster wishes for 8410, so that was likely. | A probe, by accident, beside another cluster. | It takes other ports, once it knows that none of its own nodes still runs. etcd's peer ports cannot move. |
+| A dead node's port was given to another cluster's node, so its `argv` failed. | Seed 24, during a 35 s absence. | A launcher claims its ports for as long as it runs. |
+| A station ignored a SIGTERM that came just before it ran itself again at its start. | Seeds 3 and 5 hung in a flap. | Signals are caught only after that. |
+| An oversized body got a reset connection, not its 413, from any client that writes all before it reads. | A probe. | The rest of the body is read first, within limits. |
+| A station with no `lon` and `lat` was put at 0, 0. | A probe. | It is refused. |
+
+Each has a regression test. Only the first was about the protocol, and only a *sequence* of faults, each within the documented limits as an operator can see them, brought it out.
+Thirty random faults did not. It is now the fixed end of every run.
+
+## What was run
+
+On one machine that was busy with other work (load average about 100), with 9 stations, and 2 or 4 mergers:
+
+| commit | seeds | faults | result |
+|---|---|---|---|
+| aa89daf, 60400a8 | 1, 2, 4, 6 | 104 | all kept |
+| the same | 3, 5 | | stopped by the lost SIGTERM |
+| 800b7ce with that mend | 3, 5, 7 | 61 | all kept |
+| 70e8ed8 | 8, 9, with the fixed end | 14 | seed 8 broke A6, and so S3 for that query: the lost frames |
+| with that mend, and 6e50dd0 | 8, 10, 21, 22, 23 | 113 | all kept |
+| 6e50dd0 | 24 | | stopped by the taken port |
+| 0c4e4f1 | 24, 25 | 39 | all kept; and all 32 probes pass |
+
+Until 6e50dd0 a run's length was in seconds, so a seed fixed only its first faults. A run of 33 faults saves about 500,000 readings and checks about 10,000 distinct answers.
+After the loss of one node no window was incomplete or a gap. The slowest answer then took about 1.2 s when a station was paused.
+`tamper.py` spoils a record in 21 ways, and the checker catches each.
+
+On ten separate one-core machines: three for coordinators, mergers and gateways, six with three stations each, and the recorder.
+
+| seed 11, at 60400a8: 458,038 readings saved, all promises kept | windows not whole | slowest answer, ms |
+|---|---|---|
+| a machine of stations is cut off; is unheard; is deaf | 0 | 1,207; 1,385; 1,489 |
+| it loses power | 0 | 1,218 |
+| its disk does 10 operations a second; is full | 0 | 582; 585 |
+| its clock is an hour ahead; behind | 0 | 627; 575 |
+| a machine of the centre is cut off; is an hour ahead; has a full disk | 0 | 584; 569; 570 |
+| 10% loss, 40 to 80 ms of delay, reordering and repeats from all stations | 0 | 1,402 |
+| the cluster is split in two for 10 s | 138 | 11,566 |
+| all nine lose power within about a second, for 6 s | 169 | 11,123 |
+
+Seed 12 (800b7ce with the first mends) gave the stations uplinks of 0.6 Mbit/s, so that cells were on loan. It had power losses, also on slow disks; a cut long enough for members
+to be replaced; one-way and partial cuts; a clock 3 s ahead; and emptied disks. All 315,807 saved readings were counted exactly.
+
+## What remains
+
+- **On a thin uplink, history delays live answers.** Seed 12 broke T1 for 41 windows in two seconds, after its last fault, while the closing questions fetched the whole run.
+  They were a little over 2 s late, and 7 were `incomplete`. The likely cause, not confirmed, is that a reply to a fetch cannot be overtaken once it is queued.
+- **Answers are kept for five minutes only while somebody remembers them.** When both mergers and a gateway have restarted, it gives gaps for all but the last minute.
+- **A flipped bit in an old frame** does not make a station unhealthy. It is repaired when it is found.
+- The load was small, and thinning was not provoked. The README lists what else was not checked.
+
+## Changes to fault tests
+
+| change | verdict |
+|---|---|
+| d96958e: the rollback scenario forbids only the deposed leader's commit | The old assertion was wrong: with it, the test fails on a rightful election in term 3. The new one is narrower in words, but the harness still holds every log against all that was committed. Two planted bugs (keeping one's own term; ignoring the others') both fail it. |
+| 2aa0d02: the deposed etcd leader is a copy, not a term changed under its own goroutine | As strict. The copy has the same fence and a live context. With the fence's comparison removed, it fails. |
+| 915caff, 12ebe80: the coordinator's and station's tests stand on `sim.World` | As strict. Every assertion, fault and duration is the same, and sending to oneself still fails. The random draws differ. Coverage went from 88.2 to 87.7% and from 94.2 to 94.3%. Three error branches are no longer reached: a refused proposal, and two of a request to a coordinator that does not lead. |
+| The bound on an acknowledgement, 310 to 330 ms, and in 8f219c6 to 360; on a frame, 510 to 525 ms | **Looser,** in tests without faults. 310 was never committed. The slowest acknowledgements at 6e50dd0 are 324 and 375 ms, against bounds of 364 and 440, so 330 would still do. |
+| b028ab1: the simulation excuses late readings where `commit_ms` is not below the grace, and times a query from its acknowledgement | **Looser.** The second is fair. The first gives up a check for the seeds with such settings, and the limit that it admits belongs in the documents. |
