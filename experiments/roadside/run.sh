@@ -2,7 +2,7 @@
 # Runs the stadium on small stations: once for each line of standard input, which is a name and then
 # further flags for the benchmark. Prints a row for each run, and leaves the reports in OUT.
 #
-#   experiments/roadside/list.sh 0.08 | sudo AT_ONCE=6 experiments/roadside/run.sh ./gridline OUT
+#   experiments/roadside/list.sh 0.1 | sudo AT_ONCE=6 experiments/roadside/run.sh ./gridline OUT
 #
 # The nodes' data goes to SCRATCH, by default in memory: each real station would have a disk of its own.
 set -u
