@@ -34,6 +34,8 @@ func (s *Selection) runAVX2() {
 func selectAVX2(s *Selection) (inside, doubtful uint32)
 
 // packings has, for each choice among eight words, the shuffle of bytes that moves those to the front.
+//
+//lint:ignore U1000 only the assembly reads it
 var packings = func() (table [256][16]byte) {
 	for choice := range table {
 		shuffle := table[choice][:0]

@@ -46,6 +46,8 @@ func climbAVX512(counts *uint32, first, last uint64, start int32, perUnit float3
 func climbAVX2(counts *uint32, first, last uint64, start int32, perUnit float32, speeds, levels *uint32) int
 
 // chosen lists, for each choice among eight lanes, their numbers.
+//
+//lint:ignore U1000 only the assembly reads it
 var chosen = func() (table [256][8]byte) {
 	for choice := range table {
 		list := table[choice][:0]
