@@ -38,12 +38,10 @@ func (o *ordinate) UnmarshalJSON(text []byte) error {
 	return json.Unmarshal(text, (*float64)(o))
 }
 
-// New checks the coordinates of a MultiPolygon: parts, closed rings, positions, then longitude and latitude.
+// build checks the coordinates of a MultiPolygon: parts, closed rings, positions, then longitude and latitude.
 //
 // It takes what has one clear meaning: rings wound either way, repeated vertices, rings that
 // touch themselves or each other, and parts that overlap.
-func New(parts [][][][]float64) (Area, error) { return build(parts) }
-
 func build[F ~float64](parts [][][][]F) (Area, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("it has no polygon")

@@ -99,7 +99,7 @@ func BenchmarkCheckingTenThousandVertices(b *testing.B) {
 		ring[i] = []float64{radius * cos, radius * sin}
 	}
 	for b.Loop() {
-		if _, err := New([][][][]float64{{ring}}); err != nil {
+		if _, err := build([][][][]float64{{ring}}); err != nil {
 			b.Fatal(err)
 		}
 	}
