@@ -142,13 +142,7 @@ func TestNothingListensBeyondLoopbackUnprotectedUnlessToldTo(t *testing.T) {
 
 func TestACoordinatorLeadsThroughAnOutsideEtcdOverMutualTLS(t *testing.T) {
 	t.Parallel()
-	free := func() string {
-		l, err := net.Listen("tcp", "127.0.0.1:0")
-		check(t, err)
-		defer l.Close()
-		return l.Addr().String()
-	}
-	city, etcd, clients := writeCity(t), "https://"+free(), free()
+	city, etcd, clients := writeCity(t), "https://"+freeAddress(t), freeAddress(t)
 	coordinator := func(secrets trust.Secrets, flags string) {
 		own := secrets.Of("coordinator-1")
 		launch(t, "coordinator --name coordinator-1 --coordinators coordinator-1=127.0.0.1:1 --city "+city+" --dir "+t.TempDir()+
@@ -156,7 +150,7 @@ func TestACoordinatorLeadsThroughAnOutsideEtcdOverMutualTLS(t *testing.T) {
 	}
 	// Another cluster's embedded etcd, under another authority, stands in for the outside one.
 	theirs := foreign(t)
-	coordinator(theirs, " --etcd-peers coordinator-1=https://"+free()+" --etcd-client "+etcd)
+	coordinator(theirs, " --etcd-peers coordinator-1=https://"+freeAddress(t)+" --etcd-client "+etcd)
 	shown := theirs.Of("coordinator-1")
 	coordinator(foreign(t), " --http "+clients+" --etcd-prefix other/ --etcd "+etcd+" --etcd-ca "+shown.CA+" --etcd-cert "+shown.Cert+" --etcd-key "+shown.Key)
 	await(t, "the coordinator leads", func() bool {

@@ -81,6 +81,14 @@ func check(t *testing.T, err error) {
 	}
 }
 
+func freeAddress(t *testing.T) string {
+	t.Helper()
+	address, release, err := cluster.ReserveAddress()
+	check(t, err)
+	t.Cleanup(release)
+	return address
+}
+
 // hamlet is the flags of a city that any machine can run, with a grace that lets a busy one save readings.
 const hamlet = " --stations 4 --grace-ms 1500 "
 

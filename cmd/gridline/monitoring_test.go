@@ -2,7 +2,6 @@ package main
 
 import (
 	"encoding/json"
-	"net"
 	"net/http"
 	"net/url"
 	"os"
@@ -55,14 +54,12 @@ func startPrometheus(t *testing.T, r *running) prometheus {
 	} {
 		check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
-	free, err := net.Listen("tcp", "127.0.0.1:0")
-	check(t, err)
-	free.Close()
-	server := exec.Command("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+free.Addr().String())
+	address := freeAddress(t)
+	server := exec.Command("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 	server.Dir = dir
 	check(t, server.Start())
 	t.Cleanup(func() { server.Process.Kill(); server.Wait() })
-	return prometheus{t, "http://" + free.Addr().String()}
+	return prometheus{t, "http://" + address}
 }
 
 // finds waits until an expression has a value that is a number.

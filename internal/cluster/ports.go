@@ -28,13 +28,20 @@ type ports struct {
 	claims  map[int]io.Closer // by the first port of a block
 }
 
-// openPorts reads the ports given before. New ones are given in order: for one machine's part from the
-// first, which suits a firewall, and otherwise from anywhere, so that clusters that start together do not collide.
-func openPorts(path string, part bool) (*ports, error) {
-	p := &ports{path: path, byUse: map[string]int{}, taken: map[int]bool{}, movable: !part, claims: map[int]io.Closer{}}
+// newPorts gives ports in order: for one machine's part from the first, which suits a
+// firewall, and otherwise from anywhere, so that clusters that start together do not collide.
+func newPorts(part bool) *ports {
+	p := &ports{byUse: map[string]int{}, taken: map[int]bool{}, movable: !part, claims: map[int]io.Closer{}}
 	if !part {
 		p.next = rand.IntN(portCount)
 	}
+	return p
+}
+
+// openPorts reads the ports given before.
+func openPorts(path string, part bool) (*ports, error) {
+	p := newPorts(part)
+	p.path = path
 	if err := readJSON(path, &p.byUse); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
 	}
@@ -42,6 +49,14 @@ func openPorts(path string, part bool) (*ports, error) {
 		p.taken[port] = true
 	}
 	return p, nil
+}
+
+// ReserveAddress finds a loopback address for a server that is not one of a cluster's nodes. Until it is released, no launcher
+// and no outgoing connection is given the port, so the server may start late, or stop and start again.
+func ReserveAddress() (reserved string, release func(), err error) {
+	p := newPorts(false)
+	port := p.pick(0)
+	return address(loopback, port), p.release, p.err
 }
 
 // port returns the port for a use. If it has none yet, a wish other than 0 is tried first.

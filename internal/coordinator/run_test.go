@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"net/http"
 	"os"
 	"path/filepath"
@@ -15,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/control"
 	"github.com/gridline/gridline/internal/etcd"
 	"github.com/gridline/gridline/internal/node"
@@ -36,10 +36,10 @@ type rig struct {
 }
 
 func freeAddress(t testing.TB) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := cluster.ReserveAddress()
 	must(t, err)
-	defer l.Close()
-	return l.Addr().String()
+	t.Cleanup(release)
+	return address
 }
 
 func must(t testing.TB, err error) {

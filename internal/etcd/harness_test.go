@@ -5,11 +5,12 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"net"
 	"os"
 	"path/filepath"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/cluster"
 )
 
 const patience = 60 * time.Second
@@ -33,10 +34,10 @@ type held struct {
 }
 
 func freeURL(t *testing.T) string {
-	l, err := net.Listen("tcp", "127.0.0.1:0")
+	address, release, err := cluster.ReserveAddress()
 	must(t, err)
-	defer l.Close()
-	return "http://" + l.Addr().String()
+	t.Cleanup(release)
+	return "http://" + address
 }
 
 func must(t *testing.T, err error) {
