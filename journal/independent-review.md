@@ -1,6 +1,6 @@
 # An independent review
 
-The authors' fault tests share the authors' blind spots. So someone who wrote none of the code listed what the brief, the contract and `docs/` promise,
+The authors' fault tests share the authors' blind spots. So someone who wrote none of the code listed what the requirements, the public API and `docs/` promise,
 and wrote a recorder and a checker that share nothing with the program: [review/](../review), whose README has the list. They were written before reading those tests.
 
 **No run had a wrong answer, a doubled reading, a lost query, or a window missing or out of order. One run lost saved readings.** That and five lesser faults are mended.

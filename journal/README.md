@@ -1,0 +1,66 @@
+# The journal
+
+Why Gridline is as it is. An entry gives a problem, the options with their figures, the choice, and our wrong guesses.
+They are listed in the order of the [tour](../docs/architecture.md). Designs that lost are in [experiments/](../experiments).
+
+## Where we started
+
+| entry | decision |
+|---|---|
+| [The earlier prototype](earlier-prototype.md) | Its real fault was work in proportion to cells times queries, so nothing here may do that. |
+| [The baseline](baseline.md) | Speed is measured against the first commit that ran end to end. |
+
+## Counting: the main job
+
+| entry | decision |
+|---|---|
+| [The sketch](sketch.md) | Counts by speed with a tally of error, because a bound must be certain and a window must subtract. |
+| [Exact areas](exact-areas.md) | Border cells are clipped in integers. Snapping to cells breaks the bound. |
+| [Inner cells](tiles.md) | A pyramid of sorted speeds, which can be sampled, beat prefix sums. |
+| [Border cells](clipping.md) | Query by query with vectors. Going cell by cell lost, and so did sub-cells. |
+| [When a merger stops waiting](waiting.md) | Build what has come, and add the rest as an instalment. |
+| [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
+| [Territories](territories.md) | A query has one home, and only its panes cross a border. |
+
+## Saving a reading
+
+| entry | decision |
+|---|---|
+| [Ingest](ingest.md) | A station does not wake for each batch: it reads its sockets once a round. |
+| [Lateness and identity](lateness-and-identity.md) | Only a committed log says saved or late, and repeats are dropped once, at the seal. |
+| [Replication](replication.md) | Every start is suspect, so a member is mute until it has heard both fellows. |
+| [The cost of a round](rounds.md) | The largest cost was Go's scheduler waking up, not Raft. |
+| [From the grace to the frame](seal-path.md) | Holding verdicts back to hurry frames gained nothing. |
+| [Ahead of the seal](ahead-of-the-seal.md) | A draft of the frame goes early, which takes the disks off the answer's way. |
+| [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
+
+## Delivering an answer
+
+| entry | decision |
+|---|---|
+| [Ordered streams](ordered-streams.md) | Each window is settled by itself, and a subscriber is only a cursor. |
+| [Alerts](alerts.md) | An alert fires only on a sure breach, and every gateway judges. |
+| [The page and the demo](page.md) | The map draws a pixel for each cell. |
+| [Security](security.md) | Each node checks tokens by itself, and has a certificate of its own. |
+
+## Steering
+
+| entry | decision |
+|---|---|
+| [The coordinators](coordinators.md) | An embedded etcd takes a peer's log at every start, since its disk may have gone back in time. |
+| [Hand-overs](hand-overs.md) | Slots move as loans: only a cell's home lends, and a borrower only gives back. |
+| [Thinning](thinning.md) | It saves uplink from about 1,000 readings a cell, and never CPU. |
+| [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |
+| [Overload](overload.md) | A station refuses early what it cannot sustain. Lending on its own word lost. |
+
+## Finding out whether it is true
+
+| entry | decision |
+|---|---|
+| [The checker](checker.md) | Record only the exceptions, and count ranks exactly. |
+| [The simulation](simulation.md) | Whole clusters run from a seed, with a few kinds of fault in each. |
+| [Faults on real processes](faults.md) | Disks, networks and clocks are broken underneath the program that ships. |
+| [An independent review](independent-review.md) | A second checker, which shares nothing with the program, and what it found. |
+| [An independent reading](code-reading.md) | Bugs that random faults seldom reach. |
+| [Scaling out](scaling-out.md) | What broke on the way to many machines. |
+| [Against ClickHouse and Flink](peers.md) | The aim of a tenth of their CPU was missed, and why. |
