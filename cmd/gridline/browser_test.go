@@ -61,7 +61,7 @@ func (b browser) sees(selector, pattern string) {
 			b.t.Logf("%s shows: %s", selector, b.run(shown, selector))
 		}
 	}()
-	eventually(b.t, selector+" shows "+pattern, func() bool {
+	await(b.t, selector+" shows "+pattern, func() bool {
 		return b.run(shown+`.some((text) => new RegExp(%q, "s").test(text))`, selector, pattern) == "true"
 	})
 }
@@ -81,7 +81,7 @@ func (b browser) fill(selector, value string) {
 // paints waits until some canvas within an element has a pixel of a colour, or of any for "".
 func (b browser) paints(selector, colour string) {
 	b.t.Helper()
-	eventually(b.t, selector+" is painted "+colour, func() bool {
+	await(b.t, selector+" is painted "+colour, func() bool {
 		return b.run(`[...document.querySelectorAll(%q + " canvas")].some((c) =>
 			new Uint32Array(c.getContext("2d").getImageData(0, 0, c.width, c.height).data.buffer).some((abgr) =>
 				abgr && ("#" + abgr.toString(16).padStart(8, 0).match(/../g).reverse().join("")).startsWith(%q)))`, selector, colour) == "true"

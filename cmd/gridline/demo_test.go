@@ -21,7 +21,7 @@ func startDemo(t *testing.T, dir, wantDir string) *running {
 		t.Skip("the demo is too many processes for a short run")
 	}
 	r := &running{dir: wantDir, program: launch(t, "demo --json --dir "+dir)}
-	eventually(t, "the demo answers", func() bool {
+	await(t, "the demo answers", func() bool {
 		var err error
 		if r.Manifest, err = cluster.ReadManifest(wantDir); err != nil {
 			return false
@@ -35,16 +35,6 @@ func startDemo(t *testing.T, dir, wantDir string) *running {
 		return err == nil && a.Status == client.OK
 	})
 	return r
-}
-
-// eventually waits for something. Its limit is only there to name what a stuck test was waiting for.
-func eventually(t *testing.T, what string, done func() bool) {
-	t.Helper()
-	for limit := time.Now().Add(2 * time.Minute); !done(); time.Sleep(100 * time.Millisecond) {
-		if time.Now().After(limit) {
-			t.Fatal("still waiting until " + what)
-		}
-	}
 }
 
 func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {

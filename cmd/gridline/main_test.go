@@ -115,6 +115,9 @@ func writeCity(t *testing.T) string {
 	return path
 }
 
+// hangs is how long a test waits for something that is bound to happen.
+const hangs = 2 * time.Minute
+
 // await waits for something that is bound to happen.
 func await(t *testing.T, what string, happened func() bool) {
 	t.Helper()

@@ -65,7 +65,7 @@ func startPrometheus(t *testing.T, r *running) prometheus {
 // finds waits until an expression has a value that is a number.
 func (p prometheus) finds(expression string) {
 	p.t.Helper()
-	eventually(p.t, "Prometheus finds "+expression, func() bool {
+	await(p.t, "Prometheus finds "+expression, func() bool {
 		response, err := http.PostForm(p.url+"/api/v1/query", url.Values{"query": {"(" + expression + ") >= 0"}})
 		if err != nil {
 			return false

@@ -6,7 +6,6 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
-	"time"
 )
 
 func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
@@ -20,9 +19,9 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 		{"type": "Feature", "id": 7, "properties": null, "geometry": {"type": "LineString", "coordinates": [[%[1]v, %[4]v], [%[3]v, %[2]v]]}}]}`,
 		west, south, east, north), 0o600))
 	launch(t, "load --rate 2000 --dir "+r.dir)
-	for !strings.Contains(string(launch(t, "query ask -w 2 --dir "+r.dir).output(t)), "km/h") {
-		time.Sleep(200 * time.Millisecond)
-	}
+	await(t, "readings are counted", func() bool {
+		return strings.Contains(string(launch(t, "query ask -w 2 --dir "+r.dir).output(t)), "km/h")
+	})
 
 	for _, step := range [][2]string{
 		{"query add all --box -180,-90,180,90 -p 50,99.9 --min-speed 5", "Registered all"},

@@ -13,9 +13,6 @@ import (
 	"github.com/gridline/gridline/internal/traffic"
 )
 
-// hangs is how long a test waits for something that is bound to happen.
-const hangs = 2 * time.Minute
-
 // A witness asks queries and writes down their answers.
 type witness struct {
 	audit.Record

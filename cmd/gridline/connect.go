@@ -1,0 +1,44 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"strings"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
+)
+
+// clusterFlags say how a command finds a running cluster.
+type clusterFlags struct {
+	API       []string `env:"GRIDLINE_API" placeholder:"URL" group:"Finding the cluster" help:"Gateways' URLs. By default those in the cluster.json of --dir."`
+	Token     string   `env:"GRIDLINE_TOKEN" group:"Finding the cluster" help:"Your token. By default the root token in the cluster.json of --dir. Others on this machine can read a flag, so prefer the variable or a file."`
+	TokenFile []byte   `env:"GRIDLINE_TOKEN_FILE" type:"filecontent" placeholder:"FILE" group:"Finding the cluster" help:"A file that holds your token."`
+	CA        string   `env:"GRIDLINE_CA" type:"path" placeholder:"FILE" group:"Finding the cluster" help:"Certificate of the cluster's authority, for https."`
+	Dir       string   `env:"GRIDLINE_DIR" default:"gridline-data" type:"path" group:"Finding the cluster" help:"Folder of a cluster that runs on this machine."`
+}
+
+func (f *clusterFlags) options() (client.Options, error) {
+	m := &cluster.Manifest{API: f.API}
+	if len(f.API) == 0 {
+		var err error
+		if m, err = cluster.ReadManifest(f.Dir); errors.Is(err, fs.ErrNotExist) {
+			err = fmt.Errorf("no cluster runs in %s: start one with \"gridline demo\" or \"gridline up\", or name one with --api or --dir", f.Dir)
+		}
+		if err != nil {
+			return client.Options{}, err
+		}
+	}
+	m.Token, m.CA = cmp.Or(f.Token, strings.TrimSpace(string(f.TokenFile)), m.Token), cmp.Or(f.CA, m.CA)
+	return m.Options()
+}
+
+func (f *clusterFlags) connect() (*client.Client, error) {
+	o, err := f.options()
+	if err != nil {
+		return nil, err
+	}
+	return client.New(o)
+}

@@ -1,0 +1,39 @@
+package main
+
+import (
+	"fmt"
+	"time"
+)
+
+// A span is a whole number of seconds, typed as 90, 90s or 1m30s.
+type span int
+
+func (s *span) UnmarshalText(text []byte) error {
+	d, err := time.ParseDuration(string(text))
+	if err != nil {
+		d, err = time.ParseDuration(string(text) + "s")
+	}
+	if err != nil || d < 0 || d%time.Second != 0 {
+		return fmt.Errorf("%q is not a whole number of seconds, such as 90s or 15m", text)
+	}
+	*s = span(d / time.Second)
+	return nil
+}
+
+// A moment is a time in Unix milliseconds, typed as a span before now, a time of day, or RFC 3339. Zero is none.
+type moment int64
+
+func (m *moment) UnmarshalText(text []byte) error {
+	now := time.Now()
+	at, err := time.Parse(time.RFC3339, string(text))
+	if ago, notSpan := time.ParseDuration(string(text)); notSpan == nil {
+		at, err = now.Add(-ago.Abs()), nil
+	} else if err != nil {
+		at, err = time.ParseInLocation(time.DateTime, now.Format(time.DateOnly)+" "+string(text), time.Local)
+	}
+	if err != nil {
+		return fmt.Errorf("%q is not a time: say how long ago (10m), a time today (17:30:00), or 2027-03-01T17:30:00Z", text)
+	}
+	*m = moment(at.Unix() * 1000)
+	return nil
+}
