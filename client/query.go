@@ -140,8 +140,21 @@ func (c *Client) Ask(ctx context.Context, q Question) (a Answer, err error) {
 	if q.PatienceS != nil {
 		patience = time.Duration(*q.PatienceS * float64(time.Second))
 	}
-	err = c.callWithin(ctx, c.options.Timeout+patience, http.MethodPost, "/v1/ask", q, &a)
+	err = c.callWithin(ctx, c.options.Timeout+patience+c.untilSealed(ctx, q.EndMS), http.MethodPost, "/v1/ask", q, &a)
 	return a, err
+}
+
+// untilSealed is the most that a window can wait for its seal. The cluster is asked only about one that is recent enough.
+func (c *Client) untilSealed(ctx context.Context, endMS int64) time.Duration {
+	const longestGrace = 2 * time.Minute
+	if time.Since(time.UnixMilli(endMS)) > longestGrace {
+		return 0
+	}
+	city, err := c.City(ctx)
+	if err != nil {
+		return longestGrace
+	}
+	return time.Duration(city.GraceMS) * time.Millisecond
 }
 
 // Query returns one query.

@@ -38,6 +38,8 @@ By argument, unless a test is named.
 
 ## Left as it is
 
+The first and the third were [mended later](independent-review.md#a-second-look).
+
 - **Patience counts from a window's end, not from its seal.** With a grace as long as the patience, a query waits only 500 ms after the seal, which is less than
   a silent failover takes. Two of the seeds above had an incomplete answer for that reason. Give such a city's queries more patience.
 - **A new epoch can begin after its first second,** when a borrower of the old one gives its slots back later. Readings in between are `expired`. That is the

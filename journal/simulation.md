@@ -59,7 +59,7 @@ These failures were settled by changing the simulation, not the cluster. Each is
 - A deleted query's stream may go on after a hole, if its subscriber moves to a gateway that has not heard of the deletion. Such answers are not judged.
 - A replaced group's past spoils windows for a window's length *plus* the patience. The first limit left the patience out.
 - If a replaced group had lent slots, its successor begins only when it has reached the borrowers. The seconds until then are lost too, and resends into them are `expired`.
-- With `commit_ms` no less than `grace_ms`, a reading that is sent to the wrong owner or leader has no second round, and is truthfully `late` with nothing broken.
+- With `commit_ms` no less than `grace_ms`, a reading that is sent to the wrong owner or leader has no second round, and is truthfully `late` with nothing broken. Only readings without a round to spare are excused.
 - A query is held to promptness only if it was acknowledged, not merely stamped, before the fault.
 - A narrow uplink first served one queue for all peers, and kept its backlog when the limit was lifted. It now shares fairly, as the mesh does.
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/access"
+	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/node"
 	"github.com/gridline/gridline/internal/reading"
@@ -26,7 +27,11 @@ const (
 
 // ask makes a query with a single window, waits for its answer, and deletes it.
 func (s *Server) ask(ctx context.Context, in *struct{ Body client.Question }) (*reply[client.Answer], error) {
-	q, err := s.compileQuestion(ctx, in.Body)
+	c, err := s.city()
+	if err != nil {
+		return nil, err
+	}
+	q, err := s.compileQuestion(ctx, in.Body, c)
 	if err == nil {
 		err = s.makeRoomToAsk(ctx)
 	}
@@ -45,7 +50,7 @@ func (s *Server) ask(ctx context.Context, in *struct{ Body client.Question }) (*
 	if _, err := s.Control.PutQuery(ctx, &q); err != nil {
 		return nil, err
 	}
-	timeout := time.After(time.Duration(q.Patience)*time.Millisecond + lateAnswer)
+	timeout := time.After(time.Duration(q.Wait(int64(c.GraceMS)))*time.Millisecond + lateAnswer)
 	for {
 		select {
 		case <-f.wake:
@@ -84,11 +89,7 @@ func (s *Server) withdraw(ctx context.Context, id string) {
 	access.PassOf(ctx).Release(access.Questions, 1)
 }
 
-func (s *Server) compileQuestion(ctx context.Context, question client.Question) (q view.Query, err error) {
-	c, err := s.city()
-	if err != nil {
-		return q, err
-	}
+func (s *Server) compileQuestion(ctx context.Context, question client.Question, c *city.City) (q view.Query, err error) {
 	if question.PatienceS == nil {
 		question.PatienceS = new(questionPatienceS)
 	}

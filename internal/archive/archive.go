@@ -64,6 +64,7 @@ type Archive struct {
 
 	writing
 	serving
+	pacing
 	repairing
 }
 

@@ -28,6 +28,7 @@ type readJob struct {
 	items     []item // in order of second
 	cells     []grid.Span
 	recipe    *thinning.Recipe
+	limit     int // of the reply's bytes
 	checkOnly bool
 
 	frames  [][]byte // or their extracts; valid until release
@@ -53,7 +54,7 @@ func (j *readJob) run(folder disk.Folder) {
 	var stretch []byte // what has been read and not yet used; it begins with the next item
 	for i := range j.items {
 		it := &j.items[i]
-		if len(j.reply) >= replyBytes && it.second > j.items[i-1].second {
+		if len(j.reply) >= j.limit && it.second > j.items[i-1].second {
 			j.through = it.second - 1
 			return
 		}

@@ -17,7 +17,7 @@ const (
 	maxRequests = 256
 	requestLife = 5 * time.Second
 
-	// A reply ends with the second in which it reaches replyBytes, or in which readBytes have been read for it.
+	// A reply ends with the second in which it reaches replyBytes (less on a narrow uplink), or in which readBytes have been read for it.
 	replyBytes = 512 << 10
 	readBytes  = 4 << 20
 
@@ -47,12 +47,16 @@ type request struct {
 	cells    []grid.Span      // none means all
 	except   []uint64         // checksums, in order
 	recipe   *thinning.Recipe // if extracts are wanted
+	live     bool
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
 }
 
 func (a *Archive) receiveFetch(now node.Now, from string, m *wire.Fetch) {
 	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells}
+	if s := a.shelf(m.Group); s != nil {
+		r.live = m.From > s.newest-liveSeconds
+	}
 	if len(m.Recipe) > 0 && len(m.Cells) > 0 {
 		r.recipe, _ = thinning.ReadRecipe(m.Recipe) // without one, the frames will do
 	}
@@ -99,38 +103,36 @@ func (a *Archive) stagger(period time.Duration) time.Duration {
 // serve starts the first request whose peer has room, and returns when to look again.
 func (a *Archive) serve(now node.Now) time.Duration {
 	for !a.isReading && len(a.requests) > 0 {
-		i := slices.IndexFunc(a.requests, func(r request) bool {
-			return now.Mono >= r.expires || r.peer == "" || a.env.Queued(r.peer) < backedUpBytes
-		})
+		i := slices.IndexFunc(a.requests, func(r request) bool { return now.Mono >= r.expires || a.hasRoom(now.Mono, r) })
 		if i < 0 {
 			return backedUpRetry
 		}
 		r := a.requests[i]
 		a.requests = slices.Delete(a.requests, i, i+1)
 		if now.Mono < r.expires {
-			a.start(r)
+			a.start(now, r)
 		}
 	}
 	return never
 }
 
-func (a *Archive) start(r request) {
+func (a *Archive) start(now node.Now, r request) {
 	job := a.plan(r)
 	if !slices.ContainsFunc(job.items, item.onDisk) {
 		job.run(a.folder)
-		a.finish(r, job)
+		a.finish(now, r, job)
 		return
 	}
 	a.isReading = true
-	a.env.Background(func() { job.run(a.folder) }, func(node.Now) {
+	a.env.Background(func() { job.run(a.folder) }, func(now node.Now) {
 		a.isReading = false
-		a.finish(r, job)
+		a.finish(now, r, job)
 	})
 }
 
 // plan copies from the index all that a read needs.
 func (a *Archive) plan(r request) *readJob {
-	job := &readJob{cells: r.cells, recipe: r.recipe, checkOnly: r.peer == "", through: r.from - 1}
+	job := &readJob{cells: r.cells, recipe: r.recipe, limit: a.replyLimit(), checkOnly: r.peer == "", through: r.from - 1}
 	s := a.shelf(r.group)
 	if s == nil {
 		return job
@@ -155,10 +157,11 @@ func (a *Archive) plan(r request) *readJob {
 	return job
 }
 
-func (a *Archive) finish(r request, job *readJob) {
+func (a *Archive) finish(now node.Now, r request, job *readJob) {
 	defer job.release()
 	if r.peer != "" {
 		a.env.Send(r.peer, r.reply(job))
+		a.charge(now.Mono, len(job.reply))
 	} else if len(job.items) > 0 && job.through < r.to && len(a.requests) < maxRequests {
 		r.from = job.through + 1
 		a.requests = append(a.requests, r)

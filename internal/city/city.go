@@ -3,6 +3,7 @@ package city
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -149,13 +150,15 @@ func (f *File) settle(box grid.Box) error {
 	if !(f.CellM > 0) {
 		return fmt.Errorf("cell_m: %v is not a length", f.CellM)
 	}
+	// Two rounds in the grace give a reading that went to the wrong owner time to reach the right one.
+	const usualGraceMS = 500
 	for _, s := range []struct {
 		name               string
 		value              *int
 		usual, least, most int
 	}{
-		{"grace_ms", &f.GraceMS, 500, 50, 120_000},
-		{"commit_ms", &f.CommitMS, 250, 10, 1000},
+		{"grace_ms", &f.GraceMS, usualGraceMS, 50, 120_000},
+		{"commit_ms", &f.CommitMS, min(250, cmp.Or(f.GraceMS, usualGraceMS)/2), 10, 1000},
 		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
 	} {

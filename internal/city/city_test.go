@@ -29,6 +29,16 @@ func TestABadCityFileNamesItsFault(t *testing.T) {
 	}
 }
 
+func TestTheUsualCommitIsAtMostHalfTheGrace(t *testing.T) {
+	for settings, want := range map[string]int{
+		``: 250, `"grace_ms": 50,`: 25, `"grace_ms": 201,`: 100, `"grace_ms": 30000,`: 250, `"grace_ms": 200, "commit_ms": 1000,`: 1000,
+	} {
+		if c, err := Parse([]byte(`{"bbox": [0, 0, 1, 1], ` + settings + threeStations + `}`)); err != nil || c.CommitMS != want {
+			t.Errorf("%s: want a commit_ms of %d: %v", settings, want, err)
+		}
+	}
+}
+
 func TestEveryCellHasExactlyOneHome(t *testing.T) {
 	random := rand.New(rand.NewPCG(1, 2))
 	f := File{BBox: []float64{-3.1, 53.3, -3, 53.4}}

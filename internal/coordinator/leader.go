@@ -213,7 +213,7 @@ func (l *leader) see(now node.Now, u *view.Update) {
 	}
 	for id, q := range u.Queries.Put {
 		if l.owners.add(&q); q.Once {
-			l.once[id] = max(q.Created, q.FirstEnd.Millis()) + q.Patience + keepOnce.Milliseconds()
+			l.once[id] = max(q.Created, q.FirstEnd.Millis()) + q.Wait(int64(l.config.City.GraceMS)) + keepOnce.Milliseconds()
 		}
 	}
 	l.planner.See(u)

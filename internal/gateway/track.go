@@ -42,7 +42,7 @@ type missingList struct {
 
 func newTrack(q Query, grace int64) *track {
 	// No answer can come before the seal, however little patience the query has.
-	t := &track{Query: q, wait: max(q.Patience, grace), size: placeSize(len(q.Quantiles)), oldest: q.FirstEnd, open: q.FirstEnd}
+	t := &track{Query: q, wait: q.Wait(grace), size: placeSize(len(q.Quantiles)), oldest: q.FirstEnd, open: q.FirstEnd}
 	t.places, t.last = (keepSeconds+int(t.wait/1000))/q.Refresh+2, math.MaxInt64/2000
 	if q.Once {
 		t.places, t.last = 1, q.FirstEnd

@@ -234,7 +234,7 @@ func (e *engine) deadlineOf(q *standing) int64 {
 		return math.MaxInt64
 	}
 	const least = 500 // milliseconds
-	return max(q.next.Millis()+max(q.Patience, e.clock.grace+least), max(q.since, e.woke)+max(q.Patience, least))
+	return max(q.next.Millis()+max(q.Wait(e.clock.grace), e.clock.grace+least), max(q.since, e.woke)+max(q.Patience, least))
 }
 
 // answer gives, for each of some queries, all the answers that are due. It first calls update, if there

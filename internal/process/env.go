@@ -69,7 +69,8 @@ func (p *Process) Send(to string, m wire.Message) bool {
 	}
 	before := p.mesh.Taken.Load()
 	queued := p.mesh.Send(to, address, m)
-	if _, history := m.(*wire.Fetched); history {
+	switch m.(type) {
+	case *wire.Fetched, *wire.Spares:
 		p.meter.history += p.mesh.Taken.Load() - before
 	}
 	return queued

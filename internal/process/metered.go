@@ -27,7 +27,7 @@ func (m *meter) limit(now node.Now) float64 {
 }
 
 // Spent returns how much of its limits the node has used. It is called as a method of the logic.
-// History that was fetched is left out: it only takes turns on the uplink, and must not cost a sender its reading.
+// History and repair are left out: they take only what is spare of the uplink, and must not cost a sender its reading.
 func (p *Process) Spent(now node.Now) (spent node.Spent) {
 	m, cpu := &p.meter, cpuTime()
 	m.cpu, m.cpuSpent = cpu, m.cpuSpent+time.Duration(float64(cpu-m.cpu)/m.limit(now))

@@ -97,7 +97,7 @@ func pick[T any](c *cluster, among ...T) T { return among[c.Random.IntN(len(amon
 func (c *cluster) drawCity() *city.City {
 	f := city.File{
 		BBox: []float64{west, south, west + side, south + side}, CellM: pick(c, 300.0, 450),
-		GraceMS: pick(c, 500, 500, 500, 500, 200, 1200, 3000), CommitMS: pick(c, 250, 250, 250, 150, 400, 1000),
+		GraceMS: pick(c, 500, 500, 500, 500, 200, 1200, 3000), CommitMS: pick(c, 0, 250, 250, 150, 400, 1000),
 		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30),
 	}
 	for id := range city.StationID(pick(c, 3, 4, 5, 6, 6, 6, 7, 7, 9)) {
@@ -180,7 +180,9 @@ func (c *cluster) role(m *machine, env node.Env) node.Role {
 	before := m.Sending
 	m.station, err = station.Open(station.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m),
-		Spent: func(node.Now) node.Spent { return node.Spent{Uplink: m.Sending - before} },
+		Spent: func(node.Now) node.Spent {
+			return node.Spent{Uplink: m.Sending - before, UplinkLimit: float64(m.Uplink())}
+		},
 	})
 	if err != nil {
 		env.Fail(err)

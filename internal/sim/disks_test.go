@@ -99,7 +99,7 @@ func (c *cluster) keepWatch() {
 	if m := pick(c, c.all(view.Station)...); c.backups[m] == nil || c.Chance(0.3) {
 		c.backups[m] = m.disk.Snapshot()
 	}
-	if c.lostLoans && !c.healed {
+	if len(c.lostLenders) > 0 && !c.healed {
 		c.wholeFrom = max(c.wholeFrom, c.Second()+3)
 	}
 	if c.unhealed > 0 || c.unwell() != nil {

@@ -67,7 +67,7 @@ func seeds(short, usual uint64) uint64 {
 var mustHappen = []string{
 	"answers checked exactly", "answers: incomplete", "answers: gap " + string(gateway.Unanswered), "verdicts: late", "verdicts: unknown",
 	"hand-overs", "ambushes at an offer of slots", "ambushes at a change of a roster",
-	"extracts", "thinned deliveries", "panes between territories", "frames repaired",
+	"confirmed drafts", "extracts", "thinned deliveries", "panes between territories", "frames repaired",
 	"coordinator: changing a group", "coordinator: replacing a lost group", "coordinator: retiring a layout",
 }
 

@@ -20,15 +20,17 @@ import (
 
 // A witness knows what no client can: it overhears the network. That tells which incomplete answers are excused.
 type witness struct {
-	view      view.View                      // the newest that any gateway was sent
-	borrowers map[grid.Cell][]city.StationID // that any plan has named
-	regrouped map[city.StationID]bool        // its members have changed
-	ledAt     map[control.GroupRef]time.Duration
-	voters    map[control.GroupRef][]city.StationID
-	shares    map[cellSecond][]frame.Share
-	drafts    map[uint64][]byte
-	wholeFrom reading.Second // earlier seconds may have been lost with a group
-	lostLoans bool           // that had lent slots, so its successor begins only when the borrowers can be reached
+	view       view.View                      // the newest that any gateway was sent
+	borrowers  map[grid.Cell][]city.StationID // that any plan has named
+	regrouped  map[city.StationID]bool        // its members have changed
+	ledAt      map[control.GroupRef]time.Duration
+	voters     map[control.GroupRef][]city.StationID
+	shares     map[cellSecond][]frame.Share
+	drafts     map[uint64][]byte
+	wholeFrom  reading.Second // earlier seconds may have been lost with a group
+	replacedAt reading.Second // the newest first second of a successor
+	// Lost groups that had lent slots. Their successors begin only when the borrowers can be reached.
+	lostLenders map[city.StationID]bool
 
 	excused      func(*query) bool // from being whole; nil excuses all
 	promptWithin time.Duration     // of their grace
@@ -51,7 +53,7 @@ func newWitness() witness {
 	return witness{
 		borrowers: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
 		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{}, drafts: map[uint64][]byte{},
-		regrouped: map[city.StationID]bool{},
+		regrouped: map[city.StationID]bool{}, lostLenders: map[city.StationID]bool{},
 	}
 }
 
@@ -80,6 +82,7 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 	case *wire.Confirm:
 		if draft, arrived := c.drafts[m.Sum]; arrived {
 			c.overhearFrames(from, draft)
+			c.tally["confirmed drafts"]++
 		}
 	case *wire.Fetched:
 		c.overhearFrames(from, m.Frames...)
@@ -104,8 +107,10 @@ func (c *cluster) overhearUpdate(u view.Update, to view.Role) {
 	for id, g := range u.Groups.Put {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.Founders)
 		if g.Epoch > 0 {
-			c.wholeFrom = max(c.wholeFrom, g.First)
-			c.lostLoans = c.lostLoans || slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.borrowers[cell] != nil })
+			c.wholeFrom, c.replacedAt = max(c.wholeFrom, g.First), max(c.replacedAt, g.First)
+			if slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.borrowers[cell] != nil }) {
+				c.lostLenders[id] = true
+			}
 		}
 	}
 	if to != view.Station && u.Since <= c.view.Revision && u.Revision > c.view.Revision {
@@ -114,6 +119,12 @@ func (c *cluster) overhearUpdate(u view.Update, to view.Role) {
 			c.tell("    the plan: %s", describePlan(c.view.Plan))
 		}
 	}
+}
+
+// lostWithGroup reports whether a replacement can have lost a reading's fate. The wait for borrowers costs only the lender's own cells.
+func (c *cluster) lostWithGroup(r reading.Reading) bool {
+	cell, _, _ := c.city.Grid.Locate(r.Position)
+	return r.Second() < c.replacedAt || r.Second() < c.wholeFrom && c.lostLenders[c.city.Home(cell)]
 }
 
 func (c *cluster) overhearLoad(load *wire.StationLoad) {

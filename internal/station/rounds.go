@@ -97,6 +97,7 @@ func (s *Station) commitRound(now node.Now) {
 		}
 	}
 	s.secureFrames(now)
+	s.spareUplink(now)
 	s.hearer.routes.forget(s.second(now))
 	s.publishGauges(now)
 	if s.Hurry != nil && s.load.soars(now) {

@@ -58,6 +58,7 @@ type Station struct {
 	view    *view.View // nil until the first See
 	host    *replica.Host
 	archive *archive.Archive
+	usage   usage
 	metrics *metrics
 
 	rounds     rounds

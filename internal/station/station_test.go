@@ -33,7 +33,7 @@ func TestReadingsHeardAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testi
 		w.audit(founded, w.stop())
 		w.mustHaveSavedAll()
 		w.mustBePrompt(525*ms + 3*delay)
-		if w.slowestAck > 330*ms+hush+4*delay { // a round, the margin, the hush, and the log's wait for other groups
+		if w.slowestAck > 250*ms+forwardMargin+hush+15*ms+4*delay { // the first is a round, and the 15 the log's wait for other groups
 			t.Errorf("a batch was answered after %v", w.slowestAck)
 		}
 		for _, s := range w.sites {

@@ -78,6 +78,15 @@ type Query struct {
 	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
 }
 
+// Wait is how many milliseconds after a window's end its missing data is given up, in a city with that grace.
+//
+// That is the patience, unless a long grace would use it up. Data cannot be missed before it is sealed, so
+// the query then keeps what the usual grace would have left it, up to the time that a silent failover can take.
+func (q *Query) Wait(grace int64) int64 {
+	const usualGrace, failover = 500, 3000
+	return max(q.Patience, grace+min(max(q.Patience-usualGrace, 0), failover))
+}
+
 // A CellPlan is the planner's wish for a cell that is not simply left to its home.
 type CellPlan struct {
 	Loans     []Loan  // with disjoint slots; the rest stay at home

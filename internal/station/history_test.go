@@ -1,0 +1,75 @@
+package station
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/wire"
+)
+
+func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing.T) {
+	const uplink, past = 75_000, 90
+	asks := map[string]func(from, to reading.Second) wire.Message{
+		merger:      func(from, to reading.Second) wire.Message { return &wire.Fetch{From: from, To: to} },
+		"station-1": func(from, to reading.Second) wire.Message { return &wire.Want{From: from, To: to} },
+	}
+	for asker, ask := range asks {
+		t.Run(asker, func(t *testing.T) {
+			w := newTown(t, 1)
+			hot, history := w.sites[0], time.Duration(0)
+			hot.SetUplink(uplink)
+			hot.station.Spent = func(node.Now) node.Spent { return node.Spent{Uplink: hot.Sending - history, UplinkLimit: uplink} }
+			w.Every(100*ms, func() {
+				readings := make([]reading.Reading, 50)
+				for i := range readings {
+					readings[i] = w.reading(0, w.Millis())
+				}
+				if !w.quiet {
+					hot.offer(readings...)
+				}
+			})
+			w.Run((past + 10) * time.Second)
+
+			next, last, began, took := founded, founded+past, w.Elapsed(), time.Duration(0)
+			askOn := func(through reading.Second) {
+				if next = through + 1; next > last {
+					took = w.Elapsed() - began
+					return
+				}
+				w.After(2*ms, func() { hot.Do(func(now node.Now) { hot.station.Receive(now, asker, ask(next, last)) }) })
+			}
+			w.Tap = func(from, to string, m wire.Message) {
+				switch m := m.(type) {
+				case *wire.Fetched:
+					askOn(m.Through)
+				case *wire.Spares:
+					askOn(m.Through)
+				default:
+					w.overhear(from, to, m)
+					return
+				}
+				history += time.Duration(len(wire.EncodeOnce(m))) * time.Second / uplink // as a process leaves it out
+			}
+			askOn(founded - 1)
+			w.Run(30 * time.Second)
+
+			end := w.stop()
+			t.Logf("%d s of history took %v; the slowest frame %v; senders were told %v", past, took, w.slowestFrame(), w.told)
+			w.audit(founded, end)
+			w.mustHaveSavedAll()
+			w.mustBePrompt(time.Second)
+			if took == 0 {
+				t.Errorf("history came only up to second %d", next-founded)
+			}
+		})
+	}
+}
+
+func (w *town) slowestFrame() (slowest time.Duration) {
+	for at, when := range w.wholeAt {
+		slowest = max(slowest, when-time.Duration(at.second+1-founded)*time.Second)
+	}
+	return slowest
+}
