@@ -35,6 +35,23 @@ A station is cheap because a busy stream does not wake it: it reads the socket, 
 that a read can write, to answer a change of keys, so a sender that never listens could have stopped the station's whole logic.
 Under a stream, TLS therefore writes only to memory.
 
+`gridline bench --profile city --seconds 60 --seed 7`, with and without `--tls`, in turn, at a556a3f on a quiet machine of 32 cores (AMD EPYC). Each figure is of three runs, in order:
+
+| | cores | memory, GB | answer p50, ms | p99 | acknowledgement p99 | unsaved |
+|---|---|---|---|---|---|---|
+| plain | 9.00, 8.31, 7.33 | 16.2 | 543, 531, 528 | 1170, 593, 563 | 385, 383, 375 | 0 |
+| TLS | 8.74, 8.33, 7.88 | 17.1 | 532, 530, 529 | 948, 928, 863 | 902, 980, 784 | 0.10%, 0.06%, 0.01% |
+
+No answer was wrong. The steady cost is within the spread: 7% in the last and calmest pair. But the tail is worse, and the first
+TLS run was void for its unsaved readings. We kept no figures by the second from those runs. In short runs on another machine the trouble
+was all in the first seconds, when the load comes at once and each station opens about eight more connections.
+
+So a station with TLS now connects to its twelve nearest when it starts. In one pair of runs of 4 s, with little else running, that took the first second from
+10.6 cores to 7.8, which is what it costs without TLS. **It did not cure the problem.** With 16 cores taken by other work, TLS still spent 18 cores
+in the first second and 16% of the run's readings were late (22% without the change), where a plain run lost 239 readings. Confined to 12 cores it was worse.
+Our guess, not tested, is a loop: senders that get no verdict move to other stations, those pass readings to stations that they have not
+met, and each new connection is a handshake on a machine that has no core to spare. The runs of 60 s have not been repeated since the change.
+
 ## A hostile client
 
 `experiments/hostile` has one token with the usual limits and every right but to administer. It ran beside

@@ -118,6 +118,17 @@ func (m *Mesh) Send(to, address string, message wire.Message) bool {
 	return queued
 }
 
+// Connect dials address if there is no connection, for a peer to which something will soon be sent.
+func (m *Mesh) Connect(to, address string) {
+	p := m.peer(to)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if len(p.conns) == 0 && !p.dialling {
+		p.dialling = true
+		go p.dial(address)
+	}
+}
+
 // Queued is the number of bytes that wait to be sent to a peer.
 func (m *Mesh) Queued(to string) int {
 	p := m.peer(to)

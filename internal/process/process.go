@@ -141,7 +141,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	if len(coordinators) == 0 {
 		return errors.New("--coordinators: none given")
 	}
-	p.attached = node.Attach(&informed{Role: newMetered(role, p), keyring: p.Mux.Keyring()}, p, p.Self, p.folder.Cluster, coordinators)
+	p.attached = node.Attach(&informed{Role: newMetered(role, p), process: p}, p, p.Self, p.folder.Cluster, coordinators)
 	p.attached.Founded = p.folder.join
 	return p.Run(ctx, p.attached)
 }

@@ -106,17 +106,20 @@ func (p *Process) ListenForClients(flag, address string) (net.Listener, error) {
 	return tls.NewListener(l, p.toClients), nil
 }
 
-// informed is a role whose node's keyring follows its view.
+// informed is a role whose node's keyring follows its view, and which meets its neighbours when it first has one.
 type informed struct {
 	node.Role
-	keyring *access.Keyring
+	process *Process
 	seen    bool
 }
 
 func (i *informed) See(now node.Now, v *view.View, u *view.Update) {
 	if !i.seen || len(u.Records.Put)+len(u.Records.Drop) > 0 {
+		i.process.Mux.Keyring().See(v.Records)
+	}
+	if !i.seen {
 		i.seen = true
-		i.keyring.See(v.Records)
+		i.process.meetNeighbours(v)
 	}
 	i.Role.See(now, v, u)
 }
