@@ -52,3 +52,12 @@ with `GOMAXPROCS=1` for the mergers, and stopped half of the stations for 1.5 s 
 
 The same run called 0.08% of its readings late, in the part that we looked at all in the first five seconds, when 4,000 stations dialled their neighbours for the first time.
 A station now connects to its neighbours when it starts.
+
+It did not cure the cold start. The next run on newly booted machines (67 of them, with 4 cores for each merger) called 0.41% late and was void, with
+the senders themselves up to 2.7 s behind. The run after it, on the same machines and with new processes, lost 0.02% although two machines lost power.
+So dialling was at most part of it, and memory that the host provides only at first touch is the better suspect. No merger got stuck in either run.
+
+## What could not be had
+
+We asked several times for about 380 machines, for the points at 100 and 250, and were offered between 48 and 86. So the curve stops early, and the
+claim is 67 machines, not 1,000.
