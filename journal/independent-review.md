@@ -56,7 +56,7 @@ to be replaced; one-way and partial cuts; a clock 3 s ahead; and emptied disks. 
 ## What remains
 
 - **On a thin uplink, history delays live answers.** Seed 12 broke T1 for 41 windows in two seconds, after its last fault, while the closing questions fetched the whole run.
-  They were a little over 2 s late, and 7 were `incomplete`. The likely cause, not confirmed, is that a reply to a fetch cannot be overtaken once it is queued.
+  They were a little over 2 s late, and 7 were `incomplete`. It is [mended below](#a-second-look).
 - **Answers are kept for five minutes only while somebody remembers them.** When both mergers and a gateway have restarted, it gives gaps for all but the last minute.
 - **A flipped bit in an old frame** does not make a station unhealthy. It is repaired when it is found.
 - The load was small, and thinning was not provoked. The README lists what else was not checked.
@@ -70,3 +70,48 @@ to be replaced; one-way and partial cuts; a clock 3 s ahead; and emptied disks. 
 | 915caff, 12ebe80: the coordinator's and station's tests stand on `sim.World` | As strict. Every assertion, fault and duration is the same, and sending to oneself still fails. The random draws differ. Coverage went from 88.2 to 87.7% and from 94.2 to 94.3%. Three error branches are no longer reached: a refused proposal, and two of a request to a coordinator that does not lead. |
 | The bound on an acknowledgement, 310 to 330 ms, and in 8f219c6 to 360; on a frame, 510 to 525 ms | **Looser,** in tests without faults. 310 was never committed. The slowest acknowledgements at 6e50dd0 are 324 and 375 ms, against bounds of 364 and 440, so 330 would still do. |
 | b028ab1: the simulation excuses late readings where `commit_ms` is not below the grace, and times a query from its acknowledgement | **Looser.** The second is fair. The first gives up a check for the seeds with such settings, and the limit that it admits belongs in the documents. |
+
+## A second look
+
+A second reader, who wrote none of this either, took up what remained and judged the later changes to the checks.
+
+### History on a thin uplink
+
+A reply to a fetch was up to 512 KB, which is 7 s of a 0.6 Mbit/s uplink, and nothing overtakes it. `TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink`
+asks a station with such an uplink and 500 readings/s for 90 s of frames, in simulated time:
+
+| asked by | | history took | slowest frame | readings `unknown` |
+|---|---|---|---|---|
+| a merger | before | 11.2 s | 11,227 ms | 450 |
+| | after | 8.5 s | 611 ms | 0 |
+| a fellow, for repair | before | 7.5 s | 502 ms | 450 |
+| | after | 7.9 s | 502 ms | 0 |
+
+A station now cuts replies to 100 ms of what live traffic leaves of its uplink, and spaces them to fit (`archive/pace.go`). A fetch of the newest five seconds does not wait.
+Priorities in the mesh were not built: they need messages in pieces, and cannot reach into the kernel's queue anyway. The price is that the station must know its uplink.
+
+### Long graces
+
+Patience counted from the window's end, so a grace as long left 500 ms for a failover. Counting it from the seal would change its meaning in every city. Now a query
+keeps, after the seal, what the usual grace would have left it, up to 3 s (`view.Query.Wait`). With the default patience nothing changes up to a grace of 2 s.
+Of 500 seeds with graces of 50, 999, 1000 and 5000 ms, 20 failed before and none after. A question about an unsealed window, with a grace of 70 s, is answered after 71 s on real processes.
+
+Answers older than a minute are still not computed again after both mergers restart. A merger answers each query in order, so five minutes of windows would stand before the live ones.
+
+### The checks
+
+| change | was the check wrong? | verdict |
+|---|---|---|
+| Late readings are excused if `commit_ms` is not below the grace | Only for readings that have one round left. | **Was looser.** All others are checked again. The default `commit_ms` is now at most half the grace, and the seeds draw it. |
+| b028ab1 stopped requiring that some draft is confirmed, and did not say so | No. | **Was looser.** Restored, and it passes. |
+| Seconds until the healing are excused if a replaced group had lent slots | Yes: its successor cannot begin before the borrowers answer. | **Was looser** than that needs, since it excused `expired` in every cell. Now only in that group's own. It still excuses any `incomplete` history of those seconds. |
+| A successor may begin after its first second, and the simulation blamed the `expired` | Yes. | The excuse above lasts until 3 s after the healing. A borrower that is slower still would be blamed wrongly. None of 1,500 seeds was, so it has not been widened. |
+| Promptness counts from a query's acknowledgement | Yes: nothing is promised before it. | As strict as the promise. |
+| A replaced group's past may spoil windows for 26 s, not 20 | Yes: the longest window, patience and grace add up to 24 s. | Fair. Other seeds keep the 20 s. |
+| A deleted query's answers after a hole are not judged | The promise ends with the deletion. | Looser, in that their values go unchecked too. Now a documented limit. |
+| The simulated uplink is shared between peers | Yes: so is the mesh's. | Fair. Stations there are now also told its width, as real ones are. |
+| The bound on an acknowledgement | Yes: 330 ms leaves out the hush. It holds for the test's seed, but 20 seeds gave up to 348 ms. | It had grown to 375. It is now the sum of its parts, 360 ms and four delays. |
+| `faults` asks again when a query is marked `stale` | The failure was real, and the mark is its mend. | An unmarked reply is judged as before. A gateway that marked everything would have passed; the API's test now forbids that. |
+| The short run has a second blackout | | Stricter. |
+| The load generator waits 2 to 16 s after four quick refusals | | **Softened the fault runs,** which share it. They now resend as before. In the benchmark new readings still leave on time, but its overload figures are for senders that back off. |
+| In `TestThinnedSharesKeepEveryBound...` the stations never hear of the newcomers | | Stricter: they used to hear after half a second. The assertions are the same. |

@@ -25,7 +25,7 @@ As the debt grows, a station refuses questions about sealed seconds, then fetche
 ## What that uncovered
 
 **Refusals became a storm.** Our load generator sent each refused reading again every second, and the stations were refusing 10 M a second. Now, after four prompt
-refusals in a row, it waits 2 to 16 s. It treats slow verdicts and broken connections as before.
+refusals in a row, it waits 2 to 16 s. It treats slow verdicts and broken connections as before. `gridline faults` does not back off.
 
 **The planner took the storm for traffic.** Refused resends looked like a steep rise of very cheap readings, so it overrated every taker and then sent the loans home.
 It now counts only what was admitted. And a leader no longer reports resends of old seconds as a cell's load.

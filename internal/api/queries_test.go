@@ -158,8 +158,9 @@ func TestWithoutCoordinatorsAnswersGoOnAndTheStatusSaysSo(t *testing.T) {
 	r := newRig(t, 1)
 	c := r.client(0)
 	r.add("q")
-	_, err := c.Query(t.Context(), "q")
-	r.must(err)
+	if q, err := c.Query(t.Context(), "q"); err != nil || q.Stale {
+		t.Fatalf("a query that the leader vouches for: stale is %v, %v", q.Stale, err)
+	}
 	r.leader.Close()
 	s, err := c.Watch(t.Context(), client.WatchOptions{Queries: []string{"q"}})
 	r.must(err)

@@ -44,6 +44,7 @@ func newVehicles(t *town) (v *vehicles, err error) {
 	}
 	options := client.SendOptions{Token: t.run.options.Token, TLS: t.run.options.TLS}
 	v = &vehicles{town: t, sender: load.NewSender(load.NewTarget(t.run.city, urls), options), first: reading.SecondOf(time.Now().UnixMilli()) + 2}
+	v.sender.Insistent = true // the promises must not depend on senders that back off
 	if v.again, err = client.NewSender(urls, options); err != nil {
 		return nil, err
 	}

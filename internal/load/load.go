@@ -45,6 +45,9 @@ type Source func(*Lot)
 
 // A Sender sends loads to one cluster.
 type Sender struct {
+	// Insistent, if set before Run, resends every second at least, however often stations refuse.
+	Insistent bool
+
 	target  *Target
 	links   []*link
 	settled func(*Lot)

@@ -68,7 +68,7 @@ func (p parcel) sendOn() {
 	switch beyond := p.refused - promptTries - 1; {
 	case p.tries < promptTries:
 		send()
-	case beyond >= 0:
+	case beyond >= 0 && !s.Insistent:
 		pause := afterRefusals << min(beyond, 2)
 		time.AfterFunc(pause/2+rand.N(pause/2), send)
 	default:
