@@ -28,6 +28,7 @@ func sound(t *testing.T, r *bench.Report) {
 }
 
 func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
+	t.Parallel()
 	var report bench.Report
 	run := launch(t, "bench --json --dir "+t.TempDir()+hamlet+briefLoad)
 	run.lastLine(t, &report)
@@ -37,6 +38,7 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 }
 
 func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
+	t.Parallel()
 	town, records := startHamlet(t), t.TempDir()
 	part := fmt.Sprintf("bench part --profile stadium --checks 0 %s --rate 400", briefLoad)
 	var parts []*program

@@ -65,6 +65,7 @@ func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {
 }
 
 func TestAnOrdinaryClusterHasThePageButNoControls(t *testing.T) {
+	t.Parallel()
 	r := startHamlet(t)
 	for _, gateway := range r.API {
 		for route, want := range map[string]int{"GET /": 200, "GET /page/main.js": 200, "GET /v1/demo/state": 404, "PUT /v1/demo/stopped/station-0": 404} {

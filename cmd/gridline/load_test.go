@@ -11,6 +11,7 @@ import (
 )
 
 func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
+	t.Parallel()
 	town, w := startHamlet(t), &witness{}
 	c := town.connect(t)
 	w.ask(t, c, "all", client.Query{Area: client.Box(-4, 53, -3, 54), Quantiles: []float64{1}, WindowS: 600, RefreshS: 1})

@@ -9,6 +9,7 @@ import (
 )
 
 func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
+	t.Parallel()
 	r := startHamlet(t)
 	city, err := r.connect(t).City(t.Context())
 	check(t, err)
