@@ -1,6 +1,6 @@
 # Against ClickHouse and Flink
 
-**The aim** was 10 times less CPU than the best peer that keeps the bound. **It is missed, and not narrowly.** The figures are in
+**The aim** was 10 times less CPU than the best peer that keeps the bound. **It is missed:** one merger takes 2.3 times less, and the whole cluster more. The figures are in
 [docs/peers.md](../docs/peers.md). This entry is how the peers came to be that fast, and what that says about Gridline.
 
 ## The wrong guess
@@ -71,9 +71,9 @@ estimated work, since queries gather even more than traffic does, and the heap i
 
 ## What it says about Gridline
 
-- **Answering is cheap for anyone who has the ideas.** Under 800 lines of Java with no vector instructions and no thinning cost about what a
-  merger does. The merger's process does more (400 connections, new queries filled from history, proof of coverage, bands), but it is not ahead.
+- **Answering is cheap for anyone who has the ideas.** Under 800 lines of Java with no vector instructions and no thinning cost 0.65 to 0.76
+  cores, against a merger's 0.64 in one round and 0.33 in the next. The merger does more (400 connections, new queries filled from history, proof of coverage, bands).
 - **Finer cells are worth a trial in the merger.** Going from 100 m to 25 m saved the Java job a quarter, since a border cell then holds a sixteenth of the readings.
-- **Four fifths of Gridline's cores are the stations'**: 400 processes that drop repeats, replicate, sync and acknowledge. No peer was
+- **Over four fifths of Gridline's cores are the stations'**: 400 processes that drop repeats, replicate, sync and acknowledge. No peer was
   asked to do that. A like-for-like rival is Kafka with three replicas in front of two checkpointed jobs, and we have not measured it.
 - **Snapping buys little.** It saves a tuned peer a tenth to a third of its CPU, and breaks more than a quarter of the bounds.
