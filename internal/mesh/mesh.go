@@ -118,15 +118,18 @@ func (m *Mesh) Send(to, address string, message wire.Message) bool {
 	return queued
 }
 
-// Connect dials address if there is no connection, for a peer to which something will soon be sent.
-func (m *Mesh) Connect(to, address string) {
+// Connect dials address if there is no connection, for a peer to which something may soon be sent.
+// It reports whether it dialled, once that has succeeded or failed.
+func (m *Mesh) Connect(to, address string) bool {
 	p := m.peer(to)
 	p.mu.Lock()
-	defer p.mu.Unlock()
-	if len(p.conns) == 0 && !p.dialling {
-		p.dialling = true
-		go p.dial(address)
+	needed := len(p.conns) == 0 && !p.dialling
+	p.dialling = p.dialling || needed
+	p.mu.Unlock()
+	if needed {
+		p.dial(address)
 	}
+	return needed
 }
 
 // Queued is the number of bytes that wait to be sent to a peer.

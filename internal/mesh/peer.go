@@ -92,7 +92,7 @@ func (p *peer) write() {
 func (p *peer) dial(address string) {
 	c, err := p.connect(address)
 	if err == nil {
-		p.serve(c)
+		go p.serve(c)
 		return
 	}
 	p.mesh.log.Debug("cannot reach a node", "peer", p.name, "error", err)

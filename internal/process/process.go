@@ -141,7 +141,14 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	if len(coordinators) == 0 {
 		return errors.New("--coordinators: none given")
 	}
-	p.attached = node.Attach(&informed{Role: newMetered(role, p), process: p}, p, p.Self, p.folder.Cluster, coordinators)
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	logic := &informed{Role: newMetered(role, p), process: p}
+	if p.Identity != nil && p.Self.Role == view.Station {
+		logic.neighbours = newNeighbours(p.Self.Station)
+		go logic.neighbours.meet(ctx, p.mesh.Connect)
+	}
+	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
 	p.attached.Founded = p.folder.join
 	return p.Run(ctx, p.attached)
 }

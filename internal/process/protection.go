@@ -106,21 +106,22 @@ func (p *Process) ListenForClients(flag, address string) (net.Listener, error) {
 	return tls.NewListener(l, p.toClients), nil
 }
 
-// informed is a role whose node's keyring follows its view, and which meets its neighbours when it first has one.
+// informed is a role whose node's keyring and neighbours follow its view.
 type informed struct {
 	node.Role
-	process *Process
-	seen    bool
+	process    *Process
+	neighbours *neighbours // nil but for a station with TLS
+	seen       bool
 }
 
 func (i *informed) See(now node.Now, v *view.View, u *view.Update) {
 	if !i.seen || len(u.Records.Put)+len(u.Records.Drop) > 0 {
 		i.process.Mux.Keyring().See(v.Records)
 	}
-	if !i.seen {
-		i.seen = true
-		i.process.meetNeighbours(v)
+	if i.neighbours != nil && (!i.seen || len(u.Nodes.Put)+len(u.Nodes.Drop)+len(u.Groups.Put) > 0) {
+		i.neighbours.see(v)
 	}
+	i.seen = true
 	i.Role.See(now, v, u)
 }
 
