@@ -115,3 +115,5 @@ Answers older than a minute are still not computed again after both mergers rest
 | The short run has a second blackout | | Stricter. |
 | The load generator waits 2 to 16 s after four quick refusals | | **Softened the fault runs,** which share it. They now resend as before. In the benchmark new readings still leave on time, but its overload figures are for senders that back off. |
 | In `TestThinnedSharesKeepEveryBound...` the stations never hear of the newcomers | | Stricter: they used to hear after half a second. The assertions are the same. |
+
+With all of this, 1,000 seeds of the simulation pass, and so does `gridline faults --faults 20` with seeds 701 to 703, on a busy machine.
