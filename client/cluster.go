@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/gridline/gridline/internal/control"
+	"github.com/gridline/gridline/internal/model/control"
 )
 
 // The parts of a Status and a Plan, as the leading coordinator reports them.

@@ -15,7 +15,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gridline/gridline/internal/batch"
+	"github.com/gridline/gridline/internal/model/batch"
 )
 
 // MaxBatch is the most readings that one call of Stream.Send takes.

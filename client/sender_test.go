@@ -11,9 +11,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/access"
-	"github.com/gridline/gridline/internal/ingest"
-	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ingest"
 )
 
 // A scriptedStation answers by a function, and never if it has none.

@@ -44,7 +44,7 @@ All versions give the same bytes, and the tests hold each against the portable o
 
 | | whole panes, ms | how to run |
 |---|---|---|
-| AVX-512 with VBMI2 | 98 to 155 | `go test ./internal/pane -run - -bench City/panes -cpu 1` |
+| AVX-512 with VBMI2 | 98 to 155 | `go test ./internal/quantile/pane -run - -bench City/panes -cpu 1` |
 | AVX2, for the point test only | 295 | the same with `GODEBUG=cpu.avx512f=off`, at `baseline` |
 | Plain Go | 606 | the same with `-tags purego` |
 

@@ -14,7 +14,7 @@ be treated as suspect.
 | Remove the member and add it again, empty | The usual advice, and our first plan. It needs a live quorum, so a restart of all three needs a second mechanism (`--force-new-cluster`, which drops entries not known to be committed). Between the two steps the cluster has two members, and a crash there needs a third. Not built. |
 | **Take a peer's log before starting, and keep the identity** | One path for all cases, and the membership never changes. It costs a copy of the database at each start, and depends on etcd's file formats, through its own `wal` package. |
 
-The argument is at the top of `internal/etcd/recover.go`. The price is that a member which has restarted needs **both**
+The argument is at the top of `internal/coordinator/etcd/recover.go`. The price is that a member which has restarted needs **both**
 peers: with one coordinator down for good and another restarted there is no leader, though ingest and standing queries
 go on. The argument counts to three, so an embedded etcd has one member or three.
 
@@ -25,7 +25,7 @@ etcd's database has no checksums, so each of our transactions also writes a dige
 - *"bbolt's readers fail on a damaged file."* One flipped bit made a walk grow to 33 GB before the test's timeout. bbolt's own check
   runs in a goroutine where a fault cannot be caught, so `pages.go` walks the tree first, with every length checked.
 
-`go test ./internal/etcd -run Flipped -flips 600` then gave 353 flips noticed and 247 harmless. What can still pass is a flip in
+`go test ./internal/coordinator/etcd -run Flipped -flips 600` then gave 353 flips noticed and 247 harmless. What can still pass is a flip in
 one of etcd's own few counters, such as the applied index, that leaves it plausible. That matters only when all three
 restart and that copy is chosen.
 

@@ -9,7 +9,7 @@ The options were judged by what they can reach, and only the chosen ones were bu
 
 | fault | options | chosen, and why |
 |---|---|---|
-| power loss | swap `internal/disk` in a special build; FUSE | **FUSE.** etcd does not go through our seam, and the two worst bugs were under it. The file system is as harsh as POSIX allows: a name is durable only once its folder is synced. |
+| power loss | swap `internal/platform/disk` in a special build; FUSE | **FUSE.** etcd does not go through our seam, and the two worst bugs were under it. The file system is as harsh as POSIX allows: a name is durable only once its folder is synced. |
 | cuts | TCP proxies; namespaces with `tc`; namespaces with our own switch | **Our own switch,** between TUN devices. A proxy acknowledges what it drops, so the mesh's stall timeout and TCP's backoff would never run. `tc` would be one more tool to install. |
 | clocks | a flag; a special build; a time namespace; patching the vDSO | **The vDSO.** A time namespace leaves the wall clock alone, and the other two would not fool etcd or TLS. It costs 20 bytes of x86-64. |
 

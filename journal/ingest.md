@@ -48,7 +48,7 @@ its own goroutines read the socket, which rules out the above.
 ## JSON
 
 One bad reading must not fail its batch, and its detail must name the field, which decoding into a struct cannot give.
-1,000 readings a body, two runs each: `go test -bench . ./internal/ingest`, and `go test -bench . ./jsondecode` in `experiments/`.
+1,000 readings a body, two runs each: `go test -bench . ./internal/station/ingest`, and `go test -bench . ./jsondecode` in `experiments/`.
 
 | decoder | ns a reading | allocations a body | |
 |---|---|---|---|

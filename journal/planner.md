@@ -56,7 +56,7 @@ the high mark. A taker that cannot pass a loan on now sends it home, so an overl
 A report costs a few sums. A re-plan visits the stations that are near a limit, the cells that already have a plan, and each group once for each search for takers.
 Queries are filed once in tiles of their own size, and are looked at only for a cell that is about to be thinned.
 
-`go test ./internal/plan -run xx -bench Replan -benchtime 20x`, in which 3 stations in every 400 are found overloaded at once and need both controls:
+`go test ./internal/coordinator/plan -run xx -bench Replan -benchtime 20x`, in which 3 stations in every 400 are found overloaded at once and need both controls:
 
 | cells | queries | all the re-plans for the surge | one second's reports | goal for one re-plan |
 |---|---|---|---|---|

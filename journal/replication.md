@@ -17,7 +17,7 @@ votes and acknowledgements. So every start is treated as that case. The options 
 | **after hearing the term and log position of every other voter** | Chosen. One rule for founding, one restart, all restarted, and an empty disk. |
 
 The member takes the highest term that it hears and counts its vote in that term as spent. The best log that it hears of is its
-*floor*: until it has reached that, it neither stands nor votes for anyone below it (`internal/replica/recovery.go`).
+*floor*: until it has reached that, it neither stands nor votes for anyone below it (`internal/station/replica/recovery.go`).
 An answer counts only if it names the asker's random run number, so none is older than the start.
 
 **The price** is that a member cannot return while another is away. With A down for good and X restarting before A has been
@@ -38,7 +38,7 @@ Things that the rule needed around it:
 
 ## What the simulation found
 
-`go test ./internal/replica -run RandomFaults -seeds N` runs three groups on 3 to 5 stations for 20 simulated seconds of kills, power
+`go test ./internal/station/replica -run RandomFaults -seeds N` runs three groups on 3 to 5 stations for 20 simulated seconds of kills, power
 cuts (also in the middle of a write, also everywhere), pauses, one-way cuts, loss, stragglers, slow, full and failing disks, bad disks one at a time,
 stale views, replacements and new epochs. Every entry applied anywhere is held against all others; after healing, every group must be as the view wishes.
 

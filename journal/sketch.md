@@ -10,7 +10,7 @@ query, and keeping a pane for each second of each window. The bound is spent on 
 Figures are for one second of the `city` profile on one core of a shared Xeon that was busy with other work. Runs of the same code
 differed by up to a third, so small differences mean nothing.
 
-    go test ./internal/pane -run - -bench City -cpu 1
+    go test ./internal/quantile/pane -run - -bench City -cpu 1
 
 ## How to split the budget
 

@@ -5,7 +5,7 @@ Panes have a size that follows their bound, but near the stadium there are dozen
 
 One second of the stadium's 79 cells, under 5,200 queries, on one core of a shared Xeon that was busy with other work:
 
-    go test ./internal/thinning -run - -bench Stadium -benchtime 5x -cpu 1
+    go test ./internal/quantile/thinning -run - -bench Stadium -benchtime 5x -cpu 1
 
 | readings a cell | exact, KB | allowance 0.25 | 0.5 | 1 | stations' ms at 0.5 | merger's ms, exact / at 0.5 |
 |---|---|---|---|---|---|---|

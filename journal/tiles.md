@@ -4,7 +4,7 @@
 
 Figures are ms for one second, on one core of a shared Xeon that was busy with other work. Runs of the same code differed by up to a third.
 
-    go test ./internal/pane -run - -bench City -cpu 1
+    go test ./internal/quantile/pane -run - -bench City -cpu 1
     cd experiments && go test ./merging -run - -bench Rows -benchtime 5x -cpu 1
 
 | option | ms | |

@@ -12,7 +12,7 @@ import (
 	"encoding/json"
 	"net/http"
 
-	"github.com/gridline/gridline/internal/access"
+	"github.com/gridline/gridline/internal/platform/access"
 )
 
 //go:embed page

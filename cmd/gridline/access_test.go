@@ -20,9 +20,9 @@ import (
 	mqtt "github.com/eclipse/paho.mqtt.golang/packets"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/access"
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 )
 
 // openRoutes are the only ones that may be served without a token.

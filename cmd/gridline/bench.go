@@ -13,11 +13,11 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gridline/gridline/internal/bench"
-	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/traffic"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/proving/bench"
+	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 type benchCommand struct {

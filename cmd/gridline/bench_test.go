@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gridline/gridline/internal/audit"
-	"github.com/gridline/gridline/internal/bench"
-	"github.com/gridline/gridline/internal/plant"
+	"github.com/gridline/gridline/internal/proving/audit"
+	"github.com/gridline/gridline/internal/proving/bench"
+	"github.com/gridline/gridline/internal/proving/plant"
 )
 
 const briefLoad = " --rate 4000 --queries 30 --seconds 5 --seed 1 "
@@ -61,7 +61,7 @@ func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 
 // oneFrameInFour changes the shares of every fourth frame of one station.
 func oneFrameInFour(change string) []plant.Edit {
-	return []plant.Edit{{Package: "internal/frame", After: "func (f *Frame) Encode() []byte {", Code: `
+	return []plant.Edit{{Package: "internal/model/frame", After: "func (f *Frame) Encode() []byte {", Code: `
 		if f.Group == 1 && f.Second%4 == 0 {
 			changed := *f
 			f, changed.Shares = &changed, append([]Share(nil), f.Shares...)
@@ -72,7 +72,7 @@ func oneFrameInFour(change string) []plant.Edit {
 		}`}}
 }
 
-var tooMuchThinning = plant.Edit{Package: "internal/sketch", After: "func Budget(count uint64, epsilon float64) uint64 {", Code: "epsilon *= 4"}
+var tooMuchThinning = plant.Edit{Package: "internal/quantile/sketch", After: "func Budget(count uint64, epsilon float64) uint64 {", Code: "epsilon *= 4"}
 
 var plantedBugs = map[audit.Kind][]plant.Bug{
 	audit.WrongCount: {
@@ -81,7 +81,7 @@ var plantedBugs = map[audit.Kind][]plant.Bug{
 			for j, s := 0, &f.Shares[i]; j < 2*len(was.Speeds); j++ {
 				s.Speeds, s.X, s.Y = append(s.Speeds, was.Speeds[j/2]), append(s.X, was.X[j/2]), append(s.Y, was.Y[j/2])
 			}`)},
-		{Name: "snapped-area", Edits: []plant.Edit{{Package: "internal/area", After: "func NewCover(g *grid.Grid, a Area) *Cover {", Code: `
+		{Name: "snapped-area", Edits: []plant.Edit{{Package: "internal/quantile/area", After: "func NewCover(g *grid.Grid, a Area) *Cover {", Code: `
 			exact := a
 			a = make(Area, len(exact))
 			for i, part := range exact {
@@ -98,7 +98,7 @@ var plantedBugs = map[audit.Kind][]plant.Bug{
 	audit.WrongRank: {
 		{Name: "too-much-thinning", Edits: []plant.Edit{tooMuchThinning}},
 		{Name: "hidden-thinning", Edits: []plant.Edit{tooMuchThinning,
-			{Package: "internal/sketch", After: "func (w *Window) Error() float64 {", Code: "return float64(w.slack) / float64(max(1, w.count)) / 4.001"}}},
+			{Package: "internal/quantile/sketch", After: "func (w *Window) Error() float64 {", Code: "return float64(w.slack) / float64(max(1, w.count)) / 4.001"}}},
 	},
 }
 

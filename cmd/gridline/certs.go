@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"time"
 
-	"github.com/gridline/gridline/internal/trust"
+	"github.com/gridline/gridline/internal/platform/trust"
 )
 
 type certsCommand struct {

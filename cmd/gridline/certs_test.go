@@ -13,10 +13,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/trust"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/trust"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func flagOf(n cluster.Node, flag string) string { return n.Argv[slices.Index(n.Argv, flag)+1] }

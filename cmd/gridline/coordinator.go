@@ -16,12 +16,12 @@ import (
 
 	"go.etcd.io/etcd/client/pkg/v3/transport"
 
-	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/coordinator"
-	"github.com/gridline/gridline/internal/etcd"
-	"github.com/gridline/gridline/internal/plan"
-	"github.com/gridline/gridline/internal/process"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/process"
 )
 
 type coordinatorCommand struct {

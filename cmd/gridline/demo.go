@@ -13,8 +13,8 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/demo"
-	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/proving/load"
 )
 
 type demoCommand struct {

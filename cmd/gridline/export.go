@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/export"
+	"github.com/gridline/gridline/internal/gateway/export"
 )
 
 type exportCommand struct {

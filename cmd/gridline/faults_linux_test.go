@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/audit"
-	"github.com/gridline/gridline/internal/faults"
-	"github.com/gridline/gridline/internal/plant"
+	"github.com/gridline/gridline/internal/proving/audit"
+	"github.com/gridline/gridline/internal/proving/faults"
+	"github.com/gridline/gridline/internal/proving/plant"
 )
 
 var planted = flag.Bool("planted", false, "also show that the faults command catches planted bugs, which takes some minutes")
@@ -43,7 +43,7 @@ var bugsUnderFaults = []struct {
 }{
 	{
 		plant.Bug{Name: "skipped-sync", Edits: []plant.Edit{ // the log's, and only for every other batch
-			{Package: "internal/replica/wal", After: "s.note(records)", Code: "if !end && s.used/4096%2 == 0 { return nil }"}}},
+			{Package: "internal/station/replica/wal", After: "s.note(records)", Code: "if !end && s.used/4096%2 == 0 { return nil }"}}},
 		"--faults 6 --only blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
 	},
 	{
@@ -58,8 +58,8 @@ var bugsUnderFaults = []struct {
 	},
 	{
 		plant.Bug{Name: "unfenced-leader", Edits: []plant.Edit{
-			{Package: "internal/etcd", After: "t.ctx, t.cancel = context.WithCancelCause(ctx)", Code: "t.cancel = func(error) {}"},
-			{Package: "internal/etcd", After: "func (t *Term) fenced(ops ...clientv3.Op) (*clientv3.TxnResponse, error) {",
+			{Package: "internal/coordinator/etcd", After: "t.ctx, t.cancel = context.WithCancelCause(ctx)", Code: "t.cancel = func(error) {}"},
+			{Package: "internal/coordinator/etcd", After: "func (t *Term) fenced(ops ...clientv3.Op) (*clientv3.TxnResponse, error) {",
 				Code: "return t.client.Txn(t.ctx).Then(ops...).Commit()"}}},
 		"--faults 8 --only pause-leader", []audit.Kind{faults.LostQuery, audit.Missing, faults.Stuck, faults.Crash},
 	},

@@ -4,12 +4,12 @@ import (
 	"context"
 	"fmt"
 
-	"github.com/gridline/gridline/internal/access"
-	"github.com/gridline/gridline/internal/alert"
-	"github.com/gridline/gridline/internal/api"
 	"github.com/gridline/gridline/internal/demo"
-	"github.com/gridline/gridline/internal/process"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/gateway/api"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/web"
 )
 

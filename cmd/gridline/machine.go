@@ -10,9 +10,9 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/trust"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/trust"
 )
 
 // partFlags say which nodes a machine runs.

@@ -7,8 +7,8 @@ import (
 	"runtime/debug"
 
 	"github.com/gridline/gridline/internal/merger"
-	"github.com/gridline/gridline/internal/process"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/process"
 )
 
 type mergerCommand struct {

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/city"
+	"github.com/gridline/gridline/internal/model/city"
 )
 
 func TestARollingRestartOfEveryNodeMissesNoWindow(t *testing.T) {

@@ -7,10 +7,10 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/proving/load"
 )
 
 // crowdIn is a source of readings in one cell, all of them heard by the first station.

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/audit"
-	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/traffic"
+	"github.com/gridline/gridline/internal/proving/audit"
+	"github.com/gridline/gridline/internal/proving/load"
+	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 // A witness asks queries and writes down their answers.

@@ -7,12 +7,12 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/disk"
-	"github.com/gridline/gridline/internal/ingest"
-	"github.com/gridline/gridline/internal/process"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/station"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/station/ingest"
 )
 
 type stationCommand struct {

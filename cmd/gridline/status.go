@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // listed is how many rows of a long table are shown unless all are asked for.

@@ -9,11 +9,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/audit"
-	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/traffic"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/proving/audit"
+	"github.com/gridline/gridline/internal/proving/load"
+	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 // A busyTown is a cluster under traffic, with a subscriber who must get every window complete.

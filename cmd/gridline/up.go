@@ -8,9 +8,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // usualAPIPort is the first gateway's port when it is free.

@@ -1,4 +1,4 @@
-// Package jsondecode holds the JSON decoders that lost to internal/ingest's. Its body is the same
+// Package jsondecode holds the JSON decoders that lost to internal/station/ingest's. Its body is the same
 // as that of BenchmarkDecodeRequest there. See journal/ingest.md.
 package jsondecode
 
@@ -10,8 +10,8 @@ import (
 
 	"github.com/valyala/fastjson"
 
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 const count = 1000

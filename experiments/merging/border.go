@@ -1,11 +1,11 @@
 package merging
 
 import (
-	"github.com/gridline/gridline/internal/area"
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/pane"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/sketch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // ByQuery makes panes of the queries' border cells alone, in package pane's order.

@@ -8,9 +8,9 @@ import (
 	"cmp"
 	"slices"
 
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Shares returns one share for each cell of the grid, laid out in memory as a merger has them.

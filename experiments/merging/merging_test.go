@@ -7,13 +7,13 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/pane"
-	"github.com/gridline/gridline/internal/sketch"
-	"github.com/gridline/gridline/internal/traffic"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/proving/traffic"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 var (

@@ -1,8 +1,8 @@
 package merging
 
 import (
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
 )
 
 // Rows holds, for each cell, the exact counts by speed of all the cells before it. A span of

@@ -9,8 +9,8 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A Config describes the nodes on this machine.

@@ -7,9 +7,9 @@ import (
 	"path/filepath"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/trust"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/trust"
 )
 
 // ManifestFile is written into a cluster's folder once the cluster serves.

@@ -6,9 +6,9 @@ import (
 	"os"
 	"path/filepath"
 
-	"github.com/gridline/gridline/internal/access"
-	"github.com/gridline/gridline/internal/trust"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/trust"
 )
 
 // secretsDir is beside the nodes' folders, so that a node whose own has been emptied can still start.

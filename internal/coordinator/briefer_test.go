@@ -8,10 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/etcd"
-	"github.com/gridline/gridline/internal/sim"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 // expectInformed checks that every node soon has exactly its part of the leader's view.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // A clock is the cluster's time: the median of the living nodes' wall clocks, the leader's among them.

@@ -23,13 +23,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/etcd"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/plan"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A Store is one term's right to write. *etcd.Term is the real one.

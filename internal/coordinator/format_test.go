@@ -4,7 +4,7 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gridline/gridline/internal/etcd"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
 )
 
 // Package formats keeps a specimen of every field. These are of the keys, and of the revision before each value.

@@ -3,8 +3,8 @@ package coordinator
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/process"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/process"
 )
 
 // gauges are read from the leader. All are 0 on another coordinator.

@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/sim"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {

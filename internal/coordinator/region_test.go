@@ -9,10 +9,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/mesh"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/mesh"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // An extra is a station that reports over a real connection and keeps nothing of its view, so that thousands fit in a process.

@@ -11,11 +11,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/gridline/gridline/internal/access"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/etcd"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 )
 
 // Each row of a view is one row of the store. Its key is "topic/id", and its value is the revision

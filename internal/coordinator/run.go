@@ -9,11 +9,11 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/gridline/gridline/internal/access"
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/etcd"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/process"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/process"
 )
 
 // Run runs a coordinator in a process until ctx ends or it fails. It closes the backend.

@@ -13,15 +13,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/etcd"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/plan"
-	"github.com/gridline/gridline/internal/process"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/process"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A rig is three coordinators with real sockets, disks and etcd, and nodes that only listen to them.

@@ -7,8 +7,8 @@ import (
 	"sort"
 	"strings"
 
-	"github.com/gridline/gridline/internal/etcd"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 const (

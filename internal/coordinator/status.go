@@ -5,10 +5,10 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func (l *leader) status(now node.Now) *control.Status {

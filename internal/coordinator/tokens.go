@@ -7,9 +7,9 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gridline/gridline/internal/access"
-	"github.com/gridline/gridline/internal/etcd"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 )
 
 // tokensEvery is within the time for which a keyring waits for news of a token.

@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 func TestATokensQueriesNeverCostMoreThanItsLimitUnderAnyLeader(t *testing.T) {

@@ -10,15 +10,15 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/control"
-	"github.com/gridline/gridline/internal/etcd/memstore"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/plan"
-	"github.com/gridline/gridline/internal/sim"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/coordinator/etcd/memstore"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 var coordinatorNames = []string{"coordinator-0", "coordinator-1", "coordinator-2"}

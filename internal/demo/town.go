@@ -14,9 +14,9 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/traffic"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 const (

@@ -3,8 +3,8 @@ package gateway
 import (
 	"time"
 
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // stalled is how long sealing must have stood still before lesser evidence of the time is used.

@@ -1,8 +1,8 @@
 package gateway
 
 import (
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // DelayBoundsMS are the upper ends of the buckets of Delays.

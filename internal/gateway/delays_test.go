@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func TestDelaysLeaveOutWindowsThatNobodyWaitedFor(t *testing.T) {

@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/answer"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // begin is a gateway that has run for a while, with a query whose windows up to 10 have been read.

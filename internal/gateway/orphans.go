@@ -4,8 +4,8 @@ import (
 	"maps"
 	"time"
 
-	"github.com/gridline/gridline/internal/answer"
-	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const (

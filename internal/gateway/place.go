@@ -5,8 +5,8 @@ import (
 	"math"
 	"time"
 
-	"github.com/gridline/gridline/internal/answer"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A state is how much is known of a window. It only ever rises.

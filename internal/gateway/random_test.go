@@ -5,9 +5,9 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // One merger is always right but is often briefly cut off. The other is as bad as a merger may be.

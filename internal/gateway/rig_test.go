@@ -7,13 +7,13 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/answer"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // epoch is the cluster's time when a rig starts. Tests name seconds from it.

@@ -4,10 +4,10 @@ import (
 	"math"
 	"slices"
 
-	"github.com/gridline/gridline/internal/answer"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // keepSeconds is how long a window stays after the last moment at which it can be settled: five minutes and some slack.

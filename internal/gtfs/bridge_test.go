@@ -15,8 +15,8 @@ import (
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
 	"google.golang.org/protobuf/proto"
 
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 const noon = 1798761600

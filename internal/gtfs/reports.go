@@ -8,8 +8,8 @@ import (
 
 	realtime "github.com/MobilityData/gtfs-realtime-bindings/golang/gtfs"
 
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Why a report is no reading.

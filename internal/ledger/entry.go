@@ -7,7 +7,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // An entry's first byte is its kind. A kind is never reused.

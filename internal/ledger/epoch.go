@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // When a group is lost for good, its loans in both directions are lost with it. The operator vouches

@@ -5,9 +5,9 @@ import (
 	"iter"
 	"slices"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A Loan puts some slots of a cell with a group other than the cell's home, for the seconds [From, Until).

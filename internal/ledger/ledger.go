@@ -33,9 +33,9 @@ package ledger
 import (
 	"math"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Forever is later than any second.

@@ -4,8 +4,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // seal closes every second up to through, and makes the frames of those that are within retention.

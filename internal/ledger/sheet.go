@@ -3,7 +3,7 @@ package ledger
 import (
 	"slices"
 
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // NotMine is the status of a reading whose slot the group does not own in the

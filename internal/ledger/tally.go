@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/model/grid"
 )
 
 // A Tally counts readings by cell.

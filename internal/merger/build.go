@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/frame"
 	"github.com/gridline/gridline/internal/merger/supply"
 	"github.com/gridline/gridline/internal/merger/timeline"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/pane"
-	"github.com/gridline/gridline/internal/sketch"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // An instalment is what a claim has taken since its last one, on its way to becoming panes.

@@ -14,17 +14,17 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
-	"github.com/gridline/gridline/internal/answer"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/process"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/thinning"
-	"github.com/gridline/gridline/internal/traffic"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/process"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/proving/traffic"
+	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
 var (

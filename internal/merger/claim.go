@@ -4,16 +4,16 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/merger/account"
 	"github.com/gridline/gridline/internal/merger/recent"
 	"github.com/gridline/gridline/internal/merger/supply"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/pane"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/sketch"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // A claim is what some queries are still owed of one second. It is a supply.Want.

@@ -2,8 +2,8 @@ package merger
 
 import (
 	"github.com/gridline/gridline/internal/merger/recent"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A draft is a frame that may yet change. No account ever sees one: it becomes a frame by being confirmed.

@@ -6,8 +6,8 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 func (w *world) headStarts() (built, wasted float64) {

@@ -9,11 +9,11 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/account"
 	"github.com/gridline/gridline/internal/merger/supply"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/pane"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 const (

@@ -7,10 +7,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/timeline"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/sketch"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // The exchange moves panes between territories. A territory tells a query's home about each

@@ -1,9 +1,9 @@
 package merger
 
 import (
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/thinning"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
 // A lone query's old seconds are not fetched as readings. The stations, which have to read the frames

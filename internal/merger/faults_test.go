@@ -8,11 +8,11 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 var seeds = flag.Int("seeds", 16, "how many seeds to try under random faults")

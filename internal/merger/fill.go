@@ -6,8 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/merger/account"
 	"github.com/gridline/gridline/internal/merger/supply"
 	"github.com/gridline/gridline/internal/merger/timeline"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // The filler opens claims for unfilled seconds, a stretch at a time, so that history takes bounded memory.

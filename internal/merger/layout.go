@@ -5,11 +5,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/area"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/merger/account"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // A layout is a view.Layout laid over the city. It is immutable; who serves a territory is looked up in the view.

@@ -6,12 +6,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/merger/supply"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/pane"
-	"github.com/gridline/gridline/internal/thinning"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
 // orders are the thinning that this merger asks for, in the cells that the plan gives an allowance.

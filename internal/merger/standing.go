@@ -4,13 +4,13 @@ import (
 	"math"
 	"slices"
 
-	"github.com/gridline/gridline/internal/answer"
 	"github.com/gridline/gridline/internal/merger/account"
 	"github.com/gridline/gridline/internal/merger/timeline"
-	"github.com/gridline/gridline/internal/pane"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/sketch"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // A standing query is one query's state in one engine. Where the query is not at home it has only

@@ -5,13 +5,13 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/merger/account"
 	"github.com/gridline/gridline/internal/merger/recent"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/sketch"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // surveys are the map's pictures. One is made from recent frames only when somebody asks, in the

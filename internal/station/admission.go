@@ -4,8 +4,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/ledger"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // admission keeps a station within its CPU and its uplink, by turning work away before it has cost much.

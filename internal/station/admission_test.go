@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 func TestAStationPastALimitRefusesThePastFirstAndRecoversByItself(t *testing.T) {

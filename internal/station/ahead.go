@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/ledger"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const (

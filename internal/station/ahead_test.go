@@ -4,9 +4,9 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // drivePromptly starts traffic of which nothing is still on its way in the last round before a seal.

@@ -4,8 +4,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // checkpoints are the places where a member could cut its log: one after each seal.

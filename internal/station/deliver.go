@@ -7,10 +7,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/thinning"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
 const (

@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
 	"github.com/gridline/gridline/internal/ledger"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/ledger"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (

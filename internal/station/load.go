@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/ledger"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (

@@ -9,13 +9,13 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/ledger"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/replica"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/replica"
 )
 
 // A member is the station's part in one group: the replica.Machine that applies its log to a ledger.

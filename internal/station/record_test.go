@@ -4,11 +4,11 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A record is what a town's senders were told, and what its merger was sent.

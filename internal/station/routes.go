@@ -4,11 +4,11 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/ledger"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/view"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // routes is a hearer's guess at who owns a slot in a second: the cell's home, unless it knows of a loan.

@@ -3,7 +3,7 @@ package station
 import (
 	"time"
 
-	"github.com/gridline/gridline/internal/node"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const (

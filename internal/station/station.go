@@ -24,13 +24,13 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/gridline/gridline/internal/archive"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/disk"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/replica"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/archive"
+	"github.com/gridline/gridline/internal/station/replica"
 )
 
 // Config is what a Station needs.

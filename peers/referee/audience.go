@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // An answer is what a peer said about one window.

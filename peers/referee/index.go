@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/grid"
+	"github.com/gridline/gridline/internal/model/grid"
 )
 
 // A cover is an area as cells, which are numbered in Morton order so that every tile is a range of them.

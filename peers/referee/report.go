@@ -10,9 +10,9 @@ import (
 	"github.com/prometheus/procfs"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/audit"
-	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/proving/audit"
+	"github.com/gridline/gridline/internal/proving/load"
 )
 
 // tail is how many of a run's last seconds are also reported by themselves. By then most

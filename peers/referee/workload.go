@@ -10,11 +10,11 @@ import (
 	"sync"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/audit"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/reading"
-	"github.com/gridline/gridline/internal/traffic"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/proving/audit"
+	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 // A workload is the traffic and the standing queries of a run. Queries are known by their place in the list.

@@ -3,10 +3,10 @@ package account
 import (
 	"slices"
 
-	"github.com/gridline/gridline/internal/area"
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
 	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // An Atlas is a territory's cells, arranged by their home stations. It is immutable.

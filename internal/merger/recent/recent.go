@@ -12,10 +12,10 @@ import (
 	"slices"
 	"unsafe"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/frame"
-	"github.com/gridline/gridline/internal/pane"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 // A Frame is a decoded frame, and the thinned shares that came beside it. It is immutable.

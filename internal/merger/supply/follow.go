@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (

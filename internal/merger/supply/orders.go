@@ -5,9 +5,9 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/grid"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // Orders are one group's orders for thinning, each cell's encoded.

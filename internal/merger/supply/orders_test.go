@@ -5,10 +5,10 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/node"
-	"github.com/gridline/gridline/internal/view"
-	"github.com/gridline/gridline/internal/wire"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 type postbox struct {

@@ -10,8 +10,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A Lack is what one second of an area is short of. The zero Lack is a whole second.

@@ -4,8 +4,8 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"github.com/gridline/gridline/internal/city"
-	"github.com/gridline/gridline/internal/reading"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 func TestRunsAgreeWithATableOfSeconds(t *testing.T) {

@@ -1,0 +1,279 @@
+package etcd
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"net/url"
+	"os"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/etcd/client/pkg/v3/transport"
+	"go.etcd.io/etcd/client/pkg/v3/types"
+	clientv3 "go.etcd.io/etcd/client/v3"
+	"go.etcd.io/etcd/server/v3/embed"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
+	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.uber.org/zap"
+	"go.uber.org/zap/zapcore"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/trust"
+)
+
+const (
+	// Prefix starts every key in an embedded etcd, and by default in an outside one.
+	Prefix = "gridline/"
+
+	token = "gridline"
+	// etcd's leader sends no heartbeat while it waits for a sync, and may share its disk with hundreds of stations.
+	usualElection = 1500 * time.Millisecond
+)
+
+var embeddedLimits = limits{rows: 2000, bytes: 4<<20 + 64<<10}
+
+// A member sets aside two segments when it starts, and by default each has 64 MB.
+func init() { wal.SegmentSizeBytes = 8 << 20 }
+
+// Config describes one member of an embedded etcd.
+type Config struct {
+	Name      string
+	Dir       string
+	Peers     map[string]string // every member's URL, by name: one or three
+	Listen    string            // host:port for peers, if not that of the member's own URL
+	ClientURL string            // for etcdctl; none if empty
+	Election  time.Duration     // silence after which a member stands for election; 0 for the usual
+	Log       *slog.Logger
+
+	// Identity, if set, makes the member talk to coordinators only. All URLs must then be https.
+	Identity *trust.Identity
+}
+
+// Embedded is a member of an etcd cluster that runs in this process.
+type Embedded struct {
+	config Config
+	id     types.ID
+	peers  *membership.RaftCluster
+	server *http.Server
+	http   *http.Client
+
+	disk    sync.RWMutex // held to replace the member's files, or to start on them
+	running atomic.Pointer[running]
+}
+
+type running struct {
+	*embed.Etcd
+	client *clientv3.Client
+	raft   http.Handler
+}
+
+// Embed binds the member's port, at which it tells its peers what its disk holds. It takes no part in Raft before Start.
+func Embed(c Config) (*Embedded, error) {
+	if n := len(c.Peers); n != 1 && n != 3 {
+		return nil, fmt.Errorf("--etcd-peers: %d given; an embedded etcd has one member or three", n)
+	}
+	if c.Peers[c.Name] == "" {
+		return nil, fmt.Errorf("--etcd-peers: there is no URL for %s", c.Name)
+	}
+	urls, err := types.NewURLsMapFromStringMap(c.Peers, ",")
+	if err != nil {
+		return nil, fmt.Errorf("--etcd-peers: %w", err)
+	}
+	security, err := c.security()
+	if err != nil {
+		return nil, err
+	}
+	e := &Embedded{config: c, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}}
+	if e.peers, err = membership.NewClusterFromURLsMap(zap.NewNop(), token, urls); err != nil {
+		return nil, fmt.Errorf("--etcd-peers: %w", err)
+	}
+	e.id = e.peers.MemberByName(c.Name).ID
+	if c.Listen == "" {
+		c.Listen = urls[c.Name][0].Host
+	}
+	listener, err := net.Listen("tcp", c.Listen)
+	if err != nil {
+		return nil, fmt.Errorf("--etcd-peers: %w", err)
+	}
+	if security != nil {
+		listener = tls.NewListener(listener, security)
+	}
+	mux := http.NewServeMux()
+	mux.HandleFunc("GET "+standingPath, e.serveStanding)
+	mux.HandleFunc("GET "+imagePath, e.serveImage)
+	mux.HandleFunc("/", e.serveRaft)
+	e.server = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
+	go e.server.Serve(listener)
+	return e, nil
+}
+
+// security returns the TLS settings among members, if they have any, and checks that every URL agrees.
+func (c *Config) security() (security *tls.Config, _ error) {
+	scheme, why := "http://", "without"
+	if c.Identity != nil {
+		scheme, why, security = "https://", "with", c.Identity.AmongNodes(view.Coordinator)
+	}
+	for _, u := range append(slices.Collect(maps.Values(c.Peers)), c.ClientURL) {
+		if u != "" && !strings.HasPrefix(u, scheme) {
+			return nil, fmt.Errorf("etcd's URL %s must begin with %s on a coordinator %s --tls-cert", u, scheme, why)
+		}
+	}
+	return security, nil
+}
+
+func (e *Embedded) serveRaft(w http.ResponseWriter, r *http.Request) {
+	if member := e.running.Load(); member != nil {
+		member.raft.ServeHTTP(w, r)
+		return
+	}
+	panic(http.ErrAbortHandler) // to its peers, a member that has not started is down
+}
+
+// Start returns once the member has a log that it can trust, and runs.
+func (e *Embedded) Start(ctx context.Context) error {
+	config, err := e.settings()
+	if err != nil {
+		return err
+	}
+	if err := e.recover(ctx); err != nil {
+		return err
+	}
+	e.disk.Lock()
+	defer e.disk.Unlock()
+	folder := memberFolder(e.config.Dir)
+	if _, err := disk.OS(string(folder)); err != nil {
+		return err
+	}
+	member, err := embed.StartEtcd(config)
+	if err != nil {
+		return fmt.Errorf("starting etcd: %w", err)
+	}
+	if err := folder.sync(); err != nil {
+		member.Close()
+		return err
+	}
+	e.running.Store(&running{member, v3client.New(member.Server), etcdhttp.NewPeerHandler(member.GetLogger(), member.Server)})
+	return nil
+}
+
+func (e *Embedded) settings() (*embed.Config, error) {
+	c := embed.NewConfig()
+	c.Name, c.Dir, c.InitialClusterToken = e.config.Name, e.config.Dir, token
+	urls, _ := types.NewURLsMapFromStringMap(e.config.Peers, ",")
+	c.InitialCluster, c.AdvertisePeerUrls = urls.String(), urls[c.Name]
+	c.ListenPeerUrls, c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil, nil
+	if e.config.ClientURL != "" {
+		u, err := url.Parse(e.config.ClientURL)
+		if err != nil {
+			return nil, fmt.Errorf("--etcd-client: %w", err)
+		}
+		c.ListenClientUrls, c.AdvertiseClientUrls, c.EnableGRPCGateway = []url.URL{*u}, []url.URL{*u}, false
+	}
+	if id := e.config.Identity; id != nil {
+		c.PeerTLSInfo = transport.TLSInfo{
+			CertFile: id.Cert, KeyFile: id.Key, TrustedCAFile: id.CA, ClientCertAuth: true, AllowedCNs: slices.Collect(maps.Keys(e.config.Peers)),
+		}
+		c.ClientTLSInfo = c.PeerTLSInfo
+	}
+	election := e.config.Election
+	if election == 0 {
+		election = usualElection
+	}
+	c.ElectionMs, c.TickMs = uint(election.Milliseconds()), uint(election.Milliseconds()/10)
+
+	c.MaxTxnOps, c.MaxRequestBytes = uint(2*embeddedLimits.rows), uint(2*embeddedLimits.bytes)
+	c.QuotaBackendBytes = 8 << 30
+	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
+	c.SnapshotCount, c.SnapshotCatchUpEntries = 1000, 500 // entries are large, and stay in memory until then
+	c.BackendBatchInterval = time.Second                  // the log is what makes a write durable
+
+	output := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, zap.DPanicLevel)
+	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(output))
+	return c, nil
+}
+
+// Close implements Backend. A member that leads first hands etcd's lead to another.
+func (e *Embedded) Close() {
+	if member := e.running.Load(); member != nil {
+		member.client.Close()
+		// When the others are stopping too, etcd would wait seven seconds for one to take over.
+		impatience := time.AfterFunc(time.Second, member.Server.HardStop)
+		member.Close()
+		impatience.Stop()
+	}
+	e.server.Close()
+}
+
+// Glance implements Backend. It must follow Start.
+func (e *Embedded) Glance(ctx context.Context, prefix string) ([]Row, error) {
+	return glance(ctx, e.running.Load().client, Prefix+rowsKey, prefix)
+}
+
+// ErrStopped means that the embedded member has given up.
+var ErrStopped = errors.New("the embedded etcd has stopped")
+
+// Campaign implements Backend. It must follow Start.
+func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
+	member := e.running.Load()
+	for {
+		leader := member.Server.Leader()
+		if leader == e.id {
+			break
+		}
+		follow(e.nameOf(leader))
+		if err := member.awaitOtherLeader(ctx, leader); err != nil {
+			return nil, err
+		}
+	}
+	try, cancel := context.WithTimeout(ctx, requestTimeout)
+	defer cancel()
+	r, err := member.client.Put(try, Prefix+leaderKey, e.config.Name)
+	if err != nil {
+		return nil, err
+	}
+	term := newTerm(ctx, member.client, Prefix, embeddedLimits, r.Header.Revision)
+	go func() {
+		member.awaitOtherLeader(term.ctx, e.id)
+		term.cancel(errors.New("this member no longer leads etcd"))
+	}()
+	return term, nil
+}
+
+func (e *Embedded) nameOf(id types.ID) string {
+	if m := e.peers.Member(id); m != nil {
+		return m.Name
+	}
+	return ""
+}
+
+func (r *running) awaitOtherLeader(ctx context.Context, leader types.ID) error {
+	// etcd announces a new leader, but not the loss of one.
+	poll := time.NewTicker(250 * time.Millisecond)
+	defer poll.Stop()
+	for {
+		changed := r.Server.LeaderChangedNotify()
+		if r.Server.Leader() != leader {
+			return nil
+		}
+		select {
+		case <-changed:
+		case <-poll.C:
+		case <-r.Server.StoppingNotify():
+			return ErrStopped
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
+}

@@ -1,0 +1,212 @@
+package etcd
+
+import (
+	"bufio"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
+	"go.etcd.io/etcd/server/v3/storage/wal"
+	"go.etcd.io/etcd/server/v3/storage/wal/walpb"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
+	"google.golang.org/protobuf/encoding/protodelim"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+// An image is all that one member needs to take another's place in the log: the
+// number of entries, the size of the database, the parts of a raftLog, and the database.
+
+// A raftLog is a member's write-ahead log from its newest snapshot on.
+type raftLog struct {
+	owner    *etcdserverpb.Metadata
+	snapshot *walpb.Snapshot
+	state    *raftpb.HardState
+	entries  []*raftpb.Entry
+}
+
+func (l *raftLog) last() position {
+	if n := len(l.entries); n > 0 {
+		return position{l.entries[n-1].GetTerm(), l.entries[n-1].GetIndex()}
+	}
+	return position{l.snapshot.GetTerm(), l.snapshot.GetIndex()}
+}
+
+func writeImage(w io.Writer, log *raftLog, size int64, database io.WriterTo) error {
+	out := bufio.NewWriter(w)
+	binary.Write(out, binary.BigEndian, [2]int64{int64(len(log.entries)), size})
+	parts := []proto.Message{log.owner, log.snapshot, log.state}
+	for _, entry := range log.entries {
+		parts = append(parts, entry)
+	}
+	for _, part := range parts {
+		if _, err := protodelim.MarshalTo(out, part); err != nil {
+			return err
+		}
+	}
+	if _, err := database.WriteTo(out); err != nil {
+		return err
+	}
+	return out.Flush()
+}
+
+func readImage(r io.Reader, database io.Writer) (*raftLog, error) {
+	in := bufio.NewReader(r)
+	var sizes [2]int64
+	err := binary.Read(in, binary.BigEndian, &sizes)
+	read := func(part proto.Message) {
+		if err == nil {
+			err = protodelim.UnmarshalOptions{MaxSize: int64(4 * embeddedLimits.bytes)}.UnmarshalFrom(in, part)
+		}
+	}
+	log := &raftLog{owner: &etcdserverpb.Metadata{}, snapshot: &walpb.Snapshot{}, state: &raftpb.HardState{}}
+	read(log.owner)
+	read(log.snapshot)
+	read(log.state)
+	for i := int64(0); i < sizes[0] && err == nil; i++ {
+		log.entries = append(log.entries, &raftpb.Entry{})
+		read(log.entries[i])
+	}
+	if err == nil {
+		_, err = io.CopyN(database, in, sizes[1])
+	}
+	return log, err
+}
+
+// stage writes an image out as this member's next folder.
+func (e *Embedded) stage(image io.Reader, source standing) error {
+	staged := folder(filepath.Join(e.config.Dir, "staged"))
+	if err := errors.Join(os.RemoveAll(string(staged)), os.MkdirAll(staged.path("snap"), 0o700)); err != nil {
+		return err
+	}
+	database, err := os.Create(staged.path("received"))
+	if err != nil {
+		return err
+	}
+	log, err := readImage(image, database)
+	if err := errors.Join(err, database.Close()); err != nil {
+		return err
+	}
+	if log.last().before(source.Last) {
+		return errors.New("the log is shorter than was said")
+	}
+	if err := checkDatabase(database.Name(), log, e.peers); err != nil {
+		return err
+	}
+	if err := errors.Join(rebuildDatabase(database.Name(), staged.path("snap", "db")), os.Remove(database.Name())); err != nil {
+		return err
+	}
+	log.owner.NodeID = new(uint64(e.id))
+	log.state.Term, log.state.Vote = new(max(log.state.GetTerm(), source.Term, log.last().Term)), new(uint64(e.id))
+	if err := errors.Join(staged.writeLog(log), staged.sync()); err != nil {
+		return err
+	}
+	return rename(string(staged), filepath.Join(e.config.Dir, "ready"))
+}
+
+// finishInstall puts a staged folder, if there is one, in the member's place. It can be cut short and repeated.
+func finishInstall(dir string) error {
+	if _, err := disk.OS(dir); err != nil {
+		return err
+	}
+	ready := filepath.Join(dir, "ready")
+	if _, err := os.Stat(ready); err != nil {
+		return nil
+	}
+	if err := os.RemoveAll(string(memberFolder(dir))); err != nil {
+		return err
+	}
+	return rename(ready, string(memberFolder(dir)))
+}
+
+func rename(from, to string) error {
+	if err := os.Rename(from, to); err != nil {
+		return err
+	}
+	return syncFolder(filepath.Dir(to))
+}
+
+func syncFolder(path string) error {
+	dir, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer dir.Close()
+	return dir.Sync()
+}
+
+// A folder holds one member's files, as etcd lays them out.
+type folder string
+
+func memberFolder(dir string) folder { return folder(filepath.Join(dir, "member")) }
+
+func (f folder) path(names ...string) string {
+	return filepath.Join(string(f), filepath.Join(names...))
+}
+
+// sync makes the names of the member's files durable. When etcd makes them, it syncs only what is in them.
+func (f folder) sync() error {
+	return errors.Join(syncFolder(f.path("snap")), syncFolder(f.path("wal")), syncFolder(string(f)))
+}
+
+// empty reports whether the member has never saved anything. It makes its files before it has anything to put in them.
+func (f folder) empty() bool {
+	if wal.Exist(f.path("wal")) {
+		return false
+	}
+	applied, err := appliedIndex(f.path("snap", "db"))
+	return errors.Is(err, os.ErrNotExist) || err == nil && applied == 0
+}
+
+// database is the file that goes with the log: a snapshot from the leader, if one was saved but not yet put in place.
+func (f folder) database(log *raftLog) string {
+	received := f.path("snap", fmt.Sprintf("%016x.snap.db", log.snapshot.GetIndex()))
+	if _, err := os.Stat(received); err == nil {
+		return received
+	}
+	return f.path("snap", "db")
+}
+
+// readLog reads up to a torn tail, and fails on any other damage.
+func (f folder) readLog() (log *raftLog, err error) {
+	defer survive(&err)
+	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), f.path("wal"))
+	if err != nil {
+		return nil, fmt.Errorf("write-ahead log: %w", err)
+	}
+	if len(snapshots) == 0 {
+		return nil, errors.New("write-ahead log: its start is missing")
+	}
+	log = &raftLog{owner: &etcdserverpb.Metadata{}, snapshot: snapshots[len(snapshots)-1]}
+	w, err := wal.OpenForRead(zap.NewNop(), f.path("wal"), log.snapshot)
+	if err != nil {
+		return nil, fmt.Errorf("write-ahead log: %w", err)
+	}
+	defer w.Close()
+	var owner []byte
+	if owner, log.state, log.entries, err = w.ReadAll(); err != nil {
+		return nil, fmt.Errorf("write-ahead log: %w", err)
+	}
+	return log, proto.Unmarshal(owner, log.owner)
+}
+
+func (f folder) writeLog(log *raftLog) error {
+	owner, err := proto.Marshal(log.owner)
+	if err != nil {
+		return err
+	}
+	w, err := wal.Create(zap.NewNop(), f.path("wal"), owner)
+	if err != nil {
+		return err
+	}
+	if log.snapshot.GetIndex() > 0 {
+		err = w.SaveSnapshot(log.snapshot)
+	}
+	return errors.Join(err, w.Save(log.state, log.entries), w.Close())
+}

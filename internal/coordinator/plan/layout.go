@@ -1,0 +1,89 @@
+package plan
+
+import (
+	"cmp"
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Layout gives each pair of the mergers a compact territory with an equal number of stations.
+// A single merger works alone, and the last of an odd number is kept as a spare.
+func (a *Atlas) Layout(mergers []view.Node) view.Layout {
+	var layout view.Layout
+	pairs := pair(mergers)
+	pairs = pairs[:min(len(pairs), len(a.mapped))]
+	for i, part := range divide(slices.Clone(a.mapped), len(pairs)) {
+		t := view.Territory{Mergers: pairs[i]}
+		for _, s := range part {
+			t.Homes = append(t.Homes, s.id)
+		}
+		slices.Sort(t.Homes)
+		layout.Territories = append(layout.Territories, t)
+	}
+	return layout
+}
+
+// Outdated reports whether a new layout of the usable mergers would do better than l.
+// A merger is leaving when it is drained or forgotten. One that is neither is away, and may return.
+func (a *Atlas) Outdated(l view.Layout, usable []view.Node, leaving func(merger string) bool) bool {
+	if len(usable) == 0 {
+		return false
+	}
+	isUsable := map[string]bool{}
+	for _, n := range usable {
+		isUsable[n.Name] = true
+	}
+	spares, short := len(usable), false
+	for _, t := range l.Territories {
+		working := 0
+		for _, name := range t.Mergers {
+			if leaving(name) {
+				return true
+			}
+			if isUsable[name] {
+				working++
+			}
+		}
+		if working == 0 {
+			return true
+		}
+		spares, short = spares-working, short || working < 2
+	}
+	return short && spares > 0 || min(len(usable)/2, len(a.mapped)) > len(l.Territories)
+}
+
+// pair puts mergers of different zones together, or failing that of different machines.
+func pair(mergers []view.Node) (pairs [][]string) {
+	if len(mergers) == 1 {
+		return [][]string{{mergers[0].Name}}
+	}
+	// In this order, those half the list apart differ in every way that at most half of them share.
+	mergers = slices.SortedFunc(slices.Values(mergers), func(m, n view.Node) int {
+		return cmp.Or(cmp.Compare(m.Zone, n.Zone), cmp.Compare(m.Machine, n.Machine), cmp.Compare(m.Name, n.Name))
+	})
+	for i := range len(mergers) / 2 {
+		pairs = append(pairs, []string{mergers[i].Name, mergers[i+(len(mergers)+1)/2].Name})
+	}
+	return pairs
+}
+
+// divide reorders sites and cuts them into parts, always across the longer side.
+func divide(sites []*site, parts int) [][]*site {
+	if parts <= 1 {
+		return [][]*site{sites}[:parts]
+	}
+	west, east, south, north := math.Inf(1), math.Inf(-1), math.Inf(1), math.Inf(-1)
+	for _, s := range sites {
+		west, east, south, north = min(west, s.x), max(east, s.x), min(south, s.y), max(north, s.y)
+	}
+	slices.SortFunc(sites, func(s, t *site) int {
+		if east-west > north-south {
+			return cmp.Or(cmp.Compare(s.x, t.x), cmp.Compare(s.id, t.id))
+		}
+		return cmp.Or(cmp.Compare(s.y, t.y), cmp.Compare(s.id, t.id))
+	})
+	cut := len(sites) * (parts / 2) / parts
+	return append(divide(sites[:cut], parts/2), divide(sites[cut:], parts-parts/2)...)
+}

@@ -1,0 +1,146 @@
+package plan
+
+import (
+	"cmp"
+	"maps"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// A ring is stations each of which is followed by the next two. Nearly all rings are triples, whose
+// three logs have the same members, so that one message and one sync serve all three. What is left
+// over makes rings of four, or one of five.
+type ring []*site
+
+func (r ring) cost() (cost int) {
+	for i, s := range r {
+		for _, t := range r[:i] {
+			cost += s.cost(t)
+		}
+	}
+	return cost
+}
+
+// Place makes the first groups: one for each station that is present, of which there must
+// be three, and one for each absent station of the city file, so that its cells are served.
+func (a *Atlas) Place(present []city.StationID, first reading.Second) map[city.StationID]view.Group {
+	groups := map[city.StationID]view.Group{}
+	seats := map[city.StationID]int{}
+	for _, r := range a.rings(present) {
+		for i, s := range r {
+			groups[s.id] = NewGroup([]city.StationID{s.id, r[(i+1)%len(r)].id, r[(i+2)%len(r)].id}, 0, first)
+			seats[s.id] = city.GroupSize
+		}
+	}
+	candidates := slices.Sorted(maps.Keys(seats))
+	for _, s := range a.mapped {
+		if seats[s.id] == 0 {
+			groups[s.id] = NewGroup(a.fill(nil, candidates, seats), 0, first)
+		}
+	}
+	return groups
+}
+
+// NewGroup is a group at the start of an epoch.
+func NewGroup(members []city.StationID, epoch uint32, first reading.Second) view.Group {
+	return view.Group{Members: members, Founders: slices.Clone(members), Epoch: epoch, First: first}
+}
+
+// rings deals the stations of each territory into rings from distant parts of it, and then improves on that.
+func (a *Atlas) rings(present []city.StationID) []ring {
+	var sites []*site
+	for _, id := range present {
+		sites = append(sites, a.site(id))
+	}
+	divide(sites, len(sites)) // puts neighbours next to each other
+	slices.SortStableFunc(sites, func(s, t *site) int { return cmp.Compare(s.territory, t.territory) })
+
+	var rings []ring
+	for len(sites) >= city.GroupSize {
+		size := city.GroupSize
+		for size+city.GroupSize <= len(sites) && sites[size+city.GroupSize-1].territory == sites[city.GroupSize-1].territory {
+			size += city.GroupSize
+		}
+		step := size / city.GroupSize
+		for i := range step {
+			rings = append(rings, ring{sites[i], sites[i+step], sites[i+2*step]})
+		}
+		sites = sites[size:]
+	}
+	for i, s := range sites {
+		r := &rings[max(0, len(rings)-1-i)]
+		*r = append(*r, s)
+	}
+	improve(rings)
+	return rings
+}
+
+// improve swaps stations between rings wherever that costs less.
+func improve(rings []ring) {
+	const passes, tries = 8, 48
+	random := rand.New(rand.NewPCG(1, 2))
+	for pass := range passes {
+		for i, r := range rings {
+			for try := 0; try < tries && r.cost() > 0; try++ {
+				// The first passes look among the rings nearby in the list, which are of the same territory.
+				j := random.IntN(len(rings))
+				if pass < passes/2 || try%2 == 0 {
+					j = (i + len(rings)*16 + random.IntN(32) - 16) % len(rings)
+				}
+				if j != i && (pass >= passes/2 || rings[j][0].territory == r[0].territory) {
+					trySwap(r, random.IntN(len(r)), rings[j], random.IntN(len(rings[j])))
+				}
+			}
+		}
+	}
+}
+
+func trySwap(r ring, i int, s ring, j int) {
+	before := r.cost() + s.cost()
+	r[i], s[j] = s[j], r[i]
+	if r.cost()+s.cost() >= before {
+		r[i], s[j] = s[j], r[i]
+	}
+}
+
+// fill adds the best of the candidates to members until they make a group, and counts their new seats.
+// It returns nil if there are too few.
+func (a *Atlas) fill(members, candidates []city.StationID, seats map[city.StationID]int) []city.StationID {
+	for len(members) < city.GroupSize {
+		best, found := a.bestPartner(members, members, candidates, seats)
+		if !found {
+			return nil
+		}
+		members = append(members, best)
+		seats[best]++
+	}
+	return members
+}
+
+// seatCost makes a station with two more seats worse than one in another territory.
+const seatCost = 6
+
+// bestPartner returns the candidate, not among taken, that suits the given members best.
+func (a *Atlas) bestPartner(members, taken, candidates []city.StationID, seats map[city.StationID]int) (best city.StationID, found bool) {
+	least := 0
+	for _, id := range candidates {
+		if slices.Contains(taken, id) {
+			continue
+		}
+		if cost := a.suitability(id, members) + seatCost*seats[id]; !found || cost < least {
+			best, least, found = id, cost, true
+		}
+	}
+	return best, found
+}
+
+func (a *Atlas) suitability(id city.StationID, members []city.StationID) (cost int) {
+	for _, m := range members {
+		cost += a.site(id).cost(a.site(m))
+	}
+	return cost
+}

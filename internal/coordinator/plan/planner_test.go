@@ -1,0 +1,271 @@
+package plan
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"reflect"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A hot station needs 12.5 MB/s or 0.08 cores to cope alone, and 4.5 MB/s or 0.04 cores only to forward.
+const (
+	roadsideUplink = 8e6
+	roadsideCores  = 0.07
+)
+
+func TestASurgeThatTheStationsCanTakeMovesNothing(t *testing.T) {
+	f := newFleet(t, 30, Full, 1, 0)
+	f.run(3 * time.Second)
+	f.surge(0, 1, 2)
+	if f.run(20 * time.Second); f.edits != 0 {
+		t.Fatal(f.view.Plan)
+	}
+}
+
+func TestASurgeIsSpreadHeldStillAndTakenBack(t *testing.T) {
+	for name, limits := range map[string][2]float64{"uplink": {1, roadsideUplink}, "CPU": {roadsideCores, 0}} {
+		t.Run(name, func(t *testing.T) {
+			f := newFleet(t, 60, Fractions, limits[0], limits[1])
+			f.run(3 * time.Second)
+			rising := max(f.surge(0, 1, 2), f.run(2*time.Second))
+			held := f.run(4 * time.Second)
+			edits := f.edits
+			held = max(held, f.run(time.Minute))
+			t.Logf("strain %.2f while rising and %.2f after; %d edits; %d takers of %d cells", rising, held, edits, len(f.borrowed()), len(f.view.Plan))
+			if rising > 1.2 || held > 0.85 || f.edits > edits+3 {
+				t.Errorf("%d further edits", f.edits-edits)
+			}
+			for cell, row := range f.view.Plan {
+				if !strings.Contains(row.Reason, name) || row.Allowance != 0 {
+					t.Fatalf("cell %d: %+v", cell, row)
+				}
+			}
+			clear(f.hot)
+			if f.run(30 * time.Second); len(f.view.Plan) != 0 {
+				t.Errorf("%d cells are still lent", len(f.view.Plan))
+			}
+		})
+	}
+}
+
+func TestASuddenOverloadIsAnsweredWithinTwoReports(t *testing.T) {
+	f := newFleet(t, 30, Fractions, 1, roadsideUplink)
+	f.run(3 * time.Second)
+	f.heat(0, 20, 250_000)
+	if f.run(2 * time.Second); len(f.view.Plan) == 0 {
+		t.Fatal("nothing is lent")
+	}
+}
+
+func TestOneCellIsSplitInProportionToTheTakersRoom(t *testing.T) {
+	f := newFleet(t, 9, Fractions, 1, 3e6)
+	f.uplinkLimit[0] = roadsideUplink
+	var large city.StationID
+	for slices.Contains(f.view.Groups[0].Members, large) {
+		large++
+	}
+	f.uplinkLimit[large] = 9e6
+	f.heat(0, 1, 200_000)
+	f.run(10 * time.Second)
+	borrowed := f.borrowed()
+	if len(borrowed) < 2 || f.strain() > highMark {
+		t.Fatalf("strain %.2f with %v", f.strain(), borrowed)
+	}
+	for id, readings := range borrowed {
+		if slices.Contains(f.view.Groups[0].Members, id) || id != large && readings*2.5 > borrowed[large] {
+			t.Errorf("station %d has three times the uplink: %v", large, borrowed)
+		}
+	}
+}
+
+func TestAWeakFollowerIsRelievedToo(t *testing.T) {
+	f := newFleet(t, 30, Fractions, 1, 0)
+	f.cpuLimit[f.view.Groups[0].Members[1]] = 0.03
+	f.surge(0)
+	if f.run(10 * time.Second); f.strain() > highMark+0.05 {
+		t.Fatalf("strain %.2f", f.strain())
+	}
+}
+
+func TestRefusalsRevealALimitThatIsNotReported(t *testing.T) {
+	f := newFleet(t, 30, Fractions, 1, 0)
+	f.hidden[0] = 0.06
+	f.surge(0)
+	if f.run(10 * time.Second); f.load(0).Refused > 0 {
+		t.Fatalf("%+v", f.load(0))
+	}
+}
+
+func TestWithNoRoomAnywhereNothingIsPassedAround(t *testing.T) {
+	f := newFleet(t, 9, Fractions, 1, 1e6)
+	f.surge(0)
+	f.run(10 * time.Second)
+	edits := f.edits
+	if f.run(time.Minute); f.edits > edits+2 || f.Unrelieved() != 1 {
+		t.Fatalf("%d further edits, %d stations unrelieved", f.edits-edits, f.Unrelieved())
+	}
+}
+
+func TestATakerThatSurgesOrDiesLosesItsLoans(t *testing.T) {
+	for _, fate := range []string{"surges", "dies"} {
+		f := newFleet(t, 60, Fractions, 1, roadsideUplink)
+		f.surge(0)
+		f.run(5 * time.Second)
+		var taker city.StationID
+		for f.borrowed()[taker] == 0 {
+			taker++
+		}
+		if f.dead[taker] = fate == "dies"; fate == "surges" {
+			f.surge(taker)
+		}
+		if f.run(12 * time.Second); f.borrowed()[taker] > 0 || f.strain() > highMark+0.05 {
+			t.Errorf("station %d %s: strain %.2f with %v", taker, fate, f.strain(), f.borrowed())
+		}
+	}
+}
+
+func TestANewLeaderKeepsThePlanThatItFinds(t *testing.T) {
+	f := newFleet(t, 30, Full, 1, roadsideUplink)
+	f.surge(0)
+	f.run(40 * time.Second)
+	edits := f.edits
+	f.newLeader(Full)
+	if f.run(30 * time.Second); f.edits != edits {
+		t.Errorf("%d further edits", f.edits-edits)
+	}
+	f.newLeader(Off)
+	if f.run(2 * time.Second); len(f.view.Plan) != 0 {
+		t.Error("the plan outlives being turned off")
+	}
+}
+
+func TestALoadThatComesAndGoesIsTakenBackEverMoreSlowly(t *testing.T) {
+	f := newFleet(t, 12, Fractions, 1, roadsideUplink)
+	overloads := 0
+	for range 8 {
+		f.heat(0, 20, 200_000)
+		overloads += btoi(f.run(10*time.Second) > 1)
+		clear(f.hot)
+		f.run(25 * time.Second)
+	}
+	if overloads > 3 {
+		t.Errorf("%d of 8 waves overloaded it", overloads)
+	}
+}
+
+func TestOnlyCellsWhoseQueriesAllowItAreThinned(t *testing.T) {
+	f := newFleet(t, 30, Full, 1, 25e6)
+	loose, exact := f.cells[0][0], f.cells[0][1]
+	f.ask("loose", loose, 0.01)
+	f.ask("exact", exact, 0)
+	f.heat(0, 2, 250_000)
+	f.run(5 * time.Second)
+	if row := f.view.Plan[loose]; row.Allowance != 0.5 || len(row.Loans) > 0 || !strings.Contains(row.Reason, "0.01") || len(f.view.Plan) != 1 {
+		t.Fatal(f.view.Plan)
+	}
+	if f.run(time.Minute); f.edits != 1 {
+		t.Errorf("%d edits", f.edits)
+	}
+	f.ask("later", loose, 0)
+	if f.run(12 * time.Second); len(f.view.Plan) != 0 {
+		t.Fatal(f.view.Plan)
+	}
+}
+
+func TestTheSameReportsGiveTheSamePlan(t *testing.T) {
+	var plans [2]map[grid.Cell]view.CellPlan
+	for i := range plans {
+		f := newFleet(t, 30, Full, roadsideCores, roadsideUplink)
+		f.surge(0, 1)
+		plans[i] = f.view.Plan
+	}
+	if !reflect.DeepEqual(plans[0], plans[1]) {
+		t.Fatal("the plans differ")
+	}
+}
+
+func randomQuery(g *grid.Grid, random *rand.Rand) view.Query {
+	cells := []int32{3, 3, 8, 20, 40, 80}[random.IntN(6)]
+	corner := g.Bounds(grid.Cell(random.IntN(g.Cells()))).Min
+	far := grid.Point{X: corner.X + random.Int32N(cells*g.Width), Y: corner.Y + random.Int32N(cells*g.Height)}
+	return view.Query{Area: [][][]grid.Point{{{corner, {X: far.X, Y: corner.Y}, far}}}, Epsilon: 0.001 + random.Float64()/10}
+}
+
+func TestTheIndexOfBoundsAgreesWithAScan(t *testing.T) {
+	c, _ := testCity(t, 30)
+	random, b, queries := rand.New(rand.NewPCG(4, 4)), newBounds(&c.Grid), map[string]view.Query{}
+	for range 300 {
+		id := fmt.Sprint(random.IntN(100))
+		if q := randomQuery(&c.Grid, random); random.IntN(3) > 0 {
+			queries[id] = q
+			b.add(id, &q)
+		} else {
+			delete(queries, id)
+			b.remove(id)
+		}
+	}
+	for cell := range grid.Cell(c.Grid.Cells()) {
+		want, box := 0.5, c.Grid.Bounds(cell)
+		for _, q := range queries {
+			if low, high := q.Area[0][0][0], q.Area[0][0][2]; low.X <= box.Max.X && box.Min.X <= high.X && low.Y <= box.Max.Y && box.Min.Y <= high.Y {
+				want = min(want, q.Epsilon)
+			}
+		}
+		if got, _ := b.strictest(cell); got != want {
+			t.Fatalf("cell %d: %v, not %v", cell, got, want)
+		}
+	}
+}
+
+// BenchmarkReplan times the costliest re-plan: three stations in every 400 are found overloaded at
+// once, and need both loans and allowances. Further re-plans that finish the job are counted in.
+func BenchmarkReplan(b *testing.B) {
+	for _, size := range [][2]int{{400, 5000}, {4000, 100_000}} {
+		f := newFleet(b, size[0], Off, 1, roadsideUplink)
+		f.view.Queries = map[string]view.Query{}
+		for i := range size[1] {
+			f.view.Queries[fmt.Sprint(i)] = randomQuery(&f.view.City.Grid, f.random)
+		}
+		f.newLeader(Full)
+		for id := range city.StationID(size[0] * 3 / 400) {
+			f.heat(id, 50, 250_000)
+		}
+		f.plans = append(f.plans, nil)
+		f.history = append(f.history, f.demand())
+		var loads []*wire.StationLoad
+		for _, id := range f.ids {
+			loads = append(loads, f.load(id))
+		}
+		report := func() {
+			for id, load := range loads {
+				f.Report(f.now, city.StationID(id), load)
+			}
+		}
+		name := fmt.Sprintf("cells=%d/queries=%d", f.view.City.Grid.Cells(), size[1])
+		b.Run(name+"/surge", func(b *testing.B) {
+			for b.Loop() {
+				b.StopTimer()
+				clear(f.view.Plan)
+				report()
+				b.StartTimer()
+				for len(f.marked) > 0 {
+					f.view.Apply(&view.Update{Since: 1, Plan: f.Replan(f.now)})
+				}
+			}
+			b.ReportMetric(float64(len(f.view.Plan)), "planned-cells")
+		})
+		b.Run(name+"/all-reports", func(b *testing.B) {
+			for b.Loop() {
+				report()
+			}
+		})
+	}
+}

@@ -1,0 +1,114 @@
+// Package answer is a query's answer for one window, as mergers hand it to gateways.
+package answer
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Status is the kind of an answer. Gaps are the gateways' own, and have none.
+type Status uint8
+
+const (
+	OK Status = iota
+	Empty
+	Withheld // whole, but over fewer readings than the query's minimum
+	Incomplete
+)
+
+// An Answer is about the window of a query that ends at End.
+type Answer struct {
+	Query  uint64 // the query's key
+	End    reading.Second
+	Status Status
+
+	// When OK.
+	Count  uint64
+	Error  float64 // the rank error proved for every value
+	Values []Value // one for each of the query's quantiles
+
+	// When Incomplete.
+	Covered float64
+	Missing []city.StationID
+}
+
+// A Value is a percentile, with a band that holds the exact one.
+type Value struct{ Speed, Low, High reading.Speed }
+
+var le = binary.LittleEndian
+
+// Append adds the answer's encoding to b. A batch is answers end to end.
+func (a *Answer) Append(b []byte) []byte {
+	b = binary.AppendUvarint(b, a.Query)
+	b = binary.AppendUvarint(b, uint64(a.End))
+	b = append(b, byte(a.Status))
+	switch a.Status {
+	case OK:
+		b = binary.AppendUvarint(b, a.Count)
+		b = le.AppendUint64(b, math.Float64bits(a.Error))
+		b = binary.AppendUvarint(b, uint64(len(a.Values)))
+		for _, v := range a.Values {
+			b = le.AppendUint16(le.AppendUint16(le.AppendUint16(b, uint16(v.Speed)), uint16(v.Low)), uint16(v.High))
+		}
+	case Incomplete:
+		b = le.AppendUint64(b, math.Float64bits(a.Covered))
+		b = binary.AppendUvarint(b, uint64(len(a.Missing)))
+		for _, id := range a.Missing {
+			b = le.AppendUint32(b, uint32(id))
+		}
+	}
+	return b
+}
+
+// Read sets a to the first answer in b, reusing a's slices, and returns the bytes after it.
+func (a *Answer) Read(b []byte) (rest []byte, err error) {
+	r := reader{rest: b}
+	*a = Answer{Query: r.number(), End: reading.Second(r.number()), Status: Status(r.take(1)[0]), Values: a.Values[:0], Missing: a.Missing[:0]}
+	switch a.Status {
+	case OK:
+		a.Count, a.Error = r.number(), math.Float64frombits(le.Uint64(r.take(8)))
+		for n := r.number(); n > 0 && !r.bad; n-- {
+			v := r.take(6)
+			a.Values = append(a.Values, Value{reading.Speed(le.Uint16(v)), reading.Speed(le.Uint16(v[2:])), reading.Speed(le.Uint16(v[4:]))})
+		}
+	case Incomplete:
+		a.Covered = math.Float64frombits(le.Uint64(r.take(8)))
+		for n := r.number(); n > 0 && !r.bad; n-- {
+			a.Missing = append(a.Missing, city.StationID(le.Uint32(r.take(4))))
+		}
+	}
+	if r.bad || a.Status > Incomplete {
+		return nil, errors.New("malformed answer")
+	}
+	return r.rest, nil
+}
+
+// A reader yields zeros once it has run out of bytes.
+type reader struct {
+	rest []byte
+	bad  bool
+}
+
+func (r *reader) number() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 {
+		r.bad = true
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+func (r *reader) take(n int) []byte {
+	if len(r.rest) < n {
+		r.bad = true
+		return make([]byte, n)
+	}
+	taken := r.rest[:n]
+	r.rest = r.rest[n:]
+	return taken
+}

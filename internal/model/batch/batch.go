@@ -1,0 +1,125 @@
+// Package batch is the binary form in which readings go to a station and verdicts come back.
+//
+// Both directions are a run of messages, each an eight-byte header and then fixed-size rows.
+// Nothing needs parsing, and a reader knows from the header how much to wait for. A batch
+// carries a number of the sender's choice, and its verdict carries the same one, because
+// batches are not settled in order. docs/ingest.md is the reference for other implementations.
+package batch
+
+import (
+	"encoding/binary"
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+const (
+	// Path is where a stream is asked for, with a GET that upgrades to Protocol.
+	Path = "/v1/readings/stream"
+	// Protocol names this format and its version.
+	Protocol = "gridline-readings/1"
+	// MaxReadings is the most that one batch holds.
+	MaxReadings = 1 << 14
+
+	headerSize  = 8
+	readingSize = 26
+	runSize     = 5
+)
+
+var le = binary.LittleEndian
+
+// A Message is a batch or a verdict, still encoded.
+type Message struct {
+	Number uint32
+	rows   []byte
+}
+
+// Size is the length of the message's encoding.
+func (m Message) Size() int { return headerSize + len(m.rows) }
+
+// NextBatch returns the batch at the start of b. It reports false if b holds only part of one.
+func NextBatch(b []byte) (Message, bool, error) { return next(b, readingSize) }
+
+// NextVerdict returns the verdict at the start of b. It reports false if b holds only part of one.
+func NextVerdict(b []byte) (Message, bool, error) { return next(b, runSize) }
+
+func next(b []byte, rowSize int) (Message, bool, error) {
+	if len(b) < headerSize {
+		return Message{}, false, nil
+	}
+	number, rows := le.Uint32(b), le.Uint32(b[4:])
+	if rows > MaxReadings {
+		return Message{}, false, fmt.Errorf("batch %d has %d rows, and at most %d are allowed", number, rows, MaxReadings)
+	}
+	end := headerSize + int(rows)*rowSize
+	if len(b) < end {
+		return Message{}, false, nil
+	}
+	return Message{number, b[headerSize:end]}, true, nil
+}
+
+// Append appends a batch of at most MaxReadings.
+func Append(b []byte, number uint32, readings []reading.Reading) []byte {
+	b = le.AppendUint32(le.AppendUint32(b, number), uint32(len(readings)))
+	at, size := len(b), readingSize*len(readings)
+	b = slices.Grow(b, size)[:at+size]
+	for i := range readings {
+		r, row := &readings[i], (*[readingSize]byte)(b[at+readingSize*i:])
+		le.PutUint64(row[0:], r.Vehicle)
+		le.PutUint64(row[8:], uint64(r.Time))
+		le.PutUint32(row[16:], uint32(r.Position.X))
+		le.PutUint32(row[20:], uint32(r.Position.Y))
+		le.PutUint16(row[24:], uint16(r.Speed))
+	}
+	return b
+}
+
+// Readings decodes a batch, in buffer's memory if that is large enough.
+func (m Message) Readings(buffer []reading.Reading) []reading.Reading {
+	n := len(m.rows) / readingSize
+	readings := slices.Grow(buffer[:0], n)[:n]
+	for i := range readings {
+		r, row := &readings[i], (*[readingSize]byte)(m.rows[readingSize*i:])
+		r.Vehicle = le.Uint64(row[0:])
+		r.Time = int64(le.Uint64(row[8:]))
+		r.Position = grid.Point{X: int32(le.Uint32(row[16:])), Y: int32(le.Uint32(row[20:]))}
+		r.Speed = reading.Speed(le.Uint16(row[24:]))
+	}
+	return readings
+}
+
+// AppendVerdict appends a batch's verdict: a row for each run of readings that share a status other than saved.
+func AppendVerdict(b []byte, number uint32, statuses []reading.Status) []byte {
+	start := len(b)
+	b = le.AppendUint32(le.AppendUint32(b, number), 0)
+	for i := 0; i < len(statuses); {
+		first, status := i, statuses[i]
+		for i < len(statuses) && statuses[i] == status {
+			i++
+		}
+		if status != reading.Saved {
+			b = append(le.AppendUint16(le.AppendUint16(b, uint16(first)), uint16(i-first)), byte(status))
+		}
+	}
+	le.PutUint32(b[start+4:], uint32((len(b)-start-headerSize)/runSize))
+	return b
+}
+
+// Statuses decodes the verdict on a batch of n readings, in buffer's memory if that is large enough.
+func (m Message) Statuses(buffer []reading.Status, n int) ([]reading.Status, error) {
+	statuses := slices.Grow(buffer[:0], n)[:n]
+	clear(statuses)
+	done := 0
+	for row := range slices.Chunk(m.rows, runSize) {
+		first, length, status := int(le.Uint16(row)), int(le.Uint16(row[2:])), reading.Status(row[4])
+		if first < done || first+length > n || status > reading.Expired {
+			return nil, fmt.Errorf("verdict %d does not fit its batch of %d readings", m.Number, n)
+		}
+		for done = first; done < first+length; done++ {
+			statuses[done] = status
+		}
+	}
+	return statuses, nil
+}

@@ -1,0 +1,56 @@
+package batch
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+var example = []reading.Reading{{Vehicle: 90817, Time: 1798761600250, Position: grid.Point{X: -30596614, Y: 533271872}, Speed: 1388}}
+
+func TestTheBytesAreThoseOfTheDocument(t *testing.T) {
+	want := []byte("\x07\x00\x00\x00\x01\x00\x00\x00" + "\xc1\x62\x01\x00\x00\x00\x00\x00\xfa\xd4\x8b\xce\xa2\x01\x00\x00\xfa\x21\x2d\xfe\x40\x15\xc9\x1f\x6c\x05")
+	if got := Append(nil, 7, example); !bytes.Equal(got, want) {
+		t.Errorf("batch is % x, want % x", got, want)
+	}
+	want = []byte("\x07\x00\x00\x00\x01\x00\x00\x00\x01\x00\x02\x00\x01")
+	if got := AppendVerdict(nil, 7, []reading.Status{reading.Saved, reading.Late, reading.Late, reading.Saved}); !bytes.Equal(got, want) {
+		t.Errorf("verdict is % x, want % x", got, want)
+	}
+}
+
+func TestPartOfABatchIsWaitedFor(t *testing.T) {
+	b := Append(nil, 1, example)
+	for n := range b {
+		if _, whole, err := NextBatch(b[:n]); whole || err != nil {
+			t.Fatalf("%d of %d bytes: whole %v, error %v", n, len(b), whole, err)
+		}
+	}
+}
+
+func FuzzABatchEncodesAsItWasRead(f *testing.F) {
+	f.Add(Append(nil, 1, example))
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if m, whole, _ := NextBatch(b); whole && !bytes.Equal(Append(nil, m.Number, m.Readings(nil)), b[:m.Size()]) {
+			t.Fatal("the bytes differ")
+		}
+	})
+}
+
+func FuzzAVerdictKeepsItsStatuses(f *testing.F) {
+	f.Add(AppendVerdict(nil, 1, []reading.Status{0, 1, 1, 4, 0, 5}), uint8(6))
+	f.Fuzz(func(t *testing.T, b []byte, n uint8) {
+		m, whole, _ := NextVerdict(b)
+		statuses, err := m.Statuses(nil, int(n))
+		if !whole || err != nil {
+			return
+		}
+		m, _, _ = NextVerdict(AppendVerdict(nil, m.Number, statuses))
+		if again, err := m.Statuses(nil, int(n)); err != nil || !slices.Equal(again, statuses) {
+			t.Fatalf("%v became %v, %v", statuses, again, err)
+		}
+	})
+}

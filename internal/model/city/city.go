@@ -1,0 +1,173 @@
+// Package city reads the city file, and says which station each cell belongs to.
+package city
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"math"
+	"os"
+
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+// A StationID is a station's id in the city file. It also names the group that keeps that station's log.
+type StationID int32
+
+// Name is the name of the station's node.
+func (id StationID) Name() string { return fmt.Sprintf("station-%d", id) }
+
+// A Station is a roadside station's place.
+type Station struct {
+	ID  StationID `json:"id"`
+	Lon float64   `json:"lon"`
+	Lat float64   `json:"lat"`
+}
+
+// A File is the city file. It is fixed when a cluster is founded.
+type File struct {
+	BBox     []float64 `json:"bbox"` // west, south, east, north
+	Stations []Station `json:"stations"`
+
+	CellM          float64 `json:"cell_m,omitempty"`           // side of a cell; by default about 50 cells a station
+	GraceMS        int     `json:"grace_ms,omitempty"`         // from a second's end to its seal
+	CommitMS       int     `json:"commit_ms,omitempty"`        // between a station's commits
+	RetentionS     int     `json:"retention_s,omitempty"`      // how long frames are kept
+	ResendHorizonS int     `json:"resend_horizon_s,omitempty"` // how long a reading's fate can be looked up
+}
+
+const (
+	// GroupSize is the number of stations that keep each log.
+	GroupSize = 3
+
+	cellsPerStation = 50
+)
+
+// A City is a checked File with its defaults filled in. It is safe for concurrent use.
+type City struct {
+	File
+	Grid  grid.Grid
+	homes homes
+}
+
+// Load reads and checks a city file.
+func Load(path string) (*City, error) {
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("city file: %w", err)
+	}
+	c, err := Parse(text)
+	if err != nil {
+		return nil, fmt.Errorf("city file %s: %w", path, err)
+	}
+	return c, nil
+}
+
+// Parse decodes and checks the text of a city file.
+func Parse(text []byte) (*City, error) {
+	var f File
+	if err := json.NewDecoder(bytes.NewReader(text)).Decode(&f); err != nil {
+		return nil, fmt.Errorf("not valid JSON for a city: %w", err)
+	}
+	c, err := New(f)
+	if err != nil {
+		return nil, err
+	}
+	return c, checkPlacesGiven(text)
+}
+
+// checkPlacesGiven catches a position that is left out or misspelt, which would be taken for 0.
+func checkPlacesGiven(text []byte) error {
+	var f struct{ Stations []struct{ Lon, Lat *float64 } }
+	err := json.NewDecoder(bytes.NewReader(text)).Decode(&f)
+	for i, s := range f.Stations {
+		if s.Lon == nil || s.Lat == nil {
+			return fmt.Errorf("stations[%d]: lon and lat are both needed", i)
+		}
+	}
+	return err
+}
+
+// New checks f and fills in its defaults.
+func New(f File) (*City, error) {
+	box, err := f.box()
+	if err != nil {
+		return nil, err
+	}
+	if err := f.checkStations(); err != nil {
+		return nil, err
+	}
+	if err := f.settle(box); err != nil {
+		return nil, err
+	}
+	g, err := grid.New(box, f.CellM)
+	if err != nil {
+		return nil, fmt.Errorf("bbox and cell_m: %w", err)
+	}
+	return &City{File: f, Grid: g, homes: newHomes(&g, f.Stations)}, nil
+}
+
+func (f *File) box() (grid.Box, error) {
+	if len(f.BBox) != 4 {
+		return grid.Box{}, errors.New("bbox: want four numbers: west, south, east, north")
+	}
+	southWest, ok1 := grid.PointAt(f.BBox[0], f.BBox[1])
+	northEast, ok2 := grid.PointAt(f.BBox[2], f.BBox[3])
+	if !ok1 || !ok2 {
+		return grid.Box{}, errors.New("bbox: longitudes must be within ±180 and latitudes within ±90")
+	}
+	if southWest.X >= northEast.X || southWest.Y >= northEast.Y {
+		return grid.Box{}, errors.New("bbox: west must be less than east, and south less than north")
+	}
+	return grid.Box{Min: southWest, Max: northEast}, nil
+}
+
+func (f *File) checkStations() error {
+	if len(f.Stations) < GroupSize {
+		return fmt.Errorf("stations: %d given, but each log needs %d to keep it", len(f.Stations), GroupSize)
+	}
+	seen := make(map[StationID]bool, len(f.Stations))
+	for i, s := range f.Stations {
+		if s.ID < 0 || seen[s.ID] {
+			return fmt.Errorf("stations[%d].id: %d is negative or used twice", i, s.ID)
+		}
+		seen[s.ID] = true
+		if _, ok := grid.PointAt(s.Lon, s.Lat); !ok {
+			return fmt.Errorf("stations[%d]: lon %v, lat %v is not on the globe", i, s.Lon, s.Lat)
+		}
+	}
+	return nil
+}
+
+// settle fills in the settings that were left out, and checks those that were not.
+func (f *File) settle(box grid.Box) error {
+	if f.CellM == 0 {
+		squareDegrees := (f.BBox[2] - f.BBox[0]) * box.Squeeze() * (f.BBox[3] - f.BBox[1])
+		f.CellM = grid.MetresPerDegree * math.Sqrt(squareDegrees/float64(cellsPerStation*len(f.Stations)))
+	}
+	if !(f.CellM > 0) {
+		return fmt.Errorf("cell_m: %v is not a length", f.CellM)
+	}
+	// Two rounds in the grace give a reading that went to the wrong owner time to reach the right one.
+	const usualGraceMS = 500
+	for _, s := range []struct {
+		name               string
+		value              *int
+		usual, least, most int
+	}{
+		{"grace_ms", &f.GraceMS, usualGraceMS, 50, 120_000},
+		{"commit_ms", &f.CommitMS, min(250, cmp.Or(f.GraceMS, usualGraceMS)/2), 10, 1000},
+		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
+		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
+	} {
+		if *s.value == 0 {
+			*s.value = s.usual
+		}
+		if *s.value < s.least || *s.value > s.most {
+			return fmt.Errorf("%s: %d is not from %d to %d", s.name, *s.value, s.least, s.most)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,76 @@
+package city
+
+import (
+	"math/rand/v2"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+const threeStations = `"stations": [{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.01, "lat": 0}, {"id": 7, "lon": 0, "lat": 0.01}]`
+
+func TestABadCityFileNamesItsFault(t *testing.T) {
+	for text, fault := range map[string]string{
+		`{`:                       "not valid JSON",
+		`{` + threeStations + `}`: "bbox",
+		`{"bbox": [1, 0, 0, 1]}`:  "west must be less than east",
+		`{"bbox": [0, 0, 1, 91]}`: "latitudes",
+		`{"bbox": [0, 0, 1, 1]}`:  "stations",
+		`{"bbox": [0, 0, 1, 1], "stations": [{"id": 1}, {"id": 1}, {"id": 2}]}`: "stations[1].id",
+		`{"bbox": [0, 0, 1, 1], "stations": [{"id": 0}, {"id": 1}, {"id": 2}]}`: "lon and lat",
+		`{"bbox": [0, 0, 1, 1], "cell_m": -5, ` + threeStations + `}`:           "cell_m",
+		`{"bbox": [0, 0, 1, 1], "cell_m": 1, ` + threeStations + `}`:            "cells is more than",
+		`{"bbox": [0, 0, 1, 1], "grace_ms": 1, ` + threeStations + `}`:          "grace_ms",
+	} {
+		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), fault) {
+			t.Errorf("%s: got %v, want a word on %q", text, err, fault)
+		}
+	}
+}
+
+func TestTheUsualCommitIsAtMostHalfTheGrace(t *testing.T) {
+	for settings, want := range map[string]int{
+		``: 250, `"grace_ms": 50,`: 25, `"grace_ms": 201,`: 100, `"grace_ms": 30000,`: 250, `"grace_ms": 200, "commit_ms": 1000,`: 1000,
+	} {
+		if c, err := Parse([]byte(`{"bbox": [0, 0, 1, 1], ` + settings + threeStations + `}`)); err != nil || c.CommitMS != want {
+			t.Errorf("%s: want a commit_ms of %d: %v", settings, want, err)
+		}
+	}
+}
+
+func TestEveryCellHasExactlyOneHome(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 2))
+	f := File{BBox: []float64{-3.1, 53.3, -3, 53.4}}
+	for id := range StationID(40) {
+		f.Stations = append(f.Stations, Station{3 * id, -3.12 + 0.14*random.Float64(), 53.3 + 0.1*random.Float64()})
+	}
+	f.Stations = append(f.Stations, Station{1, f.Stations[0].Lon, f.Stations[0].Lat}) // a tie
+	c, err := New(f)
+	if err != nil {
+		t.Fatal(err)
+	}
+	claimed := 0
+	for _, s := range c.Stations {
+		for _, cell := range c.CellsOf(s.ID) {
+			if claimed++; c.Home(cell) != s.ID {
+				t.Fatalf("station %d claims cell %d, whose home is %d", s.ID, cell, c.Home(cell))
+			}
+		}
+	}
+	if claimed != c.Grid.Cells() {
+		t.Errorf("%d of %d cells are claimed", claimed, c.Grid.Cells())
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	f.Add(`{"bbox": [0, 0, 0.02, 0.02], "cell_m": 100, ` + threeStations + `}`)
+	f.Fuzz(func(t *testing.T, text string) {
+		if c, err := Parse([]byte(text)); err == nil {
+			for _, corner := range []grid.Point{c.Grid.Box.Min, c.Grid.Box.Max} {
+				cell, _, _ := c.Grid.Locate(corner)
+				c.Home(cell)
+			}
+		}
+	})
+}

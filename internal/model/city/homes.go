@@ -1,0 +1,101 @@
+package city
+
+import (
+	"maps"
+	"math"
+	"slices"
+	"sync/atomic"
+
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+// Home returns the station nearest to a cell's middle. That station's group owns every
+// slot of the cell that it has not lent out.
+func (c *City) Home(cell grid.Cell) StationID {
+	known := &c.homes.known[cell]
+	index := known.Load()
+	if index == 0 {
+		index = int32(c.homes.nearest(c.Grid.Bounds(cell))) + 1
+		known.Store(index)
+	}
+	return c.Stations[index-1].ID
+}
+
+// CellsOf returns, in order, the cells whose home is the given station.
+func (c *City) CellsOf(id StationID) []grid.Cell {
+	own := -1
+	for i, s := range c.Stations {
+		if s.ID == id {
+			own = i
+		}
+	}
+	if own < 0 {
+		return nil
+	}
+	// Most cells are ruled out by the station that ruled out the cell before,
+	// which saves every station from working out the whole city's homes.
+	var cells []grid.Cell
+	rival := own
+	for cell := range grid.Cell(c.Grid.Cells()) {
+		bounds := c.Grid.Bounds(cell)
+		if c.homes.distance(rival, bounds) < c.homes.distance(own, bounds) {
+			continue
+		}
+		if rival = c.homes.nearest(bounds); rival == own {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
+// homes finds nearest stations. It compares integers only, so that machines agree on ties.
+type homes struct {
+	places  []grid.Point
+	squeeze int64          // Box.Squeeze, in 256ths
+	known   []atomic.Int32 // by cell: index of the station plus one, or 0 until first asked
+}
+
+func newHomes(g *grid.Grid, stations []Station) homes {
+	h := homes{
+		squeeze: int64(math.Round(g.Box.Squeeze() * 256)),
+		known:   make([]atomic.Int32, g.Cells()),
+	}
+	for _, s := range stations {
+		p, _ := grid.PointAt(s.Lon, s.Lat)
+		h.places = append(h.places, p)
+	}
+	return h
+}
+
+func (h *homes) nearest(cell grid.Box) int {
+	best, least := 0, int64(math.MaxInt64)
+	for i := range h.places {
+		if d := h.distance(i, cell); d < least {
+			best, least = i, d
+		}
+	}
+	return best
+}
+
+// distance is in proportion to the square of the way from a station to a cell's middle.
+func (h *homes) distance(station int, cell grid.Box) int64 {
+	p := h.places[station]
+	dx := (int64(cell.Min.X) + int64(cell.Max.X) - 2*int64(p.X)) * h.squeeze >> 10
+	dy := (int64(cell.Min.Y) + int64(cell.Max.Y) - 2*int64(p.Y)) >> 2
+	return dx*dx + dy*dy
+}
+
+// Neighbours returns, in order, the other homes of the cells next to a station's own.
+func (c *City) Neighbours(id StationID) []StationID {
+	homes := map[StationID]bool{}
+	for _, cell := range c.CellsOf(id) {
+		col, row := c.Grid.ColRow(cell)
+		for y := max(row-1, 0); y <= min(row+1, c.Grid.Rows-1); y++ {
+			for x := max(col-1, 0); x <= min(col+1, c.Grid.Cols-1); x++ {
+				homes[c.Home(c.Grid.At(x, y))] = true
+			}
+		}
+	}
+	delete(homes, id)
+	return slices.Sorted(maps.Keys(homes))
+}

@@ -1,0 +1,138 @@
+package control
+
+import (
+	"bytes"
+	"context"
+	"crypto/tls"
+	"fmt"
+	"io"
+	"net/http"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+const (
+	// Patience is how long a call looks for a leader, unless its context ends sooner.
+	Patience = 20 * time.Second
+
+	firstTry      = 2 * time.Second // a paused leader never answers; later tries wait longer, for a slow one
+	pause         = 25 * time.Millisecond
+	maxReplyBytes = 256 << 20
+)
+
+// A Client calls whichever coordinator leads. It is safe for concurrent use.
+type Client struct {
+	HTTP  *http.Client
+	token string
+
+	mu     sync.Mutex
+	urls   []string
+	leader string // the best guess
+}
+
+// NewClient returns a client of the coordinators at the given URLs, which may also come later, by See.
+func NewClient(urls ...string) *Client {
+	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}
+	return &Client{HTTP: &http.Client{Transport: transport}, urls: urls}
+}
+
+// Identify sets the token or the certificate that the client shows. It must come before any call.
+func (c *Client) Identify(token string, security *tls.Config) {
+	c.token, c.HTTP.Transport.(*http.Transport).TLSClientConfig = token, security
+}
+
+// See takes the coordinators' URLs from a view that has just changed by u.
+func (c *Client) See(v *view.View, u *view.Update) {
+	if len(u.Nodes.Put) == 0 && len(u.Nodes.Drop) == 0 {
+		return
+	}
+	var urls []string
+	for _, n := range v.Nodes {
+		if n.Role == view.Coordinator {
+			urls = append(urls, n.HTTP)
+		}
+	}
+	slices.Sort(urls)
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	c.urls = urls
+}
+
+// Call sends a request until the leader answers it. The reply is never nil, and the error is always a *Failure.
+func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
+	body, err := cbor.Marshal(request)
+	if err != nil || len(body) > MaxRequestBytes {
+		return &Reply{}, ErrInvalid.Because("the request cannot be encoded in %d bytes", MaxRequestBytes)
+	}
+	ctx, cancel := context.WithTimeout(ctx, Patience)
+	defer cancel()
+	for start := time.Now(); ; {
+		url := c.guess()
+		reply, err := c.try(ctx, url, body, firstTry+time.Since(start)/2)
+		if err == nil && reply.Failure != nil {
+			return reply, reply.Failure
+		}
+		if err == nil {
+			return reply, nil
+		}
+		c.moveOn(url)
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+			return &Reply{}, ErrUnavailable.Because("no coordinator leads; the last try: %v", err)
+		}
+	}
+}
+
+// try asks one coordinator.
+func (c *Client) try(ctx context.Context, url string, body []byte, limit time.Duration) (*Reply, error) {
+	if url == "" {
+		return nil, fmt.Errorf("no coordinator is known")
+	}
+	ctx, cancel := context.WithTimeout(ctx, limit)
+	defer cancel()
+	request, err := http.NewRequestWithContext(ctx, http.MethodPost, url+Path, bytes.NewReader(body))
+	if err != nil {
+		return nil, err
+	}
+	request.Header.Set("Content-Type", "application/cbor")
+	if c.token != "" {
+		request.Header.Set("Authorization", "Bearer "+c.token)
+	}
+	response, err := c.HTTP.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	defer response.Body.Close()
+	text, err := io.ReadAll(io.LimitReader(response.Body, maxReplyBytes))
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		return nil, fmt.Errorf("%s: %.200s", url, bytes.TrimSpace(text))
+	}
+	return Decode[Reply](text)
+}
+
+func (c *Client) guess() string {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leader == "" && len(c.urls) > 0 {
+		c.leader = c.urls[0]
+	}
+	return c.leader
+}
+
+// moveOn gives up on a coordinator, unless another call already has.
+func (c *Client) moveOn(failed string) {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if c.leader == failed && len(c.urls) > 0 {
+		c.leader = c.urls[(slices.Index(c.urls, failed)+1)%len(c.urls)]
+	}
+}

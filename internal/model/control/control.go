@@ -1,0 +1,117 @@
+// Package control is the coordinators' HTTP API, and a client of it that rides out a failover.
+//
+// Gateways are its only callers, though an administrator's token opens it too.
+// Every call is a POST of one Request in CBOR, which only the leader
+// answers. A Reply leaves the leader after etcd has confirmed that it still leads and that the
+// change is durable, so a read sees every write that was acknowledged before it, through any
+// gateway. Every request is harmless to repeat: that is what lets a client try again, at another
+// coordinator, when it cannot tell whether the first try took effect.
+package control
+
+import (
+	"errors"
+	"fmt"
+	"math"
+	"net/http"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+const (
+	// Path is where a coordinator serves the API.
+	Path = "/control/v1"
+	// MaxRequestBytes bounds a request's body.
+	MaxRequestBytes = 32 << 20
+	// MaxRowBytes bounds one encoded query or record.
+	MaxRowBytes = 4 << 20
+)
+
+// A Request has one field set. One with none asks only for the leader's revision.
+type Request struct {
+	PutQueries  []view.Query `cbor:",omitempty"`
+	GetQuery    *string      `cbor:",omitempty"`
+	DeleteQuery *QueryRef    `cbor:",omitempty"`
+
+	GetRecord   *string      `cbor:",omitempty"`
+	WriteRecord *RecordWrite `cbor:",omitempty"`
+
+	Status bool `cbor:",omitempty"`
+	Plan   bool `cbor:",omitempty"`
+
+	Drain        *string   `cbor:",omitempty"`
+	Undrain      *string   `cbor:",omitempty"`
+	Forget       *string   `cbor:",omitempty"`
+	ReplaceGroup *GroupRef `cbor:",omitempty"`
+}
+
+// A QueryRef names one life of a query, so that a repeated delete spares a newer query with its id.
+type QueryRef struct {
+	ID  string
+	Key uint64
+}
+
+// A GroupRef names one epoch of a group, so that a repeated command replaces it only once.
+type GroupRef struct {
+	Group city.StationID
+	Epoch uint32
+}
+
+// A RecordWrite sets a record, or deletes it if Value is empty.
+type RecordWrite struct {
+	Key   string
+	Value []byte
+	Swap  bool   // write only if the record is now Old, or already Value
+	Old   []byte // empty for "absent"
+}
+
+// A Reply has the field that its request calls for, or a Failure.
+type Reply struct {
+	Revision int64    // a view at this revision or later shows the request's effect
+	Failure  *Failure `cbor:",omitempty"`
+
+	Puts   []Put       `cbor:",omitempty"`
+	Query  *view.Query `cbor:",omitempty"`
+	Record []byte      `cbor:",omitempty"`
+	Group  *view.Group `cbor:",omitempty"`
+	Status *Status     `cbor:",omitempty"`
+	Plan   *Plan       `cbor:",omitempty"`
+}
+
+// A Failure is a request's refusal by the leader. It matches the error of its kind under errors.Is.
+type Failure struct {
+	Status int // the HTTP status that says the same
+	Detail string
+}
+
+// The kinds of Failure.
+var (
+	ErrInvalid     = &Failure{http.StatusUnprocessableEntity, "invalid"}
+	ErrNotFound    = &Failure{http.StatusNotFound, "not found"}
+	ErrConflict    = &Failure{http.StatusConflict, "conflict"}
+	ErrOverLimit   = &Failure{http.StatusTooManyRequests, "over a limit"}
+	ErrUnavailable = &Failure{http.StatusServiceUnavailable, "no coordinator leads"} // the request may yet take effect
+)
+
+// Because returns a failure of f's kind with its own detail.
+func (f *Failure) Because(format string, args ...any) *Failure {
+	return &Failure{f.Status, fmt.Sprintf(format, args...)}
+}
+
+func (f *Failure) Error() string { return f.Detail }
+
+// Is reports whether target is a failure of the same kind.
+func (f *Failure) Is(target error) bool {
+	var other *Failure
+	return errors.As(target, &other) && other.Status == f.Status
+}
+
+var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32, MaxMapPairs: math.MaxInt32}.DecMode()
+
+// Decode reads a Request or a Reply.
+func Decode[T Request | Reply](b []byte) (*T, error) {
+	v := new(T)
+	return v, decoding.Unmarshal(b, v)
+}

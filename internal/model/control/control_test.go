@@ -1,0 +1,77 @@
+package control
+
+import (
+	"context"
+	"errors"
+	"io"
+	"net/http"
+	"net/http/httptest"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func serve(t *testing.T, handler http.HandlerFunc) string {
+	s := httptest.NewServer(handler)
+	t.Cleanup(s.Close)
+	return s.URL
+}
+
+func leader(t *testing.T, answer func(*Request) Reply) string {
+	return serve(t, func(w http.ResponseWriter, r *http.Request) {
+		body, _ := io.ReadAll(r.Body)
+		request, _ := Decode[Request](body)
+		cbor.NewEncoder(w).Encode(answer(request))
+	})
+}
+
+func TestACallGetsPastADeadAPausedAndAFollowingCoordinator(t *testing.T) {
+	dead := serve(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
+	paused := serve(t, func(_ http.ResponseWriter, r *http.Request) { io.ReadAll(r.Body); <-r.Context().Done() })
+	following := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
+	c := NewClient(dead, paused, following, leader(t, func(*Request) Reply { return Reply{Failure: ErrNotFound.Because("no")} }))
+	if _, err := c.GetQuery(t.Context(), "a"); !errors.Is(err, ErrNotFound) {
+		t.Fatal(err)
+	}
+}
+
+func TestWithoutALeaderACallIsUnavailable(t *testing.T) {
+	ctx, cancel := context.WithCancel(t.Context())
+	cancel()
+	if _, err := NewClient().Status(ctx); !errors.Is(err, ErrUnavailable) {
+		t.Fatal(err)
+	}
+}
+
+func TestManyQueriesGoInSeveralRequestsAndKeepTheirOrder(t *testing.T) {
+	queries := make([]view.Query, 100)
+	for i := range queries {
+		queries[i] = view.Query{Window: i, Request: make([]byte, 50_000)}
+	}
+	c := NewClient(leader(t, func(r *Request) (reply Reply) {
+		for _, q := range r.PutQueries {
+			reply.Puts = append(reply.Puts, Put{Key: uint64(q.Window), Fresh: len(r.PutQueries) < 30})
+		}
+		return reply
+	}))
+	puts, err := c.PutQueries(t.Context(), queries)
+	if err != nil || len(puts) != len(queries) {
+		t.Fatal(len(puts), err)
+	}
+	for i, p := range puts {
+		if p.Key != uint64(i) || !p.Fresh {
+			t.Fatalf("result %d is %+v", i, p)
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	seed, _ := cbor.Marshal(Request{PutQueries: []view.Query{{ID: "a"}}, WriteRecord: &RecordWrite{Key: "a/b"}})
+	f.Add(seed)
+	f.Fuzz(func(t *testing.T, b []byte) {
+		Decode[Request](b)
+		Decode[Reply](b)
+	})
+}

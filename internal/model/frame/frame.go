@@ -1,0 +1,172 @@
+// Package frame defines what a sealed second becomes.
+//
+// A frame says which slots of which cells it accounts for, and holds every saved reading in
+// them, without vehicle ids. A cell with no readings is listed all the same: silence never
+// means "none". A group makes one frame for each second, and a further, empty one when it
+// takes over slots from a second that it had already sealed. Whoever adds frames up goes by
+// the slots, so it does not matter who sends a frame, or how often.
+package frame
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Frame is one group's account of one second.
+type Frame struct {
+	Group  city.StationID
+	Second reading.Second
+	Shares []Share // in order of cell
+	Loans  []Loan  // in order of cell
+}
+
+// A Share is all the saved readings in some slots of one cell. The three columns are
+// of equal length and in order of speed; X and Y are offsets from the cell's corner.
+type Share struct {
+	Cell   grid.Cell
+	Slots  reading.Slots
+	Speeds []reading.Speed
+	X, Y   []uint16
+}
+
+// A Loan says that another group accounts for some slots of one of this group's own cells.
+type Loan struct {
+	Cell  grid.Cell
+	Slots reading.Slots
+	To    city.StationID
+}
+
+// The encoding is a header, a row for each share, a row for each loan, and then each share's columns.
+const (
+	version     = 1
+	headerSize  = 24
+	rowSize     = 16
+	readingSize = 6
+)
+
+var le = binary.LittleEndian
+
+// Encode returns the frame's bytes.
+func (f *Frame) Encode() []byte {
+	size := headerSize + rowSize*(len(f.Shares)+len(f.Loans))
+	for i := range f.Shares {
+		size += readingSize * len(f.Shares[i].Speeds)
+	}
+	b := make([]byte, 0, size)
+	b = le.AppendUint32(le.AppendUint32(b, version), uint32(f.Group))
+	b = le.AppendUint64(b, uint64(f.Second))
+	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Loans)))
+	for _, s := range f.Shares {
+		b = appendRow(b, s.Cell, uint32(len(s.Speeds)), s.Slots)
+	}
+	for _, l := range f.Loans {
+		b = appendRow(b, l.Cell, uint32(l.To), l.Slots)
+	}
+	for _, s := range f.Shares {
+		b = append(append(append(b, bytesOf(s.Speeds)...), bytesOf(s.X)...), bytesOf(s.Y)...)
+	}
+	return b
+}
+
+// Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds
+// are in order and in range; whether the cells exist is for the caller, who knows the grid.
+func Decode(b []byte) (Frame, error) {
+	f, err := open(b)
+	for i := range f.Shares {
+		if !ascending(f.Shares[i].Speeds) {
+			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", f.Shares[i].Cell)
+		}
+	}
+	return f, err
+}
+
+// Reopen is Decode for bytes that have passed it before. It looks at no reading.
+func Reopen(b []byte) Frame {
+	f, _ := open(b)
+	return f
+}
+
+func open(b []byte) (Frame, error) {
+	if len(b) < headerSize {
+		return Frame{}, errCutShort
+	}
+	if v := le.Uint32(b); v != version {
+		return Frame{}, fmt.Errorf("frame has format %d, and this program reads %d", v, version)
+	}
+	f := Frame{Group: city.StationID(le.Uint32(b[4:])), Second: reading.Second(le.Uint64(b[8:]))}
+	shares, loans := int(le.Uint32(b[16:])), int(le.Uint32(b[20:]))
+	rows := b[headerSize:]
+	if len(rows)/rowSize < shares+loans {
+		return Frame{}, errCutShort
+	}
+	columns := rows[rowSize*(shares+loans):]
+	f.Shares = make([]Share, shares)
+	for i := range f.Shares {
+		cell, count, slots := readRow(rows[rowSize*i:])
+		n := int(count)
+		if len(columns)/readingSize < n {
+			return Frame{}, errCutShort
+		}
+		f.Shares[i] = Share{cell, slots, column[reading.Speed](columns, n), column[uint16](columns[2*n:], n), column[uint16](columns[4*n:], n)}
+		columns = columns[readingSize*n:]
+	}
+	for i := range loans {
+		cell, to, slots := readRow(rows[rowSize*(shares+i):])
+		f.Loans = append(f.Loans, Loan{cell, slots, city.StationID(to)})
+	}
+	if len(columns) > 0 {
+		return Frame{}, errors.New("frame has bytes after its end")
+	}
+	return f, nil
+}
+
+var errCutShort = errors.New("frame is cut short")
+
+func appendRow(b []byte, cell grid.Cell, n uint32, slots reading.Slots) []byte {
+	return le.AppendUint64(le.AppendUint32(le.AppendUint32(b, uint32(cell)), n), uint64(slots))
+}
+
+func readRow(b []byte) (grid.Cell, uint32, reading.Slots) {
+	return grid.Cell(le.Uint32(b)), le.Uint32(b[4:]), reading.Slots(le.Uint64(b[8:]))
+}
+
+// ascending compares four speeds at a time with their successors. A speed in range lacks the top bit,
+// so with that set in each successor, it survives the subtraction only where the order is right.
+func ascending(speeds []reading.Speed) bool {
+	const tops = 0x8000_8000_8000_8000
+	ordered := uint64(tops)
+	for b := bytesOf(speeds); len(b) >= 10; b, speeds = b[8:], speeds[4:] {
+		these, next := le.Uint64(b), le.Uint64(b[2:])
+		ordered &= ((next | tops) - these) &^ these
+	}
+	if ordered != tops {
+		return false
+	}
+	var last reading.Speed
+	for _, s := range speeds {
+		if s < last {
+			return false
+		}
+		last = s
+	}
+	return last <= reading.MaxSpeed
+}
+
+// Columns are used in place, which takes a little-endian machine that allows unaligned loads.
+
+func bytesOf[T ~uint16](column []T) []byte {
+	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(column))), 2*len(column))
+}
+
+func column[T ~uint16](b []byte, n int) []T {
+	if n == 0 {
+		return nil
+	}
+	return unsafe.Slice((*T)(unsafe.Pointer(&b[0])), n)
+}

@@ -1,0 +1,76 @@
+package frame
+
+import (
+	"bytes"
+	"reflect"
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+var example = Frame{
+	Group: 7, Second: 1_798_761_600,
+	Shares: []Share{
+		{Cell: 3, Slots: reading.AllSlots},
+		{Cell: 4, Slots: 0xff, Speeds: []reading.Speed{0, 0, 1388}, X: []uint16{1, 2, 3}, Y: []uint16{4, 5, 6}},
+	},
+	Loans: []Loan{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
+}
+
+func TestAFrameSurvivesEncoding(t *testing.T) {
+	if got, err := Decode(example.Encode()); err != nil || !reflect.DeepEqual(got, example) {
+		t.Fatalf("got %+v, %v", got, err)
+	}
+}
+
+func TestPartOfAFrameIsNeverTakenForAWholeOne(t *testing.T) {
+	b := example.Encode()
+	for n := range b {
+		if _, err := Decode(b[:n]); err == nil {
+			t.Fatalf("%d of %d bytes were accepted", n, len(b))
+		}
+	}
+}
+
+func FuzzDecode(f *testing.F) {
+	f.Add(example.Encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		if decoded, err := Decode(b); err == nil && !bytes.Equal(decoded.Encode(), b) {
+			t.Fatal("decoding changed the frame")
+		}
+	})
+}
+
+func TestSpeedsOutOfOrderOrRangeAreRefusedWhereverTheyAre(t *testing.T) {
+	for n := 1; n < 14; n++ {
+		for at := range n {
+			for _, odd := range []reading.Speed{0, 100, 104, 113, reading.MaxSpeed, reading.MaxSpeed + 1, 0x8000, 0x8068, 0xffff} {
+				speeds := make([]reading.Speed, n)
+				for i := range speeds {
+					speeds[i] = reading.Speed(100 + i)
+				}
+				speeds[at] = odd
+				if want := slices.IsSorted(speeds) && odd <= reading.MaxSpeed; ascending(speeds) != want {
+					t.Fatalf("%v is taken: %v, want %v", speeds, !want, want)
+				}
+			}
+		}
+	}
+}
+
+func TestAShareLessAnEarlierStateOfItIsWhatCameSince(t *testing.T) {
+	share := func(speeds ...reading.Speed) *Share {
+		return &Share{Speeds: speeds, X: make([]uint16, len(speeds)), Y: make([]uint16, len(speeds))}
+	}
+	if rest, ok := share(1, 2, 2, 5).Without(share(2, 5)); !ok || !slices.Equal(rest.Speeds, []reading.Speed{1, 2}) {
+		t.Errorf("the rest is %v, %v", rest.Speeds, ok)
+	}
+	moved := share(2)
+	moved.X[0] = 1
+	for _, part := range []*Share{share(3), share(2, 2, 2), moved} {
+		if _, ok := share(1, 2, 2).Without(part); ok {
+			t.Errorf("%+v is taken for a part", part)
+		}
+	}
+}

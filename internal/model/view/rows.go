@@ -1,0 +1,101 @@
+package view
+
+import (
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Role is the kind of a node.
+type Role string
+
+const (
+	Station     Role = "station"
+	Merger      Role = "merger"
+	Coordinator Role = "coordinator"
+	Gateway     Role = "gateway"
+)
+
+// A Node is one process.
+type Node struct {
+	Name     string
+	Role     Role
+	Station  city.StationID `cbor:",omitempty"`
+	Address  string         // host:port for other nodes
+	HTTP     string         // URL for clients
+	Machine  string         `cbor:",omitempty"`
+	Zone     string         `cbor:",omitempty"`
+	Draining bool           `cbor:",omitempty"` // its work is being moved to others
+}
+
+// A Group is the stations that should keep one station's log. Its leader brings the
+// log's real membership into line, one member at a time.
+type Group struct {
+	Members  []city.StationID // in order of preference for the lead
+	Founders []city.StationID // the members with which this epoch's log began
+
+	// An operator can replace a group that is lost for good by a new epoch, which has
+	// a new log and accounts for the seconds from First on.
+	Epoch uint32
+	First reading.Second
+}
+
+// A Layout divides the city among pairs of mergers. Each layout can answer every query by
+// itself, so mergers are added or drained by running a new layout beside the old one until it has caught up.
+type Layout struct {
+	Territories []Territory
+}
+
+// A Territory is the cells whose homes are the given stations, and the mergers that each answer for them.
+type Territory struct {
+	Homes   []city.StationID
+	Mergers []string
+}
+
+// A Query is a standing question. It never changes: a query made again under the same id has a new Key.
+type Query struct {
+	ID  string
+	Key uint64 // unique for all time
+
+	// Parts, then rings (the outline first, holes after), then vertices, without the closing one.
+	// A point is in the area when it is in any part.
+	Area      [][][]grid.Point
+	Quantiles []float64
+	Window    int // seconds
+	Refresh   int // seconds
+	Epsilon   float64
+	Patience  int64         // milliseconds after a window's end, or after Created if that is later
+	MinSpeed  reading.Speed // slower readings are left out
+	MinCount  uint64        // an answer over fewer readings is withheld
+
+	Created  int64          // Unix milliseconds
+	FirstEnd reading.Second // the end of its first window
+	Once     bool           // the first window is the only one, and may lie in the past
+
+	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
+	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
+
+	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
+}
+
+// Wait is how many milliseconds after a window's end its missing data is given up, in a city with that grace.
+//
+// That is the patience, unless a long grace would use it up. Data cannot be missed before it is sealed, so
+// the query then keeps what the usual grace would have left it, up to the time that a silent failover can take.
+func (q *Query) Wait(grace int64) int64 {
+	const usualGrace, failover = 500, 3000
+	return max(q.Patience, grace+min(max(q.Patience-usualGrace, 0), failover))
+}
+
+// A CellPlan is the planner's wish for a cell that is not simply left to its home.
+type CellPlan struct {
+	Loans     []Loan  // with disjoint slots; the rest stay at home
+	Allowance float64 // the part (0 to 1) of each query's bound that stations may spend on thinning this cell
+	Reason    string
+}
+
+// A Loan gives some slots of a cell to another station's group.
+type Loan struct {
+	To    city.StationID
+	Slots reading.Slots
+}

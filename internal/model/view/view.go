@@ -1,0 +1,108 @@
+// Package view is what the coordinators know, as every other node sees it.
+//
+// A view is advice about where things are and what is wanted. It may be stale, and no count
+// depends on it: who owns a slot in a given second is settled in the stations' logs alone.
+package view
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A View is the cluster at one revision. Stations are sent no layouts or queries.
+type View struct {
+	Revision int64
+	Cluster  Cluster
+	City     *city.City // nil until the cluster is founded
+
+	Nodes   map[string]Node
+	Groups  map[city.StationID]Group
+	Layouts map[int64]Layout
+	Queries map[string]Query
+	Plan    map[grid.Cell]CellPlan
+	Records map[string][]byte // whatever else is durable, such as alert rules, by "kind/id"
+}
+
+// Cluster is fixed at the founding.
+type Cluster struct {
+	ID    string
+	City  city.File
+	First reading.Second // all time before it is empty
+}
+
+// An Update takes a view from one revision to a later one.
+type Update struct {
+	Since    int64 // 0 when the update is the whole view
+	Revision int64
+	Cluster  *Cluster `cbor:",omitempty"`
+
+	Nodes   Changes[string, Node]          `cbor:",omitzero"`
+	Groups  Changes[city.StationID, Group] `cbor:",omitzero"`
+	Layouts Changes[int64, Layout]         `cbor:",omitzero"`
+	Queries Changes[string, Query]         `cbor:",omitzero"`
+	Plan    Changes[grid.Cell, CellPlan]   `cbor:",omitzero"`
+	Records Changes[string, []byte]        `cbor:",omitzero"`
+}
+
+// Changes are the rows of one table that were written or removed. A row in Put may be unchanged.
+type Changes[K comparable, V any] struct {
+	Put  map[K]V
+	Drop []K
+}
+
+// Apply moves the view to u.Revision. When u is a whole view, Apply fills in its Drop
+// lists, so that the caller can treat every update as a list of changes.
+func (v *View) Apply(u *Update) error {
+	if u.Cluster != nil && v.City == nil {
+		c, err := city.New(u.Cluster.City)
+		if err != nil {
+			return err
+		}
+		v.Cluster, v.City = *u.Cluster, c
+	}
+	whole := u.Since == 0
+	apply(&v.Nodes, &u.Nodes, whole)
+	apply(&v.Groups, &u.Groups, whole)
+	apply(&v.Layouts, &u.Layouts, whole)
+	apply(&v.Queries, &u.Queries, whole)
+	apply(&v.Plan, &u.Plan, whole)
+	apply(&v.Records, &u.Records, whole)
+	v.Revision = u.Revision
+	return nil
+}
+
+// Whole returns the update that makes any view equal to this one. It shares the view's tables.
+func (v *View) Whole() *Update {
+	u := &Update{Revision: v.Revision}
+	if v.City != nil {
+		u.Cluster = &v.Cluster
+	}
+	u.Nodes.Put, u.Groups.Put, u.Layouts.Put = v.Nodes, v.Groups, v.Layouts
+	u.Queries.Put, u.Plan.Put, u.Records.Put = v.Queries, v.Plan, v.Records
+	return u
+}
+
+func apply[K interface {
+	~string | ~int32 | ~int64 | ~uint32
+}, V any](table *map[K]V, c *Changes[K, V], whole bool) {
+	if *table == nil {
+		*table = make(map[K]V, len(c.Put))
+	}
+	if whole {
+		c.Drop = nil
+		for k := range *table {
+			if _, kept := c.Put[k]; !kept {
+				c.Drop = append(c.Drop, k)
+			}
+		}
+		slices.Sort(c.Drop)
+	}
+	for _, k := range c.Drop {
+		delete(*table, k)
+	}
+	maps.Copy(*table, c.Put)
+}

@@ -1,7 +1,0 @@
-//go:build !amd64 || purego
-
-package pane
-
-import "github.com/gridline/gridline/internal/reading"
-
-var merges = []func(dst, a, b []reading.Speed){mergePortable}

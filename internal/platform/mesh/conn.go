@@ -1,0 +1,173 @@
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/quiet"
+	"github.com/gridline/gridline/internal/platform/trust"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A connection opens with a greeting from each side. After that, each message is its length and its bytes.
+const (
+	magic      = "gridline"
+	lengthSize = 4
+	pacedChunk = 8 << 10 // small, so that peers share a limited uplink evenly
+)
+
+var errVersion = errors.New("the other node speaks another version of the protocol")
+
+type greeting struct {
+	Name string
+	Run  uint64 // differs after a restart
+}
+
+func (g greeting) encode() []byte {
+	b := append([]byte(magic), wire.Version, byte(len(g.Name)))
+	return append(binary.LittleEndian.AppendUint64(b, g.Run), g.Name...)
+}
+
+func readGreeting(r io.Reader) (greeting, error) {
+	var head [len(magic) + 10]byte
+	if _, err := io.ReadFull(r, head[:]); err != nil {
+		return greeting{}, err
+	}
+	if string(head[:len(magic)]) != magic {
+		return greeting{}, errors.New("the other side is not a Gridline node")
+	}
+	rest := head[len(magic):]
+	if rest[0] != wire.Version {
+		return greeting{}, fmt.Errorf("%w: it has %d, and this one %d", errVersion, rest[0], wire.Version)
+	}
+	name := make([]byte, rest[1])
+	_, err := io.ReadFull(r, name)
+	return greeting{string(name), binary.LittleEndian.Uint64(rest[2:])}, err
+}
+
+type conn struct {
+	net.Conn
+	socket  net.Conn // under any TLS
+	remote  greeting
+	dialled bool // by this side
+	since   time.Time
+}
+
+// Close does not take leave as TLS would, which could wait for the other side.
+func (c *conn) Close() error { return c.socket.Close() }
+
+// greet exchanges greetings, and closes the socket if that fails.
+func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
+	giveUpWhenStalled(socket, stallTimeout)
+	c := &conn{Conn: quiet.Conn(socket), socket: socket, dialled: dialled, since: time.Now()}
+	switch {
+	case m.TLS != nil && dialled:
+		c.Conn = tls.Client(c.Conn, m.TLS)
+	case m.TLS != nil:
+		c.Conn = tls.Server(c.Conn, m.TLS)
+	}
+	c.SetDeadline(c.since.Add(dialTimeout))
+	_, err := c.Write(m.self.encode())
+	if err == nil {
+		c.remote, err = readGreeting(c)
+	}
+	if secured, ok := c.Conn.(*tls.Conn); ok && err == nil {
+		if proved := trust.PeerName(new(secured.ConnectionState())); proved != c.remote.Name {
+			err = fmt.Errorf("%s poses as %q", proved, c.remote.Name)
+		}
+	}
+	if errors.Is(err, errVersion) {
+		m.versionWarning.Do(func() { m.log.Error("cannot talk to a node", "address", socket.RemoteAddr(), "error", err) })
+	}
+	if err != nil {
+		c.Close()
+		return nil, err
+	}
+	c.SetDeadline(time.Time{})
+	return c, nil
+}
+
+func (m *Mesh) write(c *conn, b []byte) error {
+	for len(b) > 0 {
+		size := len(b)
+		if m.uplink != nil {
+			size = min(size, pacedChunk)
+			if err := m.uplink.WaitN(m.ctx, size); err != nil {
+				return err
+			}
+		}
+		n, err := c.Write(b[:size])
+		m.Sent.Add(uint64(n))
+		if err != nil {
+			return err
+		}
+		b = b[n:]
+	}
+	return nil
+}
+
+// read hands over, in one call, all the messages that each read from the socket completes.
+func (m *Mesh) read(c *conn) error {
+	defer context.AfterFunc(m.ctx, func() { c.Close() })()
+	var messages []wire.Message
+	buf := make([]byte, 0, 2<<10)
+	for {
+		n, err := c.Read(buf[len(buf):cap(buf)])
+		if err != nil {
+			return err
+		}
+		m.Received.Add(uint64(n))
+		buf = buf[:len(buf)+n]
+		var rest []byte
+		if messages, rest, err = split(messages[:0], buf); err != nil {
+			m.log.Warn("bad message", "peer", c.remote.Name, "error", err)
+			return err
+		}
+		if len(messages) > 0 {
+			m.handler.Receive(c.remote.Name, messages)
+			clear(messages)
+		}
+		buf = keep(buf, rest)
+	}
+}
+
+// split decodes the whole messages at the start of b.
+func split(messages []wire.Message, b []byte) (_ []wire.Message, rest []byte, _ error) {
+	for len(b) >= lengthSize {
+		size := int(binary.LittleEndian.Uint32(b))
+		if size > maxMessage {
+			return nil, nil, fmt.Errorf("message of %d bytes", size)
+		}
+		if len(b) < lengthSize+size {
+			break
+		}
+		message, err := wire.Decode(b[lengthSize : lengthSize+size])
+		if err == nil {
+			messages = append(messages, message)
+		} else if !errors.Is(err, wire.ErrUnknownKind) {
+			return nil, nil, err
+		}
+		b = b[lengthSize+size:]
+	}
+	return messages, b, nil
+}
+
+// keep returns a buffer that starts with rest, the tail of buf, and has room to read more.
+// It grows with the bytes that arrive, not with the length that a message claims.
+func keep(buf, rest []byte) []byte {
+	switch {
+	case len(buf) == cap(buf) && (len(rest) == len(buf) || cap(buf) < keptBuffer/4):
+		return append(make([]byte, 0, 2*cap(buf)), rest...)
+	case cap(buf) > 2*keptBuffer && len(rest) < keptBuffer/2:
+		return append(make([]byte, 0, keptBuffer), rest...)
+	case len(rest) == len(buf):
+		return buf
+	}
+	return append(buf[:0], rest...)
+}

@@ -1,0 +1,158 @@
+// Package mesh carries messages between nodes over TCP.
+//
+// A connection is made when there is first something to send, and serves both ways, so a node
+// can answer a peer whose address it does not know. Nothing is retried here: when a connection
+// breaks, what was queued for that peer is dropped, and both sides are told.
+//
+// With TLS, both sides show a certificate, and each must greet by the name in its own.
+package mesh
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/time/rate"
+
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	maxQueued   = 16 << 20 // bytes for one peer; the message that passes the mark is the last one taken
+	maxMessage  = 1 << 30  // a whole view of a large cluster is one message
+	keptBuffer  = 1 << 20  // larger buffers are given back after use
+	dialTimeout = 2 * time.Second
+	redialAfter = 100 * time.Millisecond
+	// A connection whose bytes go unacknowledged for this long is given up, because
+	// TCP's own backoff would leave it silent long after a cut has healed.
+	stallTimeout = 4 * time.Second
+)
+
+// A Handler is told what arrives. Its methods are called from many goroutines.
+type Handler interface {
+	Receive(from string, messages []wire.Message)
+	Lost(peer string)
+}
+
+// A Mesh is one node's connections.
+type Mesh struct {
+	// TLS, if set before the mesh is used, secures every connection. It must demand and check a certificate at both ends.
+	TLS *tls.Config
+
+	lobby    access.Lobby
+	self     greeting
+	listener net.Listener
+	handler  Handler
+	log      *slog.Logger
+	uplink   *rate.Limiter // nil without a limit
+
+	versionWarning rate.Sometimes
+
+	ctx   context.Context
+	close context.CancelFunc
+
+	mu    sync.Mutex
+	peers map[string]*peer
+
+	Sent, Received, Dropped atomic.Uint64 // bytes, bytes and messages
+	Refused                 atomic.Uint64 // connections
+	Taken                   atomic.Uint64 // bytes that were queued, whether or not they have been sent
+}
+
+// New returns the mesh of the node with that name. Uplink is in bytes a second, and 0 is no limit.
+func New(name string, listener net.Listener, uplink float64, handler Handler, log *slog.Logger) *Mesh {
+	m := &Mesh{
+		self:     greeting{Name: name, Run: rand.Uint64()},
+		listener: listener,
+		handler:  handler,
+		log:      log,
+		peers:    map[string]*peer{},
+
+		versionWarning: rate.Sometimes{Interval: 10 * time.Second},
+	}
+	if uplink > 0 {
+		m.uplink = rate.NewLimiter(rate.Limit(uplink), 4*pacedChunk)
+	}
+	m.ctx, m.close = context.WithCancel(context.Background())
+	return m
+}
+
+// Accept takes connections from other nodes until Close.
+func (m *Mesh) Accept() {
+	for {
+		socket, err := m.listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil {
+			m.log.Warn("cannot accept a connection", "error", err)
+			time.Sleep(redialAfter)
+			continue
+		}
+		go func() {
+			leave := m.lobby.Enter(socket)
+			c, err := m.greet(socket, false)
+			if leave(); err != nil {
+				m.Refused.Add(1)
+				m.log.Debug("refused a connection", "from", socket.RemoteAddr(), "error", err)
+				return
+			}
+			m.peer(c.remote.Name).serve(c)
+		}()
+	}
+}
+
+// Send queues a message, and dials address if there is no connection. Address may be empty.
+func (m *Mesh) Send(to, address string, message wire.Message) bool {
+	queued := m.peer(to).send(address, message)
+	if !queued {
+		m.Dropped.Add(1)
+	}
+	return queued
+}
+
+// Connect dials address if there is no connection, for a peer to which something may soon be sent.
+// It reports whether it dialled, once that has succeeded or failed.
+func (m *Mesh) Connect(to, address string) bool {
+	p := m.peer(to)
+	p.mu.Lock()
+	needed := len(p.conns) == 0 && !p.dialling
+	p.dialling = p.dialling || needed
+	p.mu.Unlock()
+	if needed {
+		p.dial(address)
+	}
+	return needed
+}
+
+// Queued is the number of bytes that wait to be sent to a peer.
+func (m *Mesh) Queued(to string) int {
+	p := m.peer(to)
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return p.queued()
+}
+
+// Close ends every connection.
+func (m *Mesh) Close() {
+	m.close()
+	m.listener.Close()
+}
+
+func (m *Mesh) peer(name string) *peer {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	p := m.peers[name]
+	if p == nil {
+		p = newPeer(m, name)
+		m.peers[name] = p
+	}
+	return p
+}

@@ -1,0 +1,96 @@
+package mesh
+
+import (
+	"errors"
+	"log/slog"
+	"net"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+type testNode struct {
+	*Mesh
+	address  string
+	messages chan wire.Message
+	lost     chan string
+}
+
+func (n *testNode) Receive(_ string, messages []wire.Message) {
+	for _, m := range messages {
+		n.messages <- m
+	}
+}
+
+func (n *testNode) Lost(peer string) { n.lost <- peer }
+
+func start(t *testing.T, name string, uplink float64) *testNode {
+	l, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		t.Fatal(err)
+	}
+	n := &testNode{address: l.Addr().String(), messages: make(chan wire.Message, 100), lost: make(chan string, 100)}
+	n.Mesh = New(name, l, uplink, n, slog.New(slog.DiscardHandler))
+	go n.Accept()
+	t.Cleanup(n.Close)
+	return n
+}
+
+func TestMessagesOfAnySizeArriveInOrderAndCanBeAnswered(t *testing.T) {
+	a, b := start(t, "a", 0), start(t, "b", 0)
+	sizes := []int{0, 1, 2048, 5 << 20, 3, 70_000, 9}
+	for _, size := range sizes {
+		a.Send("b", b.address, &wire.Delivery{Frame: make([]byte, size)})
+	}
+	for _, size := range sizes {
+		if got := len((<-b.messages).(*wire.Delivery).Frame); got != size {
+			t.Fatalf("got %d bytes, want %d", got, size)
+		}
+	}
+	b.Send("a", "", &wire.Tail{})
+	<-a.messages
+}
+
+func TestAPeerThatStopsIsReportedLost(t *testing.T) {
+	a, b := start(t, "a", 0), start(t, "b", 0)
+	a.Send("b", b.address, &wire.Tail{})
+	<-b.messages
+	b.Close()
+	if peer := <-a.lost; peer != "b" {
+		t.Fatalf("lost %s", peer)
+	}
+}
+
+func TestANodeAtAnotherNodesAddressGetsNothing(t *testing.T) {
+	a, b := start(t, "a", 0), start(t, "b", 0)
+	a.Send("c", b.address, &wire.Tail{})
+	if peer := <-a.lost; peer != "c" || len(b.messages) > 0 {
+		t.Fatalf("lost %s, and b has %d messages", peer, len(b.messages))
+	}
+}
+
+func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
+	a, b := start(t, "a", 1000), start(t, "b", 0)
+	for range 40 {
+		a.Send("b", b.address, &wire.Delivery{Frame: make([]byte, 1<<20)})
+	}
+	if queued := a.Queued("b"); queued > maxQueued+2<<20 || a.Dropped.Load() == 0 {
+		t.Fatalf("%d bytes are queued", queued)
+	}
+}
+
+func TestTheGreetingOfVersion1IsReadAndThatOfANewerOneRefused(t *testing.T) {
+	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me"
+	if g, err := readGreeting(strings.NewReader("gridline\x01" + rest)); err != nil || g.Name != "me" || g.Run != 7 {
+		t.Errorf("got %+v, %v", g, err)
+	}
+	if _, err := readGreeting(strings.NewReader("gridline\x02" + rest)); !errors.Is(err, errVersion) {
+		t.Errorf("got %v", err)
+	}
+}
+
+func FuzzSplit(f *testing.F) {
+	f.Add([]byte{2, 0, 0, 0, 100, 0xa0, 9})
+	f.Fuzz(func(t *testing.T, b []byte) { split(nil, b) })
+}

@@ -1,0 +1,170 @@
+package mesh
+
+import (
+	"bytes"
+	"encoding/binary"
+	"fmt"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Only a peer with something to send holds a buffer: a coordinator has thousands of idle ones.
+var (
+	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	none    bytes.Buffer // the queue of an idle peer; never written to
+)
+
+// A peer is the queue and the connections for one other node.
+type peer struct {
+	mesh *Mesh
+	name string
+
+	mu          sync.Mutex
+	conns       []*conn // two when both sides dialled at once; the last one is written to
+	queue       *bytes.Buffer
+	hasWriter   bool
+	writing     int // bytes that the writer has taken from the queue
+	dialling    bool
+	unreachable time.Time // until when
+}
+
+func newPeer(m *Mesh, name string) *peer {
+	return &peer{mesh: m, name: name, queue: &none}
+}
+
+func (p *peer) queued() int { return p.queue.Len() + p.writing }
+
+func (p *peer) send(address string, m wire.Message) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	if p.queued() >= maxQueued {
+		return false
+	}
+	if len(p.conns) == 0 && !p.dialling {
+		if address == "" || time.Now().Before(p.unreachable) {
+			return false
+		}
+		p.dialling = true
+		go p.dial(address)
+	}
+	if p.queue == &none {
+		p.queue = buffers.Get().(*bytes.Buffer)
+	}
+	start := p.queue.Len()
+	p.queue.Write(make([]byte, lengthSize))
+	wire.Encode(p.queue, m)
+	binary.LittleEndian.PutUint32(p.queue.Bytes()[start:], uint32(p.queue.Len()-start-lengthSize))
+	p.mesh.Taken.Add(uint64(p.queue.Len() - start))
+	p.startWriter()
+	return true
+}
+
+func (p *peer) startWriter() {
+	if !p.hasWriter && p.queue.Len() > 0 && len(p.conns) > 0 {
+		p.hasWriter = true
+		go p.write()
+	}
+}
+
+// write empties the queue. What is sent while it is busy leaves in one further write.
+func (p *peer) write() {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	for p.queue.Len() > 0 && len(p.conns) > 0 {
+		c, out := p.conns[len(p.conns)-1], p.queue
+		p.queue, p.writing = &none, out.Len()
+		p.mu.Unlock()
+		if err := p.mesh.write(c, out.Bytes()); err != nil {
+			p.drop(c)
+		}
+		if out.Reset(); out.Cap() <= keptBuffer {
+			buffers.Put(out)
+		}
+		p.mu.Lock()
+	}
+	p.hasWriter, p.writing = false, 0
+}
+
+func (p *peer) dial(address string) {
+	c, err := p.connect(address)
+	if err == nil {
+		go p.serve(c)
+		return
+	}
+	p.mesh.log.Debug("cannot reach a node", "peer", p.name, "error", err)
+	p.mu.Lock()
+	p.dialling = false
+	lost := len(p.conns) == 0
+	if lost {
+		p.queue = &none
+		p.unreachable = time.Now().Add(redialAfter)
+	}
+	p.mu.Unlock()
+	if lost {
+		p.mesh.handler.Lost(p.name)
+	}
+}
+
+func (p *peer) connect(address string) (*conn, error) {
+	dialer := net.Dialer{Timeout: dialTimeout}
+	socket, err := dialer.DialContext(p.mesh.ctx, "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	c, err := p.mesh.greet(socket, true)
+	if err == nil && c.remote.Name != p.name {
+		c.Close()
+		return nil, fmt.Errorf("%s answers at %s", c.remote.Name, address)
+	}
+	return c, err
+}
+
+// serve takes c into use and reads from it until it breaks.
+func (p *peer) serve(c *conn) {
+	p.mu.Lock()
+	others := slices.Clone(p.conns)
+	p.mu.Unlock()
+	for _, old := range others {
+		// Unless both sides dialled at once, a further connection means that the peer has lost the older ones.
+		if old.remote.Run != c.remote.Run || c.since.Sub(old.since) > 2*dialTimeout {
+			p.drop(old)
+		}
+	}
+	p.add(c)
+	err := p.mesh.read(c)
+	p.mesh.log.Debug("lost a connection", "peer", p.name, "error", err)
+	p.drop(c)
+}
+
+func (p *peer) add(c *conn) {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	// Both sides prefer the same connection, so that TCP's acknowledgements ride on replies.
+	if c.dialled == (p.mesh.self.Name < p.name) {
+		p.conns = append(p.conns, c)
+	} else {
+		p.conns = slices.Insert(p.conns, 0, c)
+	}
+	p.dialling = p.dialling && !c.dialled
+	p.startWriter()
+}
+
+// drop closes all the peer's connections when one breaks, so that the other side learns of the loss too.
+func (p *peer) drop(broken *conn) {
+	p.mu.Lock()
+	current := slices.Contains(p.conns, broken)
+	if current {
+		for _, c := range p.conns {
+			c.Close()
+		}
+		p.conns, p.queue = nil, &none
+	}
+	p.mu.Unlock()
+	if current {
+		p.mesh.handler.Lost(p.name)
+	}
+}

@@ -1,0 +1,175 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	// A report rides on the first wake-up after reportEvery, and causes one only at reportLatest.
+	reportEvery  = 950 * time.Millisecond
+	reportLatest = 1100 * time.Millisecond
+	// A coordinator that says nothing for this long is passed over.
+	leaderSilence = 3500 * time.Millisecond
+	// The least time between tries of different coordinators, doubled at each try up to reportEvery.
+	firstRetry = 50 * time.Millisecond
+)
+
+// Attached is a Role together with its dealings with the coordinators: it reports to
+// the leader, and keeps the role's view up to date.
+//
+// A view is never kept on disk. A node that starts therefore needs the coordinators once,
+// and that is what keeps a member of a replaced group from ever serving again.
+type Attached struct {
+	// Founded, if set, is called with the cluster's id before the role's first See.
+	Founded func(cluster string) error
+
+	role         Role
+	env          Env
+	self         view.Node
+	cluster      string
+	coordinators []string
+	view         view.View
+	started      bool
+
+	leader     int           // index of the coordinator to report to
+	heard      time.Duration // when it last spoke, or was first tried
+	seeking    bool          // it has not said that it leads
+	retry      time.Duration
+	lastReport time.Duration
+	due        time.Duration // of a report out of turn; never if there is none
+}
+
+const never = time.Duration(1 << 62)
+
+// Attach wraps role. Cluster is the id of the cluster that the node's disk belongs to, or empty.
+func Attach(role Role, env Env, self view.Node, cluster string, coordinators []string) *Attached {
+	return &Attached{
+		role: role, env: env, self: self, cluster: cluster,
+		coordinators: slices.Sorted(slices.Values(coordinators)),
+		seeking:      true, retry: firstRetry,
+	}
+}
+
+// View is the role's view.
+func (a *Attached) View() *view.View { return &a.view }
+
+// Started reports whether the role has seen a founded cluster.
+func (a *Attached) Started() bool { return a.started }
+
+// Hurry has the next report made at once. It is for the role to call.
+func (a *Attached) Hurry() { a.due = 0 }
+
+// Receive takes briefings, and gives the role everything else.
+func (a *Attached) Receive(now Now, from string, m wire.Message) {
+	if b, ok := m.(*wire.Briefing); ok {
+		a.brief(now, from, b)
+	} else if a.started {
+		a.role.Receive(now, from, m)
+	}
+}
+
+// Lost tells the role, and looks for another leader if need be.
+func (a *Attached) Lost(now Now, peer string) {
+	if peer == a.coordinators[a.leader] {
+		a.try(now, a.leader+1)
+	}
+	if a.started {
+		a.role.Lost(now, peer)
+	}
+}
+
+// Advance advances the role, and reports when that is due.
+func (a *Attached) Advance(now Now) time.Duration {
+	sleep := reportLatest
+	if a.started {
+		sleep = a.role.Advance(now)
+	}
+	if now.Mono-a.heard > leaderSilence {
+		a.try(now, a.leader+1)
+	}
+	if now.Mono >= min(a.due, a.lastReport+reportEvery) {
+		a.report(now)
+	}
+	return min(sleep, min(a.due, a.lastReport+reportLatest)-now.Mono)
+}
+
+func (a *Attached) try(now Now, coordinator int) {
+	a.leader, a.heard, a.seeking = coordinator%len(a.coordinators), now.Mono, true
+	a.due = min(a.due, now.Mono+a.retry)
+	a.retry = min(2*a.retry, reportEvery/2)
+}
+
+func (a *Attached) report(now Now) {
+	r := &wire.Report{Cluster: a.cluster, Revision: a.view.Revision, Clock: now.Wall}
+	listed := a.view.Nodes[a.self.Name]
+	listed.Draining = false
+	if listed != a.self || a.seeking {
+		r.Node = &a.self
+	}
+	if a.started {
+		a.role.Report(now, r)
+	}
+	a.lastReport, a.due = now.Mono, never
+	a.env.Send(a.coordinators[a.leader], r)
+}
+
+func (a *Attached) brief(now Now, from string, b *wire.Briefing) {
+	sender := slices.Index(a.coordinators, from)
+	switch {
+	case sender < 0:
+		return
+	case b.Refusal != "":
+		a.env.Fail(errors.New("refused by the coordinators: " + b.Refusal))
+		return
+	case sender != a.leader:
+		// An update is true whoever sends it, but a deposed leader must not win the node back.
+	case b.Leading || b.Update != nil:
+		a.heard, a.seeking, a.retry = now.Mono, false, firstRetry
+	default:
+		next := slices.Index(a.coordinators, b.Leader)
+		if next < 0 {
+			next = a.leader + 1
+		}
+		a.try(now, next)
+	}
+	if b.Update != nil {
+		if err := a.update(now, b.Update); err != nil {
+			a.env.Fail(err)
+		}
+	}
+}
+
+func (a *Attached) update(now Now, u *view.Update) error {
+	if u.Cluster != nil && a.cluster != "" && u.Cluster.ID != a.cluster {
+		return fmt.Errorf("this node belongs to cluster %s, and the coordinators to %s", a.cluster, u.Cluster.ID)
+	}
+	if u.Since > a.view.Revision {
+		a.due = min(a.due, now.Mono+firstRetry) // an update was lost: tell the leader where we stand
+		return nil
+	}
+	if u.Revision <= a.view.Revision {
+		return nil
+	}
+	if err := a.view.Apply(u); err != nil {
+		return err
+	}
+	if a.view.City == nil {
+		return nil
+	}
+	if !a.started {
+		if a.cluster == "" && a.Founded != nil {
+			if err := a.Founded(a.view.Cluster.ID); err != nil {
+				return err
+			}
+		}
+		a.cluster, a.started, u = a.view.Cluster.ID, true, a.view.Whole()
+	}
+	a.role.See(now, &a.view, u)
+	return nil
+}

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// rig is both the role and the world of an Attached.
+type rig struct {
+	Role
+	Env
+	*testing.T
+	attached *Attached
+	now      Now
+	reported string
+	seen     []int64
+	failure  error
+}
+
+func newRig(t *testing.T, cluster string) *rig {
+	r := &rig{T: t}
+	r.attached = Attach(r, r, view.Node{Name: "merger-0"}, cluster, []string{"a", "b", "c"})
+	r.pass(0)
+	return r
+}
+
+func (r *rig) Send(to string, _ wire.Message) bool     { r.reported = to; return true }
+func (r *rig) Fail(err error)                          { r.failure = err }
+func (r *rig) See(_ Now, _ *view.View, u *view.Update) { r.seen = append(r.seen, u.Revision) }
+func (r *rig) Advance(Now) time.Duration               { return time.Hour }
+func (r *rig) Report(Now, *wire.Report)                {}
+
+func (r *rig) pass(d time.Duration) {
+	end := r.now.Mono + d
+	for r.now.Mono <= end {
+		r.now.Mono += min(r.attached.Advance(r.now), 10*time.Millisecond)
+	}
+}
+
+func (r *rig) update(from string, since, revision int64) {
+	file := city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}}
+	u := &view.Update{Since: since, Revision: revision, Cluster: &view.Cluster{ID: "ours", City: file}}
+	r.attached.Receive(r.now, from, &wire.Briefing{Leading: true, Update: u})
+}
+
+func TestReportsFollowTheLeaderAndPassOverASilentOne(t *testing.T) {
+	r := newRig(t, "")
+	r.attached.Receive(r.now, "a", &wire.Briefing{Leader: "c"})
+	if r.pass(time.Second); r.reported != "c" {
+		t.Fatalf("reported to %s after being sent to c", r.reported)
+	}
+	if r.pass(leaderSilence); r.reported != "a" {
+		t.Fatalf("reported to %s after c fell silent", r.reported)
+	}
+}
+
+func TestAViewNeverGoesBackOrSkipsAnUpdate(t *testing.T) {
+	r := newRig(t, "")
+	r.update("a", 0, 5)
+	r.update("b", 0, 4)
+	r.update("a", 6, 7)
+	r.update("a", 5, 8)
+	if len(r.seen) != 2 || r.seen[1] != 8 {
+		t.Fatalf("the role saw revisions %v", r.seen)
+	}
+}
+
+func TestANodeStopsRatherThanJoinAnotherCluster(t *testing.T) {
+	r := newRig(t, "theirs")
+	if r.update("a", 0, 5); r.failure == nil || len(r.seen) > 0 {
+		t.Fatalf("the role saw %v, and the failure is %v", r.seen, r.failure)
+	}
+}

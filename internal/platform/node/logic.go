@@ -1,0 +1,61 @@
+// Package node is the seam between a role's logic and the world.
+//
+// The logic of a station, merger or gateway is a state machine. It owns no socket, starts
+// no goroutine that outlives a call, and reads no clock: it is handed the time and its
+// messages, one call at a time. Package process drives it on a real machine, and package
+// sim drives the very same code from a seed.
+package node
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Now is a node's two clocks.
+type Now struct {
+	Wall int64         // Unix milliseconds. It may be wrong, and may jump.
+	Mono time.Duration // since the node started. Every timeout uses this one.
+}
+
+// Spent is how long all of a node's work so far would take at the limits of its CPU and of its uplink.
+type Spent struct {
+	CPU, Uplink time.Duration
+	UplinkLimit float64 // bytes a second; 0 for none
+}
+
+// Logic is a state machine that talks to other nodes.
+type Logic interface {
+	// Receive hands over a message, which the logic may keep.
+	Receive(now Now, from string, m wire.Message)
+	// Lost says that a connection broke or could not be made. It is a hint: a cut gives none.
+	Lost(now Now, peer string)
+	// Advance does what is due, and returns how long the logic can sleep. It is called
+	// after a run of other calls, which may be of any length, and must be cheap when nothing is due.
+	Advance(now Now) time.Duration
+}
+
+// A Role is Logic that is briefed by the coordinators. Nothing else is called before the first See.
+type Role interface {
+	Logic
+	// See says that the view has changed by u. It is always the same View, of a founded cluster,
+	// and it changes only between calls. The first update is the whole view.
+	See(now Now, v *view.View, u *view.Update)
+	// Report adds the role's load to the report that goes to the leader once a second.
+	Report(now Now, r *wire.Report)
+}
+
+// Env is all that Logic can do to the world, apart from its disk.
+type Env interface {
+	// Send queues a message without blocking, and does not keep m. It drops the message,
+	// and reports false, when the peer's queue is full or the peer is known to be unreachable.
+	Send(to string, m wire.Message) bool
+	// Queued is the number of bytes that wait to be sent to a peer.
+	Queued(to string) int
+	// Background runs work, such as a sync, beside the logic, and afterwards calls then as it
+	// would any method of the logic. Work must touch nothing that the logic may touch meanwhile.
+	Background(work func(), then func(Now))
+	// Fail stops the node, because it cannot safely go on.
+	Fail(err error)
+}

@@ -1,0 +1,80 @@
+package process
+
+import (
+	"errors"
+	"fmt"
+	"net/http"
+	"net/http/pprof"
+	"strings"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+var errNotStarted = errors.New("waiting to be briefed by the coordinators")
+
+// serveOperators mounts what every node serves.
+func (p *Process) serveOperators() {
+	counter := func(name, help string, n *atomic.Uint64) prometheus.Collector {
+		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(n.Load()) })
+	}
+	p.Metrics.MustRegister(
+		collectors.NewGoCollector(),
+		collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}),
+		counter("gridline_sent_bytes_total", "Bytes sent to other nodes.", &p.mesh.Sent),
+		counter("gridline_received_bytes_total", "Bytes received from other nodes.", &p.mesh.Received),
+		counter("gridline_dropped_messages_total", "Messages not sent because the peer was unreachable or its queue was full.", &p.mesh.Dropped),
+		counter("gridline_refused_nodes_total", "Connections to the nodes' port that showed no good certificate or greeting.", &p.mesh.Refused),
+		counter("gridline_refused_strangers_total", "Requests without a good token.", &p.Mux.Refused.Strangers),
+		counter("gridline_refused_forbidden_total", "Requests whose token lacks a right.", &p.Mux.Refused.Forbidden),
+		counter("gridline_refused_limited_total", "Requests over their token's limit on connections, rate or size.", &p.Mux.Refused.Limited))
+	if p.Identity != nil {
+		expiry := prometheus.NewGauge(prometheus.GaugeOpts{Name: "gridline_certificate_expiry_seconds", Help: "Unix time at which this node's certificate ends."})
+		expiry.Set(float64(p.Identity.Expiry().Unix()))
+		p.Metrics.MustRegister(expiry)
+	}
+	p.Mux.Handle("GET /metrics", access.Local|access.Read, promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
+	p.Mux.HandleFunc("GET /healthz", access.Public, p.serveHealth)
+	p.Mux.HandleFunc("GET /debug/pprof/", access.Administer, pprof.Index)
+	p.Mux.HandleFunc("GET /debug/pprof/profile", access.Administer, pprof.Profile)
+	p.Mux.HandleFunc("GET /debug/pprof/trace", access.Administer, pprof.Trace)
+}
+
+func (p *Process) serveHealth(w http.ResponseWriter, _ *http.Request) {
+	err := errNotStarted
+	p.Do(func(now node.Now) {
+		switch {
+		case p.attached != nil && !p.attached.Started():
+		case p.ready != nil:
+			err = p.ready(now)
+		default:
+			err = nil
+		}
+	})
+	if err != nil {
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	fmt.Fprintln(w, "ok")
+}
+
+// onceStarted keeps clients away from a role that has no view yet.
+func (p *Process) onceStarted(next http.Handler) http.Handler {
+	var started atomic.Bool
+	started.Store(p.attached == nil)
+	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		if !started.Load() && strings.HasPrefix(r.URL.Path, "/v1/") {
+			p.Do(func(node.Now) { started.Store(p.attached.Started()) })
+			if !started.Load() {
+				(&access.Refusal{Status: http.StatusServiceUnavailable, Detail: errNotStarted.Error()}).Write(w)
+				return
+			}
+		}
+		next.ServeHTTP(w, r)
+	})
+}

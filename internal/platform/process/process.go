@@ -1,0 +1,191 @@
+// Package process runs a node's logic on a real machine: its sockets, clocks and HTTP server.
+//
+// There is no event loop. Whichever goroutine has something for the logic (a connection's
+// reader, an HTTP handler, the timer) takes one lock and calls it, so an event costs no hand-over.
+package process
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"golang.org/x/time/rate"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/mesh"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
+)
+
+// A Process is one node. It is the node.Env of its logic.
+type Process struct {
+	Self    view.Node
+	Log     *slog.Logger
+	Mux     *access.Router       // already serves /metrics and /healthz
+	Metrics *prometheus.Registry // served at /metrics
+
+	Identity  *trust.Identity // nil without TLS
+	toClients *tls.Config
+	complain  rate.Sometimes
+	rootToken string // empty if the node knows only its digest
+
+	options  Options
+	folder   *folder
+	clients  net.Listener
+	mesh     *mesh.Mesh
+	born     time.Time
+	failure  chan error
+	failed   atomic.Bool
+	attached *node.Attached // nil for a coordinator
+	ready    func(node.Now) error
+
+	mu    sync.Mutex // held while the logic runs
+	logic node.Logic // nil before Run and after it
+	meter meter
+	timer *time.Timer
+	wake  time.Duration // for when the timer is set
+
+	waiting     atomic.Int32  // callers of Do, for the lock
+	advanced    time.Duration // when the last Advance ended
+	listenUntil time.Duration // there is no Advance before this
+}
+
+// headerTimeout is how long a client may take over a handshake, and over a request's header.
+const headerTimeout = 10 * time.Second
+
+// Open locks the node's folder and binds its ports. Self needs only a name, a role and a station's id.
+func Open(o Options, self view.Node) (_ *Process, err error) {
+	level := slog.LevelInfo
+	if o.Verbose {
+		level = slog.LevelDebug
+	}
+	p := &Process{
+		Self:    self,
+		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
+		Metrics: prometheus.NewRegistry(),
+		options: o, complain: rate.Sometimes{Interval: time.Minute},
+		born:    time.Now(),
+		failure: make(chan error, 1),
+	}
+	if err := p.protect(); err != nil {
+		return nil, err
+	}
+	if p.folder, err = openFolder(o.Dir, self.Name); err != nil {
+		return nil, err
+	}
+	if err := p.bind(); err != nil {
+		p.folder.close()
+		return nil, err
+	}
+	p.Self.Machine, p.Self.Zone = o.Machine, o.Zone
+	if o.Machine == "" {
+		p.Self.Machine, _ = os.Hostname()
+	}
+	p.serveOperators()
+	p.publishCapacity()
+	return p, nil
+}
+
+// bind opens the ports for nodes and for clients.
+func (p *Process) bind() error {
+	o := &p.options
+	nodes, err := p.listen("--listen", o.Listen)
+	if err != nil {
+		return err
+	}
+	if p.clients, err = p.listen("--http", o.HTTP); err != nil {
+		nodes.Close()
+		return err
+	}
+	p.mesh = mesh.New(p.Self.Name, nodes, o.uplink(), (*arrivals)(p), p.Log)
+	scheme := "http://"
+	if p.Identity != nil {
+		scheme, p.mesh.TLS = "https://", p.Identity.AmongNodes()
+	}
+	p.Self.Address, p.Self.HTTP = advertised(o.Advertise, nodes), scheme+advertised(o.Advertise, p.clients)
+	return nil
+}
+
+// advertised is the address by which others reach a listener.
+func advertised(host string, l net.Listener) string {
+	address := l.Addr().(*net.TCPAddr)
+	switch {
+	case host != "":
+	case address.IP.IsUnspecified():
+		host, _ = os.Hostname()
+	default:
+		host = address.IP.String()
+	}
+	return net.JoinHostPort(host, fmt.Sprint(address.Port))
+}
+
+// Ready sets the test by which /healthz says 200 or 503. It is called as a method of the logic.
+func (p *Process) Ready(test func(node.Now) error) { p.ready = test }
+
+// Serve attaches role to the coordinators, and runs it until ctx ends or it fails.
+// It fills in the CPU and uplink figures of a station's reports.
+func (p *Process) Serve(ctx context.Context, role node.Role) error {
+	coordinators := slices.Collect(maps.Keys(p.options.Coordinators))
+	if len(coordinators) == 0 {
+		return errors.New("--coordinators: none given")
+	}
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	logic := &informed{Role: newMetered(role, p), process: p}
+	if p.Identity != nil && p.Self.Role == view.Station {
+		logic.neighbours = newNeighbours(p.Self.Station)
+		go logic.neighbours.meet(ctx, p.mesh.Connect)
+	}
+	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
+	p.attached.Founded = p.folder.join
+	return p.Run(ctx, p.attached)
+}
+
+// Run runs logic that needs no briefing: a coordinator's. It can send to the other coordinators,
+// and to any node that is connected to it.
+func (p *Process) Run(ctx context.Context, logic node.Logic) error {
+	p.mu.Lock()
+	p.logic = logic
+	p.timer = time.AfterFunc(0, func() { p.Do(func(node.Now) { p.wake = 0 }) })
+	p.mu.Unlock()
+
+	server := &http.Server{
+		Handler:           p.onceStarted(p.Mux),
+		ReadHeaderTimeout: headerTimeout,
+		IdleTimeout:       2 * time.Minute,
+		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelDebug),
+	}
+	if p.toClients != nil {
+		server.Handler, p.clients = onlyProbesInPlain(server.Handler), listenTwoWays(p.clients, p.toClients)
+	}
+	access.Guard(server)
+	go p.mesh.Accept()
+	go func() { p.Fail(server.Serve(p.clients)) }()
+	p.Log.Info("listening", "nodes", p.Self.Address, "clients", p.Self.HTTP)
+
+	var err error
+	select {
+	case <-ctx.Done():
+	case err = <-p.failure:
+	}
+	p.mu.Lock()
+	p.logic = nil
+	p.timer.Stop()
+	p.mu.Unlock()
+	server.Close()
+	p.mesh.Close()
+	p.folder.close()
+	return err
+}

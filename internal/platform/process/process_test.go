@@ -1,0 +1,61 @@
+package process
+
+import (
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
+	options := Options{Dir: t.TempDir(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0"}
+	first, err := Open(options, view.Node{Name: "merger-0"})
+	if err != nil {
+		t.Fatal(err)
+	}
+	refused := func(o Options, name, fault string) {
+		t.Helper()
+		if _, err := Open(o, view.Node{Name: name}); err == nil || !strings.Contains(err.Error(), fault) {
+			t.Errorf("got %v, want a word on %q", err, fault)
+		}
+	}
+	refused(options, "merger-0", "another process")
+	refused(Options{Dir: t.TempDir(), Listen: first.Self.Address}, "merger-1", "--listen")
+	first.folder.join("ours")
+	first.folder.close()
+	refused(options, "merger-1", "holds the data of merger-0")
+	os.WriteFile(filepath.Join(options.Dir, "format-2"), nil, 0o600)
+	refused(options, "merger-0", "format 2")
+}
+
+// advances counts the calls of Advance.
+type advances struct {
+	node.Logic
+	count int
+}
+
+func (a *advances) Advance(node.Now) time.Duration { a.count++; return time.Hour }
+
+func TestABacklogIsHandedOverBeforeAnythingIsJudgedOverdue(t *testing.T) {
+	const backlog = 10
+	logic := &advances{}
+	p := &Process{logic: logic, born: time.Now(), advanced: time.Hour, timer: time.NewTimer(time.Hour)}
+	var callers sync.WaitGroup
+	p.Do(func(node.Now) {
+		for range backlog {
+			callers.Go(func() { p.Do(func(node.Now) {}) })
+		}
+		for p.waiting.Load() < backlog {
+			runtime.Gosched()
+		}
+	})
+	if callers.Wait(); logic.count != 1 {
+		t.Fatalf("the logic advanced %d times", logic.count)
+	}
+}

@@ -1,0 +1,142 @@
+package process
+
+import (
+	"cmp"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"net"
+	"net/http"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/trust"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Protection is the flags that say how a node keeps strangers out.
+type Protection struct {
+	RootTokenFile   string      `type:"path" placeholder:"FILE" help:"The root token, or just its digest. With it, clients need tokens. A gateway without TLS needs the token itself."`
+	TLS             trust.Files `embed:"" prefix:"tls-"`
+	PublicCert      string      `type:"path" placeholder:"FILE" and:"public" help:"A further certificate, for clients that do not know the cluster's authority."`
+	PublicKey       string      `type:"path" placeholder:"FILE" and:"public" help:"That certificate's key."`
+	InsecureNetwork bool        `help:"Listen beyond loopback even without TLS or tokens. Whoever can reach the node can then read and change everything."`
+}
+
+// protect reads the node's secrets.
+func (p *Process) protect() (err error) {
+	o, root := &p.options.Protection, access.Digest("")
+	if o.RootTokenFile != "" {
+		if p.rootToken, root, err = access.ReadRoot(o.RootTokenFile); err != nil {
+			return fmt.Errorf("--root-token-file: %w", err)
+		}
+	}
+	p.Mux = access.NewRouter(access.NewKeyring(root))
+	switch p.Identity, err = trust.Load(o.TLS); {
+	case err != nil:
+		return fmt.Errorf("--tls-cert: %w", err)
+	case p.Identity != nil:
+		return p.secure()
+	case o.PublicCert != "":
+		return errors.New("--public-cert: it needs --tls-cert as well")
+	case p.Self.Role == view.Gateway && root != "" && p.rootToken == "":
+		return errors.New("--root-token-file: a gateway without a certificate shows the coordinators the token, so its digest is not enough")
+	}
+	return nil
+}
+
+// secure makes the TLS settings for clients.
+func (p *Process) secure() error {
+	switch o := &p.options; {
+	case p.Identity.Name != p.Self.Name || trust.RoleOf(p.Self.Name) != p.Self.Role:
+		return fmt.Errorf("--tls-cert: it is %s's, and this is a %s named %s", p.Identity.Name, p.Self.Role, p.Self.Name)
+	case p.Self.Role == view.Coordinator:
+		// Only here are callers asked for a certificate: a browser would put that question to its user.
+		p.toClients, p.Mux.Vouch = p.Identity.ToClientsAndNodes(), fromGateway
+	case o.PublicCert == "":
+		p.toClients = p.Identity.ToClients()
+	default:
+		public, err := tls.LoadX509KeyPair(o.PublicCert, o.PublicKey)
+		if err != nil {
+			return fmt.Errorf("--public-cert: %w", err)
+		}
+		p.toClients = p.Identity.ToClients(public)
+	}
+	return nil
+}
+
+func fromGateway(r *http.Request) bool { return trust.RoleOf(trust.PeerName(r.TLS)) == view.Gateway }
+
+// ToCoordinators returns what a gateway shows to the coordinators' API: its certificate, or else the root token.
+func (p *Process) ToCoordinators() (token string, security *tls.Config) {
+	if p.Identity != nil {
+		return "", p.Identity.AmongNodes(view.Coordinator)
+	}
+	return p.rootToken, nil
+}
+
+// CheckExposure refuses an address beyond loopback, unless the node is protected or told that it need not be.
+func (p *Process) CheckExposure(address string) error {
+	resolved, err := net.ResolveTCPAddr("tcp", address)
+	if err != nil || resolved.IP.IsLoopback() || p.options.InsecureNetwork || p.Identity != nil && !p.Mux.Keyring().Open() {
+		return err
+	}
+	return fmt.Errorf("%s can be reached from other machines: give --tls-cert and --root-token-file "+
+		"(\"gridline certs\" makes them), or --insecure-network to do without", address)
+}
+
+// listen binds the address that a flag gives.
+func (p *Process) listen(flag, address string) (l net.Listener, err error) {
+	if err = p.CheckExposure(address); err == nil {
+		l, err = net.Listen("tcp", cmp.Or(address, "127.0.0.1:0"))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", flag, err)
+	}
+	return l, nil
+}
+
+// ListenForClients binds a further port, with TLS if the node has it.
+func (p *Process) ListenForClients(flag, address string) (net.Listener, error) {
+	l, err := p.listen(flag, address)
+	if err != nil || p.toClients == nil {
+		return l, err
+	}
+	return tls.NewListener(l, p.toClients), nil
+}
+
+// informed is a role whose node's keyring and neighbours follow its view.
+type informed struct {
+	node.Role
+	process    *Process
+	neighbours *neighbours // nil but for a station with TLS
+	seen       bool
+}
+
+func (i *informed) See(now node.Now, v *view.View, u *view.Update) {
+	if !i.seen || len(u.Records.Put)+len(u.Records.Drop) > 0 {
+		i.process.Mux.Keyring().See(v.Records)
+	}
+	if i.neighbours != nil && (!i.seen || len(u.Nodes.Put)+len(u.Nodes.Drop)+len(u.Groups.Put) > 0) {
+		i.neighbours.see(v)
+	}
+	i.seen = true
+	i.Role.See(now, v, u)
+}
+
+// mayCome reports whether a node of some role has any business sending a message. So one that
+// is stolen can lie only as its own role can: a station cannot make up answers, or ask for them.
+func mayCome(from view.Role, m wire.Message) bool {
+	switch m.(type) {
+	case *wire.Report:
+		return true
+	case *wire.Briefing:
+		return from == view.Coordinator
+	case *wire.Tail, *wire.Recall, *wire.Survey:
+		return from == view.Gateway
+	case *wire.Answers, *wire.Recalled, *wire.Surveyed, *wire.Panes, *wire.MissedPanes, *wire.Follow, *wire.Amend, *wire.Fetch:
+		return from == view.Merger
+	}
+	return from == view.Station
+}

@@ -1,0 +1,21 @@
+package process
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func TestAStationCanNeitherBriefNorAnswerNorAskForAnswers(t *testing.T) {
+	for _, m := range []wire.Message{&wire.Briefing{}, &wire.Answers{}, &wire.Panes{}, &wire.Tail{}, &wire.Recall{}, &wire.Follow{}, &wire.Fetch{}} {
+		if mayCome(view.Station, m) {
+			t.Errorf("a station may send %T", m)
+		}
+	}
+	for _, role := range []view.Role{view.Merger, view.Gateway, view.Coordinator, ""} {
+		if mayCome(role, &wire.Raft{}) || mayCome(role, &wire.Forward{}) {
+			t.Errorf("a %q may write to a station's log", role)
+		}
+	}
+}

@@ -1,0 +1,166 @@
+// Package trust makes a cluster's certificates, and the TLS settings with which they are used.
+//
+// A cluster has one authority, whose key no node needs. Each node has a certificate whose common
+// name is the node's name, and a name begins with its role, as in station-7. So a certificate says
+// both who a node is and what it may do, and one that is stolen from a station is good for that
+// station alone. Nodes check each other by these names and never by address. Clients check a
+// node's host, as any browser does, so certificates list hosts too.
+package trust
+
+import (
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Files are where a node's certificates are.
+type Files struct {
+	CA   string `type:"path" placeholder:"FILE" and:"tls" help:"Certificate of the cluster's authority."`
+	Cert string `type:"path" placeholder:"FILE" and:"tls" help:"This node's certificate. With it, every port speaks TLS."`
+	Key  string `type:"path" placeholder:"FILE" and:"tls" help:"That certificate's key."`
+}
+
+// An Identity is a node's certificate, and the authority by which it judges others'.
+type Identity struct {
+	Files
+	Name string
+
+	own   tls.Certificate
+	roots *x509.CertPool
+}
+
+// Load reads a node's files, and checks that other nodes will accept them. With no files, it returns nil.
+func Load(f Files) (*Identity, error) {
+	if f == (Files{}) {
+		return nil, nil
+	}
+	roots := x509.NewCertPool()
+	err := addRoots(roots, f.CA)
+	if err != nil {
+		return nil, err
+	}
+	own, err := tls.LoadX509KeyPair(f.Cert, f.Key)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Cert, err)
+	}
+	id := &Identity{Files: f, Name: own.Leaf.Subject.CommonName, own: own, roots: roots}
+	chain, err := x509.ParseCertificates(slices.Concat(own.Certificate...))
+	if err == nil {
+		err = id.verify(chain, nil)
+	}
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", f.Cert, err)
+	}
+	return id, nil
+}
+
+// Expiry is when the certificate ends.
+func (id *Identity) Expiry() time.Time { return id.own.Leaf.NotAfter }
+
+// addRoots reads a file of authorities' certificates.
+func addRoots(roots *x509.CertPool, path string) error {
+	text, err := os.ReadFile(path)
+	if err == nil && !roots.AppendCertsFromPEM(text) {
+		return fmt.Errorf("%s holds no certificate", path)
+	}
+	return err
+}
+
+// ForClient returns the settings of a client that trusts the authorities in a file, and
+// the system's too, since a node may show it a public certificate. With no file, it returns nil.
+func ForClient(path string) (*tls.Config, error) {
+	if path == "" {
+		return nil, nil
+	}
+	roots, err := x509.SystemCertPool()
+	if err != nil {
+		roots = x509.NewCertPool()
+	}
+	return &tls.Config{RootCAs: roots}, addRoots(roots, path)
+}
+
+// RoleOf returns the role with which a name begins, or none.
+func RoleOf(name string) view.Role {
+	word, _, _ := strings.Cut(name, "-")
+	switch role := view.Role(word); role {
+	case view.Station, view.Merger, view.Coordinator, view.Gateway:
+		return role
+	}
+	return ""
+}
+
+// PeerName returns the name that the other side of a connection has proved, or none.
+func PeerName(state *tls.ConnectionState) string {
+	if state == nil || len(state.PeerCertificates) == 0 {
+		return ""
+	}
+	return state.PeerCertificates[0].Subject.CommonName
+}
+
+// verify checks that a chain is a node's, and if any roles are given, that it has one of them.
+func (id *Identity) verify(chain []*x509.Certificate, roles []view.Role) error {
+	if len(chain) == 0 {
+		return errors.New("there is no certificate")
+	}
+	between := x509.NewCertPool()
+	for _, c := range chain[1:] {
+		between.AddCert(c)
+	}
+	// Asking for client use keeps out mere servers' certificates, where an authority has other work too.
+	options := x509.VerifyOptions{Roots: id.roots, Intermediates: between, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	if _, err := chain[0].Verify(options); err != nil {
+		return err
+	}
+	switch name := chain[0].Subject.CommonName; {
+	case RoleOf(name) == "":
+		return fmt.Errorf("the certificate's name %q does not begin with a role", name)
+	case len(roles) > 0 && !slices.Contains(roles, RoleOf(name)):
+		return fmt.Errorf("%s is not among %v", name, roles)
+	}
+	return nil
+}
+
+// AmongNodes returns the settings for either end of a connection with a node that has one of some roles, or with any node.
+func (id *Identity) AmongNodes(roles ...view.Role) *tls.Config {
+	return &tls.Config{
+		MinVersion:   tls.VersionTLS13,
+		Certificates: []tls.Certificate{id.own},
+		ClientAuth:   tls.RequireAnyClientCert,
+		// The usual check is of a host's name. This one replaces it, at both ends.
+		InsecureSkipVerify: true,
+		VerifyConnection:   func(s tls.ConnectionState) error { return id.verify(s.PeerCertificates, roles) },
+
+		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
+	}
+}
+
+// ToClients returns the settings of a port for clients. One that asks for a host that an
+// extra certificate lists is shown that, and any other is shown the node's own.
+func (id *Identity) ToClients(extra ...tls.Certificate) *tls.Config {
+	return &tls.Config{
+		MinVersion: tls.VersionTLS12,
+		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
+			for i := range extra {
+				if hello.ServerName != "" && hello.SupportsCertificate(&extra[i]) == nil {
+					return &extra[i], nil
+				}
+			}
+			return &id.own, nil
+		},
+		DynamicRecordSizingDisabled: true,
+	}
+}
+
+// ToClientsAndNodes is ToClients for a port at which a node may also show its certificate.
+func (id *Identity) ToClientsAndNodes() *tls.Config {
+	c := id.ToClients()
+	c.ClientAuth, c.ClientCAs = tls.VerifyClientCertIfGiven, id.roots
+	return c
+}

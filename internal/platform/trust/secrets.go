@@ -1,0 +1,119 @@
+package trust
+
+import (
+	"crypto/tls"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+// Secrets is the path of a folder of tokens and certificates. The one with which a cluster
+// is set up has everything. The one that a machine is given has only what its nodes need.
+type Secrets string
+
+// CA is the file of the authority's certificate, which is no secret: clients need it.
+func (s Secrets) CA() string { return s.file("ca.pem") }
+
+// RootToken is the file of the root token.
+func (s Secrets) RootToken() string { return s.file("root-token") }
+
+// RootDigest is the file by which a node recognises the root token without knowing it.
+func (s Secrets) RootDigest() string { return s.file("root-token.sha256") }
+
+// Of returns a node's files.
+func (s Secrets) Of(node string) Files {
+	return Files{CA: s.CA(), Cert: s.file(node + ".pem"), Key: s.file(node + ".key")}
+}
+
+// HasCA reports whether the folder is that of a cluster with TLS.
+func (s Secrets) HasCA() bool { return exists(s.CA()) }
+
+func (s Secrets) caKey() string           { return s.file("ca.key") }
+func (s Secrets) file(name string) string { return filepath.Join(string(s), name) }
+
+func exists(path string) bool {
+	_, err := os.Stat(path)
+	return !errors.Is(err, fs.ErrNotExist)
+}
+
+// MakeRootToken makes the root token, unless there is one, and writes its digest beside it.
+func (s Secrets) MakeRootToken() error {
+	if !exists(s.RootToken()) {
+		if err := write(s.RootToken(), []byte(access.NewSecret()+"\n")); err != nil {
+			return err
+		}
+	}
+	_, digest, err := access.ReadRoot(s.RootToken())
+	if err != nil {
+		return err
+	}
+	return write(s.RootDigest(), []byte(digest+"\n"))
+}
+
+// MakeAuthority makes the authority, unless there is one.
+func (s Secrets) MakeAuthority() error {
+	if s.HasCA() {
+		return nil
+	}
+	p, err := newAuthority()
+	if err != nil {
+		return err
+	}
+	return p.write(s.CA(), s.caKey())
+}
+
+// Issue gives nodes new certificates from this folder's authority. It puts them
+// in a folder, which may be this one, with all else that the nodes need.
+func (s Secrets) Issue(to Secrets, nodes, hosts []string, life time.Duration) error {
+	authority, err := tls.LoadX509KeyPair(s.CA(), s.caKey())
+	if err != nil {
+		return err
+	}
+	for _, name := range nodes {
+		p, err := issue(&authority, name, hosts, life)
+		if err == nil {
+			err = p.write(to.Of(name).Cert, to.Of(name).Key)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return errors.Join(copyFile(s.CA(), to.CA()), copyFile(s.RootDigest(), to.RootDigest()))
+}
+
+func copyFile(from, to string) error {
+	text, err := os.ReadFile(from)
+	if err != nil {
+		return err
+	}
+	return write(to, text)
+}
+
+// write puts the key first, since the certificate's presence says that both are there.
+func (p pair) write(cert, key string) error {
+	if err := write(key, p.key); err != nil {
+		return err
+	}
+	return write(cert, p.cert)
+}
+
+// write replaces a file in one step, and lets only its owner read it.
+func write(path string, text []byte) error {
+	if err := os.MkdirAll(filepath.Dir(path), 0o700); err != nil {
+		return err
+	}
+	f, err := os.CreateTemp(filepath.Dir(path), ".new-")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(text)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}

@@ -1,0 +1,93 @@
+package trust
+
+import (
+	"crypto/tls"
+	"net"
+	"os"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func newSecrets(t *testing.T) Secrets {
+	s := Secrets(t.TempDir())
+	must(t, s.MakeRootToken())
+	must(t, s.MakeAuthority())
+	return s
+}
+
+func must(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func identity(t *testing.T, s Secrets, name string, hosts ...string) *Identity {
+	must(t, s.Issue(s, []string{name}, hosts, time.Hour))
+	id, err := Load(s.Of(name))
+	must(t, err)
+	return id
+}
+
+// dial returns the name that a server shows, or why the caller will not have it.
+func dial(t *testing.T, caller, server *tls.Config) (string, error) {
+	l, err := tls.Listen("tcp", "127.0.0.1:0", server)
+	must(t, err)
+	defer l.Close()
+	go func() {
+		if conn, err := l.Accept(); err == nil {
+			conn.(*tls.Conn).Handshake()
+			conn.Close()
+		}
+	}()
+	conn, err := tls.DialWithDialer(new(net.Dialer), "tcp", l.Addr().String(), caller)
+	if err != nil {
+		return "", err
+	}
+	defer conn.Close()
+	return PeerName(new(conn.ConnectionState())), nil
+}
+
+func TestANodeThatCallsACoordinatorTakesNoOtherForIt(t *testing.T) {
+	ours, theirs := newSecrets(t), newSecrets(t)
+	caller := identity(t, ours, "gateway-0").AmongNodes(view.Coordinator)
+	for server, taken := range map[*Identity]bool{
+		identity(t, ours, "coordinator-0"): true, identity(t, ours, "station-0", "127.0.0.1"): false, identity(t, theirs, "coordinator-0", "127.0.0.1"): false,
+	} {
+		if _, err := dial(t, caller, server.ToClients()); (err == nil) != taken {
+			t.Errorf("%s: %v", server.Cert, err)
+		}
+	}
+}
+
+func TestAPublicCertificateIsShownOnlyToThoseWhoAskForItsHost(t *testing.T) {
+	server := identity(t, newSecrets(t), "gateway-0", "127.0.0.1").ToClients(identity(t, newSecrets(t), "gateway-public", "traffic.example").own)
+	for host, want := range map[string]string{"traffic.example": "gateway-public", "other.example": "gateway-0", "127.0.0.1": "gateway-0"} {
+		if got, err := dial(t, &tls.Config{ServerName: host, InsecureSkipVerify: true}, server); got != want {
+			t.Errorf("%s was shown %q: %v", host, got, err)
+		}
+	}
+}
+
+func TestANodeDoesNotStartWithACertificateThatOthersWouldRefuse(t *testing.T) {
+	s := newSecrets(t)
+	must(t, s.Issue(s, []string{"station-0"}, nil, -time.Hour))
+	foreign := identity(t, newSecrets(t), "station-1").Files
+	foreign.CA = s.CA()
+	for _, files := range []Files{s.Of("station-0"), foreign} {
+		if _, err := Load(files); err == nil {
+			t.Errorf("%s was loaded", files.Cert)
+		}
+	}
+}
+
+func TestAMachineIsGivenNeitherTheAuthoritysKeyNorTheRootToken(t *testing.T) {
+	s, machine := newSecrets(t), Secrets(filepath.Join(t.TempDir(), "machine"))
+	must(t, s.Issue(machine, []string{"station-0"}, nil, time.Hour))
+	if files, _ := os.ReadDir(string(machine)); len(files) != 4 || exists(machine.caKey()) || exists(machine.RootToken()) {
+		t.Errorf("it has %v", files)
+	}
+}

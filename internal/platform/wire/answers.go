@@ -1,0 +1,61 @@
+package wire
+
+import (
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Between a gateway and a merger: kinds 100 to 119.
+func init() {
+	register[Tail](100)
+	register[Answers](101)
+	register[Recall](102)
+	register[Recalled](103)
+	register[Survey](104)
+	register[Surveyed](105)
+}
+
+// Tail asks a merger, for the next TailLeaseSeconds, for each batch of answers as it is made.
+// The merger replies at once with a batch that has no answers and the number of its newest one.
+type Tail struct{}
+
+// TailLeaseSeconds is how long a Tail lasts unless it is renewed.
+const TailLeaseSeconds = 10
+
+// Answers is one batch. A merger numbers its batches from 1 in each run, and keeps them
+// for over five minutes. Within a layout it answers each window of a query once, in order.
+type Answers struct {
+	Run     uint64 // differs after a restart
+	Number  uint64
+	Oldest  uint64         // the number of the oldest batch that can still be recalled
+	Newest  reading.Second // the newest second that any group has sealed: a clock that two stations vouch for
+	Answers []byte         // in the encoding of package answer
+}
+
+// Recall asks for the batches From to To inclusive, which a gateway missed.
+type Recall struct {
+	Run      uint64
+	From, To uint64
+}
+
+// Recalled holds the newest of the batches asked for, up to about a megabyte, oldest first.
+type Recalled struct {
+	Batches []Answers
+}
+
+// Survey asks for the current speeds of each cell, for the map.
+type Survey struct {
+	ID uint64
+}
+
+// Surveyed covers the merger's own territory over the few whole seconds before End.
+type Surveyed struct {
+	ID      uint64
+	End     reading.Second
+	Seconds int
+	Cells   []grid.Cell // those with readings
+	Counts  []uint32
+	Medians []reading.Speed
+	Silent  []city.StationID // groups that are missing
+}

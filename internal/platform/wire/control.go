@@ -1,0 +1,82 @@
+package wire
+
+import (
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Between any node and the leading coordinator: kinds 1 to 19.
+func init() {
+	register[Report](1)
+	register[Briefing](2)
+}
+
+// A Report goes to the leader once a second. It is also how a node joins.
+type Report struct {
+	Node     *view.Node `cbor:",omitempty"` // until the node sees itself, as it is, in its view
+	Cluster  string     `cbor:",omitempty"` // the id of the cluster that the node's disk belongs to, if any
+	Revision int64      // of the node's view
+	Clock    int64      // Unix milliseconds
+	City     uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
+
+	Station *StationLoad `cbor:",omitempty"`
+	Merger  *MergerLoad  `cbor:",omitempty"`
+}
+
+// A Briefing answers a Report, and is also sent unasked when the view changes. The leader answers
+// every report that has a Node or an old revision, and at least one in two of the others.
+type Briefing struct {
+	Leader  string       `cbor:",omitempty"` // from a coordinator that does not lead: the one that does, if known
+	Leading bool         `cbor:",omitempty"`
+	Update  *view.Update `cbor:",omitempty"`
+	Refusal string       `cbor:",omitempty"` // why the node may not join; it stops
+}
+
+// StationLoad is a station's last second. Rates are per second.
+type StationLoad struct {
+	CPU, CPULimit       float64 // cores; the limit is what the station may use
+	Uplink, UplinkLimit float64 // bytes sent to other nodes; a limit of 0 means none
+	Heard               int     // readings from senders
+	Refused             int     // of those, turned away for lack of capacity
+	Unheard             int     `cbor:",omitempty"` // of those, before they had cost anything
+	Followed            int     // readings logged for groups that others lead
+	Groups              []GroupLoad
+	Unbequeathed        int `cbor:",omitempty"` // groups that it has left, and whose members may lack some of its frames
+}
+
+// GroupLoad is one member's view of a group.
+type GroupLoad struct {
+	Group   city.StationID
+	Epoch   uint32
+	Leading bool
+	Voting  bool // false while the member is catching up
+	Sealed  reading.Second
+
+	// From the leader only.
+	Members  []city.StationID `cbor:",omitempty"` // the voters that are caught up
+	Readings int              `cbor:",omitempty"` // offered to the group, whether saved or refused
+	Cells    []CellLoad       `cbor:",omitempty"` // the busiest cells and all that are lent or borrowed
+}
+
+// CellLoad is the readings offered to one group in one cell, and the slots that it owns there.
+type CellLoad struct {
+	_        struct{} `cbor:",toarray"`
+	Cell     grid.Cell
+	Slots    reading.Slots
+	Readings int
+}
+
+// MergerLoad is a merger's progress in each layout that it has a part in.
+type MergerLoad struct {
+	Layouts []LayoutProgress
+}
+
+// LayoutProgress says whether a merger could take over from older layouts.
+type LayoutProgress struct {
+	Layout  int64
+	Queries int // whose home it is
+	Filling int // of those, still waiting for history
+	Newest  reading.Second
+}

@@ -1,0 +1,98 @@
+package wire
+
+import (
+	"cmp"
+
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// Between the members of a group: kinds 20 to 39. These are the commonest messages of all, and
+// their parts are also written to disk, so fields go by number. A number is never reused.
+func init() {
+	register[Raft](20)
+}
+
+// Raft is all that one station has to say to another, for the moment, about the logs that they share.
+type Raft struct {
+	From      city.StationID `cbor:"1,keyasint"`
+	Run       uint64         `cbor:"2,keyasint"`           // differs each time that the sender starts
+	ToRun     uint64         `cbor:"3,keyasint,omitempty"` // the receiver's Run, as last heard
+	Number    uint64         `cbor:"4,keyasint"`           // rises within a run
+	Wall      int64          `cbor:"5,keyasint"`           // the sender's clock, in Unix milliseconds
+	Steps     []Step         `cbor:"6,keyasint,omitempty"`
+	Standings []Standing     `cbor:"7,keyasint,omitempty"`
+	Excerpts  []Excerpt      `cbor:"8,keyasint,omitempty"`
+}
+
+// A Step is one message of the Raft library, whose names its fields keep.
+type Step struct {
+	Group      city.StationID `cbor:"1,keyasint"`
+	Epoch      uint32         `cbor:"2,keyasint,omitempty"`
+	Type       int32          `cbor:"3,keyasint"`
+	Term       uint64         `cbor:"4,keyasint"`
+	LogTerm    uint64         `cbor:"5,keyasint,omitempty"`
+	Index      uint64         `cbor:"6,keyasint,omitempty"`
+	Commit     uint64         `cbor:"7,keyasint,omitempty"`
+	Reject     bool           `cbor:"8,keyasint,omitempty"`
+	RejectHint uint64         `cbor:"9,keyasint,omitempty"`
+	Entries    []Entry        `cbor:"10,keyasint,omitempty"` // those that follow Index
+	Snapshot   *Snapshot      `cbor:"11,keyasint,omitempty"`
+}
+
+// An Entry is one entry of a log. Its index follows from its place.
+type Entry struct {
+	_      struct{} `cbor:",toarray"`
+	Term   uint64
+	Change bool // Data is a change of the roster
+	Data   []byte
+}
+
+// A Position names an entry. Two logs that hold the same position are equal up to it.
+type Position struct {
+	_     struct{} `cbor:",toarray"`
+	Term  uint64
+	Index uint64
+}
+
+// Compare orders the last positions of two logs, the more up to date one last.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+// A Snapshot stands for a log's entries up to a position.
+type Snapshot struct {
+	At     Position `cbor:"1,keyasint"`
+	Roster Roster   `cbor:"2,keyasint"`
+	State  []byte   `cbor:"3,keyasint,omitempty"`
+}
+
+// A Roster is the real membership of a group at some position of its log.
+type Roster struct {
+	Voters   []city.StationID `cbor:"1,keyasint,omitempty"`
+	Learners []city.StationID `cbor:"2,keyasint,omitempty"`
+	Leaving  []city.StationID `cbor:"3,keyasint,omitempty"` // the voter that the latest change removed
+}
+
+// A Standing says how far one station's copy of a log goes. A station without a copy gives zeros.
+type Standing struct {
+	Group    city.StationID   `cbor:"1,keyasint"`
+	Epoch    uint32           `cbor:"2,keyasint,omitempty"`
+	Ask      bool             `cbor:"3,keyasint,omitempty"` // the receiver's is wanted in return
+	Leading  bool             `cbor:"4,keyasint,omitempty"`
+	Term     uint64           `cbor:"5,keyasint,omitempty"`
+	Last     Position         `cbor:"6,keyasint"`
+	Applied  Position         `cbor:"7,keyasint"`
+	Roster   Roster           `cbor:"8,keyasint"`            // as of Applied
+	Promoted []city.StationID `cbor:"9,keyasint,omitempty"`  // made voters by the entries after Applied
+	Borrow   bool             `cbor:"10,keyasint,omitempty"` // an Excerpt is wanted in return
+}
+
+// An Excerpt is part of a member's log, for one that is behind while nobody can be elected.
+type Excerpt struct {
+	Group    city.StationID `cbor:"1,keyasint"`
+	Epoch    uint32         `cbor:"2,keyasint,omitempty"`
+	After    Position       `cbor:"3,keyasint"`
+	Snapshot *Snapshot      `cbor:"4,keyasint,omitempty"` // at After, if the borrower may lack that
+	Entries  []Entry        `cbor:"5,keyasint,omitempty"`
+	Commit   uint64         `cbor:"6,keyasint,omitempty"`
+}

@@ -1,0 +1,65 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/proving/audit"
+)
+
+const historySlice = 10 // seconds in one question
+
+// auditHistory asks for all the city's readings since the last such audit, and adds the answers to the record.
+// The mergers are restarted first, so the answers can come only from what the stations' disks still hold.
+func (r *run) auditHistory(ctx context.Context) {
+	const sliceMS = historySlice * 1000
+	r.tell("Restarting the mergers, and asking again for every reading since %s.", time.UnixMilli(r.historyMS).Format(time.TimeOnly))
+	for _, name := range r.named(view.Merger) {
+		r.cluster.Kill(name)
+		r.cluster.Restart(name)
+	}
+	until := time.Now().UnixMilli()
+	if !r.awaitWhole(ctx) {
+		return
+	}
+	for ; r.historyMS < until && ctx.Err() == nil; r.historyMS += sliceMS {
+		r.historyMS = (r.historyMS + 999) / 1000 * 1000
+		seconds := min(historySlice, int(until-r.historyMS)/1000)
+		if seconds < 1 {
+			break
+		}
+		if err := r.askPast(ctx, r.historyMS+int64(seconds)*1000, seconds); err != nil && ctx.Err() == nil {
+			r.breach(LostReadings, "the %d s from %d: %v", seconds, r.historyMS, err)
+			return
+		}
+		r.report.HistorySeconds += seconds
+	}
+}
+
+func (r *run) askPast(ctx context.Context, endMS int64, seconds int) error {
+	asked := r.standing[0].Asked
+	asked.WindowS = seconds
+	var a client.Answer
+	ctx, cancel := context.WithTimeout(ctx, patience)
+	defer cancel()
+	_, err := r.persist(ctx, func(c *client.Client) (err error) {
+		a, err = c.Ask(ctx, client.Question{Area: asked.Area, Quantiles: asked.Quantiles, WindowS: seconds, EndMS: endMS})
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if !complete(&a) {
+		return fmt.Errorf("are %s, missing %v %s", a.Status, a.Missing, a.Reason)
+	}
+	q, err := audit.NewQuery(asked, client.Registered{ID: a.Query, FirstEndMS: endMS})
+	if err == nil {
+		r.record.Subscribe(q, 0).Got(a)
+	}
+	return err
+}

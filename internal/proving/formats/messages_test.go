@@ -1,0 +1,99 @@
+package formats
+
+import (
+	"errors"
+	"fmt"
+	"reflect"
+	"testing"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A message may gain fields, so its specimen need only lose none. The view's rows
+// are in a Briefing in the form in which the coordinators store them.
+func TestNoMessageLosesAField(t *testing.T) {
+	var today [][]byte
+	for kind := range 256 {
+		const null = 0xf6
+		if m, err := wire.Decode([]byte{byte(kind), null}); !errors.Is(err, wire.ErrUnknownKind) {
+			fill(reflect.ValueOf(m).Elem())
+			today = append(today, wire.EncodeOnce(m))
+		}
+	}
+	var old [][]byte
+	if err := cbor.Unmarshal(kept(t, "messages.1", must(cbor.Marshal(today))), &old); err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range old {
+		m, err := wire.Decode(b)
+		if err != nil {
+			t.Errorf("kind %d: %v", b[0], err)
+			continue
+		}
+		var was, is any
+		if err := errors.Join(cbor.Unmarshal(b[1:], &was), cbor.Unmarshal(wire.EncodeOnce(m)[1:], &is)); err != nil {
+			t.Fatal(err)
+		}
+		if where, lost := lost(was, is); lost {
+			t.Errorf("%T has lost %s", m, where)
+		}
+	}
+}
+
+// fill gives every part of a value something other than zero.
+func fill(v reflect.Value) {
+	switch v.Kind() {
+	case reflect.Pointer:
+		v.Set(reflect.New(v.Type().Elem()))
+		fill(v.Elem())
+	case reflect.Struct:
+		for _, field := range v.Fields() {
+			if field.CanSet() {
+				fill(field)
+			}
+		}
+	case reflect.Slice:
+		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
+		fill(v.Index(0))
+	case reflect.Map:
+		key, value := reflect.New(v.Type().Key()).Elem(), reflect.New(v.Type().Elem()).Elem()
+		fill(key)
+		fill(value)
+		v.Set(reflect.MakeMap(v.Type()))
+		v.SetMapIndex(key, value)
+	case reflect.Bool:
+		v.SetBool(true)
+	default:
+		if v.CanInt() || v.CanUint() || v.CanFloat() || v.Kind() == reflect.String {
+			v.Set(reflect.ValueOf('A').Convert(v.Type()))
+		}
+	}
+}
+
+// lost finds a part of one decoded CBOR value that is not in another.
+func lost(was, is any) (where string, _ bool) {
+	switch was := was.(type) {
+	case map[any]any:
+		is, _ := is.(map[any]any)
+		for key, value := range was {
+			if where, found := lost(value, is[key]); found {
+				return fmt.Sprintf(".%v%s", key, where), true
+			}
+		}
+	case []any:
+		is, _ := is.([]any)
+		if len(is) != len(was) {
+			return "[]", true
+		}
+		for i := range was {
+			if where, found := lost(was[i], is[i]); found {
+				return fmt.Sprintf("[%d]%s", i, where), true
+			}
+		}
+	default:
+		return "", !reflect.DeepEqual(was, is)
+	}
+	return "", false
+}

@@ -1,0 +1,192 @@
+package load
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"os"
+	"sync"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// The columns of a recording. The last two may be left out, or be empty in any row.
+const (
+	vehicleColumn = iota
+	timeColumn
+	lonColumn
+	latColumn
+	speedColumn
+	stationColumn
+	sendColumn
+	columnCount
+)
+
+var columnNames = [columnCount]string{"vehicle", "t_ms", "lon", "lat", "speed_mps", "station", "send_ms"}
+
+// A row is one line of a recording. A number that is missing is NaN.
+type row struct {
+	vehicle uint64
+	numbers [columnCount]float64
+}
+
+// A Recording is a file of readings, held in memory at about 30 bytes each so that its rows may
+// come in any order. Its times are offsets from an origin that is chosen when it is replayed.
+type Recording struct {
+	Rows       int            // in the file
+	Unusable   int            // of those: with a field missing or out of range, and so never sent
+	Why        string         // one of them is unusable
+	First, End reading.Second // the offsets at which rows are sent
+
+	city     *city.City
+	stations map[city.StationID]int
+
+	mu   sync.Mutex
+	lots map[lotKey][]recorded
+}
+
+type lotKey struct {
+	station int
+	second  reading.Second
+}
+
+// recorded is some of the readings of one lot.
+type recorded struct {
+	readings []client.Reading
+	heardMS  []uint16
+}
+
+// ReadRecording reads a CSV or Parquet file, to be replayed in a city. A row
+// without a station goes to the nearest, and one without send_ms is sent at t_ms.
+func ReadRecording(path string, c *city.City) (*Recording, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	info, err := f.Stat()
+	if err != nil {
+		return nil, err
+	}
+	r, err := readRecording(io.NewSectionReader(f, 0, info.Size()), c)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", path, err)
+	}
+	return r, nil
+}
+
+func readRecording(file *io.SectionReader, c *city.City) (*Recording, error) {
+	r := &Recording{First: math.MaxInt64, End: math.MinInt64, city: c, stations: map[city.StationID]int{}, lots: map[lotKey][]recorded{}}
+	for i, s := range c.Stations {
+		r.stations[s.ID] = i
+	}
+	read, magic := readCSV, make([]byte, 4)
+	if _, err := file.ReadAt(magic, 0); err == nil && bytes.Equal(magic, []byte("PAR1")) {
+		read = readParquet
+	}
+	if err := read(file, r.add); err != nil {
+		return nil, err
+	}
+	if r.Rows == r.Unusable {
+		return nil, errors.Join(errors.New("no row can be sent"), errors.New(r.Why))
+	}
+	return r, nil
+}
+
+// findColumns returns where each column is among a file's, or -1.
+func findColumns(names []string) (at [columnCount]int, err error) {
+	for column, name := range columnNames {
+		at[column] = -1
+		for i := range names {
+			if names[i] == name {
+				at[column] = i
+			}
+		}
+		if at[column] < 0 && column < stationColumn {
+			return at, fmt.Errorf("no column %q: want vehicle, t_ms, lon, lat and speed_mps, and perhaps station and send_ms", name)
+		}
+	}
+	return at, nil
+}
+
+// add files some rows. It is called concurrently.
+func (r *Recording) add(rows []row) error {
+	lots := map[lotKey]*recorded{}
+	unusable, why := 0, ""
+	for i := range rows {
+		sent, sendMS, fault := rows[i].reading()
+		if fault != "" {
+			unusable, why = unusable+1, fault
+			continue
+		}
+		station, err := r.stationFor(rows[i].numbers[stationColumn], sent.Position)
+		if err != nil {
+			return err
+		}
+		key := lotKey{station, reading.SecondOf(sendMS)}
+		lot := lots[key]
+		if lot == nil {
+			lot = &recorded{}
+			lots[key] = lot
+		}
+		lot.readings, lot.heardMS = append(lot.readings, sent), append(lot.heardMS, uint16(sendMS-key.second.Millis()))
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	r.Rows, r.Unusable, r.Why = r.Rows+len(rows), r.Unusable+unusable, max(r.Why, why)
+	for key, lot := range lots {
+		r.lots[key] = append(r.lots[key], *lot)
+		r.First, r.End = min(r.First, key.second), max(r.End, key.second+1)
+	}
+	return nil
+}
+
+// reading returns the row as it is sent and when, or else what is wrong with it.
+func (r *row) reading() (sent client.Reading, sendMS int64, fault string) {
+	const longest = 1e14 // milliseconds: three thousand years
+	stamp, send := r.numbers[timeColumn], r.numbers[sendColumn]
+	if math.IsNaN(send) {
+		send = stamp
+	}
+	position, onGlobe := grid.PointAt(r.numbers[lonColumn], r.numbers[latColumn])
+	speed, inRange := reading.SpeedOf(r.numbers[speedColumn])
+	switch {
+	case !(math.Abs(stamp) < longest && math.Abs(send) < longest):
+		fault = "t_ms or send_ms is missing or out of range"
+	case !onGlobe:
+		fault = "lon or lat is missing or out of range"
+	case !inRange:
+		fault = "speed_mps is missing or out of range"
+	}
+	return client.Reading{Vehicle: r.vehicle, Time: int64(math.Floor(stamp)), Position: position, Speed: speed}, int64(math.Floor(send)), fault
+}
+
+func (r *Recording) stationFor(id float64, at grid.Point) (int, error) {
+	if math.IsNaN(id) {
+		box := r.city.Grid.Box
+		cell, _, _ := r.city.Grid.Locate(grid.Point{X: max(box.Min.X, min(at.X, box.Max.X)), Y: max(box.Min.Y, min(at.Y, box.Max.Y))})
+		return r.stations[r.city.Home(cell)], nil
+	}
+	station, known := r.stations[city.StationID(id)]
+	if !known || float64(city.StationID(id)) != id {
+		return 0, fmt.Errorf("station %v is not in the cluster's city", id)
+	}
+	return station, nil
+}
+
+// Replay returns the load that sends the recording with its offset 0 at origin.
+func (r *Recording) Replay(origin reading.Second) Load {
+	return Load{First: origin + r.First, End: origin + r.End, Source: func(lot *Lot) {
+		for _, part := range r.lots[lotKey{lot.Station, lot.Second - origin}] {
+			lot.Readings, lot.HeardMS = append(lot.Readings, part.readings...), append(lot.HeardMS, part.heardMS...)
+		}
+		for i := range lot.Readings {
+			lot.Readings[i].Time += origin.Millis()
+		}
+	}}
+}

@@ -1,0 +1,112 @@
+package load
+
+import (
+	"bytes"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/parquet-go/parquet-go"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+func read(file []byte, c *city.City) (*Recording, error) {
+	return readRecording(io.NewSectionReader(bytes.NewReader(file), 0, int64(len(file))), c)
+}
+
+const tripsCSV = `speed_mps,note,vehicle,lat,lon,t_ms,send_ms,station
+13.88,"a, b",bus-7,53.305,-3.095,1250,2300,2
+2.5,,90817,53.3001,-3.0999,-40,,
+,,90818,53.301,-3.091,0,,
+`
+
+func tripsParquet(t testing.TB) []byte {
+	type trip struct {
+		Vehicle string   `parquet:"vehicle,dict"`
+		Time    int32    `parquet:"t_ms"`
+		Lon     float64  `parquet:"lon"`
+		Lat     int64    `parquet:"lat,decimal(4:12)"`
+		Speed   *float32 `parquet:"speed_mps,zstd"`
+		Station *int32   `parquet:"station"`
+		Send    *int64   `parquet:"send_ms"`
+	}
+	var file bytes.Buffer
+	if err := parquet.Write(&file, []trip{
+		{"bus-7", 1250, -3.095, 533050, new(float32(13.88)), new(int32(2)), new(int64(2300))},
+		{"90817", -40, -3.0999, 533001, new(float32(2.5)), nil, nil},
+		{"90818", 0, -3.091, 533010, nil, nil, nil},
+	}); err != nil {
+		t.Fatal(err)
+	}
+	return file.Bytes()
+}
+
+func TestCSVAndParquetReplayTheSameReadings(t *testing.T) {
+	for _, file := range [][]byte{[]byte(tripsCSV), tripsParquet(t)} {
+		r, err := read(file, town(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		replay := r.Replay(100)
+		if r.Rows != 3 || r.Unusable != 1 || replay.First != 99 || replay.End != 103 {
+			t.Errorf("%d rows, %d unusable, sent from %d to %d", r.Rows, r.Unusable, replay.First, replay.End)
+		}
+		for _, want := range []*Lot{
+			{Station: 2, Second: 102, HeardMS: []uint16{300}, Readings: []client.Reading{
+				{Vehicle: reading.VehicleID("bus-7"), Time: 101_250, Position: client.Position{X: -30_950_000, Y: 533_050_000}, Speed: 1388}}},
+			{Station: 0, Second: 99, HeardMS: []uint16{960}, Readings: []client.Reading{
+				{Vehicle: 90817, Time: 99_960, Position: client.Position{X: -30_999_000, Y: 533_001_000}, Speed: 250}}},
+		} {
+			got := &Lot{Station: want.Station, Second: want.Second}
+			if replay.Source(got); !slices.Equal(got.Readings, want.Readings) || !slices.Equal(got.HeardMS, want.HeardMS) {
+				t.Errorf("got %v at %v, want %v", got.Readings, got.HeardMS, want.Readings)
+			}
+		}
+	}
+}
+
+func TestABadFileIsRefusedWithItsFault(t *testing.T) {
+	const head = "vehicle,t_ms,lon,lat,speed_mps,station\n"
+	many := strings.Repeat("1,0,-3.095,53.305,13.88,0"+strings.Repeat("0", 1000)+"\n", 5000)
+	for file, fault := range map[string]string{
+		"":                                 "column names",
+		"vehicle,time,lon,lat,speed_mps\n": `no column "t_ms"`,
+		head:                               "no row",
+		head + many + "1,0,x,53,1,0\n":     `line 5002: lon: "x"`,
+		head + "1,0,-3\n":                  "line 2: wrong number of fields",
+		head + "1,0,-3,53,1,77\n":          "station 77",
+		"PAR1 and no more":                 "parquet",
+	} {
+		if _, err := read([]byte(file), town(t)); err == nil || !strings.Contains(strings.ToLower(err.Error()), fault) {
+			t.Errorf("want an error about %s, got %v", fault, err)
+		}
+	}
+}
+
+func FuzzRecording(f *testing.F) {
+	f.Add([]byte(tripsCSV))
+	f.Add(tripsParquet(f))
+	c := town(f)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		if r, err := read(file, c); err == nil && r.First >= r.End {
+			t.Error("a recording lasts no time")
+		}
+	})
+}
+
+func BenchmarkReadCSV(b *testing.B) {
+	const rows = 2_000_000
+	file := []byte("vehicle,t_ms,lon,lat,speed_mps\n")
+	for i := range rows {
+		file = fmt.Appendf(file, "%d,%d,-3.09%05d,53.30%05d,%d.25\n", i, i/1000, i%99991, i%99989, i%40)
+	}
+	for c := town(b); b.Loop(); {
+		read(file, c)
+	}
+	b.ReportMetric(rows*float64(b.N)/b.Elapsed().Seconds(), "rows/s")
+}

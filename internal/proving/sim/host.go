@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	never = time.Duration(1 << 62)
+	// leastSleep keeps time moving when a logic asks to be called again at once.
+	leastSleep = 100 * time.Microsecond
+)
+
+// A Host is the machine of one node. Its fields may be changed at any time.
+type Host struct {
+	Name     string
+	Skew     time.Duration // of its wall clock
+	WorkTime time.Duration // that background work, such as a sync, takes
+	Sent     int           // bytes, by all its processes
+	Sending  time.Duration // that those took of its uplink
+
+	// Knows says whether the node has a peer's address, without which it can only reply. Nil means that it has all.
+	Knows func(peer string) bool
+	// Failed is told when the logic has stopped itself. Nil means that it must not.
+	Failed func(error)
+
+	world   *World
+	process *process // nil while none runs
+	dark    bool     // it has no power, so nothing answers for it
+	starts  int
+	uplink  int // bytes a second; 0 is no limit
+}
+
+// Host returns the host of that name, which is made when it is first asked for.
+func (w *World) Host(name string) *Host {
+	if w.hosts[name] == nil {
+		w.hosts[name] = &Host{Name: name, WorkTime: 2 * time.Millisecond, world: w}
+	}
+	return w.hosts[name]
+}
+
+// A process is one run of a node, and its logic's node.Env.
+type process struct {
+	*World
+	host  *Host
+	logic node.Logic
+	born  time.Duration
+	wake  time.Duration
+
+	paused    bool
+	suspended time.Duration // since when, or never
+	backlog   []func()      // what came up during the pause
+
+	sockets     []*socket
+	unreachable map[string]time.Duration // until when
+}
+
+// Start kills any process that runs, and starts another with the logic that open returns.
+func (h *Host) Start(open func(node.Env) node.Logic) {
+	h.Kill()
+	p := &process{World: h.world, host: h, born: h.world.now, wake: never, suspended: never, unreachable: map[string]time.Duration{}}
+	h.process, h.dark = p, false
+	h.starts++
+	p.logic = open(p)
+	p.sleep(0)
+}
+
+// Running reports whether the host has a process, paused or not.
+func (h *Host) Running() bool { return h.process != nil }
+
+// Awake reports whether the host has a process that is not paused.
+func (h *Host) Awake() bool { return h.process != nil && !h.process.paused }
+
+// Starts counts the host's processes so far.
+func (h *Host) Starts() int { return h.starts }
+
+// Do calls f as it would a method of the logic: now, or after a pause, or never if the process is or will by then be dead.
+func (h *Host) Do(f func(node.Now)) {
+	if h.process != nil {
+		h.process.call(f)
+	}
+}
+
+// Kill ends the process. What it has sent is still on its way, and after that its peers learn of the loss.
+func (h *Host) Kill() {
+	if p := h.process; p != nil {
+		h.process = nil
+		for _, s := range slices.Clone(p.sockets) {
+			s.close()
+		}
+	}
+}
+
+// PowerOff ends the process without a word to its peers. The disk is the caller's to deal with.
+func (h *Host) PowerOff() {
+	if p := h.process; p != nil {
+		for _, s := range slices.Clone(p.sockets) {
+			s.vanish()
+		}
+	}
+	h.process, h.dark = nil, true
+}
+
+// Pause freezes the process. Its clocks run on, and its connections take what is sent.
+func (h *Host) Pause() {
+	if h.process != nil {
+		h.process.paused = true
+	}
+}
+
+// Suspend is like Pause, but the monotonic clock stands still as well, as that of a machine that sleeps does.
+func (h *Host) Suspend() {
+	if h.Awake() {
+		h.process.paused, h.process.suspended = true, h.world.now
+	}
+}
+
+// Resume wakes the process, whose timer may fire before or after it has read its sockets.
+func (h *Host) Resume() {
+	p := h.process
+	if p == nil || !p.paused {
+		return
+	}
+	if p.suspended != never {
+		p.born, p.suspended = p.born+p.now-p.suspended, never
+	}
+	backlog := p.backlog
+	p.paused, p.backlog = false, nil
+	if p.Chance(0.5) {
+		p.call(func(node.Now) {})
+	}
+	for _, do := range backlog {
+		p.run(do)
+	}
+}
+
+func (p *process) alive() bool { return p.host.process == p }
+
+// run does something on the process's time.
+func (p *process) run(do func()) {
+	switch {
+	case !p.alive():
+	case p.paused:
+		p.backlog = append(p.backlog, do)
+	default:
+		do()
+	}
+}
+
+func (p *process) call(f func(node.Now)) {
+	if p.paused {
+		p.run(func() { p.call(f) })
+		return
+	}
+	now := node.Now{Wall: Dawn.Millis() + (p.now + p.host.Skew).Milliseconds(), Mono: p.now - p.born}
+	if p.alive() {
+		f(now)
+	}
+	if p.alive() {
+		p.sleep(max(p.logic.Advance(now), leastSleep))
+	}
+}
+
+// sleep sets the timer, unless it is set for sooner.
+func (p *process) sleep(d time.Duration) {
+	wake := p.now + d
+	if wake >= p.wake {
+		return
+	}
+	p.wake = wake
+	p.After(d, func() {
+		if p.wake == wake {
+			p.wake = never
+			p.call(func(node.Now) {})
+		}
+	})
+}
+
+// Background implements node.Env. The process may die before the work, or between the work and its sequel.
+func (p *process) Background(work func(), then func(node.Now)) {
+	took := p.host.WorkTime + p.Between(0, p.Jitter)
+	done := p.Between(0, took)
+	p.After(done, func() {
+		p.run(func() {
+			work()
+			p.After(took-done, func() { p.call(then) })
+		})
+	})
+}
+
+// Fail implements node.Env.
+func (p *process) Fail(err error) {
+	switch {
+	case !p.alive():
+	case p.host.Failed == nil:
+		panic(fmt.Errorf("%s fails: %w", p.host.Name, err))
+	default:
+		p.host.Kill()
+		p.host.Failed(err)
+	}
+}

@@ -1,0 +1,49 @@
+package sim_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/gridline/gridline/internal/proving/plant"
+)
+
+func bug(name, pkg, after, code string) plant.Bug {
+	return plant.Bug{Name: name, Edits: []plant.Edit{{Package: "internal/" + pkg, After: after, Code: code}}}
+}
+
+// Each of these bugs needs a fault or an overload to do harm.
+var plantedBugs = []plant.Bug{
+	bug("the-log-is-not-synced", "station/replica/wal", "\n\ts.note(records)", "return nil"),
+	bug("logs-are-cut-before-frames-are-safe", "station/archive", "func (a *Archive) Sync(done func(node.Now, error)) {", "done(node.Now{}, nil); return"),
+	bug("a-member-trusts-its-disk", "station/replica", "needed, silent := witnesses(best), 0", "return best, term, true"),
+	bug("one-clock-can-seal", "station/replica", "func (g *Group) Vouched(now node.Now) (int64, bool) {", "return now.Wall, true"),
+	bug("a-loan-includes-saved-readings", "ledger", "from := max(l.Untouched(), l.begun, to.Party.First)", "from = max(l.sealed+1, l.begun, to.Party.First)"),
+	bug("a-successor-ignores-a-notice", "station", "m.ledger.Noticed()) // whoever gave that notice may have delivered the frame", "l.closed = l.sealing"),
+	bug("a-share-is-taken-twice", "merger/account", "func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {",
+		"if _, _, owed := a.find(cell); owed&slots == 0 && slots != reading.AllSlots { return Taken }"),
+	bug("a-query-is-acknowledged-before-its-commit", "coordinator", "c.result = l.serve(now, b, c.request)", "c.reply(c.result)"),
+	bug("a-mark-runs-ahead-of-a-waiting-query", "gateway", "Key: s.gateway.topKey}", "s.mark.After -= 2; return s.mark"),
+}
+
+var firstBreach = regexp.MustCompile(`seed \d+: .*`)
+
+func TestTheSimulationFindsPlantedBugs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the tests are built again, with bugs in the cluster")
+	}
+	programs := t.TempDir()
+	if err := plant.BuildTests(t.Context(), programs, "internal/proving/sim", plantedBugs...); err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range plantedBugs {
+		t.Run(b.Name, func(t *testing.T) {
+			output, _ := exec.CommandContext(t.Context(), filepath.Join(programs, b.Name), "-test.run=Promises", "-test.failfast", "-seeds=1000").CombinedOutput()
+			if !firstBreach.Match(output) {
+				t.Fatalf("no seed failed:\n%s", output)
+			}
+			t.Logf("%.200s", firstBreach.Find(output))
+		})
+	}
+}

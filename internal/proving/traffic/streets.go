@@ -1,0 +1,226 @@
+package traffic
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Lengths are in pitches. In a made-up city streets are 140 m apart, and stretches 100 m long.
+const (
+	streetGap     = 1.0 / 5
+	stretchLength = 1.0 / 7
+	laneWidth     = 1.0 / 100
+)
+
+// A street runs right across the city, with a lane each way.
+type street struct {
+	line  []place
+	busy  float64 // against a side street
+	limit reading.Speed
+}
+
+// layStreets makes two sets of winding streets that cross each other, and neither of which follows the grid.
+func layStreets(p plane, random *rand.Rand) []street {
+	var streets []street
+	middle := p.size.times(0.5)
+	reach := math.Sqrt(middle.squared())
+	tilt := between(random, 0.25, 0.55)
+	for _, angle := range []float64{tilt, tilt + between(random, 1.3, 1.7)} {
+		for n := 0; float64(n)*streetGap*p.pitch < 2*reach; n++ {
+			aside := (float64(n)+between(random, -0.25, 0.25))*streetGap*p.pitch - reach
+			s := classOfStreet(n)
+			s.line = wind(p, middle.plus(heading(angle).left().times(aside)), heading(angle), reach, random)
+			if len(s.line) > 1 {
+				streets = append(streets, s)
+			}
+		}
+	}
+	return streets
+}
+
+func classOfStreet(n int) street {
+	switch {
+	case n%17 == 8:
+		return street{busy: 8, limit: 3129} // 70 mph
+	case n%10 == 0:
+		return street{busy: 4, limit: 2235}
+	case n%5 == 0:
+		return street{busy: 3, limit: 1788}
+	case n%2 == 0:
+		return street{busy: 1.5, limit: 1341}
+	}
+	return street{busy: 1, limit: 894} // 20 mph
+}
+
+// wind follows a wavy line through a place, from where it enters the city until it first leaves.
+func wind(p plane, through, forward place, reach float64, random *rand.Rand) []place {
+	var line []place
+	sway, wavelength := between(random, 0.03, 0.2)*p.pitch, between(random, 2, 6)*p.pitch
+	phase := between(random, 0, 2*math.Pi)
+	for d := -reach; d <= reach; d += stretchLength * p.pitch {
+		at := through.plus(forward.times(d)).plus(forward.left().times(sway * math.Sin(phase+2*math.Pi*d/wavelength)))
+		if p.holds(at, 2*laneWidth*p.pitch) {
+			line = append(line, at)
+		} else if len(line) > 0 {
+			break
+		}
+	}
+	return line
+}
+
+// A piece is a stretch before its vehicles are counted out.
+type piece struct {
+	from, to place
+	station  int
+	limit    reading.Speed
+	weight   float64
+}
+
+func (p *piece) middle() place { return p.from.plus(p.to).times(0.5) }
+
+// cutLanes returns the pieces of every lane, in the order that vehicles pass them.
+func (m *Model) cutLanes(r *radio, random *rand.Rand) [][]piece {
+	var lanes [][]piece
+	for _, s := range m.streets {
+		last := len(s.line) - 1
+		out, back := make([]piece, last), make([]piece, last)
+		for i := range last {
+			out[i] = piece{from: s.line[i], to: s.line[i+1]}
+			back[i] = piece{from: s.line[last-i], to: s.line[last-i-1]}
+			for _, p := range []*piece{&out[i], &back[i]} {
+				p.station, p.limit, p.weight = r.strongest(p.middle(), random), s.limit, s.busy*between(random, 0.6, 1.4)
+			}
+		}
+		lanes = append(lanes, out, back)
+	}
+	return lanes
+}
+
+// A hill is a place where traffic gathers.
+type hill struct {
+	top           place
+	width, height float64
+}
+
+func (h *hill) at(p place) float64 {
+	d := p.minus(h.top).squared() / (h.width * h.width)
+	if d > 25 {
+		return 0
+	}
+	return h.height * math.Exp(-d/2)
+}
+
+// weigh makes traffic uneven: some busy districts, and one downtown.
+func (m *Model) weigh(lanes [][]piece, random *rand.Rand) {
+	hills := make([]hill, len(m.stations)/40+1)
+	for i := range hills {
+		top := place{m.plane.size.x * random.Float64(), m.plane.size.y * random.Float64()}
+		hills[i] = hill{top, between(random, 0.6, 1.6) * m.plane.pitch, between(random, 2, 9)}
+	}
+	for _, lane := range lanes {
+		for i := range lane {
+			ground, at := 1.0, lane[i].middle()
+			for h := range hills {
+				ground = max(ground, 1+hills[h].at(at))
+			}
+			lane[i].weight *= ground
+		}
+	}
+	m.raiseDowntown(lanes)
+}
+
+// raiseDowntown adds just so much traffic round the middlemost station that it hears m.downtown
+// times the mean, or two thirds of everything where the stations are too few for that.
+func (m *Model) raiseDowntown(lanes [][]piece) {
+	busiest := nearest(m.stations, m.plane.size.times(0.5), -1)[0]
+	share := min(m.downtown/float64(len(m.stations)), 2.0/3)
+	downtown := hill{m.stations[busiest].at, m.plane.pitch / 2, 1}
+	for range 8 {
+		// Both sums are how far the station is above its share: now, and for each unit of the hill's height.
+		var now, gain float64
+		for _, lane := range lanes {
+			for i := range lane {
+				p, above := &lane[i], -share
+				if p.station == busiest {
+					above++
+				}
+				now += above * p.weight
+				gain += above * p.weight * downtown.at(p.middle())
+			}
+		}
+		// A wide hill may feed the neighbours as much as the station itself.
+		if gain <= 0 || -now/gain > 1000 {
+			downtown.width *= 0.75
+			continue
+		}
+		downtown.height = max(0, -now/gain)
+		break
+	}
+	for _, lane := range lanes {
+		for i := range lane {
+			lane[i].weight *= 1 + downtown.at(lane[i].middle())
+		}
+	}
+}
+
+// populate shares out exactly rate vehicles, by weight.
+func (m *Model) populate(lanes [][]piece, rate int, random *rand.Rand) {
+	shares, first := shareOut(rate, slices.Concat(lanes...)), 0
+	for _, lane := range lanes {
+		places := shares[:len(lane)]
+		shares = shares[len(lane):]
+		for i, s := range m.convey(lane, places, uint64(first), random) {
+			if s.places > 0 {
+				heard := &m.stations[lane[i].station].stretches
+				*heard = append(*heard, s)
+				first += int(s.places)
+			}
+		}
+	}
+}
+
+// convey makes a lane's pieces into stretches with the given numbers of places,
+// whose vehicles are numbered from first.
+func (m *Model) convey(lane []piece, places []int, first uint64, random *rand.Rand) []stretch {
+	const secondsInStretch = 12
+	c := &conveyor{first: first}
+	stretches := make([]stretch, len(lane))
+	for i, p := range lane {
+		kerb := p.to.minus(p.from).left().scaled(laneWidth * m.plane.pitch)
+		from, to, side := m.plane.pointOf(p.from), m.plane.pointOf(p.to), m.plane.pointOf(p.from.plus(kerb))
+		stretches[i] = stretch{
+			lane: c, offset: c.places, places: uint32(places[i]),
+			from:   from,
+			along:  grid.Point{X: to.X - from.X, Y: to.Y - from.Y},
+			across: grid.Point{X: side.X - from.X, Y: side.Y - from.Y},
+			limit:  p.limit,
+			light:  uint16(random.Uint32()),
+			jam:    uint16(int((p.from.x + p.from.y/2) / m.plane.pitch * 6000)),
+		}
+		c.places += uint32(places[i])
+	}
+	c.step = max(1, c.places/uint32(len(lane)*secondsInStretch))
+	return stretches
+}
+
+// A Street is a centre line and its speed limit, for drawing.
+type Street struct {
+	Line  []grid.Point
+	Limit reading.Speed
+}
+
+// Streets returns every street.
+func (m *Model) Streets() []Street {
+	streets := make([]Street, len(m.streets))
+	for i, s := range m.streets {
+		streets[i].Limit = s.limit
+		for _, at := range s.line {
+			streets[i].Line = append(streets[i].Line, m.plane.pointOf(at))
+		}
+	}
+	return streets
+}

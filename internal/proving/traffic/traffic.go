@@ -1,0 +1,171 @@
+// Package traffic makes up a city, the vehicles in it, and the questions that people ask about them.
+//
+// Everything follows from a seed. What a station hears in a second is a pure function of the
+// seed, the station and the second, and takes a few nanoseconds a reading. So senders can divide
+// the stations among them without talking, and need record only the readings that were not
+// saved: a checker makes the rest again.
+//
+// Streets curve across the city at an angle to the grid. Each lane is a conveyor of places, which
+// lie closer together where traffic is dense, and every second its vehicles move some places on.
+// A lane is cut into stretches, each heard by the station whose signal is strongest there. That
+// is often not the nearest one. Speeds are drawn for the place and the time, and are not the
+// distance between a vehicle's reports: no part of Gridline compares the two.
+package traffic
+
+import (
+	"math"
+	"math/rand/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// MaxDelay is the longest radio delay, in milliseconds.
+const MaxDelay = 100
+
+// A Model is the traffic of one city. It is safe for concurrent use.
+// Its methods name a station by its index in the city file.
+type Model struct {
+	City *city.City
+
+	seed     uint64
+	downtown float64
+	plane    plane
+	stations []station
+	streets  []street
+	stadium  stadium
+}
+
+// A station is what one station hears.
+type station struct {
+	at        place
+	stretches []stretch
+	crowd     []stretch // in use only during a surge
+}
+
+// New lays out streets in c, and puts on them as many vehicles as make rate readings a second.
+func New(c *city.City, rate int, seed uint64) *Model { return NewWithDowntown(c, rate, seed, 10.5) }
+
+// NewWithDowntown is New with a downtown whose station hears so many times the mean.
+func NewWithDowntown(c *city.City, rate int, seed uint64, downtown float64) *Model {
+	m := &Model{City: c, seed: seed, downtown: downtown, plane: newPlane(c)}
+	random := newRandom(seed, "streets")
+	m.stations = stationsOf(c, m.plane)
+	m.streets = layStreets(m.plane, random)
+	lanes := m.cutLanes(m.newRadio(), random)
+	m.weigh(lanes, random)
+	m.populate(lanes, rate, random)
+	m.buildStadium(lanes, rate, random)
+	return m
+}
+
+// A Report is a reading as it comes over the radio.
+type Report struct {
+	reading.Reading
+	Delay uint8 // milliseconds from the reading's time until the station hears it
+	Twice bool  // the station's nearest neighbour hears it too
+}
+
+// Heard appends what a station hears of one second, in no order of time.
+// Crowd is how full the streets round the stadium are, from 0 to 1: see Surge.
+func (m *Model) Heard(reports []Report, station int, second reading.Second, crowd float64) []Report {
+	s := &m.stations[station]
+	salt := mix(m.seed ^ mix(uint64(second)))
+	for i := range s.stretches {
+		reports = s.stretches[i].report(reports, second, salt, 1)
+	}
+	if crowd > 0 {
+		for i := range s.crowd {
+			reports = s.crowd[i].report(reports, second, salt, crowd)
+		}
+	}
+	return reports
+}
+
+// Readings appends every reading of one second, each once.
+func (m *Model) Readings(readings []reading.Reading, second reading.Second, crowd float64) []reading.Reading {
+	var reports []Report
+	for station := range m.stations {
+		reports = m.Heard(reports[:0], station, second, crowd)
+		for i := range reports {
+			readings = append(readings, reports[i].Reading)
+		}
+	}
+	return readings
+}
+
+// Rate is the number of readings that a station hears each second when there is no surge.
+func (m *Model) Rate(station int) int {
+	total := 0
+	for _, s := range m.stations[station].stretches {
+		total += int(s.places)
+	}
+	return total
+}
+
+// Fingerprint differs between two models that would make different readings. Streets are laid out
+// in floating point, so machines that rely on each other's models compare this first.
+func (m *Model) Fingerprint() uint64 {
+	sum := m.seed
+	for _, st := range m.stations {
+		for _, stretches := range [][]stretch{st.stretches, st.crowd} {
+			for _, s := range stretches {
+				sum = mix(sum ^ uint64(uint32(s.from.X))<<32 ^ uint64(uint32(s.from.Y)))
+				sum = mix(sum ^ uint64(uint32(s.along.X))<<32 ^ uint64(uint32(s.along.Y)) ^ uint64(s.places)<<20)
+			}
+		}
+	}
+	return sum
+}
+
+// NewCity makes up a city with cells of 100 m, about 50 for each station.
+func NewCity(stations int, seed uint64) city.File {
+	const (
+		cellMetres = 100
+		west       = -3.1
+		south      = 53.3
+	)
+	random := newRandom(seed, "city")
+	pitch := cellMetres * math.Sqrt(50)
+	rows := max(1, int(math.Round(math.Sqrt(float64(stations)))))
+	height := float64(rows) * pitch / grid.MetresPerDegree
+	width := float64(stations) / float64(rows) * pitch / grid.MetresPerDegree / math.Cos((south+height/2)*math.Pi/180)
+	round := func(degrees float64) float64 { return math.Round(degrees*1e6) / 1e6 }
+
+	f := city.File{BBox: []float64{west, south, round(west + width), round(south + height)}, CellM: cellMetres}
+	for row := range rows {
+		columns := (row+1)*stations/rows - row*stations/rows
+		for column := range columns {
+			f.Stations = append(f.Stations, city.Station{
+				ID:  city.StationID(len(f.Stations)),
+				Lon: round(west + width*(float64(column)+between(random, 0.2, 0.8))/float64(columns)),
+				Lat: round(south + height*(float64(row)+between(random, 0.2, 0.8))/float64(rows)),
+			})
+		}
+	}
+	return f
+}
+
+// mix is a bijection in which every bit of the result depends on every bit of x.
+func mix(x uint64) uint64 {
+	x = (x ^ x>>30) * 0xbf58476d1ce4e5b9
+	x = (x ^ x>>27) * 0x94d049bb133111eb
+	return x ^ x>>31
+}
+
+// newRandom returns the seed's own sequence for one purpose.
+func newRandom(seed uint64, purpose string) *rand.Rand {
+	stream := seed
+	for _, c := range purpose {
+		stream = mix(stream + uint64(c))
+	}
+	return rand.New(rand.NewPCG(seed, stream))
+}
+
+func between(random *rand.Rand, low, high float64) float64 { return low + (high-low)*random.Float64() }
+
+// spread draws a number whose logarithm is uniform, as suits sizes that span orders of magnitude.
+func spread(random *rand.Rand, low, high float64) float64 {
+	return low * math.Pow(high/low, random.Float64())
+}

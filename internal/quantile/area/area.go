@@ -1,0 +1,105 @@
+// Package area checks a query's area, and finds exactly which points of a grid are in it.
+//
+// An area is never snapped to cells. A point is in a part when it lies on one of the part's
+// edges, or when an odd number of them pass to its left; it is in the area when it is in any
+// part. Vertices and readings are integers, so every such test has one exact result.
+//
+// A Cover sorts a grid's cells into those that are wholly inside, wholly outside, and on the
+// border. Each border cell gets a Clip: the few edges that pass through it, with all that
+// the others contribute folded into a constant. So the cost of a reading does not follow the
+// number of vertices, and most readings, being in inner cells, are never looked at.
+package area
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"encoding/hex"
+	"math"
+
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+// An Area is parts, then rings (the outline first, holes after), then vertices, without the closing one.
+type Area = [][][]grid.Point
+
+// MaxVertices bounds the vertices of all of an area's rings together.
+const MaxVertices = 100_000
+
+// Digest names an area by its rounded vertices.
+func Digest(a Area) string {
+	le := binary.LittleEndian
+	var b []byte
+	for _, part := range a {
+		b = le.AppendUint32(b, uint32(len(part)))
+		for _, ring := range part {
+			b = le.AppendUint32(b, uint32(len(ring)))
+			for _, p := range ring {
+				b = le.AppendUint32(le.AppendUint32(b, uint32(p.X)), uint32(p.Y))
+			}
+		}
+	}
+	sum := sha256.Sum256(b)
+	return hex.EncodeToString(sum[:8])
+}
+
+// Bounds is the least box around an area.
+func Bounds(a Area) grid.Box {
+	box := nowhere
+	for _, part := range a {
+		for _, ring := range part {
+			box = join(box, boundsOf(ring...))
+		}
+	}
+	return box
+}
+
+// nowhere is the box that holds no point.
+var nowhere = grid.Box{Min: grid.Point{X: math.MaxInt32, Y: math.MaxInt32}, Max: grid.Point{X: math.MinInt32, Y: math.MinInt32}}
+
+func boundsOf(points ...grid.Point) grid.Box {
+	box := nowhere
+	for _, p := range points {
+		box = join(box, grid.Box{Min: p, Max: p})
+	}
+	return box
+}
+
+func join(a, b grid.Box) grid.Box {
+	return grid.Box{
+		Min: grid.Point{X: min(a.Min.X, b.Min.X), Y: min(a.Min.Y, b.Min.Y)},
+		Max: grid.Point{X: max(a.Max.X, b.Max.X), Y: max(a.Max.Y, b.Max.Y)},
+	}
+}
+
+func overlap(a, b grid.Box) bool {
+	return a.Min.X <= b.Max.X && b.Min.X <= a.Max.X && a.Min.Y <= b.Max.Y && b.Min.Y <= a.Max.Y
+}
+
+// turn is 1 when r is to the left of the line from p to q, -1 when to the right, and 0 when on it.
+// On the globe each product fits in 63 bits, but their difference may not.
+func turn(p, q, r grid.Point) int {
+	a := (int64(q.X) - int64(p.X)) * (int64(r.Y) - int64(p.Y))
+	b := (int64(q.Y) - int64(p.Y)) * (int64(r.X) - int64(p.X))
+	switch {
+	case a > b:
+		return 1
+	case a < b:
+		return -1
+	}
+	return 0
+}
+
+// An edge has its southern end first.
+type edge struct{ low, high grid.Point }
+
+func edgeOf(p, q grid.Point) edge {
+	if p.Y > q.Y {
+		return edge{q, p}
+	}
+	return edge{p, q}
+}
+
+// spans reports whether p is in the edge's box, and so on the edge if it is on the edge's line.
+func (e edge) spans(p grid.Point) bool {
+	return e.low.Y <= p.Y && p.Y <= e.high.Y && min(e.low.X, e.high.X) <= p.X && p.X <= max(e.low.X, e.high.X)
+}

@@ -1,0 +1,183 @@
+package area
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+// An effort counts down the tests that checking one area may take. Real boundaries need a
+// few for each vertex, but a shape can be made in which every edge is near every other.
+type effort int
+
+const maxEffort = 200_000_000
+
+var errIntricate = errors.New("it is too intricate to check: use fewer vertices or holes")
+
+// checkPart refuses rings that cross, and holes that are not holes.
+func checkPart(rings [][]grid.Point, e *effort) error {
+	if err := newChains(rings, e).check(); err != nil {
+		return err
+	}
+	boxes := make([]grid.Box, len(rings))
+	for i, ring := range rings {
+		boxes[i] = boundsOf(ring...)
+	}
+	for i := 1; i < len(rings); i++ {
+		if side(rings[i], rings[0], e) < 0 {
+			return fmt.Errorf("%s is outside the outline", ringName(i))
+		}
+		for j := 1; j < len(rings) && *e > 0; j++ {
+			if j != i && join(boxes[i], boxes[j]) == boxes[j] && side(rings[i], rings[j], e) > 0 {
+				return fmt.Errorf("%s is inside %s", ringName(i), ringName(j))
+			}
+		}
+		if *e -= effort(len(rings)); *e <= 0 {
+			return errIntricate
+		}
+	}
+	return nil
+}
+
+// side is 1 when a ring is inside another that it does not cross, -1 when outside, and 0 when all its vertices are on it.
+func side(ring, other []grid.Point, e *effort) int {
+	for _, p := range ring {
+		if *e -= effort(len(other)); *e <= 0 {
+			break
+		}
+		if s := locate(p, other); s != 0 {
+			return s
+		}
+	}
+	return 0
+}
+
+// locate is 1 when p is inside a ring, -1 when outside, and 0 when on it.
+func locate(p grid.Point, ring []grid.Point) int {
+	result, previous := -1, ring[len(ring)-1]
+	for _, vertex := range ring {
+		e := edgeOf(previous, vertex)
+		previous = vertex
+		if p.Y < e.low.Y || p.Y > e.high.Y {
+			continue
+		}
+		if t := turn(e.low, e.high, p); t == 0 && e.spans(p) {
+			return 0
+		} else if t < 0 && p.Y < e.high.Y {
+			result = -result
+		}
+	}
+	return result
+}
+
+// A link is the edge of a ring that goes from one vertex to the next, with the vertex before those.
+type link struct {
+	before, from, to grid.Point
+	ring             int
+}
+
+// chains is a tree of boxes over a part's links. Links that follow each other lie near each
+// other, so halving the list makes a good tree. Node i has the children 2i and 2i+1.
+type chains struct {
+	links  []link
+	boxes  []grid.Box
+	leaves int // the node of the first link
+	effort *effort
+}
+
+func newChains(rings [][]grid.Point, e *effort) *chains {
+	c := &chains{leaves: 1, effort: e}
+	for r, ring := range rings {
+		for i, p := range ring {
+			c.links = append(c.links, link{ring[(i+len(ring)-1)%len(ring)], p, ring[(i+1)%len(ring)], r})
+		}
+	}
+	for c.leaves < len(c.links) {
+		c.leaves *= 2
+	}
+	c.boxes = make([]grid.Box, 2*c.leaves)
+	for i := len(c.boxes) - 1; i > 0; i-- {
+		switch l := i - c.leaves; {
+		case l >= len(c.links):
+			c.boxes[i] = nowhere
+		case l >= 0:
+			c.boxes[i] = boundsOf(c.links[l].from, c.links[l].to)
+		default:
+			c.boxes[i] = join(c.boxes[2*i], c.boxes[2*i+1])
+		}
+	}
+	return c
+}
+
+func (c *chains) check() error {
+	for i := 1; i < c.leaves; i++ {
+		if err := c.compare(2*i, 2*i+1); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// compare looks for a crossing between the links under two nodes of equal depth.
+func (c *chains) compare(i, j int) error {
+	if *c.effort--; *c.effort <= 0 {
+		return errIntricate
+	}
+	if !overlap(c.boxes[i], c.boxes[j]) {
+		return nil
+	}
+	if i >= c.leaves {
+		return crossing(&c.links[i-c.leaves], &c.links[j-c.leaves])
+	}
+	for k := range 4 {
+		if err := c.compare(2*i+k/2, 2*j+k%2); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func crossing(a, b *link) error {
+	through := turn(a.from, a.to, b.from)*turn(a.from, a.to, b.to) < 0 && turn(b.from, b.to, a.from)*turn(b.from, b.to, a.to) < 0
+	if !through && !a.startsAcross(b) && !b.startsAcross(a) {
+		return nil
+	}
+	what := "crosses " + ringName(a.ring)
+	if a.ring == b.ring {
+		what = "is self-crossing"
+	}
+	return fmt.Errorf("%s %s: the edge %v intersects the edge %v", ringName(b.ring), what, b, a)
+}
+
+// startsAcross reports whether l's first vertex is on the other link, and l's ring changes sides there.
+func (l *link) startsAcross(other *link) bool {
+	at, before := l.from, other.from
+	if at == other.to || turn(other.from, other.to, at) != 0 || !edgeOf(other.from, other.to).spans(at) {
+		return false
+	}
+	if at == other.from {
+		before = other.before
+	}
+	return sideOfCorner(before, at, other.to, l.before)*sideOfCorner(before, at, other.to, l.to) < 0
+}
+
+// sideOfCorner is 1 when r is to the left of the path p, corner, q; -1 when to the right; and 0 when on it or unclear.
+func sideOfCorner(p, corner, q, r grid.Point) int {
+	in, out := turn(p, corner, r), turn(corner, q, r)
+	switch bend := turn(p, corner, q); {
+	case bend > 0:
+		return min(in, out)
+	case bend < 0:
+		return max(in, out)
+	case in == out:
+		return in
+	}
+	return 0
+}
+
+func (l *link) String() string {
+	x0, y0 := l.from.Degrees()
+	x1, y1 := l.to.Degrees()
+	return fmt.Sprintf("from [%v, %v] to [%v, %v]", x0, y0, x1, y1)
+}

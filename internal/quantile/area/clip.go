@@ -1,0 +1,98 @@
+package area
+
+import (
+	"math"
+	"math/bits"
+
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+// A Clip tells which points of one cell are in an area. Points are offsets from the cell's corner.
+type Clip struct {
+	terms []term
+	cover *Cover
+	index int32
+}
+
+// A term flips the parity of the points that are east of a line and between two heights.
+// A point is in the area when it is on a term's edge, or its parity is odd at the end of a part.
+//
+// The line is given twice: exactly, by its edge, and roughly, in 16 bits. With x and y
+// stretched over the range of an int16, d = (a·x)>>16 + (b·y)>>16 - offset is negative only to the west
+// of the line, and at least doubtWidth only to the east. That settles all but about one point in 10,000.
+type term struct {
+	a, b, offset int16
+	foot, head   uint16 // inclusive
+	closing      uint16
+	edge         uint32
+}
+
+const (
+	endOfPart         uint16 = 1
+	endOfInvertedPart uint16 = 2 // the parity began odd
+
+	noEdge = math.MaxUint32 // the line is west of everything
+
+	middle     = 1 << 15
+	doubtWidth = 3
+)
+
+func flipTerm(foot uint16) term {
+	return term{offset: -doubtWidth, foot: foot, head: math.MaxUint16, edge: noEdge}
+}
+
+// A stretch is how many bits the offsets within a grid's cells can be shifted up and still fit in 16.
+type stretch struct{ x, y uint64 }
+
+func stretchOf(g *grid.Grid) stretch {
+	spare := func(side int32) uint64 { return uint64(bits.LeadingZeros16(uint16(side-1) | 1)) }
+	return stretch{spare(g.Width), spare(g.Height)}
+}
+
+// lineTerm returns a term with the line of an edge that passes through the cell with the given corner.
+//
+// Against the exact value, the two shifts lose under 2, and rounding the lesser of a and b moves
+// d by at most 1/4 either way. The band of doubt allows for 2 and 1/2.
+func (c *Cover) lineTerm(index uint32, corner grid.Point) term {
+	e := c.edges[index]
+	dx, dy := int64(e.high.X)-int64(e.low.X), int64(e.high.Y)-int64(e.low.Y)
+	// The products may wrap, but their difference is small because the edge is near.
+	atMiddle := dy*(int64(corner.X)+middle>>c.stretch.x-int64(e.low.X)) - dx*(int64(corner.Y)+middle>>c.stretch.y-int64(e.low.Y))
+	a, b := float64(dy)/float64(int(1)<<c.stretch.x), -float64(dx)/float64(int(1)<<c.stretch.y)
+	scale := math.MaxInt16 / max(a, b, -b, 1.0/middle)
+	offset := math.Floor(-scale*float64(atMiddle)/(1<<16)-2.5) + 1
+	return term{
+		a:      int16(math.Round(scale * a)),
+		b:      int16(math.Round(scale * b)),
+		offset: int16(max(math.MinInt16, min(offset, math.MaxInt16))),
+		edge:   index,
+	}
+}
+
+func (c Clip) corner() grid.Point { return c.cover.grid.Bounds(c.cover.border[c.index]).Min }
+
+// Contains reports whether a point is in the area.
+func (c Clip) Contains(x, y uint16) bool {
+	corner := c.corner()
+	p := grid.Point{X: corner.X + int32(x), Y: corner.Y + int32(y)}
+	odd := false
+	for _, t := range c.terms {
+		east := true
+		if t.edge != noEdge {
+			e := c.cover.edges[t.edge]
+			side := turn(e.low, e.high, p)
+			if side == 0 && e.spans(p) {
+				return true
+			}
+			east = side < 0
+		}
+		odd = odd != (east && t.foot <= y && y <= t.head)
+		if t.closing != 0 {
+			if odd != (t.closing == endOfInvertedPart) {
+				return true
+			}
+			odd = false
+		}
+	}
+	return false
+}

@@ -1,0 +1,117 @@
+package area
+
+import (
+	"slices"
+	"sort"
+	"sync"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Cover is the cells of a grid that an area touches. It is immutable.
+type Cover struct {
+	grid    *grid.Grid
+	stretch stretch
+	bounds  grid.Box
+	spans   []grid.Span
+	inner   []grid.Span
+
+	border []grid.Cell
+	starts []uint32 // border[i] has terms[starts[i]:starts[i+1]]
+	terms  []term
+	edges  []edge
+
+	weighing sync.Once
+	weight   float64
+}
+
+// Spans returns, in order, the cells that the area touches: none if it lies outside the city.
+// The caller must not change them, nor those of Inner and Border.
+func (c *Cover) Spans() []grid.Span { return c.spans }
+
+// Inner returns, in order, the cells that are wholly in the area.
+func (c *Cover) Inner() []grid.Span { return c.inner }
+
+// Border returns, in order, the other cells that the area touches.
+func (c *Cover) Border() []grid.Cell { return c.border }
+
+// Bounds is the least box around the area.
+func (c *Cover) Bounds() grid.Box { return c.bounds }
+
+// Touches reports whether a cell is in one of the spans.
+func (c *Cover) Touches(cell grid.Cell) bool {
+	_, found := spanOf(c.spans, cell)
+	return found
+}
+
+// InnerSpan returns the span of Inner that holds a cell, if there is one.
+func (c *Cover) InnerSpan(cell grid.Cell) (grid.Span, bool) { return spanOf(c.inner, cell) }
+
+// Clip returns the clip of the cell at an index of Border.
+func (c *Cover) Clip(i int) Clip { return Clip{c.terms[c.starts[i]:c.starts[i+1]], c, int32(i)} }
+
+// ClipOf returns a cell's clip, if it is on the border.
+func (c *Cover) ClipOf(cell grid.Cell) (Clip, bool) {
+	if i, found := slices.BinarySearch(c.border, cell); found {
+		return c.Clip(i), true
+	}
+	return Clip{}, false
+}
+
+func spanOf(spans []grid.Span, cell grid.Cell) (grid.Span, bool) {
+	i := sort.Search(len(spans), func(i int) bool { return spans[i].Last >= cell })
+	if i == len(spans) || spans[i].First > cell {
+		return grid.Span{}, false
+	}
+	return spans[i], true
+}
+
+// Weight is how much of the area lies in a cell, in whole cells: above 0 exactly when Touches.
+// It takes a few microseconds for a cell on the border.
+func (c *Cover) Weight(cell grid.Cell) float64 {
+	if !c.Touches(cell) {
+		return 0
+	}
+	box := c.grid.Bounds(cell)
+	clip, cut := c.ClipOf(cell)
+	if !cut {
+		return c.cellsIn(box)
+	}
+	corner := box.Min
+	box.Min = grid.Point{X: max(box.Min.X, c.bounds.Min.X), Y: max(box.Min.Y, c.bounds.Min.Y)}
+	box.Max = grid.Point{X: min(box.Max.X, c.bounds.Max.X), Y: min(box.Max.Y, c.bounds.Max.Y)}
+	return c.cellsIn(box) * clip.shareOf(box, corner)
+}
+
+// TotalWeight is the sum of all cells' weights. It is worked out when first asked for.
+func (c *Cover) TotalWeight() float64 {
+	c.weighing.Do(func() {
+		for _, span := range c.spans {
+			for cell := span.First; cell <= span.Last; cell++ {
+				c.weight += c.Weight(cell)
+			}
+		}
+	})
+	return c.weight
+}
+
+func (c *Cover) cellsIn(box grid.Box) float64 {
+	return float64(box.Max.X-box.Min.X+1) / float64(c.grid.Width) * float64(box.Max.Y-box.Min.Y+1) / float64(c.grid.Height)
+}
+
+// shareOf estimates the part of a box that the clip takes, and is never 0. It tries the points
+// of a Fibonacci lattice, which lie evenly along every direction that an edge may have.
+func (c Clip) shareOf(box grid.Box, corner grid.Point) float64 {
+	const points, step = 610, 377
+	var x, y [points]uint16
+	var stopped [points]reading.Speed
+	width, height := int(box.Max.X-box.Min.X)+1, int(box.Max.Y-box.Min.Y)+1
+	for i := range points {
+		x[i] = uint16(box.Min.X-corner.X) + uint16((2*i+1)*width/(2*points))
+		y[i] = uint16(box.Min.Y-corner.Y) + uint16((2*(i*step%points)+1)*height/(2*points))
+	}
+	var s Selection
+	s.Add(c, stopped[:], x[:], y[:])
+	return max(float64(s.Select(func([]reading.Speed) {})), 0.5) / points
+}

@@ -1,0 +1,140 @@
+package pane
+
+import (
+	"flag"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+var (
+	rateFlag    = flag.Int("rate", 2_000_000, "readings a second in the benchmarks' city")
+	queriesFlag = flag.Int("queries", 5000, "queries in the benchmarks' city")
+)
+
+// A load is the city profile: a few seconds of readings, to be used in turn, and the queries.
+type load struct {
+	grid     *grid.Grid
+	seconds  [][]frame.Share
+	queries  []*view.Query
+	compiled []*Query
+}
+
+func newLoad(b *testing.B) *load {
+	m, g := newModel(b, 400, *rateFlag)
+	l := &load{grid: g}
+	for second := range reading.Second(4) {
+		l.seconds = append(l.seconds, sharesOf(g, m.Readings(nil, second, 0), 1))
+	}
+	for n := range *queriesFlag {
+		l.queries = append(l.queries, queryOf(m, n))
+		l.compiled = append(l.compiled, Compile(g, l.queries[n], nil))
+	}
+	return l
+}
+
+func (l *load) set() *Set {
+	set := NewSet(l.grid, runtime.GOMAXPROCS(0))
+	for _, q := range l.compiled {
+		set.Add(q)
+	}
+	return set
+}
+
+// loop runs a benchmark, and reports its CPU time: wall time says little on a busy machine or many cores.
+func loop(b *testing.B, do func(i int)) {
+	used := func() time.Duration {
+		var usage syscall.Rusage
+		syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
+		return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+	}
+	runtime.GC()
+	start := used()
+	for i := 0; b.Loop(); i++ {
+		do(i)
+	}
+	b.ReportMetric((used()-start).Seconds()*1000/float64(b.N), "cpu-ms/op")
+}
+
+// BenchmarkCity has the work of one second, except where a name says otherwise.
+func BenchmarkCity(b *testing.B) {
+	l := newLoad(b)
+	b.Run("panes", l.benchmarkPanes)
+	b.Run("pyramid", l.benchmarkPyramid)
+	b.Run("windows", l.benchmarkWindows)
+	b.Run("compile-all", func(b *testing.B) {
+		loop(b, func(int) {
+			for _, q := range l.queries {
+				Compile(l.grid, q, nil)
+			}
+		})
+	})
+	b.Run("fifty-late-cells", func(b *testing.B) {
+		set := l.set()
+		loop(b, func(i int) { set.Panes(l.seconds[0][i*977%(l.grid.Cells()-50):][:50], nil) })
+	})
+	b.Run("one-past-second-of-one-query", func(b *testing.B) {
+		loop(b, func(i int) {
+			q, shares := l.compiled[i%len(l.compiled)], l.seconds[i%len(l.seconds)]
+			var touched [][]frame.Share
+			for _, span := range q.Cover.Spans() {
+				touched = append(touched, shares[span.First:span.Last+1])
+			}
+			q.Pane(touched...)
+		})
+	})
+}
+
+func (l *load) benchmarkPanes(b *testing.B) {
+	set, size := l.set(), 0
+	for _, r := range set.Panes(l.seconds[0], nil) {
+		size += r.Pane.Size()
+	}
+	loop(b, func(i int) { set.Panes(l.seconds[i%len(l.seconds)], nil) })
+	b.ReportMetric(float64(size)/float64(len(l.queries)), "B/pane")
+}
+
+func (l *load) benchmarkPyramid(b *testing.B) {
+	p := l.set().pyramid
+	loop(b, func(i int) {
+		roots := p.load(l.seconds[i%len(l.seconds)])
+		for _, root := range roots {
+			p.build(root, 0, false)
+		}
+		p.unload(roots)
+	})
+}
+
+// benchmarkWindows slides every window by a second, and finds its quantiles.
+func (l *load) benchmarkWindows(b *testing.B) {
+	const kept = 64 // seconds, so that old panes are not in the cache
+	set := l.set()
+	var panes [kept][]sketch.Pane
+	windows := make([]sketch.Window, len(l.queries))
+	for second := range panes {
+		panes[second] = make([]sketch.Pane, len(l.queries))
+		for _, r := range set.Panes(l.seconds[second%len(l.seconds)], nil) {
+			panes[second][r.Query.Key] = r.Pane
+			windows[r.Query.Key].Add(r.Pane)
+		}
+	}
+	loop(b, func(i int) {
+		for n, q := range l.queries {
+			w := &windows[n]
+			w.Add(panes[(i+1)%kept][n])
+			w.Subtract(panes[(i+1+kept/2+1)%kept][n])
+			for _, quantile := range q.Quantiles {
+				if w.Count() > 0 {
+					w.Quantile(quantile)
+				}
+			}
+		}
+	})
+}

@@ -1,0 +1,103 @@
+package pane
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Query is a view.Query laid over a grid. It is immutable, and safe for concurrent use.
+type Query struct {
+	Key      uint64
+	Epsilon  float64
+	MinSpeed reading.Speed
+	Cover    *area.Cover // of the whole area, whatever the territory
+
+	extent tile     // the cells of the area's box; its number is that of the middle one
+	tiles  []uint32 // that are wholly in the area
+	border []borderCell
+}
+
+type borderCell struct {
+	tile uint32
+	clip int32 // its index in the cover
+}
+
+// Compile prepares a query for shares of a territory's cells only; nil means the whole city.
+// It is safe to compile many queries at once.
+func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
+	c := &Query{Key: q.Key, Epsilon: q.Epsilon, MinSpeed: q.MinSpeed, Cover: area.NewCover(g, q.Area)}
+	root := wholeGrid(g)
+	c.extent = rectangleOf(g, c.Cover.Bounds())
+	c.extent.number = root.leaf(c.extent.col+c.extent.cols/2, c.extent.row+c.extent.rows/2)
+	c.addTiles(g, root, t)
+	for i, cell := range c.Cover.Border() {
+		if col, row := g.ColRow(cell); t.reaches(tile{col: col, row: row, cols: 1, rows: 1}) {
+			c.border = append(c.border, borderCell{root.leaf(col, row), int32(i)})
+		}
+	}
+	c.tiles, c.border = slices.Clone(c.tiles), slices.Clone(c.border)
+	return c
+}
+
+// addTiles adds the largest tiles within t that are made of inner cells.
+func (q *Query) addTiles(g *grid.Grid, t tile, territory *Territory) {
+	if !t.overlaps(q.extent) || !territory.reaches(t) {
+		return
+	}
+	switch some, all := innerCells(g, q.Cover.Inner(), t); {
+	case all && t.cells() <= maxTileCells:
+		q.tiles = append(q.tiles, t.number)
+	case some:
+		first, second := t.halves()
+		q.addTiles(g, first, territory)
+		q.addTiles(g, second, territory)
+	}
+}
+
+// innerCells reports whether some, and whether all, of a tile's cells are in the spans.
+func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
+	corner := g.At(t.col, t.row)
+	spans = spans[sort.Search(len(spans), func(i int) bool { return spans[i].Last >= corner }):]
+	all = true
+	for row := t.row; row < t.row+t.rows && (all || !some); row++ {
+		first, last := g.At(t.col, row), g.At(t.col+t.cols-1, row)
+		for len(spans) > 0 && spans[0].Last < first {
+			spans = spans[1:]
+		}
+		met := len(spans) > 0 && spans[0].First <= last
+		some, all = some || met, all && met && spans[0].First <= first && last <= spans[0].Last
+	}
+	return some, all
+}
+
+// Pane returns this query's pane of some lists of shares, such as those of several frames, in any order.
+// Its cost follows the shares given, so leave out frames that the query does not touch.
+func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane {
+	g := TakeGatherer()
+	defer g.Release()
+	var (
+		inner   grid.Span // of the last share: the next is usually in it too
+		isInner bool
+	)
+	for _, list := range shares {
+		for i := range list {
+			share := &list[i]
+			if !isInner || share.Cell < inner.First || share.Cell > inner.Last {
+				inner, isInner = q.Cover.InnerSpan(share.Cell)
+			}
+			if isInner {
+				g.Add(share.Speeds, q.MinSpeed)
+			} else if clip, cut := q.Cover.ClipOf(share.Cell); cut {
+				g.AddClipped(share, clip, q.MinSpeed)
+			}
+		}
+	}
+	return g.Pane(q.Epsilon)
+}

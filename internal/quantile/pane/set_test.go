@@ -1,0 +1,197 @@
+package pane
+
+import (
+	"cmp"
+	"math/rand/v2"
+	"slices"
+	"sort"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/proving/traffic"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+func newModel(tb testing.TB, stations, rate int) (*traffic.Model, *grid.Grid) {
+	c, err := city.New(traffic.NewCity(stations, 1))
+	if err != nil {
+		tb.Fatal(err)
+	}
+	return traffic.New(c, rate, 1), &c.Grid
+}
+
+// sharesOf cuts each cell's readings into up to the given number of shares.
+func sharesOf(g *grid.Grid, readings []reading.Reading, perCell uint64) []frame.Share {
+	slices.SortFunc(readings, func(a, b reading.Reading) int { return cmp.Compare(a.Speed, b.Speed) })
+	shares := make([]frame.Share, g.Cells()*int(perCell))
+	for _, r := range readings {
+		cell, x, y := g.Locate(r.Position)
+		s := &shares[uint64(cell)*perCell+r.Vehicle%perCell]
+		s.Cell, s.Speeds, s.X, s.Y = cell, append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
+	}
+	f, err := frame.Decode((&frame.Frame{Shares: shares}).Encode()) // lays the columns out as a merger has them
+	if err != nil {
+		panic(err)
+	}
+	return f.Shares
+}
+
+func queryOf(m *traffic.Model, n int) *view.Query {
+	q := m.Query(n, traffic.Mix{})
+	return &view.Query{Key: uint64(n), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon}
+}
+
+// truthOf returns a query's speeds in order, going by its cover one reading at a time.
+func truthOf(q *Query, shares []frame.Share) (speeds []reading.Speed) {
+	for _, s := range shares {
+		if clip, cut := q.Cover.ClipOf(s.Cell); q.Cover.Touches(s.Cell) {
+			for i, speed := range s.Speeds {
+				if speed >= q.MinSpeed && (!cut || clip.Contains(s.X[i], s.Y[i])) {
+					speeds = append(speeds, speed)
+				}
+			}
+		}
+	}
+	slices.Sort(speeds)
+	return speeds
+}
+
+func checkPanes(t *testing.T, q *Query, truth []reading.Speed, panes ...sketch.Pane) {
+	t.Helper()
+	var w sketch.Window
+	for _, p := range panes {
+		w.Add(p)
+	}
+	if int(w.Count()) != len(truth) || w.Error() > q.Epsilon {
+		t.Fatalf("query %d: count %d of %d, error %v of %v", q.Key, w.Count(), len(truth), w.Error(), q.Epsilon)
+	}
+	for percent, n := 0, len(truth); percent <= 100 && n > 0; percent++ {
+		quantile := float64(percent) / 100
+		v := w.Quantile(quantile).Speed
+		below, upto := sort.Search(n, func(i int) bool { return truth[i] >= v }), sort.Search(n, func(i int) bool { return truth[i] > v })
+		if e := max(float64(below)/float64(n)-quantile, quantile-float64(upto)/float64(n)); e > w.Error() {
+			t.Fatalf("query %d: percentile %d is off by %v, not %v", q.Key, percent, e, w.Error())
+		}
+	}
+}
+
+func panesOf(s *Set, shares []frame.Share) map[uint64]sketch.Pane {
+	panes := map[uint64]sketch.Pane{}
+	for _, r := range s.Panes(shares, nil) {
+		panes[r.Query.Key] = r.Pane
+	}
+	return panes
+}
+
+// variedQueries adds exact queries and least speeds to the usual mix.
+func variedQueries(m *traffic.Model, n int) []*view.Query {
+	queries := make([]*view.Query, n)
+	for i := range queries {
+		queries[i] = queryOf(m, i)
+		if i%5 == 0 {
+			queries[i].Epsilon = 0
+		}
+		if i%7 == 0 {
+			queries[i].MinSpeed = reading.Speed(1 + 10*i)
+		}
+	}
+	return queries
+}
+
+func TestEveryWayToAPaneKeepsTheBound(t *testing.T) {
+	m, g := newModel(t, 50, 30_000)
+	shares := sharesOf(g, m.Readings(nil, 1000, 0), 3)
+	rand.New(rand.NewPCG(1, 1)).Shuffle(len(shares), func(i, j int) { shares[i], shares[j] = shares[j], shares[i] })
+	set, serial := NewSet(g, 4), NewSet(g, 1)
+	var queries []*Query
+	for _, q := range variedQueries(m, 100) {
+		compiled := Compile(g, q, nil)
+		queries = append(queries, compiled)
+		set.Add(compiled)
+		serial.Add(compiled)
+	}
+	atOnce, early, late, alone := panesOf(set, shares), panesOf(set, shares[20:]), panesOf(set, shares[:20]), panesOf(serial, shares)
+	for _, q := range queries {
+		truth := truthOf(q, shares)
+		checkPanes(t, q, truth, atOnce[q.Key])
+		checkPanes(t, q, truth, early[q.Key], late[q.Key])
+		checkPanes(t, q, truth, q.Pane(shares[:99], shares[99:]))
+		if alone[q.Key] != atOnce[q.Key] {
+			t.Fatalf("query %d: its pane depends on the number of workers", q.Key)
+		}
+	}
+}
+
+func TestTerritoriesAddUpToTheCity(t *testing.T) {
+	m, g := newModel(t, 16, 10_000)
+	shares := sharesOf(g, m.Readings(nil, 1000, 0), 1)
+	queries := variedQueries(m, 60)
+	var parts []map[uint64]sketch.Pane
+	for side := range 2 {
+		var cells []grid.Cell
+		own := slices.DeleteFunc(slices.Clone(shares), func(s frame.Share) bool {
+			col, row := g.ColRow(s.Cell)
+			return (col+2*row)/30%2 != side
+		})
+		for _, s := range own {
+			cells = append(cells, s.Cell)
+		}
+		territory, set := NewTerritory(g, cells), NewSet(g, 1)
+		for _, q := range queries {
+			if c := Compile(g, q, territory); territory.Overlaps(c.Cover.Bounds()) {
+				set.Add(c)
+			}
+		}
+		parts = append(parts, panesOf(set, own))
+	}
+	for _, q := range queries {
+		whole := Compile(g, q, nil)
+		checkPanes(t, whole, truthOf(whole, shares), sketch.Merge(q.Epsilon, parts[0][q.Key], parts[1][q.Key]))
+	}
+}
+
+func TestARemovedQueryGetsNoPaneAndTakesNoTileWithIt(t *testing.T) {
+	m, g := newModel(t, 16, 10_000)
+	shares := sharesOf(g, m.Readings(nil, 1000, 0), 1)
+	set := NewSet(g, 1)
+	for _, q := range variedQueries(m, 40) {
+		set.Add(Compile(g, q, nil))
+		set.Add(Compile(g, q, nil))
+	}
+	before := panesOf(set, shares)
+	for key := range uint64(40) {
+		set.Remove(key)
+		delete(before, key)
+		if after := panesOf(set, shares); len(after) != len(before) || after[39] != before[39] {
+			t.Fatalf("after removing query %d there are %d panes, not %d, or the last has changed", key, len(after), len(before))
+		}
+	}
+}
+
+func TestMergeSorts(t *testing.T) {
+	lists := rapid.Custom(func(t *rapid.T) []reading.Speed {
+		least, n := rapid.IntRange(0, 16000).Draw(t, "least"), rapid.IntRange(1, 200).Draw(t, "length")
+		list := make([]reading.Speed, n)
+		for i := range list {
+			list[i] = reading.Speed(rapid.IntRange(least, int(reading.MaxSpeed)).Draw(t, "speed"))
+		}
+		slices.Sort(list)
+		return list
+	})
+	rapid.Check(t, func(t *rapid.T) {
+		a, b := lists.Draw(t, "a"), lists.Draw(t, "b")
+		want := append(slices.Sorted(slices.Values(slices.Concat(a, b))), make([]reading.Speed, 40)...)
+		for _, merge := range merges {
+			got := make([]reading.Speed, len(want))
+			if merge(got[:len(a)+len(b)], a, b); !slices.Equal(got, want) {
+				t.Fatalf("got %v", got)
+			}
+		}
+	})
+}

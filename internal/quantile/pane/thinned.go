@@ -1,0 +1,44 @@
+package pane
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Thinned is a share that its station has already made into panes.
+type Thinned struct {
+	Cell  grid.Cell
+	Slots reading.Slots
+	Whole sketch.Pane // of all its readings
+	Cuts  []Cut       // in order of key
+}
+
+// A Cut is the readings of a share that one query takes, when that is not all of them.
+type Cut struct {
+	Key  uint64
+	Pane sketch.Pane
+}
+
+// Use returns the pane that stands for a thinned share in this query: an empty one if the query does not
+// touch its cell. It reports false when the share was thinned without the query in mind, and will not do.
+func (q *Query) Use(t *Thinned) (sketch.Pane, bool) {
+	if !q.Cover.Touches(t.Cell) || t.Whole.Count() == 0 {
+		return sketch.Pane{}, true
+	}
+	p := t.Whole
+	if _, cut := q.Cover.ClipOf(t.Cell); cut || q.MinSpeed > 0 {
+		i, found := slices.BinarySearchFunc(t.Cuts, q.Key, func(c Cut, key uint64) int { return cmp.Compare(c.Key, key) })
+		if !found {
+			return sketch.Pane{}, false
+		}
+		p = t.Cuts[i].Pane
+	}
+	if !p.Within(q.Epsilon) {
+		return sketch.Pane{}, false
+	}
+	return p, true
+}

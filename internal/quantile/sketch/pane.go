@@ -1,0 +1,188 @@
+package sketch
+
+import (
+	"encoding/binary"
+	"errors"
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Pane is an immutable sketch of some readings: 16 bytes and what they point to. The zero Pane is empty.
+type Pane struct{ data string }
+
+// A pane is kept as it is sent: a header of varints, the heavy entries, then the light ones.
+// Thinning leaves nearly all weights a small multiple of one unit, and those take two bytes.
+type contents struct {
+	summary
+	unit  uint64
+	heavy []heavy
+	light []light
+}
+
+// A summary is what is known exactly of a sketch's readings.
+type summary struct {
+	count, slack    uint64
+	least, greatest uint64 // speeds; both 0 when there are no readings
+}
+
+func (s *summary) include(other summary) {
+	if s.count == 0 {
+		*s = other
+	} else if other.count > 0 {
+		*s = summary{s.count + other.count, s.slack + other.slack, min(s.least, other.least), max(s.greatest, other.greatest)}
+	}
+}
+
+func (s *summary) spans(speed uint) bool {
+	return s.least <= uint64(speed) && uint64(speed) <= s.greatest
+}
+
+// A light entry is a speed and a weight of one to four units.
+type light uint16
+
+// A heavy entry is a speed and a weight in readings. A greater weight takes several.
+type heavy uint32
+
+const (
+	lightBits = 16 - speedBits
+	heavyBits = 32 - speedBits
+	maxLight  = 1 << lightBits
+	maxHeavy  = 1<<heavyBits - 1
+
+	// maxCount keeps sums of panes exact in floating point.
+	maxCount = 1 << 44
+)
+
+func (e light) speed() uint    { return uint(e >> lightBits) }
+func (e light) units() uint64  { return uint64(e%maxLight) + 1 }
+func (e heavy) speed() uint    { return uint(e >> heavyBits) }
+func (e heavy) weight() uint64 { return uint64(e & maxHeavy) }
+
+// Count is the exact number of readings.
+func (p Pane) Count() uint64 {
+	count, _ := binary.Uvarint(p.bytes())
+	return count
+}
+
+// Size is the length of the pane's encoding, and about the memory that it takes.
+func (p Pane) Size() int { return len(p.data) }
+
+// Within reports whether the pane's error is small enough for a query with this bound.
+func (p Pane) Within(epsilon float64) bool {
+	c := p.open()
+	return c.slack <= Budget(c.count, epsilon)
+}
+
+// Append adds the pane's encoding to b. Panes can be laid end to end.
+func (p Pane) Append(b []byte) []byte {
+	if p.data == "" {
+		return append(b, 0)
+	}
+	return append(b, p.data...)
+}
+
+// ReadPane checks and copies the first pane in b, and returns the bytes after it.
+func ReadPane(b []byte) (p Pane, rest []byte, err error) {
+	if len(b) > 0 && b[0] == 0 {
+		return Pane{}, b[1:], nil
+	}
+	c, size := parse(b)
+	if size == 0 || !c.sound() {
+		return Pane{}, nil, errors.New("malformed pane")
+	}
+	return Pane{string(b[:size])}, b[size:], nil
+}
+
+func (p Pane) bytes() []byte { return unsafe.Slice(unsafe.StringData(p.data), len(p.data)) }
+
+func (p Pane) open() contents {
+	c, _ := parse(p.bytes())
+	return c
+}
+
+// parse returns contents that alias b, and their size: 0 if b is cut short.
+func parse(b []byte) (c contents, size int) {
+	var header [7]uint64
+	for i := range header {
+		v, n := binary.Uvarint(b[size:])
+		if n <= 0 {
+			return contents{}, 0
+		}
+		header[i], size = v, size+n
+	}
+	heavies, lights, room := header[5], header[6], uint64(len(b)-size)
+	if heavies > room/4 || lights > (room-4*heavies)/2 {
+		return contents{}, 0
+	}
+	middle := size + 4*int(heavies)
+	end := middle + 2*int(lights)
+	return contents{
+		summary: summary{header[0], header[1], header[2], header[3]},
+		unit:    header[4],
+		heavy:   entries[heavy](b[size:middle]),
+		light:   entries[light](b[middle:end]),
+	}, end
+}
+
+// sound reports whether the entries agree with the header.
+func (c *contents) sound() bool {
+	if c.count == 0 || c.count > maxCount || c.slack > c.count || c.unit > maxCount || c.greatest > uint64(reading.MaxSpeed) {
+		return false
+	}
+	var total uint64
+	for _, e := range c.heavy {
+		if total += e.weight(); !c.spans(e.speed()) {
+			return false
+		}
+	}
+	for _, e := range c.light {
+		if total += e.units() * c.unit; !c.spans(e.speed()) || total > c.count {
+			return false
+		}
+	}
+	return total == c.count
+}
+
+// close copies the contents into a pane.
+func (c *contents) close() Pane {
+	header := make([]byte, 0, 7*binary.MaxVarintLen64)
+	for _, v := range [...]uint64{c.count, c.slack, c.least, c.greatest, c.unit, uint64(len(c.heavy)), uint64(len(c.light))} {
+		header = binary.AppendUvarint(header, v)
+	}
+	return Pane{string(header) + textOf(c.heavy) + textOf(c.light)}
+}
+
+func (c *contents) addHeavy(speed uint, weight uint64) {
+	for weight > 0 {
+		part := min(weight, maxHeavy)
+		c.heavy = append(c.heavy, heavy(speed)<<heavyBits|heavy(part))
+		weight -= part
+	}
+}
+
+// A counter holds the weight at one speed.
+type counter interface{ uint32 | uint64 }
+
+// spread adds the entries to counts by speed.
+func spread[T counter](counts *[speeds]T, c *contents) {
+	for _, e := range c.heavy {
+		counts[e.speed()] += T(e.weight())
+	}
+	for _, e := range c.light {
+		counts[e.speed()] += T(e.units() * c.unit)
+	}
+}
+
+// Entries are used in place, like the columns of a frame.
+
+func entries[T light | heavy](b []byte) []T {
+	if len(b) == 0 {
+		return nil
+	}
+	return unsafe.Slice((*T)(unsafe.Pointer(&b[0])), len(b)/int(unsafe.Sizeof(T(0))))
+}
+
+func textOf[T light | heavy](list []T) string {
+	return unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)*int(unsafe.Sizeof(T(0))))
+}

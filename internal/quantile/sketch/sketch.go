@@ -1,0 +1,35 @@
+// Package sketch counts readings by speed, with an exact total and an exact tally of rank error.
+//
+// Write F(v) for the number of readings at or below speed v. A sketch is a set of weighted
+// speeds whose own F is, at every v, within some whole number of the true one. That number is
+// its slack. The total weight is exact, and so are the least and the greatest speed.
+//
+// Sketches of disjoint readings add: weights add, and so do slacks. Taking away a sketch that
+// was added takes its slack away too. Nothing is random, so the same readings always give the
+// same answer, and slack 0 is simply the exact case.
+//
+// A Builder gathers one query's readings of one second and thins them into a Pane, spending at
+// most epsilon ranks for each reading. A Window is a sum of panes, so it too has spent at most
+// epsilon for each reading, however long it is. docs/error.md has the proofs.
+package sketch
+
+import "github.com/gridline/gridline/internal/model/reading"
+
+const (
+	speedBits = 14
+	speeds    = 1 << speedBits // every Speed is below this
+
+	// margin is the part of a bound that is never spent. It is far more than all the rounding
+	// between here and whoever checks an answer in floating point, each step of which is under 2^-52.
+	margin = 0x1p-46
+)
+
+var _ [speeds - 1 - reading.MaxSpeed]struct{}
+
+// Budget is the slack that a sketch of count readings may have under a bound.
+func Budget(count uint64, epsilon float64) uint64 {
+	if !(epsilon > margin) {
+		return 0
+	}
+	return uint64(float64(count) * (min(epsilon, 1) - margin))
+}

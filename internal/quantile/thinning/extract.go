@@ -1,0 +1,92 @@
+package thinning
+
+import (
+	"math"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// An Extract is all that one query needs of an old frame: which slots it accounts for, and one pane of
+// their readings. It is a small part of the frame's size, and costs the merger as little.
+type Extract struct {
+	Key         uint64
+	frame.Frame // its shares have no readings
+	Pane        sketch.Pane
+}
+
+// A Recipe tells a station how to make one query's extracts. It is immutable.
+type Recipe struct {
+	key      uint64
+	epsilon  float64
+	minSpeed reading.Speed
+	clips    map[grid.Cell]area.Clip
+}
+
+// extractShare is the part of a query's bound that stations spend. The rest rounds the sum of their panes.
+const extractShare = 0.5
+
+// AppendRecipe adds to b a query's recipe for frames of the given cells, all of which it touches.
+func AppendRecipe(b []byte, q *pane.Query, cells []grid.Span) []byte {
+	b = appendNumbers(b, q.Key, math.Float64bits(extractShare*q.Epsilon), uint64(q.MinSpeed))
+	for _, span := range cells {
+		for cell := span.First; cell <= span.Last; cell++ {
+			if clip, cut := q.Cover.ClipOf(cell); cut {
+				b = clip.Append(appendNumbers(b, uint64(cell)))
+			}
+		}
+	}
+	return b
+}
+
+// ReadRecipe checks and decodes wire.Fetch.Recipe.
+func ReadRecipe(b []byte) (*Recipe, error) {
+	r := reader{rest: b}
+	recipe := &Recipe{key: r.number(), epsilon: math.Float64frombits(r.number()), minSpeed: reading.Speed(r.number()), clips: map[grid.Cell]area.Clip{}}
+	for r.more() {
+		if cell := r.cell(); r.err == nil {
+			recipe.clips[cell], r.rest, r.err = area.ReadClip(r.rest)
+		}
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	return recipe, nil
+}
+
+// AppendExtract adds to b the extract of a frame that has only the recipe's cells. It adds nothing if that is no frame.
+func (r *Recipe) AppendExtract(b, encodedFrame []byte) []byte {
+	f, err := frame.Decode(encodedFrame)
+	if err != nil {
+		return b
+	}
+	g := pane.TakeGatherer()
+	defer g.Release()
+	for i := range f.Shares {
+		share := &f.Shares[i]
+		if clip, cut := r.clips[share.Cell]; cut {
+			g.AddClipped(share, clip, r.minSpeed)
+		} else {
+			g.Add(share.Speeds, r.minSpeed)
+		}
+		*share = frame.Share{Cell: share.Cell, Slots: share.Slots}
+	}
+	return append(g.Pane(r.epsilon).Append(appendNumbers(b, r.key)), f.Encode()...)
+}
+
+// ReadExtract checks and decodes one of wire.Fetched.Extracts.
+func ReadExtract(b []byte) (*Extract, error) {
+	r := reader{rest: b}
+	x := &Extract{Key: r.number(), Pane: r.pane()}
+	if r.err == nil {
+		x.Frame, r.err = frame.Decode(r.rest)
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	return x, nil
+}

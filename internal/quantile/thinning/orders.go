@@ -1,0 +1,124 @@
+package thinning
+
+import (
+	"encoding/binary"
+	"errors"
+	"maps"
+	"math"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/pane"
+)
+
+// Orders are what one merger asks of one group. They are immutable.
+type Orders struct{ byCell map[grid.Cell]*order }
+
+type order struct {
+	epsilon float64 // of the whole share's pane
+	cuts    []cut
+}
+
+type cut struct {
+	key      uint64
+	epsilon  float64
+	minSpeed reading.Speed
+	clipped  bool
+	clip     area.Clip
+}
+
+// loosest is the widest bound that a query can have.
+const loosest = 0.5
+
+// AppendOrder adds to orders the order for one cell, given the queries that touch it (pane.Set.Touching)
+// and the cell's allowance. A group's orders, for wire.Followed.Thinning, are those of its cells end to end.
+func AppendOrder(orders []byte, cell grid.Cell, allowance float64, queries []*pane.Query) []byte {
+	if !(allowance > 0) {
+		return orders
+	}
+	allowance = min(allowance, 1)
+	strictest, count := loosest, uint64(0)
+	var cuts []byte
+	for _, q := range queries {
+		clip, clipped := q.Cover.ClipOf(cell)
+		if !clipped && q.MinSpeed == 0 {
+			strictest = min(strictest, q.Epsilon)
+			continue
+		}
+		count++
+		cuts = appendNumbers(cuts, q.Key, math.Float64bits(allowance*q.Epsilon), uint64(q.MinSpeed))
+		if clipped {
+			cuts = clip.Append(append(cuts, 1))
+		} else {
+			cuts = append(cuts, 0)
+		}
+	}
+	return append(appendNumbers(orders, uint64(cell), math.Float64bits(allowance*strictest), count), cuts...)
+}
+
+// ReadOrders checks and decodes orders, once for each wire.Follow.
+func ReadOrders(b []byte) (*Orders, error) {
+	orders := &Orders{byCell: map[grid.Cell]*order{}}
+	r := reader{rest: b}
+	for r.more() {
+		cell, o := r.cell(), &order{epsilon: math.Float64frombits(r.number())}
+		for n := r.number(); n > 0 && r.err == nil; n-- {
+			c := cut{key: r.number(), epsilon: math.Float64frombits(r.number()), minSpeed: reading.Speed(r.number()), clipped: r.number() != 0}
+			if c.clipped && r.err == nil {
+				c.clip, r.rest, r.err = area.ReadClip(r.rest)
+			}
+			o.cuts = append(o.cuts, c)
+		}
+		orders.byCell[cell] = o
+	}
+	if r.err != nil {
+		return nil, r.err
+	}
+	return orders, nil
+}
+
+// With returns o, which may be nil, with the orders of some cells added or replaced.
+func (o *Orders) With(changes *Orders) *Orders {
+	if o == nil {
+		return changes
+	}
+	amended := &Orders{maps.Clone(o.byCell)}
+	maps.Copy(amended.byCell, changes.byCell)
+	return amended
+}
+
+func appendNumbers(b []byte, numbers ...uint64) []byte {
+	for _, n := range numbers {
+		b = binary.AppendUvarint(b, n)
+	}
+	return b
+}
+
+var errMalformed = errors.New("malformed thinning")
+
+// A reader yields zeros after its first error.
+type reader struct {
+	rest []byte
+	err  error
+}
+
+func (r *reader) more() bool { return r.err == nil && len(r.rest) > 0 }
+
+func (r *reader) number() uint64 {
+	v, n := binary.Uvarint(r.rest)
+	if n <= 0 || r.err != nil {
+		r.err = errMalformed
+		return 0
+	}
+	r.rest = r.rest[n:]
+	return v
+}
+
+func (r *reader) cell() grid.Cell {
+	n := r.number()
+	if n >= grid.MaxCells {
+		r.err = errMalformed
+	}
+	return grid.Cell(n)
+}

@@ -1,0 +1,209 @@
+package archive
+
+import (
+	"bytes"
+	"errors"
+	"math"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func alone(t *testing.T, seed uint64) (*world, *station) {
+	w := newWorld(t, seed, 1)
+	return w, w.stations[0]
+}
+
+func TestFramesAreServedFromMemoryFromDiskAndAfterARestart(t *testing.T) {
+	w, s := alone(t, 1)
+	w.seal(3, 5)
+	s.mustHold(w.made)
+	w.seal(200, 200)
+	s.mustHold(w.made)
+	s.sync()
+	for range 2 {
+		s.start()
+		s.mustHold(w.made)
+	}
+}
+
+func TestAddingFramesAgainWritesNothing(t *testing.T) {
+	w, s := alone(t, 1)
+	w.seal(100, 5)
+	s.sync()
+	s.start()
+	before := s.diskBytes()
+	for _, b := range w.made {
+		s.Add(w.now, b)
+	}
+	if s.sync(); s.diskBytes() != before {
+		t.Errorf("the disk went from %d to %d bytes", before, s.diskBytes())
+	}
+}
+
+func TestAFetchGetsOnlyItsGroupSecondsAndCells(t *testing.T) {
+	w, s := alone(t, 1)
+	for second := first; second < first+10; second++ {
+		s.Add(w.now, frameOf(1, second, 1, 3))
+		s.Add(w.now, frameOf(2, second, 1, 3))
+	}
+	s.sync()
+	s.Add(w.now, frameOf(1, first+7, 2, 0))
+	reply := s.fetch(&wire.Fetch{ID: 5, Group: 1, From: first + 7, To: math.MaxInt64, Cells: []grid.Span{{First: 3, Last: 4}}})
+	if reply.ID != 5 || reply.Through != first+9 || len(reply.Frames) != 4 {
+		t.Fatalf("%d frames through %d", len(reply.Frames), reply.Through-first)
+	}
+	for i, second := range []reading.Second{7, 7, 8, 9} {
+		if f, err := frame.Decode(reply.Frames[i]); err != nil || f.Group != 1 || f.Second != first+second || len(f.Shares) != 2 || f.Shares[0].Cell != 3 {
+			t.Errorf("frame %d is %+v, %v", i, f, err)
+		}
+	}
+	for _, m := range []*wire.Fetch{{Group: 9, From: first, To: first}, {Group: 1, From: first + 20, To: first + 30}, {Group: 1, From: first + 5, To: first}} {
+		if reply := s.fetch(m); reply.Through >= m.From || len(reply.Frames) > 0 {
+			t.Errorf("%+v got %+v", m, reply)
+		}
+	}
+}
+
+func TestAPeerThatIsBackedUpWaitsAndHoldsUpNoOther(t *testing.T) {
+	w, s := alone(t, 1)
+	w.seal(5, 5)
+	s.backedUp["slow"] = backedUpBytes
+	s.Receive(w.now, "slow", &wire.Fetch{From: first, To: first})
+	if s.mustHold(w.made); w.sent["slow"] > 0 {
+		t.Error("history went ahead of live traffic")
+	}
+	s.backedUp["slow"] = 0
+	if w.run(time.Second); w.sent["slow"] == 0 {
+		t.Error("the fetch was never answered")
+	}
+}
+
+func TestDiskAndIndexLevelOffBeyondTheRetention(t *testing.T) {
+	w, s := alone(t, 1)
+	w.view.City.RetentionS = 100
+	w.seal(1000, 1)
+	const kept = 100 + Margin
+	s.mustHold(w.made[len(w.made)-kept:])
+	if size := len(w.made[1]); s.Stats().Frames > kept+20 || s.diskBytes() > 2*kept*size {
+		t.Errorf("%d frames and %d bytes are kept", s.Stats().Frames, s.diskBytes())
+	}
+}
+
+// The station's part is played as a real one would: it cuts its log after a sync, and replays the rest after a restart.
+func TestWhatSyncConfirmedSurvivesCrashesFailedSyncsAndPowerLoss(t *testing.T) {
+	for seed := range uint64(seeds(200)) {
+		w, s := alone(t, seed)
+		cut := 0
+		for range 12 {
+			switch w.random.IntN(4) {
+			case 0:
+				s.disk.FailSyncs(1)
+			case 1:
+				s.disk.CutAfter(w.random.IntN(8))
+			}
+			w.seal(w.random.IntN(25), 10)
+			upTo := len(w.made)
+			s.Sync(func(_ node.Now, err error) {
+				if err == nil {
+					cut = upTo
+				}
+			})
+			w.run(time.Duration(w.random.IntN(5)) * tick)
+			switch w.random.IntN(3) {
+			case 0:
+				continue
+			case 1:
+				s.disk.PowerLoss()
+			}
+			s.start()
+			for _, b := range w.made[cut:] {
+				s.Add(w.now, b)
+			}
+		}
+		s.disk.PowerLoss()
+		s.disk.FailSyncs(0)
+		s.start()
+		s.mustHold(w.made[:cut])
+	}
+}
+
+func seeds(n int) int {
+	if testing.Short() {
+		return n / 10
+	}
+	return n
+}
+
+func TestAFullDiskIsReportedAndOutlasted(t *testing.T) {
+	w, s := alone(t, 1)
+	w.seal(40, 5)
+	s.disk.SetFull(true)
+	w.seal(100, 5)
+	if err := s.sync(); !errors.Is(err, disk.ErrFull) {
+		t.Fatalf("sync says %v", err)
+	}
+	s.mustHold(w.made)
+	s.disk.SetFull(false)
+	if err := s.sync(); err != nil || s.failure != nil {
+		t.Fatal(err, s.failure)
+	}
+	s.disk.PowerLoss()
+	s.start()
+	s.mustHold(w.made)
+}
+
+func TestAStationStopsRatherThanQueueWithoutBound(t *testing.T) {
+	w, s := alone(t, 1)
+	s.disk.SetFull(true)
+	w.seal(70, 1)
+	s.queuedBytes += maxQueuedBytes
+	if w.seal(1, 1); !errors.Is(s.failure, disk.ErrFull) {
+		t.Errorf("failure is %v", s.failure)
+	}
+}
+
+func TestAFlippedBitCostsOnlyItsFrame(t *testing.T) {
+	w, s := alone(t, 1)
+	w.seal(20, 5)
+	s.sync()
+	f, _ := s.disk.Open(segmentName(1))
+	f.WriteAt([]byte{0xff}, int64(s.shelves[0].entries[3].offset)+200)
+	for range 2 {
+		if held := s.holdings(); len(held) != len(w.made)-1 {
+			t.Errorf("%d of %d frames are served", len(held), len(w.made))
+		}
+		s.start()
+	}
+}
+
+func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
+	d := memdisk.New(1)
+	s, _ := createSegment(d, 1)
+	a := &Archive{view: newWorld(nil, 1, 1).stations[0].view, writing: writing{unwritten: map[key][]byte{}}}
+	a.Add(node.Now{}, frameOf(0, first, 1, 1))
+	a.Add(node.Now{}, frameOf(0, first+1, 1, 0))
+	s.append(a.queue)
+	unfinished, _ := disk.ReadFile(d, segmentName(1))
+	s.finish()
+	finished, _ := disk.ReadFile(d, segmentName(1))
+	f.Add(unfinished)
+	f.Add(finished)
+	f.Fuzz(func(t *testing.T, file []byte) {
+		_, s := alone(t, 1)
+		disk.WriteFile(s.disk, segmentName(1), file)
+		s.start()
+		for _, b := range s.fetch(&wire.Fetch{From: first, To: first + 9}).Frames {
+			if !bytes.Equal(b, a.queue[0].bytes) && !bytes.Equal(b, a.queue[1].bytes) {
+				t.Fatalf("served % x", b)
+			}
+		}
+	})
+}

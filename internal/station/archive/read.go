@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/quantile/thinning"
+)
+
+// stretchBytes is about the most that is read in one call.
+const stretchBytes = 256 << 10
+
+// An item is a frame to be read. Reading sets its entry's damaged if it cannot be.
+type item struct {
+	entry
+	bytes []byte // if it is not on disk yet
+}
+
+func (it item) onDisk() bool { return it.segment != 0 }
+
+// A readJob gathers the frames for one reply. It touches nothing of the archive's but the disk.
+type readJob struct {
+	items     []item // in order of second
+	cells     []grid.Span
+	recipe    *thinning.Recipe
+	limit     int // of the reply's bytes
+	checkOnly bool
+
+	frames  [][]byte // or their extracts; valid until release
+	taken   int      // bytes of whole frames
+	through reading.Second
+
+	*buffers
+	file    disk.File // nil if it could not be opened
+	segment uint32
+}
+
+// buffers are pooled because replies are large and frequent, and an idle station should hold none.
+type buffers struct{ stretch, selected, reply []byte }
+
+var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
+
+func (j *readJob) release() { bufferPool.Put(j.buffers) }
+
+func (j *readJob) run(folder disk.Folder) {
+	j.buffers = bufferPool.Get().(*buffers)
+	j.reply = j.reply[:0]
+	defer j.closeFile()
+	var stretch []byte // what has been read and not yet used; it begins with the next item
+	for i := range j.items {
+		it := &j.items[i]
+		if len(j.reply) >= j.limit && it.second > j.items[i-1].second {
+			j.through = it.second - 1
+			return
+		}
+		if !it.onDisk() {
+			j.take(it.bytes)
+			continue
+		}
+		if len(stretch) == 0 {
+			stretch = j.read(folder, j.items[i:])
+		}
+		b := stretch[:it.size]
+		stretch = stretch[min(len(stretch), len(b)+prefixSize):]
+		if xxhash.Sum64(b) == it.sum {
+			j.take(b)
+		} else {
+			it.damaged = true
+		}
+	}
+}
+
+// read returns the bytes of the first item and of those that follow it on the disk.
+// What cannot be read is zeroed, and so fails its checksum like any other damage.
+func (j *readJob) read(folder disk.Folder, items []item) []byte {
+	first := items[0]
+	end := first.offset + first.size
+	for _, it := range items[1:] {
+		if it.segment != first.segment || it.offset != end+prefixSize || end-first.offset >= stretchBytes {
+			break
+		}
+		end = it.offset + it.size
+	}
+	if j.segment != first.segment {
+		j.closeFile()
+		j.segment = first.segment
+		if file, err := folder.Open(segmentName(first.segment)); err == nil {
+			j.file = file
+		}
+	}
+	j.stretch = resize(j.stretch, int(end-first.offset))
+	n := 0
+	if j.file != nil {
+		n, _ = j.file.ReadAt(j.stretch, int64(first.offset))
+	}
+	clear(j.stretch[n:])
+	return j.stretch
+}
+
+// take adds a frame to the reply. If that moves the buffer, earlier frames stay sound where they were.
+func (j *readJob) take(b []byte) {
+	start := len(j.reply)
+	switch j.taken += len(b); {
+	case j.checkOnly:
+	case j.recipe != nil:
+		j.selected, _ = frame.Select(j.selected[:0], b, j.cells)
+		j.reply = j.recipe.AppendExtract(j.reply, j.selected)
+	case len(j.cells) == 0:
+		j.reply = append(j.reply, b...)
+	default:
+		j.reply, _ = frame.Select(j.reply, b, j.cells)
+	}
+	if len(j.reply) > start {
+		j.frames = append(j.frames, j.reply[start:])
+	}
+}
+
+func (j *readJob) closeFile() {
+	if j.file != nil {
+		j.file.Close()
+		j.file = nil
+	}
+}

@@ -1,0 +1,229 @@
+package archive
+
+import (
+	"bufio"
+	"encoding/binary"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"strings"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+// A segment file is a run of frames, each after its size and checksum. A finished one ends
+// with a footer: a row for each frame, the number of rows, and a checksum of both. The footer
+// only saves reading the whole file at the start. It is written after the frames are durable,
+// so it never vouches for bytes that a power loss took.
+//
+// The format's version is in the file's name, where a flipped bit cannot change it.
+const (
+	segmentSuffix = ".frames1"
+	prefixSize    = 12
+	footerRowSize = 28
+	trailerSize   = 12
+)
+
+var le = binary.LittleEndian
+
+// A segment is what must be known of a file in order to remove it in time.
+type segment struct {
+	number uint32
+	newest reading.Second
+}
+
+func describe(number uint32, records []record) segment {
+	s := segment{number, math.MinInt64}
+	for _, r := range records {
+		s.newest = max(s.newest, r.second)
+	}
+	return s
+}
+
+func segmentName(number uint32) string { return fmt.Sprintf("%010d%s", number, segmentSuffix) }
+
+func segmentNumber(name string) (uint32, bool) {
+	number, err := strconv.ParseUint(strings.TrimSuffix(name, segmentSuffix), 10, 32)
+	return uint32(number), err == nil && number > 0 && name == segmentName(uint32(number))
+}
+
+func ofNewerFormat(name string) bool {
+	_, version, _ := strings.Cut(name, ".frames")
+	n, _ := strconv.Atoi(version)
+	return n > 1
+}
+
+// An openSegment is the one that is being appended to. Its size and records are those of its durable part.
+type openSegment struct {
+	number  uint32
+	file    disk.File
+	size    int64
+	records []record
+}
+
+func createSegment(folder disk.Folder, number uint32) (*openSegment, error) {
+	file, err := folder.Create(segmentName(number))
+	if err != nil {
+		return nil, err
+	}
+	s := &openSegment{number: number, file: file}
+	if err := folder.Sync(); err != nil {
+		s.abandon(folder)
+		return nil, err
+	}
+	return s, nil
+}
+
+// append makes frames durable, and returns where they are.
+func (s *openSegment) append(frames []queued) ([]record, error) {
+	w := bufio.NewWriterSize(io.NewOffsetWriter(s.file, s.size), 256<<10)
+	size, records := s.size, s.records
+	var prefix [prefixSize]byte
+	for _, f := range frames {
+		le.PutUint32(prefix[:], uint32(len(f.bytes)))
+		le.PutUint64(prefix[4:], f.sum)
+		w.Write(prefix[:]) // an error is kept for Flush
+		w.Write(f.bytes)
+		size += prefixSize
+		records = append(records, record{f.group, entry{
+			second: f.second, sum: f.sum, segment: s.number, offset: uint32(size), size: uint32(len(f.bytes)),
+		}})
+		size += int64(len(f.bytes))
+	}
+	if err := w.Flush(); err != nil {
+		return nil, err
+	}
+	if err := s.file.Sync(); err != nil {
+		return nil, err
+	}
+	added := records[len(s.records):]
+	s.size, s.records = size, records
+	return added, nil
+}
+
+// finish writes the footer. It needs no sync and may fail, since the frames can be found without it.
+func (s *openSegment) finish() {
+	_, _ = s.file.WriteAt(encodeFooter(s.records), s.size)
+	s.file.Close()
+}
+
+// abandon gives up after a failed append. What a failed sync left behind can
+// look sound for as long as it is cached, so it must not be found at the next start.
+func (s *openSegment) abandon(folder disk.Folder) {
+	_ = s.file.Truncate(s.size)
+	s.file.Close()
+	if s.size == 0 {
+		_ = folder.Remove(segmentName(s.number))
+	}
+}
+
+// recoverSegment returns the frames of a file from an earlier run that are known to be durable.
+func recoverSegment(folder disk.Folder, number uint32) []record {
+	file, err := folder.Open(segmentName(number))
+	if err != nil {
+		return nil
+	}
+	defer file.Close()
+	size, err := file.Size()
+	if err != nil {
+		return nil
+	}
+	size = min(size, math.MaxUint32)
+	if records, ok := readFooter(file, size, number); ok {
+		return records
+	}
+	// The last run may have died between a write and its sync. The frames that are found
+	// now will not be written again, so they are made durable first, or else left to be repaired.
+	synced := file.Sync() == nil
+	records := scan(file, size, number)
+	if synced {
+		_, _ = file.WriteAt(encodeFooter(records), size)
+		return records
+	}
+	for i := range records {
+		records[i].damaged = true
+	}
+	return records
+}
+
+// scan finds the sound frames of a file. It steps over a damaged frame, and stops at a damaged size.
+func scan(file disk.File, size int64, number uint32) []record {
+	r := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), 256<<10)
+	var (
+		records []record
+		prefix  [prefixSize]byte
+		b       []byte
+	)
+	for offset := int64(0); ; {
+		if _, err := io.ReadFull(r, prefix[:]); err != nil {
+			return records
+		}
+		offset += prefixSize
+		length, sum := le.Uint32(prefix[:]), le.Uint64(prefix[4:])
+		if length == 0 || int64(length) > size-offset {
+			return records
+		}
+		b = resize(b, int(length))
+		if _, err := io.ReadFull(r, b); err != nil {
+			return records
+		}
+		if group, second, ok := frame.Peek(b); ok && xxhash.Sum64(b) == sum {
+			records = append(records, record{group, entry{second: second, sum: sum, segment: number, offset: uint32(offset), size: length}})
+		}
+		offset += int64(length)
+	}
+}
+
+func encodeFooter(records []record) []byte {
+	b := make([]byte, 0, footerRowSize*len(records)+trailerSize)
+	for _, r := range records {
+		b = le.AppendUint64(le.AppendUint64(b, uint64(r.second)), r.sum)
+		b = le.AppendUint32(le.AppendUint32(le.AppendUint32(b, uint32(r.group)), r.offset), r.size)
+	}
+	b = le.AppendUint32(b, uint32(len(records)))
+	return le.AppendUint64(b, xxhash.Sum64(b))
+}
+
+func readFooter(file disk.File, size int64, number uint32) ([]record, bool) {
+	var trailer [trailerSize]byte
+	if size < trailerSize || !readAt(file, trailer[:], size-trailerSize) {
+		return nil, false
+	}
+	rows := int64(le.Uint32(trailer[:]))
+	start := size - trailerSize - footerRowSize*rows
+	if start < 0 {
+		return nil, false
+	}
+	b := make([]byte, size-start-8)
+	if !readAt(file, b, start) || xxhash.Sum64(b) != le.Uint64(trailer[4:]) {
+		return nil, false
+	}
+	records := make([]record, rows)
+	for i := range records {
+		row := b[footerRowSize*i:]
+		records[i] = record{city.StationID(le.Uint32(row[16:])), entry{
+			second: reading.Second(le.Uint64(row)), sum: le.Uint64(row[8:]),
+			segment: number, offset: le.Uint32(row[20:]), size: le.Uint32(row[24:]),
+		}}
+	}
+	return records, true
+}
+
+func readAt(file disk.File, b []byte, offset int64) bool {
+	n, _ := file.ReadAt(b, offset)
+	return n == len(b)
+}
+
+// resize returns n bytes of any content, in b's memory if that is large enough.
+func resize(b []byte, n int) []byte {
+	if cap(b) < n {
+		return make([]byte, n)
+	}
+	return b[:n]
+}

@@ -1,0 +1,178 @@
+package archive
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/thinning"
+)
+
+const (
+	// A request is dropped when this many are ahead of it, or when it has waited this long. Its sender will ask again.
+	maxRequests = 256
+	requestLife = 5 * time.Second
+
+	// A reply ends with the second in which it reaches replyBytes (less on a narrow uplink), or in which readBytes have been read for it.
+	replyBytes = 512 << 10
+	readBytes  = 4 << 20
+
+	// History waits while this much is queued for its peer, so a live frame is behind one reply at worst.
+	backedUpBytes = 64 << 10
+	backedUpRetry = 10 * time.Millisecond
+
+	// Scrubbing goes back through the archive as fast as time goes forward.
+	scrubSeconds = 20
+
+	never = time.Hour
+)
+
+// serving is the queue of reads. One runs at a time.
+type serving struct {
+	requests  []request
+	isReading bool
+	scrubAt   time.Duration
+	scrubbed  reading.Second // the next step ends before this
+}
+
+// A request is for a group's frames of the seconds from to to inclusive.
+type request struct {
+	peer     string // none for a scrub
+	group    city.StationID
+	from, to reading.Second
+	cells    []grid.Span      // none means all
+	except   []uint64         // checksums, in order
+	recipe   *thinning.Recipe // if extracts are wanted
+	live     bool
+	reply    func(*readJob) wire.Message
+	expires  time.Duration
+}
+
+func (a *Archive) receiveFetch(now node.Now, from string, m *wire.Fetch) {
+	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells}
+	if s := a.shelf(m.Group); s != nil {
+		r.live = m.From > s.newest-liveSeconds
+	}
+	if len(m.Recipe) > 0 && len(m.Cells) > 0 {
+		r.recipe, _ = thinning.ReadRecipe(m.Recipe) // without one, the frames will do
+	}
+	r.reply = func(j *readJob) wire.Message {
+		if j.recipe != nil {
+			return &wire.Fetched{ID: m.ID, Extracts: j.frames, Read: j.taken, Through: j.through}
+		}
+		return &wire.Fetched{ID: m.ID, Frames: j.frames, Through: j.through}
+	}
+	a.request(now, r)
+}
+
+func (a *Archive) request(now node.Now, r request) {
+	if len(a.requests) < maxRequests {
+		r.expires = now.Mono + requestLife
+		a.requests = append(a.requests, r)
+	}
+}
+
+// scrub reads a stretch of frames for no other reason than to find damage before it is needed.
+func (a *Archive) scrub(now node.Now) {
+	if a.scrubAt == 0 {
+		a.scrubAt = now.Mono + a.stagger(scrubSeconds*time.Second)
+	}
+	if now.Mono < a.scrubAt {
+		return
+	}
+	a.scrubAt = now.Mono + scrubSeconds*time.Second
+	kept := func(s *shelf) bool { return len(s.entries) > 0 && s.entries[0].second < a.scrubbed }
+	if !slices.ContainsFunc(a.shelves, kept) {
+		a.scrubbed = a.newest + 1
+	}
+	a.scrubbed -= scrubSeconds
+	for _, s := range a.shelves {
+		a.request(now, request{group: s.group, from: a.scrubbed, to: a.scrubbed + scrubSeconds - 1})
+	}
+}
+
+// stagger is a part of period that differs between stations, so that those on one machine take turns.
+func (a *Archive) stagger(period time.Duration) time.Duration {
+	return period * time.Duration(1+uint32(a.self)*0x9e3779b9>>24) / 256
+}
+
+// serve starts the first request whose peer has room, and returns when to look again.
+func (a *Archive) serve(now node.Now) time.Duration {
+	for !a.isReading && len(a.requests) > 0 {
+		i := slices.IndexFunc(a.requests, func(r request) bool { return now.Mono >= r.expires || a.hasRoom(now.Mono, r) })
+		if i < 0 {
+			return backedUpRetry
+		}
+		r := a.requests[i]
+		a.requests = slices.Delete(a.requests, i, i+1)
+		if now.Mono < r.expires {
+			a.start(now, r)
+		}
+	}
+	return never
+}
+
+func (a *Archive) start(now node.Now, r request) {
+	job := a.plan(r)
+	if !slices.ContainsFunc(job.items, item.onDisk) {
+		job.run(a.folder)
+		a.finish(now, r, job)
+		return
+	}
+	a.isReading = true
+	a.env.Background(func() { job.run(a.folder) }, func(now node.Now) {
+		a.isReading = false
+		a.finish(now, r, job)
+	})
+}
+
+// plan copies from the index all that a read needs.
+func (a *Archive) plan(r request) *readJob {
+	job := &readJob{cells: r.cells, recipe: r.recipe, limit: a.replyLimit(), checkOnly: r.peer == "", through: r.from - 1}
+	s := a.shelf(r.group)
+	if s == nil {
+		return job
+	}
+	job.through = max(job.through, min(r.to, s.newest))
+	size := 0
+	for _, e := range s.between(r.from, r.to) {
+		if size >= readBytes && e.second > job.items[len(job.items)-1].second {
+			job.through = e.second - 1
+			break
+		}
+		if _, has := slices.BinarySearch(r.except, e.sum); has {
+			continue
+		}
+		it := item{entry: e}
+		if !it.onDisk() {
+			it.bytes = a.unwritten[record{r.group, e}.key()]
+		}
+		job.items = append(job.items, it)
+		size += int(e.size)
+	}
+	return job
+}
+
+func (a *Archive) finish(now node.Now, r request, job *readJob) {
+	defer job.release()
+	if r.peer != "" {
+		a.env.Send(r.peer, r.reply(job))
+		a.charge(now.Mono, len(job.reply))
+	} else if len(job.items) > 0 && job.through < r.to && len(a.requests) < maxRequests {
+		r.from = job.through + 1
+		a.requests = append(a.requests, r)
+	}
+	for _, it := range job.items {
+		e := a.find(key{r.group, it.second, it.sum})
+		if e == nil || e.segment != it.segment || e.offset != it.offset || e.damaged || !it.damaged {
+			continue
+		}
+		e.damaged = true
+		a.suspect = max(a.suspect, e.segment)
+		a.shelf(r.group).gossip.hurry()
+	}
+}

@@ -1,0 +1,166 @@
+package archive
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// Frames are written unasked once this many bytes wait, or the first has waited this long.
+	writeBytes = 2 << 20
+	writeDelay = 30 * time.Second
+	// maxWriteBytes keeps one sync of the archive from holding up those of the log for long.
+	maxWriteBytes = 8 << 20
+	writeRetry    = time.Second
+
+	// A segment is finished at this size, or when it has been open for a sixtieth of the retention.
+	segmentBytes  = 32 << 20
+	minSegmentAge = 30 * time.Second
+
+	// The station stops when this much waits for a disk that has taken nothing for this long.
+	// That loses nothing, because its log has not been cut.
+	maxQueuedBytes = 256 << 20
+	maxStall       = time.Minute
+)
+
+// writing is the way of frames from memory to the disk. One write runs at a time.
+type writing struct {
+	queue       []queued // in order of arrival, including those being written
+	queuedBytes int
+	unwritten   map[key][]byte
+	waitingFrom time.Duration // when the queue began, or last moved
+	written     int           // frames, since the start
+	waiters     []waiter
+
+	tail        *openSegment // nil during a write, which has it to itself
+	tailUntil   time.Duration
+	lastSegment uint32
+	suspect     uint32 // the newest segment in which damage was found
+	busy        bool
+	writeErr    error
+	retryAt     time.Duration
+}
+
+type queued struct {
+	key
+	bytes []byte
+}
+
+// A waiter is told when a number of frames have been written.
+type waiter struct {
+	written int
+	done    func(node.Now, error)
+}
+
+// Sync calls done, from a later call of the logic, once every frame added so far is durable, or with
+// the reason why one is not. After a failure the frames are still served, and writing them is tried again.
+func (a *Archive) Sync(done func(node.Now, error)) {
+	a.waiters = append(a.waiters, waiter{a.written + len(a.queue), done})
+}
+
+func (a *Archive) enqueue(now node.Now, k key, b []byte) {
+	if len(a.queue) == 0 {
+		a.waitingFrom = now.Mono
+	}
+	a.queue = append(a.queue, queued{k, b})
+	a.queuedBytes += len(b)
+	a.unwritten[k] = b
+	if a.queuedBytes > maxQueuedBytes && now.Mono-a.waitingFrom > maxStall {
+		a.env.Fail(fmt.Errorf("%d MB of frames cannot be saved: %w", a.queuedBytes>>20, cmp.Or(a.writeErr, errStalled)))
+	}
+}
+
+var errStalled = errors.New("the disk does not respond")
+
+// write tells those whose frames are durable, and starts a write if one is due.
+func (a *Archive) write(now node.Now) {
+	for len(a.waiters) > 0 && a.waiters[0].written <= a.written {
+		done := a.waiters[0].done
+		a.waiters = a.waiters[1:]
+		done(now, nil)
+	}
+	due := len(a.waiters) > 0 || a.queuedBytes >= writeBytes || now.Mono-a.waitingFrom >= writeDelay
+	if !due || len(a.queue) == 0 || a.busy || now.Mono < a.retryAt {
+		return
+	}
+	w := &writeJob{frames: a.nextFrames(), tail: a.tail}
+	if a.tail == nil || a.tail.size >= segmentBytes || now.Mono >= a.tailUntil || a.suspect == a.tail.number {
+		a.lastSegment++
+		w.next = a.lastSegment
+		a.tailUntil = now.Mono + max(minSegmentAge, time.Duration(a.view.City.RetentionS)*time.Second/60)
+	}
+	a.busy, a.tail = true, nil
+	a.env.Background(func() { w.run(a.folder) }, func(now node.Now) { a.wrote(now, w) })
+}
+
+// nextFrames takes from the head of the queue, and puts each group's frames together so that one read gets them.
+func (a *Archive) nextFrames() []queued {
+	n := 0
+	for size := 0; n < len(a.queue) && size < maxWriteBytes; n++ {
+		size += len(a.queue[n].bytes)
+	}
+	frames := slices.Clone(a.queue[:n])
+	slices.SortStableFunc(frames, func(f, g queued) int {
+		return cmp.Or(cmp.Compare(f.group, g.group), cmp.Compare(f.second, g.second))
+	})
+	return frames
+}
+
+func (a *Archive) wrote(now node.Now, w *writeJob) {
+	a.busy, a.tail, a.writeErr = false, w.tail, w.err
+	a.segments = append(a.segments, w.closed...)
+	if w.err != nil {
+		a.retryAt = now.Mono + writeRetry
+		waiters := a.waiters
+		a.waiters = nil
+		for _, waiter := range waiters {
+			waiter.done(now, fmt.Errorf("saving frames: %w", w.err))
+		}
+		return
+	}
+	for _, r := range w.records {
+		if e := a.find(r.key()); e != nil {
+			*e = r.entry
+		}
+		delete(a.unwritten, r.key())
+		a.queuedBytes -= int(r.size)
+	}
+	a.queue = slices.Delete(a.queue, 0, len(w.records))
+	a.written += len(w.records)
+	a.waitingFrom = now.Mono
+}
+
+// A writeJob runs in the background.
+type writeJob struct {
+	frames []queued
+	tail   *openSegment
+	next   uint32 // if not 0, the segment to begin first
+
+	records []record
+	closed  []segment
+	err     error
+}
+
+func (w *writeJob) run(folder disk.Folder) {
+	if w.next != 0 {
+		if w.tail != nil {
+			w.tail.finish()
+			w.closed = append(w.closed, describe(w.tail.number, w.tail.records))
+		}
+		if w.tail, w.err = createSegment(folder, w.next); w.err != nil {
+			return
+		}
+	}
+	// A file is never synced again after a failure, which a later success would say nothing about.
+	if w.records, w.err = w.tail.append(w.frames); w.err != nil {
+		w.tail.abandon(folder)
+		w.closed = append(w.closed, describe(w.tail.number, w.tail.records))
+		w.tail = nil
+	}
+}

@@ -1,0 +1,98 @@
+package ingest
+
+import (
+	"net/http/httptest"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A fakeStation gives each reading the status that its vehicle's number names, and saves all others.
+type fakeStation struct {
+	*Server
+	mux *access.Router
+
+	mu      sync.Mutex
+	holding bool
+	held    []func()
+	offered []reading.Reading
+}
+
+func newStation() *fakeStation { return newStationWith(access.NewKeyring("")) }
+
+func newStationWith(keyring *access.Keyring) *fakeStation {
+	s := &fakeStation{mux: access.NewRouter(keyring)}
+	s.Server = New(s.do, s)
+	s.Mount(s.mux)
+	return s
+}
+
+func (s *fakeStation) do(f func(node.Now)) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f(node.Now{})
+}
+
+func (s *fakeStation) listen(t testing.TB) string {
+	server := httptest.NewServer(s.mux)
+	t.Cleanup(server.Close)
+	return server.URL
+}
+
+func statusOf(r reading.Reading) reading.Status {
+	if r.Vehicle <= uint64(reading.Expired) {
+		return reading.Status(r.Vehicle)
+	}
+	return reading.Saved
+}
+
+func (s *fakeStation) Offer(_ node.Now, readings []reading.Reading, settled func([]reading.Status)) {
+	s.offered = append(s.offered, readings...)
+	settle := func() {
+		statuses := make([]reading.Status, len(readings))
+		for i, r := range readings {
+			statuses[i] = statusOf(r)
+		}
+		settled(statuses)
+	}
+	if s.holding {
+		s.held = append(s.held, settle)
+	} else {
+		settle()
+	}
+}
+
+func (s *fakeStation) hold() { s.do(func(node.Now) { s.holding = true }) }
+
+// release settles what is held, the newest first, and holds no more.
+func (s *fakeStation) release() {
+	s.do(func(node.Now) {
+		for i := len(s.held) - 1; i >= 0; i-- {
+			s.held[i]()
+		}
+		s.holding, s.held = false, nil
+	})
+}
+
+// await returns once a condition on the logic holds.
+func (s *fakeStation) await(t testing.TB, what string, holds func() bool) {
+	t.Helper()
+	for deadline := time.Now().Add(time.Minute); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		s.mu.Lock()
+		ok := holds()
+		s.mu.Unlock()
+		if ok {
+			return
+		}
+	}
+	t.Fatalf("it never came about that %s", what)
+}
+
+func (s *fakeStation) awaitOffered(t testing.TB, n int) {
+	t.Helper()
+	s.await(t, "the readings were offered", func() bool { return len(s.offered) >= n })
+}

@@ -1,0 +1,245 @@
+package ingest
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"strconv"
+	"sync"
+
+	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// maxRequestReadings keeps a body of tiny bad readings from causing a far larger reply.
+const maxRequestReadings = 1 << 18
+
+var (
+	errTooMany    = fmt.Errorf("readings: more than %d in one request: send smaller batches", maxRequestReadings)
+	errNoReadings = errors.New("readings: missing")
+)
+
+// A submission is a decoded request: the readings that can be offered, and the faults of the others.
+type submission struct {
+	readings []reading.Reading
+	faults   []fault
+}
+
+type fault struct {
+	index  int
+	detail string
+}
+
+// The fields of a reading.
+const (
+	vehicleField = iota
+	timeField
+	lonField
+	latField
+	speedField
+	fieldCount
+)
+
+var fieldNames = [fieldCount]string{"vehicle", "time_ms", "lon", "lat", "speed_mps"}
+
+// A decoder walks JSON token by token. That is what lets a reading of the wrong shape be
+// stepped over, where decoding into a struct would fail the whole batch.
+type decoder struct {
+	json jsontext.Decoder
+	body []byte
+	sent submission
+}
+
+var decoderPool = sync.Pool{New: func() any { return new(decoder) }}
+
+// decodeRequest reads {"readings": [...]}.
+func decodeRequest(body []byte) (submission, error) { return decode(body, (*decoder).request) }
+
+// decodeMessage also takes one reading by itself, as a vehicle would publish it.
+func decodeMessage(body []byte) (submission, error) {
+	sent, err := decodeRequest(body)
+	if err == errNoReadings {
+		return decode(body, (*decoder).element)
+	}
+	return sent, err
+}
+
+func decode(body []byte, top func(*decoder) error) (submission, error) {
+	d := decoderPool.Get().(*decoder)
+	defer decoderPool.Put(d)
+	// A repeated name or a stray byte in one reading must not fail the others.
+	d.json.Reset(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	d.body, d.sent = body, submission{readings: make([]reading.Reading, 0, len(body)/90+1)}
+	defer func() { d.body, d.sent = nil, submission{} }()
+
+	err := top(d)
+	if err == nil {
+		if _, err = d.json.ReadToken(); err == io.EOF {
+			return d.sent, nil
+		}
+		return submission{}, errors.New("malformed JSON: there is more after the end of the first value")
+	}
+	if err == io.EOF {
+		return submission{}, errors.New("malformed JSON: the body is empty")
+	}
+	if syntax, ok := errors.AsType[*jsontext.SyntacticError](err); ok {
+		return submission{}, fmt.Errorf("malformed JSON at byte %d, in %.100q: %w", syntax.ByteOffset, syntax.JSONPointer, syntax.Err)
+	}
+	return submission{}, err
+}
+
+func (d *decoder) request() error {
+	if err := d.open('{', `the body must be an object: {"readings": [...]}`); err != nil {
+		return err
+	}
+	found := false
+	for d.json.PeekKind() != '}' {
+		name, err := d.json.ReadValue()
+		switch {
+		case err != nil:
+		case string(unquote(name)) != "readings":
+			err = d.json.SkipValue()
+		case found:
+			err = errors.New("readings: given twice")
+		default:
+			found, err = true, d.list()
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if !found {
+		return errNoReadings
+	}
+	_, err := d.json.ReadToken()
+	return err
+}
+
+func (d *decoder) open(kind jsontext.Kind, complaint string) error {
+	token, err := d.json.ReadToken()
+	if err == nil && token.Kind() != kind {
+		return errors.New(complaint)
+	}
+	return err
+}
+
+func (d *decoder) list() error {
+	if err := d.open('[', "readings: must be an array"); err != nil {
+		return err
+	}
+	for d.json.PeekKind() != ']' {
+		if err := d.element(); err != nil {
+			return err
+		}
+	}
+	_, err := d.json.ReadToken()
+	return err
+}
+
+// element reads one reading. Its error is for malformed JSON, not for a bad reading.
+func (d *decoder) element() error {
+	index := len(d.sent.readings) + len(d.sent.faults)
+	if index == maxRequestReadings {
+		return errTooMany
+	}
+	if d.json.PeekKind() != '{' {
+		d.sent.faults = append(d.sent.faults, fault{index, "a reading must be an object with vehicle, time_ms, lon, lat and speed_mps"})
+		return d.json.SkipValue()
+	}
+	var f fields
+	if err := d.object(&f); err != nil {
+		return err
+	}
+	if r, detail := f.reading(); detail != "" {
+		d.sent.faults = append(d.sent.faults, fault{index, detail})
+	} else {
+		d.sent.readings = append(d.sent.readings, r)
+	}
+	return nil
+}
+
+func (d *decoder) object(f *fields) error {
+	if _, err := d.json.ReadToken(); err != nil {
+		return err
+	}
+	for d.json.PeekKind() != '}' {
+		name, err := d.json.ReadValue()
+		if err != nil {
+			return err
+		}
+		field := fieldOf(unquote(name))
+		value, err := d.json.ReadValue()
+		if err != nil {
+			return err
+		}
+		if field >= 0 {
+			// The decoder's own slice is good only until its next call.
+			end := int(d.json.InputOffset())
+			f[field] = d.body[end-len(value) : end]
+		}
+	}
+	_, err := d.json.ReadToken()
+	return err
+}
+
+func fieldOf(name []byte) int {
+	for field, known := range fieldNames {
+		if string(name) == known {
+			return field
+		}
+	}
+	return -1
+}
+
+// unquote returns the text of a well-formed JSON string.
+func unquote(quoted []byte) []byte {
+	if bytes.IndexByte(quoted, '\\') < 0 {
+		return quoted[1 : len(quoted)-1]
+	}
+	text, _ := jsontext.AppendUnquote(nil, quoted) // it replaces a lone surrogate, and says so
+	return text
+}
+
+// fields holds the JSON text of each field of a reading, or nil.
+type fields [fieldCount]jsontext.Value
+
+// reading returns the reading, or else a detail that names the first field at fault.
+func (f *fields) reading() (r reading.Reading, detail string) {
+	var numbers [fieldCount]float64
+	for field, text := range f {
+		switch kind := text.Kind(); {
+		case text == nil:
+			return r, fieldNames[field] + ": missing"
+		case kind == 'n':
+			return r, fieldNames[field] + ": must not be null"
+		case field == vehicleField && kind != '"':
+			return r, "vehicle: must be a string"
+		case field == vehicleField:
+			r.Vehicle = reading.VehicleID(string(unquote(text)))
+		case kind != '0':
+			return r, fieldNames[field] + ": must be a number"
+		default:
+			// A number that is too large becomes an infinity, which is out of every range.
+			numbers[field], _ = strconv.ParseFloat(string(text), 64)
+		}
+	}
+	ms, lon, lat := numbers[timeField], numbers[lonField], numbers[latField]
+	if ms < 0 || ms > 1<<53 || ms != math.Trunc(ms) {
+		return r, "time_ms: must be a whole number of milliseconds from 0 to 2^53"
+	}
+	r.Time = int64(ms)
+	var ok bool
+	if r.Position, ok = grid.PointAt(lon, lat); !ok && math.Abs(lon) > 180 {
+		return r, "lon: must be from -180 to 180"
+	} else if !ok {
+		return r, "lat: must be from -90 to 90"
+	}
+	if r.Speed, ok = reading.SpeedOf(numbers[speedField]); !ok {
+		return r, "speed_mps: must be from 0 to 163.80"
+	}
+	return r, ""
+}

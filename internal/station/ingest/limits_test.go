@@ -1,0 +1,79 @@
+package ingest
+
+import (
+	"encoding/json"
+	"net/http"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/batch"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// limitedStation knows the tokens "root" and "limited".
+func limitedStation(limits client.Limits) *fakeStation {
+	keyring := access.NewKeyring(access.DigestOf("root"))
+	record, _ := json.Marshal(access.Record{
+		Token: client.Token{Name: "limited", Grant: client.Grant{Rights: []string{client.RightSend}, Limits: limits}}, Digest: access.DigestOf("limited"),
+	})
+	keyring.See(map[string][]byte{access.RecordPrefix + "limited": record})
+	return newStationWith(keyring)
+}
+
+func TestAStreamOverItsRateIsHeldBackAndOthersAreNot(t *testing.T) {
+	s := limitedStation(client.Limits{BytesInPerS: 1})
+	url := s.listen(t)
+	stream := dial(t, url, client.SendOptions{Token: "limited"})
+	for range 100 {
+		stream.Send(make([]client.Reading, 1000), func([]client.Verdict) {})
+	}
+	var done sync.WaitGroup
+	sendChecked(t, dial(t, url, client.SendOptions{Token: "root"}), &done, 1)
+	done.Wait()
+	time.Sleep(50 * time.Millisecond)
+	s.do(func(node.Now) {
+		if len(s.offered) != 1 {
+			t.Errorf("%d readings were taken at one byte a second", len(s.offered)-1)
+		}
+	})
+}
+
+func TestAStreamThatIsHeldBackLosesNothing(t *testing.T) {
+	s := limitedStation(client.Limits{BytesInPerS: 4 << 20})
+	server := newCollectableTLSServer(s.mux)
+	defer server.Close()
+	stream := dial(t, server.URL, client.SendOptions{Token: "limited", Timeout: time.Minute, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})
+	go func() {
+		for ; t.Context().Err() == nil; time.Sleep(10 * time.Millisecond) {
+			s.do(s.Collect)
+		}
+	}()
+	var done sync.WaitGroup
+	for range 16 {
+		sendChecked(t, stream, &done, batch.MaxReadings)
+	}
+	done.Wait()
+}
+
+func TestATokenCannotTakeAllOfTheRoomForBodies(t *testing.T) {
+	s := limitedStation(client.Limits{BodyBytes: 4 << 10, BytesInPerS: 1 << 30})
+	url := s.listen(t)
+	post := func(token string, faults int) int {
+		request, _ := http.NewRequest(http.MethodPost, url+"/v1/readings", strings.NewReader(`{"readings":[`+strings.Repeat("1,", faults)+`1]}`))
+		request.Header.Set("Authorization", "Bearer "+token)
+		response, err := http.DefaultClient.Do(request)
+		if err != nil {
+			t.Fatal(err)
+		}
+		response.Body.Close()
+		return response.StatusCode
+	}
+	got := [...]int{post("limited", 1000), post("root", 1000), post("limited", 3000), post("limited", 10)}
+	if want := [...]int{503, 200, 413, 200}; got != want {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}

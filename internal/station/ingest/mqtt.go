@@ -1,0 +1,249 @@
+package ingest
+
+import (
+	"bufio"
+	"context"
+	"crypto/rand"
+	"errors"
+	"net"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/eclipse/paho.golang/packets"
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+// A station speaks MQTT, but is no broker: it passes no message on and remembers no session.
+// It needs none even for QoS 2, because a reading that is sent twice counts once anyway.
+const (
+	// ReadingsTopic, and every topic below it, takes readings.
+	ReadingsTopic = "gridline/readings"
+	// RefusalsTopic is the one topic that can be subscribed to. It carries a connection's own refusals.
+	RefusalsTopic = "gridline/refusals"
+
+	maxMQTTClients  = 1 << 14
+	maxPacketBytes  = 256 << 10
+	maxConnectBytes = 8 << 10
+	maxUnanswered   = 256 // messages on one connection; it is not read beyond that
+	connectTimeout  = 10 * time.Second
+)
+
+// ServeMQTT takes readings from MQTT clients until ctx ends. It closes the listener.
+// A client gives its token as the password.
+func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *access.Keyring) {
+	defer context.AfterFunc(ctx, func() { listener.Close() })()
+	clients := semaphore.NewWeighted(maxMQTTClients)
+	var lobby access.Lobby
+	for clients.Acquire(ctx, 1) == nil {
+		conn, err := listener.Accept()
+		if errors.Is(err, net.ErrClosed) {
+			return
+		}
+		if err != nil { // such as too many open files
+			clients.Release(1)
+			time.Sleep(100 * time.Millisecond)
+			continue
+		}
+		go func() {
+			defer clients.Release(1)
+			defer context.AfterFunc(ctx, func() { conn.Close() })()
+			defer conn.Close()
+			c := &mqttClient{server: s, conn: conn, in: bufio.NewReaderSize(conn, 1024), out: bufio.NewWriterSize(conn, 256)}
+			c.leave = lobby.Enter(access.SocketOf(conn))
+			defer func() { c.leave() }()
+			if c.connect(ctx, keyring) == nil {
+				c.run()
+			}
+		}()
+	}
+}
+
+// An mqttClient is one connection. One goroutine reads it, and another answers its messages in order.
+type mqttClient struct {
+	server *Server
+	conn   net.Conn
+	in     *bufio.Reader
+	leave  func() // the lobby, or the token's connections
+
+	// Fixed by the CONNECT.
+	pass         *access.Pass
+	version      byte
+	silence      time.Duration // after which the client counts as gone; 0 for never
+	largest      int           // packet that the client takes
+	wantsReasons bool
+
+	subscribed bool // to RefusalsTopic; the reader's
+
+	mu  sync.Mutex
+	out *bufio.Writer
+}
+
+func (c *mqttClient) run() {
+	messages := make(chan *message, maxUnanswered)
+	var answering sync.WaitGroup
+	answering.Go(func() { c.answer(messages) })
+	var err error
+	for err == nil {
+		err = c.next(messages)
+	}
+	close(messages)
+	answering.Wait()
+	if reason, ok := errors.AsType[violation](err); ok {
+		c.sendNow(&packets.Disconnect{ReasonCode: byte(reason)})
+	}
+}
+
+// A violation ends a connection. It is the reason code of the DISCONNECT.
+type violation byte
+
+func (violation) Error() string { return "the client broke the protocol" }
+
+func (c *mqttClient) connect(ctx context.Context, keyring *access.Keyring) error {
+	_ = c.conn.SetDeadline(time.Now().Add(connectTimeout))
+	b, err := readPacket(c.in, c.in, maxConnectBytes) // a stranger gets none of the room for bodies
+	if err != nil {
+		return err
+	}
+	if c.version = versionOf(b); c.version < mqtt31 || c.version > mqtt5 {
+		c.sendNow(&packets.Connack{ReasonCode: unacceptableVersion})
+		return violation(packets.DisconnectProtocolError)
+	}
+	p, err := decodePacket(b, c.version)
+	hello, ok := p.(*packets.Connect)
+	if err != nil || !ok {
+		return violation(packets.DisconnectProtocolError)
+	}
+	if refusal, refused := errors.AsType[*access.Refusal](c.admit(ctx, keyring, string(hello.Password))); refused {
+		c.sendNow(&packets.Connack{ReasonCode: connectRefusal(refusal.Status, c.version), Properties: &packets.Properties{ReasonString: refusal.Detail}})
+		return refusal
+	}
+	c.silence = time.Duration(hello.KeepAlive) * 1500 * time.Millisecond
+	c.largest, c.wantsReasons = 1<<28, true
+	if size := hello.Properties.MaximumPacketSize; size != nil {
+		c.largest = int(*size)
+	}
+	if wanted := hello.Properties.RequestProblemInfo; wanted != nil {
+		c.wantsReasons = *wanted != 0
+	}
+	terms := &packets.Properties{
+		ReceiveMaximum: new(uint16(maxUnanswered)), MaximumPacketSize: new(uint32(maxPacketBytes)), SessionExpiryInterval: new(uint32(0)),
+		WildcardSubAvailable: new(byte(0)), SubIDAvailable: new(byte(0)), SharedSubAvailable: new(byte(0)),
+	}
+	if hello.ClientID == "" {
+		terms.AssignedClientID = rand.Text()
+	}
+	c.sendNow(&packets.Connack{Properties: terms})
+	return nil
+}
+
+func (c *mqttClient) admit(ctx context.Context, keyring *access.Keyring, token string) (err error) {
+	if c.pass, err = keyring.Find(ctx, token); err != nil {
+		return err
+	}
+	if err := c.pass.Admit(access.Send); err != nil {
+		return err
+	}
+	leave, err := c.pass.Connect(access.SocketOf(c.conn))
+	if err == nil {
+		c.leave()
+		c.leave = leave
+	}
+	return err
+}
+
+// next handles one packet. An error ends the connection.
+func (c *mqttClient) next(messages chan<- *message) error {
+	var deadline time.Time
+	if c.silence > 0 {
+		deadline = time.Now().Add(c.silence)
+	}
+	_ = c.conn.SetReadDeadline(deadline)
+	if _, err := c.in.Peek(1); err != nil {
+		return err
+	}
+	_ = c.conn.SetReadDeadline(time.Now().Add(senderTimeout))
+	room := &allowance{bodies: c.server.bodies, pass: c.pass}
+	p, err := c.read(room)
+	if publish, ok := p.(*packets.Publish); ok {
+		messages <- c.take(publish, room)
+		return nil
+	}
+	room.release()
+	switch p := p.(type) {
+	case nil:
+		return err
+	case *packets.Pingreq:
+		c.sendNow(&packets.Pingresp{})
+	case *packets.Pubrel:
+		c.sendNow(&packets.Pubcomp{PacketID: p.PacketID})
+	case *packets.Subscribe:
+		c.subscribe(p)
+	case *packets.Unsubscribe:
+		c.subscribed = c.subscribed && !slices.Contains(p.Topics, RefusalsTopic)
+		c.sendNow(&packets.Unsuback{PacketID: p.PacketID, Reasons: make([]byte, len(p.Topics))})
+	case *packets.Disconnect:
+		return net.ErrClosed
+	default:
+		return violation(packets.DisconnectProtocolError)
+	}
+	return nil
+}
+
+func (c *mqttClient) read(room *allowance) (packets.Packet, error) {
+	b, err := readPacket(c.in, allowedReader{room, c.in}, maxPacketBytes)
+	if err != nil {
+		return nil, err
+	}
+	c.pass.Pace(batchBytes + len(b))
+	return decodePacket(b, c.version)
+}
+
+func (c *mqttClient) subscribe(p *packets.Subscribe) {
+	reply := &packets.Suback{PacketID: p.PacketID}
+	for _, s := range p.Subscriptions {
+		if s.Topic == RefusalsTopic {
+			c.subscribed = true
+			reply.Reasons = append(reply.Reasons, packets.SubackGrantedQoS0)
+		} else {
+			reply.Reasons = append(reply.Reasons, packets.SubackUnspecifiederror)
+		}
+	}
+	c.sendNow(reply)
+}
+
+func takesReadings(topic string) bool {
+	return topic == ReadingsTopic || strings.HasPrefix(topic, ReadingsTopic+"/")
+}
+
+// send buffers a packet. It reports false if that is larger than the client takes.
+func (c *mqttClient) send(p packets.Packet) bool {
+	b := encodePacket(p, c.version)
+	if c.largest > 0 && len(b) > c.largest {
+		return false
+	}
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	if len(b) > c.out.Available() {
+		_ = c.conn.SetWriteDeadline(time.Now().Add(senderTimeout))
+	}
+	c.out.Write(b) // an error is kept for Flush
+	return true
+}
+
+func (c *mqttClient) flush() {
+	c.mu.Lock()
+	defer c.mu.Unlock()
+	_ = c.conn.SetWriteDeadline(time.Now().Add(senderTimeout))
+	if c.out.Flush() != nil {
+		c.conn.Close()
+	}
+}
+
+func (c *mqttClient) sendNow(p packets.Packet) {
+	c.send(p)
+	c.flush()
+}

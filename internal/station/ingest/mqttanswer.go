@@ -1,0 +1,131 @@
+package ingest
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/eclipse/paho.golang/packets"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A message is a PUBLISH that waits for its answer.
+type message struct {
+	id         uint16
+	qos        byte
+	topic      string
+	subscribed bool // whether the client was, to RefusalsTopic, when it sent this
+	room       *allowance
+
+	ticket *ticket // nil if nothing was offered,
+	err    error   // for this reason
+}
+
+var errTopic = errors.New("publish to " + ReadingsTopic + ", or to a topic below it")
+
+func (c *mqttClient) take(p *packets.Publish, room *allowance) *message {
+	m := &message{id: p.PacketID, qos: p.QoS, topic: p.Topic, subscribed: c.subscribed, room: room, err: errTopic}
+	if takesReadings(p.Topic) {
+		var sent submission
+		if sent, m.err = room.decode(p.Payload, decodeMessage); m.err == nil {
+			m.ticket = c.server.submit(sent)
+		}
+	}
+	return m
+}
+
+// A refusal is what is published on RefusalsTopic about a message that was not wholly saved.
+type refusal struct {
+	PacketID uint16 `json:"packet_id,omitempty"`
+	Topic    string `json:"topic"`
+	Error    string `json:"error,omitempty"` // if no reading could be made out
+	receipt
+}
+
+// answer acknowledges messages in the order of their arrival, as MQTT demands. It writes only when it would otherwise wait.
+func (c *mqttClient) answer(messages <-chan *message) {
+	for m := range messages {
+		if m.ticket != nil && !m.ticket.isSettled() {
+			c.flush()
+		}
+		if !c.acknowledge(m) {
+			c.flush()
+			c.conn.Close()
+		}
+		m.room.release()
+		if len(messages) == 0 {
+			c.flush()
+		}
+	}
+}
+
+// acknowledge reports false if the only way to tell the client of a failure is to hang up.
+//
+// Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets one only if the
+// client has just been told the reason on RefusalsTopic, and sending it again would not help. Any other message stays
+// unacknowledged, which makes the client send it again when it has reconnected.
+func (c *mqttClient) acknowledge(m *message) bool {
+	r := refusal{PacketID: m.id, Topic: m.topic, receipt: receipt{Others: []other{}}}
+	if m.ticket != nil {
+		r.receipt = m.ticket.receipt()
+	} else {
+		r.Error = m.err.Error()
+	}
+	code, reason := r.reason(m.err)
+	if code != packets.PubackSuccess && m.subscribed {
+		payload, _ := json.Marshal(r)
+		c.send(&packets.Publish{Topic: RefusalsTopic, Payload: payload})
+	}
+	if m.qos == 0 {
+		return true
+	}
+	if c.version < mqtt5 && code != packets.PubackSuccess && (!m.subscribed || code == sendAgain) {
+		return false
+	}
+	if !c.wantsReasons || !c.send(acknowledgement(m, code, reason)) {
+		c.send(acknowledgement(m, code, ""))
+	}
+	return true
+}
+
+func acknowledgement(m *message, code byte, reason string) packets.Packet {
+	properties := &packets.Properties{ReasonString: reason}
+	if m.qos == 1 {
+		return &packets.Puback{PacketID: m.id, ReasonCode: code, Properties: properties}
+	}
+	return &packets.Pubrec{PacketID: m.id, ReasonCode: code, Properties: properties}
+}
+
+// sendAgain is the reason code for unknown.
+const sendAgain = packets.PubackQuotaExceeded
+
+// reason sums a message's fate up. An unknown reading goes before all others, because it alone calls for action.
+func (r *refusal) reason(err error) (code byte, text string) {
+	switch {
+	case err == errTopic:
+		return packets.PubackTopicNameInvalid, r.Error
+	case err == errNoRoom:
+		return sendAgain, r.Error
+	case err != nil:
+		return packets.PubackPayloadFormatInvalid, r.Error
+	case len(r.Others) == 0:
+		return packets.PubackSuccess, ""
+	}
+	worst := r.Others[max(0, slices.IndexFunc(r.Others, func(o other) bool { return o.Status == reading.Unknown.String() }))]
+	text = worst.Status
+	if worst.Detail != "" {
+		text += ": " + worst.Detail
+	}
+	if all := r.Saved + len(r.Others); all > 1 {
+		text += fmt.Sprintf(" (index %d; %d of %d saved)", worst.Index, r.Saved, all)
+	}
+	switch worst.Status {
+	case reading.Unknown.String():
+		return sendAgain, text
+	case reading.Invalid.String():
+		return packets.PubackPayloadFormatInvalid, text
+	}
+	return packets.PubackImplementationSpecificError, text
+}

@@ -1,0 +1,67 @@
+package ingest
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+const (
+	// MaxBodyBytes is the largest JSON request, enough for about 150,000 readings.
+	MaxBodyBytes = 16 << 20
+
+	// senderTimeout is how long a sender may take over writing a body or reading a reply.
+	senderTimeout = 30 * time.Second
+)
+
+var bodyPool = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+
+func (s *Server) post(w http.ResponseWriter, r *http.Request) {
+	if r.ContentLength > MaxBodyBytes {
+		refuseSize(w, MaxBodyBytes)
+		return
+	}
+	s.rest()
+	room := &allowance{bodies: s.bodies, pass: access.PassOf(r.Context())}
+	defer room.release()
+	control := http.NewResponseController(w)
+	_ = control.SetReadDeadline(time.Now().Add(senderTimeout))
+	sent, err := readBody(room, http.MaxBytesReader(w, r.Body, MaxBodyBytes))
+	switch tooLarge, _ := errors.AsType[*http.MaxBytesError](err); {
+	case tooLarge != nil:
+		refuseSize(w, tooLarge.Limit)
+	case errors.Is(err, errTooMany):
+		refuse(w, http.StatusRequestEntityTooLarge, err.Error())
+	case errors.Is(err, errNoRoom):
+		refuse(w, http.StatusServiceUnavailable, err.Error())
+	case err != nil:
+		refuse(w, http.StatusBadRequest, err.Error())
+	default:
+		_ = control.SetReadDeadline(time.Time{})
+		reply := s.submit(sent).receipt()
+		_ = control.SetWriteDeadline(time.Now().Add(senderTimeout))
+		w.Header().Set("Content-Type", "application/json")
+		_ = json.NewEncoder(w).Encode(reply)
+	}
+}
+
+func refuseSize(w http.ResponseWriter, limit int64) {
+	refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is larger than %d bytes: send smaller batches", limit))
+}
+
+func readBody(room *allowance, r io.Reader) (submission, error) {
+	body := bodyPool.Get().(*bytes.Buffer)
+	defer bodyPool.Put(body)
+	body.Reset()
+	if _, err := body.ReadFrom(allowedReader{room, r}); err != nil {
+		return submission{}, fmt.Errorf("reading the body: %w", err)
+	}
+	return room.decode(body.Bytes(), decodeRequest)
+}

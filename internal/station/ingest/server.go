@@ -1,0 +1,104 @@
+// Package ingest is a station's ways in: JSON over HTTP, a binary stream on the same port, and MQTT.
+//
+// Each turns bytes into batches of readings, offers them to the station's logic, and tells the
+// sender what became of them. None decides a reading's fate, except that a reading which cannot
+// be put in integers is invalid, and that what there is no room for is unknown. Each bounds what
+// it holds, and a sender that is slow to write or to read holds up nobody else.
+//
+// A station's costs are its wake-ups and system calls far more than its readings. So a busy stream
+// does not wake the station when a batch arrives: the batches wait in the socket until the station
+// collects them for its next round (collect.go), and all of a round's verdicts leave in one write.
+package ingest
+
+import (
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/gridline/gridline/internal/model/batch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A Station is the logic that settles readings.
+type Station interface {
+	// Offer hands over a batch, which may hold any values at all. The station calls settled exactly
+	// once, as part of its logic and perhaps before Offer returns, with a status for each reading.
+	// The readings are the station's to read until then, and the statuses are not kept afterwards.
+	Offer(now node.Now, readings []reading.Reading, settled func([]reading.Status))
+}
+
+// A Server takes readings from senders and offers them to a station.
+type Server struct {
+	// Respite, if set, is asked after each offer how long the station needs before it reads any more.
+	Respite   func(node.Now) time.Duration
+	restUntil atomic.Int64 // since born
+	born      time.Time
+
+	do      func(func(node.Now))
+	station Station
+
+	bodies  *semaphore.Weighted // bytes of the JSON requests and MQTT messages that are being handled
+	streams *semaphore.Weighted
+
+	// These belong to the logic.
+	collecting bool      // the station calls Collect
+	collected  []*stream // the streams that Collect reads
+	waiting    int       // readings from streams that wait for a verdict
+}
+
+// New returns a server that reaches the station's logic through do.
+func New(do func(func(node.Now)), station Station) *Server {
+	return &Server{
+		born:    time.Now(),
+		do:      do,
+		station: station,
+		bodies:  semaphore.NewWeighted(maxBodiesBytes),
+		streams: semaphore.NewWeighted(maxStreams),
+	}
+}
+
+func (s *Server) offer(now node.Now, readings []reading.Reading, settled func([]reading.Status)) {
+	if s.station.Offer(now, readings, settled); s.Respite == nil {
+		return
+	}
+	if respite := s.Respite(now); respite > 0 {
+		s.restUntil.Store(int64(time.Since(s.born) + respite))
+	}
+}
+
+// restLeft is how long senders' bytes must still be left in their sockets.
+func (s *Server) restLeft() time.Duration {
+	return time.Duration(s.restUntil.Load()) - time.Since(s.born)
+}
+
+func (s *Server) rest() {
+	for left := s.restLeft(); left > 0; left = s.restLeft() {
+		time.Sleep(left)
+	}
+}
+
+// Mount adds the server's routes.
+func (s *Server) Mount(mux *access.Router) {
+	mux.HandleFunc("/v1/readings", access.Send, only(http.MethodPost, s.post))
+	mux.HandleFunc(batch.Path, access.Send, only(http.MethodGet, s.upgrade))
+}
+
+func only(method string, handle http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		if r.Method != method {
+			w.Header().Set("Allow", method)
+			refuse(w, http.StatusMethodNotAllowed, "use "+method)
+			return
+		}
+		handle(w, r)
+	}
+}
+
+// refuse answers with an RFC 9457 problem.
+func refuse(w http.ResponseWriter, code int, detail string) {
+	(&access.Refusal{Status: code, Detail: detail}).Write(w)
+}

@@ -1,0 +1,196 @@
+package ingest
+
+import (
+	"bufio"
+	"bytes"
+	"context"
+	"io"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/httptest"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/batch"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+func dial(t *testing.T, url string, o client.SendOptions) *client.Stream {
+	t.Helper()
+	o.Timeout, o.Backlog = time.Minute, 1<<24
+	stream, err := client.DialStream(context.Background(), url, o)
+	if err != nil {
+		t.Fatal(err)
+	}
+	t.Cleanup(func() { stream.Close() })
+	return stream
+}
+
+// sendChecked sends n readings of mixed fates, and checks their verdicts.
+func sendChecked(t *testing.T, stream *client.Stream, done *sync.WaitGroup, n int) {
+	readings, want := make([]reading.Reading, n), make([]reading.Status, n)
+	for i := range readings {
+		readings[i].Vehicle = uint64((n + i/3) % 11)
+		want[i] = statusOf(readings[i])
+	}
+	done.Add(1)
+	err := stream.Send(readings, func(got []reading.Status) {
+		defer done.Done()
+		if !slices.Equal(got, want) {
+			t.Errorf("a batch of %d got the wrong verdict", n)
+		}
+	})
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// newCollectableTLSServer wraps its sockets as a node does.
+func newCollectableTLSServer(h http.Handler) *httptest.Server {
+	server := httptest.NewUnstartedServer(h)
+	server.Listener = underTLS{server.Listener}
+	server.StartTLS()
+	return server
+}
+
+type underTLS struct{ net.Listener }
+
+func (l underTLS) Accept() (net.Conn, error) {
+	conn, err := l.Listener.Accept()
+	return &access.UnderTLS{Conn: conn}, err
+}
+
+func TestEveryBatchGetsItsOwnVerdictWhileRoundsGoOn(t *testing.T) {
+	for _, start := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer, newCollectableTLSServer} {
+		s := newStation()
+		server := start(s.mux)
+		defer server.Close()
+		stream := dial(t, server.URL, client.SendOptions{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})
+		ctx, stop := context.WithCancel(context.Background())
+		go func() {
+			for ; ctx.Err() == nil; time.Sleep(2 * time.Millisecond) {
+				s.release()
+				s.hold()
+				s.do(s.Collect)
+			}
+		}()
+		var done sync.WaitGroup
+		random := rand.New(rand.NewPCG(1, 2))
+		for i := range 400 {
+			sendChecked(t, stream, &done, random.IntN(1+batch.MaxReadings>>random.IntN(15)))
+			time.Sleep(time.Duration(i%3) * 100 * time.Microsecond)
+		}
+		done.Wait()
+		stop()
+	}
+}
+
+func TestABusyStreamWaitsToBeCollectedAndAnIdleOneDoesNot(t *testing.T) {
+	if runtime.GOOS != "linux" {
+		t.Skip("streams are collected on Linux only")
+	}
+	t.Run("plain", func(t *testing.T) {
+		s := newStation()
+		collectAndLetGo(t, s, dial(t, s.listen(t), client.SendOptions{}))
+	})
+	t.Run("TLS", func(t *testing.T) {
+		s := newStation()
+		server := newCollectableTLSServer(s.mux)
+		defer server.Close()
+		collectAndLetGo(t, s, dial(t, server.URL, client.SendOptions{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}))
+	})
+}
+
+func collectAndLetGo(t *testing.T, s *fakeStation, stream *client.Stream) {
+	var done sync.WaitGroup
+	s.do(s.Collect)
+	for range 2 {
+		sendChecked(t, stream, &done, 1)
+		done.Wait()
+	}
+	s.await(t, "the stream was collected", func() bool { return len(s.collected) == 1 })
+
+	sendChecked(t, stream, &done, 1)
+	time.Sleep(20 * time.Millisecond)
+	s.await(t, "a round took the batch", func() bool { s.Collect(node.Now{}); return len(s.offered) == 3 })
+	done.Wait()
+
+	s.do(func(node.Now) { s.Collect(node.Now{Mono: idleGap}) })
+	s.await(t, "the idle stream was let go", func() bool { return len(s.collected) == 0 })
+	sendChecked(t, stream, &done, 1)
+	done.Wait()
+}
+
+func TestAStreamIsHeldBackWhileItsVerdictsAreOutstanding(t *testing.T) {
+	s := newStation()
+	s.hold()
+	stream := dial(t, s.listen(t), client.SendOptions{})
+	var done sync.WaitGroup
+	for range 2 * streamWindow / batch.MaxReadings {
+		sendChecked(t, stream, &done, batch.MaxReadings)
+	}
+	s.awaitOffered(t, streamWindow)
+	time.Sleep(50 * time.Millisecond)
+	s.do(func(node.Now) {
+		if len(s.offered) > streamWindow*5/4 {
+			t.Errorf("%d readings were taken in, with a window of %d", len(s.offered), streamWindow)
+		}
+	})
+	s.release()
+	done.Wait()
+}
+
+func TestAnOverloadedStationAnswersUnknownWithoutOffering(t *testing.T) {
+	s := newStation()
+	s.waiting = maxWaiting
+	verdict := make(chan reading.Status)
+	if err := dial(t, s.listen(t), client.SendOptions{}).Send([]reading.Reading{good}, func(v []reading.Status) { verdict <- v[0] }); err != nil {
+		t.Fatal(err)
+	}
+	if got := <-verdict; got != reading.Unknown || len(s.offered) > 0 {
+		t.Errorf("got %v, with %d offered", got, len(s.offered))
+	}
+}
+
+// converse sends a request for a stream with bytes right behind it, closes its own side, and returns all that comes back.
+func converse(t *testing.T, url string, b []byte) []byte {
+	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer conn.Close()
+	conn.Write(append([]byte("GET "+batch.Path+" HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: "+batch.Protocol+"\r\n\r\n"), b...))
+	conn.(*net.TCPConn).CloseWrite()
+	r := bufio.NewReader(conn)
+	if response, err := http.ReadResponse(r, nil); err != nil || response.StatusCode != http.StatusSwitchingProtocols {
+		t.Fatal(response, err)
+	}
+	rest, _ := io.ReadAll(r)
+	return rest
+}
+
+func TestWholeBatchesAreAnsweredHoweverAStreamEnds(t *testing.T) {
+	first := batch.Append(nil, 7, slices.Repeat([]reading.Reading{good}, 300))
+	for name, tail := range map[string][]byte{"cleanly": nil, "cut short": first[:20], "malformed": bytes.Repeat([]byte{0xff}, 8)} {
+		s := newStation()
+		if got := converse(t, s.listen(t), slices.Concat(first, tail)); !bytes.Equal(got, batch.AppendVerdict(nil, 7, nil)) {
+			t.Errorf("%s: got % x", name, got)
+		}
+	}
+}
+
+func TestAPlainGetIsToldHowToAskForAStream(t *testing.T) {
+	w := httptest.NewRecorder()
+	newStation().mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, batch.Path, nil))
+	if w.Code != http.StatusUpgradeRequired || w.Header().Get("Upgrade") != batch.Protocol {
+		t.Errorf("%d %v", w.Code, w.Header())
+	}
+}

@@ -1,0 +1,148 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/replica/wal"
+)
+
+// A logCopy is all that a station remembers of one group. It is whole in memory, and runs ahead of the disk.
+type logCopy struct {
+	group    city.StationID
+	epoch    uint32
+	farewell *wire.Standing // set if the station has ever left this epoch
+
+	term, vote, commit uint64
+	base               *wire.Snapshot  // nil if the station is not in the group
+	entries            []*raftpb.Entry // those after base. Raft holds slices of it, so no element is ever overwritten.
+
+	unsaved     bool   // something other than commit and compaction has changed since the last record
+	baseUnsaved bool   // the next record needs a Base
+	saved       uint64 // the entries up to here are in records
+}
+
+func copyFrom(r wal.Record) *logCopy {
+	c := &logCopy{
+		group: r.Group, epoch: r.Epoch, farewell: r.Base.Farewell,
+		term: r.Term, vote: r.Vote, commit: r.Commit,
+		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries),
+	}
+	c.saved = c.last().Index
+	return c
+}
+
+// record returns what has changed since the last record.
+func (c *logCopy) record(checkpoint bool) wal.Record {
+	r := wal.Record{Group: c.group, Epoch: c.epoch, Term: c.term, Vote: c.vote, Commit: c.commit}
+	if c.kept() {
+		r.After = c.at(c.saved)
+		r.Entries = wireEntries(c.after(c.saved))
+	}
+	if checkpoint || c.baseUnsaved {
+		r.Base = &wal.Base{Snapshot: c.base, Farewell: c.farewell}
+	}
+	c.unsaved, c.baseUnsaved, c.saved = false, false, c.last().Index
+	return r
+}
+
+func (c *logCopy) kept() bool { return c.base != nil }
+
+func (c *logCopy) last() wire.Position {
+	if !c.kept() {
+		return wire.Position{}
+	}
+	return c.at(c.base.At.Index + uint64(len(c.entries)))
+}
+
+// at returns the position of the base or of a later entry.
+func (c *logCopy) at(index uint64) wire.Position {
+	if index == c.base.At.Index {
+		return c.base.At
+	}
+	return wire.Position{Term: c.after(index - 1)[0].GetTerm(), Index: index}
+}
+
+func (c *logCopy) after(index uint64) []*raftpb.Entry { return c.entries[index-c.base.At.Index:] }
+
+// extend adds entries, in place of any from the same index on.
+func (c *logCopy) extend(entries []*raftpb.Entry) {
+	before := entries[0].GetIndex() - 1
+	if n := int(before - c.base.At.Index); n < len(c.entries) {
+		c.entries = slices.Clip(c.entries[:n])
+	}
+	c.entries = append(c.entries, entries...)
+	c.saved, c.unsaved = min(c.saved, before), true
+}
+
+// install replaces the whole log by a snapshot.
+func (c *logCopy) install(s *wire.Snapshot) {
+	c.base, c.entries = s, nil
+	c.commit, c.saved = s.At.Index, s.At.Index
+	c.unsaved, c.baseUnsaved = true, true
+}
+
+// compact moves the base forward. The disk follows at the next checkpoint.
+func (c *logCopy) compact(index uint64, state []byte) {
+	base := &wire.Snapshot{At: c.at(index), Roster: c.base.Roster, State: state}
+	for _, e := range c.entries[:index-c.base.At.Index] {
+		if change, ok := changeIn(e); ok {
+			base.Roster = change.apply(base.Roster)
+		}
+	}
+	c.base, c.entries = base, slices.Clone(c.after(index))
+	if c.saved < index { // The disk is so far behind that only the snapshot can bridge the gap.
+		c.saved, c.baseUnsaved = index, true
+	}
+}
+
+// storage shows a copy to Raft.
+type storage struct {
+	log    *logCopy
+	roster wire.Roster // as of the entry that was last applied when Raft was started
+}
+
+func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
+	return &raftpb.HardState{Term: new(s.log.term), Vote: new(s.log.vote), Commit: new(s.log.commit)}, confState(s.roster), nil
+}
+
+func (s storage) FirstIndex() (uint64, error) { return s.log.base.At.Index + 1, nil }
+func (s storage) LastIndex() (uint64, error) {
+	return s.log.base.At.Index + uint64(len(s.log.entries)), nil
+}
+
+func (s storage) Term(index uint64) (uint64, error) {
+	switch {
+	case index < s.log.base.At.Index:
+		return 0, raft.ErrCompacted
+	case index > s.log.last().Index:
+		return 0, raft.ErrUnavailable
+	}
+	return s.log.at(index).Term, nil
+}
+
+func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
+	switch {
+	case lo <= s.log.base.At.Index:
+		return nil, raft.ErrCompacted
+	case hi > s.log.last().Index+1:
+		return nil, raft.ErrUnavailable
+	}
+	entries := s.log.after(lo - 1)[:hi-lo]
+	var size uint64
+	for i, e := range entries {
+		if size += uint64(len(e.Data)); size > maxSize && i > 0 {
+			return entries[:i:i], nil
+		}
+	}
+	return slices.Clip(entries), nil
+}
+
+// Snapshot gives only the position. The snapshot itself is added as the message is sent.
+func (s storage) Snapshot() (*raftpb.Snapshot, error) {
+	return raftSnapshot(s.log.base.At, wire.Roster{}), nil
+}

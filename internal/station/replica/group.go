@@ -1,0 +1,217 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strings"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	maxUncommitted = 16 << 20 // bytes that a leader has accepted and not yet applied
+	maxApply       = 2 << 20  // bytes applied in one turn, so that a long replay does not silence the other groups
+)
+
+// A Machine is what one group's log drives. Its methods are called only from Host.See and
+// Host.Advance, and may call any method of a Group.
+type Machine interface {
+	// Restore replaces the state by a snapshot that some member gave to Compact. The entries after
+	// index follow. A machine that is never restored is applied the log from its beginning.
+	Restore(now node.Now, index uint64, snapshot []byte)
+	// Apply hands over a committed entry, which the machine may keep but never change.
+	// Indexes rise, with gaps. After a restart the entries since some recent snapshot come again.
+	Apply(now node.Now, index uint64, data []byte)
+	// Lead says that this member now leads, and has applied all that earlier leaders committed; or that
+	// it no longer does. In between, what it proposes is applied in order, with no other entries.
+	// What is outstanding at the end may or may not be applied later.
+	Lead(now node.Now, leading bool)
+	// Close says that the station has left the group, or that a new epoch has replaced this one.
+	Close(now node.Now)
+}
+
+// Why a proposal is refused. It is then certainly not in the log.
+var (
+	ErrNotLeading = errors.New("this station does not lead the group")
+	ErrBusy       = errors.New("too much is waiting to be committed")
+)
+
+// A Group is this station's member of one epoch of one log.
+type Group struct {
+	ID    city.StationID
+	Epoch uint32
+
+	host    *Host
+	log     *logCopy
+	logger  *slog.Logger
+	machine Machine
+	wanted  []city.StationID // the view's members
+
+	node     *raft.RawNode // nil while mute, and once gone
+	soft     raft.SoftState
+	gone     bool
+	recovery recovery
+	election election
+	relapses relapses
+	lead     *lead // set while Raft leads
+
+	applied     uint64
+	roster      wire.Roster // as of applied
+	restore     bool        // the machine has yet to be given the log's base
+	ledIn       uint64      // the term in which the machine believes that it leads, or 0
+	uncommitted int
+	appendedAt  time.Duration
+
+	stirred bool          // something has happened that advance must look at
+	due     time.Duration // or else, when it next has work
+}
+
+func newGroup(h *Host, c *logCopy) *Group {
+	return &Group{
+		ID: c.group, Epoch: c.epoch, host: h, log: c, logger: h.Log.With("group", c.group),
+		applied: c.base.At.Index, roster: c.base.Roster, restore: c.base.At.Index > 0, stirred: true,
+		recovery: recovery{standings: map[city.StationID]wire.Standing{}},
+	}
+}
+
+// Propose appends data, which must not be empty, to the log. It does not keep data.
+func (g *Group) Propose(data []byte) error {
+	switch {
+	case !g.leads():
+		return ErrNotLeading
+	case g.Room() <= 0:
+		return ErrBusy
+	case g.node.Propose(data) != nil:
+		return ErrNotLeading
+	}
+	g.uncommitted += len(data)
+	g.stirred = true
+	return nil
+}
+
+// Room is how many more bytes may wait to be committed. Propose takes an entry of any size while it is above 0.
+func (g *Group) Room() int {
+	if g.lead != nil && g.lead.draining {
+		return 0
+	}
+	return max(0, maxUncommitted-g.uncommitted)
+}
+
+// Leading is what Machine.Lead was last told.
+func (g *Group) Leading() bool { return g.ledIn != 0 }
+
+// leads reports whether what the machine was told is still so.
+func (g *Group) leads() bool { return g.node != nil && g.lead != nil && g.lead.term == g.ledIn }
+
+// Leader is the station that is believed to lead.
+func (g *Group) Leader() (city.StationID, bool) {
+	return stationOf(g.soft.Lead), g.soft.Lead != raft.None
+}
+
+// Compact drops the entries up to index, which has been applied, from memory and soon from the disk.
+// Snapshot is the machine's small state as of that index, and is kept. Every member compacts for
+// itself, about once a second, and only what it no longer needs in order to restart.
+func (g *Group) Compact(index uint64, snapshot []byte) {
+	if index > g.applied {
+		panic("replica: compacting an entry that has not been applied")
+	}
+	if index > g.log.base.At.Index {
+		g.log.compact(index, snapshot)
+	}
+}
+
+// Load fills in Group, Epoch, Leading, Voting and Members.
+func (g *Group) Load() wire.GroupLoad {
+	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.voting()}
+	if g.leads() {
+		load.Members = slices.DeleteFunc(slices.Clone(g.roster.Voters), func(s city.StationID) bool { return !g.well(s) })
+	}
+	return load
+}
+
+func (g *Group) voting() bool {
+	return g.recovery.done && slices.Contains(g.roster.Voters, g.host.Self)
+}
+
+func (g *Group) healthy() error {
+	switch {
+	case !slices.Contains(g.wanted, g.host.Self):
+		return nil
+	case g.node == nil:
+		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.awaited(), " and "))
+	case !g.voting() || g.applied < g.log.commit:
+		return errors.New("catching up")
+	case g.soft.Lead == raft.None:
+		return errors.New("no leader")
+	}
+	return nil
+}
+
+func (g *Group) advance(now node.Now) {
+	g.collect(now)
+	g.apply(now)
+	g.collect(now)
+	g.stirred = false
+	g.due = g.inquire(now)
+	switch {
+	case g.lead != nil:
+		g.due = min(g.due, g.govern(now))
+	case g.node != nil:
+		g.due = min(g.due, g.elect(now))
+	}
+	g.collect(now)
+	g.stirred = g.stirred || g.applied < g.log.commit || g.Leading() && !g.leads()
+}
+
+// apply brings the machine up to date, or nearer.
+func (g *Group) apply(now node.Now) {
+	if !g.leads() {
+		g.tell(now, 0)
+	}
+	if g.restore {
+		g.restore = false
+		g.machine.Restore(now, g.applied, g.log.base.State)
+	}
+	for budget := maxApply; g.applied < g.log.commit && budget > 0; {
+		e := g.log.after(g.applied)[0]
+		g.applied++
+		budget -= len(e.Data)
+		change, isChange := changeIn(e)
+		if isChange {
+			g.changeRoster(now, change)
+		}
+		if g.node != nil {
+			g.local(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{e}})
+		}
+		if !isChange && len(e.Data) > 0 {
+			g.uncommitted = max(0, g.uncommitted-len(e.Data))
+			g.machine.Apply(now, g.applied, e.Data)
+		}
+		if g.lead != nil && e.GetTerm() == g.lead.term {
+			g.tell(now, g.lead.term)
+		}
+	}
+}
+
+// tell lets the machine know that it leads in a term, or with 0 that it does not.
+func (g *Group) tell(now node.Now, term uint64) {
+	if g.ledIn != term {
+		g.ledIn, g.uncommitted = term, 0
+		g.machine.Lead(now, term != 0)
+	}
+}
+
+func (g *Group) close(now node.Now) {
+	g.logger.Info("left the group", "epoch", g.Epoch)
+	g.lead, g.soft = nil, raft.SoftState{}
+	g.tell(now, 0)
+	g.machine.Close(now)
+}

@@ -1,0 +1,204 @@
+package replica
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/replica/wal"
+)
+
+// never is later than any deadline.
+const never = time.Duration(1 << 62)
+
+// Config is what a Host needs.
+type Config struct {
+	Self city.StationID
+	Env  node.Env
+	Disk disk.Folder // for the host alone
+	Run  uint64      // random, not 0, and different each time that the station starts
+	Log  *slog.Logger
+
+	// Join makes the machine of a group that the station is found to be a member of.
+	Join func(now node.Now, g *Group) Machine
+}
+
+// A Host is one station's member of each of its groups. It is a node.Logic.
+type Host struct {
+	Config
+	random *rand.Rand
+	view   *view.View
+
+	copies  []*logCopy // in order; one for each group that the station is or was in
+	groups  []*Group   // in order
+	regroup bool       // a group may have to be joined or left
+	peers   []*peer
+	sent    uint64 // messages, in this run
+	saver   saver
+	stalls  stalls
+}
+
+// Open reads the disk. Groups are joined from the first See on.
+func Open(c Config) (*Host, error) {
+	log, records, err := wal.Open(c.Disk, c.Self, c.Run)
+	if err != nil {
+		return nil, fmt.Errorf("reading the write-ahead log: %w", err)
+	}
+	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
+	h := &Host{Config: c, random: rand.New(rand.NewPCG(c.Run, uint64(c.Self))), saver: saver{log: log}}
+	for _, r := range records {
+		h.copies = append(h.copies, copyFrom(r))
+	}
+	return h, nil
+}
+
+// Close releases the files. No background work may be running.
+func (h *Host) Close() error { return h.saver.log.Close() }
+
+// Group returns nil unless the station is a member.
+func (h *Host) Group(id city.StationID) *Group {
+	for _, g := range h.groups {
+		if g.ID == id {
+			return g
+		}
+	}
+	return nil
+}
+
+// Groups returns the station's groups in order of id. The caller must not keep or change the list.
+func (h *Host) Groups() []*Group { return h.groups }
+
+// Healthy returns nil when the station votes in each of its groups and each has a leader.
+func (h *Host) Healthy() error {
+	if h.view == nil {
+		return fmt.Errorf("station %d does not know its groups yet", h.Self)
+	}
+	for _, g := range h.groups {
+		if err := g.healthy(); err != nil {
+			return fmt.Errorf("group %d: %w", g.ID, err)
+		}
+	}
+	return nil
+}
+
+// Outdates reports whether the disk holds a log of a later epoch than a view knows of, as one from a
+// deposed coordinator may not. The host must not be shown that view: a machine is made by its epoch's row.
+func (h *Host) Outdates(v *view.View) bool {
+	return slices.ContainsFunc(h.copies, func(c *logCopy) bool {
+		row, listed := v.Groups[c.group]
+		return c.kept() && (!listed || row.Epoch < c.epoch)
+	})
+}
+
+// See follows the view's groups.
+func (h *Host) See(now node.Now, v *view.View, u *view.Update) {
+	if h.view == nil || len(u.Groups.Put) > 0 {
+		h.view = v
+		h.followView(now)
+	}
+}
+
+// Advance applies what is committed, and sends and writes all that was proposed since the
+// last call, together. So it is called after the caller's own proposals.
+func (h *Host) Advance(now node.Now) time.Duration {
+	if h.view == nil || h.saver.failed {
+		return time.Hour
+	}
+	h.stalls.notice(now.Mono)
+	if h.regroup {
+		h.followView(now)
+	}
+	for _, g := range h.groups {
+		if g.stirred || now.Mono >= g.due {
+			g.advance(now)
+		}
+	}
+	due := never
+	for _, g := range h.groups {
+		if due = min(due, g.due); g.stirred { // One machine proposed to another's group, or has more to apply.
+			g.collect(now)
+			due = now.Mono
+		}
+	}
+	h.flush(now)
+	due = max(min(due, h.save(now)), now.Mono)
+	h.stalls.expected = due
+	return due - now.Mono
+}
+
+// followView joins and leaves groups. The view is enough to join, which promises nothing, and to
+// end an epoch. Leaving a living group takes the group's own word: see Group.dismissedBy.
+func (h *Host) followView(now node.Now) {
+	h.regroup = false
+	for _, id := range slices.Sorted(maps.Keys(h.view.Groups)) {
+		row, c := h.view.Groups[id], h.copy(id)
+		founder := slices.Contains(row.Founders, h.Self) && (c == nil || c.epoch < row.Epoch || c.farewell == nil)
+		listed := founder || slices.Contains(row.Members, h.Self)
+		if c == nil && listed || c != nil && c.epoch < row.Epoch {
+			c = h.replaceCopy(&logCopy{group: id, epoch: row.Epoch})
+		}
+		if listed && c.epoch == row.Epoch && !c.kept() && len(row.Founders) > 0 {
+			c.install(&wire.Snapshot{Roster: wire.Roster{Voters: slices.Sorted(slices.Values(row.Founders))}})
+			h.saver.touch(now, true)
+		}
+	}
+	for _, g := range slices.Clone(h.groups) {
+		if g.log != h.copy(g.ID) {
+			h.groups = slices.DeleteFunc(h.groups, func(o *Group) bool { return o == g })
+			h.saver.touch(now, true)
+			g.close(now)
+		}
+	}
+	for _, c := range h.copies {
+		if c.kept() {
+			h.join(now, c)
+		}
+	}
+}
+
+func (h *Host) join(now node.Now, c *logCopy) {
+	g := h.Group(c.group)
+	if g == nil {
+		g = newGroup(h, c)
+		h.groups = append(h.groups, g)
+		slices.SortFunc(h.groups, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
+		g.machine = h.Join(now, g)
+	}
+	if row, ok := h.view.Groups[g.ID]; ok && row.Epoch == g.Epoch {
+		g.wanted, g.stirred = slices.Clone(row.Members), true
+	}
+}
+
+func (h *Host) findCopy(id city.StationID) (int, bool) {
+	return slices.BinarySearchFunc(h.copies, id, func(c *logCopy, id city.StationID) int { return cmp.Compare(c.group, id) })
+}
+
+func (h *Host) copy(id city.StationID) *logCopy {
+	if i, ok := h.findCopy(id); ok {
+		return h.copies[i]
+	}
+	return nil
+}
+
+// replaceCopy forgets a group's log. Its member falls silent at once, and is closed by followView.
+func (h *Host) replaceCopy(c *logCopy) *logCopy {
+	c.baseUnsaved, c.unsaved = true, true
+	if i, ok := h.findCopy(c.group); ok {
+		h.copies[i] = c
+	} else {
+		h.copies = slices.Insert(h.copies, i, c)
+	}
+	if g := h.Group(c.group); g != nil {
+		g.node, g.gone, h.regroup = nil, true, true
+	}
+	return c
+}

@@ -1,0 +1,169 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	maxMessage = 1 << 20 // bytes of entries after which a message is sent without waiting for more
+	peerMemory = 10 * time.Minute
+)
+
+// A peer is another station that shares, or asks about, a group.
+type peer struct {
+	id      city.StationID
+	name    string
+	run     uint64 // 0 until it is heard
+	number  uint64 // of its newest message
+	heardAt time.Duration
+	clock   peerClock
+
+	out     wire.Raft
+	outSize int
+	greet   bool // it does not know this run, so even an empty message is news
+}
+
+func (h *Host) findPeer(id city.StationID) *peer {
+	for _, p := range h.peers {
+		if p.id == id {
+			return p
+		}
+	}
+	return nil
+}
+
+func (h *Host) peer(id city.StationID) *peer {
+	p := h.findPeer(id)
+	if p == nil {
+		p = &peer{id: id, name: id.Name()}
+		h.peers = append(h.peers, p)
+	}
+	return p
+}
+
+// Receive takes a *wire.Raft, and ignores other messages.
+func (h *Host) Receive(now node.Now, from string, m wire.Message) {
+	in, ok := m.(*wire.Raft)
+	if !ok || h.view == nil || h.saver.failed || in.From == h.Self {
+		return
+	}
+	p := h.findPeer(in.From)
+	if p == nil && from == in.From.Name() {
+		p = h.peer(in.From)
+	}
+	if p == nil || p.name != from || !h.admit(now, p, in) {
+		return
+	}
+	if !soundMessage(in) {
+		h.Log.Error("dropped a message that no member could have sent", "from", from)
+		return
+	}
+	// Only a message that names this run is sure to have been written after it began.
+	fresh := in.ToRun == h.Run
+	p.greet = p.greet || !fresh
+	for _, s := range in.Standings {
+		h.hearStanding(now, p, s, fresh)
+	}
+	if !fresh && in.ToRun != 0 {
+		return
+	}
+	for _, x := range in.Excerpts {
+		if g := h.Group(x.Group); g != nil && g.Epoch == x.Epoch {
+			g.adopt(now, &x)
+		}
+	}
+	for i := range in.Steps {
+		s := &in.Steps[i]
+		if g := h.Group(s.Group); g != nil && g.Epoch == s.Epoch {
+			g.step(now, p.id, s)
+		} else if c := h.copy(s.Group); c != nil && c.epoch > s.Epoch {
+			h.stand(p, s.Group, s.Epoch, false)
+		}
+	}
+}
+
+// admit notes a message, and reports whether it is to be used. One that was overtaken counts as lost,
+// so a leader sees each follower's replies in order, and can tell when one has gone backwards.
+func (h *Host) admit(now node.Now, p *peer, in *wire.Raft) bool {
+	if in.Run != p.run {
+		if p.run != 0 {
+			p.discard()
+			h.lose(now, p.id)
+		}
+		p.run, p.number, p.clock = in.Run, 0, peerClock{}
+		for _, g := range h.groups {
+			g.recovery.askAt, g.stirred = 0, true
+		}
+	}
+	if in.Number <= p.number {
+		return false
+	}
+	p.number, p.heardAt = in.Number, now.Mono
+	p.clock.sample(now.Mono, in.Wall)
+	return true
+}
+
+// Lost hastens an election if the peer was a leader.
+func (h *Host) Lost(now node.Now, name string) {
+	for _, p := range h.peers {
+		if p.name == name {
+			h.lose(now, p.id)
+		}
+	}
+}
+
+func (h *Host) lose(now node.Now, id city.StationID) {
+	for _, g := range h.groups {
+		g.suspect(now, id)
+		g.loseFollower(id)
+	}
+}
+
+func (h *Host) post(now node.Now, to city.StationID, s wire.Step) {
+	p := h.peer(to)
+	p.out.Steps = append(p.out.Steps, s)
+	for _, e := range s.Entries {
+		p.outSize += len(e.Data)
+	}
+	if p.outSize >= maxMessage {
+		h.sendTo(now, p)
+	}
+}
+
+// flush sends each peer what has gathered for it, and forgets those that have long been silent.
+func (h *Host) flush(now node.Now) {
+	for _, p := range h.peers {
+		if p.greet || len(p.out.Steps)+len(p.out.Standings)+len(p.out.Excerpts) > 0 {
+			h.sendTo(now, p)
+		}
+	}
+	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool { return now.Mono-p.heardAt > peerMemory && !h.fellow(p.id) })
+}
+
+// sendTo ignores a refusal: the gap shows in the reply to the next append or heartbeat, as any loss does.
+func (h *Host) sendTo(now node.Now, p *peer) {
+	h.sent++
+	p.out.From, p.out.Run, p.out.ToRun, p.out.Number, p.out.Wall = h.Self, h.Run, p.run, h.sent, now.Wall
+	h.Env.Send(p.name, &p.out)
+	p.discard()
+}
+
+func (p *peer) discard() {
+	clear(p.out.Steps)
+	p.out, p.outSize, p.greet = wire.Raft{Steps: p.out.Steps[:0]}, 0, false
+}
+
+func (h *Host) heardLately(now node.Now, id city.StationID) bool {
+	p := h.findPeer(id)
+	return p != nil && now.Mono-p.heardAt < maxLag
+}
+
+// fellow reports whether a station shares a group with this one.
+func (h *Host) fellow(id city.StationID) bool {
+	return slices.ContainsFunc(h.groups, func(g *Group) bool { return enrolled(g.roster, id) || slices.Contains(g.wanted, id) })
+}

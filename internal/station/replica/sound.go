@@ -1,0 +1,79 @@
+package replica
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Raft takes its peers' messages on trust, and panics at one that breaks its rules. That would stop all of
+// a station's groups, and again at every start if the cause had been saved. So a message that no member
+// could have sent is dropped. One that could have been is believed: members are trusted not to lie.
+
+// maxNumber is beyond any term or index, and leaves room to count on.
+const maxNumber = 1 << 62
+
+func soundMessage(m *wire.Raft) bool {
+	return all(m.Steps, soundStep) && all(m.Standings, soundStanding) && all(m.Excerpts, soundExcerpt)
+}
+
+func soundStep(s wire.Step) bool {
+	if max(s.Term, s.LogTerm, s.Index, s.Commit, s.RejectHint) > maxNumber {
+		return false
+	}
+	switch raftpb.MessageType(s.Type) {
+	case raftpb.MsgHeartbeat:
+		return s.Commit == 0 // see beat
+	case raftpb.MsgApp:
+		return termsRise(s.LogTerm, s.Entries, s.Term)
+	case raftpb.MsgSnap:
+		return s.Snapshot != nil && soundSnapshot(s.Snapshot) && s.Snapshot.At.Term <= s.Term
+	}
+	return true
+}
+
+func soundStanding(s wire.Standing) bool { return s.Term <= maxNumber }
+
+func soundExcerpt(x wire.Excerpt) bool {
+	return termsRise(x.After.Term, x.Entries, maxNumber) && (x.Snapshot == nil || soundSnapshot(x.Snapshot) && x.Snapshot.At == x.After)
+}
+
+func soundSnapshot(s *wire.Snapshot) bool {
+	r := s.Roster
+	return s.At.Term > 0 && s.At.Index <= maxNumber && len(r.Voters) > 0 && len(union(r.Voters, r.Learners)) == len(r.Voters)+len(r.Learners)
+}
+
+// termsRise reports whether the entries could follow one of the first term, in a log that has reached the last.
+func termsRise(first uint64, entries []wire.Entry, last uint64) bool {
+	for _, e := range entries {
+		if e.Term < max(first, 1) {
+			return false
+		}
+		first = e.Term
+	}
+	return first <= last
+}
+
+// keepsCommitted reports whether an excerpt that joins the log leaves its committed entries as they are.
+func (c *logCopy) keepsCommitted(x *wire.Excerpt) bool {
+	if x.After.Index >= c.commit {
+		return true
+	}
+	n := c.commit - x.After.Index
+	return n <= uint64(len(x.Entries)) && x.Entries[n-1].Term == c.at(c.commit).Term
+}
+
+// within returns the change, or one that does nothing if the roster cannot bear it. Every member decides alike.
+func (c change) within(r wire.Roster) change {
+	votes := slices.Contains(r.Voters, c.station)
+	if c.kind == promote || c.kind == admit && !votes || c.kind == remove && (!votes || len(r.Voters) > 1) {
+		return c
+	}
+	return change{kind: settle}
+}
+
+func all[T any](list []T, test func(T) bool) bool {
+	return !slices.ContainsFunc(list, func(item T) bool { return !test(item) })
+}

@@ -1,0 +1,145 @@
+package replica
+
+import (
+	"bytes"
+	"math"
+	"testing"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Whom a forged message goes to, as a member of group 0.
+const (
+	toLeader = iota
+	toFollower
+	toLaggard // a follower that is below its floor
+	targets
+)
+
+// forge hands a member a message in a fellow's name, and lets it work by itself for a while.
+func forge(t testing.TB, target uint8, write func(g *Group) *wire.Raft) {
+	c := newCluster(t, 1, 3)
+	c.run(1500 * ms)
+	to, from := c.stations[min(target%targets, 1)], c.stations[1-min(target%targets, 1)]
+	h, now := to.host, to.clocks()
+	h.Env = unheard{to}
+	for _, g := range h.groups {
+		g.machine = credulous{}
+	}
+	g := h.Group(0)
+	if target%targets == toLaggard {
+		g.recovery = recovery{floor: wire.Position{Term: 1, Index: 1000}, standings: map[city.StationID]wire.Standing{}}
+	}
+	m, p := write(g), h.peer(from.id)
+	m.From, m.Run, m.ToRun, m.Number = from.id, p.run, h.Run, p.number+1
+	h.Receive(now, p.name, m)
+	for end := now.Mono + 3*time.Second; now.Mono < end; {
+		now.Mono += max(h.Advance(now), 50*ms)
+	}
+}
+
+// unheard is a station whose messages go nowhere, since a forged roster can name anybody.
+type unheard struct{ *station }
+
+func (unheard) Send(string, wire.Message) bool { return true }
+
+// A credulous machine takes any entry.
+type credulous struct{}
+
+func (credulous) Restore(node.Now, uint64, []byte) {}
+func (credulous) Apply(node.Now, uint64, []byte)   {}
+func (credulous) Lead(node.Now, bool)              {}
+func (credulous) Close(node.Now)                   {}
+
+type forgery struct {
+	target uint8
+	write  func(g *Group) *wire.Raft
+}
+
+func forgedStep(target uint8, kind raftpb.MessageType, fill func(s *wire.Step)) forgery {
+	return forgery{target, func(g *Group) *wire.Raft {
+		last := g.log.last()
+		s := wire.Step{Type: int32(kind), Term: g.log.term, LogTerm: last.Term, Index: last.Index}
+		fill(&s)
+		return &wire.Raft{Steps: []wire.Step{s}}
+	}}
+}
+
+func forgedChanges(changes ...change) forgery {
+	return forgedStep(toFollower, raftpb.MsgApp, func(s *wire.Step) {
+		for _, c := range changes {
+			data, _ := proto.Marshal(c.raft())
+			s.Entries = append(s.Entries, wire.Entry{Term: s.Term, Change: true, Data: data})
+		}
+		s.Commit = s.Index + uint64(len(changes))
+	})
+}
+
+func forgedSnapshot(r wire.Roster) forgery {
+	return forgedStep(toFollower, raftpb.MsgSnap, func(s *wire.Step) {
+		s.Snapshot = &wire.Snapshot{At: wire.Position{Term: s.Term, Index: 100}, Roster: r}
+	})
+}
+
+func forgedExcerpt(x wire.Excerpt) forgery {
+	return forgery{toLaggard, func(g *Group) *wire.Raft {
+		g.log.term += 5
+		return &wire.Raft{Excerpts: []wire.Excerpt{x}}
+	}}
+}
+
+var forgeries = map[string]forgery{
+	"a heartbeat that commits too much": forgedStep(toFollower, raftpb.MsgHeartbeat, func(s *wire.Step) { s.Commit = 100 }),
+	"an acknowledgement of too much":    forgedStep(toLeader, raftpb.MsgAppResp, func(s *wire.Step) { s.Index = 100 }),
+	"the last term":                     forgedStep(toFollower, raftpb.MsgApp, func(s *wire.Step) { s.Term = math.MaxUint64 }),
+	"an entry of no term":               forgedStep(toFollower, raftpb.MsgApp, func(s *wire.Step) { s.Entries, s.Commit = []wire.Entry{{}}, 100 }),
+	"an unknown change":                 forgedChanges(change{9, 0}),
+	"the removal of all":                forgedChanges(change{remove, 0}, change{remove, 2}, change{remove, 1}),
+	"the demotion of all":               forgedChanges(change{admit, 0}, change{admit, 2}, change{admit, 1}),
+	"a snapshot without voters":         forgedSnapshot(wire.Roster{}),
+	"a snapshot whose voter learns":     forgedSnapshot(wire.Roster{Voters: ids{1}, Learners: ids{1}}),
+	"an excerpt that undoes commits":    forgedExcerpt(wire.Excerpt{Entries: []wire.Entry{{Term: 5}}}),
+	"an excerpt that is not after its snapshot": forgedExcerpt(wire.Excerpt{
+		After: wire.Position{Term: 5, Index: 100}, Entries: []wire.Entry{{Term: 5}}, Commit: 101,
+		Snapshot: &wire.Snapshot{At: wire.Position{Term: 5, Index: 50}, Roster: wire.Roster{Voters: ids{0, 1, 2}}},
+	}),
+	"a request for a log": {toFollower, func(*Group) *wire.Raft {
+		return &wire.Raft{Standings: []wire.Standing{{Borrow: true, Ask: true, Applied: wire.Position{Term: 1, Index: 2}}}}
+	}},
+}
+
+func TestAMessageThatNoMemberWouldSendStopsNobody(t *testing.T) {
+	for name, f := range forgeries {
+		t.Run(name, func(t *testing.T) {
+			defer func() {
+				if p := recover(); p != nil {
+					t.Error("panic:", p)
+				}
+			}()
+			forge(t, f.target, f.write)
+		})
+	}
+}
+
+func FuzzReceive(f *testing.F) {
+	for _, forged := range forgeries {
+		forge(f, forged.target, func(g *Group) *wire.Raft {
+			var b bytes.Buffer
+			wire.Encode(&b, forged.write(g))
+			f.Add(forged.target, b.Bytes())
+			return &wire.Raft{}
+		})
+	}
+	f.Fuzz(func(t *testing.T, target uint8, b []byte) {
+		m, _ := wire.Decode(b)
+		if m, ok := m.(*wire.Raft); ok {
+			forge(t, target, func(*Group) *wire.Raft { return m })
+		}
+	})
+}

@@ -1,0 +1,191 @@
+// Package wal is the write-ahead log that all of a station's groups share, so that a round
+// costs one write and one sync however many groups take part in it.
+//
+// The log is a set of segments of a few seconds each. Each begins with a checkpoint, which repeats
+// everything but the entries, so an older segment is needed only while it holds an entry that no
+// snapshot covers. Its file is then written over by a new segment. Order comes from the headers
+// and not from the names, so in a steady state no file is made, renamed, grown or removed, and a
+// sync never waits for the file system's journal. What a new segment leaves of the old one is
+// zeroed when it ends, since entries name vehicles.
+//
+// Damage is not an error here. Reading yields, for each group, a log that the station really had
+// at some time, and package replica treats every log that it reads as one that may be old.
+package wal
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"io/fs"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/disk"
+)
+
+const (
+	maxSpares = 2        // files kept for reuse
+	maxTail   = 1 << 20  // of a file beyond its segment, kept for a larger one
+	minBuffer = 64 << 10 // Go puts a buffer of this size on a page boundary, as an uncached write needs
+	maxBuffer = 8 << 20  // kept between batches
+)
+
+// A Log is used by one goroutine at a time. After an error it must not be written again.
+type Log struct {
+	folder disk.Folder
+	header header // of the newest segment
+
+	ended  []*segment // oldest first
+	spares []*segment
+	open   *segment // nil between segments
+	file   disk.File
+	salt   uint32
+	buf    bytes.Buffer
+}
+
+type segment struct {
+	name  string
+	size  int64
+	used  int64             // by the batches of this segment
+	stale int64             // up to here, the file may hold bytes of an earlier segment
+	holds map[copyID]uint64 // the highest index among its entries
+}
+
+type copyID struct {
+	group city.StationID
+	epoch uint32
+}
+
+func (s *segment) note(records []Record) {
+	for i := range records {
+		if r := &records[i]; len(r.Entries) > 0 {
+			id := copyID{r.Group, r.Epoch}
+			s.holds[id] = max(s.holds[id], r.lastIndex())
+		}
+	}
+}
+
+func (s *segment) neededAfter(checkpoint []Record) bool {
+	return slices.ContainsFunc(checkpoint, func(r Record) bool {
+		return r.Base.Snapshot != nil && s.holds[copyID{r.Group, r.Epoch}] > r.Base.Snapshot.At.Index
+	})
+}
+
+// WantsCheckpoint reports whether the next batch begins a segment. That batch
+// must have a record, with a Base, for every group that is to be remembered.
+func (l *Log) WantsCheckpoint() bool { return l.open == nil }
+
+// Append makes a batch durable, all or nothing. If end is set, the batch is its segment's last.
+func (l *Log) Append(records []Record, end bool) error {
+	checkpoint := l.open == nil
+	l.buf.Reset()
+	l.buf.Grow(minBuffer)
+	if checkpoint {
+		if err := l.begin(); err != nil {
+			return err
+		}
+	}
+	if err := l.write(records, end); err != nil {
+		return err
+	}
+	if checkpoint {
+		if err := l.release(records); err != nil {
+			return err
+		}
+	}
+	if l.buf.Cap() > maxBuffer {
+		l.buf = bytes.Buffer{}
+	}
+	if end {
+		l.ended = append(l.ended, l.open)
+		return l.Close()
+	}
+	return nil
+}
+
+// begin opens a segment, and leaves its header in the buffer.
+func (l *Log) begin() (err error) {
+	l.header.sequence++
+	l.salt = l.header.put(&l.buf)
+	s := &segment{holds: map[copyID]uint64{}}
+	if len(l.spares) > 0 {
+		old := l.spares[0]
+		l.spares = l.spares[1:]
+		s.name, s.size, s.stale = old.name, old.size, max(old.used, old.stale)
+		l.file, err = l.folder.Open(s.name)
+	} else {
+		s.name = fmt.Sprintf("%016x-%x%s", l.header.run, l.header.sequence, suffix)
+		if l.file, err = l.folder.Create(s.name); err == nil {
+			err = l.folder.Sync()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	l.open, l.file = s, disk.Uncached(l.file)
+	return nil
+}
+
+func (l *Log) write(records []Record, end bool) error {
+	s := l.open
+	if err := putBatch(&l.buf, l.salt, records); err != nil {
+		return err
+	}
+	at := s.used
+	s.used += int64(l.buf.Len())
+	if end {
+		if err := l.scrub(); err != nil {
+			return err
+		}
+	}
+	if _, err := l.file.WriteAt(l.buf.Bytes(), at); err != nil {
+		return err
+	}
+	s.size = max(s.size, at+int64(l.buf.Len()))
+	s.note(records)
+	return l.file.Sync()
+}
+
+// scrub gets rid of what the open segment has not overwritten: it cuts off a long tail, and adds
+// zeros for the rest to the buffer.
+func (l *Log) scrub() error {
+	s := l.open
+	if s.size > s.used+2*maxTail {
+		s.size = s.used + maxTail
+		if err := l.file.Truncate(s.size); err != nil {
+			return err
+		}
+	}
+	pad(&l.buf, int(max(0, min(s.stale, s.size)-s.used)))
+	s.stale = 0
+	return nil
+}
+
+// release gives up the segments that a durable checkpoint has made needless.
+func (l *Log) release(checkpoint []Record) error {
+	l.ended = slices.DeleteFunc(l.ended, func(s *segment) bool {
+		if s.neededAfter(checkpoint) {
+			return false
+		}
+		l.spares = append(l.spares, s)
+		return true
+	})
+	if len(l.spares) <= maxSpares {
+		return nil
+	}
+	for ; len(l.spares) > maxSpares; l.spares = l.spares[1:] {
+		if err := l.folder.Remove(l.spares[0].name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return l.folder.Sync()
+}
+
+// Close closes the open segment.
+func (l *Log) Close() error {
+	f := l.file
+	if l.open, l.file = nil, nil; f == nil {
+		return nil
+	}
+	return f.Close()
+}
