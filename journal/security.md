@@ -46,11 +46,43 @@ No answer was wrong. The steady cost is within the spread: 7% in the last and ca
 TLS run was void for its unsaved readings. We kept no figures by the second from those runs. In short runs on another machine the trouble
 was all in the first seconds, when the load comes at once and each station opens about eight more connections.
 
-So a station with TLS now connects to its twelve nearest when it starts. In one pair of runs of 4 s, with little else running, that took the first second from
+So we had a station with TLS connect to its twelve nearest when it starts. In one pair of runs of 4 s, with little else running, that took the first second from
 10.6 cores to 7.8, which is what it costs without TLS. **It did not cure the problem.** With 16 cores taken by other work, TLS still spent 18 cores
 in the first second and 16% of the run's readings were late (22% without the change), where a plain run lost 239 readings. Confined to 12 cores it was worse.
-Our guess, not tested, is a loop: senders that get no verdict move to other stations, those pass readings to stations that they have not
-met, and each new connection is a handshake on a machine that has no core to spare. The runs of 60 s have not been repeated since the change.
+We guessed that senders who got no verdict moved to other stations, and that those then met strangers. That was wrong.
+
+### Who dials, and why
+
+We logged every dial with the message that caused it (a patch that was not kept). Senders opened a handful of connections. 99% of the
+dials in a bad start were **searches for a leader**. A station whose verdict is 120 ms late asks the group's other two members whether they lead.
+Those are far away on purpose, so they are not among its twelve nearest. When cores are short every verdict is late at once, each station dials
+a dozen strangers, and the handshakes make the next verdicts later still. Some fail, after seconds, and are begun again.
+A plain cluster makes the same dials, but they are cheap. The start is only the likeliest moment: the first hitch of any run can set it off.
+
+| Option | Judgement |
+|---|---|
+| Search later, or ration the dials | Every failover would pay for it. Not built. |
+| Cheaper handshakes | Resumption cannot help a first meeting, and records were already of full size. Giving up the post-quantum key exchange is weaker, and leaves the loop. Not built. |
+| **Meet every member of the twelve nearest groups beforehand** | Taken. A real failover is spared its handshakes too. |
+
+A station makes these one at a time, follows changes of membership, and tries again every 15 s. Our first version only spaced them by 50 ms,
+and on 5 cores a busy start-up then had 34 and 77 failed dials among 5,000. Without TLS none of this runs.
+
+`gridline bench --profile city --seconds 8 --seed 7`, with the logging, two runs of each but the plain one. Other work kept the machine's load
+at 80 to 190, and was free to use the same cores, so trust the counts of dials more than the rest:
+
+| | dials in the first 3 s | of which failed | unsaved | answer p99, ms |
+|---|---|---|---|---|
+| under `taskset -c 20-31`: TLS before | 5,734, 5,850 | 1,861, 319 | 95%, 79% | endless, 5,370 |
+| TLS after | 352, 459 | 0, 0 | 33%, 5.5% | endless, 2,910 |
+| plain | 6,426 | 0 | 14% | 2,740 |
+| all 32 cores: TLS before | 140, 323 | 0, 0 | 0, 0 | 545, 545 |
+| TLS after (the second run is of 20 s) | 138, 134 | 0, 0 | 0, 0 | 576, 542 |
+
+So twelve shared cores are too few with or without TLS, but TLS no longer turns that into a collapse. No answer was wrong in any run.
+With all the cores, the earlier fix was enough in these runs, although one of them began a small storm (179 searches). The runs of 60 s have not been repeated.
+The price is 13,500 connections made at start-up where there were 5,700, one to three seconds more before the cluster serves, and 0.4 GB, or 1 MB a station.
+The dials that remain are for readings heard far from their home, and for searches in those groups.
 
 ## A hostile client
 
