@@ -4,6 +4,7 @@ import (
 	"os"
 	"runtime"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -12,6 +13,13 @@ const (
 	defaultSlack = 50 * time.Microsecond
 	coarseSlack  = time.Millisecond
 )
+
+// orphanSignal is what the launcher has asked that this process be sent when it dies. Only
+// the first thread has that setting, and it is the one on which packages are initialised.
+var orphanSignal = func() (signal int32) {
+	unix.Syscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0)
+	return signal
+}()
 
 // CoarsenTimers lets the kernel fire this process's timers up to a millisecond late. It must be
 // called before anything is opened, because it may run the program again in the same process.
@@ -25,6 +33,10 @@ func CoarsenTimers() {
 	defer runtime.UnlockOSThread()
 	program, err := os.Executable()
 	if err != nil || timerSlack() != defaultSlack {
+		return
+	}
+	// This thread alone survives the exec, and it need not be the first.
+	if unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(orphanSignal), 0, 0, 0) != nil {
 		return
 	}
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(coarseSlack), 0, 0, 0) == nil && timerSlack() == coarseSlack {
