@@ -6,6 +6,7 @@ import math
 import sys
 from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
+from datetime import datetime
 from fractions import Fraction
 
 import geometry
@@ -29,6 +30,10 @@ PROMISES = {
     "Q2": "an acknowledged query stays, and a deleted one stays away",
     "T1": "with no fault, answers are whole and come within 2 s",
     "T2": "one lost node makes no window incomplete or a gap",
+    "L1": "a speed alert fires and ends only if the readings say so",
+    "L2": "a lasting breach is announced; one lost node is no alarm",
+    "L3": "an acknowledged rule stays",
+    "K1": "a token keeps just its rights, and a revoked one none",
     "X1": "the recorder itself ran to its end",
 }
 RECOVERY_MS = 8000  # after a fault has been undone, until times are normal again
@@ -36,6 +41,10 @@ RECOVERY_MS = 8000  # after a fault has been undone, until times are normal agai
 
 def first_end(answer):
     return answer["first_end_ms"] if answer["status"] == "gap" else answer["end_ms"]
+
+
+def milliseconds(stamp):
+    return round(datetime.fromisoformat(stamp).timestamp() * 1000)
 
 
 def hundredths(mps):
@@ -60,7 +69,7 @@ class Check:
 
     def run(self):
         self.hold("X1", self.of["end"] and not self.of["crash"], self.of["crash"][:1])
-        for step in (self.readings, self.answers, self.streams, self.registrations, self.timeliness):
+        for step in (self.readings, self.answers, self.streams, self.registrations, self.timeliness, self.alerts, self.tokens):
             step()
         return self
 
@@ -206,6 +215,44 @@ class Check:
             blamed = max(faults, key=lambda fault: (fault["from"] <= end + 1500, fault["from"]))
             cost = self.costs[blamed["from"]]
             cost[:] = cost[0] + lacking, max(cost[1], delay)
+
+    def alerts(self):
+        rules = {line["rule"]: line["body"] for line in self.of["rule"]}
+        for listing in self.of["rules"]:
+            self.hold("L3", listing["rules"] == sorted(rules), listing)
+        announced = defaultdict(set)
+        for line in self.of["notice"]:
+            notice = line["notice"]
+            name, start = notice["labels"]["rule"], milliseconds(notice["startsAt"])
+            if notice["labels"]["alertname"] == "GridlineNoData":
+                self.hold("L2", any(not fault["single"] for fault in self.faults_during(start, start + 10_000)), notice)
+            elif notice["status"] == "firing":
+                held = range(start, start + rules[name]["hold_s"] * 1000 + 1, 1000)
+                self.hold("L1", all(self.is_breached(rules[name], end) for end in held), notice)
+                announced[name].add(start)
+            else:
+                self.hold("L1", not self.is_breached(rules[name], milliseconds(notice["endsAt"])), notice)
+        for line in self.of["rule"]:
+            self.breaches(line["body"], line["at"] // 1000 * 1000 + 3000, announced[line["rule"]])
+
+    def is_breached(self, rule, end):
+        """The rules watch an exact query of one second, so its band is the percentile itself."""
+        speeds, _ = self.truth.view(self.queries[rule["query"]]["body"])(end - 1000, end)
+        rank = max(1, math.ceil(Fraction(str(rule["quantile"])) * len(speeds)))
+        return bool(speeds) and speeds[rank - 1] > hundredths(rule["above_mps"])
+
+    def breaches(self, rule, since, announced):
+        """Each breach that lasts for the hold time must be announced, unless several nodes failed about then."""
+        hold = rule["hold_s"] * 1000
+        for start in range(since, self.of["stop"][0]["at"] - hold, 1000):
+            lasts = all(self.is_breached(rule, end) for end in range(start, start + hold + 1, 1000))
+            is_calm = all(fault["single"] for fault in self.faults_during(start - 1000, start + hold + 2000))
+            if lasts and is_calm and not self.is_breached(rule, start - 1000):
+                self.hold("L2", start in announced, rule, "is breached from", start)
+
+    def tokens(self):
+        for line in self.of["knock"]:
+            self.hold("K1", line["status"] in (line["due"], 0, 503), line)
 
     def report(self):
         print(f"{'at s':>5} {'for s':>5} {'not whole':>9} {'worst ms':>8}  fault")

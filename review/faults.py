@@ -10,6 +10,7 @@ import time
 from pathlib import Path
 from random import Random
 
+from local import wait_for
 from wire import now_ms
 
 
@@ -28,6 +29,7 @@ class Faults:
                        (self.kill_many, self.pause_many, self.kill_a_role, self.spoil_among_many, self.flap, self.kill_everything))
             self.cause(self.random.choice(choices), single)
             self.linger(0, 3)
+        self.cause(self.drain, single=True)
         self.cause(self.stay_away, single=False)
         self.cause(self.empty_each_in_turn, single=False)
         self.cause(self.forget_recent_frames, single=False)
@@ -115,6 +117,23 @@ class Faults:
         self.linger(0, 4)
         self.local.up()
         return "kill everything, " + what
+
+    def drain(self):
+        """A drained station is said to hold nothing that is needed, so its disk is thrown away before it gets work again."""
+        name, cluster = self.random.choice(self.local.named("station")), self.local.cluster
+
+        def is_drained():
+            status, _ = cluster.insist(self.random, "GET", "/v1/status")
+            return any(node["name"] == name and node.get("drained") for node in status.body["nodes"])
+
+        assert cluster.insist(self.random, "PUT", f"/v1/nodes/{name}/drain")[0].status == 204
+        wait_for(is_drained, 120, f"the draining of {name}")
+        self.local.kill([name])
+        self.spoil_disk(name, "empty")
+        self.linger(2, 4)
+        self.local.restart([name])
+        assert cluster.insist(self.random, "DELETE", f"/v1/nodes/{name}/drain")[0].status == 204
+        return "drain and empty " + name
 
     def stay_away(self):
         """Long enough to be replaced in its groups, and then back with the disk from the very beginning."""

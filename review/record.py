@@ -90,13 +90,8 @@ class Recorder:
                 "window_s": window, "refresh_s": 1, "epsilon": 0}
 
     def insist(self, random, method, name, body=None):
-        """Repeats a change at any gateway until there is a definite reply."""
         first_sent = now_ms()
-        for attempt in range(1, 200):
-            reply = self.cluster.call(method, f"{random.choice(self.cluster.gateways)}/v1/queries/{name}", body, timeout=8)
-            if reply.status not in (0, 503):
-                break
-            time.sleep(0.4)
+        reply, attempt = self.cluster.insist(random, method, "/v1/queries/" + name, body)
         self.record.write(method.lower(), query=name, body=body, sent=first_sent, attempts=attempt, status=reply.status, reply=reply.body)
 
     def put(self, random, name, body):

@@ -13,6 +13,7 @@ from random import randrange
 from check import RECOVERY_MS, Check, read
 from faults import Faults
 from local import Local
+from lookout import Lookout
 from record import Record, Recorder
 from town import Town
 
@@ -27,11 +28,13 @@ def build(folder):
 
 def record_under_faults(options, folder):
     city = Town(options.seed).city_file(options.stations)
-    flags = ["--mergers", "4" if options.seed % 2 else "2"]
+    record = Record(folder / "record.jsonl")
+    lookout = Lookout(record)
+    flags = ["--mergers", "4" if options.seed % 2 else "2", "--mqtt", "--webhook-allow", lookout.webhook] + ["--tls"] * options.tls
     with Local(options.program or build(folder), folder, city, flags) as local:
-        record = Record(folder / "record.jsonl")
         recorder = Recorder(local.cluster, record, options.seed, options.rate)
         recorder.start()
+        lookout.start(recorder)
         time.sleep(CALM_S)
         Faults(local, record, options.seed).run(options.faults)
         time.sleep(RECOVERY_MS / 1000 + CALM_S)
@@ -44,6 +47,7 @@ def main():
     parser.add_argument("--faults", type=int, default=30, help="how many to draw, at about 6 s each")
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=1000, help="ordinary readings a second; surges and resends come on top")
+    parser.add_argument("--tls", action="store_true")
     parser.add_argument("--program", type=Path, help="by default it is built from this tree")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     options = parser.parse_args()

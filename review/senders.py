@@ -5,8 +5,10 @@ import itertools
 import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from random import Random
 
+import mqtt
 from wire import now_ms
 
 RESEND_FOR_MS = 55_000  # a little under the resend horizon
@@ -17,6 +19,9 @@ class Senders:
         self.cluster, self.town, self.record, self.rate = cluster, town, record, rate
         self.random = Random(f"senders {seed}")
         self.vehicles = itertools.count(self.random.choice((1, 2**63, 2**64 - 10**9)))
+        self.ways = [cluster.post_readings, cluster.stream_readings] * 2
+        if cluster.mqtt:
+            self.ways += [partial(mqtt.publish, cluster, version) for version in (mqtt.V3, mqtt.V5)]
         self.pool = ThreadPoolExecutor(300)
         self.lock = threading.Lock()
         self.resends = []  # a heap of (when, reading)
@@ -60,7 +65,7 @@ class Senders:
             return
         stations = self.cluster.stations
         station = self.random.choices(stations, [1 / (rank + 2) for rank in range(len(stations))])[0]
-        way = self.random.choice((self.cluster.post_readings, self.cluster.stream_readings))
+        way = self.random.choice(self.ways)
         self.pool.submit(self.record.guard(self.deliver), way, station, readings, timeout)
 
     def deliver(self, way, station, readings, timeout):

@@ -32,6 +32,10 @@ def saved_batch(line):
     return line["kind"] == "readings" and line["verdicts"][0] == "saved"
 
 
+def firing(line):
+    return line["kind"] == "notice" and line["notice"]["status"] == "firing" and line["notice"]["labels"]["alertname"] == "GridlineSpeed"
+
+
 def one_more_reading(verdict):
     def change(line):
         line["readings"].append([0, *line["readings"][0][1:]])
@@ -73,6 +77,10 @@ def spoilings(lines):
     yield "T1", "answers are 2 s slower", [l | {"at": l["at"] + 2000} if l["kind"] == "answer" else l for l in lines]
     yield "T2", "one fault costs every window", [
         l | {"answer": l["answer"] | {"status": "incomplete"}} if l["kind"] == "answer" else l for l in lines]
+    yield "L1", "an alert fires without cause", edit(lines, firing, lambda l: l["notice"]["labels"].update(rule="never"))
+    yield "L2", "no alert is sent", [l for l in lines if l["kind"] != "notice"]
+    yield "L3", "a rule is lost", edit(lines, kind("rules"), lambda l: l["rules"].remove("never"))
+    yield "K1", "a revoked token works", edit(lines, lambda l: l.get("due") == 401, lambda l: l.update(status=200))
     yield "X1", "the record is cut short", [l for l in lines if l["kind"] != "end"]
 
 

@@ -1,11 +1,12 @@
 """The public contract at its barest: HTTP, server-sent events and the binary stream.
 
-Nothing here retries, reorders or drops a repeat, so the record shows what the cluster really did.
+Nothing here but `insist` retries, and nothing reorders or drops a repeat, so the record shows what the cluster really did.
 """
 
 import http.client
 import json
 import socket
+import ssl
 import struct
 import time
 from dataclasses import dataclass, field
@@ -33,11 +34,20 @@ class Cluster:
     gateways: list
     stations: list
     token: str = ""
+    tls: ssl.SSLContext = None
+    mqtt: dict = field(default_factory=dict)  # from a station's URL to its host:port for MQTT
 
     @classmethod
     def from_manifest(cls, manifest):
-        stations = [node["http"] for node in manifest["nodes"] if node["role"] == "station"]
-        return cls(manifest["api"], stations, manifest.get("token", ""))
+        stations = [node for node in manifest["nodes"] if node["role"] == "station"]
+        tls = ssl.create_default_context(cafile=manifest["ca"]) if "ca" in manifest else None
+        return cls(manifest["api"], [node["http"] for node in stations], manifest.get("token", ""), tls,
+                   {node["http"]: node["mqtt"] for node in stations if "mqtt" in node})
+
+    def connect(self, address, timeout):
+        host, _, port = address.rpartition(":")
+        link = socket.create_connection((host, int(port)), timeout)
+        return self.tls.wrap_socket(link, server_hostname=host) if self.tls else link
 
     def open(self, method, url, body=None, headers=None, timeout=5):
         parts = urlsplit(url)
@@ -48,6 +58,7 @@ class Cluster:
             headers.setdefault("Content-Type", "application/json")
             body = body if isinstance(body, bytes) else json.dumps(body).encode()
         connection = http.client.HTTPConnection(parts.netloc, timeout=timeout)
+        connection.sock = self.connect(parts.netloc, timeout)
         connection.request(method, parts.path + ("?" + parts.query if parts.query else ""), body, headers)
         return connection.getresponse()
 
@@ -60,6 +71,15 @@ class Cluster:
         headers = {name.lower(): value for name, value in response.getheaders()}
         is_json = text and "json" in headers.get("content-type", "")
         return Reply(response.status, json.loads(text) if is_json else text, headers)
+
+    def insist(self, random, method, path, body=None):
+        """Repeats a request at any gateway until there is a definite reply. Returns that, and the number of attempts."""
+        for attempt in range(1, 200):
+            reply = self.call(method, random.choice(self.gateways) + path, body, timeout=8)
+            if reply.status not in (0, 503):
+                break
+            time.sleep(0.4)
+        return reply, attempt
 
     def post_readings(self, station, readings, timeout):
         """Sends readings as JSON, and returns a verdict for each."""
@@ -78,7 +98,7 @@ class Cluster:
                     f"Upgrade: gridline-readings/1\r\nAuthorization: Bearer {self.token}\r\n\r\n")
         batch = struct.pack("<II", 7, len(readings)) + b"".join(struct.pack("<QqiiH", *r) for r in readings)
         try:
-            with socket.create_connection((parts.hostname, parts.port), timeout) as link, link.makefile("rb") as incoming:
+            with self.connect(parts.netloc, timeout) as link, link.makefile("rb") as incoming:
                 link.sendall(greeting.encode())
                 if b" 101 " not in incoming.readline():
                     return ["unknown"] * len(readings)
