@@ -32,6 +32,8 @@ They are listed in the order of the [tour](../docs/architecture.md). Designs tha
 | [The cost of a round](rounds.md) | The largest cost was Go's scheduler waking up, not Raft. |
 | [From the grace to the frame](seal-path.md) | Holding verdicts back to hurry frames gained nothing. |
 | [Ahead of the seal](ahead-of-the-seal.md) | A draft of the frame goes early, which takes the disks off the answer's way. |
+| [Slow seconds](slow-seconds.md) | The merger's collections, and all that was done for the first time in the first second. |
+| [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
 
 ## Delivering an answer
