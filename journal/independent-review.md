@@ -117,3 +117,31 @@ Answers older than a minute are still not computed again after both mergers rest
 | In `TestThinnedSharesKeepEveryBound...` the stations never hear of the newcomers | | Stricter: they used to hear after half a second. The assertions are the same. |
 
 With all of this, 1,000 seeds of the simulation pass, and so does `gridline faults --faults 20` with seeds 701 to 703, on a busy machine.
+
+## The last look
+
+A third reader, who wrote none of the code, held the list of promises against the requirements and the documents again. One-off questions, `min_speed_mps` and `min_count`
+were already in the record. Every run now also sends by MQTT, judges alerts against the saved readings, keeps trying three tokens, and drains a station. It can use TLS.
+Six probes were added, for corridors, FeatureCollections, least speeds and counts, rights, revocation and TLS. No earlier check was loosened. `tamper.py` has 25 spoilings, and the checker catches each.
+
+**On the final code, 15b11e2, every promise was kept, and all 38 probes pass.** The runs were side by side on a busy machine (load average about 35), each once:
+
+| `review/run.py --seed` | faults | readings saved | late | distinct answers | of them `incomplete`; gaps |
+|---|---|---|---|---|---|
+| 4101 | 34 | 576,190 | 45,372 | 11,284 | 370; 38 |
+| 4102 `--tls` | 34 | 553,565 | 24,712 | 9,882 | 41; 207 |
+| 4103 `--rate 8000` | 34 | 3,812,457 | 572,207 | 13,143 | 724; 43 |
+| 4104 `--faults 50` | 54 | 774,552 | 99,915 | 16,702 | 329; 265 |
+
+The senders aim some readings at the edge of the grace, and go on through outages, so many are late. Each of those must be counted nowhere.
+
+Two things looked like findings, and were not:
+
+- **A merger vanished without a word** in a trial, seed 904 with `--faults 12 --rate 25000`. It was paused just when the shell that had started the run in the background ended.
+  A paused `sleep` dies of SIGHUP in the same circumstances, and a running one does not. The merger's own exit status was not seen, since **`up` says nothing when a node dies**.
+  With a line added to print it, the same seed passed that pause and kept every promise: 16 faults, 7,819 answers and 5,420,687 saved readings, about 29,000 a second.
+- **Alerts seemed to fire without cause** in the first trials, seeds 901 to 903. The new checker took `startsAt` for the time of firing. It is the end of the breach's first window,
+  which api.md did not say. The same records pass with that meaning.
+
+What this does not show: the load is still a seventieth of the requirements', and nothing was done to provoke thinning. That every breach is announced was checked only 100 times,
+since it is not asked for while several nodes fail. These runs had no cuts, wrong clocks or power losses; `gridline faults` has those.
