@@ -91,3 +91,8 @@ The slowest answer of any window, from the fault until the cluster was whole aga
 These are of a small town with some 35 standing queries. `bench --profile crash` measures kills at the size of a city.
 
 The short run in `go test` took 88 s on two cores of the same busy machine. The command has been run only as root, so the claim that it needs no privileges is by design and untried.
+
+## Again, after the last fixes
+
+At `15b11e2`, ten runs side by side of `gridline faults --faults 55`: seeds 901 to 908, and 911 and 912 with `--tls --mergers 4 --together 5`.
+550 faults broke no promise. 33.1 M readings were saved and 547,482 answers checked. 16% of the readings ended `late`, as the uplinks are undersized on purpose.

@@ -59,5 +59,5 @@ So dialling was at most part of it, and memory that the host provides only at fi
 
 ## What could not be had
 
-We asked several times for about 380 machines, for the points at 100 and 250, and were offered between 48 and 86. So the curve stops early, and the
+We asked several times for about 380 machines, for the points at 100 and 250, and were offered between 48 and 86, and later none; nor could 105 be had. So the curve stops early, and the
 claim is 67 machines, not 1,000.

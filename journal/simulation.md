@@ -83,8 +83,9 @@ That is now a fault of its own, and the bug shows as two different frames for on
 | d7f005f | 0 to 9,999 | 8 failed: bugs 8, 9 and 10, and three of the wrong checks above |
 | b028ab1 | 0 to 9,999 | **none failed**, in 590 s |
 | e57e29c | 10,000 to 13,999 | 1 failed: bug 11. With its fix, seeds 11,000 to 11,999 pass, that one among them. |
+| 15b11e2 | 50,001 to 60,000 | **none failed**; 7,813,870 answers checked exactly |
 
-The clean run of 10,000 was 179 hours of cluster time with 293,799 faults, 74,927 receipts for hand-overs and 3,306 replaced groups. 7,723,019 answers were checked exactly, and 122,646 loosely because the fate of
+The first clean run of 10,000 was 179 hours of cluster time with 293,799 faults, 74,927 receipts for hand-overs and 3,306 replaced groups. 7,723,019 answers were checked exactly, and 122,646 loosely because the fate of
 some reading stayed unknown. 8,844 seeds were well within 5 s of healing, and all within 25 s. 300 seeds were played twice, with the same digest of all messages each time.
 
 ## What it does not try
