@@ -5,7 +5,7 @@ import "encoding/json"
 // The statuses of an answer.
 const (
 	OK         = "ok"         // Count is exact, and each value is within Error
-	Empty      = "empty"      // everything is accounted for, and there are no readings
+	Empty      = "empty"      // everything is accounted for, and no readings were saved; see Observed
 	Withheld   = "withheld"   // everything is accounted for, but there are fewer readings than the query's MinCount
 	Incomplete = "incomplete" // some data is out of reach
 	Gap        = "gap"        // no answer can be given for the windows ending from FirstEndMS to EndMS
@@ -19,6 +19,8 @@ type Answer struct {
 	EndMS   int64   `json:"end_ms"`
 	Area    Area    `json:"area"`
 	Epsilon float64 `json:"epsilon"`
+
+	Observed float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the share of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."`
 
 	Error  float64 `json:"error,omitempty" doc:"When ok: the rank error proved for every value, at most epsilon."`
 	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`
@@ -36,16 +38,21 @@ func (a Answer) MarshalJSON() ([]byte, error) {
 	type plain Answer
 	full := struct {
 		plain
-		Error   *float64 `json:"error,omitempty"`
-		Count   *uint64  `json:"count,omitempty"`
-		Covered *float64 `json:"covered,omitempty"`
-		Missing []int    `json:"missing,omitzero"`
+		Observed *float64 `json:"observed,omitempty"`
+		Error    *float64 `json:"error,omitempty"`
+		Count    *uint64  `json:"count,omitempty"`
+		Covered  *float64 `json:"covered,omitempty"`
+		Missing  []int    `json:"missing,omitzero"`
 	}{plain: plain(a)}
 	switch a.Status {
 	case OK:
+		full.Observed = &a.Observed
 		full.Error, full.Count = &a.Error, &a.Count
 	case Empty:
+		full.Observed = &a.Observed
 		full.Count = &a.Count
+	case Withheld:
+		full.Observed = &a.Observed
 	case Incomplete:
 		full.Covered, full.Missing = &a.Covered, append([]int{}, a.Missing...)
 	}

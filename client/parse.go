@@ -39,11 +39,7 @@ func (p *parser) parse(data []byte, a *Answer) (*seenQuery, error) {
 	if q == nil {
 		q = p.add(a)
 	}
-	afterMiddle := `,"error":`
-	if a.Status == Empty {
-		afterMiddle = `,"count":`
-	}
-	if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(afterMiddle)); 0 < from && from < to && !bytes.Equal(data[from:to], q.middle) {
+	if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(`,"observed":`)); 0 < from && from < to && !bytes.Equal(data[from:to], q.middle) {
 		q.learn(data[from:to])
 	}
 	return q, nil
@@ -89,6 +85,7 @@ func (p *parser) parseUsual(data []byte, a *Answer) *seenQuery {
 	if s.rest, same = bytes.CutPrefix(s.rest, q.middle); !same {
 		return nil
 	}
+	a.Observed = s.skip(`,"observed":`).number()
 	a.Error = s.skip(`,"error":`).number()
 	a.Count = s.skip(`,"count":`).whole()
 	if cap(p.values) < 16 {

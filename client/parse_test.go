@@ -8,7 +8,7 @@ import (
 )
 
 const usualAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,"end_ms":1798761601000,` +
-	`"area":{"digest":"271ac6150cfdbe80","bbox":[-3.1234567,53.3123456,-3.0123456,53.3612345]},"epsilon":0.01,"error":0.004217391304347826,"count":5120344,` +
+	`"area":{"digest":"271ac6150cfdbe80","bbox":[-3.1234567,53.3123456,-3.0123456,53.3612345]},"epsilon":0.01,"observed":1,"error":0.004217391304347826,"count":5120344,` +
 	`"values":[{"quantile":0.5,"speed_mps":13.88,"low_mps":13.80,"high_mps":14.01},{"quantile":0.99,"speed_mps":31.20,"low_mps":30.10,"high_mps":33.04}]}`
 
 func primed(t testing.TB) *parser {
@@ -39,7 +39,7 @@ func TestAnswersKeepTheirValuesWhenMoreAreRead(t *testing.T) {
 
 func FuzzTheFastWayAgreesWithEncodingJSON(f *testing.F) {
 	for _, change := range [][2]string{
-		{"", ""}, {"0.004217391304347826", "1e-07"}, {"0.004217391304347826", "0"}, {"0.01", "0.05"}, {"13.88", "-0.1"},
+		{"", ""}, {`"observed":1`, `"observed":0.833333`}, {"0.004217391304347826", "1e-07"}, {"0.004217391304347826", "0"}, {"0.01", "0.05"}, {"13.88", "-0.1"},
 		{"5120344", "12345678901234567890"}, {`"ok"`, `"gap"`}, {"harbor", `har\"bor`}, {"]}", `],"new":1}`}, {"0.99", "0.123456789"},
 	} {
 		f.Add([]byte(strings.Replace(usualAnswer, change[0], change[1], 1)))

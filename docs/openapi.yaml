@@ -143,6 +143,12 @@ components:
           type:
             - array
             - "null"
+        observed:
+          description: "When ok, empty or withheld: the share of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."
+          format: double
+          type:
+            - number
+            - "null"
         query:
           type: string
         reason:

@@ -80,6 +80,9 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	b = strconv.AppendInt(append(b, `","start_ms":`...), e.Start().Millis(), 10)
 	b = strconv.AppendInt(append(b, `,"end_ms":`...), a.End.Millis(), 10)
 	b, pieces = movePiece(b, pieces)
+	if e.Gap == "" && a.Status != answer.Incomplete {
+		b = appendObserved(append(b, `,"observed":`...), a.Observed)
+	}
 	switch {
 	case e.Gap != "":
 		b = strconv.AppendInt(append(b, `,"first_end_ms":`...), e.GapFrom.Millis(), 10)
@@ -119,6 +122,13 @@ func appendComma(b []byte, i int) []byte {
 }
 
 func appendFloat(b []byte, f float64) []byte { return strconv.AppendFloat(b, f, 'g', -1, 64) }
+
+func appendObserved(b []byte, observed float64) []byte {
+	if observed == 1 {
+		return append(b, '1')
+	}
+	return strconv.AppendFloat(b, observed, 'f', -1, 64)
+}
 
 func appendSpeed(b []byte, s reading.Speed) []byte {
 	return append(strconv.AppendUint(b, uint64(s/100), 10), '.', byte('0'+s/10%10), byte('0'+s%10))

@@ -31,18 +31,19 @@ func (s state) whole() bool   { return s >= ok }
 // A place is one window's bytes in a ring. Five minutes of 100,000 queries are 30 million
 // windows, so they are packed where the garbage collector has nothing to follow.
 //
-//	        0      1 to 7              8 to 15   16 on
-//	ok      state  count               error     speed, low and high of each quantile
-//	held    state  list, held since    covered   voice, seconded
+//	        0      1 to 7              8 to 15   16 to 19   20 on
+//	ok      state  count               error     observed   speed, low and high of each quantile
+//	held    state  list, held since    covered   voice      seconded
 type place []byte
 
 var le = binary.LittleEndian
 
-func placeSize(quantiles int) int { return 16 + 6*max(1, quantiles) }
+func placeSize(quantiles int) int { return 20 + 6*max(1, quantiles) }
 
 func (p place) state() state { return state(p[0]) }
 
 func (p place) putWhole(a *answer.Answer) {
+	le.PutUint32(p[16:], answer.Unobserved(a.Observed))
 	switch a.Status {
 	case answer.Empty:
 		p[0] = byte(empty)
@@ -52,7 +53,7 @@ func (p place) putWhole(a *answer.Answer) {
 		le.PutUint64(p, a.Count<<8|uint64(ok))
 		le.PutUint64(p[8:], math.Float64bits(a.Error))
 		for i, v := range a.Values {
-			at := p[16+6*i:]
+			at := p[20+6*i:]
 			le.PutUint16(at, uint16(v.Speed))
 			le.PutUint16(at[2:], uint16(v.Low))
 			le.PutUint16(at[4:], uint16(v.High))
@@ -60,9 +61,11 @@ func (p place) putWhole(a *answer.Answer) {
 	}
 }
 
+func (p place) observed() float64 { return answer.Observed(le.Uint32(p[16:])) }
+
 func (p place) readOK(a *answer.Answer) {
 	a.Count, a.Error = le.Uint64(p)>>8, p.fraction()
-	for at := p[16:]; len(at) >= 6; at = at[6:] {
+	for at := p[20:]; len(at) >= 6; at = at[6:] {
 		a.Values = append(a.Values, answer.Value{
 			Speed: reading.Speed(le.Uint16(at)), Low: reading.Speed(le.Uint16(at[2:])), High: reading.Speed(le.Uint16(at[4:])),
 		})

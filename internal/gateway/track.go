@@ -172,7 +172,11 @@ func (t *track) rouse() {
 // read sets e to a settled window in the ring, reusing e's values.
 func (t *track) read(end reading.Second, e *Event) {
 	*e = Event{Query: &t.Query, Answer: answer.Answer{Query: t.Key, End: end, Values: e.Answer.Values[:0]}}
-	switch a, p := &e.Answer, t.place(end); p.state() {
+	a, p := &e.Answer, t.place(end)
+	if p.state().whole() {
+		a.Observed = p.observed()
+	}
+	switch p.state() {
 	case ok:
 		p.readOK(a)
 	case empty:

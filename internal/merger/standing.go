@@ -189,6 +189,7 @@ func (q *standing) measure(a *answer.Answer) {
 			q.sum.Add(q.pane(&q.parts[i], q.summed))
 		}
 	}
+	a.Observed = 1
 	switch n := q.sum.Count(); {
 	case n == 0:
 		a.Status = answer.Empty

@@ -26,10 +26,10 @@ func TestEachStatusHasItsOwnFieldsAndNoOthers(t *testing.T) {
 	r.request("GET", "/v1/queries/q", "")
 	q, _ := inspect(r.gateways[0].Server, func(node.Now) *gateway.Query { return r.gateways[0].Query("q") })
 	for want, e := range map[string]gateway.Event{
-		`"error":0,"count":3,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":163.05}]`: {Answer: answer.Answer{Count: 3, Values: []answer.Value{{High: 16305}}}},
+		`"observed":1,"error":0,"count":3,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":163.05}]`: {Answer: answer.Answer{Observed: 1, Count: 3, Values: []answer.Value{{High: 16305}}}},
 
-		`"count":0`:                        {Answer: answer.Answer{Status: answer.Empty}},
-		`"epsilon":0`:                      {Answer: answer.Answer{Status: answer.Withheld}},
+		`"observed":0,"count":0`:           {Answer: answer.Answer{Status: answer.Empty}},
+		`"observed":0.25`:                  {Answer: answer.Answer{Status: answer.Withheld, Observed: 0.25}},
 		`"covered":0,"missing":[]`:         {Answer: answer.Answer{Status: answer.Incomplete}},
 		`"covered":1e-07,"missing":[0,12]`: {Answer: answer.Answer{Status: answer.Incomplete, Covered: 1e-7, Missing: []city.StationID{0, 12}}},
 

@@ -26,6 +26,9 @@ type Answer struct {
 	End    reading.Second
 	Status Status
 
+	// Unless Incomplete: the share of the area's cell-seconds in which a reading that came on time could have been saved.
+	Observed float64
+
 	// When OK.
 	Count  uint64
 	Error  float64 // the rank error proved for every value
@@ -39,6 +42,19 @@ type Answer struct {
 // A Value is a percentile, with a band that holds the exact one.
 type Value struct{ Speed, Low, High reading.Speed }
 
+const million = 1_000_000
+
+// Unobserved is the form in which Observed is sent and kept: what it lacks of 1, in millionths. Only 1 itself gives 0.
+func Unobserved(observed float64) uint32 {
+	if observed >= 1 {
+		return 0
+	}
+	return max(1, uint32(math.Round((1-max(observed, 0))*million)))
+}
+
+// Observed is the inverse of Unobserved.
+func Observed(unobserved uint32) float64 { return float64(million-unobserved) / million }
+
 var le = binary.LittleEndian
 
 // Append adds the answer's encoding to b. A batch is answers end to end.
@@ -46,6 +62,9 @@ func (a *Answer) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, a.Query)
 	b = binary.AppendUvarint(b, uint64(a.End))
 	b = append(b, byte(a.Status))
+	if a.Status != Incomplete {
+		b = binary.AppendUvarint(b, uint64(Unobserved(a.Observed)))
+	}
 	switch a.Status {
 	case OK:
 		b = binary.AppendUvarint(b, a.Count)
@@ -68,6 +87,9 @@ func (a *Answer) Append(b []byte) []byte {
 func (a *Answer) Read(b []byte) (rest []byte, err error) {
 	r := reader{rest: b}
 	*a = Answer{Query: r.number(), End: reading.Second(r.number()), Status: Status(r.take(1)[0]), Values: a.Values[:0], Missing: a.Missing[:0]}
+	if a.Status != Incomplete {
+		a.Observed = Observed(uint32(min(r.number(), million)))
+	}
 	switch a.Status {
 	case OK:
 		a.Count, a.Error = r.number(), math.Float64frombits(le.Uint64(r.take(8)))

@@ -99,9 +99,9 @@ func TestBatchesAndVerdicts(t *testing.T) {
 }
 
 func TestAnswers(t *testing.T) {
-	ok := answer.Answer{Query: 300, End: second, Count: 5000, Error: 0.004, Values: []answer.Value{{Speed: 20, Low: 10, High: 30}}}
+	ok := answer.Answer{Query: 300, End: second, Observed: 0.5, Count: 5000, Error: 0.004, Values: []answer.Value{{Speed: 20, Low: 10, High: 30}}}
 	incomplete := answer.Answer{Query: 301, End: second, Status: answer.Incomplete, Covered: 0.75, Missing: []city.StationID{4}}
-	readsAlike(t, "answers.1", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
+	readsAlike(t, "answers.2", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
 		if b, err = both[0].Read(b); err == nil {
 			_, err = both[1].Read(b)
 		}
