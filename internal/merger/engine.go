@@ -17,9 +17,6 @@ import (
 )
 
 const (
-	// lookback is how many seconds' worth of windows are still answered after a start or a pause.
-	// It covers a restart of the whole cluster. Older windows are left to the gateways' gap notices.
-	lookback = 60
 	// When time leaps by more seconds than this, the merger was paused. What it missed is history.
 	longestStep = 3
 	// usualReadings is about how many a cell has each second in a busy city.
@@ -147,7 +144,7 @@ func (e *engine) admit(now node.Now, compiled []*standing) {
 	slices.SortFunc(compiled, byKey)
 	compiled = slices.CompactFunc(compiled, func(a, b *standing) bool { return a.Key == b.Key })
 	for _, q := range compiled {
-		q.begin(e.view.Cluster.First, e.opened-lookback)
+		q.begin(e.view.Cluster.First, q.oldestOwed(e.opened))
 		q.since, q.founding = e.clock.millis(now), !e.founded
 		e.needHistory(q, q.floor(), e.opened+1)
 		if q.wantsFrom(e.opened + 1) {
@@ -174,7 +171,8 @@ func (e *engine) keepTime(now node.Now) {
 		return
 	}
 	for _, q := range e.queries {
-		q.skipTo(newest - lookback - reading.Second(q.Patience/1000))
+		q.skipTo(q.oldestOwed(newest))
+		e.skipExpired(q, newest)
 		if !q.wantsFrom(newest - longestStep) {
 			e.leaveSet(q)
 		}
@@ -234,7 +232,7 @@ func (e *engine) deadlineOf(q *standing) int64 {
 		return math.MaxInt64
 	}
 	const least = 500 // milliseconds
-	return max(q.next.Millis()+max(q.Wait(e.clock.grace), e.clock.grace+least), max(q.since, e.woke)+max(q.Patience, least))
+	return max(q.next.Millis()+max(q.Wait(e.clock.grace), e.clock.grace+least), e.askingSince(q)+max(q.timeToCatchUp(), least))
 }
 
 // answer gives, for each of some queries, all the answers that are due. It first calls update, if there

@@ -127,9 +127,12 @@ func (q *standing) replace(p *part, s reading.Second, with sketch.Pane) {
 }
 
 // whole reports whether the next window lacks nothing.
-func (q *standing) whole() bool {
+func (q *standing) whole() bool { return q.wholeBefore(q.next) }
+
+// wholeBefore reports whether nothing is lacking from the floor up to a later second.
+func (q *standing) wholeBefore(end reading.Second) bool {
 	for i := range q.parts {
-		if !q.parts[i].known.Whole(q.floor(), q.next) {
+		if !q.parts[i].known.Whole(q.floor(), end) {
 			return false
 		}
 	}
