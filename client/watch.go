@@ -44,7 +44,7 @@ type WatchOptions struct {
 type WatchRequest struct {
 	Queries     []string         `json:"queries,omitempty" maxItems:"1000000" doc:"None means all of them, later ones too."`
 	AfterMS     *int64           `json:"after_ms,omitempty" doc:"Start with the windows that end after this time."`
-	LastEventID string           `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19})?$"`
+	LastEventID string           `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,4}$"`
 	AfterMSOf   map[string]int64 `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
 	KeepAliveMS int              `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
 	UnlessDeaf  bool             `json:"unless_deaf,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`

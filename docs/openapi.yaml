@@ -1404,7 +1404,7 @@ components:
             - integer
             - "null"
         last_event_id:
-          pattern: ^[0-9]{1,18}(-[0-9]{1,19})?$
+          pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,4}$
           type:
             - string
             - "null"
@@ -1751,7 +1751,7 @@ paths:
           name: Last-Event-ID
           schema:
             description: Resumes exactly for one query. For several it may repeat answers.
-            pattern: ^[0-9]{1,18}(-[0-9]{1,19})?$
+            pattern: ^[0-9]{1,18}(-[0-9]{1,19}){0,4}$
             type: string
       responses:
         "200":

@@ -43,6 +43,8 @@ type Gateway struct {
 	tracks  []*track
 	topKey  uint64 // keys only grow, so a query with a greater one is still to be seen
 	orphans orphans
+	// The view's revision when its queries last changed. An older view may show some that have been deleted.
+	queriesRevision int64
 
 	sources     []*source // in order of name
 	subscribers []*Subscriber
@@ -78,6 +80,9 @@ func (g *Gateway) See(now node.Now, v *view.View, u *view.Update) {
 	g.view = v
 	if len(u.Nodes.Put) > 0 || len(u.Nodes.Drop) > 0 {
 		g.seeMergers()
+	}
+	if len(u.Queries.Put) > 0 || len(u.Queries.Drop) > 0 {
+		g.queriesRevision = v.Revision
 	}
 	for _, id := range u.Queries.Drop {
 		if _, back := v.Queries[id]; !back && g.byID[id] != nil {

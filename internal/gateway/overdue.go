@@ -81,8 +81,23 @@ func (g *Gateway) settleOverdue(now node.Now) {
 		j.gapAfter = gapAfterDelay.Milliseconds()
 	}
 	for _, t := range g.tracks {
+		t.forgetLost(&j)
 		if t.deadline(t.open) <= j.millis {
 			t.settleOverdue(&j, &g.counts)
+		}
+	}
+}
+
+// forgetLost gives gaps for old windows that a merger has passed, and whose answers can no longer be recalled.
+// A query's patience may be far longer than the mergers keep answers, and waiting it out would bring none back.
+func (t *track) forgetLost(j *judgement) {
+	before := min(t.spoken, reading.SecondOf(j.millis)-keepSeconds)
+	if t.open >= before {
+		return
+	}
+	for end := max(t.open, t.after(j.owed)); end < before; end += t.step() {
+		if t.place(end).state() == unheard {
+			t.close(end, forgotten)
 		}
 	}
 }

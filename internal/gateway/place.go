@@ -17,7 +17,7 @@ const (
 	held          // a merger has said incomplete, and a better answer may still come
 
 	// Subscribers can read a window that is in any of these states.
-	forgotten // it ended before the gateway began, so it may well have been answered, but no merger has it
+	forgotten // it may well have been answered while the gateway was away, but no merger has it
 	gap
 	incomplete
 	ok

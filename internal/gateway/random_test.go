@@ -85,6 +85,7 @@ func FuzzAnyBatchLeavesTheStreamInOrder(f *testing.F) {
 
 func FuzzAMarkSurvivesItsText(f *testing.F) {
 	f.Add("1800000000000-77")
+	f.Add("1800000000000-77-90-1799999000000-12")
 	f.Fuzz(func(t *testing.T, text string) {
 		if m, err := ParseMark(text); err == nil {
 			if again, err := ParseMark(string(m.Append(nil))); err != nil || again != m {

@@ -2,10 +2,7 @@ package gateway
 
 import (
 	"errors"
-	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -26,36 +23,6 @@ const (
 
 // ErrFull is the refusal of a subscription for lack of room.
 var ErrFull = errors.New("this gateway has as many subscribers as it can serve")
-
-// A Mark is a place in a stream from which any gateway can go on without missing a window.
-type Mark struct {
-	After reading.Second // the windows that end by then have been read
-	// Unless Key is 0, queries with greater keys were not known yet, so After says nothing of them.
-	Key uint64
-}
-
-// Append adds the mark's text, which is an event's id.
-func (m Mark) Append(b []byte) []byte {
-	b = strconv.AppendInt(b, m.After.Millis(), 10)
-	if m.Key != 0 {
-		b = strconv.AppendUint(append(b, '-'), m.Key, 10)
-	}
-	return b
-}
-
-// ParseMark reads a mark's text.
-func ParseMark(text string) (m Mark, err error) {
-	after, key, keyed := strings.Cut(text, "-")
-	millis, err := strconv.ParseUint(after, 10, 62)
-	if err == nil && keyed {
-		m.Key, err = strconv.ParseUint(key, 10, 64)
-	}
-	if err != nil {
-		return Mark{}, fmt.Errorf("%q is not the id of an event", text)
-	}
-	m.After = reading.SecondOf(int64(millis))
-	return m, nil
-}
 
 // A Subscription says which windows are wanted. Each query starts after the latest of the times given for it.
 type Subscription struct {
@@ -80,6 +47,7 @@ type Subscriber struct {
 	ready   []*cursor // from head on, those with something to read, in turn
 	head    int
 
+	origin   Position // where the stream began, on whichever gateway
 	mark     Mark
 	nextMark time.Duration
 }
@@ -124,6 +92,9 @@ func (g *Gateway) Subscribe(now node.Now, wants Subscription) (*Subscriber, erro
 		}
 		s.attach(t, next)
 	}
+	if s.origin = wants.Mark.origin(); wants.Live {
+		s.origin = s.position(now)
+	}
 	return s, nil
 }
 
@@ -143,8 +114,8 @@ func (s *Subscriber) follows(t *track) bool { return s.named[t.ID] || s.named ==
 
 func (s *Subscriber) start(t *track) reading.Second {
 	after := max(s.wants.After, s.wants.AfterOf[t.ID])
-	if m := s.wants.Mark; m.Key == 0 || t.Key <= m.Key {
-		after = max(after, m.After)
+	if p := s.wants.Mark.positionFor(s.gateway.view.Revision); p.Key == 0 || t.Key <= p.Key {
+		after = max(after, p.After)
 	}
 	return t.after(after)
 }
@@ -238,14 +209,20 @@ func (s *Subscriber) Mark(now node.Now) Mark {
 		return s.mark
 	}
 	s.nextMark = now.Mono + markEvery
-	if s.gateway.topKey == 0 {
-		return Mark{} // no query is known, so nothing has been read of any
-	}
-	s.mark = Mark{After: reading.SecondOf(s.gateway.clock.millis(now)), Key: s.gateway.topKey}
-	for _, c := range s.cursors {
-		s.mark.After = min(s.mark.After, c.next-1)
-	}
+	s.mark = Mark{Position: s.position(now), Revision: s.gateway.queriesRevision, Origin: s.origin}
 	return s.mark
+}
+
+// position returns how far the subscriber has read all of its queries that this gateway knows.
+func (s *Subscriber) position(now node.Now) Position {
+	if s.gateway.topKey == 0 {
+		return Position{} // no query is known, so nothing has been read of any
+	}
+	p := Position{After: reading.SecondOf(s.gateway.clock.millis(now)), Key: s.gateway.topKey}
+	for _, c := range s.cursors {
+		p.After = min(p.After, c.next-1)
+	}
+	return p
 }
 
 // Ended reports whether the subscriber named queries, and has read all there was of each before it was deleted.

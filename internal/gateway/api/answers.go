@@ -68,7 +68,7 @@ func (in *Selection) Resolve(ctx huma.Context) []error {
 func (s *Server) watchByURL(ctx context.Context, in *struct {
 	Selection
 	KeepAliveMS int    `query:"keep_alive_ms" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
-	LastEventID string `header:"Last-Event-ID" pattern:"^[0-9]{1,18}(-[0-9]{1,19})?$" doc:"Resumes exactly for one query. For several it may repeat answers."`
+	LastEventID string `header:"Last-Event-ID" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,4}$" doc:"Resumes exactly for one query. For several it may repeat answers."`
 }) (*huma.StreamResponse, error) {
 	request := client.WatchRequest{Queries: in.Queries, AfterMS: in.after, LastEventID: in.LastEventID, KeepAliveMS: in.KeepAliveMS}
 	return s.watch(ctx, request, "query.query", "header.Last-Event-ID")
@@ -209,7 +209,7 @@ func (s *stream) format(events []gateway.Event) []byte {
 	}
 	for i := range events {
 		if s.single {
-			id = gateway.Mark{After: events[i].Answer.End}.Append(room[:0])
+			id = gateway.Mark{Position: gateway.Position{After: events[i].Answer.End}}.Append(room[:0])
 		}
 		text = append(append(append(text, "id: "...), id...), "\ndata: "...)
 		text = append(events[i].AppendJSON(text), "\n\n"...)

@@ -24,7 +24,7 @@ var plantedBugs = []plant.Bug{
 	bug("a-share-is-taken-twice", "merger/account", "func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {",
 		"if _, _, owed := a.find(cell); owed&slots == 0 && slots != reading.AllSlots { return Taken }"),
 	bug("a-query-is-acknowledged-before-its-commit", "coordinator", "c.result = l.serve(now, b, c.request)", "c.reply(c.result)"),
-	bug("a-mark-runs-ahead-of-a-waiting-query", "gateway", "Key: s.gateway.topKey}", "s.mark.After -= 2; return s.mark"),
+	bug("a-mark-runs-ahead-of-a-waiting-query", "gateway", "Key: s.gateway.topKey}", "p.After -= 2; return p"),
 }
 
 var firstBreach = regexp.MustCompile(`seed \d+: .*`)
