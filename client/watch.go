@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"time"
 )
@@ -32,6 +33,9 @@ const (
 type WatchOptions struct {
 	Queries []string // none means all of them, later ones too
 	AfterMS int64    // start with the windows that end after this time; 0 starts with the next to be answered
+
+	// AfterMSOf has the end of the last window that an earlier subscription received of each query, so that none is repeated.
+	AfterMSOf map[string]int64
 
 	// Silence is how long a gateway may say nothing before another is tried. The default is 200 ms. It should be
 	// well above the round trip; if it is not, it doubles until the subscription holds.
@@ -208,6 +212,7 @@ func (s *Subscription) request(unlessDeaf bool) ([]byte, error) {
 	if s.options.AfterMS != 0 {
 		r.AfterMS = &s.options.AfterMS
 	}
+	maps.Copy(r.AfterMSOf, s.options.AfterMSOf)
 	for _, q := range s.parser.queries {
 		r.AfterMSOf[q.id] = q.lastEndMS
 	}

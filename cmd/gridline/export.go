@@ -1,12 +1,11 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
 	"os"
-	"path/filepath"
-	"strings"
 	"time"
 
 	"github.com/gridline/gridline/client"
@@ -14,7 +13,9 @@ import (
 )
 
 type exportCommand struct {
-	Out string `short:"o" required:"" type:"path" placeholder:"FILE" help:"The file to write: answers.csv or answers.parquet."`
+	Out       string `short:"o" required:"" type:"path" placeholder:"FILE" help:"The file to write: answers.csv or answers.parquet."`
+	Resume    bool   `xor:"existing" help:"If the file exists, go on from each query's last window in it."`
+	Overwrite bool   `xor:"existing" help:"If the file exists, start it afresh."`
 	streamFlags
 	jsonFlag
 }
@@ -22,35 +23,56 @@ type exportCommand struct {
 func (*exportCommand) Help() string {
 	return `It records until --for, --count or Ctrl-C ends it, and skips no window if a gateway fails meanwhile. Example:
 
-  gridline export harbor -o rush-hour.parquet --after 5m --for 2h`
+  gridline export harbor -o rush-hour.parquet --after 5m --for 2h
+
+A kill loses nothing that was received. A Parquet file is brought up to date from time to time; until it is finished, all its rows are also in FILE` + export.LogSuffix + `.`
 }
 
 func (c *exportCommand) Run(ctx context.Context) error {
-	format, known := export.Formats[strings.TrimPrefix(filepath.Ext(c.Out), ".")]
-	if !known {
-		return fmt.Errorf("--out: %s ends in neither .csv nor .parquet", c.Out)
-	}
-	// An older file of the same name is replaced only by a whole one that has something in it.
-	file, err := os.Create(c.Out + ".partial")
+	file, err := c.open(ctx)
 	if err != nil {
-		return fmt.Errorf("--out: %w", err)
+		return err
 	}
-	table, written, shownAt := format.New(file), 0, time.Now()
-	stopped := c.each(ctx, func(a client.Answer) error {
+	if file.FirstEndMS != 0 {
+		// A query that has no row yet starts where the file does. A later --after would leave a hole.
+		c.After = moment(file.FirstEndMS - 1)
+	}
+	written := 0
+	shownAt := time.Now()
+	stopped := c.each(ctx, file.LastEndMS, func(a client.Answer) error {
 		if written++; time.Since(shownAt) > 10*time.Second {
 			shownAt = time.Now()
 			fmt.Fprintf(os.Stderr, "%d answers so far, up to %s. Ctrl-C finishes the file.\n", written, timeOfDay(a.EndMS))
 		}
-		return table.Write(&a)
+		return file.Write(&a)
 	})
-	if err := errors.Join(table.Close(), file.Close()); err != nil {
-		return err
-	}
-	if written == 0 && stopped != nil {
-		return errors.Join(stopped, os.Remove(file.Name()))
-	}
-	if err := errors.Join(stopped, os.Rename(file.Name(), c.Out)); err != nil {
+	done := showWaiting("Finishing " + c.Out)
+	err = file.Close()
+	done()
+	if err := cmp.Or(stopped, err); err != nil {
 		return err
 	}
 	return c.say(map[string]any{"file": c.Out, "answers": written}, "Wrote %d answers to %s.", written, c.Out)
+}
+
+// open tries the stream first, so that a misspelt id or a wrong token neither makes a file nor costs one.
+func (c *exportCommand) open(ctx context.Context) (*export.Recording, error) {
+	trial, err := c.subscribe(ctx, nil)
+	if err != nil {
+		return nil, err
+	}
+	trial.Close()
+	mode := export.Refuse
+	if c.Resume {
+		mode = export.Resume
+	} else if c.Overwrite {
+		mode = export.Overwrite
+	}
+	file, err := export.Record(c.Out, mode)
+	if errors.Is(err, export.ErrExists) {
+		return nil, fmt.Errorf("--out %s: %w; add --resume to go on where it ends, or --overwrite to start it afresh", c.Out, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("--out %s: %w", c.Out, err)
+	}
+	return file, nil
 }

@@ -22,24 +22,29 @@ type streamFlags struct {
 	clusterFlags
 }
 
-// each calls f with every answer until the flags, the user or the deletion of the queries end the stream.
-func (s *streamFlags) each(ctx context.Context, f func(client.Answer) error) error {
+// subscribe opens the stream. A query in lastEndMS starts after that window.
+func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64) (*client.Subscription, error) {
 	api, err := s.connect()
 	if err != nil {
-		return err
-	}
-	if s.For > 0 {
-		var cancel context.CancelFunc
-		ctx, cancel = context.WithTimeout(ctx, time.Duration(s.For)*time.Second)
-		defer cancel()
+		return nil, err
 	}
 	var toldAt time.Time
-	answers, err := api.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), Moved: func(from string, why error) {
+	return api.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), AfterMSOf: lastEndMS, Moved: func(from string, why error) {
 		if time.Since(toldAt) > 10*time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)
 		}
 	}})
+}
+
+// each calls f with every answer until the flags, the user or the deletion of the queries end the stream.
+func (s *streamFlags) each(ctx context.Context, lastEndMS map[string]int64, f func(client.Answer) error) error {
+	if s.For > 0 {
+		var cancel context.CancelFunc
+		ctx, cancel = context.WithTimeout(ctx, time.Duration(s.For)*time.Second)
+		defer cancel()
+	}
+	answers, err := s.subscribe(ctx, lastEndMS)
 	if err != nil {
 		return err
 	}
@@ -67,7 +72,7 @@ type watchCommand struct {
 
 func (c *watchCommand) Run(ctx context.Context) error {
 	width := 0
-	return c.each(ctx, func(a client.Answer) error {
+	return c.each(ctx, nil, func(a client.Answer) error {
 		width = max(width, len(a.Query))
 		return c.say(a, "%s  %-*s  %s", timeOfDay(a.EndMS), width, a.Query, c.describe(&a))
 	})

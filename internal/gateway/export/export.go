@@ -5,14 +5,10 @@
 package export
 
 import (
-	"encoding/csv"
 	"fmt"
 	"io"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/parquet-go/parquet-go"
 
 	"github.com/gridline/gridline/client"
 )
@@ -51,10 +47,14 @@ type row struct {
 	Missing  *string    `parquet:"missing"`
 	GapFrom  *time.Time `parquet:"gap_first_end,timestamp(millisecond)"`
 	Reason   *string    `parquet:"reason"`
+	Observed *float64   `parquet:"observed"`
 }
 
 func rowsOf(a *client.Answer) []row {
 	r := row{Query: a.Query, Status: a.Status, Start: time.UnixMilli(a.StartMS), End: time.UnixMilli(a.EndMS), Epsilon: a.Epsilon}
+	if a.Status != client.Incomplete && a.Status != client.Gap {
+		r.Observed = &a.Observed
+	}
 	switch a.Status {
 	case client.OK:
 		r.Count, r.Error = new(int64(a.Count)), &a.Error
@@ -73,64 +73,4 @@ func rowsOf(a *client.Answer) []row {
 		r.GapFrom, r.Reason = new(time.UnixMilli(a.FirstEndMS)), &a.Reason
 	}
 	return []row{r}
-}
-
-// rowGroup bounds the rows that wait in memory.
-const rowGroup = 100_000
-
-type parquetWriter struct{ rows *parquet.GenericWriter[row] }
-
-func newParquet(w io.Writer) Writer {
-	return parquetWriter{parquet.NewGenericWriter[row](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowGroup))}
-}
-
-func (p parquetWriter) Write(a *client.Answer) error {
-	_, err := p.rows.Write(rowsOf(a))
-	return err
-}
-
-func (p parquetWriter) Close() error { return p.rows.Close() }
-
-type csvWriter struct{ rows *csv.Writer }
-
-func newCSV(w io.Writer) Writer {
-	c := csvWriter{csv.NewWriter(w)}
-	var header []string
-	for _, column := range parquet.SchemaOf(row{}).Fields() {
-		header = append(header, column.Name())
-	}
-	_ = c.rows.Write(header) // Close reports any error
-	return c
-}
-
-func (c csvWriter) Write(a *client.Answer) error {
-	for _, r := range rowsOf(a) {
-		err := c.rows.Write([]string{
-			r.Query, r.Status, text(&r.Start), text(&r.End), text(r.Quantile), text(r.Speed), text(r.Low), text(r.High),
-			text(r.Count), text(r.Error), text(&r.Epsilon), text(r.Covered), text(r.Missing), text(r.GapFrom), text(r.Reason),
-		})
-		if err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
-func (c csvWriter) Close() error {
-	c.rows.Flush()
-	return c.rows.Error()
-}
-
-func text[T any](field *T) string {
-	if field == nil {
-		return ""
-	}
-	switch v := any(*field).(type) {
-	case time.Time:
-		return v.UTC().Format(time.RFC3339)
-	case float64:
-		return strconv.FormatFloat(v, 'f', -1, 64)
-	default:
-		return fmt.Sprint(v)
-	}
 }

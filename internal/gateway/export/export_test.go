@@ -9,15 +9,17 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
+var oneOfEach = []client.Answer{
+	{Query: "a,b", Status: client.OK, EndMS: 1000, Observed: 1, Count: 9, Values: []client.Value{{}, {Quantile: 1, SpeedMPS: 2, LowMPS: 1.5, HighMPS: 3}}},
+	{Query: "q", Status: client.Empty, EndMS: 2000},
+	{Query: "q", Status: client.Incomplete, EndMS: 3000, Missing: []int{4, 5}},
+	{Query: "q", Status: client.Gap, EndMS: 9000, FirstEndMS: 4000, Reason: "why"},
+}
+
 func written(t *testing.T, format string) []byte {
 	var file bytes.Buffer
 	table := Formats[format].New(&file)
-	for _, a := range []client.Answer{
-		{Query: "a,b", Status: client.OK, EndMS: 1000, Count: 9, Values: []client.Value{{}, {Quantile: 1, SpeedMPS: 2, LowMPS: 1.5, HighMPS: 3}}},
-		{Query: "q", Status: client.Empty, EndMS: 2000},
-		{Query: "q", Status: client.Incomplete, EndMS: 3000, Missing: []int{4, 5}},
-		{Query: "q", Status: client.Gap, EndMS: 9000, FirstEndMS: 4000, Reason: "why"},
-	} {
+	for _, a := range oneOfEach {
 		if err := table.Write(&a); err != nil {
 			t.Fatal(err)
 		}
@@ -29,12 +31,12 @@ func written(t *testing.T, format string) []byte {
 }
 
 func TestCSVTellsZeroFromUnknown(t *testing.T) {
-	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,
-q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,
-q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why
+	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0
+q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,
+q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,
 `
 	if got := string(written(t, "csv")); got != want {
 		t.Error(got)

@@ -1,0 +1,80 @@
+package export
+
+import (
+	"bytes"
+	"io"
+	"os"
+
+	"github.com/gridline/gridline/client"
+)
+
+// Progress is how far a recording had come, and so where a stream must start to carry it on.
+type Progress struct {
+	FirstEndMS int64            // of its earliest window; 0 if it has none
+	LastEndMS  map[string]int64 // by query
+
+	wholeBytes int64 // of the log, up to the end of its last whole answer
+}
+
+// readProgress goes through a log. A power cut may have left its last answer without some rows, or
+// a part of one. Such an answer is left out, so that it is fetched again.
+func readProgress(log *os.File) (Progress, error) {
+	p := Progress{LastEndMS: map[string]int64{}}
+	size, err := log.Seek(0, io.SeekEnd)
+	if err == nil {
+		p.wholeBytes, err = endOfLastLine(log, size)
+	}
+	if err != nil {
+		return p, err
+	}
+	var last struct {
+		row
+		offset int64
+		rows   int
+	}
+	usualRows := map[string]int{} // in an ok answer, by query
+	accept := func() {
+		if last.rows == 0 {
+			return
+		}
+		if p.LastEndMS[last.Query] = last.End.UnixMilli(); last.Status == client.OK {
+			usualRows[last.Query] = last.rows
+		}
+	}
+	err = readCSV(io.NewSectionReader(log, 0, p.wholeBytes), func(r *row, offset int64) error {
+		if end := r.End.UnixMilli(); p.FirstEndMS == 0 || end < p.FirstEndMS {
+			p.FirstEndMS = end
+		}
+		if r.Query != last.Query || !r.End.Equal(last.End) {
+			accept()
+			last.row = *r
+			last.offset = offset
+			last.rows = 0
+		}
+		last.rows++
+		return nil
+	})
+	usual, known := usualRows[last.Query]
+	if last.Status == client.OK && (last.rows < usual || !known && p.wholeBytes < size) {
+		p.wholeBytes = last.offset
+	} else {
+		accept()
+	}
+	return p, err
+}
+
+// endOfLastLine returns the offset after a file's last newline, or 0.
+func endOfLastLine(file io.ReaderAt, size int64) (int64, error) {
+	block := make([]byte, 4096)
+	for end := size; end > 0; {
+		start := max(0, end-int64(len(block)))
+		if _, err := file.ReadAt(block[:end-start], start); err != nil {
+			return 0, err
+		}
+		if i := bytes.LastIndexByte(block[:end-start], '\n'); i >= 0 {
+			return start + int64(i) + 1, nil
+		}
+		end = start
+	}
+	return 0, nil
+}

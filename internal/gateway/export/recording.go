@@ -1,0 +1,271 @@
+package export
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/csv"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"github.com/gridline/gridline/client"
+)
+
+// A Mode says what becomes of a file that is there already.
+type Mode int
+
+const (
+	Refuse Mode = iota
+	Resume
+	Overwrite
+)
+
+// ErrExists is what Record returns for a file that it may neither resume nor overwrite.
+var ErrExists = errors.New("it exists already")
+
+const (
+	// LogSuffix is added to the name of a Parquet file to name its log.
+	LogSuffix = ".partial.csv"
+
+	syncEvery = time.Second
+	// restFactor is how many times as long as a conversion took the next is put off, since each takes longer than the last.
+	restFactor = 10
+)
+
+// A Recording is a file of answers that outlives a kill.
+//
+// Each answer is appended at once to a log in CSV, which is synced every second. For a CSV file the log is the
+// file itself. A Parquet file cannot be read before its footer is written, so its log lies beside it. From time
+// to time, and at the end, a whole Parquet file is made from the log and takes the place of the one before.
+type Recording struct {
+	Progress // of what was there when it was opened
+
+	parquet string // the path of the Parquet file, or ""
+	logPath string
+	log     *os.File
+	table   csvWriter
+	pending bytes.Buffer // the rows of one answer, so that they go in one write
+	size    atomic.Int64 // of the log's whole answers
+
+	stop       context.CancelCauseFunc
+	running    context.Context // its cause is the first failure in the background
+	background sync.WaitGroup
+}
+
+// Record opens a file whose name ends in .csv or .parquet.
+func Record(path string, mode Mode) (*Recording, error) {
+	r := &Recording{logPath: path}
+	switch filepath.Ext(path) {
+	case ".csv":
+	case ".parquet":
+		r.parquet = path
+		r.logPath = path + LogSuffix
+	default:
+		return nil, errors.New("its name ends in neither .csv nor .parquet")
+	}
+	r.table = csvWriter{csv.NewWriter(&r.pending)}
+	var err error
+	if r.log, err = openLocked(r.logPath); err != nil {
+		return nil, err
+	}
+	if err := r.prepare(mode); err != nil {
+		if r.parquet != "" && sizeOf(r.logPath) == 0 {
+			_ = os.Remove(r.logPath) // an empty log is harmless
+		}
+		r.log.Close()
+		return nil, err
+	}
+	r.running, r.stop = context.WithCancelCause(context.Background())
+	r.repeat(r.log.Sync)
+	if r.parquet != "" {
+		r.repeat(r.converter())
+	}
+	return r, nil
+}
+
+// prepare leaves the log with a header, and with the whole answers that are to be kept.
+func (r *Recording) prepare(mode Mode) error {
+	logged := sizeOf(r.logPath) > 0
+	converted := r.parquet != "" && sizeOf(r.parquet) > 0
+	var err error
+	switch {
+	case mode == Refuse && (logged || converted):
+		return ErrExists
+	case mode == Overwrite && converted:
+		err = os.Remove(r.parquet)
+	case mode == Resume && converted && !logged:
+		err = r.restoreLog()
+	}
+	if err == nil && mode == Resume && (logged || converted) {
+		r.Progress, err = readProgress(r.log)
+	}
+	if err != nil {
+		return err
+	}
+	if err := r.log.Truncate(r.wholeBytes); err != nil {
+		return err
+	}
+	if r.size.Store(r.wholeBytes); r.wholeBytes == 0 {
+		err = cmp.Or(r.table.rows.Write(columns), r.appendPending())
+	}
+	return cmp.Or(err, r.log.Sync(), syncFolderOf(r.logPath))
+}
+
+// restoreLog makes the log again from a Parquet file that was finished.
+func (r *Recording) restoreLog() error {
+	log, err := replace(r.logPath, func(w io.Writer) error { return parquetToCSV(r.parquet, w) })
+	if err == nil {
+		r.log.Close()
+		r.log = log
+	}
+	return err
+}
+
+// Write adds an answer. Once it returns, killing the process cannot lose that answer.
+func (r *Recording) Write(a *client.Answer) error {
+	if err := context.Cause(r.running); err != nil {
+		return err
+	}
+	return cmp.Or(r.table.Write(a), r.appendPending())
+}
+
+func (r *Recording) appendPending() error {
+	defer r.pending.Reset()
+	if err := r.table.flush(); err != nil {
+		return err
+	}
+	n, err := r.log.Write(r.pending.Bytes())
+	if err != nil {
+		// A full disk may have taken a part.
+		return errors.Join(err, r.log.Truncate(r.size.Load()))
+	}
+	r.size.Add(int64(n))
+	return nil
+}
+
+// repeat calls f in the background, about once a second, until it fails or the recording is closed.
+func (r *Recording) repeat(f func() error) {
+	r.background.Go(func() {
+		for {
+			select {
+			case <-time.After(syncEvery):
+			case <-r.running.Done():
+				return
+			}
+			if err := f(); err != nil {
+				r.stop(err)
+			}
+		}
+	})
+}
+
+// converter returns a function that brings the Parquet file up to date, when that is due.
+func (r *Recording) converter() func() error {
+	var converted int64
+	var due time.Time
+	return func() error {
+		began, size := time.Now(), r.size.Load()
+		if size == converted || began.Before(due) {
+			return nil
+		}
+		err := r.convert(r.running, size)
+		converted = size
+		due = time.Now().Add(restFactor * time.Since(began))
+		return err
+	}
+}
+
+func (r *Recording) convert(ctx context.Context, size int64) error {
+	// The log is what a resumed recording believes, so after a power cut it must not be behind the Parquet file.
+	if err := r.log.Sync(); err != nil {
+		return err
+	}
+	file, err := replace(r.parquet, func(w io.Writer) error { return csvToParquet(ctx, io.NewSectionReader(r.log, 0, size), w) })
+	if err != nil {
+		return err
+	}
+	return file.Close()
+}
+
+var errClosed = errors.New("the recording is closed")
+
+// Close finishes the file. The log of a Parquet file is removed only once that file has all of it.
+func (r *Recording) Close() error {
+	defer r.log.Close()
+	r.stop(errClosed)
+	r.background.Wait()
+	if err := context.Cause(r.running); err != errClosed {
+		return err
+	}
+	if r.parquet == "" {
+		return r.log.Sync()
+	}
+	if err := r.convert(context.Background(), r.size.Load()); err != nil {
+		return err
+	}
+	return os.Remove(r.logPath)
+}
+
+func openLocked(path string) (*os.File, error) {
+	file, err := os.OpenFile(path, os.O_RDWR|os.O_CREATE|os.O_APPEND, 0o666)
+	if err != nil {
+		return nil, err
+	}
+	// The export that held the lock may have removed or replaced the file just before it let go.
+	if errors.Is(syscall.Flock(int(file.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK) || !isAt(file, path) {
+		file.Close()
+		return nil, errors.New("another export is writing it")
+	}
+	return file, nil
+}
+
+func isAt(file *os.File, path string) bool {
+	opened, err1 := file.Stat()
+	named, err2 := os.Stat(path)
+	return err1 == nil && err2 == nil && os.SameFile(opened, named)
+}
+
+// replace puts a new file at path, whole and durably or not at all. It returns that file, open and locked.
+func replace(path string, fill func(io.Writer) error) (*os.File, error) {
+	file, err := openLocked(path + ".new")
+	if err != nil {
+		return nil, err
+	}
+	if err = file.Truncate(0); err == nil {
+		err = cmp.Or(fill(file), file.Sync())
+	}
+	if err == nil {
+		err = cmp.Or(os.Rename(file.Name(), path), syncFolderOf(path))
+	}
+	if err != nil {
+		_ = os.Remove(file.Name()) // the next attempt would use it again
+		file.Close()
+		return nil, fmt.Errorf("writing %s: %w", path, err)
+	}
+	return file, nil
+}
+
+func syncFolderOf(path string) error {
+	folder, err := os.Open(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return folder.Sync()
+}
+
+// sizeOf is 0 for a file that does not exist.
+func sizeOf(path string) int64 {
+	info, err := os.Stat(path)
+	if err != nil {
+		return 0
+	}
+	return info.Size()
+}

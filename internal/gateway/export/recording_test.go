@@ -1,0 +1,104 @@
+package export
+
+import (
+	"bytes"
+	"errors"
+	"os"
+	"path/filepath"
+	"testing"
+
+	"github.com/gridline/gridline/client"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+// record writes those of the answers that the file lacks, as a resumed stream would bring them.
+func record(t *testing.T, path string, mode Mode, answers []client.Answer) *Recording {
+	t.Helper()
+	r, err := Record(path, mode)
+	check(t, err)
+	for _, a := range answers {
+		if a.EndMS > r.LastEndMS[a.Query] {
+			check(t, r.Write(&a))
+		}
+	}
+	return r
+}
+
+// kill ends a recording without finishing it.
+func (r *Recording) kill() {
+	r.stop(errClosed)
+	r.background.Wait()
+	r.log.Close()
+}
+
+func contents(t *testing.T, path string) []byte {
+	t.Helper()
+	text, err := os.ReadFile(path)
+	check(t, err)
+	return text
+}
+
+func TestEachAnswerIsInTheLogAsSoonAsItIsWritten(t *testing.T) {
+	for name, log := range map[string]string{"a.csv": "a.csv", "a.parquet": "a.parquet" + LogSuffix} {
+		dir := t.TempDir()
+		record(t, filepath.Join(dir, name), Refuse, oneOfEach).kill()
+		if got := contents(t, filepath.Join(dir, log)); !bytes.Equal(got, written(t, "csv")) {
+			t.Errorf("%s has\n%s", log, got)
+		}
+		if _, err := Record(filepath.Join(dir, name), Refuse); !errors.Is(err, ErrExists) {
+			t.Errorf("%s again: %v", name, err)
+		}
+	}
+}
+
+func TestALogThatIsCutAnywhereIsResumedWithoutLossOrRepeat(t *testing.T) {
+	answers := append([]client.Answer{oneOfEach[0]}, oneOfEach...)
+	answers[0].EndMS = 1000
+	answers[1].EndMS = 2000
+	path := filepath.Join(t.TempDir(), "a.csv")
+	check(t, record(t, path, Refuse, answers).Close())
+	whole := contents(t, path)
+	// Until a query has one whole answer, nothing shows how many rows its answers have.
+	firstAnswer := len(bytes.Join(bytes.SplitAfter(whole, []byte("\n"))[:3], nil))
+	for cut := firstAnswer; cut <= len(whole); cut++ {
+		if nearNewline := bytes.Contains(whole[cut-2:min(cut+1, len(whole))], []byte("\n")); !nearNewline {
+			continue
+		}
+		check(t, os.WriteFile(path, whole[:cut], 0o600))
+		check(t, record(t, path, Resume, answers).Close())
+		if got := contents(t, path); !bytes.Equal(got, whole) {
+			t.Fatalf("cut at %d, it became\n%s", cut, got)
+		}
+	}
+}
+
+func TestAParquetFileIsResumedWhetherItWasFinishedOrKilled(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "a.parquet")
+	check(t, record(t, path, Resume, oneOfEach[:2]).Close())
+	record(t, path, Resume, oneOfEach[:3]).kill()
+	check(t, record(t, path, Resume, oneOfEach).Close())
+	var got bytes.Buffer
+	check(t, parquetToCSV(path, &got))
+	if files, _ := os.ReadDir(filepath.Dir(path)); !bytes.Equal(got.Bytes(), written(t, "csv")) || len(files) != 1 {
+		t.Errorf("%v has\n%s", files, &got)
+	}
+}
+
+func TestAFileThatIsNoExportIsLeftAsItIs(t *testing.T) {
+	for _, name := range []string{"a.csv", "a.parquet"} {
+		for _, text := range []string{"ward,speed\nwest,4\n", "no newline"} {
+			path := filepath.Join(t.TempDir(), name)
+			check(t, os.WriteFile(path, []byte(text), 0o600))
+			_, err := Record(path, Resume)
+			if files, _ := os.ReadDir(filepath.Dir(path)); err == nil || string(contents(t, path)) != text || len(files) != 1 {
+				t.Errorf("%s with %q: %v, and there are %v", name, text, err, files)
+			}
+		}
+	}
+}
