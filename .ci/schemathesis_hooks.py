@@ -3,7 +3,7 @@
 import schemathesis
 
 RING = [[-180, -90], [180, -90], [0, 90], [-180, -90]]
-SHAPES = {"Polygon": [RING], "MultiPolygon": [[RING]], "LineString": [[0, 0], [0.01, 0.01]]}
+SHAPES = {"Polygon": [RING], "MultiPolygon": [[RING]], "LineString": [[-3.2, 53.2], [-2.9, 53.4]]}
 
 
 def mend(value):

@@ -26,6 +26,11 @@ def polygon(*points):
     return {"type": "Polygon", "coordinates": [list(points)]}
 
 
+def past_the_corner():
+    """An area with no point in the city, but so near that it is not refused."""
+    return polygon([EAST - 0.01, NORTH + 1], [EAST + 1, NORTH - 0.01], [EAST + 1, NORTH + 1], [EAST - 0.01, NORTH + 1])
+
+
 def query(**changes):
     return {"area": box(), "quantiles": [0, 0.5, 1], "window_s": 1, "refresh_s": 1, "epsilon": 0} | changes
 

@@ -148,9 +148,12 @@ class Api(Probe):
         self.assertEqual(self.post({"readings": [reading()]}, headers=form).body["saved"], 1)
 
     def test_an_empty_answer_has_a_count_of_0_and_no_values(self):
-        answer = next(self.watch("query=" + self.put(area=box(10, 10, 11, 11), window_s=3600)["id"]))
-        self.assertEqual((answer["status"], answer["count"], answer["area"]["bbox"]), ("empty", 0, [10, 10, 11, 11]))
+        answer = next(self.watch("query=" + self.put(area=box(EAST, 53.301, 11, 53.302), window_s=3600)["id"]))
+        self.assertEqual((answer["status"], answer["count"], answer["area"]["bbox"]), ("empty", 0, [EAST, 53.301, 11, 53.302]))
         self.assertFalse(answer.get("values"))
+
+    def test_an_area_with_longitude_and_latitude_swapped_is_refused(self):
+        self.assertProblem(self.api("PUT", "/v1/queries/swapped", query(area=box(SOUTH, WEST, NORTH, EAST))), "swapped")
 
     def test_a_stream_resumes_exactly_on_another_gateway(self):
         registered = self.put()

@@ -8,7 +8,7 @@ import time
 from urllib.parse import urlsplit
 
 from local import is_running
-from probing import CITY, Probe, box, coming_second, query, reading
+from probing import CITY, Probe, box, coming_second, past_the_corner, query, reading
 from wire import now_ms
 
 
@@ -132,7 +132,7 @@ class Commands(Probe):
 
     def test_covered_is_the_share_of_the_window_that_is_known(self):
         local = self.fresh()
-        registered, outside = self.put(window_s=10, patience_s=1), self.put(area=box(10, 10, 11, 11))
+        registered, outside = self.put(window_s=10, patience_s=1), self.put(area=past_the_corner())
         answers = self.watch("query=" + registered["id"])
         next(answers)
         local.send(local.named("station"), signal.SIGSTOP)

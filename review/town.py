@@ -55,7 +55,7 @@ class Town:
             [[rectangle(*self.box)]],
             [[rectangle(-1799000000, -890000000, 1799000000, 890000000)]],
             [[rectangle(east, south, east + 50000, north)]],  # shares only an edge with the city
-            [[rectangle(east + 9000, south, east + 50000, north)]],  # wholly outside it
+            [[[(east - 9000, north + 50000), (east + 50000, north - 9000), (east + 50000, north + 50000), (east - 9000, north + 50000)]]],  # passes its corner
             [[[(west, south), (east, north), (east - 3, north), (west, south)]]],  # a sliver
             [[self.star(self.anywhere(), 150000, 2000, snap=1)]],
             [[self.star((west, north), 200000, 9)]],

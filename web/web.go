@@ -38,7 +38,7 @@ func Mount(mux *access.Router, settings Settings) {
 			w.Header().Set("X-Content-Type-Options", "nosniff")
 			w.Header().Set("Cache-Control", "no-cache")
 			handler(w, r)
-		})
+		}, access.AnyParameter) // mail programs and chat sites add their own to a link
 	}
 	serve("GET /{$}", func(w http.ResponseWriter, r *http.Request) { http.ServeFileFS(w, r, files, "page/index.html") })
 	serve("GET /page/", http.FileServerFS(files).ServeHTTP)

@@ -17,7 +17,7 @@ type alertCommand struct {
 type alertAddCommand struct {
 	ID         string            `arg:"" help:"The rule's id."`
 	Query      string            `short:"q" required:"" placeholder:"ID" help:"The query to judge."`
-	Percentile float64           `short:"p" default:"50" help:"One of the query's percentiles."`
+	Percentile percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
 	Below      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is surely below this."`
 	Above      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is surely above this."`
 	Hold       span              `default:"60s" help:"How long that, or a lack of data, must last."`
@@ -39,7 +39,7 @@ func (c *alertAddCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	rule := client.Rule{Query: c.Query, Quantile: quantileOf(c.Percentile), HoldS: int(c.Hold), Webhook: c.Webhook, Labels: c.Label}
+	rule := client.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, Labels: c.Label}
 	if c.Below != nil {
 		rule.BelowMPS = new(c.toMPS(*c.Below))
 	} else {

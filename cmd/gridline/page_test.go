@@ -71,6 +71,9 @@ func (v visit) drawAnArea() {
 	const name = "<img src=x> a/b?" // which must be neither markup nor part of a URL
 	v.draw("#draw-area", [2]float64{700, 200}, [2]float64{900, 220}, [2]float64{720, 400}, [2]float64{880, 420})
 	v.fill("#query-form [name=name]", name)
+	v.fill("#query-form [name=others]", "0.999")
+	v.click("#query-form .primary")
+	v.sees("#query-form .problem", `Write 99\.9`)
 	v.fill("#query-form [name=others]", "99.9")
 	v.click("#query-form .primary")
 	v.sees("#query-form .problem", "crosses itself")

@@ -7,7 +7,6 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"math"
 	"os"
 	"strings"
 	"text/tabwriter"
@@ -25,15 +24,15 @@ type queryCommand struct {
 
 // questionFlags are what is asked, whether once or again and again.
 type questionFlags struct {
-	Area        string    `xor:"area" placeholder:"FILE" help:"GeoJSON geometry, Feature or FeatureCollection; - reads standard input. By default the whole city."`
-	Box         *box      `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
-	Width       float64   `placeholder:"METRES" help:"Width of the corridor along a LineString."`
-	Percentiles []float64 `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
-	Window      span      `short:"w" default:"60s" help:"Length of the window."`
-	Epsilon     float64   `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
-	Patience    *span     `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
-	MinSpeed    float64   `placeholder:"SPEED" help:"Leave out slower readings, such as those of standing vehicles."`
-	MinCount    uint64    `placeholder:"N" help:"Withhold answers over fewer readings."`
+	Area        string       `xor:"area" placeholder:"FILE" help:"GeoJSON geometry, Feature or FeatureCollection; - reads standard input. By default the whole city."`
+	Box         *box         `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
+	Width       float64      `placeholder:"METRES" help:"Width of the corridor along a LineString."`
+	Percentiles []percentile `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
+	Window      span         `short:"w" default:"60s" help:"Length of the window."`
+	Epsilon     float64      `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
+	Patience    *span        `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
+	MinSpeed    float64      `placeholder:"SPEED" help:"Leave out slower readings, such as those of standing vehicles."`
+	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
 	unitFlag
 }
 
@@ -50,10 +49,7 @@ func (b *box) UnmarshalText(text []byte) error {
 func (f *questionFlags) query(ctx context.Context, c *client.Client) (q client.Query, features []client.Feature, err error) {
 	q = client.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinSpeedMPS: f.toMPS(f.MinSpeed), MinCount: f.MinCount}
 	for _, p := range f.Percentiles {
-		if !(0 <= p && p <= 100) {
-			return q, nil, fmt.Errorf("--percentiles: %v is not from 0 to 100", p)
-		}
-		q.Quantiles = append(q.Quantiles, quantileOf(p))
+		q.Quantiles = append(q.Quantiles, p.quantile())
 	}
 	if f.Patience != nil {
 		q.PatienceS = new(float64(*f.Patience))
@@ -70,9 +66,6 @@ func (f *questionFlags) query(ctx context.Context, c *client.Client) (q client.Q
 	}
 	return q, features, err
 }
-
-// quantileOf makes 99.9 into 0.999, which a plain division misses by a bit.
-func quantileOf(percentile float64) float64 { return math.Round(percentile*1e10) / 1e12 }
 
 func readArea(path string) (client.Geometry, []client.Feature, error) {
 	text, err := os.ReadFile(path)

@@ -70,7 +70,10 @@ function explainPrecision() {
 
 function quantiles() {
   const ticked = [...fields.percentile].filter(({ checked }) => checked).map(({ value }) => value);
-  const percentiles = [...ticked, ...fields.others.value.split(/[\s,;]+/).filter(Boolean)].map(Number);
+  const typed = fields.others.value.split(/[\s,;]+/).filter(Boolean);
+  const quantile = typed.find((text) => Number(text) > 0 && Number(text) < 1);
+  if (quantile) throw new Error(`Percentiles go from 0 to 100. Write ${hundredths(quantile)}, or ${quantile}% if you do mean so low a one.`);
+  const percentiles = [...ticked, ...typed].map((text) => Number(text.replace(/(?<=\d)%$/, "")));
   if (percentiles.length === 0) throw new Error("Choose at least one percentile.");
   if (!percentiles.every((p) => p >= 0 && p <= 100)) throw new Error("Other percentiles are numbers from 0 to 100, such as 25, 97.5.");
   return [...new Set(percentiles)].sort((a, b) => a - b).map((p) => Number((p / 100).toPrecision(12)));

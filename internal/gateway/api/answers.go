@@ -12,6 +12,7 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -37,6 +38,9 @@ func (s *Server) registerAnswers() {
 		route: "POST /v1/answers", right: Read, lasting: true, id: "watch-many", summary: "Stream answers, from a place for each query",
 		refusals: []int{http.StatusNotFound}, replies: events(), maxBody: maxWatchBytes,
 	}, func(ctx context.Context, in *struct{ Body client.WatchRequest }) (*huma.StreamResponse, error) {
+		if err := checkStarts(in.Body); err != nil {
+			return nil, err
+		}
 		return s.watch(ctx, in.Body, "body.queries", "body.last_event_id")
 	})
 	register(s, operation{
@@ -57,12 +61,27 @@ type Selection struct {
 	after *int64
 }
 
-// Resolve tells a time of 0 from none.
+// Resolve tells a time of 0 from none, and checks its unit.
 func (in *Selection) Resolve(ctx huma.Context) []error {
 	if ctx.Query("after_ms") != "" {
 		in.after = &in.AfterMS
 	}
+	if advice := mistake.TimeUnit(in.AfterMS); advice != "" {
+		return []error{&huma.ErrorDetail{Location: "query.after_ms", Message: advice}}
+	}
 	return nil
+}
+
+func checkStarts(r client.WatchRequest) error {
+	for _, ms := range r.AfterMSOf {
+		if err := checkMillis("body.after_ms_of", ms); err != nil {
+			return err
+		}
+	}
+	if r.AfterMS == nil {
+		return nil
+	}
+	return checkMillis("body.after_ms", *r.AfterMS)
 }
 
 func (s *Server) watchByURL(ctx context.Context, in *struct {

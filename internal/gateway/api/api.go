@@ -16,7 +16,7 @@ import (
 	"errors"
 	"log/slog"
 	"net/http"
-	"slices"
+	"reflect"
 	"strings"
 	"time"
 
@@ -82,7 +82,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	config := huma.DefaultConfig("Gridline", "1")
 	config.Info.Description = "Standing percentile queries over live vehicle speeds, with guaranteed bounds."
 	config.DocsPath, config.SchemasPath, config.CreateHooks = "", "", nil
-	config.Transformers = []huma.Transformer{tidyProblem}
+	config.Transformers = []huma.Transformer{s.explainUnknownKeys, tidyProblem}
 	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshal}
 	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
@@ -108,9 +108,9 @@ func (s *Server) Mount(mux *access.Router) {
 			} else {
 				access.PassOf(r.Context()).InTurn(r.Context(), func() { s.serve(w, r) })
 			}
-		})
+		}, o.parameters...)
 	}
-	mux.Handle("/v1/", access.AnyToken, s.refusals())
+	mux.Handle("/v1/", access.AnyToken, s.refusals(), access.AnyParameter)
 	mux.HandleFunc("GET /openapi.json", access.Public, s.serve)
 	mux.HandleFunc("GET /openapi.yaml", access.Public, s.serve)
 }
@@ -120,13 +120,6 @@ func (s *Server) serve(w http.ResponseWriter, r *http.Request) {
 	// POST a form, but cannot PUT one, so only a PUT is given the benefit of the doubt.
 	if r.Method == http.MethodPut {
 		r.Header.Set("Content-Type", "application/json")
-	}
-	// huma takes an empty parameter for none, so a script's unset variable would subscribe to every query, or skip windows.
-	for name, values := range r.URL.Query() {
-		if r.Method == http.MethodGet && slices.Contains(values, "") && slices.Contains([]string{"query", "after_ms", "keep_alive_ms", "format"}, name) {
-			writeProblem(w, http.StatusUnprocessableEntity, name+": it has no value")
-			return
-		}
 	}
 	s.mux.ServeHTTP(w, r)
 }
@@ -158,13 +151,14 @@ type operation struct {
 	refusals []int // besides those that any operation can give
 	maxBody  int64
 	replies  map[string]*huma.Response // those that the handler's type does not show
+
+	parameters []string // of its URL, which register finds in the handler's type
 }
 
 // register is the only way by which an operation is served.
 func register[I, O any](s *Server, o operation, handler func(context.Context, *I) (*O, error)) {
 	method, path, _ := strings.Cut(o.route, " ")
 	s.methods[path] = append(s.methods[path], method)
-	s.routes = append(s.routes, o)
 	refusals := append(o.refusals, http.StatusUnauthorized, http.StatusForbidden, http.StatusTooManyRequests, http.StatusServiceUnavailable)
 	if o.maxBody > 0 {
 		refusals = append(refusals, http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType)
@@ -177,6 +171,18 @@ func register[I, O any](s *Server, o operation, handler func(context.Context, *I
 		out, err := handler(ctx, in)
 		return out, asProblem(err)
 	})
+	o.parameters = urlParameters(reflect.TypeFor[I]())
+	s.routes = append(s.routes, o)
+}
+
+// urlParameters lists the parameters that huma fills a request's fields from.
+func urlParameters(request reflect.Type) (names []string) {
+	for _, field := range reflect.VisibleFields(request) {
+		if name, _, _ := strings.Cut(field.Tag.Get("query"), ","); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
 }
 
 // A reply has only a body.

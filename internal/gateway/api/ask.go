@@ -90,6 +90,9 @@ func (s *Server) withdraw(ctx context.Context, id string) {
 }
 
 func (s *Server) compileQuestion(ctx context.Context, question client.Question, c *city.City) (q view.Query, err error) {
+	if err := checkMillis("body.end_ms", question.EndMS); err != nil {
+		return q, err
+	}
 	if question.PatienceS == nil {
 		question.PatienceS = new(questionPatienceS)
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -42,6 +44,9 @@ func compile(id string, q client.Query, areaField string, c *city.City) (view.Qu
 	if err != nil {
 		return view.Query{}, err
 	}
+	if err := checkInCity(shape, areaField, c.Grid.Box); err != nil {
+		return view.Query{}, err
+	}
 	crossings := area.Cost(&c.Grid, shape)
 	if crossings > maxAreaCost {
 		return view.Query{}, invalid(areaField, "its edges cross over %d cells in all; simplify it", maxAreaCost)
@@ -56,6 +61,27 @@ func compile(id string, q client.Query, areaField string, c *city.City) (view.Qu
 	}
 	compiled.Cost = costOf(&compiled, crossings)
 	return compiled, err
+}
+
+// checkInCity refuses an area that no reading can be in, whose answers would be empty for ever.
+func checkInCity(shape area.Area, field string, box grid.Box) error {
+	if area.Near(shape, box) {
+		return nil
+	}
+	advice := "positions are [longitude, latitude], in degrees"
+	swapped := grid.Box{Min: grid.Point{X: box.Min.Y, Y: box.Min.X}, Max: grid.Point{X: box.Max.Y, Y: box.Max.X}}
+	if area.Near(shape, swapped) {
+		advice = "longitude and latitude are probably swapped: the longitude comes first"
+	}
+	return invalid(field, "it lies wholly outside the city, whose west, south, east and north are %v; %s", box.Degrees(), advice)
+}
+
+// checkMillis refuses a time that seems to be in another unit.
+func checkMillis(field string, ms int64) error {
+	if advice := mistake.TimeUnit(ms); advice != "" {
+		return invalid(field, "%s", advice)
+	}
+	return nil
 }
 
 // leastSpeed is the slowest saved speed that is not slower than mps.

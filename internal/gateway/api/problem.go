@@ -3,13 +3,16 @@ package api
 import (
 	"errors"
 	"fmt"
+	"maps"
 	"net/http"
 	"slices"
 	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/validation"
 
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -40,6 +43,32 @@ func asProblem(err error) error {
 		return huma.NewError(failure.Status, failure.Detail)
 	}
 	return huma.Error503ServiceUnavailable(err.Error())
+}
+
+// explainUnknownKeys says what was probably meant by each key that a request's body may not have.
+func (s *Server) explainUnknownKeys(ctx huma.Context, _ string, body any) (any, error) {
+	problem, ok := body.(*huma.ErrorModel)
+	if !ok {
+		return body, nil
+	}
+	for _, e := range problem.Errors[:min(len(problem.Errors), maxFaults)] {
+		if e != nil && e.Message == validation.MsgUnexpectedProperty {
+			known, key := s.keysBeside(ctx.Operation().RequestBody.Content["application/json"].Schema, strings.TrimPrefix(e.Location, "body."))
+			e.Message = "unknown key; " + mistake.Name(key, known)
+		}
+	}
+	return problem, nil
+}
+
+// keysBeside follows a path such as "limits.rules" as far as a schema knows it. It returns the keys that are allowed there, and the rest of the path.
+func (s *Server) keysBeside(schema *huma.Schema, path string) (known []string, rest string) {
+	if schema.Ref != "" {
+		schema = s.OpenAPI().Components.Schemas.SchemaFromRef(schema.Ref)
+	}
+	if key, inner, nested := strings.Cut(path, "."); nested && schema.Properties[key] != nil {
+		return s.keysBeside(schema.Properties[key], inner)
+	}
+	return slices.Sorted(maps.Keys(schema.Properties)), path
 }
 
 // tidyProblem makes a problem's detail name the fields at fault, and keeps it from echoing megabytes of the request.

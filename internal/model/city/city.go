@@ -2,13 +2,10 @@
 package city
 
 import (
-	"bytes"
 	"cmp"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
-	"os"
 
 	"github.com/gridline/gridline/internal/model/grid"
 )
@@ -50,44 +47,6 @@ type City struct {
 	File
 	Grid  grid.Grid
 	homes homes
-}
-
-// Load reads and checks a city file.
-func Load(path string) (*City, error) {
-	text, err := os.ReadFile(path)
-	if err != nil {
-		return nil, fmt.Errorf("city file: %w", err)
-	}
-	c, err := Parse(text)
-	if err != nil {
-		return nil, fmt.Errorf("city file %s: %w", path, err)
-	}
-	return c, nil
-}
-
-// Parse decodes and checks the text of a city file.
-func Parse(text []byte) (*City, error) {
-	var f File
-	if err := json.NewDecoder(bytes.NewReader(text)).Decode(&f); err != nil {
-		return nil, fmt.Errorf("not valid JSON for a city: %w", err)
-	}
-	c, err := New(f)
-	if err != nil {
-		return nil, err
-	}
-	return c, checkPlacesGiven(text)
-}
-
-// checkPlacesGiven catches a position that is left out or misspelt, which would be taken for 0.
-func checkPlacesGiven(text []byte) error {
-	var f struct{ Stations []struct{ Lon, Lat *float64 } }
-	err := json.NewDecoder(bytes.NewReader(text)).Decode(&f)
-	for i, s := range f.Stations {
-		if s.Lon == nil || s.Lat == nil {
-			return fmt.Errorf("stations[%d]: lon and lat are both needed", i)
-		}
-	}
-	return err
 }
 
 // New checks f and fills in its defaults.

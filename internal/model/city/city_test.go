@@ -74,3 +74,26 @@ func FuzzParse(f *testing.F) {
 		}
 	})
 }
+
+func TestAMistakeInACityFileIsRefusedWithWhatWasProbablyMeant(t *testing.T) {
+	const good = `{"bbox": [5.1, 52, 5.2, 52.1], "cell_m": 100,
+		"stations": [{"id": 0, "lon": 5.11, "lat": 52.01}, {"id": 1, "lon": 5.15, "lat": 52.05}, {"id": 2, "lon": 5.3, "lat": 52.2}]}`
+	if _, err := Parse([]byte(good)); err != nil {
+		t.Fatal("a station may stand outside the box:", err)
+	}
+	for _, c := range [][3]string{
+		{`"cell_m": 100`, `"retention": "7d"`, `did you mean "retention_s"?`},
+		{`"cell_m": 100`, `"retention_s": "7d"`, "retention_s: want a whole number"},
+		{`"cell_m": 100`, `"colour": 1`, "grace_ms"},
+		{`"cell_m": 100`, `"cell_m": 100, "cell_m": 200`, "duplicate"},
+		{`}]}`, `}]} {"retention_s": 60}`, "not valid JSON"},
+		{`"lon": 5.15`, `"longitude": 5.15`, `stations[1].longitude: unknown key; did you mean "lon"?`},
+		{`"id": 0, `, ``, "stations[0]: id"},
+		{`"lon": 5.15, "lat": 52.05`, `"lon": 52.05, "lat": 5.15`, "swapped"},
+		{`[5.1, 52, 5.2, 52.1]`, `[52, 5.1, 52.1, 5.2]`, "swapped"},
+	} {
+		if _, err := Parse([]byte(strings.Replace(good, c[0], c[1], 1))); err == nil || !strings.Contains(err.Error(), c[2]) {
+			t.Errorf("%s: got %v, want %q", c[1], err, c[2])
+		}
+	}
+}

@@ -46,8 +46,9 @@ func NewRouter(k *Keyring) *Router {
 // Keyring returns the tokens that the router lets in.
 func (r *Router) Keyring() *Keyring { return r.keyring }
 
-// Handle adds a route. It must not be called once the router serves.
-func (r *Router) Handle(pattern string, needs Rights, h http.Handler) {
+// Handle adds a route, whose URLs may have only the parameters named. It must not be called once the router serves.
+func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters ...string) {
+	h = takingOnly(parameters, h)
 	r.routes = append(r.routes, Route{pattern, needs.Names()})
 	r.mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
 		if needs&Public != 0 || needs&Local != 0 && FromThisMachine(request) {
@@ -80,8 +81,8 @@ func hearOut(w http.ResponseWriter, body io.Reader) {
 }
 
 // HandleFunc is Handle for a function.
-func (r *Router) HandleFunc(pattern string, needs Rights, h http.HandlerFunc) {
-	r.Handle(pattern, needs, h)
+func (r *Router) HandleFunc(pattern string, needs Rights, h http.HandlerFunc, parameters ...string) {
+	r.Handle(pattern, needs, h, parameters...)
 }
 
 func (r *Router) ServeHTTP(w http.ResponseWriter, request *http.Request) { r.mux.ServeHTTP(w, request) }

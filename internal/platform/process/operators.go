@@ -40,9 +40,9 @@ func (p *Process) serveOperators() {
 	}
 	p.Mux.Handle("GET /metrics", access.Local|access.Read, promhttp.HandlerFor(p.Metrics, promhttp.HandlerOpts{DisableCompression: true}))
 	p.Mux.HandleFunc("GET /healthz", access.Public, p.serveHealth)
-	p.Mux.HandleFunc("GET /debug/pprof/", access.Administer, pprof.Index)
-	p.Mux.HandleFunc("GET /debug/pprof/profile", access.Administer, pprof.Profile)
-	p.Mux.HandleFunc("GET /debug/pprof/trace", access.Administer, pprof.Trace)
+	p.Mux.HandleFunc("GET /debug/pprof/", access.Administer, pprof.Index, access.AnyParameter)
+	p.Mux.HandleFunc("GET /debug/pprof/profile", access.Administer, pprof.Profile, access.AnyParameter)
+	p.Mux.HandleFunc("GET /debug/pprof/trace", access.Administer, pprof.Trace, access.AnyParameter)
 }
 
 func (p *Process) serveHealth(w http.ResponseWriter, _ *http.Request) {

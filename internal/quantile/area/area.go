@@ -15,6 +15,7 @@ import (
 	"encoding/binary"
 	"encoding/hex"
 	"math"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/grid"
 )
@@ -51,6 +52,11 @@ func Bounds(a Area) grid.Box {
 		}
 	}
 	return box
+}
+
+// Near reports whether the bounds of any of an area's parts touch a box. If not, the area has no point in the box.
+func Near(a Area, box grid.Box) bool {
+	return slices.ContainsFunc(a, func(part [][]grid.Point) bool { return overlap(Bounds(Area{part}), box) })
 }
 
 // nowhere is the box that holds no point.

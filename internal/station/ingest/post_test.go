@@ -179,3 +179,19 @@ func BenchmarkDecodeRequest(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*len(readings)), "ns/reading")
 }
+
+func TestASenderIsToldThatItsTimeSeemsToBeInSeconds(t *testing.T) {
+	unsaved := with("90817", "1")
+	r := newStation().send(t, body("7", unsaved, strings.Replace(unsaved, "1798761600250", "1798761600", 1)))
+	if len(r.Others) != 3 || r.Others[1].Detail != "" || !strings.Contains(r.Others[2].Detail, "in seconds") {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestAStationRefusesAParameterThatItWouldIgnore(t *testing.T) {
+	w := httptest.NewRecorder()
+	newStation().mux.ServeHTTP(w, httptest.NewRequest(http.MethodPost, "/v1/readings?unit=kmh", strings.NewReader(body(goodJSON))))
+	if w.Code != http.StatusUnprocessableEntity || !strings.Contains(w.Body.String(), "unit: unknown parameter") {
+		t.Errorf("%d %s", w.Code, w.Body)
+	}
+}

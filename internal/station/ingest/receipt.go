@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/batch"
+	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -31,6 +32,7 @@ type other struct {
 // A ticket is a submission that has been offered.
 type ticket struct {
 	faults   []fault
+	advice   map[int]string   // by index among those offered, for readings whose time seems to be in another unit
 	statuses []reading.Status // the logic's until settled is closed
 	settled  chan struct{}
 }
@@ -38,7 +40,7 @@ type ticket struct {
 // submit offers readings in batches of the usual size.
 func (s *Server) submit(sent submission) *ticket {
 	readings, left, offered := sent.readings, len(sent.readings), false
-	t := &ticket{sent.faults, slices.Repeat([]reading.Status{reading.Unknown}, left), make(chan struct{})}
+	t := &ticket{sent.faults, adviseOnTimes(readings), slices.Repeat([]reading.Status{reading.Unknown}, left), make(chan struct{})}
 	s.do(func(now node.Now) {
 		for first := 0; first < len(readings); first += batch.MaxReadings {
 			offered = true
@@ -53,6 +55,16 @@ func (s *Server) submit(sent submission) *ticket {
 		close(t.settled)
 	}
 	return t
+}
+
+func adviseOnTimes(readings []reading.Reading) (advice map[int]string) {
+	for i := range readings {
+		if text := mistake.TimeUnit(readings[i].Time); text != "" {
+			// One is enough to show a sender its mistake, and keeps the reply short.
+			return map[int]string{i: "time_ms: " + text}
+		}
+	}
+	return nil
 }
 
 func (t *ticket) isSettled() bool {
@@ -84,7 +96,7 @@ func (t *ticket) receipt() receipt {
 		case reading.Invalid:
 			out.Others = append(out.Others, other{index, status.String(), outsideDetail})
 		default:
-			out.Others = append(out.Others, other{index, status.String(), ""})
+			out.Others = append(out.Others, other{index, status.String(), t.advice[len(t.statuses)-len(statuses)]})
 		}
 		statuses = statuses[1:]
 	}
