@@ -53,6 +53,7 @@ They are listed in the order of the [tour](../docs/architecture.md). Designs tha
 | [Hand-overs](hand-overs.md) | Slots move as loans: only a cell's home lends, and a borrower only gives back. |
 | [Thinning](thinning.md) | It saves uplink from about 1,000 readings a cell, and never CPU. |
 | [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |
+| [What was observed](observed.md) | A leader logs the seconds that its group missed, and their frames are marked. |
 | [Overload](overload.md) | A station refuses early what it cannot sustain. Lending on its own word lost. |
 
 ## Finding out whether it is true

@@ -18,7 +18,8 @@ const (
 	kindOffer
 	kindReceipt
 	kindBegin
-	kindNotice // then a second
+	kindNotice     // then a second
+	kindUnobserved // then CBOR
 )
 
 // ParcelsEntry starts an entry in buf, to which any number of checked parcels can be appended.
@@ -72,6 +73,8 @@ func (l *Ledger) Apply(entry []byte, o Observer) error {
 		return decodeAnd(l.confirm, body, o)
 	case kindBegin:
 		return decodeAnd(l.begin, body, o)
+	case kindUnobserved:
+		return decodeAnd(l.markUnobserved, body, o)
 	default:
 		return fmt.Errorf("entry is of kind %d, which a newer version must have written", kind)
 	}

@@ -153,6 +153,7 @@ func (h *holding) takeBack(borrower city.StationID, slots reading.Slots, from re
 
 // declareEmpty makes a further frame for each sealed second in which slots were gained. They are
 // truly empty: the giver saved nothing there, and this group called all that came NotMine.
+// For the same reason they were not observed.
 func (l *Ledger) declareEmpty(gained []Transfer, o Observer) {
 	slices.SortStableFunc(gained, func(a, b Transfer) int { return cmp.Compare(a.Cell, b.Cell) })
 	first := Forever
@@ -160,7 +161,7 @@ func (l *Ledger) declareEmpty(gained []Transfer, o Observer) {
 		first = min(first, t.From)
 	}
 	for second := max(first, l.retained()); second <= l.sealed; second++ {
-		f := frame.Frame{Group: l.Self.Group, Second: second}
+		f := frame.Frame{Group: l.Self.Group, Second: second, Unobserved: true}
 		for _, t := range gained {
 			if t.From > second {
 				continue

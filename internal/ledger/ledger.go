@@ -17,6 +17,11 @@
 // A notice changes no verdict and no frame. It is a leader's word to its successors, that it may hand
 // out a second's frame before the seal is committed. They must then leave that second as they find it.
 //
+// # Unobserved seconds
+//
+// A leader logs the seconds in which its group was down or turned readings away. That changes no
+// verdict. Their frames are marked, so that an outage does not pass for empty roads.
+//
 // # Hand-overs
 //
 // Every hand-over is a loan. A cell's home lends slots from a second above all that it has accepted
@@ -79,6 +84,8 @@ type Ledger struct {
 	begun    reading.Second // the group owns its home cells from here on
 	holdings holdings
 	peers    []*peer // in order of group
+
+	unobserved []Unobserved // those that reach beyond the newest sealed second
 
 	// known is the oldest second whose readings were all applied here. It alone
 	// differs between members, since each may have begun from another snapshot.

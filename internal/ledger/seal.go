@@ -19,6 +19,7 @@ func (l *Ledger) seal(through reading.Second, o Observer) {
 		o.Framed(second, l.frame(second))
 	}
 	l.draft = nil
+	l.forgetUnobserved()
 	horizon := l.Horizon()
 	maps.DeleteFunc(l.sheets, func(second reading.Second, _ []*sheet) bool { return second < horizon })
 	l.dropIndexes(l.sealed - indexIdle)
@@ -48,7 +49,7 @@ func (l *Ledger) frame(second reading.Second) []byte {
 		return l.draft
 	}
 	p := &l.press
-	f := frame.Frame{Group: l.Self.Group, Second: second, Shares: p.shares[:0]}
+	f := frame.Frame{Group: l.Self.Group, Second: second, Shares: p.shares[:0], Unobserved: l.isUnobserved(second)}
 	for _, h := range l.holdings.all {
 		if slots := l.owned(h, second); slots != 0 {
 			h.share = len(f.Shares)

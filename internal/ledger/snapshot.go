@@ -7,19 +7,21 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-const snapshotVersion = 1
+const snapshotVersion = 2
 
 type snapshot struct {
 	Sealed, Accepted, Begun reading.Second
 	Noticed                 reading.Second `cbor:",omitempty"`
 	Loans                   []Loan         `cbor:",omitempty"`
 	Peers                   []peer         `cbor:",omitempty"`
+	Unobserved              []Unobserved   `cbor:",omitempty"`
 }
 
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
 // from it has no frames or verdicts for the seconds before what is now Untouched.
 func (l *Ledger) Snapshot() []byte {
 	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, Noticed: l.noticed}
+	s.Unobserved = l.unobserved
 	for _, h := range l.holdings.all {
 		s.Loans = append(s.Loans, h.loans...)
 	}
@@ -43,6 +45,7 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	}
 	l := New(c)
 	l.sealed, l.accepted, l.begun, l.noticed = s.Sealed, s.Accepted, s.Begun, s.Noticed
+	l.unobserved = s.Unobserved
 	l.known = l.Untouched()
 	for _, loan := range s.Loans {
 		if int(loan.Cell) >= c.City.Grid.Cells() {

@@ -23,8 +23,9 @@ type audit struct {
 // A record is everything that was said of one query.
 type record struct {
 	view.Query
-	heard  []heard
-	inside map[reading.Second][]reading.Speed
+	heard   []heard
+	inside  map[reading.Second][]reading.Speed
+	weights []float64 // by cell
 }
 
 type heard struct {
@@ -78,6 +79,9 @@ func (w *world) check(r *record, h heard) {
 			fail("not a proper incomplete answer")
 		}
 		return
+	}
+	if want := w.observed(r, h.End); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 {
+		fail("%v was observed", want)
 	}
 	speeds := w.truth(r, h.End)
 	n, want := uint64(len(speeds)), answer.OK

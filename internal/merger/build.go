@@ -203,6 +203,9 @@ func (e *engine) count(now node.Now, in *instalment) {
 			q.add(own, s, y.ready)
 			q.add(own, s, y.pane)
 			own.known.Set(s, s+1, y.lack)
+			if y.lack.None() {
+				own.markUnobserved(s, s+1, c.account.Unobserved(q.reach))
+			}
 		}
 	})
 	c.queries = nil

@@ -185,6 +185,9 @@ func (e *engine) accept(now node.Now, c *claim, f *recent.Frame, cell grid.Cell,
 	if verdict == account.Overlaps {
 		e.alarm(now, "overlapping", "group", f.Group, "second", f.Second, "cell", cell)
 	}
+	if verdict == account.Taken && f.Unobserved {
+		c.account.MarkUnobserved(cell, slots)
+	}
 	return verdict == account.Taken
 }
 

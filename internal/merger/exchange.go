@@ -38,7 +38,17 @@ const (
 
 // pack adds a run of a query's own part to a parcel, or as much as fits, and reports whether all did.
 func (p *parcel) pack(q *standing, r timeline.Run) bool {
-	part := wire.Part{Seconds: wire.Seconds{Query: q.Key, First: r.From}, Lacking: r.Lack.Weight, Missing: r.Lack.Stations}
+	for u := range q.parts[0].unobserved.Runs(r.From, r.To) {
+		if r.From, r.To = u.From, u.To; !p.packAlike(q, r, u.Lack.Weight) {
+			return false
+		}
+	}
+	return true
+}
+
+// packAlike is pack for seconds of which the same weight is unobserved.
+func (p *parcel) packAlike(q *standing, r timeline.Run, unobserved float64) bool {
+	part := wire.Part{Seconds: wire.Seconds{Query: q.Key, First: r.From}, Lacking: r.Lack.Weight, Missing: r.Lack.Stations, Unobserved: unobserved}
 	end := r.To
 	if r.Whole() {
 		for end = r.From; end < r.To && (end == r.From || p.bytes+len(part.Panes) < parcelBytes); end++ {
@@ -135,6 +145,9 @@ func (q *standing) receive(territory int, in wire.Part, newest reading.Second) e
 		p.note(max(first, q.floor()), end, timeline.Lack{Weight: in.Lacking, Stations: in.Missing})
 		return nil
 	}
+	if !(in.Unobserved >= 0 && in.Unobserved < math.MaxFloat32) {
+		return errors.New("an impossible amount of a territory is unobserved")
+	}
 	for s, rest := first, in.Panes; s < end; s++ {
 		var pane sketch.Pane
 		var err error
@@ -147,6 +160,7 @@ func (q *standing) receive(territory int, in wire.Part, newest reading.Second) e
 		if q.needs(s) && !p.known.At(s).Whole() {
 			q.add(p, s, pane)
 			p.known.Set(s, s+1, timeline.Lack{})
+			p.markUnobserved(s, s+1, in.Unobserved)
 		}
 	}
 	return nil

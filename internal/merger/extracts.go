@@ -43,5 +43,10 @@ func (e *engine) offerExtract(now node.Now, c *claim, x *thinning.Extract) {
 		c.taken.extracted, c.taken.bytes = append(c.taken.extracted, x.Pane), c.taken.bytes+x.Pane.Size()
 		e.unbuilt += x.Pane.Size()
 	}
+	if took && x.Unobserved {
+		for _, s := range x.Shares {
+			c.account.MarkUnobserved(s.Cell, s.Slots)
+		}
+	}
 	e.followLoans(now, c, x.Loans, took)
 }

@@ -44,6 +44,14 @@ type part struct {
 	blank     timeline.Lack // of a second of which nothing has come
 	known     timeline.Timeline
 	panes     []sketch.Pane // by second, from the query's floor
+
+	unobserved timeline.Timeline // how much of the area, in whole seconds; blank where it is none
+}
+
+func (p *part) markUnobserved(from, to reading.Second, weight float64) {
+	if weight > 0 {
+		p.unobserved.Set(from, to, timeline.Lack{Weight: weight})
+	}
 }
 
 // newStanding compiles a query for a territory. It returns nil if the territory has nothing to do with it.
@@ -69,11 +77,14 @@ func newStanding(l *layout, place int, t *pane.Territory, row view.Query) *stand
 // motorwaySpeed is as fast as most windows ever need. When traffic begins, thousands of them would otherwise grow at once.
 const motorwaySpeed = 5000
 
-// begin starts with the first window that ends at or after a second. Time before the cluster began is whole.
+// begin starts with the first window that ends at or after a second. Time before the cluster began is whole, and unobserved.
 func (q *standing) begin(clusterFirst, earliestEnd reading.Second) {
 	q.next = q.FirstEnd
 	q.summed = q.floor()
 	q.skipTo(earliestEnd)
+	for i := range q.parts {
+		q.parts[i].markUnobserved(q.floor(), clusterFirst, q.parts[i].blank.Weight)
+	}
 	if q.reach.Empty() {
 		clusterFirst = lastSecond
 	}
@@ -192,7 +203,7 @@ func (q *standing) measure(a *answer.Answer) {
 			q.sum.Add(q.pane(&q.parts[i], q.summed))
 		}
 	}
-	a.Observed = 1
+	a.Observed = q.observed()
 	switch n := q.sum.Count(); {
 	case n == 0:
 		a.Status = answer.Empty
@@ -204,6 +215,22 @@ func (q *standing) measure(a *answer.Answer) {
 			a.Values = append(a.Values, answer.Value(q.sum.Quantile(quantile)))
 		}
 	}
+}
+
+// observed returns the share of the next window's cell-seconds in which readings could be saved.
+func (q *standing) observed() float64 {
+	var unobserved, total float64
+	for i := range q.parts {
+		p := &q.parts[i]
+		total += p.blank.Weight * float64(q.Window)
+		for r := range p.unobserved.Runs(q.floor(), q.next) {
+			unobserved += r.Lack.Weight * float64(r.To-r.From)
+		}
+	}
+	if unobserved == 0 {
+		return 1
+	}
+	return max(0, 1-unobserved/total)
 }
 
 // excuse says how much of the next window is accounted for, and who owes the rest.
@@ -244,6 +271,7 @@ func (q *standing) skipTo(end reading.Second) {
 		clear(gone)
 		p.panes = p.panes[len(gone):]
 		p.known.Forget(floor)
+		p.unobserved.Forget(floor)
 	}
 	q.next, q.summed = q.next+step, max(q.summed, floor)
 }

@@ -30,6 +30,8 @@ type stations struct {
 	loans    map[grid.Cell]frame.Loan
 	hot      int // readings a second in the hot cell
 
+	unobserved map[reading.Second][]frame.Share
+
 	silent   [stationCount]bool          // groups that neither deliver nor answer
 	lag      [stationCount]time.Duration // of groups' deliveries
 	down     [stationCount]bool          // stations
@@ -56,6 +58,7 @@ type lease struct {
 
 func (w *world) startStations() {
 	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, follows: map[follow]lease{}, loans: map[grid.Cell]frame.Loan{}, contacts: map[[2]string]bool{}}
+	w.unobserved = map[reading.Second][]frame.Share{}
 	for group := range w.archives {
 		w.archives[group] = map[reading.Second][][]byte{}
 	}
@@ -71,6 +74,7 @@ func (w *world) seal(s reading.Second) {
 		w.after(770*time.Millisecond, func() { w.draft(s + 1) })
 	}
 	for _, f := range w.frames(s, w.saved[s]) {
+		w.noteUnobserved(f)
 		encoded := f.Encode()
 		w.archives[f.Group][s] = append(w.archives[f.Group][s], encoded)
 		w.after(w.lag[f.Group], func() { w.deliver(f.Group, encoded) })
@@ -134,7 +138,7 @@ func (w *world) frames(s reading.Second, readings []reading.Reading) []frame.Fra
 	}
 	frames := make([]frame.Frame, stationCount)
 	for group := range frames {
-		frames[group] = frame.Frame{Group: city.StationID(group), Second: s}
+		frames[group] = frame.Frame{Group: city.StationID(group), Second: s, Unobserved: isUnobserved(city.StationID(group), s)}
 	}
 	for cell := range grid.Cell(c.Grid.Cells()) {
 		home, loan := c.Home(cell), w.loans[cell]
@@ -145,7 +149,7 @@ func (w *world) frames(s reading.Second, readings []reading.Reading) []frame.Fra
 		case loan.Slots == 0:
 			continue
 		case loan.To == home:
-			frames = append(frames, frame.Frame{Group: home, Second: s, Shares: []frame.Share{share(cell, loan.Slots)}})
+			frames = append(frames, frame.Frame{Group: home, Second: s, Unobserved: true, Shares: []frame.Share{share(cell, loan.Slots)}})
 			loan.To = (home + 1) % stationCount
 		default:
 			frames[loan.To].Shares = append(frames[loan.To].Shares, share(cell, loan.Slots))

@@ -78,7 +78,8 @@ func (l *leader) closeAhead(now node.Now) time.Duration {
 		return 0
 	}
 	s.hearer.dispatch(now, toSelf)
-	if l.mayChange(second) || l.ledger.Draft() == nil {
+	l.noteOutage(now, vouched)
+	if !l.proposeUnobserved(now) || l.mayChange(second) || l.ledger.Draft() == nil {
 		return 0
 	}
 	if left > 0 {

@@ -32,6 +32,8 @@ type lane struct {
 	held    int       // readings
 	fresh   int       // readings packed since its parcels were last closed
 
+	refused []reading.Second // of which readings were turned away, and the leader is yet to be told
+
 	leader   string // empty if unknown
 	rumoured string // a leader that some member has named, who may not be in the view yet
 	seekAt   time.Duration
@@ -80,6 +82,7 @@ func (h *hearer) dispatch(now node.Now, st step) {
 		if closing {
 			l.fresh = 0
 		}
+		h.reportRefusals(now, l, &forwards)
 		if len(l.parcels) == 0 {
 			continue
 		}

@@ -127,6 +127,7 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, settled func([
 		case r.Time < admitted:
 			t.statuses[i] = reading.Unknown
 			s.load.unheard++
+			h.turnAway(now, r)
 		default:
 			second := r.Second()
 			cell, block, record := ledger.Pack(g, r, second)
@@ -159,6 +160,7 @@ func (h *hearer) pack(now node.Now, to address, r ledger.Record, t *ticket, posi
 	if p == nil || p.lane.held >= maxHeldPerGroup || h.held >= maxHeld {
 		t.statuses[position] = reading.Unknown
 		h.station.load.refused++
+		h.noteRefusal(now, to.group, to.second)
 		return
 	}
 	if len(p.runs) == 0 || p.runs[len(p.runs)-1].ticket != t {

@@ -47,6 +47,8 @@ type leader struct {
 	closed  reading.Second // the newest whose frame must not change; ahead of sealing only after a notice
 	ahead   ahead
 
+	unobserved unobserved
+
 	lending lending
 	offered ledger.Tally   // since the last report
 	report  wire.GroupLoad // only its rates
@@ -68,6 +70,7 @@ func newLeader(now node.Now, m *member) *leader {
 	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: ledger.Tally{}, lending: newLending()}
 	l.sealAt, l.sealing = l.settled, m.ledger.Sealed()
 	l.closed = max(l.sealing, m.ledger.Noticed()) // whoever gave that notice may have delivered the frame
+	l.unobserved = unobserved{lastRound: now.Mono, resumed: now.Mono}
 	l.reconsider(now)
 	return l
 }
@@ -82,6 +85,7 @@ func (l *leader) admit(now node.Now, c claim, p ledger.Parcel) {
 	switch {
 	case p.Second() > l.ledger.Sealed() && l.backlogBytes+len(p) > maxBacklog:
 		l.station.load.shed += p.Len()
+		l.noteRefusal(now, p.Second())
 		l.refuse(c)
 	case p.Second() <= l.closed:
 		l.lookUp(c, p)
@@ -107,6 +111,7 @@ func (l *leader) enqueue(at time.Duration, c claim, p ledger.Parcel) {
 
 // round makes everything due.
 func (l *leader) round(now node.Now) {
+	l.noteRound(now)
 	l.due, l.sealAt, l.lending.at, l.wake = len(l.backlog), max(now.Mono, l.settled), now.Mono, now.Mono
 }
 
@@ -119,6 +124,7 @@ func (l *leader) advance(now node.Now) {
 		return
 	}
 	l.drain(now)
+	l.proposeUnobserved(now)
 	if now.Mono >= l.sealAt {
 		l.seal(now)
 	}
@@ -139,6 +145,7 @@ func (l *leader) drain(now node.Now) {
 				return
 			}
 			l.station.load.shed += p.parcelBytes / ledger.RecordSize
+			l.noteRefusals(now, p, ledger.Forever)
 			for _, c := range p.claims {
 				l.refuse(c)
 			}
@@ -173,6 +180,9 @@ func (l *leader) seal(now node.Now) {
 	s := l.station
 	l.sealAt = never
 	vouched, ok := l.log.Vouched(now)
+	if ok {
+		l.noteOutage(now, vouched)
+	}
 	through := s.rounds.sealable(vouched)
 	if !ok || through <= l.sealing {
 		// If this station's clock says that it is time, the others' will soon.
@@ -193,7 +203,10 @@ func (l *leader) seal(now node.Now) {
 }
 
 func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
-	if !l.propose(now, proposal{entry: ledger.SealEntry(through), oldest: ledger.Forever, then: l.sealed}) {
+	for _, overtaken := range l.backlog {
+		l.noteRefusals(now, overtaken, through)
+	}
+	if !l.proposeUnobserved(now) || !l.propose(now, proposal{entry: ledger.SealEntry(through), oldest: ledger.Forever, then: l.sealed}) {
 		return false
 	}
 	l.sealing, l.closed = through, max(l.closed, through)

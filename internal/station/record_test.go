@@ -19,10 +19,11 @@ type record struct {
 	vehicles   uint64
 	quiet      bool
 
-	shares  map[cellSecond][]frame.Share
-	wholeAt map[cellSecond]time.Duration
-	fetched reading.Second
-	drafts  map[uint64][]byte
+	shares     map[cellSecond][]frame.Share
+	wholeAt    map[cellSecond]time.Duration
+	unobserved map[cellSecond]bool // in some share
+	fetched    reading.Second
+	drafts     map[uint64][]byte
 }
 
 type cellSecond struct {
@@ -34,6 +35,7 @@ func newRecord() record {
 	return record{
 		fates: map[reading.Reading]reading.Status{}, told: map[reading.Status]int{},
 		shares: map[cellSecond][]frame.Share{}, wholeAt: map[cellSecond]time.Duration{}, drafts: map[uint64][]byte{},
+		unobserved: map[cellSecond]bool{},
 	}
 }
 
@@ -122,15 +124,18 @@ func (w *town) merge(m wire.Message) {
 			w.t.Fatal(err)
 		}
 		for _, share := range f.Shares {
-			w.mergeShare(cellSecond{share.Cell, f.Second}, share)
+			w.mergeShare(cellSecond{share.Cell, f.Second}, share, f.Unobserved)
 		}
 	}
 }
 
-func (w *town) mergeShare(at cellSecond, share frame.Share) {
+func (w *town) mergeShare(at cellSecond, share frame.Share, unobserved bool) {
 	covered := share.Slots
 	for _, other := range w.shares[at] {
 		if other.Slots == share.Slots && slices.Equal(other.Speeds, share.Speeds) {
+			if len(w.shares[at]) == 1 && w.unobserved[at] != unobserved {
+				w.t.Fatalf("%+v is observed in one frame, and not in another", at)
+			}
 			return
 		}
 		if other.Slots&share.Slots != 0 {
@@ -139,6 +144,9 @@ func (w *town) mergeShare(at cellSecond, share frame.Share) {
 		covered |= other.Slots
 	}
 	w.shares[at] = append(w.shares[at], share)
+	if unobserved {
+		w.unobserved[at] = true
+	}
 	if covered == reading.AllSlots {
 		w.wholeAt[at] = w.age() - w.Delay // when it was sent
 	}

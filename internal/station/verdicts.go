@@ -30,9 +30,15 @@ func (s *Station) takeForward(now node.Now, from string, f *wire.Forward) {
 			s.returnParcel(c)
 		case from != s.name && parcel.Check() == nil && parcel.Second() < s.admitsFrom(now):
 			s.load.shed += parcel.Len()
+			l.noteRefusal(now, parcel.Second())
 			l.refuse(c)
 		default:
 			l.admit(now, c, parcel)
+		}
+	}
+	for _, r := range f.Refused {
+		if l := s.leaderOf(r.Group); l != nil {
+			l.noteRefusal(now, r.Second)
 		}
 	}
 	for _, group := range f.Seeking {

@@ -24,6 +24,8 @@ type Account struct {
 	debts []*debt // by the home's place in the atlas; nil when nothing is owed
 	open  int     // debts that are not nil
 	loans []frame.Loan
+
+	unobserved []unobserved // by the home's place; nil until there is any
 }
 
 // A debt is what is owed of one home's cells.

@@ -24,6 +24,10 @@ type Frame struct {
 	Second reading.Second
 	Shares []Share // in order of cell
 	Loans  []Loan  // in order of cell
+
+	// Unobserved says that a reading which came on time may not have been saved: the
+	// group was down, had no room, or did not own the slots yet. What was saved is all here.
+	Unobserved bool
 }
 
 // A Share is all the saved readings in some slots of one cell. The three columns are
@@ -44,10 +48,12 @@ type Loan struct {
 
 // The encoding is a header, a row for each share, a row for each loan, and then each share's columns.
 const (
-	version     = 1
+	version     = 2
 	headerSize  = 24
 	rowSize     = 16
 	readingSize = 6
+
+	unobservedFlag = 1 // in the 16 bits after the version
 )
 
 var le = binary.LittleEndian
@@ -59,7 +65,11 @@ func (f *Frame) Encode() []byte {
 		size += readingSize * len(f.Shares[i].Speeds)
 	}
 	b := make([]byte, 0, size)
-	b = le.AppendUint32(le.AppendUint32(b, version), uint32(f.Group))
+	var flags uint16
+	if f.Unobserved {
+		flags = unobservedFlag
+	}
+	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Loans)))
 	for _, s := range f.Shares {
@@ -96,10 +106,15 @@ func open(b []byte) (Frame, error) {
 	if len(b) < headerSize {
 		return Frame{}, errCutShort
 	}
-	if v := le.Uint32(b); v != version {
+	if v := le.Uint16(b); v != version {
 		return Frame{}, fmt.Errorf("frame has format %d, and this program reads %d", v, version)
 	}
 	f := Frame{Group: city.StationID(le.Uint32(b[4:])), Second: reading.Second(le.Uint64(b[8:]))}
+	flags := le.Uint16(b[2:])
+	if flags&^unobservedFlag != 0 {
+		return Frame{}, errors.New("frame has unknown flags")
+	}
+	f.Unobserved = flags == unobservedFlag
 	shares, loans := int(le.Uint32(b[16:])), int(le.Uint32(b[20:]))
 	rows := b[headerSize:]
 	if len(rows)/rowSize < shares+loans {

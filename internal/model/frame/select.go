@@ -8,7 +8,7 @@ import (
 
 // Peek returns whose frame b is, and of which second, without looking at the rest of it.
 func Peek(b []byte) (group city.StationID, second reading.Second, ok bool) {
-	if len(b) < headerSize || le.Uint32(b) != version {
+	if len(b) < headerSize || le.Uint16(b) != version {
 		return 0, 0, false
 	}
 	return city.StationID(le.Uint32(b[4:])), reading.Second(le.Uint64(b[8:])), true

@@ -80,12 +80,12 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 }
 
-func TestTheGreetingOfVersion1IsReadAndThatOfANewerOneRefused(t *testing.T) {
+func TestTheGreetingOfVersion2IsReadAndThatOfAnOlderOneRefused(t *testing.T) {
 	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me"
-	if g, err := readGreeting(strings.NewReader("gridline\x01" + rest)); err != nil || g.Name != "me" || g.Run != 7 {
+	if g, err := readGreeting(strings.NewReader("gridline\x02" + rest)); err != nil || g.Name != "me" || g.Run != 7 {
 		t.Errorf("got %+v, %v", g, err)
 	}
-	if _, err := readGreeting(strings.NewReader("gridline\x02" + rest)); !errors.Is(err, errVersion) {
+	if _, err := readGreeting(strings.NewReader("gridline\x01" + rest)); !errors.Is(err, errVersion) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -23,9 +23,9 @@ type folder struct {
 
 const (
 	ownerFile = "owner.json"
-	// A version that writes anything which this one would misread first makes an empty file "format-2" in the
+	// A version that writes anything which this one would misread first makes an empty file "format-3" in the
 	// folder. A name cannot be damaged into it, and it covers what has no version of ours, such as etcd's files.
-	folderFormat = 1
+	folderFormat = 2
 )
 
 func openFolder(path, name string) (*folder, error) {
@@ -60,7 +60,12 @@ func (f *folder) claim(name string) error {
 		return err
 	}
 	// The mark guards against an operator's slip. A damaged one must not keep the node down.
-	if json.Unmarshal(text, f) != nil || string(text) != string(f.mark()) {
+	readable := json.Unmarshal(text, f) == nil
+	if readable && string(text) == string(f.firstFormatMark()) {
+		return fmt.Errorf("an older version wrote it in format 1, and this one reads only format %d: "+
+			"save the queries with that version's `gridline backup`, start on empty folders, and use `gridline restore`", folderFormat)
+	}
+	if !readable || string(text) != string(f.mark()) {
 		f.Node, f.Cluster = name, ""
 	}
 	if f.Node != name {
@@ -72,10 +77,19 @@ func (f *folder) claim(name string) error {
 // join marks the folder as a cluster's.
 func (f *folder) join(cluster string) error {
 	f.Cluster = cluster
+	if err := os.WriteFile(filepath.Join(f.dir.Name(), fmt.Sprint("format-", folderFormat)), nil, 0o600); err != nil {
+		return err
+	}
 	return os.WriteFile(filepath.Join(f.dir.Name(), ownerFile), f.mark(), 0o600)
 }
 
 func (f *folder) mark() []byte {
+	sum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %s %d", f.Node, f.Cluster, folderFormat))
+	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "format": %d, "checksum": %d}`+"\n", f.Node, f.Cluster, folderFormat, sum)
+}
+
+// firstFormatMark is what tells a folder of format 1. The lack of a file "format-2" would not, since a disk can lose one.
+func (f *folder) firstFormatMark() []byte {
 	sum := crc32.ChecksumIEEE([]byte(f.Node + " " + f.Cluster))
 	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "checksum": %d}`+"\n", f.Node, f.Cluster, sum)
 }

@@ -30,8 +30,10 @@ func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
 	first.folder.join("ours")
 	first.folder.close()
 	refused(options, "merger-1", "holds the data of merger-0")
-	os.WriteFile(filepath.Join(options.Dir, "format-2"), nil, 0o600)
-	refused(options, "merger-0", "format 2")
+	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.firstFormatMark(), 0o600)
+	refused(options, "merger-0", "an older version wrote it in format 1")
+	os.WriteFile(filepath.Join(options.Dir, "format-3"), nil, 0o600)
+	refused(options, "merger-0", "format 3")
 }
 
 // advances counts the calls of Advance.

@@ -29,6 +29,8 @@ type Part struct {
 	Panes   []byte  // end to end, in the encoding of package sketch
 	Lacking float64 // how much of the area, in cells
 	Missing []city.StationID
+
+	Unobserved float64 // of each whole second: how much of the area, in cells
 }
 
 // Seconds is a run of seconds of one query.

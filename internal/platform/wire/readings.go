@@ -19,6 +19,14 @@ type Forward struct {
 	Parcels []Forwarded `cbor:",omitempty"`
 	// Seeking asks a member to say so if it leads one of these groups, now or in the next few seconds.
 	Seeking []city.StationID `cbor:",omitempty"`
+	Refused []Refusal        `cbor:",omitempty"`
+}
+
+// A Refusal tells a group's leader that the sender had no room for some of the group's readings of a second.
+type Refusal struct {
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Second reading.Second
 }
 
 // Forwarded is a parcel for the leader of a group.

@@ -119,6 +119,9 @@ func (q *Query) forbidden(a *client.Answer) string {
 	if a.Status != client.OK && len(a.Values) > 0 {
 		return "is " + a.Status + ", but has values"
 	}
+	if !(0 <= a.Observed && a.Observed <= 1) {
+		return fmt.Sprintf("says that %v of it was observed", a.Observed)
+	}
 	switch a.Status {
 	case client.OK:
 		return q.badValues(a)

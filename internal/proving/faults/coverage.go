@@ -14,6 +14,9 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
+// rounding is how far a share of an area may be from the one that is worked out here.
+const rounding = 0.002
+
 // An outage is a time in which some groups have lost two members, so that what answers must say of it can be worked out.
 type outage struct {
 	city   *city.City
@@ -110,7 +113,6 @@ func (o *outage) check(q *standing, a *client.Answer) error {
 		return nil
 	}
 	partFrom := func(ms int64) float64 { return float64(a.EndMS-max(ms, a.StartMS)) / float64(a.EndMS-a.StartMS) }
-	const rounding = 0.002
 	if least, most := 1-maybe*partFrom(o.maybeFromMS), 1-surely*partFrom(o.surelyFromMS); a.Covered < least-rounding || a.Covered > most+rounding {
 		return fmt.Errorf("covers %.4f, and should cover %.4f to %.4f", a.Covered, least, most)
 	}

@@ -98,7 +98,7 @@ func (r *run) play(ctx context.Context, deck *deck) (err error) {
 	for whole && r.report.Faults < r.Faults {
 		whole = r.episode(ctx, deck.deal(r.random, min(1+r.random.IntN(r.Together), r.Faults-r.report.Faults)))
 	}
-	if whole {
+	if whole && r.awaitObserved(ctx) {
 		r.auditHistory(ctx)
 	}
 	return nil

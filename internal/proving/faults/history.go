@@ -4,7 +4,6 @@ package faults
 
 import (
 	"context"
-	"fmt"
 	"time"
 
 	"github.com/gridline/gridline/client"
@@ -44,18 +43,9 @@ func (r *run) auditHistory(ctx context.Context) {
 func (r *run) askPast(ctx context.Context, endMS int64, seconds int) error {
 	asked := r.standing[0].Asked
 	asked.WindowS = seconds
-	var a client.Answer
-	ctx, cancel := context.WithTimeout(ctx, patience)
-	defer cancel()
-	_, err := r.persist(ctx, func(c *client.Client) (err error) {
-		a, err = c.Ask(ctx, client.Question{Area: asked.Area, Quantiles: asked.Quantiles, WindowS: seconds, EndMS: endMS})
-		return err
-	})
+	a, err := r.askWholeCity(ctx, endMS, seconds)
 	if err != nil {
 		return err
-	}
-	if !complete(&a) {
-		return fmt.Errorf("are %s, missing %v %s", a.Status, a.Missing, a.Reason)
 	}
 	q, err := audit.NewQuery(asked, client.Registered{ID: a.Query, FirstEndMS: endMS})
 	if err == nil {

@@ -56,10 +56,12 @@ func drain(s *scene) {
 
 func loseTwo(s *scene) {
 	o := s.loseTwo()
+	endedMS := time.Now().UnixMilli()
 	for _, name := range o.down {
 		s.powerOn(name, nil)
 	}
 	s.restart(o.down...)
+	s.checkUnobserved(&o, endedMS)
 }
 
 // loseTwoForGood has the operator give up the lost logs. The town must be answered in full without the two,

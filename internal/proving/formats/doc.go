@@ -2,7 +2,7 @@
 // wire, and check that this program reads it as it reads what it would write today.
 //
 // A specimen is never rewritten once a release has made it. A change that fails one needs a new
-// version of the format, a reader for both, and a further specimen:
+// version of the format, a reader for both or a clear refusal of the old, and a new specimen:
 //
 //	go test ./internal/proving/formats -add
 //

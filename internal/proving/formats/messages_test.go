@@ -23,7 +23,7 @@ func TestNoMessageLosesAField(t *testing.T) {
 		}
 	}
 	var old [][]byte
-	if err := cbor.Unmarshal(kept(t, "messages.1", must(cbor.Marshal(today))), &old); err != nil {
+	if err := cbor.Unmarshal(kept(t, "messages.2", must(cbor.Marshal(today))), &old); err != nil {
 		t.Fatal(err)
 	}
 	for _, b := range old {

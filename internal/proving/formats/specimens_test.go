@@ -75,11 +75,11 @@ func sampleFrame(readings int) []byte {
 	for i := range readings {
 		share.Speeds, share.X, share.Y = append(share.Speeds, reading.Speed(7*i)), append(share.X, uint16(i*311%20000)), append(share.Y, uint16(i*977%20000))
 	}
-	return (&frame.Frame{Group: 2, Second: second, Shares: []frame.Share{share}, Loans: []frame.Loan{{Cell: 0, Slots: 0xf0, To: 1}}}).Encode()
+	return (&frame.Frame{Group: 2, Second: second, Unobserved: true, Shares: []frame.Share{share}, Loans: []frame.Loan{{Cell: 0, Slots: 0xf0, To: 1}}}).Encode()
 }
 
 func TestFrames(t *testing.T) {
-	readsAlike(t, "frame.1", sampleFrame(5), frame.Decode)
+	readsAlike(t, "frame.2", sampleFrame(5), frame.Decode)
 	newer := sampleFrame(5)
 	newer[0] = 9
 	_, err := frame.Decode(newer)
@@ -142,6 +142,7 @@ func sampleLog() wal.Record {
 		ledger.Offer{From: other, To: self, Transfers: []ledger.Transfer{{Cell: town.Grid.At(town.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}.Entry(),
 		ledger.Receipt{From: other, To: self, Adopted: 1}.Entry(),
 		ledger.Begin{From: second}.Entry(),
+		ledger.Unobserved{From: second + 1, Through: second + 2}.Entry(),
 		ledger.NoticeEntry(second),
 		ledger.SealEntry(second + 1),
 	} {
@@ -168,7 +169,7 @@ func TestAStationsLogMakesTheSameFrames(t *testing.T) {
 	}
 	name := must(folder.List())[0]
 	today := append(bytes.TrimRight(must(disk.ReadFile(folder, name)), "\x00"), make([]byte, 16)...)
-	readsAlike(t, "log.1", today, func(b []byte) (any, error) {
+	readsAlike(t, "log.2", today, func(b []byte) (any, error) {
 		folder := memdisk.New(1)
 		err := disk.WriteFile(folder, name, b)
 		_, records, openErr := wal.Open(folder, 0, 2)
@@ -187,7 +188,7 @@ func TestAStationsLogMakesTheSameFrames(t *testing.T) {
 
 func TestSnapshots(t *testing.T) {
 	l, _, _ := replay(sampleLog().Entries)
-	readsAlike(t, "snapshot.1", l.Snapshot(), func(b []byte) ([]byte, error) {
+	readsAlike(t, "snapshot.2", l.Snapshot(), func(b []byte) ([]byte, error) {
 		restored, err := ledger.Restore(ledgerConfig, b)
 		if err != nil {
 			return nil, err

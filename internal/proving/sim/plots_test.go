@@ -64,17 +64,22 @@ func (c *cluster) oneAtATime() {
 	c.excused = func(*query) bool { return false }
 	for range 5 {
 		f, victim := pick[fault](c, powerLoss, pause, cutOff, slowDisk, wrongClock, badDisk, forgetfulDisk, drain, growth, overload), c.victim()
+		endCalm := c.expectNoHarm()
 		c.Run(3 * s)
 		c.promptFrom, c.promptWithin = c.Millis(), 1500*ms
 		if c.Chance(0.3) {
 			if f = crash; victim.self.Role != view.Station {
 				c.promptWithin = usualDelay + 150*ms
 			}
+		} else {
+			endCalm()
+			endCalm = func() {} // a crash alone costs no reading
 		}
 		c.inflict(f, victim, c.Between(200*ms, 8*s))
 		c.After(c.Between(0, 3*s), func() { c.create(c.drawQuery(), 0) })
 		c.Run(s)
 		c.steady()
+		endCalm()
 		c.promptFrom = 0
 	}
 }
@@ -120,6 +125,7 @@ func (c *cluster) turnover() {
 	c.Run(c.Between(4*s, 20*s))
 	c.steady()
 	c.excused = func(*query) bool { return false }
+	defer c.expectNoHarm()()
 	var old []*machine
 	for _, id := range c.view.Groups[pick(c, c.city.Stations...).ID].Members {
 		old = append(old, c.machine(id.Name()))

@@ -46,6 +46,11 @@ func (c *cluster) judge(q *query, a *client.Answer, sub *subscriber) {
 			c.breach("%s, covers %.3f and misses %v, %s", what(), a.Covered, a.Missing, why)
 		}
 	}
+	if a.Status != client.Incomplete && a.Status != client.Gap {
+		if why := c.misobserved(q, a); why != "" {
+			c.breach("%s, of which %.3f is observed, %s", what(), a.Observed, why)
+		}
+	}
 	if patience := a.EndMS + q.row.Patience - 20; c.Millis() < patience && (a.Status == client.Incomplete || a.Status == client.Gap) {
 		c.breach("%s, before its patience has ended", what())
 	}
@@ -141,7 +146,9 @@ func (c *cluster) recall() {
 		return
 	}
 	c.parked, c.excused, c.owedThrough = true, nil, c.newestSealed()-1
+	endCalm := c.expectNoHarm()
 	c.Run(6 * s)
+	endCalm()
 	c.tell("everything is started again, and asked about the past")
 	c.powerOff(c.machines...)()
 	var questions []*query

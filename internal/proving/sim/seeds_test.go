@@ -66,6 +66,7 @@ func seeds(short, usual uint64) uint64 {
 // mustHappen is what a few hundred seeds are sure to bring about, unless the simulation has lost its bite.
 var mustHappen = []string{
 	"answers checked exactly", "answers: incomplete", "answers: gap " + string(gateway.Unanswered), "verdicts: late", "verdicts: unknown",
+	"answers not wholly observed",
 	"hand-overs", "ambushes at an offer of slots", "ambushes at a change of a roster",
 	"confirmed drafts", "extracts", "thinned deliveries", "panes between territories", "frames repaired",
 	"coordinator: changing a group", "coordinator: replacing a lost group", "coordinator: retiring a layout",

@@ -26,6 +26,7 @@ type witness struct {
 	ledAt      map[control.GroupRef]time.Duration
 	voters     map[control.GroupRef][]city.StationID
 	shares     map[cellSecond][]frame.Share
+	unobserved map[shareSecond]bool
 	drafts     map[uint64][]byte
 	wholeFrom  reading.Second // earlier seconds may have been lost with a group
 	replacedAt reading.Second // the newest first second of a successor
@@ -39,6 +40,7 @@ type witness struct {
 
 	dark                []city.StationID // groups that had no majority
 	darkFrom, darkUntil int64
+	harmless            []span // in which no fault may cost a reading
 
 	troubleAt   time.Duration
 	lastTrouble func() string
@@ -49,11 +51,17 @@ type cellSecond struct {
 	second reading.Second
 }
 
+type shareSecond struct {
+	cellSecond
+	slots reading.Slots
+}
+
 func newWitness() witness {
 	return witness{
 		borrowers: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
 		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{}, drafts: map[uint64][]byte{},
-		regrouped: map[city.StationID]bool{}, lostLenders: map[city.StationID]bool{},
+		unobserved: map[shareSecond]bool{},
+		regrouped:  map[city.StationID]bool{}, lostLenders: map[city.StationID]bool{},
 	}
 }
 
@@ -145,6 +153,11 @@ func (c *cluster) overhearFrames(from string, frames ...[]byte) {
 		}
 		for _, share := range f.Shares {
 			where := cellSecond{share.Cell, f.Second}
+			which := shareSecond{where, share.Slots}
+			if was, heard := c.unobserved[which]; heard && was != f.Unobserved {
+				c.breach("%s disagrees on whether cell %d was observed in second %.0f", from, share.Cell, at(f.Second.Millis()))
+			}
+			c.unobserved[which] = f.Unobserved
 			switch i := slices.IndexFunc(c.shares[where], func(old frame.Share) bool { return old.Slots&share.Slots != 0 }); {
 			case i < 0:
 				c.shares[where] = append(c.shares[where], frame.Share{Slots: share.Slots, Speeds: slices.Clone(share.Speeds)})

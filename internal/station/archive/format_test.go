@@ -9,8 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-func TestAFileOfTheFirstFormatStaysReadable(t *testing.T) {
-	const name = "0000000001.frames1"
+func TestAFileOfTheSecondFormatStaysReadable(t *testing.T) {
+	const name = "0000000001.frames2"
 	frames := [][]byte{frameOf(0, first, reading.AllSlots, 3), frameOf(0, first+1, reading.AllSlots, 0)}
 	specimen, err := os.ReadFile("testdata/" + name)
 	if err != nil {
@@ -29,7 +29,7 @@ func TestAFileOfTheFirstFormatStaysReadable(t *testing.T) {
 
 func TestAFileOfANewerFormatIsRefused(t *testing.T) {
 	s := newWorld(t, 1, 1).stations[0]
-	err := disk.WriteFile(s.disk, "0000000007.frames2", nil)
+	err := disk.WriteFile(s.disk, "0000000007.frames3", nil)
 	if err == nil {
 		_, err = Open(s.disk, s, s.id, &s.world.view)
 	}

@@ -24,7 +24,7 @@ import (
 //
 // The format's version is in the file's name, where a flipped bit cannot change it.
 const (
-	segmentSuffix = ".frames1"
+	segmentSuffix = ".frames2"
 	prefixSize    = 12
 	footerRowSize = 28
 	trailerSize   = 12
@@ -56,7 +56,7 @@ func segmentNumber(name string) (uint32, bool) {
 func ofNewerFormat(name string) bool {
 	_, version, _ := strings.Cut(name, ".frames")
 	n, _ := strconv.Atoi(version)
-	return n > 1
+	return n > 2
 }
 
 // An openSegment is the one that is being appended to. Its size and records are those of its durable part.

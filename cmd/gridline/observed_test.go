@@ -1,0 +1,58 @@
+package main
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/client"
+)
+
+func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) {
+	b := startQuietTown(t, " --stations 3 --grace-ms 1500 ", nil) // so every group has the same members
+	box := b.target.City.File.BBox
+	observed := func(fromMS, endMS int64) float64 {
+		t.Helper()
+		a, err := b.api.Ask(t.Context(), client.Question{
+			Area: client.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5},
+			WindowS: int(endMS-fromMS) / 1000, EndMS: endMS, PatienceS: new(hangs.Seconds()),
+		})
+		if check(t, err); a.Status != client.Empty {
+			t.Fatalf("got %+v", a)
+		}
+		return a.Observed
+	}
+	nextSecond := func() int64 { return time.Now().UnixMilli()/1000*1000 + 1000 }
+	// A machine that is busy enough can stall the stations, so not every second need be observed.
+	awaitObserved := func() (fromMS int64) {
+		b.await("a second that is observed", func() bool {
+			fromMS = nextSecond()
+			return observed(fromMS, fromMS+1000) == 1
+		})
+		return fromMS
+	}
+
+	firstMS := b.awaitStatus("the founding", func(client.Status) bool { return true }).FirstMS
+	if got := observed(firstMS-60_000, firstMS); got != 0 {
+		t.Errorf("of the minute before the cluster began, %v is observed", got)
+	}
+	wellMS := awaitObserved()
+
+	down := []string{"station-1", "station-2"}
+	for _, name := range down {
+		b.Kill(name)
+	}
+	fromMS := nextSecond()
+	untilMS := fromMS + 4000
+	time.Sleep(time.Until(time.UnixMilli(untilMS)))
+	for _, name := range down {
+		check(t, b.Restart(name))
+	}
+	if got := observed(fromMS, untilMS); got != 0 {
+		t.Errorf("of the seconds in which two of three were down, %v is observed", got)
+	}
+	seconds := float64(untilMS-wellMS) / 1000
+	if got := observed(wellMS, untilMS) * seconds; got < 0.999 || got > seconds-3.999 {
+		t.Errorf("of %v s, of which the first was normal and the last 4 an outage, %v are observed", seconds, got)
+	}
+	awaitObserved()
+}

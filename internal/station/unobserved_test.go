@@ -1,0 +1,142 @@
+package station
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// unobservedOf returns the seconds in which some of a home's cells were not observed.
+func (w *town) unobservedOf(home city.StationID) (seconds []reading.Second) {
+	for at := range w.unobserved {
+		if w.view.City.Home(at.cell) == home {
+			seconds = append(seconds, at.second)
+		}
+	}
+	slices.Sort(seconds)
+	return slices.Compact(seconds)
+}
+
+func (w *town) mustHaveObservedAll() {
+	w.t.Helper()
+	if len(w.unobserved) > 0 {
+		w.t.Fatalf("founded at %d, and not observed: %v", founded, slices.Collect(maps.Keys(w.unobserved)))
+	}
+}
+
+// mustHaveObservedOnlyWhatItSaved checks that no second passes for observed in which a reading was turned away.
+func (w *town) mustHaveObservedOnlyWhatItSaved() {
+	w.t.Helper()
+	for r, fate := range w.fates {
+		cell, _, _ := w.view.City.Grid.Locate(r.Position)
+		if fate != reading.Saved && !w.unobserved[cellSecond{cell, r.Second()}] {
+			w.t.Fatalf("a reading of cell %d in second %d is %v, but that second was observed", cell, r.Second()-founded, fate)
+		}
+	}
+}
+
+func TestTheSecondsWithoutAMajorityAreUnobservedOnEveryMember(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 170 * ms {
+		for _, down := range [][]int{{0, 1}, {1, 2}} { // with the leader, and without
+			w := newTown(t, uint64(phase))
+			w.drive(3, 4, 5)
+			w.Run(2*time.Second + phase)
+			w.sites[down[0]].kill()
+			w.sites[down[1]].kill()
+			began := w.Second()
+			w.Run(8 * time.Second)
+			w.sites[down[0]].start()
+			w.sites[down[1]].start()
+			ended := w.Second()
+			w.Run(5 * time.Second)
+			last := w.stop()
+			w.fetch() // which fails if two members' frames differ
+			w.audit(founded, last)
+			w.mustHaveObservedOnlyWhatItSaved()
+			got := w.unobservedOf(0)
+			if n := len(got); n == 0 || got[0] < began-1 || got[0] > began+1 || got[n-1] < ended || got[n-1] > ended+2 || int(got[n-1]-got[0]) != n-1 {
+				t.Fatalf("down from %d to %d, and unobserved in %v", began, ended, got)
+			}
+			if got := w.unobservedOf(3); got != nil {
+				t.Fatalf("a group that lost no member is unobserved in %v", got)
+			}
+		}
+	}
+}
+
+func TestAnOutageWithoutTrafficIsUnobservedToo(t *testing.T) {
+	w := newTown(t, 1)
+	w.Run(2 * time.Second)
+	for _, s := range w.sites {
+		s.kill()
+	}
+	w.Run(6 * time.Second)
+	for _, s := range w.sites {
+		s.start()
+	}
+	w.Run(5 * time.Second)
+	w.fetch()
+	if got := w.unobservedOf(2); len(got) < 6 || len(got) > 9 {
+		t.Errorf("unobserved in %v", got)
+	}
+}
+
+func TestALeaderThatStandsStillMarksTheSecondsThatItMissed(t *testing.T) {
+	w := newTown(t, 1)
+	w.Run(2 * time.Second)
+	w.runTo(600 * ms)
+	began := w.Second()
+	for _, s := range w.sites {
+		s.Pause()
+	}
+	w.Run(1500 * ms)
+	for _, s := range w.sites {
+		s.Resume()
+	}
+	w.Run(4 * time.Second)
+	if got := w.unobservedOf(0); !slices.Equal(got, []reading.Second{began, began + 1, began + 2}) {
+		t.Errorf("stood still from %d, and unobserved in %v", began, got)
+	}
+}
+
+func TestAChangeOfLeaderThatLosesNothingLeavesAllObserved(t *testing.T) {
+	for phase := time.Duration(0); phase < time.Second; phase += 130 * ms {
+		w := newTown(t, uint64(phase))
+		w.drive(1, 2, 4, 5)
+		w.Run(2*time.Second + phase)
+		w.sites[0].kill()
+		w.sites[3].cut = true
+		w.Run(4 * time.Second)
+		w.sites[0].start()
+		w.sites[3].cut = false
+		w.Run(6 * time.Second)
+		w.stop()
+		w.mustHaveSavedAll()
+		w.mustHaveObservedAll()
+	}
+}
+
+func TestReadingsRefusedForLackOfRoomMakeTheirSecondUnobserved(t *testing.T) {
+	for name, hearer := range map[string]int{"by the leader that hears them": 0, "by the leader that is sent them": 4, "by another hearer": 3} {
+		w := newTown(t, 1)
+		strained := w.sites[0]
+		if hearer == 3 {
+			strained = w.sites[3]
+		}
+		w.Run(2 * time.Second)
+		w.runTo(100 * ms)
+		strained.station.Spent = func(now node.Now) node.Spent { return node.Spent{Uplink: 2 * now.Mono} }
+		second := w.Second()
+		told := w.sites[hearer].offer(w.reading(w.view.City.CellsOf(0)[0], w.Millis()))
+		w.Run(4 * time.Second)
+		w.fetch()
+		if !slices.Equal(*told, []reading.Status{reading.Unknown}) || !slices.Equal(w.unobservedOf(0), []reading.Second{second}) || w.unobservedOf(3) != nil {
+			t.Errorf("%s: told %v of second %d, and unobserved in %v", name, *told, second, w.unobserved)
+		}
+	}
+}

@@ -1,0 +1,40 @@
+# What was observed
+
+## The problem
+
+While two of a group's three stations are down, nothing can be saved. When they returned, the new leader sealed the seconds that it had missed, and their frames
+were like those of a quiet night. Answers about them were `empty`, or `ok` with too few readings, and so was the time before the cluster began.
+Every number was true of the saved readings, and a reader still drew the wrong conclusion. An independent review found it on real processes.
+
+## The options
+
+| option | why, or why not |
+|---|---|
+| Call such windows `incomplete` | An hour's window would have no number for an hour after three seconds of outage. And `incomplete` promises that data exists somewhere. |
+| Let mergers judge by how late a frame comes | A late frame may be whole, twins would disagree, and a merger that fetches history cannot tell at all. |
+| Let each member judge from the log, by a seal that covers several seconds | It needs no new entry, but misses the seconds that are still open at that seal, and all refusals. |
+| A share of each second, from the counts of refused and saved readings | Refused readings are sent again, so the counts mean little, and in an outage there are none. |
+| **The leader logs runs of seconds, and their frames carry one bit** | Chosen. All members make the same frame, and the bit travels wherever a frame does. |
+
+## How it works
+
+The leader (`station/unobserved.go`) logs a run before it closes any second of it. It finds an outage from the age of the log's last seal, by the time that a majority
+vouches for. It finds refusals itself, or is told by the station that heard the readings, in the message that goes to it anyway.
+A second of which a notice was committed is left alone, since its frame may have been delivered.
+
+A change of leader within 2.1 s of the last seal marks nothing. Stations hold readings for 2.5 s, so all of them are saved, and a routine restart should not show in the answers.
+
+The bit is in the frame's header, which had two spare bytes. Selecting cells, thinning and extracts keep the header, so none of them had to change.
+A merger's account notes the shares that it took from marked frames, and each query keeps the weight as runs of seconds, beside what it lacks.
+In normal running there is no entry, no message and no run. The standing cost is 4 bytes for each window that a gateway keeps, one byte in an answer between nodes,
+and one number in each part that crosses between territories. No benchmark was run for it.
+
+## Wrong guesses
+
+- The first plan had only the leader's refusals. Most are made earlier, by the station that hears the readings, before it has worked out whose they are.
+- The first check in the simulation allowed a fault to cost the 2 s before it. That failed in 14 of 200 seeds: with a long grace, more seconds are open, and readings that are on time for them are lost too.
+
+## What is left
+
+One refused reading marks the whole of its group's second, so under a long overload `observed` is far below the share of readings that were saved.
+A station that is cut off from a working group, or a radio that is dead, does not show. [The guarantees](../docs/guarantees.md#an-outage-does-not-pass-for-empty-roads) list the limits.
