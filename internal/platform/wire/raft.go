@@ -15,13 +15,22 @@ func init() {
 // Raft is all that one station has to say to another, for the moment, about the logs that they share.
 type Raft struct {
 	From      city.StationID `cbor:"1,keyasint"`
-	Run       uint64         `cbor:"2,keyasint"`           // differs each time that the sender starts
-	ToRun     uint64         `cbor:"3,keyasint,omitempty"` // the receiver's Run, as last heard
+	Run       uint64         `cbor:"2,keyasint"`           // rises each time that the sender starts
+	ToRun     uint64         `cbor:"3,keyasint,omitempty"` // the highest Run of the receiver's id that the sender knows
 	Number    uint64         `cbor:"4,keyasint"`           // rises within a run
 	Wall      int64          `cbor:"5,keyasint"`           // the sender's clock, in Unix milliseconds
 	Steps     []Step         `cbor:"6,keyasint,omitempty"`
 	Standings []Standing     `cbor:"7,keyasint,omitempty"`
 	Excerpts  []Excerpt      `cbor:"8,keyasint,omitempty"`
+	Fenced    bool           `cbor:"9,keyasint,omitempty"`  // ToRun is on the sender's disk
+	Runs      []StationRun   `cbor:"10,keyasint,omitempty"` // of third stations
+}
+
+// A StationRun is the highest run that is known of a station. Processes with lower ones are superseded.
+type StationRun struct {
+	_       struct{} `cbor:",toarray"`
+	Station city.StationID
+	Run     uint64
 }
 
 // A Step is one message of the Raft library, whose names its fields keep.

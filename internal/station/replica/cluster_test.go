@@ -68,6 +68,7 @@ type station struct {
 	skew     time.Duration
 	stale    bool // its view is not kept up to date
 	view     view.View
+	callers  map[city.StationID]*station // the machine that last spoke in each name, to which replies go
 
 	host        *Host // nil while down
 	life        int
@@ -93,11 +94,26 @@ func newCluster(t testing.TB, seed uint64, n int) *cluster {
 		c.groups[g] = view.Group{Members: members, Founders: members}
 	}
 	for id := range city.StationID(n) {
-		s := &station{cluster: c, id: id, disk: memdisk.New(c.random.Uint64()), syncTime: ms}
+		s := c.newStation(id)
 		c.stations = append(c.stations, s)
 		s.start()
 	}
 	return c
+}
+
+func (c *cluster) newStation(id city.StationID) *station {
+	return &station{cluster: c, id: id, disk: memdisk.New(c.random.Uint64()), syncTime: ms, callers: map[city.StationID]*station{}}
+}
+
+// replace starts a station on another machine, with an empty disk or a copy. The old process is left as it is.
+func (c *cluster) replace(old *station, copyDisk bool) *station {
+	s := c.newStation(old.id)
+	if copyDisk {
+		s.disk.Rollback(old.disk.Snapshot())
+	}
+	c.stations[s.id] = s
+	s.start()
+	return s
 }
 
 type event struct {
@@ -331,6 +347,9 @@ func (s *station) rounds() {
 
 func (s *station) Send(name string, m wire.Message) bool {
 	to := s.stations[slices.IndexFunc(s.stations, func(o *station) bool { return o.id.Name() == name })]
+	if caller := s.callers[to.id]; caller != nil && caller.host != nil && s.now >= caller.pausedUntil {
+		to = caller
+	}
 	var buf bytes.Buffer
 	wire.Encode(&buf, m)
 	s.messages++
@@ -357,6 +376,7 @@ func (s *station) deliver(to *station, delay time.Duration, b []byte) {
 			if err != nil {
 				s.t.Fatal(err)
 			}
+			to.callers[s.id] = s
 			to.host.Receive(now, s.id.Name(), m)
 		})
 	})

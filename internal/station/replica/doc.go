@@ -18,6 +18,12 @@
 // time has lost something and not yet caught up. The price is that a member cannot return while
 // another is away: the group then waits until that one is back as well.
 //
+// # One process for each member
+//
+// A process that was given up for dead may wake after another has taken its place. Each start therefore has a
+// higher run number than the last, and recovery ends only when all the other voters have saved that number and
+// refuse lower ones. The superseded process can then form no majority, and stops when a peer tells it (fencing.go).
+//
 // # Who leads, and who belongs
 //
 // Members stand for election in the view's order of preference (election.go). The leader watches its

@@ -127,13 +127,13 @@ func (g *Group) considerCandidate(now node.Now, from city.StationID, m *raftpb.M
 	}
 }
 
-// castBallot starts the wait for an election's outcome when the disk has done its part. The
-// wait grows with each attempt, so that it comes to outlast the other members' disks too.
-func (g *Group) castBallot(now node.Now) {
+// castBallot starts the wait for an election's outcome when the disk has done its part, which took some time. The
+// wait allows the other members' disks twice as long, and grows with each attempt in case they are slower still.
+func (g *Group) castBallot(now node.Now, took time.Duration) {
 	e := &g.election
 	e.ballots--
 	if g.soft.RaftState == raft.StateCandidate || g.soft.Lead == raft.None {
-		e.campaignAt = now.Mono + silence<<min(max(e.candidacy-1, 0), 3) + g.rank()*stagger
+		e.campaignAt = now.Mono + 2*took + silence<<min(max(e.candidacy-1, 0), 3) + g.rank()*stagger
 	}
 	g.stirred = true
 }

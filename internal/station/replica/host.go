@@ -43,8 +43,10 @@ type Host struct {
 	regroup bool       // a group may have to be joined or left
 	peers   []*peer
 	sent    uint64 // messages, in this run
+	fence   fence
 	saver   saver
 	stalls  stalls
+	stopped bool
 }
 
 // Open reads the disk. Groups are joined from the first See on.
@@ -58,6 +60,7 @@ func Open(c Config) (*Host, error) {
 	for _, r := range records {
 		h.copies = append(h.copies, copyFrom(r))
 	}
+	h.loadRuns(log.Runs())
 	return h, nil
 }
 
@@ -101,6 +104,9 @@ func (h *Host) Outdates(v *view.View) bool {
 
 // See follows the view's groups.
 func (h *Host) See(now node.Now, v *view.View, u *view.Update) {
+	if h.view == nil {
+		h.beginRun(now, h.fence.run)
+	}
 	if h.view == nil || len(u.Groups.Put) > 0 {
 		h.view = v
 		h.followView(now)
@@ -110,8 +116,11 @@ func (h *Host) See(now node.Now, v *view.View, u *view.Update) {
 // Advance applies what is committed, and sends and writes all that was proposed since the
 // last call, together. So it is called after the caller's own proposals.
 func (h *Host) Advance(now node.Now) time.Duration {
-	if h.view == nil || h.saver.failed {
+	if h.view == nil || h.stopped {
 		return time.Hour
+	}
+	if h.fence.savedRun != h.fence.run {
+		return h.save(now) - now.Mono
 	}
 	h.stalls.notice(now.Mono)
 	if h.regroup {
@@ -133,6 +142,12 @@ func (h *Host) Advance(now node.Now) time.Duration {
 	due = max(min(due, h.save(now)), now.Mono)
 	h.stalls.expected = due
 	return due - now.Mono
+}
+
+// stop ends the station's part in all its groups, and the station.
+func (h *Host) stop(err error) {
+	h.stopped = true
+	h.Env.Fail(err)
 }
 
 // followView joins and leaves groups. The view is enough to join, which promises nothing, and to

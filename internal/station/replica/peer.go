@@ -16,16 +16,18 @@ const (
 
 // A peer is another station that shares, or asks about, a group.
 type peer struct {
-	id      city.StationID
-	name    string
-	run     uint64 // 0 until it is heard
-	number  uint64 // of its newest message
-	heardAt time.Duration
-	clock   peerClock
+	id       city.StationID
+	name     string
+	run      uint64 // the highest that is known, or 0
+	savedRun uint64
+	hearsay  bool   // it is known only from what others say
+	number   uint64 // of its newest message
+	heardAt  time.Duration
+	clock    peerClock
 
 	out     wire.Raft
 	outSize int
-	greet   bool // it does not know this run, so even an empty message is news
+	greet   bool // it does not know this run, or that its own is superseded, so even an empty message is news
 }
 
 func (h *Host) findPeer(id city.StationID) *peer {
@@ -49,7 +51,7 @@ func (h *Host) peer(id city.StationID) *peer {
 // Receive takes a *wire.Raft, and ignores other messages.
 func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	in, ok := m.(*wire.Raft)
-	if !ok || h.view == nil || h.saver.failed || in.From == h.Self {
+	if !ok || h.view == nil || h.stopped || h.fence.savedRun != h.fence.run || in.From == h.Self {
 		return
 	}
 	p := h.findPeer(in.From)
@@ -63,11 +65,21 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		h.Log.Error("dropped a message that no member could have sent", "from", from)
 		return
 	}
+	h.learnRuns(now, in.Runs)
+	if in.ToRun > h.fence.run {
+		h.outranked(now, p, in.ToRun)
+		return
+	}
 	// Only a message that names this run is sure to have been written after it began.
-	fresh := in.ToRun == h.Run
+	fresh := in.ToRun == h.fence.run
 	p.greet = p.greet || !fresh
 	for _, s := range in.Standings {
-		h.hearStanding(now, p, s, fresh)
+		if s.Ask {
+			h.stand(p, s.Group, s.Epoch, false)
+		}
+		if fresh {
+			h.hearStanding(now, p, s, in.Fenced)
+		}
 	}
 	if !fresh && in.ToRun != 0 {
 		return
@@ -90,20 +102,18 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 // admit notes a message, and reports whether it is to be used. One that was overtaken counts as lost,
 // so a leader sees each follower's replies in order, and can tell when one has gone backwards.
 func (h *Host) admit(now node.Now, p *peer, in *wire.Raft) bool {
-	if in.Run != p.run {
-		if p.run != 0 {
-			p.discard()
-			h.lose(now, p.id)
-		}
-		p.run, p.number, p.clock = in.Run, 0, peerClock{}
-		for _, g := range h.groups {
-			g.recovery.askAt, g.stirred = 0, true
-		}
+	if in.Run < p.run {
+		p.greet = true
+		return false
+	}
+	if in.Run > p.run {
+		h.raiseRun(now, p, in.Run)
 	}
 	if in.Number <= p.number {
 		return false
 	}
 	p.number, p.heardAt = in.Number, now.Mono
+	p.hearsay = false
 	p.clock.sample(now.Mono, in.Wall)
 	return true
 }
@@ -148,14 +158,16 @@ func (h *Host) flush(now node.Now) {
 // sendTo ignores a refusal: the gap shows in the reply to the next append or heartbeat, as any loss does.
 func (h *Host) sendTo(now node.Now, p *peer) {
 	h.sent++
-	p.out.From, p.out.Run, p.out.ToRun, p.out.Number, p.out.Wall = h.Self, h.Run, p.run, h.sent, now.Wall
+	p.out.From, p.out.Run, p.out.ToRun, p.out.Number, p.out.Wall = h.Self, h.fence.run, p.run, h.sent, now.Wall
+	p.out.Fenced = len(p.out.Standings) > 0 && p.savedRun == p.run
+	p.out.Runs = h.appendRuns(p.out.Runs, p.id)
 	h.Env.Send(p.name, &p.out)
 	p.discard()
 }
 
 func (p *peer) discard() {
 	clear(p.out.Steps)
-	p.out, p.outSize, p.greet = wire.Raft{Steps: p.out.Steps[:0]}, 0, false
+	p.out, p.outSize, p.greet = wire.Raft{Steps: p.out.Steps[:0], Runs: p.out.Runs[:0]}, 0, false
 }
 
 func (h *Host) heardLately(now node.Now, id city.StationID) bool {
@@ -165,5 +177,9 @@ func (h *Host) heardLately(now node.Now, id city.StationID) bool {
 
 // fellow reports whether a station shares a group with this one.
 func (h *Host) fellow(id city.StationID) bool {
-	return slices.ContainsFunc(h.groups, func(g *Group) bool { return enrolled(g.roster, id) || slices.Contains(g.wanted, id) })
+	return slices.ContainsFunc(h.groups, func(g *Group) bool { return g.includes(id) })
+}
+
+func (g *Group) includes(id city.StationID) bool {
+	return enrolled(g.roster, id) || slices.Contains(g.wanted, id)
 }

@@ -18,7 +18,7 @@ const (
 
 // A member that starts may have forgotten votes and entries. But each vote went to a candidate that
 // had saved its term, and each entry that was committed with its help is with another member too.
-// So the standings of all the other voters, taken after its start, bound what it can have promised:
+// So the standings of all the other voters, taken after they have fenced its predecessors, bound what it can have promised:
 //
 //   - It takes the highest term among them, and counts its vote in that term as spent. It can then
 //     neither vote twice nor help a leader that it once helped to depose, and what it acknowledges from
@@ -71,13 +71,11 @@ func (h *Host) stand(to *peer, group city.StationID, epoch uint32, ask bool) {
 	to.out.Standings = append(to.out.Standings, s)
 }
 
-func (h *Host) hearStanding(now node.Now, from *peer, s wire.Standing, fresh bool) {
-	if s.Ask {
-		h.stand(from, s.Group, s.Epoch, false)
-	}
+// hearStanding takes a standing that was given to this run. Fenced says that its sender has saved the run.
+func (h *Host) hearStanding(now node.Now, from *peer, s wire.Standing, fenced bool) {
 	g := h.Group(s.Group)
 	switch {
-	case g == nil || g.gone || s.Epoch < g.Epoch || !fresh:
+	case g == nil || g.gone || s.Epoch < g.Epoch:
 	case s.Epoch > g.Epoch:
 		h.replaceCopy(&logCopy{group: s.Group, epoch: s.Epoch})
 	case s.Borrow:
@@ -93,7 +91,7 @@ func (h *Host) hearStanding(now node.Now, from *peer, s wire.Standing, fresh boo
 		if !s.Leading && s.Term >= g.log.term {
 			g.suspect(now, from.id)
 		}
-		if g.stirred = true; !g.recovery.reached {
+		if g.stirred = true; fenced && !g.recovery.reached {
 			g.recovery.standings[from.id] = s
 		}
 	}
@@ -130,6 +128,12 @@ func (g *Group) inquire(now node.Now) time.Duration {
 	return r.askAt
 }
 
+// askAgain has the standings that the member lacks asked for at once.
+func (g *Group) askAgain() {
+	g.recovery.askAt = 0
+	g.stirred = true
+}
+
 func (g *Group) recover(now node.Now) {
 	r, c := &g.recovery, g.log
 	best, term, enough := g.survey()
@@ -140,6 +144,7 @@ func (g *Group) recover(now node.Now) {
 		}
 		c.unsaved, r.floor = true, best.Last
 		g.host.saver.touch(now, true)
+		g.host.fence.counted = true
 		g.startRaft(now)
 		g.election.campaignAt = now.Mono + g.rank()*firstStagger
 	case enough && best.Last.Compare(r.floor) < 0:

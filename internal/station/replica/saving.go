@@ -21,8 +21,7 @@ const (
 
 // A saver has one batch on its way to the disk at a time, and gathers the next.
 type saver struct {
-	log    *wal.Log
-	failed bool
+	log *wal.Log
 
 	dirty, urgent bool
 	dirtySince    time.Duration
@@ -101,6 +100,10 @@ func (h *Host) startBatch(now node.Now) {
 			records = append(records, c.record(checkpoint))
 		}
 	}
+	if h.fence.unsaved || checkpoint {
+		h.fence.unsaved = false
+		records = append(records, wal.Record{Runs: h.knownRuns()})
+	}
 	s.dirty, s.urgent, s.busy, s.startedAt = false, false, true, now.Mono
 	s.promised, s.waiting = s.waiting, nil
 
@@ -113,8 +116,7 @@ func (h *Host) finishBatch(now node.Now, err error) {
 	s := &h.saver
 	if err != nil {
 		// The saver stays busy for good, so nothing is ever promised again.
-		s.failed = true
-		h.Env.Fail(fmt.Errorf("writing the write-ahead log: %w", err))
+		h.stop(fmt.Errorf("writing the write-ahead log: %w", err))
 		return
 	}
 	for i := 0; i < len(s.promised); i++ { // It may grow meanwhile.

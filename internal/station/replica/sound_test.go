@@ -37,7 +37,7 @@ func forge(t testing.TB, target uint8, write func(g *Group) *wire.Raft) {
 		g.recovery = recovery{floor: wire.Position{Term: 1, Index: 1000}, standings: map[city.StationID]wire.Standing{}}
 	}
 	m, p := write(g), h.peer(from.id)
-	m.From, m.Run, m.ToRun, m.Number = from.id, p.run, h.Run, p.number+1
+	m.From, m.Run, m.ToRun, m.Number = from.id, p.run, h.fence.run, p.number+1
 	h.Receive(now, p.name, m)
 	for end := now.Mono + 3*time.Second; now.Mono < end; {
 		now.Mono += max(h.Advance(now), 50*ms)

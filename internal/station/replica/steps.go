@@ -163,9 +163,10 @@ func (g *Group) promise(now node.Now, m *raftpb.Message) {
 	if !self {
 		run = g.host.peer(to).run
 	}
+	since := now.Mono
 	g.host.saver.afterwards(now, func(now node.Now) {
 		if ballot {
-			g.castBallot(now)
+			g.castBallot(now, now.Mono-since)
 		}
 		switch {
 		case g.node == nil:

@@ -14,7 +14,7 @@ import (
 )
 
 // A Record says how one group's copy of its log stands: it is as the earlier records left it
-// up to After, and then has Entries and no more.
+// up to After, and then has Entries and no more. A record with Runs is of no group, and has nothing else.
 type Record struct {
 	Group   city.StationID `cbor:"1,keyasint"`
 	Epoch   uint32         `cbor:"2,keyasint,omitempty"`
@@ -24,6 +24,8 @@ type Record struct {
 	After   wire.Position  `cbor:"6,keyasint"`
 	Entries []wire.Entry   `cbor:"7,keyasint,omitempty"`
 	Base    *Base          `cbor:"8,keyasint,omitempty"` // nil if unchanged
+
+	Runs []wire.StationRun `cbor:"9,keyasint,omitempty"`
 }
 
 // A Base is the part of a copy that seldom needs writing.

@@ -40,7 +40,11 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, []Recor
 	for _, c := range found {
 		l.ended, l.header.sequence = append(l.ended, c.segment), c.sequence
 		for _, r := range c.records {
-			copies.add(r)
+			if len(r.Runs) > 0 {
+				l.runs = r.Runs
+			} else {
+				copies.add(r)
+			}
 		}
 	}
 	if len(found) > 0 {
@@ -48,6 +52,9 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, []Recor
 	}
 	return l, copies.result(), err
 }
+
+// Runs returns the newest list of runs that Open read.
+func (l *Log) Runs() []wire.StationRun { return l.runs }
 
 // contents are what could be read from one file.
 type contents struct {

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
@@ -34,6 +35,7 @@ const (
 type Log struct {
 	folder disk.Folder
 	header header // of the newest segment
+	runs   []wire.StationRun
 
 	ended  []*segment // oldest first
 	spares []*segment
@@ -67,12 +69,12 @@ func (s *segment) note(records []Record) {
 
 func (s *segment) neededAfter(checkpoint []Record) bool {
 	return slices.ContainsFunc(checkpoint, func(r Record) bool {
-		return r.Base.Snapshot != nil && s.holds[copyID{r.Group, r.Epoch}] > r.Base.Snapshot.At.Index
+		return r.Base != nil && r.Base.Snapshot != nil && s.holds[copyID{r.Group, r.Epoch}] > r.Base.Snapshot.At.Index
 	})
 }
 
 // WantsCheckpoint reports whether the next batch begins a segment. That batch
-// must have a record, with a Base, for every group that is to be remembered.
+// must have a record, with a Base, for every group that is to be remembered, and one with the runs.
 func (l *Log) WantsCheckpoint() bool { return l.open == nil }
 
 // Append makes a batch durable, all or nothing. If end is set, the batch is its segment's last.

@@ -1,0 +1,116 @@
+package main
+
+import (
+	"fmt"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func TestAStationThatWasGivenUpStopsWhenItComesBackAndNoReadingIsLost(t *testing.T) {
+	t.Parallel()
+	t.Run("replaced with an empty folder", func(t *testing.T) { comeBackAfterReplacement(t, false) })
+	t.Run("replaced with a copy of its folder", func(t *testing.T) { comeBackAfterReplacement(t, true) })
+}
+
+// comeBackAfterReplacement leaves readings with one station and the replacement of another, and then lets the
+// replaced process meet the third. All three logs are on these stations, so it is a leader as well as a follower.
+func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
+	const keeper, replaced, laggard = "station-0", "station-1", "station-2"
+	town := startQuietTown(t, " --stations 3 --grace-ms 1500 ", nil)
+	town.Signal(replaced, syscall.SIGSTOP)
+	folder, address := t.TempDir(), freeAddress(t)
+	if copyFolder {
+		check(t, os.CopyFS(folder, os.DirFS(town.Node(replaced).DataDir)))
+	}
+	argv := slices.Clone(town.Node(replaced).Argv[1:])
+	for name, value := range map[string]string{"--dir": folder, "--http": address, "--listen": "127.0.0.1:0"} {
+		argv[slices.Index(argv, name)+1] = value
+	}
+	replacement := launch(t, strings.Join(argv, " "))
+	town.await("the replacement to be healthy", func() bool {
+		response, err := http.Get("http://" + address + "/healthz")
+		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
+	})
+
+	town.Signal(laggard, syscall.SIGSTOP)
+	var saved []client.Reading
+	town.await("readings to be saved", func() bool {
+		saved = town.savedBy(keeper, town.readingsAtEveryStation(1000))
+		return len(saved) > 0
+	})
+
+	// Only its peers can tell the old process that it was replaced.
+	town.signalAll(view.Coordinator, syscall.SIGSTOP)
+	town.Kill(keeper)
+	replacement.Process.Kill()
+	<-replacement.ended
+	town.Signal(replaced, syscall.SIGCONT)
+	town.Signal(laggard, syscall.SIGCONT)
+	resent := make(chan int, 1)
+	go func() { resent <- len(town.savedBy(laggard, saved)) }()
+	town.await("the old process to stop", func() bool { return !town.Running(replaced) || len(resent) > 0 })
+	if town.Running(replaced) || !strings.Contains(town.LastWords(replaced), "superseded") {
+		t.Error("the old process did not stop and say why")
+	}
+
+	town.signalAll(view.Coordinator, syscall.SIGCONT)
+	check(t, town.Restart(keeper))
+	launch(t, strings.Join(argv, " "))
+	if again := <-resent; again != len(saved) {
+		t.Fatalf("of %d saved readings, %d are still saved when they are sent again", len(saved), again)
+	}
+	box := town.target.City.BBox
+	question := client.Question{Area: client.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1, EndMS: (saved[0].Second() + 1).Millis()}
+	var a client.Answer
+	town.await("a whole answer", func() bool {
+		a, _ = town.api.Ask(t.Context(), question)
+		return a.Status == client.OK || a.Status == client.Empty
+	})
+	if int(a.Count) != len(saved) {
+		t.Errorf("%d readings were saved, and the answer is %+v", len(saved), a)
+	}
+}
+
+func (b *busyTown) signalAll(role view.Role, signal syscall.Signal) {
+	for _, n := range b.Nodes() {
+		if n.Role == role {
+			b.Signal(n.Name, signal)
+		}
+	}
+}
+
+// readingsAtEveryStation are all of one second, which is a little ahead so that they outlast an election.
+func (b *busyTown) readingsAtEveryStation(n int) (readings []client.Reading) {
+	at, stations := time.Now().Add(time.Second), b.target.City.Stations
+	for i := range n {
+		near := stations[i%len(stations)]
+		r, err := client.NewReading(fmt.Sprint("bus-", i), at, near.Lon, near.Lat, 10)
+		check(b.t, err)
+		readings = append(readings, r)
+	}
+	return readings
+}
+
+// savedBy sends readings to one station until each has a verdict, and returns those that are saved.
+func (b *busyTown) savedBy(station string, readings []client.Reading) (saved []client.Reading) {
+	sender, err := client.NewSender([]string{b.Node(station).HTTP}, client.SendOptions{Token: b.options().Token})
+	if err != nil {
+		return nil
+	}
+	defer sender.Close()
+	verdicts, _ := sender.Send(b.t.Context(), readings)
+	for i, v := range verdicts {
+		if v == client.Saved {
+			saved = append(saved, readings[i])
+		}
+	}
+	return saved
+}

@@ -1,0 +1,151 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Two processes can have one station's id: one was given up for dead, another was started in its place, and the
+// first wakes. If both counted as the member, two majorities would not have to share a disk. So each start of a
+// station takes a run number above all earlier ones, which serves as a fencing token:
+//
+//   - A station drops every message from a run below the highest that it knows of for that sender.
+//   - Recovery counts a peer's standing only if that peer has the new run on its disk. So before a process
+//     votes or acknowledges, every other voter has fenced its predecessors, and none of those can form a majority.
+//   - Every message lists the runs that its sender knows. A member that is new, or has lost its disk, therefore
+//     learns of a fence from the very messages that let it take part.
+//   - A standing is discarded when its sender turns out to have restarted, since the fence may have been lost.
+//
+// A run begins with the time of its start only so that the first choice is nearly always high enough.
+// Safety does not depend on any clock, nor on the coordinators.
+
+// ErrSuperseded is why a station stops when a later process has taken its id.
+var ErrSuperseded = errors.New("superseded")
+
+const (
+	runRandomBits = 22            // below a run's Unix milliseconds, so that no two processes take the same run
+	lastRunMillis = 1<<42 - 1<<32 // in the year 2109, and leaves room to count on
+
+	// maxOutbids is how often a process may raise its run. Dead predecessors do not raise theirs,
+	// so one that is outranked more often has a living rival.
+	maxOutbids = 3
+)
+
+// A fence is a host's own run, and how far the runs that it knows are saved.
+type fence struct {
+	run      uint64
+	savedRun uint64 // the host neither speaks nor listens until this is its run
+	unsaved  bool   // some run has risen since the last batch
+	outbids  int
+	counted  bool // it has stopped being mute in some group
+}
+
+// loadRuns takes the runs that the disk holds.
+func (h *Host) loadRuns(runs []wire.StationRun) {
+	for _, r := range runs {
+		if r.Station == h.Self {
+			h.fence.run = r.Run
+			continue
+		}
+		p := h.peer(r.Station)
+		p.run, p.savedRun = r.Run, r.Run
+	}
+}
+
+// beginRun takes a run above a given one. Standings that were given to the former run do not count for it.
+func (h *Host) beginRun(now node.Now, above uint64) {
+	millis := max(uint64(min(max(now.Wall, 0), lastRunMillis)), above>>runRandomBits+1)
+	run := millis<<runRandomBits | h.Run&(1<<runRandomBits-1)
+	h.fence.run = run
+	h.saveRuns(now, func(node.Now) { h.fence.savedRun = run })
+	for _, g := range h.groups {
+		clear(g.recovery.standings)
+		g.askAgain()
+	}
+}
+
+// outranked deals with a peer's word that it knows a higher run of this station. To a process that has yet to count
+// as a member, that is a predecessor whose run its disk did not hold. To any other it is a successor.
+func (h *Host) outranked(now node.Now, by *peer, run uint64) {
+	if h.fence.counted || h.fence.outbids == maxOutbids {
+		h.stop(fmt.Errorf("%w: %s knows of another process that was started as %s; starting this one again would take its place",
+			ErrSuperseded, by.name, h.Self.Name()))
+		return
+	}
+	h.fence.outbids++
+	h.beginRun(now, run)
+}
+
+// raiseRun fences all of a peer's runs below a given one, and forgets what came from them or was meant for them.
+func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {
+	if p.run != 0 {
+		p.discard()
+		h.lose(now, p.id)
+	}
+	p.run = run
+	p.number, p.clock = 0, peerClock{}
+	h.saveRuns(now, func(node.Now) {
+		p.savedRun = run
+		h.answerAgain(p)
+	})
+	for _, g := range h.groups {
+		delete(g.recovery.standings, p.id)
+		g.askAgain()
+	}
+}
+
+// answerAgain repeats the standings that a peer was given before its run was saved, which it could not count.
+func (h *Host) answerAgain(p *peer) {
+	for _, g := range h.groups {
+		if g.includes(p.id) {
+			h.stand(p, g.ID, g.Epoch, false)
+		}
+	}
+}
+
+// learnRuns takes over the fences of a peer.
+func (h *Host) learnRuns(now node.Now, runs []wire.StationRun) {
+	for _, r := range runs {
+		if r.Station == h.Self {
+			continue
+		}
+		p := h.findPeer(r.Station)
+		if p == nil {
+			p = h.peer(r.Station)
+			p.hearsay, p.heardAt = true, now.Mono
+		}
+		if r.Run > p.run {
+			h.raiseRun(now, p, r.Run)
+		}
+	}
+}
+
+// appendRuns lists the runs that a peer is told of. Hearsay is passed on only about
+// stations that share a group with this one, or every run would spread through the whole city.
+func (h *Host) appendRuns(runs []wire.StationRun, to city.StationID) []wire.StationRun {
+	for _, p := range h.peers {
+		if p.id != to && p.run != 0 && (!p.hearsay || h.fellow(p.id)) {
+			runs = append(runs, wire.StationRun{Station: p.id, Run: p.run})
+		}
+	}
+	return runs
+}
+
+// knownRuns lists the runs that are saved, this station's among them.
+func (h *Host) knownRuns() []wire.StationRun {
+	runs := []wire.StationRun{{Station: h.Self, Run: h.fence.run}}
+	for _, p := range h.peers {
+		runs = append(runs, wire.StationRun{Station: p.id, Run: p.run})
+	}
+	return runs
+}
+
+func (h *Host) saveRuns(now node.Now, then func(node.Now)) {
+	h.fence.unsaved = true
+	h.saver.touch(now, true)
+	h.saver.afterwards(now, then)
+}

@@ -1,0 +1,139 @@
+package replica
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// eachDisk runs a test for a replacement with an empty disk, and for one with a copy.
+func eachDisk(t *testing.T, test func(t *testing.T, copyDisk bool)) {
+	t.Run("empty disk", func(t *testing.T) { test(t, false) })
+	t.Run("copied disk", func(t *testing.T) { test(t, true) })
+}
+
+func (s *station) awaitHealth() {
+	s.t.Helper()
+	s.await(fmt.Sprint("station ", s.id, " is healthy"), 5*sec, func() bool { return s.host != nil && s.host.Healthy() == nil })
+}
+
+func (s *station) mustBeSuperseded() {
+	s.t.Helper()
+	if s.host != nil || !errors.Is(s.failure, ErrSuperseded) {
+		s.t.Fatalf("the old process of station %d has not stopped as superseded: %v", s.id, s.failure)
+	}
+}
+
+// leaveEntriesWithAReplacement replaces a paused station, and has stations 0 and 1 alone commit before they lose
+// power. The old process wakes a second later.
+func (c *cluster) leaveEntriesWithAReplacement(id city.StationID, copyDisk bool) (old *station) {
+	old = c.stations[id]
+	old.pausedUntil = c.now + 9*sec
+	c.replace(old, copyDisk).awaitHealth()
+	c.isolate(2, true, true)
+	c.run(old.pausedUntil - c.now - sec)
+	c.commitsWithin(2*round, 0)
+	c.stations[0].powerOff()
+	c.stations[1].powerOff()
+	c.isolate(2, false, false)
+	return old
+}
+
+func TestASupersededProcessFormsNoMajorityAndStops(t *testing.T) {
+	for id, role := range []string{"leader", "follower"} {
+		t.Run(role, func(t *testing.T) {
+			eachDisk(t, func(t *testing.T, copyDisk bool) {
+				c := running(t, 3)
+				old := c.leaveEntriesWithAReplacement(city.StationID(id), copyDisk)
+				c.staysStill(5*sec, 0)
+				old.mustBeSuperseded()
+				c.stations[0].start()
+				c.stations[1].start()
+				c.settle(10 * sec)
+			})
+		})
+	}
+}
+
+func TestAFenceOutlastsRestartsAndOneEmptyDisk(t *testing.T) {
+	for _, wiped := range []int{0, 2} {
+		c := running(t, 3)
+		old := c.leaveEntriesWithAReplacement(1, false)
+		c.stations[2].powerOff()
+		c.stations[wiped].disk.Wipe()
+		c.stations[0].start()
+		c.stations[2].start()
+		c.staysStill(5*sec, 0)
+		old.mustBeSuperseded()
+		c.stations[1].start()
+		c.settle(10 * sec)
+	}
+}
+
+func TestASecondProcessTakesOverFromOneThatIsAtWork(t *testing.T) {
+	eachDisk(t, func(t *testing.T, copyDisk bool) {
+		c := running(t, 3)
+		old := c.stations[0]
+		c.replace(old, copyDisk)
+		c.settle(10 * sec)
+		old.mustBeSuperseded()
+	})
+}
+
+func TestAReplacementTakesOverFromAProcessWhoseClockWasAhead(t *testing.T) {
+	c := running(t, 3)
+	old := c.stations[1]
+	old.kill()
+	old.skew = time.Hour
+	old.start()
+	old.awaitHealth()
+	c.replace(old, false)
+	c.settle(10 * sec)
+	old.mustBeSuperseded()
+}
+
+func TestOfTwoProcessesThatBothWaitToRecoverOneStops(t *testing.T) {
+	c := running(t, 3)
+	first := c.stations[1]
+	c.stations[2].kill()
+	first.kill()
+	first.start()
+	second := c.replace(first, false)
+	c.await("one has stopped", 20*sec, func() bool { return first.host == nil || second.host == nil })
+	if first.host != nil {
+		c.stations[1], second = first, first
+	}
+	c.stations[2].start()
+	second.awaitHealth()
+}
+
+// Station 0 answers the replacement, forgets that, and commits with the old process. Its answer is then out of date.
+func TestAReplacementDoesNotCountTheAnswerOfAPeerThatHasRestartedSince(t *testing.T) {
+	c := running(t, 3)
+	old := c.stations[1]
+	old.pausedUntil = c.now + sec
+	c.isolate(2, true, true)
+	replacement := c.replace(old, false)
+	c.run(900 * ms)
+	replacement.pausedUntil = c.now + 8*sec
+	c.stations[1] = old
+	c.stations[0].powerOff()
+	c.stations[0].disk.Wipe()
+	c.run(50 * ms)
+	c.stations[0].start()
+	c.isolate(2, false, false)
+	c.stations[0].awaitHealth()
+	c.isolate(2, true, true)
+	c.run(replacement.pausedUntil - c.now - sec)
+	c.commitsWithin(2*round, 0)
+	c.stations[0].powerOff()
+	old.powerOff()
+	c.stations[1] = replacement
+	c.isolate(2, false, false)
+	c.staysStill(5*sec, 0)
+	c.stations[0].start()
+	c.settle(10 * sec)
+}
