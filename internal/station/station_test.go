@@ -93,13 +93,19 @@ func TestTheSealIsARoundWhateverTheSettings(t *testing.T) {
 
 func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
 	w := newTown(t, 1)
-	w.drive(0)
+	// Nothing is resent: a resend into a sealed second is answered at once, in a message of its own.
+	w.Every(47*ms, func() {
+		var readings []reading.Reading
+		for cell := range grid.Cell(w.view.City.Grid.Cells()) {
+			readings = append(readings, w.reading(cell, w.Millis()))
+		}
+		w.sites[0].offer(readings...)
+	})
 	w.Run(2 * time.Second)
 	clear(w.sent)
 	w.Run(time.Second)
 	for _, kind := range []string{"*wire.Forward", "*wire.Verdicts"} {
-		// Resends into sealed seconds are answered without waiting for the commit.
-		if n := w.sent[kind]; n < 4*(townSize-1) || n > 6*(townSize-1) {
+		if n := w.sent[kind]; n != 4*(townSize-1) {
 			t.Errorf("%d of %s in four rounds to %d peers", n, kind, townSize-1)
 		}
 	}
