@@ -73,7 +73,8 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 			follow("")
 		}
 		// An embedded member that starts again takes a sound copy from its peers.
-		if ctx.Err() != nil || errors.Is(err, etcd.ErrStopped) || errors.Is(err, etcd.ErrDamaged) || errors.Is(err, errUnreadable) {
+		if ctx.Err() != nil || errors.Is(err, etcd.ErrStopped) || errors.Is(err, etcd.ErrSuperseded) ||
+			errors.Is(err, etcd.ErrDamaged) || errors.Is(err, errUnreadable) {
 			return err
 		}
 		p.Log.Warn("not leading", "reason", err)

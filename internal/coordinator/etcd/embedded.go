@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -68,6 +69,8 @@ type Embedded struct {
 	peers  *membership.RaftCluster
 	server *http.Server
 	http   *http.Client
+	run    uint64 // tells this process from others of the same member
+	fence  fence
 
 	disk    sync.RWMutex // held to replace the member's files, or to start on them
 	running atomic.Pointer[running]
@@ -77,6 +80,8 @@ type running struct {
 	*embed.Etcd
 	client *clientv3.Client
 	raft   http.Handler
+
+	superseded atomic.Bool
 }
 
 // Embed binds the member's port, at which it tells its peers what its disk holds. It takes no part in Raft before Start.
@@ -99,6 +104,8 @@ func Embed(c Config) (*Embedded, error) {
 	if e.peers, err = membership.NewClusterFromURLsMap(zap.NewNop(), token, urls); err != nil {
 		return nil, fmt.Errorf("--etcd-peers: %w", err)
 	}
+	e.run = rand.Uint64() | 1
+	e.fence = fence{holders: map[string]incarnation{}, conns: map[net.Conn]string{}}
 	e.id = e.peers.MemberByName(c.Name).ID
 	if c.Listen == "" {
 		c.Listen = urls[c.Name][0].Host
@@ -113,8 +120,9 @@ func Embed(c Config) (*Embedded, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+standingPath, e.serveStanding)
 	mux.HandleFunc("GET "+imagePath, e.serveImage)
+	mux.HandleFunc("GET "+registerPath, e.serveRegister)
 	mux.HandleFunc("/", e.serveRaft)
-	e.server = &http.Server{Handler: mux, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
+	e.server = &http.Server{Handler: mux, ConnContext: noteConn, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
 	go e.server.Serve(listener)
 	return e, nil
 }
@@ -133,14 +141,6 @@ func (c *Config) security() (security *tls.Config, _ error) {
 	return security, nil
 }
 
-func (e *Embedded) serveRaft(w http.ResponseWriter, r *http.Request) {
-	if member := e.running.Load(); member != nil {
-		member.raft.ServeHTTP(w, r)
-		return
-	}
-	panic(http.ErrAbortHandler) // to its peers, a member that has not started is down
-}
-
 // Start returns once the member has a log that it can trust, and runs.
 func (e *Embedded) Start(ctx context.Context) error {
 	config, err := e.settings()
@@ -156,6 +156,12 @@ func (e *Embedded) Start(ctx context.Context) error {
 	if _, err := disk.OS(string(folder)); err != nil {
 		return err
 	}
+	if len(e.config.Peers) > 1 {
+		if err := e.bootstrap(folder); err != nil {
+			return fmt.Errorf("starting etcd: %w", err)
+		}
+		config.AdvertisePeerUrls[0].RawQuery = fmt.Sprint(runParameter, "=", e.run)
+	}
 	member, err := embed.StartEtcd(config)
 	if err != nil {
 		return fmt.Errorf("starting etcd: %w", err)
@@ -164,7 +170,37 @@ func (e *Embedded) Start(ctx context.Context) error {
 		member.Close()
 		return err
 	}
-	e.running.Store(&running{member, v3client.New(member.Server), etcdhttp.NewPeerHandler(member.GetLogger(), member.Server)})
+	started := &running{Etcd: member, client: v3client.New(member.Server), raft: etcdhttp.NewPeerHandler(member.GetLogger(), member.Server)}
+	e.running.Store(started)
+	for _, peer := range e.otherNames() {
+		go e.stopIfSuperseded(started, peer)
+	}
+	return nil
+}
+
+// bootstrap has etcd write the first entries of a new log, which list the members. Until it has
+// a log, etcd insists on advertising the member's bare URL, and with that the peers do not listen to it.
+func (e *Embedded) bootstrap(f folder) error {
+	if !f.empty() {
+		return nil
+	}
+	config, err := e.settings()
+	if err != nil {
+		return err
+	}
+	config.ListenClientUrls = nil
+	member, err := embed.StartEtcd(config)
+	if err != nil {
+		return err
+	}
+	defer member.Close()
+	for member.Server.AppliedIndex() < uint64(len(e.config.Peers)) {
+		select {
+		case <-member.Server.StoppingNotify():
+			return ErrStopped
+		case <-time.After(time.Millisecond):
+		}
+	}
 	return nil
 }
 
@@ -228,12 +264,15 @@ var ErrStopped = errors.New("the embedded etcd has stopped")
 func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
 	member := e.running.Load()
 	for {
+		if member.superseded.Load() {
+			return nil, ErrSuperseded
+		}
 		leader := member.Server.Leader()
 		if leader == e.id {
 			break
 		}
 		follow(e.nameOf(leader))
-		if err := member.awaitOtherLeader(ctx, leader); err != nil {
+		if err := member.awaitOtherLeader(ctx, leader); err != nil && !member.superseded.Load() {
 			return nil, err
 		}
 	}

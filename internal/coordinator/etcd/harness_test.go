@@ -2,6 +2,7 @@ package etcd
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
@@ -53,6 +54,12 @@ func testConfig(t *testing.T, name string, peers map[string]string) Config {
 }
 
 func newTrio(t *testing.T) *trio {
+	c := newStoppedTrio(t)
+	c.start(0, 1, 2)
+	return c
+}
+
+func newStoppedTrio(t *testing.T) *trio {
 	t.Parallel()
 	c := &trio{T: t, terms: make(chan held, 1000), failed: make(chan error, 100), saved: map[string]string{}}
 	peers := map[string]string{}
@@ -60,7 +67,6 @@ func newTrio(t *testing.T) *trio {
 		c.configs[i] = testConfig(t, fmt.Sprint("member-", i), peers)
 	}
 	t.Cleanup(func() { c.stop(0, 1, 2) })
-	c.start(0, 1, 2)
 	return c
 }
 
@@ -89,6 +95,8 @@ func (c *trio) start(members ...int) {
 				if term, err := e.Campaign(ctx, func(string) {}); err == nil {
 					c.terms <- held{term, i}
 					<-term.Done()
+				} else if errors.Is(err, ErrSuperseded) {
+					return
 				}
 			}
 		}()

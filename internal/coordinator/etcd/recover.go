@@ -12,8 +12,9 @@ import (
 )
 
 // A member that starts cannot tell whether its disk was rolled back. It may have acknowledged entries
-// and cast votes that it no longer remembers, and Raft is unsafe if it acts on less. So it stays out
-// of Raft until one of two things gives it a log that covers its past:
+// and cast votes that it no longer remembers, and Raft is unsafe if it acts on less. So it has its peers
+// shut out any earlier process of its own (fence.go), and stays out of Raft until one of two things gives it
+// a log that covers its past:
 //
 //   - A peer commits a write now, which takes both peers. That peer's log holds every committed
 //     entry, and all that this member ever acknowledged to the present leader. Neither peer has stood
@@ -71,7 +72,10 @@ func (e *Embedded) recover(ctx context.Context) error {
 	}
 	complain := time.Now().Add(3 * time.Second)
 	for wait := 20 * time.Millisecond; ; wait = min(2*wait, 500*time.Millisecond) {
-		err := e.catchUp(ctx, own)
+		err := e.register(ctx)
+		if err == nil {
+			err = e.catchUp(ctx, own)
+		}
 		if err == nil || errors.Is(err, errAllDamaged) {
 			return err
 		}

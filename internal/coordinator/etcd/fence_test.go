@@ -1,0 +1,114 @@
+package etcd
+
+import (
+	"errors"
+	"io"
+	"net"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+)
+
+// A route stands for a member's address, which can be moved to another process. It also cuts what leads to it.
+type route struct {
+	mu    sync.Mutex
+	to    string
+	conns []net.Conn
+}
+
+func newRoute(t *testing.T, url string) *route {
+	listener, err := net.Listen("tcp", strings.TrimPrefix(url, "http://"))
+	must(t, err)
+	r := &route{}
+	t.Cleanup(func() { listener.Close(); r.move("") })
+	go func() {
+		for in, err := listener.Accept(); err == nil; in, err = listener.Accept() {
+			r.carry(in)
+		}
+	}()
+	return r
+}
+
+func (r *route) carry(in net.Conn) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	out, err := net.Dial("tcp", r.to)
+	if err != nil {
+		in.Close()
+		return
+	}
+	r.conns = append(r.conns, in, out)
+	go func() { io.Copy(in, out); in.Close() }()
+	go func() { io.Copy(out, in); out.Close() }()
+}
+
+func (r *route) move(to string) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	for _, conn := range r.conns {
+		conn.Close()
+	}
+	r.to = to
+	r.conns = nil
+}
+
+// The last rows are on the disks of the leader and the new process alone. Plain etcd
+// would let the old process elect the member that never had them.
+func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
+	c := newStoppedTrio(t)
+	var routes [3]*route
+	listenAnew := func(i int) {
+		c.configs[i].Listen = strings.TrimPrefix(freeURL(t), "http://")
+		routes[i].move(c.configs[i].Listen)
+	}
+	for i := range routes {
+		routes[i] = newRoute(t, c.configs[i].Peers[c.configs[i].Name])
+		listenAnew(i)
+	}
+	c.start(0, 1, 2)
+	c.write(3)
+	c.awaitRunning(0, 1, 2)
+	replaced, behind := c.others()
+	leader := 3 - replaced - behind
+
+	old, oldAddress := c.members[replaced], c.configs[replaced].Listen
+	t.Cleanup(c.stops[replaced])
+	c.isolate(replaced, true)
+	c.configs[replaced].Dir = t.TempDir()
+	listenAnew(replaced)
+	c.start(replaced)
+	c.awaitRunning(replaced)
+	c.isolate(behind, true)
+	c.write(5)
+	c.stop(leader, replaced)
+
+	routes[replaced].move(oldAddress)
+	c.isolate(behind, false)
+	c.members[replaced] = old
+	c.isolate(replaced, false)
+	c.expectNoLeader()
+	select {
+	case <-old.running.Load().Server.StoppingNotify():
+	case <-time.After(patience):
+		t.Fatal("the old process runs on")
+	}
+	if _, err := old.Campaign(t.Context(), func(string) {}); !errors.Is(err, ErrSuperseded) {
+		t.Fatal(err)
+	}
+	routes[replaced].move(c.configs[replaced].Listen)
+	c.start(leader, replaced)
+	c.write(1)
+}
+
+// isolate drops, or stops dropping, all Raft messages to and from a member.
+func (c *trio) isolate(member int, isolated bool) {
+	e := c.members[member]
+	for _, id := range e.peers.MemberIDs() {
+		if isolated {
+			e.running.Load().Server.CutPeer(id)
+		} else {
+			e.running.Load().Server.MendPeer(id)
+		}
+	}
+}
