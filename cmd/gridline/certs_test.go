@@ -46,6 +46,7 @@ func greet(t *testing.T, n cluster.Node, security *tls.Config, name string) {
 		conn = tls.Client(conn, security)
 	}
 	greeting := append(binary.LittleEndian.AppendUint64(append([]byte("gridline"), wire.Version, byte(len(name))), 1), name...)
+	greeting = binary.LittleEndian.AppendUint64(greeting, 0) // the incarnation
 	conn.Write(append(greeting, 0xff, 0xff, 0xff, 0xff))
 	io.Copy(io.Discard, conn)
 }

@@ -61,6 +61,8 @@ type Coordinator struct {
 	env    node.Env
 	city   uint64 // the digest of config.City
 
+	registration node.Registration
+
 	leader *leader // nil unless this coordinator leads
 
 	following string // the leader's name, if another is known to lead
@@ -71,7 +73,7 @@ type Coordinator struct {
 
 // New returns a coordinator that knows of no leader.
 func New(config Config, env node.Env) *Coordinator {
-	return &Coordinator{config: config, env: env, city: digest(config.City)}
+	return &Coordinator{config: config, env: env, city: digest(config.City), registration: node.Registration{Self: config.Self}}
 }
 
 // digest tells city files apart by their meaning, not their spacing.
@@ -86,6 +88,10 @@ func (c *Coordinator) Lead(now node.Now, store Store, state *State) {
 	if state.founded() && digest(state.view.City) != c.city {
 		store.Resign()
 		c.env.Fail(errors.New(otherCity))
+		return
+	}
+	if holder, listed := state.view.Nodes[c.config.Self.Name]; listed && !c.seeHolder(now, holder) {
+		store.Resign()
 		return
 	}
 	c.leader = newLeader(now, c, store, state)
@@ -139,6 +145,9 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 			c.env.Send(from, &wire.Briefing{Leader: c.following})
 		}
 	case *wire.Briefing:
+		if m.Holder != nil && !c.seeHolder(now, *m.Holder) {
+			return
+		}
 		if m.Refusal != "" {
 			c.env.Fail(errors.New("refused by the leader: " + m.Refusal))
 		} else if m.Leading && from == c.following {
@@ -163,7 +172,10 @@ func (c *Coordinator) Advance(now node.Now) time.Duration {
 		return time.Minute
 	}
 	if now.Mono >= c.reportAt {
-		c.env.Send(c.following, &wire.Report{Node: &c.config.Self, Clock: now.Wall, City: c.city})
+		report := c.registration.Report(now)
+		report.Node = &c.registration.Self
+		report.City = c.city
+		c.env.Send(c.following, report)
 		if c.reportAt = now.Mono + time.Second; !c.heard {
 			c.reportAt = now.Mono + 200*time.Millisecond
 		}

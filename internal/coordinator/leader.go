@@ -1,6 +1,8 @@
 package coordinator
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
@@ -199,6 +201,14 @@ func (l *leader) commit(started time.Duration, b *batch) {
 
 // see brings all that is derived from the view into line with a change of it.
 func (l *leader) see(now node.Now, u *view.Update) {
+	for _, name := range slices.Sorted(maps.Keys(u.Nodes.Put)) {
+		if m := l.roster.members[name]; m != nil && m.Run != u.Nodes.Put[name].Run {
+			l.handOver(m, u.Nodes.Put[name])
+		}
+	}
+	if holder, changed := u.Nodes.Put[l.config.Self.Name]; changed {
+		l.seeHolder(now, holder)
+	}
 	l.roster.see(now, &l.state.view, u)
 	for _, n := range u.Nodes.Put {
 		l.atlas.SeeNode(n)

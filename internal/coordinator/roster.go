@@ -48,7 +48,7 @@ type roster struct {
 	members map[string]*member
 	order   []*member // as they became known: an order that replays
 	byID    map[city.StationID]*member
-	joining map[string]view.Node
+	joining map[string]application
 	leads   map[city.StationID]lead // by group
 
 	newcomer, newMerger time.Duration // when a node, and a merger, last appeared
@@ -64,7 +64,7 @@ type lead struct {
 
 func newRoster(now node.Now) roster {
 	return roster{
-		members: map[string]*member{}, byID: map[city.StationID]*member{}, joining: map[string]view.Node{},
+		members: map[string]*member{}, byID: map[city.StationID]*member{}, joining: map[string]application{},
 		leads: map[city.StationID]lead{}, newcomer: now.Mono, newMerger: now.Mono, surveyed: now.Mono,
 	}
 }
@@ -159,12 +159,21 @@ func (l *leader) report(now node.Now, from string, r *wire.Report) {
 		return
 	}
 	if r.Node != nil {
-		l.introduce(now, *r.Node)
+		l.introduce(now, application{*r.Node, r.Replaces})
 	}
 	m := l.roster.members[from]
 	if m == nil {
 		l.env.Send(from, &wire.Briefing{Leader: l.config.Self.Name}) // which makes it introduce itself
 		return
+	}
+	if m.listed && (r.Run != m.Run || r.Incarnation != m.Incarnation) {
+		l.env.Send(from, &wire.Briefing{Leading: true, Holder: new(m.Node)})
+	}
+	if r.Revision > l.state.view.Revision && l.state.founded() && r.Revision < 1<<62 {
+		l.outrun = max(l.outrun, r.Revision)
+	}
+	if m.listed && r.Run != m.Run {
+		return // only the process that holds a name speaks for it
 	}
 	l.hear(now, m, r.Clock)
 	if r.Station != nil && m.Role == view.Station {
@@ -172,9 +181,6 @@ func (l *leader) report(now node.Now, from string, r *wire.Report) {
 	}
 	if r.Merger != nil {
 		l.hearMerger(now, m, r)
-	}
-	if r.Revision > l.state.view.Revision && l.state.founded() && r.Revision < 1<<62 {
-		l.outrun = max(l.outrun, r.Revision)
 	}
 	l.briefer.answer(now, m, r)
 }
@@ -191,6 +197,8 @@ func (l *leader) refusal(from string, r *wire.Report) string {
 		return ""
 	case n.Name != from || n.Role == view.Station && (n.Station < 0 || n.Station.Name() != from):
 		return fmt.Sprintf("it connected as %s, but calls itself %s", from, n.Name)
+	case n.Incarnation < 0 || n.Incarnation >= 1<<62:
+		return fmt.Sprintf("%d is not an incarnation", n.Incarnation)
 	case !slices.Contains([]view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator}, n.Role):
 		return fmt.Sprintf("%q is not a role", n.Role)
 	case cmp.Or(trust.RoleOf(from), n.Role) != n.Role: // a certificate is for a name, so this holds a node to its role
@@ -203,14 +211,6 @@ func (l *leader) refusal(from string, r *wire.Report) string {
 		return fmt.Sprintf("the cluster has %d nodes already", maxNodes)
 	}
 	return ""
-}
-
-// introduce notes a node that is new or has moved.
-func (l *leader) introduce(now node.Now, n view.Node) {
-	m := l.roster.add(now, n)
-	if n.Draining = m.Draining; !m.listed || n != m.Node {
-		l.roster.joining[n.Name] = n
-	}
 }
 
 func (l *leader) hear(now node.Now, m *member, clock int64) {
@@ -234,20 +234,8 @@ func (l *leader) hearStation(now node.Now, m *member, load *wire.StationLoad) {
 }
 
 func (l *leader) hearSelf(now node.Now) {
-	l.introduce(now, l.config.Self)
+	l.introduce(now, application{l.registration.Self, l.registration.Report(now).Replaces})
 	l.hear(now, l.roster.members[l.config.Self.Name], now.Wall)
-}
-
-// admit lists the nodes that have introduced themselves.
-func (l *leader) admit(now node.Now, b *batch) {
-	for name, n := range l.roster.joining {
-		listed := l.state.view.Nodes[name]
-		if n.Draining = listed.Draining; n != listed {
-			put(&b.Nodes, name, n)
-		}
-	}
-	clear(l.roster.joining)
-	l.joinAt = now.Mono + max(joinGap/5, joinGap*time.Duration(len(l.roster.order))/1000)
 }
 
 // progress returns what a station last said of a group, if it is alive and keeps that epoch's log.

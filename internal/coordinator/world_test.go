@@ -103,7 +103,7 @@ func (w *world) startCoordinator(name string, c *city.City) {
 	h := w.newHost(name)
 	h.Start(func(env node.Env) node.Logic {
 		h.coordinator = New(Config{
-			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name}, City: c, ClusterID: "founded by " + name,
+			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Run: uint64(h.Starts())}, City: c, ClusterID: "founded by " + name,
 			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, Allowance: 0.5}, ReplaceAfter: 30 * time.Second, FoundAfter: time.Minute,
 		}, env)
 		return h.coordinator
@@ -116,6 +116,7 @@ func (w *world) startStation(id city.StationID) *host {
 
 func (w *world) start(self view.Node, cluster string) *host {
 	h := w.newHost(self.Name)
+	self.Run = uint64(h.Starts() + 1)
 	h.role = &role{host: h, self: self, joined: map[city.StationID]time.Duration{}}
 	h.Start(func(env node.Env) node.Logic { return node.Attach(h.role, env, self, cluster, coordinatorNames) })
 	return h

@@ -26,6 +26,9 @@ type Node struct {
 	Machine  string         `cbor:",omitempty"`
 	Zone     string         `cbor:",omitempty"`
 	Draining bool           `cbor:",omitempty"` // its work is being moved to others
+
+	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
+	Incarnation int64  `cbor:",omitempty"` // the revision at which the process was given the name
 }
 
 // A Group is the stations that should keep one station's log. Its leader brings the

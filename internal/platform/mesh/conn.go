@@ -27,11 +27,15 @@ var errVersion = errors.New("the other node speaks another version of the protoc
 type greeting struct {
 	Name string
 	Run  uint64 // differs after a restart
+
+	Incarnation int64 // 0 for a process that has not yet been given its name, and for a coordinator
 }
 
 func (g greeting) encode() []byte {
 	b := append([]byte(magic), wire.Version, byte(len(g.Name)))
-	return append(binary.LittleEndian.AppendUint64(b, g.Run), g.Name...)
+	b = binary.LittleEndian.AppendUint64(b, g.Run)
+	b = append(b, g.Name...)
+	return binary.LittleEndian.AppendUint64(b, uint64(g.Incarnation))
 }
 
 func readGreeting(r io.Reader) (greeting, error) {
@@ -46,9 +50,10 @@ func readGreeting(r io.Reader) (greeting, error) {
 	if rest[0] != wire.Version {
 		return greeting{}, fmt.Errorf("%w: it has %d, and this one %d", errVersion, rest[0], wire.Version)
 	}
-	name := make([]byte, rest[1])
-	_, err := io.ReadFull(r, name)
-	return greeting{string(name), binary.LittleEndian.Uint64(rest[2:])}, err
+	nameSize := int(rest[1])
+	tail := make([]byte, nameSize+8)
+	_, err := io.ReadFull(r, tail)
+	return greeting{string(tail[:nameSize]), binary.LittleEndian.Uint64(rest[2:]), int64(binary.LittleEndian.Uint64(tail[nameSize:]))}, err
 }
 
 type conn struct {
@@ -73,7 +78,9 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 		c.Conn = tls.Server(c.Conn, m.TLS)
 	}
 	c.SetDeadline(c.since.Add(dialTimeout))
-	_, err := c.Write(m.self.encode())
+	self := m.self
+	self.Incarnation = m.peer(self.Name).incarnation.Load()
+	_, err := c.Write(self.encode())
 	if err == nil {
 		c.remote, err = readGreeting(c)
 	}
@@ -81,6 +88,9 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 		if proved := trust.PeerName(new(secured.ConnectionState())); proved != c.remote.Name {
 			err = fmt.Errorf("%s poses as %q", proved, c.remote.Name)
 		}
+	}
+	if err == nil && m.superseded(c) {
+		err = fmt.Errorf("this process of %s is superseded", c.remote.Name)
 	}
 	if errors.Is(err, errVersion) {
 		m.versionWarning.Do(func() { m.log.Error("cannot talk to a node", "address", socket.RemoteAddr(), "error", err) })
@@ -128,6 +138,9 @@ func (m *Mesh) read(c *conn) error {
 		if messages, rest, err = split(messages[:0], buf); err != nil {
 			m.log.Warn("bad message", "peer", c.remote.Name, "error", err)
 			return err
+		}
+		if m.superseded(c) {
+			return errors.New("its process is superseded")
 		}
 		if len(messages) > 0 {
 			m.handler.Receive(c.remote.Name, messages)

@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -130,6 +131,25 @@ func (m *Mesh) Connect(to, address string) bool {
 		p.dial(address)
 	}
 	return needed
+}
+
+// SetIncarnation says which process holds a name, which may be this node's own. Connections
+// with earlier ones are closed and refused, so that they cannot take the holder's messages.
+func (m *Mesh) SetIncarnation(name string, incarnation int64) {
+	p := m.peer(name)
+	p.incarnation.Store(incarnation)
+	p.mu.Lock()
+	conns := slices.Clone(p.conns)
+	p.mu.Unlock()
+	for _, c := range conns {
+		if m.superseded(c) {
+			c.Close() // its reader tells the handler
+		}
+	}
+}
+
+func (m *Mesh) superseded(c *conn) bool {
+	return c.remote.Incarnation != 0 && c.remote.Incarnation < m.peer(c.remote.Name).incarnation.Load()
 }
 
 // Queued is the number of bytes that wait to be sent to a peer.

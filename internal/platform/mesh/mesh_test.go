@@ -70,6 +70,26 @@ func TestANodeAtAnotherNodesAddressGetsNothing(t *testing.T) {
 	}
 }
 
+func TestASupersededProcessCannotTakeItsSuccessorsMessages(t *testing.T) {
+	a, old, successor := start(t, "a", 0), start(t, "b", 0), start(t, "b", 0)
+	old.SetIncarnation("b", 1)
+	successor.SetIncarnation("b", 2)
+	old.Send("a", a.address, &wire.Tail{})
+	<-a.messages
+	a.SetIncarnation("b", 2)
+	<-a.lost
+	<-old.lost
+	successor.Send("a", a.address, &wire.Tail{})
+	<-a.messages
+
+	old.Send("a", a.address, &wire.Tail{})
+	<-old.lost
+	a.Send("b", "", &wire.Tail{})
+	if <-successor.messages; len(a.messages)+len(old.messages) > 0 {
+		t.Fatal("the superseded process still talks")
+	}
+}
+
 func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	a, b := start(t, "a", 1000), start(t, "b", 0)
 	for range 40 {
@@ -80,12 +100,12 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 }
 
-func TestTheGreetingOfVersion2IsReadAndThatOfAnOlderOneRefused(t *testing.T) {
-	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me"
-	if g, err := readGreeting(strings.NewReader("gridline\x02" + rest)); err != nil || g.Name != "me" || g.Run != 7 {
+func TestTheGreetingOfVersion2IsReadAndThatOfANewerOneRefused(t *testing.T) {
+	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00"
+	if g, err := readGreeting(strings.NewReader("gridline\x02" + rest)); err != nil || g != (greeting{"me", 7, 5}) {
 		t.Errorf("got %+v, %v", g, err)
 	}
-	if _, err := readGreeting(strings.NewReader("gridline\x01" + rest)); !errors.Is(err, errVersion) {
+	if _, err := readGreeting(strings.NewReader("gridline\x03" + rest)); !errors.Is(err, errVersion) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"net"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -22,6 +23,8 @@ var (
 type peer struct {
 	mesh *Mesh
 	name string
+
+	incarnation atomic.Int64 // of the process that holds the name; 0 if that is not known
 
 	mu          sync.Mutex
 	conns       []*conn // two when both sides dialled at once; the last one is written to

@@ -24,14 +24,15 @@ const (
 // the leader, and keeps the role's view up to date.
 //
 // A view is never kept on disk. A node that starts therefore needs the coordinators once,
-// and that is what keeps a member of a replaced group from ever serving again.
+// and that is what keeps a member of a replaced group from ever serving again. The role starts only once
+// this process holds the node's name, and the process stops when another has taken that (registration.go).
 type Attached struct {
 	// Founded, if set, is called with the cluster's id before the role's first See.
 	Founded func(cluster string) error
 
 	role         Role
 	env          Env
-	self         view.Node
+	registration Registration
 	cluster      string
 	coordinators []string
 	view         view.View
@@ -50,7 +51,7 @@ const never = time.Duration(1 << 62)
 // Attach wraps role. Cluster is the id of the cluster that the node's disk belongs to, or empty.
 func Attach(role Role, env Env, self view.Node, cluster string, coordinators []string) *Attached {
 	return &Attached{
-		role: role, env: env, self: self, cluster: cluster,
+		role: role, env: env, registration: Registration{Self: self}, cluster: cluster,
 		coordinators: slices.Sorted(slices.Values(coordinators)),
 		seeking:      true, retry: firstRetry,
 	}
@@ -106,11 +107,14 @@ func (a *Attached) try(now Now, coordinator int) {
 }
 
 func (a *Attached) report(now Now) {
-	r := &wire.Report{Cluster: a.cluster, Revision: a.view.Revision, Clock: now.Wall}
-	listed := a.view.Nodes[a.self.Name]
+	r := a.registration.Report(now)
+	r.Cluster = a.cluster
+	r.Revision = a.view.Revision
+	self := &a.registration.Self
+	listed := a.view.Nodes[self.Name]
 	listed.Draining = false
-	if listed != a.self || a.seeking {
-		r.Node = &a.self
+	if listed != *self || a.seeking {
+		r.Node = self
 	}
 	if a.started {
 		a.role.Report(now, r)
@@ -138,11 +142,24 @@ func (a *Attached) brief(now Now, from string, b *wire.Briefing) {
 		}
 		a.try(now, next)
 	}
-	if b.Update != nil {
-		if err := a.update(now, b.Update); err != nil {
-			a.env.Fail(err)
-		}
+	var err error
+	if b.Holder != nil {
+		err = a.seeHolder(now, *b.Holder)
 	}
+	if err == nil && b.Update != nil {
+		err = a.update(now, b.Update)
+	}
+	if err != nil {
+		a.env.Fail(err)
+	}
+}
+
+func (a *Attached) seeHolder(now Now, holder view.Node) error {
+	changed, err := a.registration.See(holder)
+	if changed && !a.started {
+		a.due = min(a.due, now.Mono)
+	}
+	return err
 }
 
 func (a *Attached) update(now Now, u *view.Update) error {
@@ -159,7 +176,13 @@ func (a *Attached) update(now Now, u *view.Update) error {
 	if err := a.view.Apply(u); err != nil {
 		return err
 	}
-	if a.view.City == nil {
+	holder, listed := a.view.Nodes[a.registration.Self.Name]
+	if listed {
+		if err := a.seeHolder(now, holder); err != nil {
+			return err
+		}
+	}
+	if holds := listed && holder.Run == a.registration.Self.Run; a.view.City == nil || !a.started && !holds {
 		return nil
 	}
 	if !a.started {

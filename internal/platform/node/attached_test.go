@@ -19,11 +19,12 @@ type rig struct {
 	reported string
 	seen     []int64
 	failure  error
+	holder   view.Node // of its name, in updates
 }
 
 func newRig(t *testing.T, cluster string) *rig {
-	r := &rig{T: t}
-	r.attached = Attach(r, r, view.Node{Name: "merger-0"}, cluster, []string{"a", "b", "c"})
+	r := &rig{T: t, holder: view.Node{Name: "merger-0", Run: 1, Incarnation: 3}}
+	r.attached = Attach(r, r, view.Node{Name: "merger-0", Run: 1}, cluster, []string{"a", "b", "c"})
 	r.pass(0)
 	return r
 }
@@ -44,6 +45,7 @@ func (r *rig) pass(d time.Duration) {
 func (r *rig) update(from string, since, revision int64) {
 	file := city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}}
 	u := &view.Update{Since: since, Revision: revision, Cluster: &view.Cluster{ID: "ours", City: file}}
+	u.Nodes.Put = map[string]view.Node{"merger-0": r.holder}
 	r.attached.Receive(r.now, from, &wire.Briefing{Leading: true, Update: u})
 }
 
@@ -66,6 +68,18 @@ func TestAViewNeverGoesBackOrSkipsAnUpdate(t *testing.T) {
 	r.update("a", 5, 8)
 	if len(r.seen) != 2 || r.seen[1] != 8 {
 		t.Fatalf("the role saw revisions %v", r.seen)
+	}
+}
+
+func TestARoleRunsOnlyWhileItsProcessHoldsTheName(t *testing.T) {
+	r := newRig(t, "")
+	for revision, run := range []uint64{7, 1, 8} {
+		r.holder.Run = run
+		r.holder.Incarnation = int64(revision + 1)
+		r.update("a", 0, r.holder.Incarnation)
+	}
+	if len(r.seen) != 1 || r.seen[0] != 2 || r.failure == nil {
+		t.Fatalf("the role saw revisions %v, and the failure is %v", r.seen, r.failure)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"math/rand/v2"
 	"net"
 	"net/http"
 	"os"
@@ -89,6 +90,7 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 		p.folder.close()
 		return nil, err
 	}
+	p.Self.Run = rand.Uint64() | 1
 	p.Self.Machine, p.Self.Zone = o.Machine, o.Zone
 	if o.Machine == "" {
 		p.Self.Machine, _ = os.Hostname()

@@ -106,7 +106,7 @@ func (p *Process) ListenForClients(flag, address string) (net.Listener, error) {
 	return tls.NewListener(l, p.toClients), nil
 }
 
-// informed is a role whose node's keyring and neighbours follow its view.
+// informed is a role whose node's keyring, mesh and neighbours follow its view.
 type informed struct {
 	node.Role
 	process    *Process
@@ -117,6 +117,11 @@ type informed struct {
 func (i *informed) See(now node.Now, v *view.View, u *view.Update) {
 	if !i.seen || len(u.Records.Put)+len(u.Records.Drop) > 0 {
 		i.process.Mux.Keyring().See(v.Records)
+	}
+	for name, n := range u.Nodes.Put {
+		if n.Role != view.Coordinator {
+			i.process.mesh.SetIncarnation(name, n.Incarnation)
+		}
 	}
 	if i.neighbours != nil && (!i.seen || len(u.Nodes.Put)+len(u.Nodes.Drop)+len(u.Groups.Put) > 0) {
 		i.neighbours.see(v)

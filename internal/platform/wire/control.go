@@ -21,6 +21,10 @@ type Report struct {
 	Clock    int64      // Unix milliseconds
 	City     uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
+	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
+	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
+	Replaces    int64  `cbor:",omitempty"` // until then: the incarnation from which it asks to take the name
+
 	Station *StationLoad `cbor:",omitempty"`
 	Merger  *MergerLoad  `cbor:",omitempty"`
 }
@@ -32,6 +36,7 @@ type Briefing struct {
 	Leading bool         `cbor:",omitempty"`
 	Update  *view.Update `cbor:",omitempty"`
 	Refusal string       `cbor:",omitempty"` // why the node may not join; it stops
+	Holder  *view.Node   `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 }
 
 // StationLoad is a station's last second. Rates are per second.

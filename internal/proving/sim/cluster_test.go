@@ -64,6 +64,7 @@ type machine struct {
 	retired  bool    // likewise, with the cluster's consent
 	failing  bool    // its disk may stop it
 
+	attached    *node.Attached
 	station     *station.Station
 	gateway     *gateway.Gateway
 	coordinator *coordinator.Coordinator
@@ -149,6 +150,7 @@ func (c *cluster) start(m *machine) {
 		return
 	}
 	coordinators := names(c.all(view.Coordinator)...)
+	m.self.Run = uint64(m.Starts() + 1)
 	m.Start(func(env node.Env) node.Logic {
 		if m.self.Role == view.Coordinator {
 			m.Knows = func(peer string) bool { return slices.Contains(coordinators, peer) }
@@ -159,6 +161,7 @@ func (c *cluster) start(m *machine) {
 			return m.coordinator
 		}
 		attached := node.Attach(c.role(m, env), env, m.self, m.cluster, coordinators)
+		m.attached = attached
 		attached.Founded = func(id string) error { m.cluster = id; return nil }
 		m.Knows = func(peer string) bool {
 			return attached.View().Nodes[peer].Address != "" || slices.Contains(coordinators, peer)

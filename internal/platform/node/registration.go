@@ -1,0 +1,40 @@
+package node
+
+import (
+	"fmt"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A Registration is one process's hold on its name.
+//
+// A process that starts asks the leader for its name, and says which incarnation it replaces. That is a
+// compare-and-swap, so a request that outlives its process displaces nobody. Once it has been given
+// the name it never asks again, and stops when it learns of a later incarnation. No disk or clock is involved.
+type Registration struct {
+	Self     view.Node // its Incarnation is 0 until the name is given
+	replaces int64
+}
+
+// Report begins a report to the leader.
+func (r *Registration) Report(now Now) *wire.Report {
+	return &wire.Report{Run: r.Self.Run, Incarnation: r.Self.Incarnation, Replaces: r.replaces, Clock: now.Wall}
+}
+
+// See takes note of the process that holds the name, or once did. It reports whether the leader
+// should hear from this one at once, and returns an error if this one is superseded.
+func (r *Registration) See(holder view.Node) (changed bool, _ error) {
+	before := *r
+	switch {
+	case holder.Run == r.Self.Run:
+		r.Self.Incarnation = max(r.Self.Incarnation, holder.Incarnation)
+		r.replaces = 0
+	case r.Self.Incarnation == 0:
+		r.replaces = holder.Incarnation
+	case holder.Incarnation > r.Self.Incarnation:
+		return false, fmt.Errorf("superseded: another process has been started as %s, at %s on %s; "+
+			"starting this one again would take the name from it", holder.Name, holder.Address, holder.Machine)
+	}
+	return *r != before, nil
+}
