@@ -58,6 +58,7 @@ var toTheCluster = []card{
 	{name: "lose-two-for-good", play: loseTwoForGood, copies: 1},
 	{name: "stay-away", play: stayAway, copies: 2},
 	{name: "drain", play: drain, copies: 2},
+	{name: "duplicate-coordinator", play: duplicateCoordinator, copies: 2},
 	{name: "failover", play: failover, copies: 4},
 	{name: "no-coordinators", play: loseAll(view.Coordinator), copies: 2, within: hardlyLater},
 	{name: "no-mergers", play: loseAll(view.Merger), copies: 2},
@@ -85,6 +86,9 @@ func allCards() []card {
 			c.name, c.role = c.name+"-"+string(role), role
 			cards = append(cards, c)
 		}
+	}
+	for _, role := range []view.Role{view.Merger, view.Gateway} {
+		cards = append(cards, card{name: "duplicate-" + string(role), play: duplicate, role: role, copies: 1})
 	}
 	return cards
 }

@@ -3,6 +3,7 @@ package sim_test
 import (
 	"cmp"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/control"
@@ -90,6 +91,22 @@ func pause(c *cluster, m *machine) func() {
 		m.Pause()
 	}
 	return m.Resume
+}
+
+// duplicate starts a second process in the name of a merger or gateway that is paused, and later wakes the first.
+func duplicate(c *cluster, _ *machine) func() {
+	m := pick(c, c.all(view.Merger, view.Gateway)...)
+	if !m.Awake() || !m.attached.Started() || m.lost || m.retired {
+		return nil
+	}
+	c.announce("%s is paused, and another process is started in its name", m.Name)
+	wake := m.Supersede(func(err error) {
+		if c.tell("the old %s stops: %v", m.Name, err); !strings.Contains(err.Error(), "superseded") {
+			c.breach("the old %s stops for another reason: %v", m.Name, err)
+		}
+	})
+	c.start(m)
+	return wake
 }
 
 func cutOff(c *cluster, m *machine) func() {

@@ -27,11 +27,12 @@ type Host struct {
 	// Failed is told when the logic has stopped itself. Nil means that it must not.
 	Failed func(error)
 
-	world   *World
-	process *process // nil while none runs
-	dark    bool     // it has no power, so nothing answers for it
-	starts  int
-	uplink  int // bytes a second; 0 is no limit
+	world      *World
+	process    *process // nil while none runs
+	superseded []*process
+	dark       bool // it has no power, so nothing answers for it
+	starts     int
+	uplink     int // bytes a second; 0 is no limit
 }
 
 // Host returns the host of that name, which is made when it is first asked for.
@@ -49,6 +50,8 @@ type process struct {
 	logic node.Logic
 	born  time.Duration
 	wake  time.Duration
+
+	failed func(error) // set once it is superseded
 
 	paused    bool
 	suspended time.Duration // since when, or never
@@ -88,9 +91,13 @@ func (h *Host) Do(f func(node.Now)) {
 func (h *Host) Kill() {
 	if p := h.process; p != nil {
 		h.process = nil
-		for _, s := range slices.Clone(p.sockets) {
-			s.close()
-		}
+		p.closeSockets()
+	}
+}
+
+func (p *process) closeSockets() {
+	for _, s := range slices.Clone(p.sockets) {
+		s.close()
 	}
 }
 
@@ -120,10 +127,12 @@ func (h *Host) Suspend() {
 
 // Resume wakes the process, whose timer may fire before or after it has read its sockets.
 func (h *Host) Resume() {
-	p := h.process
-	if p == nil || !p.paused {
-		return
+	if p := h.process; p != nil && p.paused {
+		p.resume()
 	}
+}
+
+func (p *process) resume() {
 	if p.suspended != never {
 		p.born, p.suspended = p.born+p.now-p.suspended, never
 	}
@@ -137,7 +146,21 @@ func (h *Host) Resume() {
 	}
 }
 
-func (p *process) alive() bool { return p.host.process == p }
+// Supersede pauses the process and leaves the host free to start another, which gets all new connections.
+// Once it is woken, the old process can still dial. It calls failed when it stops itself.
+func (h *Host) Supersede(failed func(error)) (wake func()) {
+	p := h.process
+	p.paused = true
+	p.failed = failed
+	h.process = nil
+	h.superseded = append(h.superseded, p)
+	return p.resume
+}
+
+// Superseded counts the superseded processes that have not stopped.
+func (h *Host) Superseded() int { return len(h.superseded) }
+
+func (p *process) alive() bool { return p.host.process == p || slices.Contains(p.host.superseded, p) }
 
 // run does something on the process's time.
 func (p *process) run(do func()) {
@@ -195,6 +218,10 @@ func (p *process) Background(work func(), then func(node.Now)) {
 func (p *process) Fail(err error) {
 	switch {
 	case !p.alive():
+	case p.failed != nil:
+		p.host.superseded = slices.DeleteFunc(p.host.superseded, func(other *process) bool { return other == p })
+		p.closeSockets()
+		p.failed(err)
 	case p.host.Failed == nil:
 		panic(fmt.Errorf("%s fails: %w", p.host.Name, err))
 	default:

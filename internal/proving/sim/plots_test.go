@@ -28,6 +28,11 @@ func (c *cluster) live() {
 	c.recuperate()
 	c.recall()
 	c.audit()
+	for _, m := range c.machines {
+		if m.Superseded() > 0 {
+			c.breach("a superseded process of %s still runs", m.Name)
+		}
+	}
 }
 
 var allRoles = []view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator}
@@ -162,7 +167,7 @@ func (c *cluster) retire(m *machine) {
 var stormFaults = []fault{
 	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, snubbed, partition, badLinks, badLinks,
 	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, amnesia, amnesia, blackout, massacre, failedCreation, stalledSubscriber,
-	crowd, drain, growth, overload, overload, ambush, ambush,
+	crowd, drain, growth, overload, overload, ambush, ambush, duplicate,
 }
 
 // storm piles faults on each other. Each seed uses only some kinds, so that rare pairs meet more often.

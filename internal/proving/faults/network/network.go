@@ -82,6 +82,18 @@ func (n *Network) Unplug(name string) { n.host(name).close() }
 // Replug brings an unplugged host back, knowing nothing of its old connections.
 func (n *Network) Replug(name string) error { return n.plugIn(name, n.host(name).address) }
 
+// MoveAddress gives a host's name and address to a new one. The old host keeps its connections, and hears nothing until giveBack.
+func (n *Network) MoveAddress(name string) (giveBack func(), _ error) {
+	old := n.host(name)
+	return func() {
+		n.Unplug(name)
+		n.mu.Lock()
+		defer n.mu.Unlock()
+		n.byName[name] = old
+		n.byAddress[old.address] = old
+	}, n.Replug(name)
+}
+
 // Impose applies a rule until lift is called.
 func (n *Network) Impose(r Rule) (lift func()) {
 	n.mu.Lock()
@@ -134,7 +146,7 @@ func (n *Network) route(from *host, packet []byte) (to *host, delay time.Duratio
 	}
 	n.mu.RLock()
 	defer n.mu.RUnlock()
-	if to = n.byAddress[netip.AddrFrom4([4]byte(packet[destination:]))]; to == nil {
+	if to = n.byAddress[netip.AddrFrom4([4]byte(packet[destination:]))]; to == nil || n.byAddress[from.address] != from {
 		return nil, 0
 	}
 	for _, r := range n.rules {

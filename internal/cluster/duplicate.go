@@ -1,0 +1,26 @@
+package cluster
+
+import (
+	"path/filepath"
+	"slices"
+	"strings"
+)
+
+// Duplicate starts a second process under a node's name, as an operator who has given the first one up would.
+// It has the node's command line, but for the given values of flags. The result is a cluster of that
+// one process, which is ended with Kill or Terminate and not with Stop.
+func (c *Cluster) Duplicate(name string, flags map[string]string) (*Cluster, error) {
+	n := c.Node(name)
+	n.Argv = slices.Clone(n.Argv)
+	for flag, value := range flags {
+		n.Argv[slices.Index(n.Argv, flag)+1] = value
+	}
+	if address, moved := flags["--http"]; moved {
+		scheme, _, _ := strings.Cut(n.HTTP, "://")
+		n.HTTP = scheme + "://" + address
+	}
+	n.DataDir = n.Argv[slices.Index(n.Argv, "--dir")+1]
+	n.Log = filepath.Join(c.dir, logDir, name+"-duplicate.log")
+	d := &Cluster{dir: c.dir, prober: c.prober, enter: c.enter, nodes: []Node{n}, children: map[string]*child{}}
+	return d, d.Restart(name)
+}
