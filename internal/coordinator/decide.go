@@ -30,6 +30,7 @@ func (l *leader) decide(now node.Now, b *batch) {
 		l.found(now, b)
 	default:
 		l.expireQueries(now, b)
+		l.replaceLostLogs(now, b)
 		// A leader that has only just begun to listen, or hears few, knows too little to move anything.
 		if now.Mono-l.began > silenceLimit && l.roster.hearing {
 			l.repairGroups(now, b)

@@ -37,6 +37,7 @@ type leader struct {
 	planner *plan.Planner
 	once    map[string]int64 // when each query that is asked only once is to be removed
 	owners  owners
+	indexes commitIndexes
 
 	calls      []call // waiting for a commit
 	callBytes  int
@@ -66,6 +67,7 @@ func newLeader(now node.Now, c *Coordinator, store Store, state *State) *leader 
 		Coordinator: c, store: store, state: state, began: now.Mono, surveyAt: now.Mono,
 		roster: newRoster(now), atlas: plan.NewAtlas(c.config.City), once: map[string]int64{}, owners: owners{},
 	}
+	l.indexes.heard = map[control.GroupRef]uint64{}
 	l.briefer = briefer{env: c.env, state: state, parcels: map[parcelKey]*parcel{}}
 	l.planner = plan.NewPlanner(c.config.Plan, c.config.City, l.atlas, &state.view)
 	l.see(now, state.view.Whole())
@@ -133,7 +135,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	}
 	serving := len(l.calls) > 0 && l.clock.known(now, &l.roster, l.began)
 	joining := len(l.roster.joining) > 0 && now.Mono >= l.joinAt
-	if !serving && !joining && !l.surveyed && !l.doubting && l.planner.Due() > now.Mono {
+	if !serving && !joining && !l.surveyed && !l.doubting && !l.indexes.founding && l.planner.Due() > now.Mono {
 		return wake
 	}
 
@@ -146,6 +148,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		l.surveyed = false
 		l.decide(now, b)
 	}
+	l.recordCommitIndexes(now, b)
 	if l.planner.Due() <= now.Mono {
 		b.Plan = l.planner.Replan(now.Mono)
 	}

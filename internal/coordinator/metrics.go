@@ -43,6 +43,7 @@ var gauges = []struct {
 		}
 		return n
 	}},
+	{gauge("lost_logs", "Groups whose log was lost or given up within the retention."), func(now node.Now, l *leader) int { return l.lostLogs(now) }},
 	{gauge("leaderless_groups", "Groups that no member says it leads."), func(now node.Now, l *leader) (n int) {
 		for id := range l.state.view.Groups {
 			if _, said := l.groupLeader(now, id); said == nil {

@@ -96,7 +96,7 @@ func (l *leader) replaceGroup(now node.Now, b *batch, ref control.GroupRef) (*vi
 	if members == nil {
 		return nil, control.ErrConflict.Because("a new group needs %d stations that are well", city.GroupSize)
 	}
-	g = plan.NewGroup(members, g.Epoch+1, max(l.clock.second(now), g.First, l.newestSeal(ref.Group))+epochLead)
+	g = l.nextEpoch(now, ref.Group, g, members)
 	l.config.Log.Warn("replacing a lost group", "group", ref.Group, "epoch", g.Epoch, "members", members, "first", g.First)
 	put(&b.Groups, ref.Group, g)
 	return &g, nil

@@ -226,6 +226,7 @@ func (l *leader) hear(now node.Now, m *member, clock int64) {
 func (l *leader) hearStation(now node.Now, m *member, load *wire.StationLoad) {
 	m.station = load
 	for _, g := range load.Groups {
+		l.hearCommitIndex(&g)
 		if row, exists := l.state.view.Groups[g.Group]; exists && g.Leading && g.Epoch == row.Epoch {
 			l.roster.leads[g.Group] = lead{m.Station, now.Mono}
 		}

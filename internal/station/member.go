@@ -131,7 +131,7 @@ func (m *member) Lead(now node.Now, leading bool) {
 		m.leader.resign()
 		m.leader = nil
 	}
-	if leading {
+	if leading && !m.awaitsRecord() {
 		m.leader = newLeader(now, m)
 		s.hearer.turn(now, s.hearer.laneTo(m.log.ID), s.name)
 		for _, f := range m.recent {
@@ -143,7 +143,14 @@ func (m *member) Lead(now node.Now, leading bool) {
 			}
 		}
 		clear(m.seekers)
+	} else if leading && s.Hurry != nil {
+		s.Hurry()
 	}
+}
+
+// awaitsRecord reports whether the coordinators have yet to record that the log exists. An entry proves that they have.
+func (m *member) awaitsRecord() bool {
+	return m.checkpoints.applied == 0 && m.station.view.Groups[m.log.ID].Founding
 }
 
 // Close implements replica.Machine.

@@ -109,6 +109,8 @@ func (s *Station) See(now node.Now, v *view.View, u *view.Update) {
 		for _, m := range s.members {
 			if m.leader != nil {
 				m.leader.reconsider(now)
+			} else if m.log.Leading() && !m.awaitsRecord() {
+				m.Lead(now, true)
 			}
 		}
 	}
@@ -210,6 +212,11 @@ func (s *Station) Healthy(node.Now) error {
 	}
 	if err := s.host.Healthy(); err != nil {
 		return err
+	}
+	for _, m := range s.members {
+		if m.awaitsRecord() {
+			return fmt.Errorf("group %d: waiting for the coordinators to record its new log", m.log.ID)
+		}
 	}
 	return s.archive.Restored()
 }

@@ -47,7 +47,7 @@ func (a *Atlas) Place(present []city.StationID, first reading.Second) map[city.S
 
 // NewGroup is a group at the start of an epoch.
 func NewGroup(members []city.StationID, epoch uint32, first reading.Second) view.Group {
-	return view.Group{Members: members, Founders: slices.Clone(members), Epoch: epoch, First: first}
+	return view.Group{Members: members, Founders: slices.Clone(members), Epoch: epoch, First: first, Founding: true}
 }
 
 // rings deals the stations of each territory into rings from distant parts of it, and then improves on that.

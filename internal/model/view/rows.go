@@ -37,10 +37,15 @@ type Group struct {
 	Members  []city.StationID // in order of preference for the lead
 	Founders []city.StationID // the members with which this epoch's log began
 
-	// An operator can replace a group that is lost for good by a new epoch, which has
+	// A group that is lost for good is replaced by a new epoch, which has
 	// a new log and accounts for the seconds from First on.
 	Epoch uint32
 	First reading.Second
+
+	// Committed is an index that this epoch's log has reached. Members that have less between them have lost data.
+	Committed uint64 `cbor:",omitempty"`
+	// Founding holds until Committed is first recorded. The log saves nothing till then, since its loss would leave no trace.
+	Founding bool `cbor:",omitempty"`
 }
 
 // A Layout divides the city among pairs of mergers. Each layout can answer every query by

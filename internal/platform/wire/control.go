@@ -59,6 +59,9 @@ type GroupLoad struct {
 	Voting  bool // false while the member is catching up
 	Sealed  reading.Second
 
+	Committed uint64 `cbor:",omitempty"` // an index of the log that is committed
+	Lost      bool   `cbor:",omitempty"` // no member has as much of the log as the view says was committed
+
 	// From the leader only.
 	Members  []city.StationID `cbor:",omitempty"` // the voters that are caught up
 	Readings int              `cbor:",omitempty"` // offered to the group, whether saved or refused

@@ -16,7 +16,8 @@
 // mute, and learns from all of its fellows what it may have promised (recovery.go). A first start is
 // no special case. This keeps every committed entry as long as, in each group, at most one member at a
 // time has lost something and not yet caught up. The price is that a member cannot return while
-// another is away: the group then waits until that one is back as well.
+// another is away: the group then waits until that one is back as well. If more was lost, the view
+// shows it, and the members stay mute (loss.go).
 //
 // # One process for each member
 //

@@ -78,7 +78,7 @@ func newGroup(h *Host, c *logCopy) *Group {
 	return &Group{
 		ID: c.group, Epoch: c.epoch, host: h, log: c, logger: h.Log.With("group", c.group),
 		applied: c.base.At.Index, roster: c.base.Roster, restore: c.base.At.Index > 0, stirred: true,
-		recovery: recovery{standings: map[city.StationID]wire.Standing{}},
+		recovery: recovery{standings: map[city.StationID]wire.Standing{}, committed: h.committed(c)},
 	}
 }
 
@@ -128,9 +128,9 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 	}
 }
 
-// Load fills in Group, Epoch, Leading, Voting and Members.
+// Load fills in what the log knows, and nothing about readings.
 func (g *Group) Load() wire.GroupLoad {
-	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.voting()}
+	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.voting(), Committed: g.applied, Lost: g.recovery.lost}
 	if g.leads() {
 		load.Members = slices.DeleteFunc(slices.Clone(g.roster.Voters), func(s city.StationID) bool { return !g.well(s) })
 	}
@@ -145,6 +145,8 @@ func (g *Group) healthy() error {
 	switch {
 	case !slices.Contains(g.wanted, g.host.Self):
 		return nil
+	case g.recovery.lost:
+		return errors.New("its log is lost, and it waits for the coordinators to begin a new one")
 	case g.node == nil:
 		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.awaited(), " and "))
 	case !g.voting() || g.applied < g.log.commit:

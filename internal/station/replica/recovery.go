@@ -33,6 +33,9 @@ type recovery struct {
 	reached   bool
 	done      bool // the floor is reached, durably
 
+	committed uint64 // by the view with which the member started; see loss.go
+	lost      bool
+
 	asked int
 	askAt time.Duration
 }
@@ -137,7 +140,9 @@ func (g *Group) askAgain() {
 func (g *Group) recover(now node.Now) {
 	r, c := &g.recovery, g.log
 	best, term, enough := g.survey()
+	g.noteLoss(best)
 	switch {
+	case best.Last.Index < r.committed: // Going on from that log would pass off what it lacks as never saved.
 	case enough && g.node == nil:
 		if term > c.term || c.vote == 0 {
 			c.term, c.vote = term, raftID(g.host.Self)

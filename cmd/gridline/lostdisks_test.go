@@ -1,0 +1,123 @@
+package main
+
+import (
+	"io"
+	"net/http"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// A lossDrill is a town in which all the members of one group are about to lose data.
+type lossDrill struct {
+	*busyTown
+	members  []string
+	home     city.Station
+	vehicles *client.Sender
+}
+
+func startLossDrill(t *testing.T) *lossDrill {
+	d := &lossDrill{busyTown: startQuietTown(t, hamlet, nil)}
+	d.home = d.target.City.Stations[0]
+	status := d.awaitStatus("the groups", func(s client.Status) bool { return len(s.Groups) > 0 })
+	for _, id := range status.Groups[0].Members {
+		d.members = append(d.members, id.Name())
+	}
+	var err error
+	d.vehicles, err = client.NewSender([]string{d.Node(d.members[0]).HTTP}, client.SendOptions{Token: d.options().Token})
+	check(t, err)
+	t.Cleanup(func() { d.vehicles.Close() })
+	return d
+}
+
+func (d *lossDrill) offer(r client.Reading) client.Verdict {
+	verdicts, err := d.vehicles.Send(d.t.Context(), []client.Reading{r})
+	check(d.t, err)
+	return verdicts[0]
+}
+
+// save sends fresh readings until one is saved.
+func (d *lossDrill) save() (r client.Reading) {
+	d.await("a reading to be saved", func() bool {
+		r, _ = client.NewReading("bus", time.Now(), d.home.Lon, d.home.Lat, 10)
+		return d.offer(r) == client.Saved
+	})
+	return r
+}
+
+func (d *lossDrill) askAbout(r client.Reading) client.Answer {
+	area := client.Box(d.home.Lon-1e-4, d.home.Lat-1e-4, d.home.Lon+1e-4, d.home.Lat+1e-4)
+	a, err := d.api.Ask(d.t.Context(), client.Question{Area: area, Quantiles: []float64{0.5}, WindowS: 1, EndMS: (r.Second() + 1).Millis()})
+	check(d.t, err)
+	return a
+}
+
+// restart kills some nodes, does something to their folders, and starts them again.
+func (d *lossDrill) restart(names []string, harm func(i int, dir string)) {
+	for _, name := range names {
+		d.Kill(name)
+	}
+	for i, name := range names {
+		harm(i, d.Node(name).DataDir)
+		check(d.t, d.Restart(name))
+	}
+	for _, name := range names {
+		check(d.t, d.AwaitHealthy(d.t.Context(), name))
+	}
+}
+
+func (d *lossDrill) reportsLoss() bool {
+	return slices.ContainsFunc(d.Nodes(), func(n cluster.Node) bool {
+		request, _ := http.NewRequest(http.MethodGet, n.HTTP+"/metrics", nil)
+		request.Header.Set("Authorization", "Bearer "+d.options().Token)
+		response, err := http.DefaultClient.Do(request)
+		check(d.t, err)
+		defer response.Body.Close()
+		text, _ := io.ReadAll(response.Body)
+		return len(matches(`(?m)^gridline_coordinator_lost_logs ([1-9])`, string(text))) > 0
+	})
+}
+
+func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *testing.T) {
+	t.Parallel()
+	for name, oldCopies := range map[string]int{"emptied": 0, "put back from copies": city.GroupSize} {
+		t.Run(name, func(t *testing.T) {
+			d, copies := startLossDrill(t), t.TempDir()
+			d.save()
+			for _, name := range d.members[:oldCopies] {
+				check(t, os.CopyFS(filepath.Join(copies, name), os.DirFS(d.Node(name).DataDir)))
+			}
+			lost := d.save()
+			d.awaitStatus("the coordinators to hear of the seal", func(s client.Status) bool {
+				return s.Groups[0].SealedMS > lost.Time
+			})
+
+			d.restart(d.members, func(i int, dir string) {
+				if check(t, os.RemoveAll(dir)); i < oldCopies {
+					check(t, os.CopyFS(dir, os.DirFS(filepath.Join(copies, d.members[i]))))
+				}
+			})
+			fresh := d.save()
+			d.restart([]string{"merger-0", "merger-1"}, func(int, string) {})
+
+			if a := d.askAbout(lost); a.Status != client.Incomplete {
+				t.Errorf("the lost second is %s, with count %d", a.Status, a.Count)
+			}
+			if verdict := d.offer(lost); verdict != client.Expired {
+				t.Errorf("a resend of the lost reading is %v", verdict)
+			}
+			if a := d.askAbout(fresh); a.Status != client.OK || a.Count != 1 {
+				t.Errorf("a new second is %s, with count %d", a.Status, a.Count)
+			}
+			if !d.reportsLoss() {
+				t.Error("no metric shows the loss")
+			}
+		})
+	}
+}
