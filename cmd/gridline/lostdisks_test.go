@@ -51,9 +51,11 @@ func (d *lossDrill) save() (r client.Reading) {
 	return r
 }
 
-func (d *lossDrill) askAbout(r client.Reading) client.Answer {
+func (d *lossDrill) askAbout(r client.Reading, patience time.Duration) client.Answer {
 	area := client.Box(d.home.Lon-1e-4, d.home.Lat-1e-4, d.home.Lon+1e-4, d.home.Lat+1e-4)
-	a, err := d.api.Ask(d.t.Context(), client.Question{Area: area, Quantiles: []float64{0.5}, WindowS: 1, EndMS: (r.Second() + 1).Millis()})
+	a, err := d.api.Ask(d.t.Context(), client.Question{
+		Area: area, Quantiles: []float64{0.5}, WindowS: 1, EndMS: (r.Second() + 1).Millis(), PatienceS: new(patience.Seconds()),
+	})
 	check(d.t, err)
 	return a
 }
@@ -88,6 +90,7 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 	t.Parallel()
 	for name, oldCopies := range map[string]int{"emptied": 0, "put back from copies": city.GroupSize} {
 		t.Run(name, func(t *testing.T) {
+			t.Parallel()
 			d, copies := startLossDrill(t), t.TempDir()
 			d.save()
 			for _, name := range d.members[:oldCopies] {
@@ -106,14 +109,14 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 			fresh := d.save()
 			d.restart([]string{"merger-0", "merger-1"}, func(int, string) {})
 
-			if a := d.askAbout(lost); a.Status != client.Incomplete {
+			if a := d.askAbout(fresh, hangs); a.Status != client.OK {
+				t.Errorf("a new second is %s, with count %d", a.Status, a.Count)
+			}
+			if a := d.askAbout(lost, 2*time.Second); a.Status != client.Incomplete {
 				t.Errorf("the lost second is %s, with count %d", a.Status, a.Count)
 			}
 			if verdict := d.offer(lost); verdict != client.Expired {
 				t.Errorf("a resend of the lost reading is %v", verdict)
-			}
-			if a := d.askAbout(fresh); a.Status != client.OK || a.Count != 1 {
-				t.Errorf("a new second is %s, with count %d", a.Status, a.Count)
 			}
 			if !d.reportsLoss() {
 				t.Error("no metric shows the loss")

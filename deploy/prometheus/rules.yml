@@ -106,6 +106,14 @@ groups:
           summary: "A station's log cannot save readings."
           runbook: docs/runbook.md#gridlinelogstopped
 
+      - alert: GridlineDataLost
+        expr: max(gridline_coordinator_lost_logs) > 0 or max(gridline_station_archive_missing_seconds) > 0
+        for: 2m
+        labels: {severity: critical}
+        annotations:
+          summary: "Saved readings are lost, and windows that need them are incomplete."
+          runbook: docs/runbook.md#gridlinedatalost
+
       - alert: GridlineLogShortOfCopies
         expr: max(gridline_coordinator_short_groups) > 0
         for: 5m

@@ -70,7 +70,11 @@ func (s *Station) secureFrames(now node.Now) {
 	}
 	s.archive.Sync(func(now node.Now, err error) {
 		s.nextSecure = now.Mono + s.secureEvery()
-		s.metrics.archived(s.archive.Stats())
+		stats := s.archive.Stats()
+		if stats.Missing > s.metrics.archive.Missing {
+			s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
+		}
+		s.metrics.archived(stats)
 		if err != nil {
 			s.Log.Error("frames are not safe on disk, so logs are kept whole", "error", err)
 			return

@@ -21,9 +21,9 @@ type metrics struct {
 
 	held, backlog, sealLag, groups, leading prometheus.Gauge
 
-	archiveBytes, unwritten, damaged prometheus.Gauge
-	repaired                         prometheus.Counter
-	archive                          archive.Stats // as last published
+	archiveBytes, unwritten, damaged, missing prometheus.Gauge
+	repaired                                  prometheus.Counter
+	archive                                   archive.Stats // as last published
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -61,6 +61,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		archiveBytes: gauge("archive_bytes", "Frames that are kept."),
 		unwritten:    gauge("archive_unwritten_bytes", "Frames that wait in memory. It grows while the disk is full or failing."),
 		damaged:      gauge("archive_damaged_frames", "Frames that could not be read and are not yet repaired."),
+		missing:      gauge("archive_missing_seconds", "Sealed seconds of this station's groups of which it has no frame."),
 		repaired:     counter("archive_repaired_frames_total", "Frames that were fetched from other stations."),
 	}
 	statuses := counters("readings_total", "Readings heard from senders, by what the sender was told.", "status")
@@ -111,6 +112,7 @@ func (m *metrics) archived(stats archive.Stats) {
 	m.archiveBytes.Set(float64(stats.Bytes))
 	m.unwritten.Set(float64(stats.Unwritten))
 	m.damaged.Set(float64(stats.Damaged))
+	m.missing.Set(float64(stats.Missing))
 	m.repaired.Add(float64(stats.Repaired - m.archive.Repaired))
 	m.archive = stats
 }

@@ -22,6 +22,7 @@ type harm struct {
 	impatient  bool     // queries may have any patience
 	wrongClock *machine // its clock is far off, or lately was
 	forgetful  *machine // it has lost data, and not yet caught up
+	disksLost  bool     // several of one group
 	wellSince  time.Duration
 	backups    map[*machine]memdisk.Image
 	ambushes   []func(from, to string, m wire.Message) bool // each is shown messages until it has struck

@@ -15,6 +15,10 @@ import (
 func (c *cluster) live() {
 	plot := pick(c, (*cluster).oneAtATime, (*cluster).oneAtATime, (*cluster).outage, (*cluster).turnover,
 		(*cluster).storm, (*cluster).storm, (*cluster).storm, (*cluster).storm, (*cluster).storm)
+	c.liveThrough(plot)
+}
+
+func (c *cluster) liveThrough(plot func(*cluster)) {
 	c.backups = map[*machine]memdisk.Image{}
 	c.Every(500*ms, c.keepWatch)
 	c.Run(pick(c, 0, 2*s, 2*s))

@@ -71,7 +71,7 @@ func (l logbook) Handle(_ context.Context, r slog.Record) error {
 		line += " " + attr.String()
 	}
 	switch {
-	case r.Level >= slog.LevelError && l.machine.self.Role != view.Station:
+	case r.Level >= slog.LevelError && l.machine.self.Role != view.Station && !(r.Message == lossReport && l.cluster.disksLost):
 		l.cluster.breach("%s", line)
 	case r.Message != "leading" || l.machine.self.Role != view.Coordinator:
 		l.cluster.tell("    %s", line)

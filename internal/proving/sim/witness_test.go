@@ -23,6 +23,7 @@ type witness struct {
 	view       view.View                      // the newest that any gateway was sent
 	borrowers  map[grid.Cell][]city.StationID // that any plan has named
 	regrouped  map[city.StationID]bool        // its members have changed
+	epochs     map[city.StationID]uint32      // the newest of each group
 	ledAt      map[control.GroupRef]time.Duration
 	voters     map[control.GroupRef][]city.StationID
 	shares     map[cellSecond][]frame.Share
@@ -60,8 +61,8 @@ func newWitness() witness {
 	return witness{
 		borrowers: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
 		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{}, drafts: map[uint64][]byte{},
-		unobserved: map[shareSecond]bool{},
-		regrouped:  map[city.StationID]bool{}, lostLenders: map[city.StationID]bool{},
+		unobserved: map[shareSecond]bool{}, epochs: map[city.StationID]uint32{},
+		regrouped: map[city.StationID]bool{}, lostLenders: map[city.StationID]bool{},
 	}
 }
 
@@ -114,7 +115,8 @@ func (c *cluster) overhearUpdate(u view.Update, to view.Role) {
 	}
 	for id, g := range u.Groups.Put {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.Founders)
-		if g.Epoch > 0 {
+		if g.Epoch > c.epochs[id] {
+			c.epochs[id] = g.Epoch
 			c.wholeFrom, c.replacedAt = max(c.wholeFrom, g.First), max(c.replacedAt, g.First)
 			if slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.borrowers[cell] != nil }) {
 				c.lostLenders[id] = true

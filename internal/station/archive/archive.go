@@ -160,6 +160,7 @@ type Stats struct {
 	Bytes     int64
 	Unwritten int // bytes that wait in memory
 	Damaged   int // frames that could not be read, and are not yet repaired
+	Missing   int // sealed seconds of the station's groups, within the retention, of which it has no frame
 	Repaired  int // frames fetched from other stations since the start
 }
 
@@ -167,6 +168,7 @@ type Stats struct {
 func (a *Archive) Stats() Stats {
 	stats := Stats{Unwritten: a.queuedBytes, Repaired: a.repaired}
 	for _, s := range a.shelves {
+		stats.Missing += a.missing(s)
 		for _, e := range s.entries {
 			stats.Frames++
 			stats.Bytes += int64(e.size)

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -26,6 +27,22 @@ func (a *Archive) Restored() error {
 		}
 	}
 	return nil
+}
+
+// missing counts the seconds that a member still lacks after it has copied what the others have.
+func (a *Archive) missing(s *shelf) int {
+	if !a.isMember(s.group) || s.restoration.due {
+		return 0
+	}
+	first := max(a.view.Groups[s.group].First, a.newest-reading.Second(a.view.City.RetentionS))
+	missing, previous := max(0, int(s.newest-first)+1), first-1
+	for _, e := range s.between(first, s.newest) {
+		if e.second != previous {
+			missing--
+		}
+		previous = e.second
+	}
+	return missing
 }
 
 func (a *Archive) beginRestoring() {

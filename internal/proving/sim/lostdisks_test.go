@@ -1,0 +1,91 @@
+package sim_test
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
+)
+
+// lossReport is what the leading coordinator logs. It is a breach unless several disks were lost.
+const lossReport = "saved readings are lost, so the group begins a new log"
+
+// A diskLoss says what the nth member of a group finds on its disk, given an old copy and what was there.
+type diskLoss func(n int, old, current memdisk.Image) memdisk.Image
+
+var diskLosses = map[string]diskLoss{
+	"all emptied":    func(int, memdisk.Image, memdisk.Image) memdisk.Image { return nil },
+	"all old copies": func(_ int, old, _ memdisk.Image) memdisk.Image { return old },
+	"two emptied and one old": func(n int, old, _ memdisk.Image) memdisk.Image {
+		return []memdisk.Image{nil, nil, old}[n]
+	},
+	"logs deleted":   func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, "logs") },
+	"frames deleted": func(_ int, _, current memdisk.Image) memdisk.Image { return withoutFolder(current, "frames") },
+}
+
+func withoutFolder(image memdisk.Image, folder string) memdisk.Image {
+	maps.DeleteFunc(image, func(path string, _ map[string][]byte) bool { return strings.HasPrefix(path, folder) })
+	return image
+}
+
+// loseDisks harms the disks of all the members of a group, often while slots are on loan, and sometimes in a
+// power cut that takes every other node too. The past may then be incomplete, but no answer or verdict wrong.
+func (c *cluster) loseDisks(name string) {
+	c.Run(2 * s)
+	c.steady()
+	var members []*machine
+	var copies []memdisk.Image
+	for _, id := range c.view.Groups[pick(c, c.city.Stations...).ID].Members {
+		members = append(members, c.machine(id.Name()))
+		copies = append(copies, c.machine(id.Name()).disk.Snapshot())
+	}
+	// An old copy is noticed once the coordinators have heard of a later entry, and in a power cut once they have recorded one.
+	victims, age := members, c.Between(3*s, 12*s)
+	if c.Chance(0.3) {
+		victims, age = c.machines, age+10*s
+	}
+	c.Run(max(0, age-8*s))
+	for range c.Random.IntN(3) {
+		c.inflict(overload, nil, c.Between(8*s, 20*s))
+	}
+	c.Run(min(age, 8*s))
+
+	c.announce("the disks of %v: %s, and %d machines lose power", names(members...), name, len(victims))
+	heal := c.powerOff(victims...)
+	for n, m := range members {
+		m.disk.Rollback(diskLosses[name](n, copies[n], m.disk.Snapshot()))
+	}
+	c.disksLost = true
+	c.wholeFrom = c.Second() + 1
+	c.Run(c.Between(0, 4*s))
+	heal()
+	c.Run(s)
+	c.steady()
+}
+
+// reported reports whether any node has logged a message.
+func (c *cluster) reported(message string) bool {
+	return slices.ContainsFunc(c.lines, func(line string) bool { return strings.Contains(line, message) })
+}
+
+func TestLosingAllOfAGroupsDisksGivesNoWrongAnswerOrVerdict(t *testing.T) {
+	for _, name := range slices.Sorted(maps.Keys(diskLosses)) {
+		for i := range seeds(1, 8) {
+			seed := *firstSeed + i
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(seed)
+				c.liveThrough(func(c *cluster) { c.loseDisks(name) })
+				if logKept := name == "frames deleted"; c.reported(lossReport) == logKept {
+					c.breach("the loss of a log is reported: %v", logKept)
+				}
+				if c.breached != "" {
+					t.Errorf("%s\n%s", c.breached, strings.Join(c.lines, "\n"))
+				}
+			})
+		}
+	}
+}
