@@ -30,8 +30,11 @@ That already accounts for no earlier second, calls resends `expired`, and settle
 Writing the index every second would send every row to every node every second. It is written at three moments instead:
 
 - **Before a new log saves anything.** This makes the emptied case certain. It costs a report and a commit when a group is founded.
-- **Before a station that starts gets its first view.** The leader has heard the index within the last second, so this catches all but the newest copies.
+- **With the registration of a station that starts,** which must be in its view before it does anything. The leader has heard the index within the last second, so this catches all but the newest copies.
 - **Every 10 s,** or longer in a large city, for a power cut that takes the coordinators too.
+
+At first the leader held back a starting station's first view until the index was written. When every start became a write of its own, to fence
+superseded processes, that queue was no longer needed.
 
 We considered giving up a log whenever two members start empty, since the third may lack the newest entries. That would throw away a log that
 is nearly always whole. The recorded index catches a third member that is more than about a second behind, and [the guarantees](../docs/guarantees.md#when-several-disks-of-a-group-are-lost) state the rest.
