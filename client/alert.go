@@ -23,8 +23,8 @@ const (
 	Normal    = "normal"     // not surely beyond the threshold
 	Pending   = "pending"    // surely beyond it, but not yet for the hold time
 	Firing    = "firing"     // it was, and has not surely come back
-	NoTraffic = "no_traffic" // the newest window was empty or withheld
-	NoData    = "no_data"    // the newest window was incomplete or a gap, or the query is gone
+	NoTraffic = "no_traffic" // the newest window was empty or withheld, and nearly all observed
+	NoData    = "no_data"    // the newest window was incomplete, a gap or too little observed, or the query is gone
 )
 
 // Hidden stands for a webhook, or for its error, where the caller may not see it.

@@ -10,7 +10,24 @@ The choice left is what "unknown" does to an alert that is firing. Resolving it 
 near the threshold, which is where every jam ends. It now resolves nothing, so the band is the hysteresis. The price is that
 an alert can outlast its jam while the band lies across the threshold; a smaller epsilon shortens that.
 
-Missing data is handled the same way, and has an alert of its own. An empty road is not missing data: it is known, and it ends a jam.
+Missing data is handled the same way, and has an alert of its own. An empty road that was observed is not missing data: it is known, and it ends a jam.
+
+## Windows that were not observed
+
+While a group of stations is down nothing can be saved, and afterwards those seconds are `empty`. A rule took that for an empty road and
+resolved its jam. Answers now say what share was `observed`, and the question was how much is enough. This was decided by argument.
+
+| threshold | against |
+|---|---|
+| exactly 1 | One refused second would keep a rule on an hour's window from resolving for an hour. |
+| 0.5 | An area is often split between two groups. If the jam is in the half that went dark, the other half resolves it. |
+| 0.9, and anything less is missing data | A few lost seconds in a short window would raise `GridlineNoData`, although most of the traffic was seen. |
+
+So there are two. Resolving, and saying `no_traffic`, need 0.9. A percentile from at least half a window is treated like a band across the
+threshold: it resolves nothing and raises nothing. Below half, the window is missing data.
+
+A breach counts however little was observed. Slow readings that were saved are evidence, and a crowd that overloads a station is when a
+jam is likeliest. The price is that a rule can fire on a part of its area. And a jam that lies wholly in an unobserved tenth can still be resolved.
 
 ## Who judges
 

@@ -82,9 +82,9 @@ func (c *watchCommand) Run(ctx context.Context) error {
 func (f unitFlag) describe(a *client.Answer) string {
 	switch a.Status {
 	case client.Empty:
-		return "no readings"
+		return "no readings" + observedNote(a)
 	case client.Withheld:
-		return "withheld: too few readings"
+		return "withheld: too few readings" + observedNote(a)
 	case client.Incomplete:
 		return fmt.Sprintf("incomplete: %.1f%% covered, missing stations %v", math.Floor(1000*a.Covered)/10, a.Missing)
 	case client.Gap:
@@ -98,5 +98,13 @@ func (f unitFlag) describe(a *client.Answer) string {
 		}
 		text.WriteString(" ")
 	}
-	return fmt.Sprintf("%s%d readings", &text, a.Count)
+	return fmt.Sprintf("%s%d readings%s", &text, a.Count, observedNote(a))
+}
+
+// observedNote keeps an outage from passing for a quiet road. It rounds down, so it never says 100%.
+func observedNote(a *client.Answer) string {
+	if a.Observed >= 1 {
+		return ""
+	}
+	return fmt.Sprintf(", %.1f%% observed", math.Floor(1000*a.Observed)/10)
 }

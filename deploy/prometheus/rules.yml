@@ -12,6 +12,16 @@ groups:
           summary: "{{ $value | humanizePercentage }} of windows are incomplete or gaps."
           runbook: docs/runbook.md#gridlineanswersmissing
 
+      - alert: GridlineRoadsUnobserved
+        expr: |
+          sum(rate(gridline_gateway_poorly_observed_windows_total[1m]))
+            / sum(rate(gridline_gateway_windows_total[1m])) > 0.001
+        for: 2m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $value | humanizePercentage }} of windows were less than 90% observed."
+          runbook: docs/runbook.md#gridlineroadsunobserved
+
       - alert: GridlineAnswersLate
         expr: histogram_quantile(0.99, sum by (instance, le) (rate(gridline_gateway_answer_delay_seconds_bucket[1m]))) > 2
         for: 5m

@@ -64,6 +64,7 @@ type Gateway struct {
 // Counts are a gateway's running totals.
 type Counts struct {
 	Whole, Incomplete, Gaps uint64 // windows settled
+	PoorlyObserved          uint64 // whole windows that were less than well observed
 	Recalled                uint64 // batches
 	Malformed               uint64 // batches
 	Overtaken               uint64 // times that a subscriber's windows were no longer kept
@@ -204,6 +205,9 @@ func (g *Gateway) put(now node.Now, from voice, a *arrival) {
 		t.hold(now, from, &a.Answer)
 	case t.settle(&a.Answer):
 		g.counts.Whole++
+		if a.Observed < answer.WellObserved {
+			g.counts.PoorlyObserved++
+		}
 		g.counts.Delays.note(now, a.End, t.Created)
 	}
 }

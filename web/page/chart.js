@@ -3,7 +3,7 @@
 
 import { h } from "./dom.js";
 import { now, unit } from "./state.js";
-import { NUMBERLESS, fromMPS, percentile, threshold, timeOfDay } from "./words.js";
+import { fromMPS, numberless, percentile, threshold, timeOfDay } from "./words.js";
 
 export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d"];
 
@@ -82,10 +82,10 @@ export class Chart {
   // stretches joins the neighbouring answers that have no number for the same reason.
   stretches() {
     const stretches = [];
-    for (const answer of this.answers.filter(({ status }) => NUMBERLESS[status])) {
+    for (const answer of this.answers.filter(numberless)) {
       const [[from, to], last] = [this.reach(answer), stretches.at(-1)];
-      if (last?.status === answer.status && last.to >= from) last.to = to;
-      else stretches.push({ status: answer.status, from, to });
+      if (last?.kind === numberless(answer) && last.to >= from) last.to = to;
+      else stretches.push({ kind: numberless(answer), from, to });
     }
     return stretches;
   }
@@ -100,8 +100,8 @@ export class Chart {
     ctx.scale(uPlot.pxRatio, uPlot.pxRatio);
     Object.assign(ctx, { font: `600 ${FONT}`, lineWidth: 1 });
     const [width, height] = [bbox.width / uPlot.pxRatio, bbox.height / uPlot.pxRatio];
-    for (const { status, from, to } of this.stretches()) {
-      hatch(ctx, NUMBERLESS[status], Math.max(0, this.plot.valToPos(from, "x")), this.plot.valToPos(to, "x"), height);
+    for (const { kind, from, to } of this.stretches()) {
+      hatch(ctx, kind, Math.max(0, this.plot.valToPos(from, "x")), this.plot.valToPos(to, "x"), height);
     }
     for (const rule of this.rules) {
       const mps = rule.below_mps ?? rule.above_mps;

@@ -5,7 +5,7 @@ import { Chart, LINE_COLOURS } from "./chart.js";
 import { $, attempt, h, show } from "./dom.js";
 import { identity, overdue } from "./list.js";
 import { alerts, chosen, chosenID, fact, loadQueries, now, queries, reachable, status, unit, watch } from "./state.js";
-import { NUMBERLESS, band, capital, counted, hundredths, percentile, speed, terms, timeOfDay } from "./words.js";
+import { band, capital, counted, hundredths, numberless, observedShare, percentile, speed, terms, timeOfDay } from "./words.js";
 
 // Gateways keep five minutes of answers. Asking for a little less avoids a gap at the start.
 const HISTORY_MS = 285_000;
@@ -44,9 +44,10 @@ function showFigures(query, pointedAt, newest) {
   if (!pointedAt && overdue(query, answer)) {
     return show($("readout"), h("p.state.warn", "Waiting for data"), h("p.hint", `The last answer was for ${timeOfDay(answer.end_ms)}.`));
   }
-  const kind = NUMBERLESS[answer.status];
-  if (kind) return show($("readout"), h(`h3.${kind.tone}`, kind.title), h("p.hint", `At ${timeOfDay(answer.end_ms)}. ${kind.why(answer)}`));
-  show($("readout"), answer.values.map(figure).reverse(), h("p.hint", `${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`));
+  const kind = numberless(answer);
+  const note = answer.observed < 1 && h("p.hint", `This window was only ${observedShare(answer)}.`);
+  if (kind) return show($("readout"), h(`h3.${kind.tone}`, kind.title), h("p.hint", `At ${timeOfDay(answer.end_ms)}. ${kind.why(answer)}`), note);
+  show($("readout"), answer.values.map(figure).reverse(), h("p.hint", `${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`), note);
 }
 
 function figure(value, i) {

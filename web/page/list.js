@@ -4,7 +4,7 @@ import { follow } from "./api.js";
 import { $, h, show } from "./dom.js";
 import { extentOf, reveal } from "./map.js";
 import { chosenID, fact, listed, now, queries, status, unit, watch } from "./state.js";
-import { NUMBERLESS, capital, percentile, speed, terms, whole } from "./words.js";
+import { capital, numberless, observedShare, percentile, poorlyObserved, speed, terms, whole } from "./words.js";
 
 // A city may have thousands of queries. Only so many are listed, drawn and followed at a time.
 const MOST_LISTED = 100;
@@ -60,8 +60,9 @@ function item(map, query, answer) {
 // The headline is the percentile that traffic engineers use most, if the query has it.
 function headline(query, answer) {
   if (!answer || overdue(query, answer)) return [h("span.state", "Waiting")];
-  const kind = NUMBERLESS[answer.status];
+  const kind = numberless(answer);
   if (kind) return [h(`span.state.${kind.tone}`, kind.title)];
   const value = answer.values.find(({ quantile }) => quantile === 0.85) ?? answer.values[0];
-  return [h("span.number", h("b", speed(value.speed_mps)), h("small", ` ${unit.value}`)), percentile(value.quantile).replace(" percentile", "")];
+  const caption = percentile(value.quantile).replace(" percentile", "") + (poorlyObserved(answer) ? ` · ${observedShare(answer)}` : "");
+  return [h("span.number", h("b", speed(value.speed_mps)), h("small", ` ${unit.value}`)), caption];
 }

@@ -50,9 +50,18 @@ export function terms(query) {
   ].filter(Boolean).join(" · ");
 }
 
-// The kinds of answer that have no number.
-export const NUMBERLESS = {
-  empty: { title: "No traffic", tone: "", colour: "#8795a5", why: () => "Nobody drove here." },
+// As for alerts, a lack of readings says something about the road only if this much of the window was observed.
+const WELL_OBSERVED = 0.9;
+
+export const poorlyObserved = ({ observed }) => observed < WELL_OBSERVED;
+export const observedShare = ({ observed }) => `${Math.floor(100 * observed)}% observed`;
+
+// numberless returns the kind of an answer that has no number, and nothing for one that has.
+export const numberless = (answer) => NUMBERLESS[answer.status !== "ok" && poorlyObserved(answer) ? "unobserved" : answer.status];
+
+const NUMBERLESS = {
+  empty: { title: "No traffic", tone: "", colour: "#8795a5", why: () => "No vehicle reported from here." },
+  unobserved: { title: "Not observed", tone: "warn", colour: "#8a6d3b", why: () => "Readings could not be saved, so there may have been traffic." },
   withheld: { title: "Withheld", tone: "", colour: "#7a5cc2", why: () => "There were too few readings to show." },
   incomplete: {
     title: "Incomplete", tone: "warn", colour: "#d98200",

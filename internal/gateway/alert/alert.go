@@ -5,6 +5,9 @@
 // threshold raises nothing and resolves nothing. Neither does missing data: it has an alert of its
 // own, and a jam that was firing when its station went dark is still firing.
 //
+// What was seen counts however little was observed, but what was not seen does not: a breach is
+// always a breach, while a window is clear or without traffic only if nearly all of it was observed.
+//
 // A rule's state is a function of its query's answers, which are the same at every gateway unless
 // data is missing. So no gateway is elected: each judges every rule and delivers every alert, with
 // an id that follows from the rule and the window in which the trouble began. Alerts then flow with
@@ -15,6 +18,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/model/answer"
 )
 
 // A Rule is a rule as it is saved. It never changes: one made again under the same id has another CreatedMS.
@@ -30,17 +34,21 @@ type Verdict uint8
 
 const (
 	Clear     Verdict = iota // the exact percentile is not beyond the threshold
-	Uncertain                // its band lies across the threshold
+	Uncertain                // its band lies across the threshold, or a breach may have gone unobserved
 	Breach                   // it is beyond the threshold
 	NoTraffic                // there are too few readings for there to be one
-	Missing                  // nothing is known
+	Missing                  // nothing is known, or too little
 )
+
+// hardlyObserved is the share below which a window without a breach counts as missing data, even if it has a percentile.
+const hardlyObserved = 0.5
 
 // Judge returns a window's verdict, and the value that it rests on.
 func (r *Rule) Judge(a *client.Answer) (Verdict, client.Value) {
 	i := slices.IndexFunc(a.Values, func(v client.Value) bool { return v.Quantile == r.Quantile })
+	wellObserved := a.Observed >= answer.WellObserved
 	switch {
-	case a.Status == client.Empty || a.Status == client.Withheld:
+	case (a.Status == client.Empty || a.Status == client.Withheld) && wellObserved:
 		return NoTraffic, client.Value{}
 	case a.Status != client.OK || i < 0:
 		return Missing, client.Value{}
@@ -48,7 +56,9 @@ func (r *Rule) Judge(a *client.Answer) (Verdict, client.Value) {
 	switch v := a.Values[i]; {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
 		return Breach, v
-	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS):
+	case a.Observed < hardlyObserved:
+		return Missing, client.Value{}
+	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS) || !wellObserved:
 		return Uncertain, v
 	default:
 		return Clear, v

@@ -8,14 +8,19 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"unicode"
 
 	"github.com/gridline/gridline/client"
 )
 
 // window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, Incomplete, or a Gap of one window.
+// A small letter is the same in a window that was hardly observed.
 func window(kind rune, end int) *client.Answer {
-	a := &client.Answer{Status: client.OK, EndMS: int64(end) * 5000}
-	switch kind {
+	a := &client.Answer{Status: client.OK, EndMS: int64(end) * 5000, Observed: 1}
+	if unicode.IsLower(kind) {
+		a.Observed = 0.1
+	}
+	switch unicode.ToUpper(kind) {
 	case 'B':
 		a.Values = []client.Value{{Quantile: 0.5, LowMPS: 3, SpeedMPS: 4, HighMPS: 4.99}}
 	case 'U':
@@ -43,6 +48,10 @@ func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 		{"doubt resolves nothing", "BBBUUB", client.Firing, "3 Speed firing"},
 		{"a clear band resolves", "BBBC", client.Normal, "3 Speed firing, 4 Speed resolved"},
 		{"an empty road is no jam", "BBBE", client.NoTraffic, "3 Speed firing, 4 Speed resolved"},
+		{"an outage is no empty road", "Ce", client.NoData, ""},
+		{"a glimpse of a clear road resolves nothing", "BBBcB", client.Firing, "3 Speed firing"},
+		{"a long outage is missing data", "BBBeucC", client.Normal, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
+		{"a jam that is glimpsed is a jam", "bbb", client.Firing, "3 Speed firing"},
 		{"missing data is its own alert", "CIGIC", client.Normal, "4 NoData firing, 5 NoData resolved"},
 		{"and does not end a jam", "BBBGGG", client.NoData, "3 Speed firing, 6 NoData firing"},
 	} {
@@ -57,6 +66,28 @@ func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 		}
 		if name, _ := state.Name(); name != c.state || strings.Join(notices, ", ") != c.notices {
 			t.Errorf("%s: %s gave %s and %q", c.name, c.windows, name, notices)
+		}
+	}
+}
+
+func TestOnlyAWindowThatWasNearlyAllObservedEndsAJam(t *testing.T) {
+	rule := Rule{Rule: client.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
+	jam := rule.Step(rule.Start(), window('B', 1))
+	for _, c := range []struct {
+		status   string
+		observed float64
+		state    string
+	}{
+		{client.OK, 0.49, client.NoData}, {client.OK, 0.5, client.Firing}, {client.OK, 0.89, client.Firing}, {client.OK, 0.9, client.Normal},
+		{client.Empty, 0.89, client.NoData}, {client.Empty, 0.9, client.NoTraffic},
+		{client.Withheld, 0.89, client.NoData}, {client.Withheld, 0.9, client.NoTraffic},
+	} {
+		a := window('C', 2)
+		a.Status = c.status
+		a.Observed = c.observed
+		next := rule.Step(jam, a)
+		if name, _ := next.Name(); name != c.state || next.Speed.Firing != (c.observed < 0.9) {
+			t.Errorf("%s with %v observed: %s, %+v", c.status, c.observed, name, next)
 		}
 	}
 }

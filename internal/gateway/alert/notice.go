@@ -56,7 +56,7 @@ func (r *Rule) notice(name string, e Episode, s State) Notice {
 	n.Labels["alertname"], n.Labels["rule"], n.Labels["query"] = name, r.ID, r.Query
 	n.Annotations["id"] = n.ID
 	if name == NoDataAlert {
-		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, so rule %s cannot be judged", r.Query, r.ID)
+		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be judged", r.Query, r.ID)
 		return n
 	}
 	side, threshold := "below", r.BelowMPS

@@ -236,7 +236,7 @@ func (r *rig) ok(id string, end int, speed reading.Speed) answer.Answer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return answer.Answer{
-		Query: r.view.Queries[id].Key, End: epoch + reading.Second(end), Count: 100, Error: 0.005,
+		Query: r.view.Queries[id].Key, End: epoch + reading.Second(end), Observed: 1, Count: 100, Error: 0.005,
 		Values: []answer.Value{{Speed: speed, Low: speed - 5, High: speed + 5}},
 	}
 }

@@ -10,16 +10,17 @@ import (
 )
 
 var (
-	speedMetric   = describeAnswer("speed_meters_per_second", "A percentile of the speeds in the newest window. Absent unless that answer is ok.", "percentile")
-	lowMetric     = describeAnswer("speed_low_meters_per_second", "The exact percentile is at least this.", "percentile")
-	highMetric    = describeAnswer("speed_high_meters_per_second", "The exact percentile is at most this.", "percentile")
-	countMetric   = describeAnswer("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.")
-	errorMetric   = describeAnswer("rank_error", "The rank error proved for the newest answer.")
-	coveredMetric = describeAnswer("covered_ratio", "The share of the newest window that is accounted for. Absent in a gap.")
-	statusMetric  = describeAnswer("status", "1 for the status of the newest answer.", "status")
-	endMetric     = describeAnswer("window_end_seconds", "Unix time of the end of the newest window.")
-	alertMetric   = prometheus.NewDesc("gridline_alert_state", "1 for the state of an alert rule.", []string{"rule", "query", "state"}, nil)
-	failingMetric = prometheus.NewDesc("gridline_alert_delivery_failing", "1 while a rule's webhook does not take its alerts.", []string{"rule", "query"}, nil)
+	speedMetric    = describeAnswer("speed_meters_per_second", "A percentile of the speeds in the newest window. Absent unless that answer is ok.", "percentile")
+	lowMetric      = describeAnswer("speed_low_meters_per_second", "The exact percentile is at least this.", "percentile")
+	highMetric     = describeAnswer("speed_high_meters_per_second", "The exact percentile is at most this.", "percentile")
+	countMetric    = describeAnswer("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.")
+	errorMetric    = describeAnswer("rank_error", "The rank error proved for the newest answer.")
+	coveredMetric  = describeAnswer("covered_ratio", "The share of the newest window that is accounted for. Absent in a gap.")
+	observedMetric = describeAnswer("observed_ratio", "The share of the newest window in which readings could be saved. Absent when incomplete or in a gap.")
+	statusMetric   = describeAnswer("status", "1 for the status of the newest answer.", "status")
+	endMetric      = describeAnswer("window_end_seconds", "Unix time of the end of the newest window.")
+	alertMetric    = prometheus.NewDesc("gridline_alert_state", "1 for the state of an alert rule.", []string{"rule", "query", "state"}, nil)
+	failingMetric  = prometheus.NewDesc("gridline_alert_delivery_failing", "1 while a rule's webhook does not take its alerts.", []string{"rule", "query"}, nil)
 )
 
 func describeAnswer(name, help string, labels ...string) *prometheus.Desc {
@@ -59,8 +60,10 @@ func collectAnswer(to chan<- prometheus.Metric, a *client.Answer) {
 		gauge(coveredMetric, a.Covered)
 	case client.Withheld:
 		gauge(coveredMetric, 1)
+		gauge(observedMetric, a.Observed)
 	case client.OK, client.Empty:
 		gauge(coveredMetric, 1)
+		gauge(observedMetric, a.Observed)
 		gauge(countMetric, float64(a.Count))
 		gauge(errorMetric, a.Error)
 	}

@@ -42,6 +42,9 @@ type Answer struct {
 // A Value is a percentile, with a band that holds the exact one.
 type Value struct{ Speed, Low, High reading.Speed }
 
+// WellObserved is the least Observed at which the lack of readings, or of a jam, says something about the road.
+const WellObserved = 0.9
+
 const million = 1_000_000
 
 // Unobserved is the form in which Observed is sent and kept: what it lacks of 1, in millionths. Only 1 itself gives 0.
