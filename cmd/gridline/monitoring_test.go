@@ -107,6 +107,13 @@ func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
 		}
 	}
 
+	long, err := demo.connect(t).Query(t.Context(), "stadium")
+	check(t, err)
+	long.WindowS = 900 // which reaches back to before the cluster began
+	_, err = demo.connect(t).PutQuery(t.Context(), "long", long.Query)
+	check(t, err)
+	p.fires("RoadsUnobserved")
+
 	kill := func(prefixes ...string) {
 		for _, n := range demo.Nodes {
 			if slices.ContainsFunc(prefixes, func(prefix string) bool { return strings.HasPrefix(n.Name+".", prefix) }) {

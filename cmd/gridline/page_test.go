@@ -30,6 +30,7 @@ func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	v.drawARoadInMPH()
 	v.loadDistricts()
 	v.addAnAlertAndRemoveItsQuery()
+	v.lookBackBeforeTheClusterBegan()
 	v.emptyTheStadium()
 	v.killTwoStations()
 	if outside := v.run(`performance.getEntriesByType("resource").map((r) => r.name).filter((url) => !url.startsWith(location.origin))`); outside != "" {
@@ -129,6 +130,23 @@ func (v visit) addAnAlertAndRemoveItsQuery() {
 	v.click("#remove-query")
 	v.sees("#query-list", "^(?!.*West End)")
 	v.sees("#alert-list li", "West End-slow.*No data")
+}
+
+func (v visit) lookBackBeforeTheClusterBegan() {
+	long := v.query("stadium").Query
+	long.WindowS = 900
+	_, err := v.api.PutQuery(v.t.Context(), "long", long)
+	check(v.t, err)
+	long.MinSpeedMPS = 160
+	_, err = v.api.PutQuery(v.t.Context(), "long-racing", long)
+	check(v.t, err)
+	v.sees("#query-list", `long\s+[\d.]+ mph.*\d+% observed.*long-racing\s+Not observed`)
+	v.run(`location.hash = "query=long-racing"`)
+	v.sees("#readout", `Not observed.*only \d+% observed`)
+	v.paints("#chart", "#8a6d3b")
+	for _, id := range []string{"long", "long-racing"} {
+		check(v.t, v.api.DeleteQuery(v.t.Context(), id))
+	}
 }
 
 func (v visit) emptyTheStadium() {

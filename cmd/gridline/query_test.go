@@ -35,6 +35,10 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 		{"query show all --json", `"status":"ok"`},
 		{"query ask -w 3 --end 1s", "km/h"},
 		{"alert list", "firing since"},
+		{"query add unseen -w 3600 --min-speed 580", "Registered unseen"}, // nearly all its window is before the cluster began
+		{"alert add quiet -q unseen --below 10", "Rule quiet"},
+		{"watch unseen -n 3", "% observed"},
+		{"alert list", "no_data since"},
 		{"export all -n 3 -o " + filepath.Join(files, "answers.parquet"), "Wrote 3 answers"},
 		{"status", "2 of 2 up"},
 		{"plan --json", `"mode"`},
