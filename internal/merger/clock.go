@@ -11,13 +11,14 @@ import (
 // lastSecond is later than any real one, and leaves room for arithmetic in milliseconds.
 const lastSecond = reading.Second(1) << 40
 
-// A clock tells the cluster's time without the local wall clock, which may be an hour off.
+// A clock tells the cluster's time without trusting the local wall clock, which may be an hour off.
 //
 // A frame proves that its second and the grace have passed, by two stations' clocks. The
 // quickest recent frame therefore gives a lower bound on the time, which the monotonic clock
-// carries forward, through any silence. Being behind is safe: it only makes for more patience.
+// carries forward, through any silence. Being behind is safe, but makes for more patience,
+// so frames that wait in a queue must not drag the clock back with them (see [node.Now.Uphold]).
 //
-// Being ahead is not, for a window that has been given up cannot be answered again. One group with two
+// Being ahead is not safe, for a window that has been given up cannot be answered again. One group with two
 // wrong clocks must not do that to every query, so the clock leaps only when most groups have.
 type clock struct {
 	grace int64 // milliseconds
@@ -59,7 +60,8 @@ func (c *clock) sealed(now node.Now, group city.StationID, s reading.Second, gro
 	case !c.set:
 		c.set, c.offset, c.previous, c.periodEnd = true, offset, offset, now.Mono+clockPeriod
 	case now.Mono >= c.periodEnd:
-		c.offset, c.previous, c.periodEnd = offset, c.offset, now.Mono+clockPeriod
+		upheld := now.Uphold(c.offset+now.Mono.Milliseconds(), now.Mono-c.periodEnd+clockPeriod) - now.Mono.Milliseconds()
+		c.offset, c.previous, c.periodEnd = max(offset, upheld), c.offset, now.Mono+clockPeriod
 	default:
 		c.offset = max(c.offset, offset)
 	}

@@ -152,6 +152,7 @@ func (s *socket) push(bytes []byte) {
 		s.busyUntil, h.Sending = s.busyUntil+time.Duration(sharers)*alone, h.Sending+alone
 	}
 	c := p.conditions(h.Name, s.peer)
+	s.busyUntil += c.PerByte * time.Duration(len(bytes))
 	s.queue = append(s.queue, packet{bytes, s.busyUntil, s.busyUntil + p.Between(c.Delay, c.Delay+c.Jitter)})
 	s.move()
 }

@@ -11,6 +11,8 @@ type Conditions struct {
 	Cut           bool
 	Delay, Jitter time.Duration
 	Breaks        float64 // the connection, with all that is queued in it
+	// PerByte is how long each byte takes a connection, so that a queue builds up on a narrow link.
+	PerByte time.Duration
 
 	// These cannot happen within one connection, but every conversation claims to survive them.
 	Loses, Repeats, Reorders float64
@@ -64,7 +66,7 @@ func (w *World) conditions(from, to string) Conditions {
 	for _, c := range w.impairments {
 		if c.ways(from, to) {
 			sum = Conditions{
-				sum.Cut || c.Cut, sum.Delay + c.Delay, sum.Jitter + c.Jitter, sum.Breaks + c.Breaks,
+				sum.Cut || c.Cut, sum.Delay + c.Delay, sum.Jitter + c.Jitter, sum.Breaks + c.Breaks, sum.PerByte + c.PerByte,
 				sum.Loses + c.Loses, sum.Repeats + c.Repeats, sum.Reorders + c.Reorders,
 			}
 		}
