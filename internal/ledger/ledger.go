@@ -15,7 +15,8 @@
 // # Notices
 //
 // A notice changes no verdict and no frame. It is a leader's word to its successors, that it may hand
-// out a second's frame before the seal is committed. They must then leave that second as they find it.
+// out a second's frame before the seal is committed. Unless they know that it has not, they
+// must leave that second as they find it.
 //
 // # Unobserved seconds
 //

@@ -16,6 +16,11 @@ const (
 	hush = 45 * time.Millisecond
 	// catchUp is how long a parcel that has missed the notice waits for others, before it is committed out of turn.
 	catchUp = 5 * time.Millisecond
+	// pinLead is how long before the seal a notice is pinned. It covers a round trip to a follower,
+	// and falls on the round's first step, for which the stations are awake anyway.
+	pinLead = forwardMargin
+	// pinPoll is how often a leader looks for the replies, if they have not come by the seal.
+	pinPoll = 2 * time.Millisecond
 )
 
 // ahead is how a leader keeps the commit, and so the disks, out of the way of the answers.
@@ -25,12 +30,15 @@ const (
 // until the grace is over. If by then nothing that could change the frame is uncommitted, it closes
 // the second and delivers the frame at once. The seal follows in the log.
 //
-// That frame is final, even if the leader has been deposed and does not know. The notice is
-// committed, so every successor finds it, and proposes nothing that could change the frame.
-// The price is that after a change of leader, a reading is late if it comes between the notice and the seal.
+// That frame must be final, even if the leader has been deposed and does not know. So just before the
+// seal it has a majority pin the notice (replica/pin.go). A successor that learns of a pin proposes
+// nothing that could change the frame. Any other knows that no frame has gone, and keeps the second open.
+// The price is that if a leader is lost after the pin, a reading that it had not committed is late.
 // So no notice is given where readings are still coming at that time.
 type ahead struct {
 	noticed reading.Second // the newest second of which this leader has proposed a notice
+	pinned  reading.Second // the newest whose notice it has asked the members to pin
+	pin     uint64         // the index that it asked for
 	tardy   reading.Second // the newest of which readings came in its seal's own round
 	draft   draft
 
@@ -54,6 +62,16 @@ func (l *leader) giveNotice(now node.Now) {
 	}
 }
 
+// pinNotice makes a committed notice binding, as late as will not hold up the frame.
+func (l *leader) pinNotice(now node.Now) {
+	s, a := l.station, &l.ahead
+	left := millis(s.rounds.sealTime(a.noticed) - s.clock(now))
+	if left <= pinLead && a.noticed == l.ledger.Noticed() && a.noticed > max(a.pinned, l.sealing) {
+		a.pinned = a.noticed
+		a.pin = l.log.Pin(now)
+	}
+}
+
 // hurry takes note of a parcel that is in the backlog. One that has missed the notice is committed out of turn.
 func (l *leader) hurry(now node.Now, second reading.Second) {
 	s := l.station
@@ -69,7 +87,7 @@ func (l *leader) hurry(now node.Now, second reading.Second) {
 // longer change. It returns how long the rest of the round should wait.
 func (l *leader) closeAhead(now node.Now) time.Duration {
 	s, second := l.station, l.ledger.Noticed()
-	if now.Mono < l.sealAt || second <= max(l.sealing, l.ahead.delivered) {
+	if now.Mono < l.sealAt || second != l.ahead.pinned || second <= max(l.sealing, l.ahead.delivered) {
 		return 0
 	}
 	vouched, ok := l.log.Vouched(now)
@@ -84,6 +102,12 @@ func (l *leader) closeAhead(now node.Now) time.Duration {
 	}
 	if left > 0 {
 		return left
+	}
+	if !l.log.Pinned(l.ahead.pin) {
+		if -left < pinLead { // a commit would take a round trip too, and a sync
+			return pinPoll
+		}
+		return 0
 	}
 	l.closed, l.ahead.delivered, l.ahead.frame = second, second, l.ledger.Draft()
 	l.deliver(now, l.ahead.frame)

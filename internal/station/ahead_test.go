@@ -1,12 +1,15 @@
 package station
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 // drivePromptly starts traffic of which nothing is still on its way in the last round before a seal.
@@ -46,42 +49,120 @@ func TestAReadingThatComesAfterTheDraftIsInTheFrame(t *testing.T) {
 	}
 }
 
-// deposeAfterNotice replaces the leader of group 0 between a notice and its seal.
-// The old one cannot know, and delivers its frame when the grace ends.
-func (w *town) deposeAfterNotice() (old *site) {
-	w.Run(2*time.Second + 280*ms)
+// depose replaces the leader of group 0 within its grace, so far into a second. The old one cannot know.
+func (w *town) depose(phase time.Duration) (old *site) {
+	w.Run(2*time.Second + phase)
 	old = w.sites[0]
 	old.cut = true
 	for _, s := range w.sites[1:] {
 		s.Do(func(now node.Now) { s.station.Lost(now, old.id.Name()) })
 	}
-	w.Run(120 * ms)
+	w.Run(25 * ms)
 	if old.station.leaderOf(0) == nil || w.sites[1].station.leaderOf(0) == nil {
 		w.t.Fatal("there are not two leaders")
 	}
 	return old
 }
 
+// The notice is committed 250 ms into a second, and pinned at 450 ms.
+// A leader that is deposed after that delivers its frame when the grace ends.
+const afterNotice, afterPin = 280 * ms, 460 * ms
+
 // With no readings saved, the ledger would lend from the noticed second on.
-func TestASuccessorLendsNoSlotsOfANoticedSecond(t *testing.T) {
-	w := newTown(t, 1)
-	old := w.deposeAfterNotice()
-	old.stale = true
-	w.plan(0, view.Loan{To: 3, Slots: 0xffff})
-	w.Run(2 * time.Second)
-	old.cut = false
-	w.audit(founded, w.stop())
+func TestASuccessorLendsNoSlotsOfAFrameThatWasDelivered(t *testing.T) {
+	for _, phase := range []time.Duration{afterNotice, afterPin} {
+		w := newTown(t, 1)
+		old := w.depose(phase)
+		old.stale = true
+		w.plan(0, view.Loan{To: 3, Slots: 0xffff})
+		w.Run(2 * time.Second)
+		old.cut = false
+		w.audit(founded, w.stop())
+	}
 }
 
-func TestASuccessorSavesNoReadingIntoANoticedSecond(t *testing.T) {
+func TestASuccessorSavesNoReadingIntoAFrameThatWasDelivered(t *testing.T) {
 	w := newTown(t, 1)
 	w.drivePromptly(3)
-	old := w.deposeAfterNotice()
+	old := w.depose(afterPin)
 	got := w.sites[1].offer(w.reading(0, w.Millis()-1000))
 	w.Run(2 * time.Second)
 	old.cut = false
 	expect(t, got, reading.Late)
 	w.audit(founded, w.stop())
+}
+
+// The voter alone has the pin, since the successor did not hear the old leader's last heartbeat.
+func TestASuccessorLearnsOfAPinFromItsVoter(t *testing.T) {
+	w := newTown(t, 1)
+	w.drivePromptly(3)
+	w.After(2*time.Second+afterNotice, func() { w.Impair(sim.Across("station-0", "station-1"), sim.Conditions{Loses: 1}) })
+	w.depose(afterPin)
+	got := w.sites[1].offer(w.reading(0, w.Millis()-1000))
+	w.Run(2 * time.Second)
+	expect(t, got, reading.Late)
+}
+
+func TestMembersThatRestartLoseNoPin(t *testing.T) {
+	for _, c := range []struct {
+		restarted    []int
+		pinned, want bool
+	}{
+		{restarted: []int{2}, pinned: true, want: true},
+		{restarted: []int{2}, pinned: false, want: false},
+		{restarted: []int{0, 2}, pinned: true, want: true},
+	} {
+		w := newTown(t, 1, func(f *city.File) { f.GraceMS, f.CommitMS = 3000, 1000 })
+		w.Run(4*time.Second + 100*ms)
+		leader := w.sites[0].station.memberOf(0)
+		w.Impair(sim.Across("station-0", "station-1"), sim.Conditions{Loses: 1})
+		w.Run(10 * ms)
+		if c.pinned {
+			w.sites[0].Do(func(now node.Now) { leader.log.Pin(now) })
+		}
+		w.Run(10 * ms)
+		for _, i := range c.restarted {
+			w.sites[i].kill()
+			w.sites[i].start()
+		}
+		w.Run(400 * ms)
+		if got := w.sites[2].station.memberOf(0).log.MayBePinned(leader.noticeIndex); got != c.want {
+			t.Errorf("%+v: the notice may be pinned: %v", c, got)
+		}
+	}
+}
+
+func TestAChangeOfLeaderAfterTheNoticeMakesNoReadingLate(t *testing.T) {
+	losses := map[string]func(*town, time.Duration){
+		"deposed": func(w *town, phase time.Duration) { w.depose(phase) },
+		"killed":  func(w *town, phase time.Duration) { w.Run(2*time.Second + phase); w.sites[0].kill() },
+		"silent":  func(w *town, phase time.Duration) { w.Run(2*time.Second + phase); w.sites[0].cut = true },
+	}
+	for name, lose := range losses {
+		for _, phase := range []time.Duration{afterNotice, 350 * ms, 440 * ms} {
+			t.Run(fmt.Sprint(name, " at ", phase), func(t *testing.T) {
+				w := newTown(t, 1)
+				w.drivePromptly(3)
+				lose(w, phase)
+				atMember, elsewhere := w.sites[1].offer(w.reading(0, w.Millis()-1000)), w.sites[3].offer(w.reading(0, w.Millis()-1000))
+				w.Run(2 * time.Second)
+				w.sites[0].cut = false
+				expect(t, atMember, reading.Saved)
+				expect(t, elsewhere, reading.Saved)
+				w.audit(founded, w.stop())
+			})
+		}
+	}
+}
+
+func TestFramesDoNotWaitForDisksOverSlowLinks(t *testing.T) {
+	w := newTown(t, 1)
+	for _, s := range w.sites {
+		s.WorkTime = 60 * ms
+	}
+	w.Impair(sim.Everywhere, sim.Conditions{Delay: 30 * ms})
+	w.Run(6 * time.Second)
+	w.mustBePrompt(563 * ms) // the followers' clocks are known 30 ms late, and the merger is 30 ms away
 }
 
 func TestNoNoticeIsGivenWhileReadingsComeUpToTheSeal(t *testing.T) {

@@ -69,7 +69,10 @@ type proposal struct {
 func newLeader(now node.Now, m *member) *leader {
 	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: ledger.Tally{}, lending: newLending()}
 	l.sealAt, l.sealing = l.settled, m.ledger.Sealed()
-	l.closed = max(l.sealing, m.ledger.Noticed()) // whoever gave that notice may have delivered the frame
+	l.closed = l.sealing
+	if m.log.MayBePinned(m.noticeIndex) {
+		l.closed = max(l.sealing, m.ledger.Noticed()) // whoever gave that notice may have delivered the frame
+	}
 	l.unobserved = unobserved{lastRound: now.Mono, resumed: now.Mono}
 	l.reconsider(now)
 	return l
@@ -116,6 +119,7 @@ func (l *leader) round(now node.Now) {
 }
 
 func (l *leader) advance(now node.Now) {
+	l.pinNotice(now)
 	if now.Mono < l.wake {
 		return
 	}

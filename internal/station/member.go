@@ -25,6 +25,7 @@ type member struct {
 	ledger  *ledger.Ledger
 	leader  *leader // nil unless the station leads
 
+	noticeIndex uint64 // of the ledger's newest notice; 0 if that came in a snapshot
 	checkpoints checkpoints
 	recent      []sealedFrame            // those that a new leader delivers again
 	seekers     map[string]time.Duration // by station: until when it wants to hear of a new leader
@@ -101,6 +102,7 @@ func (m *member) Restore(_ node.Now, index uint64, snapshot []byte) {
 		return
 	}
 	m.ledger, m.checkpoints, m.recent = restored, checkpoints{applied: index}, nil
+	m.noticeIndex = 0
 }
 
 // Apply implements replica.Machine.
@@ -109,12 +111,15 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	if m.leader != nil {
 		a.proposal = m.leader.committed(now)
 	}
-	sealed := m.ledger.Sealed()
+	sealed, noticed := m.ledger.Sealed(), m.ledger.Noticed()
 	if err := m.ledger.Apply(entry, &a); err != nil {
 		m.station.Env.Fail(fmt.Errorf("group %d, entry %d: %w", m.log.ID, index, err))
 		return
 	}
 	m.checkpoints.applied = index
+	if m.ledger.Noticed() > noticed {
+		m.noticeIndex = index
+	}
 	if a.then != nil {
 		a.then(now)
 	}

@@ -46,6 +46,9 @@ type Step struct {
 	RejectHint uint64         `cbor:"9,keyasint,omitempty"`
 	Entries    []Entry        `cbor:"10,keyasint,omitempty"` // those that follow Index
 	Snapshot   *Snapshot      `cbor:"11,keyasint,omitempty"`
+
+	// Pin is not Raft's. In a heartbeat it is an index to pin, and in the reply or a vote the highest that the sender has pinned.
+	Pin uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // An Entry is one entry of a log. Its index follows from its place.
@@ -94,6 +97,9 @@ type Standing struct {
 	Roster   Roster           `cbor:"8,keyasint"`            // as of Applied
 	Promoted []city.StationID `cbor:"9,keyasint,omitempty"`  // made voters by the entries after Applied
 	Borrow   bool             `cbor:"10,keyasint,omitempty"` // an Excerpt is wanted in return
+
+	// Pin is the highest index that the station has pinned, or nil if it may have forgotten.
+	Pin *uint64 `cbor:"20,keyasint,omitempty"`
 }
 
 // An Excerpt is part of a member's log, for one that is behind while nobody can be elected.

@@ -21,6 +21,7 @@ var plantedBugs = []plant.Bug{
 	bug("one-clock-can-seal", "station/replica", "func (g *Group) Vouched(now node.Now) (int64, bool) {", "return now.Wall, true"),
 	bug("a-loan-includes-saved-readings", "ledger", "from := max(l.Untouched(), l.begun, to.Party.First)", "from = max(l.sealed+1, l.begun, to.Party.First)"),
 	bug("a-successor-ignores-a-notice", "station", "m.ledger.Noticed()) // whoever gave that notice may have delivered the frame", "l.closed = l.sealing"),
+	bug("a-notice-binds-without-a-pin", "station/replica", "func (g *Group) MayBePinned(index uint64) bool {", "return true"),
 	bug("an-outage-passes-for-empty-roads", "station", "func (l *leader) noteOutage(now node.Now, vouched int64) {", "return"),
 	bug("a-share-is-taken-twice", "merger/account", "func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {",
 		"if _, _, owed := a.find(cell); owed&slots == 0 && slots != reading.AllSlots { return Taken }"),

@@ -172,6 +172,7 @@ var stormFaults = []fault{
 	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, snubbed, partition, badLinks, badLinks,
 	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, amnesia, amnesia, blackout, massacre, failedCreation, stalledSubscriber,
 	crowd, drain, growth, overload, overload, ambush, ambush, duplicate,
+	lostAfterDraft, lostAfterDraft,
 }
 
 // storm piles faults on each other. Each seed uses only some kinds, so that rare pairs meet more often.

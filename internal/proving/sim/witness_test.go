@@ -43,6 +43,8 @@ type witness struct {
 	darkFrom, darkUntil int64
 	harmless            []span // in which no fault may cost a reading
 
+	graces
+
 	troubleAt   time.Duration
 	lastTrouble func() string
 }
@@ -63,6 +65,7 @@ func newWitness() witness {
 		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{}, drafts: map[uint64][]byte{},
 		unobserved: map[shareSecond]bool{}, epochs: map[city.StationID]uint32{},
 		regrouped: map[city.StationID]bool{}, lostLenders: map[city.StationID]bool{},
+		graces: newGraces(),
 	}
 }
 
@@ -96,6 +99,12 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 	case *wire.Fetched:
 		c.overhearFrames(from, m.Frames...)
 		c.tally["extracts"] += len(m.Extracts)
+	case *wire.Forward:
+		c.overhearForward(from, to, m)
+	case *wire.Raft:
+		c.overhearRaft(from, to, m)
+	case *wire.Verdicts:
+		c.overhearVerdicts(from, to, m)
 	case *wire.HandedOver:
 		c.tally["hand-overs"]++
 	case *wire.Panes:
@@ -106,6 +115,9 @@ func (c *cluster) overhear(from, to string, m wire.Message) {
 }
 
 func (c *cluster) overhearUpdate(u view.Update, to view.Role) {
+	if u.Cluster != nil {
+		c.foundedAt = u.Cluster.First
+	}
 	for cell, plan := range u.Plan.Put {
 		for _, loan := range plan.Loans {
 			if !slices.Contains(c.borrowers[cell], loan.To) {

@@ -69,6 +69,7 @@ type Group struct {
 	ledIn       uint64      // the term in which the machine believes that it leads, or 0
 	uncommitted int
 	appendedAt  time.Duration
+	pin         uint64 // the highest index that it has pinned: see pin.go
 
 	stirred bool          // something has happened that advance must look at
 	due     time.Duration // or else, when it next has work

@@ -31,6 +31,7 @@ type follower struct {
 	id                      city.StationID
 	sentAt, beatAt, heardAt time.Duration
 	match                   uint64
+	pin                     uint64      // the highest that it has reported in this term
 	held                    []wire.Step // appends that wait for room on the way to it
 
 	// It is well while it keeps reaching the index at which the log ended a moment before.

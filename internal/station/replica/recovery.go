@@ -51,6 +51,7 @@ func (h *Host) standing(group city.StationID, epoch uint32) wire.Standing {
 	s := wire.Standing{Group: group, Epoch: c.epoch, Term: c.term}
 	if g := h.Group(group); g != nil && !g.gone {
 		s.Last, s.Applied, s.Roster, s.Leading = c.last(), c.at(g.applied), g.roster, g.lead != nil
+		s.Pin = g.knownPin()
 		for _, e := range c.after(g.applied) {
 			if change, ok := changeIn(e); ok && change.kind == promote {
 				s.Promoted = append(s.Promoted, change.station)
@@ -150,6 +151,7 @@ func (g *Group) recover(now node.Now) {
 		c.unsaved, r.floor = true, best.Last
 		g.host.saver.touch(now, true)
 		g.host.fence.counted = true
+		g.recoverPin(best.Last.Index)
 		g.startRaft(now)
 		g.election.campaignAt = now.Mono + g.rank()*firstStagger
 	case enough && best.Last.Compare(r.floor) < 0:

@@ -62,6 +62,7 @@ func (c change) apply(r wire.Roster) wire.Roster {
 func (g *Group) changeRoster(now node.Now, c change) {
 	c = c.within(g.roster)
 	g.roster = c.apply(g.roster)
+	g.raisePin(g.applied)
 	if g.node == nil {
 		return
 	}

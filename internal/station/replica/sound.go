@@ -20,7 +20,7 @@ func soundMessage(m *wire.Raft) bool {
 }
 
 func soundStep(s wire.Step) bool {
-	if max(s.Term, s.LogTerm, s.Index, s.Commit, s.RejectHint) > maxNumber {
+	if max(s.Term, s.LogTerm, s.Index, s.Commit, s.RejectHint, s.Pin) > maxNumber {
 		return false
 	}
 	switch raftpb.MessageType(s.Type) {
@@ -34,7 +34,9 @@ func soundStep(s wire.Step) bool {
 	return true
 }
 
-func soundStanding(s wire.Standing) bool { return s.Term <= maxNumber }
+func soundStanding(s wire.Standing) bool {
+	return s.Term <= maxNumber && (s.Pin == nil || *s.Pin <= maxNumber)
+}
 
 func soundExcerpt(x wire.Excerpt) bool {
 	return termsRise(x.After.Term, x.Entries, maxNumber) && (x.Snapshot == nil || soundSnapshot(x.Snapshot) && x.Snapshot.At == x.After)

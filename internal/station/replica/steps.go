@@ -43,6 +43,7 @@ func (g *Group) step(now node.Now, from city.StationID, s *wire.Step) {
 	}
 	g.collect(now)
 	g.stirred = true
+	g.takePin(from, s)
 	m := raftMessage(from, g.host.Self, s)
 	switch m.GetType() {
 	case raftpb.MsgApp, raftpb.MsgHeartbeat, raftpb.MsgSnap:
@@ -181,7 +182,10 @@ func (g *Group) promise(now node.Now, m *raftpb.Message) {
 
 func (g *Group) send(now node.Now, m *raftpb.Message) {
 	to, s := stationOf(m.GetTo()), wireStep(m)
-	if m.GetType() == raftpb.MsgSnap {
+	switch m.GetType() {
+	case raftpb.MsgHeartbeatResp, raftpb.MsgVoteResp:
+		s.Pin = g.pin
+	case raftpb.MsgSnap:
 		// It is as small as any message, and like any it is sent again if its effect does not show.
 		s.Snapshot = g.log.base
 		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
