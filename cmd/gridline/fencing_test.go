@@ -2,9 +2,7 @@ package main
 
 import (
 	"fmt"
-	"net/http"
 	"os"
-	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -30,15 +28,10 @@ func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 	if copyFolder {
 		check(t, os.CopyFS(folder, os.DirFS(town.Node(replaced).DataDir)))
 	}
-	argv := slices.Clone(town.Node(replaced).Argv[1:])
-	for name, value := range map[string]string{"--dir": folder, "--http": address, "--listen": "127.0.0.1:0"} {
-		argv[slices.Index(argv, name)+1] = value
-	}
-	replacement := launch(t, strings.Join(argv, " "))
-	town.await("the replacement to be healthy", func() bool {
-		response, err := http.Get("http://" + address + "/healthz")
-		return err == nil && response.Body.Close() == nil && response.StatusCode == http.StatusOK
-	})
+	replacement, err := town.Duplicate(replaced, map[string]string{"--dir": folder, "--http": address, "--listen": "127.0.0.1:0"})
+	check(t, err)
+	t.Cleanup(func() { replacement.Kill(replaced) })
+	check(t, replacement.AwaitHealthy(t.Context(), replaced))
 
 	town.Signal(laggard, syscall.SIGSTOP)
 	var saved []client.Reading
@@ -50,8 +43,7 @@ func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 	// Only its peers can tell the old process that it was replaced.
 	town.signalAll(view.Coordinator, syscall.SIGSTOP)
 	town.Kill(keeper)
-	replacement.Process.Kill()
-	<-replacement.ended
+	replacement.Kill(replaced)
 	town.Signal(replaced, syscall.SIGCONT)
 	town.Signal(laggard, syscall.SIGCONT)
 	resent := make(chan int, 1)
@@ -63,7 +55,7 @@ func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 
 	town.signalAll(view.Coordinator, syscall.SIGCONT)
 	check(t, town.Restart(keeper))
-	launch(t, strings.Join(argv, " "))
+	check(t, replacement.Restart(replaced))
 	if again := <-resent; again != len(saved) {
 		t.Fatalf("of %d saved readings, %d are still saved when they are sent again", len(saved), again)
 	}

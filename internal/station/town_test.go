@@ -145,6 +145,7 @@ func (s *site) brief() {
 		return
 	}
 	u := s.view.Whole()
+	u.Nodes.Put = map[string]view.Node{s.id.Name(): {Incarnation: int64(s.Starts())}}
 	s.seen.Apply(u)
 	s.Do(func(now node.Now) { s.station.See(now, s.seen, u) })
 }

@@ -119,7 +119,7 @@ func (i *informed) See(now node.Now, v *view.View, u *view.Update) {
 		i.process.Mux.Keyring().See(v.Records)
 	}
 	for name, n := range u.Nodes.Put {
-		if n.Role != view.Coordinator {
+		if i.process.shutsOutPredecessorsOf(n) {
 			i.process.mesh.SetIncarnation(name, n.Incarnation)
 		}
 	}
@@ -144,4 +144,11 @@ func mayCome(from view.Role, m wire.Message) bool {
 		return from == view.Merger
 	}
 	return from == view.Station
+}
+
+// shutsOutPredecessorsOf reports whether the mesh is to refuse earlier processes of a node. Coordinators fence
+// each other in etcd, and stations in their logs, where a superseded one must be heard in order to be told to stop.
+func (p *Process) shutsOutPredecessorsOf(n view.Node) bool {
+	amongStations := n.Role == view.Station && p.Self.Role == view.Station && n.Name != p.Self.Name
+	return n.Role != view.Coordinator && !amongStations
 }

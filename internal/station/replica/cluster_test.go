@@ -37,6 +37,7 @@ type cluster struct {
 	events events
 	serial uint64
 
+	starts   int64 // of all stations, by which the coordinators number them
 	stations []*station
 	groups   map[city.StationID]view.Group
 	cut      map[[2]city.StationID]bool
@@ -72,6 +73,7 @@ type station struct {
 
 	host        *Host // nil while down
 	life        int
+	incarnation int64
 	startedAt   time.Duration
 	pausedUntil time.Duration
 	wakeAt      time.Duration
@@ -250,7 +252,7 @@ func (c *cluster) isolate(id city.StationID, sending, hearing bool) {
 }
 
 func (s *station) start() {
-	if s.host != nil {
+	if s.host != nil || s.stations[s.id] != s {
 		return
 	}
 	var log *slog.Logger
@@ -267,6 +269,8 @@ func (s *station) start() {
 		return
 	}
 	s.host, s.startedAt, s.pausedUntil, s.wakeAt = host, s.now, 0, never
+	s.starts++
+	s.incarnation = s.starts
 	s.call(s.upTo(20*ms), s.see)
 	s.rounds()
 }
@@ -325,6 +329,7 @@ func (s *station) advance() {
 
 func (s *station) see(now node.Now) {
 	u := &view.Update{}
+	u.Nodes.Put = map[string]view.Node{s.id.Name(): {Incarnation: s.incarnation}}
 	if u.Groups.Put = s.groups; s.stale {
 		u.Groups.Put = s.view.Groups
 	}

@@ -3,8 +3,10 @@ package replica
 import (
 	"errors"
 	"fmt"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -20,28 +22,29 @@ import (
 //     learns of a fence from the very messages that let it take part.
 //   - A standing is discarded when its sender turns out to have restarted, since the fence may have been lost.
 //
-// A run begins with the time of its start only so that the first choice is nearly always high enough.
-// Safety does not depend on any clock, nor on the coordinators.
+// A run begins with the incarnation that the coordinators gave the process, so that they and the peers agree on
+// which process is the later one. Safety does not depend on that: with any run, a process is fenced or has recovered.
 
 // ErrSuperseded is why a station stops when a later process has taken its id.
 var ErrSuperseded = errors.New("superseded")
 
+// From its highest bits down, a run is an incarnation, a counter, and chance, so that no two processes take the same.
 const (
-	runRandomBits = 22            // below a run's Unix milliseconds, so that no two processes take the same run
-	lastRunMillis = 1<<42 - 1<<32 // in the year 2109, and leaves room to count on
-
-	// maxOutbids is how often a process may raise its run. Dead predecessors do not raise theirs,
-	// so one that is outranked more often has a living rival.
-	maxOutbids = 3
+	runCounterBits  = 8
+	runRandomBits   = 24
+	lastIncarnation = 1<<32 - 1<<16 // which leaves room to count on
 )
+
+// outbidSpan is how long after its start a process takes itself for the latest, whatever its peers know.
+const outbidSpan = 5 * time.Second
 
 // A fence is a host's own run, and how far the runs that it knows are saved.
 type fence struct {
-	run      uint64
-	savedRun uint64 // the host neither speaks nor listens until this is its run
-	unsaved  bool   // some run has risen since the last batch
-	outbids  int
-	counted  bool // it has stopped being mute in some group
+	run         uint64
+	savedRun    uint64 // the host neither speaks nor listens until this is its run
+	unsaved     bool   // some run has risen since the last batch
+	outbidUntil time.Duration
+	counted     bool // it has stopped being mute in some group
 }
 
 // loadRuns takes the runs that the disk holds.
@@ -56,10 +59,16 @@ func (h *Host) loadRuns(runs []wire.StationRun) {
 	}
 }
 
+// firstRun takes a run by the view's incarnation, and above the one on the disk.
+func (h *Host) firstRun(now node.Now, v *view.View) {
+	incarnation := uint64(min(v.Nodes[h.Self.Name()].Incarnation, lastIncarnation))
+	h.fence.outbidUntil = now.Mono + outbidSpan
+	h.beginRun(now, max(h.fence.run, incarnation<<(runCounterBits+runRandomBits)))
+}
+
 // beginRun takes a run above a given one. Standings that were given to the former run do not count for it.
 func (h *Host) beginRun(now node.Now, above uint64) {
-	millis := max(uint64(min(max(now.Wall, 0), lastRunMillis)), above>>runRandomBits+1)
-	run := millis<<runRandomBits | h.Run&(1<<runRandomBits-1)
+	run := (above>>runRandomBits+1)<<runRandomBits | h.Run%(1<<runRandomBits)
 	h.fence.run = run
 	h.saveRuns(now, func(node.Now) { h.fence.savedRun = run })
 	for _, g := range h.groups {
@@ -68,15 +77,14 @@ func (h *Host) beginRun(now node.Now, above uint64) {
 	}
 }
 
-// outranked deals with a peer's word that it knows a higher run of this station. To a process that has yet to count
-// as a member, that is a predecessor whose run its disk did not hold. To any other it is a successor.
+// outranked deals with a peer's word that it knows a higher run of this station. That is a successor, unless this
+// process has just started and has yet to count as a member: its disk and its view may both be too old to know better.
 func (h *Host) outranked(now node.Now, by *peer, run uint64) {
-	if h.fence.counted || h.fence.outbids == maxOutbids {
+	if h.fence.counted || now.Mono >= h.fence.outbidUntil {
 		h.stop(fmt.Errorf("%w: %s knows of another process that was started as %s; starting this one again would take its place",
 			ErrSuperseded, by.name, h.Self.Name()))
 		return
 	}
-	h.fence.outbids++
 	h.beginRun(now, run)
 }
 

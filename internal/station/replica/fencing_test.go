@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
 // eachDisk runs a test for a replacement with an empty disk, and for one with a copy.
@@ -73,6 +74,17 @@ func TestAFenceOutlastsRestartsAndOneEmptyDisk(t *testing.T) {
 	}
 }
 
+func TestAReplacementStaysMuteUntilBothPeersHaveSavedItsRun(t *testing.T) {
+	c := running(t, 3)
+	c.stations[2].syncTime = 4 * sec
+	replacement := c.replace(c.stations[1], false)
+	if c.run(sec); replacement.host.fence.counted {
+		t.Fatalf("it counts already\n%s", c)
+	}
+	c.stations[2].syncTime = ms
+	replacement.awaitHealth()
+}
+
 func TestASecondProcessTakesOverFromOneThatIsAtWork(t *testing.T) {
 	eachDisk(t, func(t *testing.T, copyDisk bool) {
 		c := running(t, 3)
@@ -83,29 +95,25 @@ func TestASecondProcessTakesOverFromOneThatIsAtWork(t *testing.T) {
 	})
 }
 
-func TestAReplacementTakesOverFromAProcessWhoseClockWasAhead(t *testing.T) {
+func TestAReplacementTakesOverThoughTheCoordinatorsGaveItALowerIncarnation(t *testing.T) {
 	c := running(t, 3)
 	old := c.stations[1]
-	old.kill()
-	old.skew = time.Hour
-	old.start()
-	old.awaitHealth()
+	c.starts = 0
 	c.replace(old, false)
 	c.settle(10 * sec)
 	old.mustBeSuperseded()
 }
 
-func TestOfTwoProcessesThatBothWaitToRecoverOneStops(t *testing.T) {
+func TestAProcessThatStillWaitsToRecoverStopsForItsReplacement(t *testing.T) {
 	c := running(t, 3)
 	first := c.stations[1]
 	c.stations[2].kill()
 	first.kill()
 	first.start()
+	c.run(time.Minute)
 	second := c.replace(first, false)
-	c.await("one has stopped", 20*sec, func() bool { return first.host == nil || second.host == nil })
-	if first.host != nil {
-		c.stations[1], second = first, first
-	}
+	c.run(2 * sec)
+	first.mustBeSuperseded()
 	c.stations[2].start()
 	second.awaitHealth()
 }
@@ -136,4 +144,37 @@ func TestAReplacementDoesNotCountTheAnswerOfAPeerThatHasRestartedSince(t *testin
 	c.staysStill(5*sec, 0)
 	c.stations[0].start()
 	c.settle(10 * sec)
+}
+
+func TestNoCommittedEntryIsLostWhenSupersededProcessesWakeAmidRandomFaults(t *testing.T) {
+	for seed := range uint64(*seeds / 2) {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			m := mischief{cluster: newCluster(t, seed, 3+int(seed%3)), images: map[city.StationID][]memdisk.Image{}}
+			var superseded []*station
+			for m.now < 25*sec {
+				m.run(m.upTo(1500 * ms))
+				if s := m.stations[m.random.IntN(len(m.stations))]; m.random.IntN(3) > 0 {
+					m.strike(s)
+				} else if m.supersede(s) {
+					superseded = append(superseded, s)
+				}
+			}
+			m.run(10 * sec)
+			for _, old := range superseded {
+				old.powerOff() // One that has left all its groups has no peer to tell it.
+			}
+			m.settle(90 * sec)
+		})
+	}
+}
+
+// supersede replaces a process that may be paused, unless another station's disk has yet to catch up.
+func (m *mischief) supersede(old *station) bool {
+	if old.host == nil || !old.host.fence.counted || m.spoiled != nil && !m.caughtUp(m.spoiled) {
+		return false
+	}
+	old.pausedUntil = m.now + m.upTo([]time.Duration{20 * ms, sec, 9 * sec}[m.random.IntN(3)])
+	m.spoiled = m.replace(old, m.random.IntN(2) == 0)
+	return true
 }

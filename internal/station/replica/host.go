@@ -105,7 +105,7 @@ func (h *Host) Outdates(v *view.View) bool {
 // See follows the view's groups.
 func (h *Host) See(now node.Now, v *view.View, u *view.Update) {
 	if h.view == nil {
-		h.beginRun(now, h.fence.run)
+		h.firstRun(now, v)
 	}
 	if h.view == nil || len(u.Groups.Put) > 0 {
 		h.view = v

@@ -3,6 +3,7 @@ package replica
 import (
 	"errors"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/disk/memdisk"
@@ -93,12 +94,18 @@ func TestAStationWhoseDiskFailsStops(t *testing.T) {
 }
 
 func TestARolledBackMemberLearnsTheTermBeforeItAcknowledges(t *testing.T) {
+	t.Run("before its run is saved", func(t *testing.T) { wakeDeposedLeader(t, 0) })
+	t.Run("after its run is saved", func(t *testing.T) { wakeDeposedLeader(t, 50*ms) })
+}
+
+// wakeDeposedLeader slows the third member's disk some time after the rolled-back one has started.
+func wakeDeposedLeader(t *testing.T, slowAfter time.Duration) {
 	c := running(t, 3)
 	old := c.stations[1].disk.Snapshot()
 	c.stations[0].pausedUntil = c.now + 3*sec + 100*ms // It wakes just before a round, and still believes that it leads.
 	c.isolate(0, true, true)
 	c.run(3 * sec)
-	c.stations[2].syncTime = 10 * sec // It answers questions, but cannot get elected.
+	c.after(slowAfter, func() { c.stations[2].syncTime = 10 * sec }) // It answers questions, but cannot get elected.
 	c.stations[1].powerOff()
 	c.stations[1].disk.Rollback(old)
 	c.stations[1].start()
