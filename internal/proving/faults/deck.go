@@ -62,6 +62,7 @@ var toTheCluster = []card{
 	{name: "stay-away", play: stayAway, copies: 2},
 	{name: "drain", play: drain, copies: 2},
 	{name: "duplicate-coordinator", play: duplicateCoordinator, copies: 2},
+	{name: "duplicate-station", play: duplicateStation, copies: 3},
 	{name: "failover", play: failover, copies: 4},
 	{name: "no-coordinators", play: loseAll(view.Coordinator), copies: 2, within: hardlyLater},
 	{name: "no-mergers", play: loseAll(view.Merger), copies: 2},

@@ -76,6 +76,39 @@ func duplicateCoordinator(s *scene) {
 	}
 }
 
+// duplicateStation starts a paused station again on other ports, and leaves a group's newest readings with that
+// process and a second member alone. Both then die, and the old process meets the third, out of the coordinators' reach.
+func duplicateStation(s *scene) {
+	members := namesOf(pick(s.random, s.before.Groups).Members)
+	s.victim = pick(s.random, members)
+	laggard := pick(s.random, without(members, s.victim))
+	keeper := without(members, s.victim, laggard)[0]
+	s.cluster.Signal(s.victim, syscall.SIGSTOP)
+	s.say("%s is paused", s.victim)
+	host := s.network.Address(s.victim)
+	successor, end := s.startDuplicate(map[string]string{"--http": net.JoinHostPort(host, "7001"), "--listen": net.JoinHostPort(host, "7002")})
+	defer end()
+	if s.stuck {
+		return
+	}
+	mend := s.network.Impose(network.Rule{From: []string{s.victim, keeper}, To: []string{laggard}, Loss: 1})
+	s.say("%s hears neither %s nor %s", laggard, s.victim, keeper)
+	sleep(s.ctx, 3*time.Second)
+
+	s.powerOff(keeper)
+	successor.Kill(s.victim)
+	s.say("the new %s is killed", s.victim)
+	mend()
+	reconnect := s.network.Impose(network.Rule{From: s.named(view.Coordinator), To: []string{s.victim}, Loss: 1})
+	s.cluster.Signal(s.victim, syscall.SIGCONT)
+	stopped := s.awaitSuperseded()
+	reconnect()
+	s.powerOn(keeper, nil)
+	if s.restart(keeper); stopped {
+		s.restart(s.victim)
+	}
+}
+
 // startDuplicate starts a second process as the victim, with an empty folder, and waits until it is healthy.
 func (s *scene) startDuplicate(flags map[string]string) (successor *cluster.Cluster, end func()) {
 	folder, err := os.MkdirTemp(s.Dir, "duplicate-")

@@ -33,7 +33,7 @@ func (c *cluster) liveThrough(plot func(*cluster)) {
 	c.recall()
 	c.audit()
 	for _, m := range c.machines {
-		if m.Superseded() > 0 {
+		if m.Superseded() > 0 && !m.lost { // On a machine without power, nothing can tell it.
 			c.breach("a superseded process of %s still runs", m.Name)
 		}
 	}
@@ -170,7 +170,7 @@ func (c *cluster) retire(m *machine) {
 
 var stormFaults = []fault{
 	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, snubbed, partition, badLinks, badLinks,
-	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, amnesia, amnesia, blackout, massacre, failedCreation, stalledSubscriber,
+	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, amnesia, amnesia, comeback, comeback, blackout, massacre, failedCreation, stalledSubscriber,
 	crowd, drain, growth, overload, overload, ambush, ambush, duplicate,
 	lostAfterDraft, lostAfterDraft,
 }
