@@ -53,6 +53,7 @@ They are listed in the order of the [tour](../docs/architecture.md). Designs tha
 | entry | decision |
 |---|---|
 | [The coordinators](coordinators.md) | An embedded etcd takes a peer's log at every start, since its disk may have gone back in time. |
+| [Two processes under one name](duplicate-nodes.md) | The leader numbers the processes of each name, and etcd's peers register a member at every start. |
 | [Hand-overs](hand-overs.md) | Slots move as loans: only a cell's home lends, and a borrower only gives back. |
 | [Thinning](thinning.md) | It saves uplink from about 1,000 readings a cell, and never CPU. |
 | [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |

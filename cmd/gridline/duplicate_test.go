@@ -1,7 +1,10 @@
 package main
 
 import (
+	"context"
+	"log/slog"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 
@@ -23,11 +26,22 @@ func TestASupersededMergerOrGatewayStopsAndNoWindowIsMissed(t *testing.T) {
 
 		town.Signal(name, syscall.SIGCONT)
 		town.await("the old process to stop", func() bool { return !town.Running(name) })
-		if words := town.LastWords(name); !strings.Contains(words, "superseded") || !strings.Contains(words, "exit status 1") {
+		if words := town.LastWords(name); !strings.Contains(words, "superseded") || !town.Superseded(name) {
 			t.Errorf("the old %s said: %s", name, words)
 		}
 		check(t, successor.AwaitHealthy(t.Context(), name))
 	}
+	var supervising sync.WaitGroup
+	ctx, stop := context.WithCancel(t.Context())
+	supervising.Go(func() { town.Supervise(ctx, slog.New(slog.DiscardHandler)) })
+	town.Kill("gateway-0")
+	town.await("a node that died to be restarted", func() bool { return town.Running("gateway-0") })
+	town.awaitAnswers()
+	stop()
+	if supervising.Wait(); town.Running("merger-0") || town.Running("gateway-1") {
+		t.Error("the supervisor restarted a superseded node")
+	}
+
 	town.Kill("merger-1") // so that the answers must come from the new merger
 	town.checkAnswers()
 }

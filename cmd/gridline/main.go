@@ -3,11 +3,16 @@ package main
 
 import (
 	"context"
+	"errors"
 	"os"
 	"os/signal"
 	"syscall"
 
 	"github.com/alecthomas/kong"
+
+	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/replica"
 )
 
 // commands has a field for each command. Each is in the file of its name.
@@ -58,5 +63,10 @@ func main() {
 	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
 	defer stop()
 	command.BindTo(ctx, (*context.Context)(nil))
-	command.FatalIfErrorf(command.Run())
+	err := command.Run()
+	if errors.Is(err, node.ErrSuperseded) || errors.Is(err, replica.ErrSuperseded) {
+		command.Errorf("%s", err)
+		command.Exit(cluster.ExitSuperseded)
+	}
+	command.FatalIfErrorf(err)
 }

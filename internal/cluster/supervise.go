@@ -2,12 +2,24 @@ package cluster
 
 import (
 	"context"
+	"errors"
 	"log/slog"
+	"os/exec"
 	"sync"
 	"time"
 )
 
 const firstRestartAfter, slowestRestartAfter = 250 * time.Millisecond, 30 * time.Second
+
+// ExitSuperseded is the exit status of a node whose name another process has taken. It must
+// not be started again without an operator, or the two would take the name from each other for ever.
+const ExitSuperseded = 3
+
+// Superseded reports whether a node has stopped because another process has taken its name.
+func (c *Cluster) Superseded(name string) bool {
+	var exit *exec.ExitError
+	return !c.Running(name) && errors.As(c.child(name).exit, &exit) && exit.ExitCode() == ExitSuperseded
+}
 
 // Supervise restarts nodes that die until ctx ends, more slowly when one keeps dying.
 func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
@@ -24,6 +36,10 @@ func (c *Cluster) supervise(ctx context.Context, n Node, log *slog.Logger) {
 		select {
 		case <-c.child(n.Name).ended:
 		case <-ctx.Done():
+			return
+		}
+		if c.Superseded(n.Name) {
+			log.Error("not restarting a node whose name another process has taken", "node", n.Name, "said", lastWords(n.Log))
 			return
 		}
 		if time.Since(started) > slowestRestartAfter {

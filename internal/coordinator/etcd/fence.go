@@ -17,6 +17,8 @@ import (
 	"time"
 
 	"go.etcd.io/etcd/client/pkg/v3/types"
+
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // etcd knows a member by its URL, and so takes any process that was started with that URL for the member. One that
@@ -34,8 +36,8 @@ const (
 )
 
 // ErrSuperseded means that the peers have registered another process under this member's name.
-var ErrSuperseded = errors.New("superseded: another process has been started as this coordinator; " +
-	"starting this one again would take the name from it")
+var ErrSuperseded = fmt.Errorf("%w: another process has been started as this coordinator; "+
+	"starting this one again would take the name from it", node.ErrSuperseded)
 
 // An incarnation is one process of a member. Only a higher number replaces it, so a request that outlives its process is harmless.
 type incarnation struct{ Number, Run uint64 }

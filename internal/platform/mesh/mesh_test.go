@@ -100,12 +100,12 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 }
 
-func TestTheGreetingOfVersion2IsReadAndThatOfANewerOneRefused(t *testing.T) {
+func TestTheGreetingOfVersion2IsReadAndThatOfAnOlderOneRefused(t *testing.T) {
 	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00"
 	if g, err := readGreeting(strings.NewReader("gridline\x02" + rest)); err != nil || g != (greeting{"me", 7, 5}) {
 		t.Errorf("got %+v, %v", g, err)
 	}
-	if _, err := readGreeting(strings.NewReader("gridline\x03" + rest)); !errors.Is(err, errVersion) {
+	if _, err := readGreeting(strings.NewReader("gridline\x01" + rest)); !errors.Is(err, errVersion) {
 		t.Errorf("got %v", err)
 	}
 }

@@ -1,11 +1,15 @@
 package node
 
 import (
+	"errors"
 	"fmt"
 
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
+
+// ErrSuperseded is why a process stops when a later one has been given its name.
+var ErrSuperseded = errors.New("superseded")
 
 // A Registration is one process's hold on its name.
 //
@@ -33,8 +37,8 @@ func (r *Registration) See(holder view.Node) (changed bool, _ error) {
 	case r.Self.Incarnation == 0:
 		r.replaces = holder.Incarnation
 	case holder.Incarnation > r.Self.Incarnation:
-		return false, fmt.Errorf("superseded: another process has been started as %s, at %s on %s; "+
-			"starting this one again would take the name from it", holder.Name, holder.Address, holder.Machine)
+		return false, fmt.Errorf("%w: another process has been started as %s, at %s on %s; "+
+			"starting this one again would take the name from it", ErrSuperseded, holder.Name, holder.Address, holder.Machine)
 	}
 	return *r != before, nil
 }

@@ -7,7 +7,6 @@ import (
 	"fmt"
 	"net"
 	"os"
-	"strings"
 	"syscall"
 	"time"
 
@@ -136,7 +135,7 @@ func (s *scene) awaitSuperseded() bool {
 			return fmt.Errorf("the old %s still runs", s.victim)
 		}
 		words := s.cluster.LastWords(s.victim)
-		if s.say("the old %s stopped itself: %s", s.victim, words); !strings.Contains(words, "superseded") || !strings.Contains(words, "exit status 1") {
+		if s.say("the old %s stopped itself: %s", s.victim, words); !s.cluster.Superseded(s.victim) {
 			s.breach(Crash, "%s stopped: %s", s.victim, words)
 		}
 		return nil
