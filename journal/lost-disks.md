@@ -47,6 +47,7 @@ Emptied coordinators were already safe: every folder names its cluster, and a no
 ## Checks
 
 On real processes, the test failed before the change in both forms: the lost second was `empty`, or `ok` with one of its two readings, and the resend was `late`.
-The simulation passed 60 seeds for each of five kinds of loss. It treats a report of loss in any other story as a breach, and 1,500 seeds of the usual faults had none.
+The simulation passed 200 seeds for each of five kinds of loss. With the index ignored, all 32 runs that lose a log failed.
+It treats a report of loss in any other story as a breach, and 1,500 seeds of the usual faults had none.
 In one run of the three new faults, 24,354 answers were checked exactly, with slots on loan in each episode, and the cluster was whole again
 about 18 s after the members started. That includes the time for the standing queries' windows to move past the loss.

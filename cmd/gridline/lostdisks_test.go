@@ -6,6 +6,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -122,5 +123,51 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 				t.Error("no metric shows the loss")
 			}
 		})
+	}
+}
+
+func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
+	t.Parallel()
+	d, found := startLossDrill(t), filepath.Join(t.TempDir(), "found")
+	lost := d.save()
+	d.await("the frame to be on disk", func() bool {
+		files, _ := filepath.Glob(filepath.Join(d.Node(d.members[0]).DataDir, "frames", "*"))
+		return slices.ContainsFunc(files, func(name string) bool {
+			info, err := os.Stat(name)
+			return err == nil && info.ModTime().UnixMilli() > lost.Time+5000
+		})
+	})
+	d.restart(d.members, func(i int, dir string) {
+		if i == 0 {
+			check(t, os.Rename(dir, found))
+		}
+		check(t, os.RemoveAll(dir))
+	})
+	d.restart(d.members[:1], func(_ int, dir string) {
+		check(t, os.RemoveAll(dir))
+		check(t, os.Rename(found, dir))
+	})
+	d.restart([]string{"merger-0", "merger-1"}, func(int, string) {})
+	if a := d.askAbout(lost, hangs); a.Status != client.OK {
+		t.Errorf("the second that was found again is %s", a.Status)
+	}
+}
+
+func TestStationsStopRatherThanJoinCoordinatorsWhoseDisksWereAllEmptied(t *testing.T) {
+	t.Parallel()
+	d, coordinators := startLossDrill(t), []string{"coordinator-0", "coordinator-1", "coordinator-2"}
+	d.save()
+	for _, name := range coordinators {
+		d.Kill(name)
+	}
+	for _, name := range coordinators {
+		check(t, os.RemoveAll(d.Node(name).DataDir))
+		check(t, d.Restart(name))
+	}
+	for _, name := range d.members {
+		d.await(name+" to stop", func() bool { return !d.Running(name) })
+		if words := d.LastWords(name); !strings.Contains(words, "belongs to cluster") {
+			t.Errorf("%s does not say why it stops: %s", name, words)
+		}
 	}
 }
