@@ -20,6 +20,8 @@ type Answer struct {
 	Area    Area    `json:"area"`
 	Epsilon float64 `json:"epsilon"`
 
+	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one."`
+
 	Observed float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the share of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."`
 
 	Error  float64 `json:"error,omitempty" doc:"When ok: the rank error proved for every value, at most epsilon."`

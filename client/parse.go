@@ -18,12 +18,13 @@ type parser struct {
 
 // A seenQuery is what stays the same from one of a query's answers to the next.
 type seenQuery struct {
-	id        string
-	lastEndMS int64
+	id   string
+	last place // of the newest answer that was passed on
 
-	middle  []byte // the JSON from the area to the bound, if known
-	area    Area
-	epsilon float64
+	middle     []byte // the JSON from the area to the bound, if known
+	area       Area
+	generation uint64
+	epsilon    float64
 }
 
 func (p *parser) parse(data []byte, a *Answer) (*seenQuery, error) {
@@ -45,16 +46,18 @@ func (p *parser) parse(data []byte, a *Answer) (*seenQuery, error) {
 	return q, nil
 }
 
-// learn keeps the middle of an answer, if it holds the area and the bound and nothing else.
+// learn keeps the middle of an answer, if it holds the area, the generation and the bound, and nothing else.
 func (q *seenQuery) learn(middle []byte) {
 	var fields struct {
-		Area    Area    `json:"area"`
-		Epsilon float64 `json:"epsilon"`
+		Area       Area    `json:"area"`
+		Generation uint64  `json:"generation"`
+		Epsilon    float64 `json:"epsilon"`
 	}
 	decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%s}", middle[1:])))
 	decoder.DisallowUnknownFields()
 	if decoder.Decode(&fields) == nil && decoder.InputOffset() == int64(len(middle)+1) {
 		q.middle, q.area, q.epsilon = bytes.Clone(middle), fields.Area, fields.Epsilon
+		q.generation = fields.Generation
 	}
 }
 
@@ -63,7 +66,7 @@ func (p *parser) add(a *Answer) *seenQuery {
 		p.queries = map[string]*seenQuery{}
 	}
 	if len(p.queries) >= p.prune {
-		maps.DeleteFunc(p.queries, func(_ string, q *seenQuery) bool { return q.lastEndMS < a.EndMS-forgetAfterMS })
+		maps.DeleteFunc(p.queries, func(_ string, q *seenQuery) bool { return q.last.endMS < a.EndMS-forgetAfterMS })
 		p.prune = 2*len(p.queries) + 1024
 	}
 	q := &seenQuery{id: a.Query}
@@ -78,7 +81,7 @@ func (p *parser) parseUsual(data []byte, a *Answer) *seenQuery {
 	if q == nil || q.middle == nil {
 		return nil
 	}
-	*a = Answer{Query: q.id, Status: OK, Area: q.area, Epsilon: q.epsilon}
+	*a = Answer{Query: q.id, Status: OK, Area: q.area, Generation: q.generation, Epsilon: q.epsilon}
 	a.StartMS = int64(s.skip(`","status":"ok","start_ms":`).whole())
 	a.EndMS = int64(s.skip(`,"end_ms":`).whole())
 	var same bool

@@ -46,12 +46,13 @@ type WatchOptions struct {
 
 // A WatchRequest is the body of POST /v1/answers, which has room for many queries and a time for each.
 type WatchRequest struct {
-	Queries     []string         `json:"queries,omitempty" maxItems:"1000000" doc:"None means all of them, later ones too."`
-	AfterMS     *int64           `json:"after_ms,omitempty" doc:"Start with the windows that end after this time."`
-	LastEventID string           `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,4}$"`
-	AfterMSOf   map[string]int64 `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
-	KeepAliveMS int              `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
-	UnlessDeaf  bool             `json:"unless_deaf,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`
+	Queries      []string          `json:"queries,omitempty" maxItems:"1000000" doc:"None means all of them, later ones too."`
+	AfterMS      *int64            `json:"after_ms,omitempty" doc:"Start with the windows that end after this time."`
+	LastEventID  string            `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,4}$"`
+	AfterMSOf    map[string]int64  `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
+	GenerationOf map[string]uint64 `json:"generation_of,omitempty" doc:"The generation of each of those windows. A query that has since been made again then starts with its first window."`
+	KeepAliveMS  int               `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
+	UnlessDeaf   bool              `json:"unless_deaf,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`
 }
 
 // A Subscription yields every window of its queries once and in order, whichever gateways fail.
@@ -125,11 +126,27 @@ func (s *Subscription) read(a *Answer) (fresh bool, err error) {
 			return false, err
 		}
 		s.lastID = append(s.lastID[:0], s.link.id...)
-		fresh, q.lastEndMS = a.EndMS > q.lastEndMS, max(q.lastEndMS, a.EndMS)
+		fresh = q.last.advance(a)
 	} else if string(line) == DeafComment && time.Since(s.looked) > lookEvery {
 		s.lookElsewhere()
 	}
 	return fresh, nil
+}
+
+// A place is how far the answers under one id have been read.
+type place struct {
+	generation uint64
+	endMS      int64
+}
+
+// advance moves on to an answer, and reports whether it is new. A query that was made again under
+// the id starts afresh, because a gateway that heard of it late has gone on with the old one meanwhile.
+func (p *place) advance(a *Answer) bool {
+	if a.Generation < p.generation || a.Generation == p.generation && a.EndMS <= p.endMS {
+		return false
+	}
+	*p = place{a.Generation, a.EndMS}
+	return true
 }
 
 // lookElsewhere moves to a gateway that hears the mergers. If none does, the gaps are true, and this one may as well give them.
@@ -203,18 +220,20 @@ func (s *Subscription) reconnect() error {
 // cheap as can be: a query that is minutes behind makes the gateway repeat no other's answers.
 func (s *Subscription) request(unlessDeaf bool) ([]byte, error) {
 	r := WatchRequest{
-		Queries:     s.options.Queries,
-		LastEventID: string(s.lastID),
-		AfterMSOf:   make(map[string]int64, len(s.parser.queries)),
-		KeepAliveMS: int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
-		UnlessDeaf:  unlessDeaf,
+		Queries:      s.options.Queries,
+		LastEventID:  string(s.lastID),
+		AfterMSOf:    make(map[string]int64, len(s.parser.queries)),
+		GenerationOf: make(map[string]uint64, len(s.parser.queries)),
+		KeepAliveMS:  int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
+		UnlessDeaf:   unlessDeaf,
 	}
 	if s.options.AfterMS != 0 {
 		r.AfterMS = &s.options.AfterMS
 	}
 	maps.Copy(r.AfterMSOf, s.options.AfterMSOf)
 	for _, q := range s.parser.queries {
-		r.AfterMSOf[q.id] = q.lastEndMS
+		r.AfterMSOf[q.id] = q.last.endMS
+		r.GenerationOf[q.id] = q.last.generation
 	}
 	return json.Marshal(r)
 }

@@ -135,6 +135,11 @@ components:
           type:
             - integer
             - "null"
+        generation:
+          description: Tells apart queries that have had the same id. One that was made later has a greater one.
+          format: int64
+          minimum: 0
+          type: integer
         missing:
           description: "When incomplete: the ids of the stations whose data is out of reach."
           items:
@@ -181,6 +186,7 @@ components:
         - end_ms
         - area
         - epsilon
+        - generation
       type: object
     Area:
       additionalProperties: false
@@ -1392,6 +1398,15 @@ components:
             format: int64
             type: integer
           description: The end of the last window received of each query, so that none is repeated.
+          type:
+            - object
+            - "null"
+        generation_of:
+          additionalProperties:
+            format: int64
+            minimum: 0
+            type: integer
+          description: The generation of each of those windows. A query that has since been made again then starts with its first window.
           type:
             - object
             - "null"

@@ -17,7 +17,7 @@ type Query struct {
 	Digest string
 	BBox   [4]float64
 
-	text []byte // the pieces, each after its length: up to the status; the area and the bound; and the start of each value
+	text []byte // the pieces, each after its length: up to the status; the area, the generation and the bound; and the start of each value
 }
 
 func newQuery(of view.Query) Query {
@@ -25,7 +25,7 @@ func newQuery(of view.Query) Query {
 	id, _ := json.Marshal(q.ID)
 	box, _ := json.Marshal(q.BBox)
 	q.text = addPiece(q.text, fmt.Appendf(nil, `{"query":%s,"status":"`, id))
-	q.text = addPiece(q.text, appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"epsilon":`, q.Digest, box), q.Epsilon))
+	q.text = addPiece(q.text, appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"generation":%d,"epsilon":`, q.Digest, box, q.Key), q.Epsilon))
 	for _, quantile := range q.Quantiles {
 		q.text = addPiece(q.text, append(appendFloat([]byte(`{"quantile":`), quantile), `,"speed_mps":`...))
 	}

@@ -8,12 +8,23 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Position says how far a stream of several queries has been read.
+// A Position says how far a stream has been read.
 type Position struct {
 	After reading.Second // the windows that end by then have been read
 	// Unless Key is 0, queries with greater keys were not known yet, so After says nothing of them.
 	Key uint64
 }
+
+// of returns the end by which the windows of the query with the given key have been read.
+func (p Position) of(key uint64) reading.Second {
+	if p.Key != 0 && key > p.Key {
+		return 0
+	}
+	return p.After
+}
+
+// Position returns how far the event's own query has been read. It says nothing of a later query under the same id.
+func (e *Event) Position() Position { return Position{After: e.Answer.End, Key: e.Query.Key} }
 
 // A Mark is a place in a stream from which any gateway can go on without missing a window.
 //

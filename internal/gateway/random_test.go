@@ -17,7 +17,7 @@ func TestOneSoundMergerIsEnoughForEveryWindowOnceAndInOrder(t *testing.T) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		r := newRig(t, 500)
 		queries := []view.Query{r.add("1", 1, 1), r.add("3", 3, 3), r.add("60", 60, 60)}
-		last := map[string]reading.Second{"1": epoch, "3": epoch, "60": epoch}
+		last := map[string]Position{"1": {After: epoch}, "3": {After: epoch}, "60": {After: epoch}}
 		s := r.subscribe(Subscription{})
 		for end := 1; end <= 700; end++ {
 			r.until(float64(end) + 0.6)
@@ -48,13 +48,13 @@ func TestOneSoundMergerIsEnoughForEveryWindowOnceAndInOrder(t *testing.T) {
 				continue
 			}
 			for _, e := range drain(s) {
-				if want := last[e.Query.ID] + reading.Second(e.Query.Refresh); e.Status() != "ok" || e.Answer.End != want || e.Answer.Count != uint64(1000+want-epoch) {
+				if want := last[e.Query.ID].After + reading.Second(e.Query.Refresh); e.Status() != "ok" || e.Answer.End != want || e.Answer.Count != uint64(1000+want-epoch) {
 					t.Fatalf("seed %d at %v: got %s, want the window %d", seed, r.now, e.AppendJSON(nil), want)
 				}
-				last[e.Query.ID] = e.Answer.End
+				last[e.Query.ID] = e.Position()
 			}
 		}
-		if last["1"] != epoch+700 || last["60"] != epoch+660 {
+		if last["1"].After != epoch+700 || last["60"].After != epoch+660 {
 			t.Fatalf("seed %d ended at %v", seed, last)
 		}
 		if s.Close(); r.g.cursors != 0 {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"testing"
 
-	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -33,7 +32,7 @@ func beginWithADeletion(t *testing.T) (current, behind *rig, s *Subscriber) {
 func TestAGatewayThatMissedADeletionLeavesNoHole(t *testing.T) {
 	current, behind, s := beginWithADeletion(t)
 	mark := current.markOf(s)
-	places := map[string]reading.Second{"gone": epoch + 10, "q": epoch + 20}
+	places := map[string]Position{"gone": {After: epoch + 10}, "q": {After: epoch + 20}}
 	behind.expect(behind.subscribe(Subscription{Mark: mark, AfterOf: places}), "gone ok 11-20")
 	behind.expect(behind.subscribe(Subscription{Mark: mark}), "gone ok 1-20, q ok 1-20")
 }

@@ -31,7 +31,7 @@ type Subscription struct {
 	Live    bool // start with the windows that are still to be settled, unless AfterOf says where; the gateway must be Ready
 	After   reading.Second
 	Mark    Mark
-	AfterOf map[string]reading.Second
+	AfterOf map[string]Position
 
 	// Wake, if set, is called when there is something to Read after there was nothing. It must not call the gateway.
 	Wake func()
@@ -113,11 +113,8 @@ func (t *track) current(millis int64) reading.Second {
 func (s *Subscriber) follows(t *track) bool { return s.named[t.ID] || s.named == nil && !t.Once }
 
 func (s *Subscriber) start(t *track) reading.Second {
-	after := max(s.wants.After, s.wants.AfterOf[t.ID])
-	if p := s.wants.Mark.positionFor(s.gateway.view.Revision); p.Key == 0 || t.Key <= p.Key {
-		after = max(after, p.After)
-	}
-	return t.after(after)
+	shared := s.wants.Mark.positionFor(s.gateway.view.Revision)
+	return t.after(max(s.wants.After, shared.of(t.Key), s.wants.AfterOf[t.ID].of(t.Key)))
 }
 
 // consider follows a query that has just appeared, from its first window.

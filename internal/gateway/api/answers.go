@@ -141,9 +141,9 @@ func subscriptionOf(r client.WatchRequest) (wants gateway.Subscription, err erro
 	if r.LastEventID != "" {
 		wants.Mark, err = gateway.ParseMark(r.LastEventID)
 	}
-	wants.AfterOf = make(map[string]reading.Second, len(r.AfterMSOf))
+	wants.AfterOf = make(map[string]gateway.Position, len(r.AfterMSOf))
 	for id, millis := range r.AfterMSOf {
-		wants.AfterOf[id] = reading.SecondOf(millis)
+		wants.AfterOf[id] = gateway.Position{After: reading.SecondOf(millis), Key: r.GenerationOf[id]}
 	}
 	return wants, err
 }
@@ -221,14 +221,14 @@ func (s *stream) comment(text []byte) []byte {
 }
 
 func (s *stream) format(events []gateway.Event) []byte {
-	var room [48]byte
+	var room [96]byte
 	id, text := s.mark.Append(room[:0]), s.text[:0]
 	if s.server.Deaf() {
 		text = s.comment(text)
 	}
 	for i := range events {
 		if s.single {
-			id = gateway.Mark{Position: gateway.Position{After: events[i].Answer.End}}.Append(room[:0])
+			id = gateway.Mark{Position: events[i].Position()}.Append(room[:0])
 		}
 		text = append(append(append(text, "id: "...), id...), "\ndata: "...)
 		text = append(events[i].AppendJSON(text), "\n\n"...)

@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -253,4 +254,36 @@ func (r *rig) crowd(queries int) (answers []answer.Answer) {
 		}
 	}
 	return answers
+}
+
+// A gateway that hears late that a query was replaced goes on with the old one, past the new one's first windows.
+func TestAWatchGetsEveryWindowOfAQueryThatIsMadeAgainUnderItsID(t *testing.T) {
+	for _, named := range [][]string{nil, {"q"}} {
+		for _, moves := range []bool{false, true} {
+			r := newRig(t, 2)
+			r.add("q")
+			s, err := r.client(0, 1).Watch(t.Context(), client.WatchOptions{Queries: named, AfterMS: 1})
+			r.must(err)
+			r.say(r.ok("q", 1, 100), r.ok("q", 2, 100), r.ok("q", 3, 100))
+			for range 3 {
+				_, err := s.Next()
+				r.must(err)
+			}
+			if moves {
+				r.gateways[0].kill()
+			}
+			r.mu.Lock()
+			again := r.view.Queries["q"]
+			again.Key++
+			r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{"q": again}}})
+			r.mu.Unlock()
+			r.say(r.ok("q", 1, 200), r.ok("q", 2, 200), r.ok("q", 3, 200), r.ok("q", 4, 200))
+			for end := epoch + 1; end <= epoch+4; end++ {
+				if a, err := s.Next(); err != nil || a.EndMS != end.Millis() || a.Values[0].SpeedMPS != 2 {
+					t.Fatalf("following %v, moving %v: got %+v, %v; want the new query's window %d", named, moves, a, err, end-epoch)
+				}
+			}
+			s.Close()
+		}
+	}
 }

@@ -98,7 +98,7 @@ func answerOf(e *gateway.Event) client.Answer {
 	q, from := e.Query, &e.Answer
 	a := client.Answer{
 		Query: q.ID, Status: e.Status(), StartMS: e.Start().Millis(), EndMS: from.End.Millis(),
-		Area: client.Area{Digest: q.Digest, BBox: q.BBox}, Epsilon: q.Epsilon, Observed: from.Observed,
+		Area: client.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon, Observed: from.Observed,
 	}
 	switch {
 	case e.Gap != "":
