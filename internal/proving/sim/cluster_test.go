@@ -5,7 +5,7 @@ package sim_test
 //   - It is founded, with a shape and settings that the seed chooses (this file).
 //   - Senders offer readings and resend until they know their fate (senders_test.go). Queries come
 //     and go (queries_test.go), and subscribers follow them from gateway to gateway (subscribers_test.go).
-//   - Meanwhile things go wrong (faults_test.go, disks_test.go, ambush_test.go), in one of four plots (plots_test.go).
+//   - Meanwhile things go wrong (faults_test.go, disks_test.go, ambush_test.go), in one of a few plots (plots_test.go).
 //   - Everything heals. The cluster must become whole and prompt again, and all that its
 //     clients were ever told is held against the promises (promises_test.go).
 

@@ -35,7 +35,7 @@ func TestEveryWindowIsSettledInTimeBehindANarrowLink(t *testing.T) {
 		for end := c.Elapsed() + 150*s; c.Elapsed() < end && c.breached == ""; c.Run(s) {
 			for _, q := range c.standing() {
 				for _, sub := range c.subscribers {
-					due := max(q.row.FirstEnd, sub.last[q.row.ID]+reading.Second(q.row.Refresh))
+					due := max(q.row.FirstEnd, sub.lastOf(q)+reading.Second(q.row.Refresh))
 					if waited := c.Millis() - due.Millis(); sub.follows(q) && waited > limit(q, int64(c.city.GraceMS)) {
 						c.breach("the window of %s that ends at %.0f has not come after %d ms", q.row.ID, at(due.Millis()), waited)
 					}

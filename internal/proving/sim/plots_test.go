@@ -13,7 +13,7 @@ import (
 
 // live plays a seed from the founding to the audit.
 func (c *cluster) live() {
-	plot := pick(c, (*cluster).oneAtATime, (*cluster).oneAtATime, (*cluster).outage, (*cluster).turnover,
+	plot := pick(c, (*cluster).oneAtATime, (*cluster).oneAtATime, (*cluster).outage, (*cluster).turnover, (*cluster).mergerOutage,
 		(*cluster).storm, (*cluster).storm, (*cluster).storm, (*cluster).storm, (*cluster).storm)
 	c.liveThrough(plot)
 }
@@ -170,7 +170,7 @@ func (c *cluster) retire(m *machine) {
 
 var stormFaults = []fault{
 	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, snubbed, partition, badLinks, badLinks,
-	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, amnesia, amnesia, comeback, comeback, blackout, massacre, failedCreation, stalledSubscriber,
+	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, amnesia, amnesia, comeback, comeback, blackout, massacre, failedCreation, missedDeletion, stalledSubscriber,
 	crowd, drain, growth, overload, overload, ambush, ambush, duplicate,
 	lostAfterDraft, lostAfterDraft,
 }

@@ -116,7 +116,7 @@ func (c *cluster) lookForTrouble() {
 	}
 	for _, q := range c.standing() {
 		for _, sub := range c.subscribers {
-			if due := max(q.row.FirstEnd, sub.last[q.row.ID]+reading.Second(q.row.Refresh)); sub.follows(q) && due < c.newestSealed()-1 {
+			if due := max(q.row.FirstEnd, sub.lastOf(q)+reading.Second(q.row.Refresh)); sub.follows(q) && due < c.newestSealed()-1 {
 				c.trouble("a subscriber waits for the window of %s that ends at %.0f", q.row.ID, at(due.Millis()))
 			}
 		}
@@ -161,7 +161,7 @@ func (c *cluster) recall() {
 	}
 	answerTo := func(q *query) []client.Answer {
 		if i := slices.IndexFunc(c.subscribers, func(sub *subscriber) bool { return sub.follows(q) }); i >= 0 {
-			return c.subscribers[i].got[q.row.ID]
+			return c.subscribers[i].got[q]
 		}
 		return nil
 	}
@@ -190,7 +190,7 @@ func (c *cluster) audit() {
 				continue
 			}
 			stream := c.record.Subscribe(q.acked, 0)
-			for _, a := range sub.got[q.row.ID] {
+			for _, a := range sub.got[q] {
 				stream.Got(a)
 			}
 			if !q.deleted && !q.row.Once {

@@ -80,13 +80,17 @@ func (c *cluster) drawArea() client.Geometry {
 
 // create registers a query: a standing one, or with an end a question about that one window.
 func (c *cluster) create(asked client.Query, end reading.Second) *query {
+	return c.createAs(fmt.Sprint("q", len(c.queries)), asked, end)
+}
+
+func (c *cluster) createAs(id string, asked client.Query, end reading.Second) *query {
 	shape, err := area.FromGeoJSON(asked.Area.Type, asked.Area.Coordinates)
 	must(err)
-	id := fmt.Sprint("q", len(c.queries))
+	request := fmt.Append(nil, len(c.queries))
 	minSpeed, _ := reading.SpeedOf(asked.MinSpeedMPS)
 	q := &query{asked: asked, row: view.Query{
 		ID: id, Area: shape, Quantiles: asked.Quantiles, Window: asked.WindowS, Refresh: asked.RefreshS, Epsilon: asked.Epsilon,
-		Patience: int64(*asked.PatienceS * 1000), MinSpeed: minSpeed, MinCount: asked.MinCount, Once: end != 0, FirstEnd: end, Request: []byte(id),
+		Patience: int64(*asked.PatienceS * 1000), MinSpeed: minSpeed, MinCount: asked.MinCount, Once: end != 0, FirstEnd: end, Request: request,
 	}}
 	c.queries = append(c.queries, q)
 	askedAt := c.Millis()
@@ -115,10 +119,16 @@ func (c *cluster) acknowledge(q *query, put control.Put, askedAt int64) {
 // deleteAny deletes a query, if there are enough.
 func (c *cluster) deleteAny() {
 	if standing := c.standing(); len(standing) > 3 {
-		q := pick(c, standing...)
-		q.deleted = true
-		c.call(control.Request{DeleteQuery: &control.QueryRef{ID: q.row.ID, Key: q.row.Key}}, func(*control.Reply) { c.tell("%s is deleted", q.row.ID) })
+		c.delete(pick(c, standing...), func() {})
 	}
+}
+
+func (c *cluster) delete(q *query, then func()) {
+	q.deleted = true
+	c.call(control.Request{DeleteQuery: &control.QueryRef{ID: q.row.ID, Key: q.row.Key}}, func(*control.Reply) {
+		c.tell("%s is deleted", q.row.ID)
+		then()
+	})
 }
 
 // standing returns the acknowledged queries that are owed answers for ever.
@@ -126,6 +136,7 @@ func (c *cluster) standing() []*query {
 	return slices.DeleteFunc(slices.Clone(c.queries), func(q *query) bool { return q.acked == nil || q.deleted || q.row.Once })
 }
 
-func (c *cluster) query(id string) *query {
-	return c.queries[slices.IndexFunc(c.queries, func(q *query) bool { return q.row.ID == id })]
+// query finds a query by its request, since an id may be used again.
+func (c *cluster) query(request []byte) *query {
+	return c.queries[slices.IndexFunc(c.queries, func(q *query) bool { return slices.Equal(q.row.Request, request) })]
 }

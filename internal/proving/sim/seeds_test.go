@@ -69,6 +69,7 @@ var mustHappen = []string{
 	"answers not wholly observed",
 	"hand-overs", "ambushes at an offer of slots", "ambushes at a change of a roster",
 	"leaders lost after a draft", "stations stopped by a peer as superseded",
+	"queries made again under their ids",
 	"confirmed drafts", "extracts", "thinned deliveries", "panes between territories", "frames repaired",
 	"coordinator: changing a group", "coordinator: replacing a lost group", "coordinator: retiring a layout",
 }

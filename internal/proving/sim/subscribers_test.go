@@ -1,7 +1,6 @@
 package sim_test
 
 import (
-	"cmp"
 	"encoding/json"
 	"maps"
 	"slices"
@@ -24,12 +23,12 @@ type subscriber struct {
 	feed   *gateway.Subscriber
 
 	mark gateway.Mark
-	last map[string]reading.Second
-	got  map[string][]client.Answer
+	last map[string]gateway.Position // by id, which is all that a gateway is told
+	got  map[*query][]client.Answer
 }
 
 func (c *cluster) subscribe(queries ...string) {
-	sub := &subscriber{queries: queries, byMark: c.Chance(0.5), last: map[string]reading.Second{}, got: map[string][]client.Answer{}}
+	sub := &subscriber{queries: queries, byMark: c.Chance(0.5), last: map[string]gateway.Position{}, got: map[*query][]client.Answer{}}
 	c.subscribers = append(c.subscribers, sub)
 	c.connect(sub)
 	c.Every(100*ms, func() {
@@ -79,7 +78,7 @@ func (c *cluster) read(sub *subscriber) {
 		for i := range events[:n] {
 			var a client.Answer
 			must(json.Unmarshal(events[i].AppendJSON(nil), &a))
-			c.take(sub, a)
+			c.take(sub, c.query(events[i].Query.Request), a)
 		}
 		if sub.mark = sub.feed.Mark(now); n == len(events) {
 			c.After(c.Delay, func() { c.read(sub) })
@@ -87,20 +86,26 @@ func (c *cluster) read(sub *subscriber) {
 	})
 }
 
-func (c *cluster) take(sub *subscriber, a client.Answer) {
-	q, last := c.query(a.Query), sub.last[a.Query].Millis()
-	if sub.byMark && a.EndMS <= last {
+// take drops what a client must: repeats if it resumes by mark, and the answers of a query that a later one has replaced.
+func (c *cluster) take(sub *subscriber, q *query, a client.Answer) {
+	last := sub.lastOf(q).Millis()
+	if a.Generation < sub.last[a.Query].Key || sub.byMark && a.EndMS <= last {
 		return
 	}
 	if sub.byMark && a.Status == client.Gap && a.FirstEndMS <= last {
 		a.FirstEndMS = last + 1000*int64(q.row.Refresh)
 	}
-	// A query's stream ends with its deletion, but a gateway that has not heard of that may take it up again further on.
-	if q.deleted && cmp.Or(a.FirstEndMS, a.EndMS) > max(q.row.FirstEnd.Millis(), last+1000*int64(q.row.Refresh)) {
-		return
-	}
-	sub.last[a.Query], sub.got[a.Query] = reading.SecondOf(a.EndMS), append(sub.got[a.Query], a)
+	sub.last[a.Query] = gateway.Position{After: reading.SecondOf(a.EndMS), Key: a.Generation}
+	sub.got[q] = append(sub.got[q], a)
 	c.judge(q, &a, sub)
+}
+
+// lastOf returns the end of the last window that a subscriber got of a query, or 0.
+func (sub *subscriber) lastOf(q *query) reading.Second {
+	if got := sub.got[q]; len(got) > 0 {
+		return reading.SecondOf(got[len(got)-1].EndMS)
+	}
+	return 0
 }
 
 // follows reports whether a subscriber is owed a query's answers.
