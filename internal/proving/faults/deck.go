@@ -66,6 +66,8 @@ var toTheCluster = []card{
 	{name: "failover", play: failover, copies: 4},
 	{name: "no-coordinators", play: loseAll(view.Coordinator), copies: 2, within: hardlyLater},
 	{name: "no-mergers", play: loseAll(view.Merger), copies: 2},
+	{name: "no-mergers-for-long", play: loseMergersForLong, copies: 1},
+	{name: "missed-deletion", play: missDeletion, copies: 1},
 	{name: "deaf-gateway", play: deafGateway, copies: 2, within: func(int64) int64 { return 5000 }},
 	{name: "stalled-subscriber", play: stallSubscribers, copies: 1, within: hardlyLater},
 }

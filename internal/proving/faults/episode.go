@@ -80,7 +80,9 @@ func (r *run) reckon(e *Episode) {
 func (r *run) usualMS() int64 {
 	delays := []int64{0}
 	for _, h := range r.heardSince(r.began) {
-		delays = append(delays, h.delay().Milliseconds())
+		if complete(&h.Answer) { // a long outage's gaps would raise it, and with it every limit
+			delays = append(delays, h.delay().Milliseconds())
+		}
 	}
 	slices.Sort(delays)
 	return delays[len(delays)/2]

@@ -67,7 +67,7 @@ func missedDeletion(c *cluster, _ *machine) func() {
 	}
 	return func() {
 		for _, mend := range mends {
-			mend()
+			c.later(10*s, mend) // by when it has given gaps for the old query
 		}
 	}
 }
