@@ -43,6 +43,7 @@ They are listed in the order of the [tour](../docs/architecture.md). Designs tha
 | entry | decision |
 |---|---|
 | [Ordered streams](ordered-streams.md) | Each window is settled by itself, and a subscriber is only a cursor. |
+| [Streams after an outage or a deletion](resumed-streams.md) | A merger answers every window that a gateway may still wait for, and a gateway that is behind repeats rather than skips. |
 | [Alerts](alerts.md) | An alert fires only on a sure breach and resolves only on a window that was observed, and every gateway judges. |
 | [An export that outlives a kill](export.md) | Every answer goes at once to a log in CSV, from which the Parquet file is made. |
 | [The page and the demo](page.md) | The map draws a pixel for each cell. |
