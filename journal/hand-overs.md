@@ -18,7 +18,7 @@ These were weighed by argument. Only the last was built.
 
 ## How it works
 
-The giver commits a `Gift`. Applying it picks the first second, above all that the giver has accepted or sealed, so no clock and no
+The giver commits a `Gift`. Applying it picks the first second, above all that the giver has accepted or is next to seal, so no clock and no
 view is trusted. The giver repeats an `Offer` until the taker has committed it, and then commits the `Receipt`. Transfers between two
 groups are numbered and adopted in order, so the state for a peer is two counters and what is unconfirmed. If the taker has already
 sealed the first second, it makes a further frame that declares those slots empty. That is true: nobody could have saved anything there.

@@ -34,6 +34,18 @@ and one number in each part that crosses between territories. No benchmark was r
 - The first plan had only the leader's refusals. Most are made earlier, by the station that hears the readings, before it has worked out whose they are.
 - The first check in the simulation allowed a fault to cost the 2 s before it. That failed in 14 of 200 seeds: with a long grace, more seconds are open, and readings that are on time for them are lost too.
 
+## A hand-over that raced the seal
+
+Seeds 2266 and 3884 of the simulation, at 7f3814f, had `observed` below 1 with no fault near. In both, the plan ended its loans less than 30 ms before a seal.
+A borrower that had saved nothing in the second about to be sealed gave its slots back from that very second, and the home sealed it before the offer came.
+The mark was true: the slots had no owner in that second, and a reading that came in the rest of the grace would have been late. Lending had the same race.
+
+| option | why, or why not |
+|---|---|
+| Leave such seconds unmarked | It hides a real gap, and the taker cannot tell it from a slow hand-over. |
+| Let the giver's leader name the second by its clock | It changes the entry, and a wrong clock could put a hand-over off. |
+| **A hand-over never begins with the giver's next second to be sealed** | Chosen. The taker has about a second to adopt, and the log alone decides. A giver with readings in that second did so already. |
+
 ## What is left
 
 One refused reading marks the whole of its group's second, so under a long overload `observed` is far below the share of readings that were saved.

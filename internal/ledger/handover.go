@@ -73,6 +73,10 @@ func (l *Ledger) findPeer(group city.StationID) (int, bool) {
 	return slices.BinarySearchFunc(l.peers, group, func(p *peer, g city.StationID) int { return cmp.Compare(p.Party.Group, g) })
 }
 
+// handOverFrom returns the first second in which slots may change hands. It is above all that is saved or sealed.
+// It also skips the next second to be sealed, which the taker may be about to seal too: the slots would have no owner in it.
+func (l *Ledger) handOverFrom() reading.Second { return max(l.accepted, l.sealed+1) + 1 }
+
 func (l *Ledger) give(g Gift, o Observer) {
 	p := l.meet(g.To, o)
 	if p == nil {
@@ -86,7 +90,7 @@ func (l *Ledger) give(g Gift, o Observer) {
 		case h.home:
 			l.lend(h, part.Slots, p)
 		case l.City.Home(h.cell) == p.Party.Group:
-			for _, loan := range h.end(l.Self.Group, part.Slots, l.Untouched()) {
+			for _, loan := range h.end(l.Self.Group, part.Slots, l.handOverFrom()) {
 				p.Unconfirmed = append(p.Unconfirmed, Transfer{Cell: h.cell, Slots: loan.Slots, From: loan.Until})
 				p.Returned = max(p.Returned, loan.Until)
 			}
@@ -98,7 +102,7 @@ func (l *Ledger) give(g Gift, o Observer) {
 // lend starts a loan of those slots that are at home, once they are all back from earlier loans.
 func (l *Ledger) lend(h *holding, slots reading.Slots, to *peer) {
 	slots &= l.owned(h, Forever-1)
-	from := max(l.Untouched(), l.begun, to.Party.First)
+	from := max(l.handOverFrom(), l.begun, to.Party.First)
 	for _, loan := range h.loans {
 		if loan.Slots&slots != 0 {
 			from = max(from, loan.Until)

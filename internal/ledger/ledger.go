@@ -26,7 +26,7 @@
 // # Hand-overs
 //
 // Every hand-over is a loan. A cell's home lends slots from a second above all that it has accepted
-// or sealed, and a borrower gives them back in the same way. The giver stops before the taker
+// or is next to seal, and a borrower gives them back in the same way. The giver stops before the taker
 // starts, so a slot has at most one owner in any second, whatever is lost, repeated or delayed in
 // between. While it has none, nothing is saved in it; the taker later declares those seconds empty.
 //

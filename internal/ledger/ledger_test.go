@@ -81,11 +81,27 @@ func TestALoanBeginsAboveAllThatTheHomeHasAccepted(t *testing.T) {
 	}
 }
 
+func TestAnIdleGiverKeepsTheSecondThatTheTakerIsAboutToSeal(t *testing.T) {
+	w := newWorld(t)
+	home, borrower := w.groups[0], w.groups[1]
+	home.give(borrower, 0, reading.AllSlots)
+	borrower.seal(founded)
+	expect(t, "a reading, at the home that has lent", home.offer(w.reading(1, 0, founded, 10)), reading.Saved)
+	w.handOver(home.Offers()[0])
+
+	borrower.seal(founded + 2)
+	borrower.give(home, 0, reading.AllSlots)
+	home.seal(founded + 3)
+	expect(t, "a reading, at the borrower that has given back", borrower.offer(w.reading(1, 0, founded+3, 10)), reading.Saved)
+	w.handOver(borrower.Offers()[0])
+	w.mustBeWholeFrom(founded, founded+4)
+}
+
 func TestAReadingThatCameBeforeASlowAdoptionIsLateAfterIt(t *testing.T) {
 	w := newWorld(t)
-	home, borrower, r := w.groups[0], w.groups[1], w.reading(1, 0, founded, 10)
+	home, borrower, r := w.groups[0], w.groups[1], w.reading(1, 0, founded+1, 10)
 	home.give(borrower, 0, reading.AllSlots)
-	borrower.offer(w.reading(1, 8, founded, 10), r)
+	borrower.offer(w.reading(1, 8, founded+1, 10), r)
 	borrower.seal(founded + 2)
 	expect(t, "the reading, while nobody owns it", borrower.offer(r), NotMine)
 	w.handOver(home.Offers()[0])

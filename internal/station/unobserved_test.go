@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -117,6 +118,19 @@ func TestAChangeOfLeaderThatLosesNothingLeavesAllObserved(t *testing.T) {
 		w.Run(6 * time.Second)
 		w.stop()
 		w.mustHaveSavedAll()
+		w.mustHaveObservedAll()
+	}
+}
+
+func TestAHandOverOfAQuietCellJustBeforeASealLeavesAllObserved(t *testing.T) {
+	for phase := 470 * ms; phase <= 510*ms; phase += 2 * ms {
+		w := newTown(t, uint64(phase))
+		for _, loans := range [][]view.Loan{{{To: 3, Slots: reading.AllSlots}}, nil} {
+			w.Run(2 * time.Second)
+			w.runTo(phase)
+			w.plan(0, loans...)
+		}
+		w.Run(2 * time.Second)
 		w.mustHaveObservedAll()
 	}
 }

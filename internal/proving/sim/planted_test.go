@@ -21,7 +21,7 @@ var plantedBugs = []plant.Bug{
 	bug("a-superseded-process-is-heard", "station/replica", "func (h *Host) admit(now node.Now, p *peer, in *wire.Raft) bool {",
 		"if in.Run < p.run { h.raiseRun(now, p, in.Run) }"),
 	bug("one-clock-can-seal", "station/replica", "func (g *Group) Vouched(now node.Now) (int64, bool) {", "return now.Wall, true"),
-	bug("a-loan-includes-saved-readings", "ledger", "from := max(l.Untouched(), l.begun, to.Party.First)", "from = max(l.sealed+1, l.begun, to.Party.First)"),
+	bug("a-loan-includes-saved-readings", "ledger", "from := max(l.handOverFrom(), l.begun, to.Party.First)", "from = max(l.sealed+1, l.begun, to.Party.First)"),
 	bug("a-successor-ignores-a-notice", "station", "m.ledger.Noticed()) // whoever gave that notice may have delivered the frame", "l.closed = l.sealing"),
 	bug("a-notice-binds-without-a-pin", "station/replica", "func (g *Group) MayBePinned(index uint64) bool {", "return true"),
 	bug("an-outage-passes-for-empty-roads", "station", "func (l *leader) noteOutage(now node.Now, vouched int64) {", "return"),
