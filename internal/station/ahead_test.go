@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/proving/sim"
 )
 
@@ -68,7 +69,6 @@ func (w *town) depose(phase time.Duration) (old *site) {
 // A leader that is deposed after that delivers its frame when the grace ends.
 const afterNotice, afterPin = 280 * ms, 460 * ms
 
-// With no readings saved, the ledger would lend from the noticed second on.
 func TestASuccessorLendsNoSlotsOfAFrameThatWasDelivered(t *testing.T) {
 	for _, phase := range []time.Duration{afterNotice, afterPin} {
 		w := newTown(t, 1)
@@ -78,6 +78,28 @@ func TestASuccessorLendsNoSlotsOfAFrameThatWasDelivered(t *testing.T) {
 		w.Run(2 * time.Second)
 		old.cut = false
 		w.audit(founded, w.stop())
+	}
+}
+
+// The offer is held up until the notice is pinned. The slots must then come in a further frame, which is unobserved.
+func TestASuccessorAdoptsNoSlotsIntoAFrameThatWasDelivered(t *testing.T) {
+	w := newTown(t, 1)
+	giver, successor := w.sites[3], w.sites[1]
+	cell := w.view.City.CellsOf(giver.id)[0]
+	heal := w.Impair(func(from, to string) bool {
+		return from == giver.id.Name() && to != merger && w.site(to).id < giver.id
+	}, sim.Conditions{Loses: 1})
+	w.plan(cell, view.Loan{To: 0, Slots: 0xffff})
+	old := w.depose(afterPin)
+	pinned := w.Second() - 1
+	offer := &wire.HandOver{Offer: giver.station.leaderOf(giver.id).ledger.Offers()[0], Revision: w.view.Revision}
+	successor.Do(func(now node.Now) { successor.station.Receive(now, giver.id.Name(), offer) })
+	heal()
+	w.Run(2 * time.Second)
+	old.cut = false
+	w.audit(founded, w.stop())
+	if !w.unobserved[cellSecond{cell, pinned}] {
+		t.Error("the successor put the slots in the frame of the pinned second")
 	}
 }
 
