@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -109,6 +110,33 @@ func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
 			t.Errorf("%d of %s in four rounds to %d peers", n, kind, townSize-1)
 		}
 	}
+}
+
+// A resend into a sealed second is answered at once, so each Forward that carries one may cost one more message.
+func TestResendsCostAtMostOneMoreAnswerForEachForward(t *testing.T) {
+	for seed := range uint64(20) {
+		w := newTown(t, seed)
+		w.drive(0)
+		w.Run(2 * time.Second)
+		clear(w.sent)
+		withResends := 0
+		w.Tap = func(from, to string, m wire.Message) {
+			w.overhear(from, to, m)
+			if f, is := m.(*wire.Forward); is && slices.ContainsFunc(f.Parcels, w.isPastItsGrace) {
+				withResends++
+			}
+		}
+		w.Run(time.Second)
+		const usual, most = 4 * (townSize - 1), 6 * (townSize - 1)
+		if forwards, answers := w.sent["*wire.Forward"], w.sent["*wire.Verdicts"]; forwards < usual || forwards > most || answers < usual || answers > forwards+withResends {
+			t.Errorf("seed %d: %d forwards, %d with resends, and %d answers in four rounds to %d peers", seed, forwards, withResends, answers, townSize-1)
+		}
+	}
+}
+
+// isPastItsGrace reports whether a parcel that is sent now is too late for its second.
+func (w *town) isPastItsGrace(p wire.Forwarded) bool {
+	return (ledger.Parcel(p.Parcel).Second()+1).Millis()+int64(w.view.City.GraceMS) <= w.Millis()
 }
 
 func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {

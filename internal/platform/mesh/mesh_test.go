@@ -100,13 +100,15 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	}
 }
 
-func TestTheGreetingOfVersion2IsReadAndThatOfAnOlderOneRefused(t *testing.T) {
+func TestTheGreetingOfVersion2IsReadAndThatOfAnyOtherRefused(t *testing.T) {
 	const rest = "\x02\x07\x00\x00\x00\x00\x00\x00\x00me\x05\x00\x00\x00\x00\x00\x00\x00"
 	if g, err := readGreeting(strings.NewReader("gridline\x02" + rest)); err != nil || g != (greeting{"me", 7, 5}) {
 		t.Errorf("got %+v, %v", g, err)
 	}
-	if _, err := readGreeting(strings.NewReader("gridline\x01" + rest)); !errors.Is(err, errVersion) {
-		t.Errorf("got %v", err)
+	for _, version := range []string{"\x01", "\x03"} {
+		if _, err := readGreeting(strings.NewReader("gridline" + version + rest)); !errors.Is(err, errVersion) {
+			t.Errorf("version %q: got %v", version, err)
+		}
 	}
 }
 
