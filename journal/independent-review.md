@@ -145,3 +145,29 @@ Two things looked like findings, and were not:
 
 What this does not show: the load is still a seventieth of the requirements', and nothing was done to provoke thinning. That every breach is announced was checked only 100 times,
 since it is not asked for while several nodes fail. These runs had no cuts, wrong clocks or power losses; `gridline faults` has those.
+
+## Changes to fault tests, 1 January 2027
+
+A reader who wrote none of them compared every test and checker of e5e8908 with its state at e9659fb.
+
+| change | verdict |
+|---|---|
+| The simulation has six more entries among a storm's faults, and one more plot | **Weaker, and restored.** The earlier faults were drawn a quarter less often, so 270 seeds are played in place of 200. At bc785a1, 200 seeds with the earlier list broke no promise. |
+| `TestARoundCostsOneMessageEachWayForEachPeer` sends no resends | **Weaker, and restored.** The old form had begun to fail, but its limit was wrong: it fails 4 of 20 seeds at e5e8908, and 5 at bc785a1. A second test has the old traffic again, on 20 seeds. It keeps the limit on forwards, and allows a further answer only for a forward that holds a resend. |
+| The greeting's test refused an older version in place of a newer one | **Weaker, and restored.** It tries both. |
+| A successor calls a reading late only after a pin, not after a notice | The old test demanded the fault that was mended. The old moment is still tested, must now give `saved`, and is audited. The successor has 25 ms to lead, not 120. |
+| `faults` has new cards | As strict. A whole deck still deals every earlier card, and the suite names its cards. A run of a fixed length draws fewer of them, and an old seed deals another hand. |
+| `faults` takes the usual delay from complete answers only | Stricter, since gaps raised the limits. |
+| The witness reacts only when an epoch rises | As strict or stricter: it excuses no more than it did. |
+| The coordinator may log the loss of a log as an error | As strict. Only the new test of lost disks allows it, and that test also checks when it must appear. |
+| The simulation's subscriber drops answers of a replaced query | Stricter. The client does the same, and the excuse for a hole in a deleted query's stream is gone. |
+| The check that a superseded process stops skips machines lost for good; `observed` may fall for the grace and 0.5 s before a fault | Both checks are new, and both exemptions are fair. Nothing reaches a machine without power, and a fault costs the seconds that are still open. |
+| The rollback scenario has a second case | Stricter. The first case is the old one. |
+| The review's areas touch or pass the city | As strict. An area far outside is now refused, which a probe checks. One with no point in the city is still asked about. |
+| Specimens of version 2 replace those of version 1 | As strict. An old folder is refused, and that is tested. |
+
+The simulation found all 12 planted bugs at bc785a1, and 1,000 seeds pass at e9659fb.
+
+**One seed in 1,000 failed at bc785a1, and its cause is not mended.** Later changes to the draws only hide it. In seed 203, borrowers give slots back about 20 ms before a second's grace ends,
+from that second on, since they hold no reading of it. The home seals the second before the offer arrives, and then declares those slots empty and unobserved.
+No saved reading is lost, but `observed` is 0.982 where it should be 1, and for that moment the slots have no owner to save a reading that is on time.

@@ -75,7 +75,7 @@ var mustHappen = []string{
 }
 
 func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
-	const usual, mostStories = 200, 3
+	const usual, mostStories = 270, 3
 	count, total := seeds(4, usual), tally{}
 	playAll(*firstSeed, count, func(seed uint64, c *cluster) bool {
 		for name, n := range c.tally {
