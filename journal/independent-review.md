@@ -148,7 +148,7 @@ since it is not asked for while several nodes fail. These runs had no cuts, wron
 
 ## Changes to fault tests, 1 January 2027
 
-A reader who wrote none of them compared every test and checker of e5e8908 with its state at e9659fb.
+A reader who wrote none of them compared every test and checker of e5e8908 with its state at d37c6a1.
 
 | change | verdict |
 |---|---|
@@ -165,9 +165,9 @@ A reader who wrote none of them compared every test and checker of e5e8908 with 
 | The rollback scenario has a second case | Stricter. The first case is the old one. |
 | The review's areas touch or pass the city | As strict. An area far outside is now refused, which a probe checks. One with no point in the city is still asked about. |
 | Specimens of version 2 replace those of version 1 | As strict. An old folder is refused, and that is tested. |
+| The test of a slow adoption uses a later second | As strict. A loan now begins a second later, and the assertions are the same. The test that a successor lends no delivered slots has less to catch for that reason, and a new one covers adoption. |
 
-The simulation found all 12 planted bugs at bc785a1, and 1,000 seeds pass at e9659fb.
+At ed516e9, 1,000 seeds pass, and the simulation finds all 15 planted bugs.
 
-**One seed in 1,000 failed at bc785a1, and its cause is not mended.** Later changes to the draws only hide it. In seed 203, borrowers give slots back about 20 ms before a second's grace ends,
-from that second on, since they hold no reading of it. The home seals the second before the offer arrives, and then declares those slots empty and unobserved.
-No saved reading is lost, but `observed` is 0.982 where it should be 1, and for that moment the slots have no owner to save a reading that is on time.
+**One seed in 1,000 failed at bc785a1.** In seed 203, `observed` was 0.982 where it should be 1, because [a hand-over raced the seal](observed.md#a-hand-over-that-raced-the-seal).
+Later changes to the draws hid that seed, so the mend, da29caa, was tried on bc785a1 itself. The seed then passes.
