@@ -197,3 +197,16 @@ func TestNoNoticeIsGivenWhileReadingsComeUpToTheSeal(t *testing.T) {
 	w.Run(time.Second)
 	expect(t, got, reading.Saved)
 }
+
+// A group with no readings has touched no second, and could give its slots away from one that is about to be sealed.
+func TestAHandOverJustBeforeTheSealMakesNoReadingLate(t *testing.T) {
+	w := newTown(t, 1)
+	w.Impair(sim.Everywhere, sim.Conditions{Delay: 10 * ms})
+	w.Run(2*time.Second + 420*ms)
+	w.plan(0, view.Loan{To: 3, Slots: reading.AllSlots})
+	w.Run(25 * ms)
+	got := w.sites[0].offer(w.reading(0, w.Millis()-1000))
+	w.Run(2 * time.Second)
+	expect(t, got, reading.Saved)
+	w.audit(founded, w.stop())
+}
