@@ -34,6 +34,7 @@ They are listed in the order of the [tour](../docs/architecture.md). Designs tha
 | [The cost of a round](rounds.md) | The largest cost was Go's scheduler waking up, not Raft. |
 | [From the grace to the frame](seal-path.md) | Holding verdicts back to hurry frames gained nothing. |
 | [Ahead of the seal](ahead-of-the-seal.md) | A draft of the frame goes early, which takes the disks off the answer's way. |
+| [Late inside the grace](late-inside-the-grace.md) | A notice binds a new leader only if it was pinned, 50 ms before the seal. |
 | [Slow seconds](slow-seconds.md) | The merger's collections, and all that was done for the first time in the first second. |
 | [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
@@ -44,6 +45,7 @@ They are listed in the order of the [tour](../docs/architecture.md). Designs tha
 |---|---|
 | [Ordered streams](ordered-streams.md) | Each window is settled by itself, and a subscriber is only a cursor. |
 | [Streams after an outage or a deletion](resumed-streams.md) | A merger answers every window that a gateway may still wait for, and a gateway that is behind repeats rather than skips. |
+| [Clocks behind a narrow link](narrow-link-clocks.md) | A seal that waited in a queue no longer sets the time back, unless the wall clock agrees. |
 | [Alerts](alerts.md) | An alert fires only on a sure breach and resolves only on a window that was observed, and every gateway judges. |
 | [An export that outlives a kill](export.md) | Every answer goes at once to a log in CSV, from which the Parquet file is made. |
 | [The page and the demo](page.md) | The map draws a pixel for each cell. |

@@ -43,6 +43,7 @@ The second run was that machine's first, and its first second took 1,240 ms, whi
   from the answers. It was 30 ms at first. A trace showed the mergers' 3 ms of counting taking 35 to 65 ms on a busy machine, whenever it ran into that commit.
 - **A reading can be late that was not.** If a group changes leader between notice and seal, a reading of that second which comes in between is called late. That is true, and final,
   but sooner than the grace. So a leader gives no notice if readings of the second before came in its seal's own round. Where radios are that slow, nothing is lost and nothing gained.
+  [A later change](late-inside-the-grace.md) made the notice bind only for the last 50 ms.
 - A group that must commit after all is up to 15 ms slower than before, since its followers linger for their other groups, which are hushed.
 
 ## What went wrong

@@ -22,7 +22,7 @@ Every wrong answer to this is a needless gap or a needless `incomplete`, so most
 
 - **Time** is the newest seal that a merger reports, plus the monotonic clock. Taking the greatest such estimate ever seen
   was my first idea; a clock 100 ppm fast would then be 8 s ahead after a day, and give gaps for ever. Each new seal now
-  sets the clock, even backwards.
+  sets the clock, even backwards. That went too far: see [narrow-link-clocks.md](narrow-link-clocks.md).
 - **An `incomplete`** waits for patience and then for the twin: until both have said it, or for 1 s. Patience alone is not
   enough, because a merger says `incomplete` exactly when patience ends, and with a patience of 0 would win every race.
 - **A gap** waits 3 s more (8 s if every merger is heard, as they are then only late), for any recall that could hold the

@@ -36,7 +36,7 @@ The same benchmark at larger sizes (`-bench City/steady -benchtime 10x`), in clu
 
 `incomplete` is due at a time, and the merger's wall clock may be an hour off. A frame proves that its second and the grace have passed, by two
 stations' clocks. The quickest frame of the last half minute or so sets the time, and the monotonic clock carries it through any silence.
-The estimate can only be behind, which merely adds patience. Two limits follow:
+The estimate can only be behind, which adds patience ([too much, behind a narrow link](narrow-link-clocks.md)). Two limits follow:
 
 - A merger that has never had a frame knows no time, and says nothing. The gateways give gaps.
 - Two members of one group whose clocks are both far ahead would take the merger's time with them.
