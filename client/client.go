@@ -4,7 +4,7 @@
 // on to the next one when a gateway is down or cannot serve, and every call is safe to repeat.
 //
 //	c, err := client.New(client.Options{API: []string{"http://127.0.0.1:8410", "http://127.0.0.1:8411"}})
-//	q, err := c.PutQuery(ctx, "harbor", client.Query{Area: area, Quantiles: []float64{0.85}, WindowS: 60, RefreshS: 1, Epsilon: 0.01})
+//	q, err := c.PutQuery(ctx, "harbor", api.Query{Area: area, Quantiles: []float64{0.85}, WindowS: 60, RefreshS: 1, Epsilon: 0.01})
 //	answers, err := c.Watch(ctx, client.WatchOptions{Queries: []string{"harbor"}, AfterMS: q.FirstEndMS - 1})
 //	defer answers.Close()
 //	for {
@@ -27,6 +27,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"time"
+
+	"github.com/gridline/gridline/api"
 )
 
 // Options say where a cluster is and how to prove who is asking.
@@ -52,12 +54,12 @@ func New(o Options) (*Client, error) {
 		return nil, errors.New("no gateway's URL was given")
 	}
 	urls := make([]string, len(o.API))
-	for i, api := range o.API {
-		u, err := url.Parse(api)
+	for i, gatewayURL := range o.API {
+		u, err := url.Parse(gatewayURL)
 		if err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
-			return nil, fmt.Errorf("%q is not a gateway's URL, such as http://127.0.0.1:8410", api)
+			return nil, fmt.Errorf("%q is not a gateway's URL, such as http://127.0.0.1:8410", gatewayURL)
 		}
-		urls[i] = strings.TrimRight(api, "/")
+		urls[i] = strings.TrimRight(gatewayURL, "/")
 	}
 	o.API = urls
 	if o.Timeout == 0 {
@@ -76,30 +78,9 @@ func New(o Options) (*Client, error) {
 // Close drops the client's idle connections.
 func (c *Client) Close() { c.http.CloseIdleConnections() }
 
-// A Problem is a gateway's refusal, as RFC 9457 describes it.
-type Problem struct {
-	Title  string         `json:"title"`
-	Status int            `json:"status"`
-	Detail string         `json:"detail"`
-	Errors []FieldProblem `json:"errors,omitempty"`
-}
-
-// A FieldProblem names one field of a request and says what is wrong with it.
-type FieldProblem struct {
-	Location string `json:"location"`
-	Message  string `json:"message"`
-}
-
-func (p *Problem) Error() string {
-	if p.Detail == "" {
-		return fmt.Sprintf("%d %s", p.Status, p.Title)
-	}
-	return p.Detail
-}
-
 // StatusOf returns the HTTP status of the Problem in err, or 0 if there is none.
 func StatusOf(err error) int {
-	if p, ok := errors.AsType[*Problem](err); ok {
+	if p, ok := errors.AsType[*api.Problem](err); ok {
 		return p.Status
 	}
 	return 0
@@ -123,10 +104,10 @@ func (c *Client) callWithin(ctx context.Context, timeout time.Duration, method, 
 			return err
 		}
 	}
-	return c.anyGateway(ctx, func(api string) error {
+	return c.anyGateway(ctx, func(gatewayURL string) error {
 		ctx, cancel := context.WithTimeout(ctx, timeout)
 		defer cancel()
-		reply, err := c.request(ctx, method, api+path, body)
+		reply, err := c.request(ctx, method, gatewayURL+path, body)
 		if err != nil {
 			return err
 		}
@@ -140,7 +121,7 @@ func (c *Client) callWithin(ctx context.Context, timeout time.Duration, method, 
 }
 
 // anyGateway tries each gateway once, starting with the one that served last.
-func (c *Client) anyGateway(ctx context.Context, try func(api string) error) error {
+func (c *Client) anyGateway(ctx context.Context, try func(gatewayURL string) error) error {
 	var failures []error
 	first := int(c.current.Load())
 	for i := range c.options.API {
@@ -184,7 +165,7 @@ func (c *Client) request(ctx context.Context, method, url string, body []byte) (
 		return reply{response.Body, response.Header}, nil
 	}
 	defer response.Body.Close()
-	problem := &Problem{Title: http.StatusText(response.StatusCode)}
+	problem := &api.Problem{Title: http.StatusText(response.StatusCode)}
 	_ = json.NewDecoder(io.LimitReader(response.Body, 1<<20)).Decode(problem) // a proxy's refusal may not be JSON
 	problem.Status = response.StatusCode
 	return reply{}, problem

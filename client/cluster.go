@@ -5,102 +5,29 @@ import (
 	"fmt"
 	"net/http"
 
-	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/api"
 )
-
-// The parts of a Status and a Plan, as the leading coordinator reports them.
-type (
-	ClusterStatus = control.Status
-	NodeStatus    = control.NodeStatus
-	GroupStatus   = control.GroupStatus
-	Plan          = control.Plan
-	CellPlan      = control.CellPlan
-	Fraction      = control.Fraction
-)
-
-// Status is the cluster as its leader sees it. While no coordinator leads, Leader
-// is empty, and the rest is only what the gateway remembers.
-type Status struct {
-	ClusterStatus
-	Gateway GatewayStatus `json:"gateway"`
-}
-
-// GatewayStatus is the state of the gateway that was asked.
-type GatewayStatus struct {
-	Name        string   `json:"name"`
-	Subscribers int      `json:"subscribers"`
-	Mergers     []string `json:"mergers"`   // those that it hears
-	NewestMS    int64    `json:"newest_ms"` // the end of the newest sealed second that it knows of
-	Recalling   bool     `json:"recalling"` // it is still fetching answers that it missed
-}
-
-// City is what was fixed when the cluster was founded, and where its stations listen.
-type City struct {
-	BBox     [4]float64    `json:"bbox"` // west, south, east, north
-	Stations []CityStation `json:"stations"`
-	Grid     Grid          `json:"grid"`
-	FirstMS  int64         `json:"first_ms"` // all time before it is empty
-
-	CellM          float64 `json:"cell_m"`
-	GraceMS        int     `json:"grace_ms"`
-	CommitMS       int     `json:"commit_ms"`
-	RetentionS     int     `json:"retention_s"`
-	ResendHorizonS int     `json:"resend_horizon_s"`
-}
-
-// A CityStation is a station's place, and the URL at which it takes readings once it has joined.
-type CityStation struct {
-	ID  int     `json:"id"`
-	Lon float64 `json:"lon"`
-	Lat float64 `json:"lat"`
-	URL string  `json:"url,omitempty"`
-}
-
-// Grid is the city's cells. They are numbered row by row from the south-west corner.
-type Grid struct {
-	Cols      int     `json:"cols"`
-	Rows      int     `json:"rows"`
-	WidthDeg  float64 `json:"width_deg"`
-	HeightDeg float64 `json:"height_deg"`
-}
-
-// Cells is the current speed in each cell that has readings. Cell, Count and MedianMPS run in parallel.
-type Cells struct {
-	StartMS   int64     `json:"start_ms"`
-	EndMS     int64     `json:"end_ms"`
-	Cell      []uint32  `json:"cell"`
-	Count     []uint32  `json:"count"`
-	MedianMPS []float64 `json:"median_mps"`
-	Missing   []int     `json:"missing"` // stations whose readings are not in it
-}
-
-// A Group is the stations that keep one station's log, from FirstMS on.
-type Group struct {
-	Epoch   uint32 `json:"epoch"`
-	Members []int  `json:"members"`
-	FirstMS int64  `json:"first_ms"`
-}
 
 // Status returns the state of the cluster.
-func (c *Client) Status(ctx context.Context) (s Status, err error) {
+func (c *Client) Status(ctx context.Context) (s api.Status, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/status", nil, &s)
 	return s, err
 }
 
 // Plan returns the cells that are split or thinned, and why.
-func (c *Client) Plan(ctx context.Context) (p Plan, err error) {
+func (c *Client) Plan(ctx context.Context) (p api.Plan, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/plan", nil, &p)
 	return p, err
 }
 
 // City returns the city's box, stations and settings.
-func (c *Client) City(ctx context.Context) (city City, err error) {
+func (c *Client) City(ctx context.Context) (city api.City, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/city", nil, &city)
 	return city, err
 }
 
 // Cells returns the current speeds, for a map.
-func (c *Client) Cells(ctx context.Context) (cells Cells, err error) {
+func (c *Client) Cells(ctx context.Context) (cells api.Cells, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/cells", nil, &cells)
 	return cells, err
 }
@@ -122,7 +49,7 @@ func (c *Client) Forget(ctx context.Context, node string) error {
 
 // ReplaceGroup gives up one epoch of a station's log as lost for good, and returns the next.
 // Windows that need the lost seconds stay incomplete.
-func (c *Client) ReplaceGroup(ctx context.Context, group int, epoch uint32) (g Group, err error) {
+func (c *Client) ReplaceGroup(ctx context.Context, group int, epoch uint32) (g api.Group, err error) {
 	err = c.call(ctx, http.MethodPost, fmt.Sprintf("/v1/groups/%d/replace", group), map[string]uint32{"epoch": epoch}, &g)
 	return g, err
 }

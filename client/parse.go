@@ -6,14 +6,16 @@ import (
 	"fmt"
 	"maps"
 	"strconv"
+
+	"github.com/gridline/gridline/api"
 )
 
 // A parser reads answers. Nearly all are ok, and laid out as their query's last one was, so it
 // checks them against that layout and reads only the numbers. Anything else goes to encoding/json.
 type parser struct {
 	queries map[string]*seenQuery
-	values  []Value // the rest of the block from which answers' values are cut
-	prune   int     // the number of queries at which to look for deleted ones
+	values  []api.Value // the rest of the block from which answers' values are cut
+	prune   int         // the number of queries at which to look for deleted ones
 }
 
 // A seenQuery is what stays the same from one of a query's answers to the next.
@@ -22,16 +24,16 @@ type seenQuery struct {
 	last place // of the newest answer that was passed on
 
 	middle     []byte // the JSON from the area to the bound, if known
-	area       Area
+	area       api.Area
 	generation uint64
 	epsilon    float64
 }
 
-func (p *parser) parse(data []byte, a *Answer) (*seenQuery, error) {
+func (p *parser) parse(data []byte, a *api.Answer) (*seenQuery, error) {
 	if q := p.parseUsual(data, a); q != nil {
 		return q, nil
 	}
-	var parsed Answer // apart from a, which can then stay on the caller's stack
+	var parsed api.Answer // apart from a, which can then stay on the caller's stack
 	if err := json.Unmarshal(data, &parsed); err != nil {
 		return nil, fmt.Errorf("reading an answer: %w", err)
 	}
@@ -49,9 +51,9 @@ func (p *parser) parse(data []byte, a *Answer) (*seenQuery, error) {
 // learn keeps the middle of an answer, if it holds the area, the generation and the bound, and nothing else.
 func (q *seenQuery) learn(middle []byte) {
 	var fields struct {
-		Area       Area    `json:"area"`
-		Generation uint64  `json:"generation"`
-		Epsilon    float64 `json:"epsilon"`
+		Area       api.Area `json:"area"`
+		Generation uint64   `json:"generation"`
+		Epsilon    float64  `json:"epsilon"`
 	}
 	decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%s}", middle[1:])))
 	decoder.DisallowUnknownFields()
@@ -61,7 +63,7 @@ func (q *seenQuery) learn(middle []byte) {
 	}
 }
 
-func (p *parser) add(a *Answer) *seenQuery {
+func (p *parser) add(a *api.Answer) *seenQuery {
 	if p.queries == nil {
 		p.queries = map[string]*seenQuery{}
 	}
@@ -75,13 +77,13 @@ func (p *parser) add(a *Answer) *seenQuery {
 }
 
 // parseUsual returns nil unless data is an ok answer in the usual layout.
-func (p *parser) parseUsual(data []byte, a *Answer) *seenQuery {
+func (p *parser) parseUsual(data []byte, a *api.Answer) *seenQuery {
 	s := scanner{rest: data}
 	q := p.queries[string(s.skip(`{"query":"`).name())]
 	if q == nil || q.middle == nil {
 		return nil
 	}
-	*a = Answer{Query: q.id, Status: OK, Area: q.area, Generation: q.generation, Epsilon: q.epsilon}
+	*a = api.Answer{Query: q.id, Status: api.OK, Area: q.area, Generation: q.generation, Epsilon: q.epsilon}
 	a.StartMS = int64(s.skip(`","status":"ok","start_ms":`).whole())
 	a.EndMS = int64(s.skip(`,"end_ms":`).whole())
 	var same bool
@@ -92,11 +94,11 @@ func (p *parser) parseUsual(data []byte, a *Answer) *seenQuery {
 	a.Error = s.skip(`,"error":`).number()
 	a.Count = s.skip(`,"count":`).whole()
 	if cap(p.values) < 16 {
-		p.values = make([]Value, 0, 512)
+		p.values = make([]api.Value, 0, 512)
 	}
 	values := p.values
 	for s.skip(`,"values":[`); !s.bad; s.skip(",") {
-		values = append(values, Value{
+		values = append(values, api.Value{
 			Quantile: s.skip(`{"quantile":`).number(),
 			SpeedMPS: s.skip(`,"speed_mps":`).number(),
 			LowMPS:   s.skip(`,"low_mps":`).number(),

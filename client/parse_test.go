@@ -5,6 +5,8 @@ import (
 	"reflect"
 	"strings"
 	"testing"
+
+	"github.com/gridline/gridline/api"
 )
 
 const usualAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,"end_ms":1798761601000,` +
@@ -13,21 +15,21 @@ const usualAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,"e
 
 func primed(t testing.TB) *parser {
 	var p parser
-	if _, err := p.parse([]byte(usualAnswer), new(Answer)); err != nil {
+	if _, err := p.parse([]byte(usualAnswer), new(api.Answer)); err != nil {
 		t.Fatal(err)
 	}
 	return &p
 }
 
 func TestAQuerysSecondAnswerTakesTheFastWay(t *testing.T) {
-	if primed(t).parseUsual([]byte(usualAnswer), new(Answer)) == nil {
+	if primed(t).parseUsual([]byte(usualAnswer), new(api.Answer)) == nil {
 		t.Error("it did not")
 	}
 }
 
 func TestAnswersKeepTheirValuesWhenMoreAreRead(t *testing.T) {
 	p := primed(t)
-	var first, later Answer
+	var first, later api.Answer
 	p.parse([]byte(usualAnswer), &first)
 	for range 1000 {
 		p.parse([]byte(strings.ReplaceAll(usualAnswer, "13.88", "1")), &later)
@@ -45,7 +47,7 @@ func FuzzTheFastWayAgreesWithEncodingJSON(f *testing.F) {
 		f.Add([]byte(strings.Replace(usualAnswer, change[0], change[1], 1)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
-		var got, want Answer
+		var got, want api.Answer
 		_, err := primed(t).parse(data, &got)
 		if json.Unmarshal(data, &want) == nil && (err != nil || !reflect.DeepEqual(got, want)) {
 			t.Fatalf("got %+v, %v\nwant %+v", got, err, want)
@@ -57,13 +59,13 @@ func BenchmarkParse(b *testing.B) {
 	p, data := primed(b), []byte(usualAnswer)
 	b.Run("by layout", func(b *testing.B) {
 		for b.Loop() {
-			var a Answer
+			var a api.Answer
 			p.parse(data, &a)
 		}
 	})
 	b.Run("encoding/json", func(b *testing.B) {
 		for b.Loop() {
-			json.Unmarshal(data, new(Answer))
+			json.Unmarshal(data, new(api.Answer))
 		}
 	})
 }

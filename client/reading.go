@@ -16,8 +16,8 @@ type (
 	Position = grid.Point
 	// A Speed is in units of 0.01 m/s, up to 16380.
 	Speed = reading.Speed
-	// A Verdict is what became of a reading.
-	Verdict = reading.Status
+	// A ReadingStatus is what became of a reading.
+	ReadingStatus = reading.Status
 )
 
 // The verdicts.

@@ -56,7 +56,7 @@ type Stream struct {
 type pendingBatch struct {
 	size    int
 	sent    time.Time
-	settled func([]Verdict)
+	settled func([]ReadingStatus)
 }
 
 // DialStream connects to the station at a URL such as http://127.0.0.1:8500. The context governs the connecting only.
@@ -85,7 +85,7 @@ func DialStream(ctx context.Context, station string, o SendOptions) (*Stream, er
 // If it returns nil, settled is called exactly once, with a verdict for each reading; they are all
 // Unknown if the connection breaks first. The calls come one at a time from the stream's own goroutine,
 // and must not keep the slice. If Send returns an error, nothing was sent and settled is not called.
-func (s *Stream) Send(readings []Reading, settled func([]Verdict)) error {
+func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	if len(readings) > MaxBatch {
 		return fmt.Errorf("a batch of %d readings is over the limit of %d", len(readings), MaxBatch)
 	}
@@ -187,12 +187,12 @@ func (s *Stream) read() {
 	s.pending = nil
 	s.mu.Unlock()
 	for _, p := range orphans {
-		p.settled(slices.Repeat([]Verdict{Unknown}, p.size))
+		p.settled(slices.Repeat([]ReadingStatus{Unknown}, p.size))
 	}
 }
 
 func (s *Stream) readVerdicts() error {
-	var verdicts []Verdict
+	var verdicts []ReadingStatus
 	in := make([]byte, 0, 4096)
 	for {
 		in = slices.Grow(in, 1024)
@@ -202,7 +202,7 @@ func (s *Stream) readVerdicts() error {
 		}
 		rest := in[:len(in)+n]
 		for {
-			m, whole, err := batch.NextVerdict(rest)
+			m, whole, err := batch.NextAck(rest)
 			if err != nil {
 				return err
 			}
@@ -218,7 +218,7 @@ func (s *Stream) readVerdicts() error {
 	}
 }
 
-func (s *Stream) settle(m batch.Message, buffer []Verdict) ([]Verdict, error) {
+func (s *Stream) settle(m batch.Message, buffer []ReadingStatus) ([]ReadingStatus, error) {
 	s.mu.Lock()
 	p, ok := s.pending[m.Number]
 	s.mu.Unlock()

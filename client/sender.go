@@ -52,9 +52,9 @@ func NewSender(stations []string, o SendOptions) (*Sender, error) {
 
 // Send returns a verdict for each of any number of readings. None is Unknown unless there is an error:
 // ctx has ended, the sender is closed, or a station has refused the token. The other verdicts hold even then.
-func (s *Sender) Send(ctx context.Context, readings []Reading) ([]Verdict, error) {
+func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus, error) {
 	const firstPause, longestPause = 20 * time.Millisecond, time.Second
-	verdicts := slices.Repeat([]Verdict{Unknown}, len(readings))
+	verdicts := slices.Repeat([]ReadingStatus{Unknown}, len(readings))
 	open := make([]int, len(readings))
 	for i := range open {
 		open[i] = i
@@ -111,14 +111,14 @@ func (s *Sender) leave(station int) {
 }
 
 // attempt sends the readings whose indexes are in open to one station, and records their verdicts.
-func (s *Sender) attempt(ctx context.Context, link *stationLink, readings []Reading, open []int, verdicts []Verdict) error {
+func (s *Sender) attempt(ctx context.Context, link *stationLink, readings []Reading, open []int, verdicts []ReadingStatus) error {
 	stream, err := link.connect(ctx, s.options)
 	if err != nil {
 		return err
 	}
 	type result struct {
 		indexes  []int
-		verdicts []Verdict
+		verdicts []ReadingStatus
 	}
 	results, sent := make(chan result, len(open)/MaxBatch+1), 0
 	part := make([]Reading, 0, min(len(open), MaxBatch))
@@ -127,7 +127,7 @@ func (s *Sender) attempt(ctx context.Context, link *stationLink, readings []Read
 		for _, i := range indexes {
 			part = append(part, readings[i])
 		}
-		if err = stream.Send(part, func(v []Verdict) { results <- result{indexes, slices.Clone(v)} }); err != nil {
+		if err = stream.Send(part, func(v []ReadingStatus) { results <- result{indexes, slices.Clone(v)} }); err != nil {
 			break
 		}
 		sent++

@@ -19,7 +19,7 @@ import (
 // A scriptedStation answers by a function, and never if it has none.
 type scriptedStation struct {
 	url     string
-	verdict func(client.Reading) client.Verdict
+	verdict func(client.Reading) client.ReadingStatus
 
 	mu    sync.Mutex
 	heard int
@@ -27,9 +27,9 @@ type scriptedStation struct {
 
 const stationToken = "secret"
 
-func startStation(t *testing.T, verdict func(client.Reading) client.Verdict) *scriptedStation {
+func startStation(t *testing.T, verdict func(client.Reading) client.ReadingStatus) *scriptedStation {
 	s, mux := &scriptedStation{verdict: verdict}, access.NewRouter(access.NewKeyring(access.DigestOf(stationToken)))
-	mux.Keyring().See(nil)
+	mux.Keyring().ApplyView(nil)
 	ingest.New(func(f func(node.Now)) {
 		s.mu.Lock()
 		defer s.mu.Unlock()
@@ -41,11 +41,11 @@ func startStation(t *testing.T, verdict func(client.Reading) client.Verdict) *sc
 	return s
 }
 
-func (s *scriptedStation) Offer(_ node.Now, readings []client.Reading, settled func([]client.Verdict)) {
+func (s *scriptedStation) Offer(_ node.Now, readings []client.Reading, settled func([]client.ReadingStatus)) {
 	if s.heard += len(readings); s.verdict == nil {
 		return
 	}
-	var verdicts []client.Verdict
+	var verdicts []client.ReadingStatus
 	for _, r := range readings {
 		verdicts = append(verdicts, s.verdict(r))
 	}
@@ -64,17 +64,17 @@ func startSender(t *testing.T, o client.SendOptions, stations ...string) *client
 func TestASenderResendsOnlyWhatIsUnknownPastDeadAndSilentStations(t *testing.T) {
 	dead := httptest.NewServer(nil)
 	dead.Close()
-	half := startStation(t, func(r client.Reading) client.Verdict {
-		return []client.Verdict{client.Late, client.Unknown}[r.Vehicle%2]
+	half := startStation(t, func(r client.Reading) client.ReadingStatus {
+		return []client.ReadingStatus{client.Late, client.Unknown}[r.Vehicle%2]
 	})
-	last := startStation(t, func(client.Reading) client.Verdict { return client.Saved })
+	last := startStation(t, func(client.Reading) client.ReadingStatus { return client.Saved })
 	readings := make([]client.Reading, 2*client.MaxBatch+2)
 	for i := range readings {
 		readings[i].Vehicle = uint64(i)
 	}
 	sender := startSender(t, client.SendOptions{Token: stationToken, Timeout: 2 * time.Second}, dead.URL, startStation(t, nil).url, half.url, last.url)
 	verdicts, err := sender.Send(t.Context(), readings)
-	if err != nil || !slices.Equal(verdicts, slices.Repeat([]client.Verdict{client.Late, client.Saved}, len(readings)/2)) {
+	if err != nil || !slices.Equal(verdicts, slices.Repeat([]client.ReadingStatus{client.Late, client.Saved}, len(readings)/2)) {
 		t.Errorf("verdicts begin %v; error %v", verdicts[:4], err)
 	}
 }
@@ -88,7 +88,7 @@ func TestASenderDoesNotRetryARefusedToken(t *testing.T) {
 
 func TestASenderGivesUpWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
-	station := startStation(t, func(client.Reading) client.Verdict { cancel(); return client.Unknown })
+	station := startStation(t, func(client.Reading) client.ReadingStatus { cancel(); return client.Unknown })
 	verdicts, err := startSender(t, client.SendOptions{Token: stationToken}, station.url).Send(ctx, make([]client.Reading, 1))
 	if !errors.Is(err, context.Canceled) || verdicts[0] != client.Unknown {
 		t.Errorf("got %v, %v", verdicts, err)
@@ -100,13 +100,13 @@ func TestAStreamBoundsItsBacklogAndSettlesItWhenClosed(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	var got []client.Verdict
-	settled := func(v []client.Verdict) { got = append(got, v...) }
+	var got []client.ReadingStatus
+	settled := func(v []client.ReadingStatus) { got = append(got, v...) }
 	if first, second := stream.Send(make([]client.Reading, 2), settled), stream.Send(make([]client.Reading, 2), settled); first != nil || second != client.ErrBacklog {
 		t.Errorf("errors are %v and %v", first, second)
 	}
 	stream.Close()
-	if !slices.Equal(got, []client.Verdict{client.Unknown, client.Unknown}) || stream.Send(nil, settled) == nil {
+	if !slices.Equal(got, []client.ReadingStatus{client.Unknown, client.Unknown}) || stream.Send(nil, settled) == nil {
 		t.Errorf("got %v, or could send after the end", got)
 	}
 }

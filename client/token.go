@@ -3,64 +3,20 @@ package client
 import (
 	"context"
 	"net/http"
+
+	"github.com/gridline/gridline/api"
 )
-
-// The rights that a token can have. None includes another.
-const (
-	RightSend       = "send"       // readings
-	RightRead       = "read"       // answers, queries, and the state of the cluster
-	RightManage     = "manage"     // its own queries and alert rules
-	RightAdminister = "administer" // tokens, nodes and groups, and with "manage" anybody's queries and rules
-)
-
-// A Grant is what a token allows.
-type Grant struct {
-	Rights []string `json:"rights" nullable:"false" minItems:"1" maxItems:"4" enum:"send,read,manage,administer"`
-	Limits Limits   `json:"limits,omitzero" required:"false"`
-}
-
-// Limits keep one token from making others late. One that is left out, or 0, gets the usual value.
-type Limits struct {
-	_ struct{} `nullable:"true"`
-
-	Connections  int `json:"connections,omitempty" minimum:"0" maximum:"1000000000000" doc:"Open at each node."`
-	RequestsPerS int `json:"requests_per_s,omitempty" minimum:"0" maximum:"1000000000000" doc:"At each node."`
-	BodyBytes    int `json:"body_bytes,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of one request."`
-	BytesInPerS  int `json:"bytes_in_per_s,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of bodies, streams and MQTT messages, at each node. A faster client is slowed down."`
-	BytesOutPerS int `json:"bytes_out_per_s,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of replies and streams of answers, at each node. A faster client is slowed down."`
-	Subscribers  int `json:"subscribers,omitempty" minimum:"0" maximum:"1000000000000" doc:"Streams of answers and exports, at each gateway."`
-	Followed     int `json:"followed,omitempty" minimum:"0" maximum:"1000000000000" doc:"Queries followed by all those together."`
-	Questions    int `json:"questions,omitempty" minimum:"0" maximum:"1000000000000" doc:"One-off questions under way at each gateway."`
-	Vertices     int `json:"vertices,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of one area."`
-	QueryCost    int `json:"query_cost,omitempty" minimum:"0" maximum:"1000000000000" doc:"The costs of all its queries added up, over the whole cluster. The cheapest query costs 1."`
-	HistoryPerS  int `json:"history_per_s,omitempty" minimum:"0" maximum:"1000000000000" doc:"Cell-seconds of saved readings that its new queries and questions may read, at each gateway."`
-	Rules        int `json:"rules,omitempty" minimum:"0" maximum:"1000000000000" doc:"Alert rules."`
-}
-
-// A Token is a named grant.
-type Token struct {
-	Name      string `json:"name"`
-	CreatedMS int64  `json:"created_ms"`
-	Grant
-
-	Secret string `json:"secret,omitempty" doc:"What goes after \"Authorization: Bearer\". It is shown only when the token is made."`
-}
-
-// A TokenList is all the tokens but the root token, in order of name.
-type TokenList struct {
-	Tokens []Token `json:"tokens"`
-}
 
 // CreateToken makes a token. A name that is taken is a Problem with status 409, also when an
 // earlier try took it and its reply was lost: revoke that token, and make it again.
-func (c *Client) CreateToken(ctx context.Context, name string, g Grant) (t Token, err error) {
+func (c *Client) CreateToken(ctx context.Context, name string, g api.Grant) (t api.Token, err error) {
 	err = c.call(ctx, http.MethodPut, "/v1/tokens/"+segment(name), g, &t)
 	return t, err
 }
 
 // Tokens returns every token, without its secret.
-func (c *Client) Tokens(ctx context.Context) ([]Token, error) {
-	var list TokenList
+func (c *Client) Tokens(ctx context.Context) ([]api.Token, error) {
+	var list api.TokenList
 	err := c.call(ctx, http.MethodGet, "/v1/tokens", nil, &list)
 	return list.Tokens, err
 }

@@ -11,14 +11,9 @@ import (
 	"maps"
 	"net/http"
 	"time"
+
+	"github.com/gridline/gridline/api"
 )
-
-// StartHeader, on a stream of answers, is the Last-Event-ID with which to resume before any event has come.
-const StartHeader = "Gridline-Start"
-
-// DeafComment is a line in a stream of answers. It says that the gateway is out of
-// touch with the mergers, and will give gaps for windows that another may have.
-const DeafComment = ": deaf"
 
 const (
 	lookEvery    = time.Second // for a gateway that is not deaf
@@ -42,17 +37,6 @@ type WatchOptions struct {
 	Silence time.Duration
 	// Moved, if set, is told each time that the subscription leaves a gateway or fails to reach one, and why.
 	Moved func(from string, why error)
-}
-
-// A WatchRequest is the body of POST /v1/answers, which has room for many queries and a time for each.
-type WatchRequest struct {
-	Queries      []string          `json:"queries,omitempty" maxItems:"1000000" doc:"None means all of them, later ones too."`
-	AfterMS      *int64            `json:"after_ms,omitempty" doc:"Start with the windows that end after this time."`
-	LastEventID  string            `json:"last_event_id,omitempty" pattern:"^[0-9]{1,18}(-[0-9]{1,19}){0,4}$"`
-	AfterMSOf    map[string]int64  `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
-	GenerationOf map[string]uint64 `json:"generation_of,omitempty" doc:"The generation of each of those windows. A query that has since been made again then starts with its first window."`
-	KeepAliveMS  int               `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
-	UnlessDeaf   bool              `json:"unless_deaf,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`
 }
 
 // A Subscription yields every window of its queries once and in order, whichever gateways fail.
@@ -82,7 +66,7 @@ func (c *Client) Watch(ctx context.Context, o WatchOptions) (*Subscription, erro
 	}
 	s := &Subscription{client: c, options: o, silence: o.Silence}
 	s.ctx, s.cancel = context.WithCancel(ctx)
-	err := c.anyGateway(ctx, func(api string) error { return s.connect(api, c.options.Timeout, false) })
+	err := c.anyGateway(ctx, func(gatewayURL string) error { return s.connect(gatewayURL, c.options.Timeout, false) })
 	if err != nil {
 		s.cancel()
 		return nil, err
@@ -92,14 +76,14 @@ func (c *Client) Watch(ctx context.Context, o WatchOptions) (*Subscription, erro
 
 // Next waits for the next answer, which the caller may keep. It goes on trying gateways
 // for as long as none serves. It returns io.EOF when all the queries named have been deleted.
-func (s *Subscription) Next() (Answer, error) {
+func (s *Subscription) Next() (api.Answer, error) {
 	for {
 		if s.link == nil {
 			if err := s.reconnect(); err != nil {
-				return Answer{}, err
+				return api.Answer{}, err
 			}
 		}
-		var a Answer
+		var a api.Answer
 		switch fresh, err := s.read(&a); {
 		case err != nil:
 			s.leave(err)
@@ -113,7 +97,7 @@ func (s *Subscription) Next() (Answer, error) {
 func (s *Subscription) Close() { s.cancel() }
 
 // read takes one line of the stream. A gateway writes an event as its id and then one line of data.
-func (s *Subscription) read(a *Answer) (fresh bool, err error) {
+func (s *Subscription) read(a *api.Answer) (fresh bool, err error) {
 	line, err := s.link.line()
 	if err != nil {
 		return false, err
@@ -127,7 +111,7 @@ func (s *Subscription) read(a *Answer) (fresh bool, err error) {
 		}
 		s.lastID = append(s.lastID[:0], s.link.id...)
 		fresh = q.last.advance(a)
-	} else if string(line) == DeafComment && time.Since(s.looked) > lookEvery {
+	} else if string(line) == api.IsolatedComment && time.Since(s.looked) > lookEvery {
 		s.lookElsewhere()
 	}
 	return fresh, nil
@@ -141,7 +125,7 @@ type place struct {
 
 // advance moves on to an answer, and reports whether it is new. A query that was made again under
 // the id starts afresh, because a gateway that heard of it late has gone on with the old one meanwhile.
-func (p *place) advance(a *Answer) bool {
+func (p *place) advance(a *api.Answer) bool {
 	if a.Generation < p.generation || a.Generation == p.generation && a.EndMS <= p.endMS {
 		return false
 	}
@@ -219,13 +203,13 @@ func (s *Subscription) reconnect() error {
 // request says where to start. Each query's own place makes a resumption exact, and as
 // cheap as can be: a query that is minutes behind makes the gateway repeat no other's answers.
 func (s *Subscription) request(unlessDeaf bool) ([]byte, error) {
-	r := WatchRequest{
-		Queries:      s.options.Queries,
-		LastEventID:  string(s.lastID),
-		AfterMSOf:    make(map[string]int64, len(s.parser.queries)),
-		GenerationOf: make(map[string]uint64, len(s.parser.queries)),
-		KeepAliveMS:  int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
-		UnlessDeaf:   unlessDeaf,
+	r := api.WatchRequest{
+		Queries:        s.options.Queries,
+		LastEventID:    string(s.lastID),
+		AfterMSOf:      make(map[string]int64, len(s.parser.queries)),
+		GenerationOf:   make(map[string]uint64, len(s.parser.queries)),
+		KeepAliveMS:    int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
+		UnlessIsolated: unlessDeaf,
 	}
 	if s.options.AfterMS != 0 {
 		r.AfterMS = &s.options.AfterMS
@@ -238,7 +222,7 @@ func (s *Subscription) request(unlessDeaf bool) ([]byte, error) {
 	return json.Marshal(r)
 }
 
-func (s *Subscription) connect(api string, limit time.Duration, unlessDeaf bool) error {
+func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessDeaf bool) error {
 	body, err := s.request(unlessDeaf)
 	if err != nil {
 		return err
@@ -246,15 +230,15 @@ func (s *Subscription) connect(api string, limit time.Duration, unlessDeaf bool)
 	ctx, cancel := context.WithCancelCause(s.ctx)
 	l := &link{ctx: ctx, cancel: cancel, silence: s.silence, resumed: len(s.lastID) > 0}
 	l.watchdog = time.AfterFunc(limit, func() { cancel(errSilent) })
-	reply, err := s.client.request(ctx, http.MethodPost, api+"/v1/answers", body)
+	reply, err := s.client.request(ctx, http.MethodPost, gatewayURL+"/v1/answers", body)
 	if l.watchdog.Stop(); err != nil {
 		cancel(nil)
 		return err
 	}
 	l.body, l.lines, l.opened = reply, bufio.NewReaderSize(l, 256<<10), time.Now()
 	s.link = l
-	s.lastID = append(s.lastID[:0], reply.header.Get(StartHeader)...)
-	for s.client.options.API[s.at] != api {
+	s.lastID = append(s.lastID[:0], reply.header.Get(api.StartHeader)...)
+	for s.client.options.API[s.at] != gatewayURL {
 		s.at = (s.at + 1) % len(s.client.options.API)
 	}
 	return nil

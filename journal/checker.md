@@ -12,9 +12,9 @@ senders were told, since anything read back from the cluster would share its mis
 |---|---|---|
 | every reading and its verdict | 62 GB (arithmetic) | |
 | an exact histogram of its own readings for each sampled answer | about 45 MB for 2,000 answers (an estimate; not built) | Each sender would also do the checker's geometry, on machines of one or two cores, and the sample would have to be fixed beforehand. |
-| only the readings that were not saved | 54 KB a part of 1,000, with 1% unsaved at random (`go test ./internal/proving/bench -run Thousandth -v`) | Chosen. |
+| only the readings that were not saved | 54 KB a part of 1,000, with 1% unsaved at random (`go test ./internal/lab/bench -run Thousandth -v`) | Chosen. |
 
-The last needs readings that can be made again cheaply. `internal/proving/traffic` makes one in 9.8 ns (`-bench Heard`), as a pure function of seed,
+The last needs readings that can be made again cheaply. `internal/load/traffic` makes one in 9.8 ns (`-bench Heard`), as a pure function of seed,
 station and second, so all of `region` is made again in under a core-minute. A real run in 25 parts (100 stations, `stadium`, 20 s) left 226 KB in all.
 
 The price is in the traffic. A vehicle's speed is drawn for its place and time and is not the distance between its reports, because
@@ -26,7 +26,7 @@ They share nothing with the grid, the clipping or the sketch, and a test holds t
 
 ## The counting: ranks, not histograms
 
-A machine that was busy with other work; `go test ./internal/proving/bench -run '^$' -bench Check -cpu 6 -benchtime 1x`, for 4,000 answers of a 120 s run:
+A machine that was busy with other work; `go test ./internal/lab/bench -run '^$' -bench Check -cpu 6 -benchtime 1x`, for 4,000 answers of a 120 s run:
 
 | way | core-s | wall, 6 cores |
 |---|---|---|

@@ -49,7 +49,7 @@ Known limits:
 
 ## Evidence
 
-- `go test ./internal/ledger`: 300 random histories of 400 steps with arbitrary gifts, offers and receipts that are repeated, reordered or
+- `go test ./internal/station/ledger`: 300 random histories of 400 steps with arbitrary gifts, offers and receipts that are repeated, reordered or
   lost, resends to every group and restarts from snapshots; 300 more in which groups are replaced. Frames must be disjoint, equal to what
   was acknowledged, and in the end whole.
 - `go test ./internal/station`, in simulated time with 1 ms links: lending, moving between borrowers and giving back, begun at 12 points of

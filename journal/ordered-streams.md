@@ -35,7 +35,7 @@ outage 12 s too early. Such windows are now "no longer kept", which rules skip.
 ## Resuming many queries
 
 One event id cannot hold 5,000 places. It can hold the least of them, but then a single query that waits for a station
-drags all the others back. Both were measured with `go test ./internal/gateway/api -run xxx -bench Burst`: the time from a
+drags all the others back. Both were measured with `go test ./internal/gateway/httpapi -run xxx -bench Burst`: the time from a
 second's answers reaching the gateways until the client holds the last, with one query over a minute behind. The
 first row was taken with the line of `client/watch.go` that fills `AfterMSOf` removed.
 

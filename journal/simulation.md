@@ -5,12 +5,12 @@
 
 ## What was built
 
-`internal/proving/sim` stands in for processes, sockets and clocks. Its tests build a cluster of the real stations, mergers, gateways,
-coordinators and planner on it, harm it, let it heal, and check the clients' record with `internal/proving/audit`.
+`internal/lab/sim` stands in for processes, sockets and clocks. Its tests build a cluster of the real stations, mergers, gateways,
+coordinators and planner on it, harm it, let it heal, and check the clients' record with `internal/lab/audit`.
 
-    go test ./internal/proving/sim                                          # 270 seeds, replay, planted bugs
-    go test ./internal/proving/sim -run Promises -v -seeds 10000 -timeout 1h
-    go test ./internal/proving/sim -run Promises -v -seeds 1 -seed 731      # one story; -logs and -messages tell more
+    go test ./internal/lab/sim                                          # 270 seeds, replay, planted bugs
+    go test ./internal/lab/sim -run Promises -v -seeds 10000 -timeout 1h
+    go test ./internal/lab/sim -run Promises -v -seeds 1 -seed 731      # one story; -logs and -messages tell more
 
 A seed is about a minute in the life of 3 to 9 stations, and costs about 0.45 core-seconds. It plays one of four plots. Faults alone prove little,
 because under enough of them any `incomplete` is excused. So three of the plots are there to excuse less:
@@ -76,7 +76,7 @@ That is now a fault of its own, and the bug shows as two different frames for on
 
 ## The long runs
 
-`GOGC=400 GOMAXPROCS=8 nice -n 19 go test ./internal/proving/sim -run Promises -v -seeds 10000 -timeout 1h`, on a machine that was busy with other work.
+`GOGC=400 GOMAXPROCS=8 nice -n 19 go test ./internal/lab/sim -run Promises -v -seeds 10000 -timeout 1h`, on a machine that was busy with other work.
 
 | commit | seeds | result |
 |---|---|---|

@@ -19,6 +19,7 @@ import (
 
 	mqtt "github.com/eclipse/paho.mqtt.golang/packets"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/model/view"
@@ -30,7 +31,7 @@ var openRoutes = []string{
 	"GET /healthz", "GET /metrics", "GET /openapi.json", "GET /openapi.yaml", "GET /{$}", "GET /page/", "GET /page/settings.json",
 }
 
-var allRights = []string{client.RightSend, client.RightRead, client.RightManage, client.RightAdminister}
+var allRights = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister}
 
 // A visitor tries a cluster's doors.
 type visitor struct {
@@ -107,7 +108,7 @@ func (v *visitor) tryEveryRoute(t *testing.T) {
 	defer tries.Wait()
 	for _, n := range slices.Concat(v.each(view.Coordinator), v.each(view.Gateway)[:1], v.each(view.Merger)[:1], v.each(view.Station)[:1]) {
 		var routes []access.Route
-		_, text := request(t, v.web, "GET", n.HTTP+access.RoutesPath, v.only[client.RightAdminister], "")
+		_, text := request(t, v.web, "GET", n.HTTP+access.RoutesPath, v.only[api.RightAdminister], "")
 		if err := json.Unmarshal(text, &routes); err != nil {
 			t.Fatalf("%s: %s", n.Name, text)
 		}
@@ -174,7 +175,7 @@ func (v *visitor) dialMQTT(t *testing.T, token string) (net.Conn, byte) {
 func (v *visitor) tryMQTT(t *testing.T) {
 	for token, want := range map[string]byte{
 		"": mqtt.ErrRefusedBadUsernameOrPassword, access.NewSecret(): mqtt.ErrRefusedBadUsernameOrPassword,
-		v.without[client.RightSend]: mqtt.ErrRefusedNotAuthorised, v.only[client.RightSend]: mqtt.Accepted,
+		v.without[api.RightSend]: mqtt.ErrRefusedNotAuthorised, v.only[api.RightSend]: mqtt.Accepted,
 	} {
 		if conn, code := v.dialMQTT(t, token); code != want {
 			t.Errorf("token %q got code %d, not %d", token, code, want)
@@ -224,7 +225,7 @@ func (v *visitor) tryRevoking(t *testing.T) {
 }
 
 func (v *visitor) searchForSecrets(t *testing.T) {
-	for _, secret := range []string{v.Options.Token, v.only[client.RightRead]} {
+	for _, secret := range []string{v.Options.Token, v.only[api.RightRead]} {
 		for _, n := range v.Nodes {
 			if found := append(filesWith(n.DataDir, []byte(secret)), filesWith(n.Log, []byte(secret))...); len(found) > 0 || strings.Contains(strings.Join(n.Argv, " "), secret) {
 				t.Errorf("%s has a token in its command line or in %v", n.Name, found)

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 )
 
@@ -20,19 +21,19 @@ type drainCommand struct {
 }
 
 func (c *drainCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	act, state, next := api.Drain, "draining", `"gridline status" says when it is drained.`
+	act, state, next := gateways.Drain, "draining", `"gridline status" says when it is drained.`
 	if c.Undo {
-		act, state, next = api.Undrain, "working", ""
+		act, state, next = gateways.Undrain, "working", ""
 	}
 	if err := act(ctx, c.Node); err != nil {
 		return err
 	}
 	if c.Wait {
-		if err := c.awaitDrained(ctx, api); err != nil {
+		if err := c.awaitDrained(ctx, gateways); err != nil {
 			return err
 		}
 		state, next = "drained", "It can be stopped, and then forgotten: gridline forget "+c.Node
@@ -40,13 +41,13 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	return c.say(map[string]string{"node": c.Node, "state": state}, "%s is %s. %s", c.Node, state, next)
 }
 
-func (c *drainCommand) awaitDrained(ctx context.Context, api *client.Client) error {
+func (c *drainCommand) awaitDrained(ctx context.Context, gateways *client.Client) error {
 	for waited := 0; ; waited++ {
-		s, _ := api.Status(ctx) // the work goes on through a failover
-		if slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == c.Node && n.Drained }) {
+		s, _ := gateways.Status(ctx) // the work goes on through a failover
+		if slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Drained }) {
 			return nil
 		}
-		if s.Leader != "" && slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == c.Node && !n.Draining }) {
+		if s.Leader != "" && slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && !n.Draining }) {
 			return errors.New("somebody has given the node work again")
 		}
 		if waited%10 == 0 {
@@ -67,10 +68,10 @@ type forgetCommand struct {
 }
 
 func (c *forgetCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err == nil {
-		c.awaitSilence(ctx, api)
-		err = api.Forget(ctx, c.Node)
+		c.awaitSilence(ctx, gateways)
+		err = gateways.Forget(ctx, c.Node)
 	}
 	if err != nil {
 		return err
@@ -79,10 +80,10 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 }
 
 // awaitSilence gives the leader the few seconds that it takes to miss a node which has only just been stopped.
-func (c *forgetCommand) awaitSilence(ctx context.Context, api *client.Client) {
+func (c *forgetCommand) awaitSilence(ctx context.Context, gateways *client.Client) {
 	for range 20 {
-		s, _ := api.Status(ctx)
-		if !slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return n.Name == c.Node && n.Alive }) {
+		s, _ := gateways.Status(ctx)
+		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Alive }) {
 			return
 		}
 		time.Sleep(250 * time.Millisecond)
@@ -103,15 +104,15 @@ func (*replaceGroupCommand) Help() string {
 }
 
 func (c *replaceGroupCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	s, err := api.Status(ctx)
+	s, err := gateways.Status(ctx)
 	if err != nil {
 		return err
 	}
-	i := slices.IndexFunc(s.Groups, func(g client.GroupStatus) bool { return int(g.Group) == c.Station })
+	i := slices.IndexFunc(s.Groups, func(g api.GroupStatus) bool { return int(g.Group) == c.Station })
 	switch {
 	case s.Leader == "":
 		return errors.New("no coordinator leads")
@@ -120,7 +121,7 @@ func (c *replaceGroupCommand) Run(ctx context.Context) error {
 	case !c.Yes:
 		return fmt.Errorf("the log is kept by stations %v, of which %v are up; add --yes to give it up for good", s.Groups[i].Members, s.Groups[i].Voting)
 	}
-	g, err := api.ReplaceGroup(ctx, c.Station, s.Groups[i].Epoch)
+	g, err := gateways.ReplaceGroup(ctx, c.Station, s.Groups[i].Epoch)
 	if err != nil {
 		return err
 	}

@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"text/tabwriter"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 type alertCommand struct {
@@ -35,24 +35,24 @@ func (*alertAddCommand) Help() string {
 }
 
 func (c *alertAddCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	rule := client.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, Labels: c.Label}
+	rule := api.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, Labels: c.Label}
 	if c.Below != nil {
 		rule.BelowMPS = new(c.toMPS(*c.Below))
 	} else {
 		rule.AboveMPS = new(c.toMPS(*c.Above))
 	}
-	a, err := api.PutRule(ctx, c.ID, rule)
+	a, err := gateways.PutRule(ctx, c.ID, rule)
 	if err != nil {
 		return err
 	}
 	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))
 }
 
-func (f unitFlag) condition(r client.Rule) string {
+func (f unitFlag) condition(r api.Rule) string {
 	side, threshold := "below", r.BelowMPS
 	if threshold == nil {
 		side, threshold = "above", r.AboveMPS
@@ -67,18 +67,18 @@ type alertListCommand struct {
 }
 
 func (c *alertListCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	alerts, err := api.Alerts(ctx)
+	alerts, err := gateways.Alerts(ctx)
 	if err != nil {
 		return err
 	}
 	if len(alerts) == 0 {
-		return c.say(client.AlertList{Alerts: alerts}, "There are no rules. To make one: gridline alert add --help")
+		return c.say(api.AlertList{Alerts: alerts}, "There are no rules. To make one: gridline alert add --help")
 	}
-	return c.print(client.AlertList{Alerts: alerts}, func(w *tabwriter.Writer) {
+	return c.print(api.AlertList{Alerts: alerts}, func(w *tabwriter.Writer) {
 		fmt.Fprintln(w, "ID\tSTATE\tFIRES WHEN\tWEBHOOK")
 		for _, a := range alerts {
 			if a.SinceMS != 0 {
@@ -99,9 +99,9 @@ type alertRemoveCommand struct {
 }
 
 func (c *alertRemoveCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	for i := 0; err == nil && i < len(c.IDs); i++ {
-		if err = api.DeleteRule(ctx, c.IDs[i]); err == nil {
+		if err = gateways.DeleteRule(ctx, c.IDs[i]); err == nil {
 			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
 		}
 	}

@@ -14,10 +14,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/bench"
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/proving/bench"
-	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 type benchCommand struct {
@@ -137,7 +137,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		Roadside: bench.Roadside{Cores: c.StationCores, Mbit: c.StationMbit}, Roll: c.RollingRestart,
 		Cluster: cluster.Config{
 			City: place, Dir: c.Dir, Mergers: c.Mergers, Gateways: c.Gateways, Binary: c.NodeBinary, Args: c.nodeArgs,
-			Protection: cluster.Protection{TLS: c.TLS, NoTokens: c.NoTokens},
+			Security: cluster.Security{TLS: c.TLS, NoTokens: c.NoTokens},
 		},
 	})
 	if err != nil {

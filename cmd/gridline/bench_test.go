@@ -8,9 +8,9 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gridline/gridline/internal/proving/audit"
-	"github.com/gridline/gridline/internal/proving/bench"
-	"github.com/gridline/gridline/internal/proving/plant"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/lab/bench"
+	"github.com/gridline/gridline/internal/lab/mutants"
 )
 
 const briefLoad = " --rate 4000 --queries 30 --seconds 5 --seed 1 "
@@ -60,8 +60,8 @@ func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 }
 
 // oneFrameInFour changes the shares of every fourth frame of one station.
-func oneFrameInFour(change string) []plant.Edit {
-	return []plant.Edit{{Package: "internal/model/frame", After: "func (f *Frame) Encode() []byte {", Code: `
+func oneFrameInFour(change string) []mutants.Edit {
+	return []mutants.Edit{{Package: "internal/model/frame", After: "func (f *Frame) Encode() []byte {", Code: `
 		if f.Group == 1 && f.Second%4 == 0 {
 			changed := *f
 			f, changed.Shares = &changed, append([]Share(nil), f.Shares...)
@@ -72,16 +72,16 @@ func oneFrameInFour(change string) []plant.Edit {
 		}`}}
 }
 
-var tooMuchThinning = plant.Edit{Package: "internal/quantile/sketch", After: "func Budget(count uint64, epsilon float64) uint64 {", Code: "epsilon *= 4"}
+var tooMuchThinning = mutants.Edit{Package: "internal/quantile/sketch", After: "func Budget(count uint64, epsilon float64) uint64 {", Code: "epsilon *= 4"}
 
-var plantedBugs = map[audit.Kind][]plant.Bug{
+var plantedBugs = map[audit.Kind][]mutants.Bug{
 	audit.WrongCount: {
 		{Name: "dropped-frame", Edits: oneFrameInFour("")},
 		{Name: "doubled-frame", Edits: oneFrameInFour(`
 			for j, s := 0, &f.Shares[i]; j < 2*len(was.Speeds); j++ {
 				s.Speeds, s.X, s.Y = append(s.Speeds, was.Speeds[j/2]), append(s.X, was.X[j/2]), append(s.Y, was.Y[j/2])
 			}`)},
-		{Name: "snapped-area", Edits: []plant.Edit{{Package: "internal/quantile/area", After: "func NewCover(g *grid.Grid, a Area) *Cover {", Code: `
+		{Name: "snapped-area", Edits: []mutants.Edit{{Package: "internal/quantile/area", After: "func NewCover(g *grid.Grid, a Area) *Cover {", Code: `
 			exact := a
 			a = make(Area, len(exact))
 			for i, part := range exact {
@@ -96,8 +96,8 @@ var plantedBugs = map[audit.Kind][]plant.Bug{
 			}`}}},
 	},
 	audit.WrongRank: {
-		{Name: "too-much-thinning", Edits: []plant.Edit{tooMuchThinning}},
-		{Name: "hidden-thinning", Edits: []plant.Edit{tooMuchThinning,
+		{Name: "too-much-thinning", Edits: []mutants.Edit{tooMuchThinning}},
+		{Name: "hidden-thinning", Edits: []mutants.Edit{tooMuchThinning,
 			{Package: "internal/quantile/sketch", After: "func (w *Window) Error() float64 {", Code: "return float64(w.slack) / float64(max(1, w.count)) / 4.001"}}},
 	},
 }
@@ -107,7 +107,7 @@ func TestBenchCatchesPlantedBugs(t *testing.T) {
 		t.Skip("the program is built again, and run five times")
 	}
 	programs := t.TempDir()
-	check(t, plant.Build(t.Context(), programs, slices.Concat(plantedBugs[audit.WrongCount], plantedBugs[audit.WrongRank])...))
+	check(t, mutants.Build(t.Context(), programs, slices.Concat(plantedBugs[audit.WrongCount], plantedBugs[audit.WrongRank])...))
 	for kind, bugs := range plantedBugs {
 		for _, bug := range bugs {
 			t.Run(bug.Name, func(t *testing.T) {

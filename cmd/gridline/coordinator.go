@@ -73,7 +73,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log,
-		Plan: plan.Settings{Mode: c.Plan, Allowance: c.Allowance}, ReplaceAfter: c.ReplaceAfter, FoundAfter: c.FoundAfter,
+		Plan: plan.Settings{Mode: c.Plan, ErrorBudget: c.Allowance}, ReplaceAfter: c.ReplaceAfter, FoundAfter: c.FoundAfter,
 	}, backend)
 }
 

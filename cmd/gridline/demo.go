@@ -13,8 +13,8 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/demo"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/proving/load"
 )
 
 type demoCommand struct {
@@ -81,12 +81,12 @@ func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.S
 	if err != nil {
 		return err
 	}
-	api, err := client.New(options)
+	gateways, err := client.New(options)
 	if err != nil {
 		return err
 	}
-	defer api.Close()
-	if err := town.Ask(ctx, api); err != nil {
+	defer gateways.Close()
+	if err := town.Ask(ctx, gateways); err != nil {
 		return err
 	}
 	target, err := load.Discover(ctx, options)

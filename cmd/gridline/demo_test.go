@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 )
@@ -26,13 +27,13 @@ func startDemo(t *testing.T, dir, wantDir string) *running {
 		if r.Manifest, err = cluster.ReadManifest(wantDir); err != nil {
 			return false
 		}
-		api, err := client.New(r.options())
+		gateways, err := client.New(r.options())
 		check(t, err)
-		defer api.Close()
+		defer gateways.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the manifest may be a killed demo's
 		defer cancel()
-		a, err := api.Latest(ctx, "downtown")
-		return err == nil && a.Status == client.OK
+		a, err := gateways.Latest(ctx, "downtown")
+		return err == nil && a.Status == api.OK
 	})
 	return r
 }

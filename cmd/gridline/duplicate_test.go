@@ -26,7 +26,7 @@ func TestASupersededMergerOrGatewayStopsAndNoWindowIsMissed(t *testing.T) {
 
 		town.Signal(name, syscall.SIGCONT)
 		town.await("the old process to stop", func() bool { return !town.Running(name) })
-		if words := town.LastWords(name); !strings.Contains(words, "superseded") || !town.Superseded(name) {
+		if words := town.ExitReason(name); !strings.Contains(words, "superseded") || !town.Superseded(name) {
 			t.Errorf("the old %s said: %s", name, words)
 		}
 		check(t, successor.AwaitHealthy(t.Context(), name))

@@ -8,7 +8,7 @@ import (
 	"os"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway/export"
 )
 
@@ -39,7 +39,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	written := 0
 	shownAt := time.Now()
-	stopped := c.each(ctx, file.LastEndMS, func(a client.Answer) error {
+	stopped := c.each(ctx, file.LastEndMS, func(a api.Answer) error {
 		if written++; time.Since(shownAt) > 10*time.Second {
 			shownAt = time.Now()
 			fmt.Fprintf(os.Stderr, "%d answers so far, up to %s. Ctrl-C finishes the file.\n", written, timeOfDay(a.EndMS))

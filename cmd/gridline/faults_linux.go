@@ -9,7 +9,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/gridline/gridline/internal/proving/faults"
+	"github.com/gridline/gridline/internal/lab/faults"
 )
 
 func (c *faultsCommand) Run(ctx context.Context) error {

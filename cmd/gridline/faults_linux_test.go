@@ -6,9 +6,9 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/proving/audit"
-	"github.com/gridline/gridline/internal/proving/faults"
-	"github.com/gridline/gridline/internal/proving/plant"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/lab/faults"
+	"github.com/gridline/gridline/internal/lab/mutants"
 )
 
 var planted = flag.Bool("planted", false, "also show that the faults command catches planted bugs, which takes some minutes")
@@ -37,27 +37,27 @@ func TestPromisesAreKeptThroughFaults(t *testing.T) {
 
 // Each bug that faults bring out, the faults that do, and the ways in which it may show.
 var bugsUnderFaults = []struct {
-	plant.Bug
+	mutants.Bug
 	faults string
 	shows  []audit.Kind
 }{
 	{
-		plant.Bug{Name: "skipped-sync", Edits: []plant.Edit{ // the log's, and only for every other batch
+		mutants.Bug{Name: "skipped-sync", Edits: []mutants.Edit{ // the log's, and only for every other batch
 			{Package: "internal/station/replica/wal", After: "s.note(records)", Code: "if !end && s.used/4096%2 == 0 { return nil }"}}},
 		"--faults 6 --only blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
 	},
 	{
-		plant.Bug{Name: "no-repeat-check", Edits: []plant.Edit{
-			{Package: "internal/ledger", After: "r := page.parcel.At(i)", Code: "if *set.find(r) != 0 { set.records = append(set.records, r) }"}}},
+		mutants.Bug{Name: "no-repeat-check", Edits: []mutants.Edit{
+			{Package: "internal/station/ledger", After: "r := page.parcel.At(i)", Code: "if *set.find(r) != 0 { set.records = append(set.records, r) }"}}},
 		"--faults 1 --only kill-station", []audit.Kind{audit.WrongCount},
 	},
 	{
-		plant.Bug{Name: "acknowledgement-after-the-seal", Edits: []plant.Edit{
-			{Package: "internal/ledger", After: "} else if !saved.has(r) {", Code: "continue"}}},
+		mutants.Bug{Name: "acknowledgement-after-the-seal", Edits: []mutants.Edit{
+			{Package: "internal/station/ledger", After: "} else if !saved.has(r) {", Code: "continue"}}},
 		"--faults 1 --only pause-station", []audit.Kind{audit.WrongCount},
 	},
 	{
-		plant.Bug{Name: "unfenced-leader", Edits: []plant.Edit{
+		mutants.Bug{Name: "unfenced-leader", Edits: []mutants.Edit{
 			{Package: "internal/coordinator/etcd", After: "t.ctx, t.cancel = context.WithCancelCause(ctx)", Code: "t.cancel = func(error) {}"},
 			{Package: "internal/coordinator/etcd", After: "func (t *Term) fenced(ops ...clientv3.Op) (*clientv3.TxnResponse, error) {",
 				Code: "return t.client.Txn(t.ctx).Then(ops...).Commit()"}}},
@@ -69,12 +69,12 @@ func TestFaultsBringOutPlantedBugs(t *testing.T) {
 	if !*planted {
 		t.Skip("go test ./cmd/gridline -run FaultsBringOut -planted -v")
 	}
-	var bugs []plant.Bug
+	var bugs []mutants.Bug
 	for _, b := range bugsUnderFaults {
 		bugs = append(bugs, b.Bug)
 	}
 	programs := t.TempDir()
-	check(t, plant.Build(t.Context(), programs, bugs...))
+	check(t, mutants.Build(t.Context(), programs, bugs...))
 	for _, b := range bugsUnderFaults {
 		t.Run(b.Name, func(t *testing.T) {
 			t.Parallel()

@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -49,7 +50,7 @@ func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 	resent := make(chan int, 1)
 	go func() { resent <- len(town.savedBy(laggard, saved)) }()
 	town.await("the old process to stop", func() bool { return !town.Running(replaced) || len(resent) > 0 })
-	if town.Running(replaced) || !strings.Contains(town.LastWords(replaced), "superseded") {
+	if town.Running(replaced) || !strings.Contains(town.ExitReason(replaced), "superseded") {
 		t.Error("the old process did not stop and say why")
 	}
 
@@ -60,11 +61,11 @@ func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 		t.Fatalf("of %d saved readings, %d are still saved when they are sent again", len(saved), again)
 	}
 	box := town.target.City.BBox
-	question := client.Question{Area: client.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1, EndMS: (saved[0].Second() + 1).Millis()}
-	var a client.Answer
+	question := api.Question{Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1, EndMS: (saved[0].Second() + 1).Millis()}
+	var a api.Answer
 	town.await("a whole answer", func() bool {
-		a, _ = town.api.Ask(t.Context(), question)
-		return a.Status == client.OK || a.Status == client.Empty
+		a, _ = town.gateways.Ask(t.Context(), question)
+		return a.Status == api.OK || a.Status == api.Empty
 	})
 	if int(a.Count) != len(saved) {
 		t.Errorf("%d readings were saved, and the answer is %+v", len(saved), a)

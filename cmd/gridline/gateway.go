@@ -6,7 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/gateway/alert"
-	"github.com/gridline/gridline/internal/gateway/api"
+	"github.com/gridline/gridline/internal/gateway/httpapi"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/process"
@@ -31,8 +31,8 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	server := api.New(ctx, p, api.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks})
-	server.Control.Identify(p.ToCoordinators())
+	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks})
+	server.Control.SetCredentials(p.ToCoordinators())
 	server.Mount(p.Mux)
 	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {
 		p.Mux.Handle(demo.Path, access.Administer, demo.Relay(c.DemoControls))

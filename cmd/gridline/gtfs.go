@@ -15,7 +15,7 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gtfs"
-	"github.com/gridline/gridline/internal/proving/load"
+	"github.com/gridline/gridline/internal/load"
 )
 
 type gtfsCommand struct {

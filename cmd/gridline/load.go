@@ -14,11 +14,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/proving/latency"
-	"github.com/gridline/gridline/internal/proving/load"
-	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 type loadCommand struct {

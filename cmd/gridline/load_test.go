@@ -7,14 +7,14 @@ import (
 	"strings"
 	"testing"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
 	t.Parallel()
 	town, w := startHamlet(t), &witness{}
 	c := town.connect(t)
-	w.ask(t, c, "all", client.Query{Area: client.Box(-4, 53, -3, 54), Quantiles: []float64{1}, WindowS: 600, RefreshS: 1})
+	w.ask(t, c, "all", api.Query{Area: api.Box(-4, 53, -3, 54), Quantiles: []float64{1}, WindowS: 600, RefreshS: 1})
 	file, unsaved := filepath.Join(t.TempDir(), "trips.csv"), filepath.Join(t.TempDir(), "unsaved.csv")
 	check(t, os.WriteFile(file, []byte(strings.Join([]string{
 		"vehicle,t_ms,lon,lat,speed_mps,station,send_ms",
@@ -34,10 +34,10 @@ func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
 	if listed, _ := os.ReadFile(unsaved); !strings.Contains(string(listed), fmt.Sprintf("90818,%d,-3.0910000,53.3010000,40.00,late", summary.OriginMS-9000)) {
 		t.Errorf("the late reading is not in:\n%s", listed)
 	}
-	w.listen(t, c, summary.OriginMS+3000, func(a client.Answer) bool {
-		if a.Status == client.OK && (a.Count != 2 || a.Values[0].SpeedMPS != 13.88) {
+	w.listen(t, c, summary.OriginMS+3000, func(a api.Answer) bool {
+		if a.Status == api.OK && (a.Count != 2 || a.Values[0].SpeedMPS != 13.88) {
 			t.Errorf("%+v", a)
 		}
-		return a.Status == client.OK
+		return a.Status == api.OK
 	})
 }

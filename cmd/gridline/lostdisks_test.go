@@ -10,6 +10,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/model/city"
@@ -26,7 +27,7 @@ type lossDrill struct {
 func startLossDrill(t *testing.T) *lossDrill {
 	d := &lossDrill{busyTown: startQuietTown(t, hamlet, nil)}
 	d.home = d.target.City.Stations[0]
-	status := d.awaitStatus("the groups", func(s client.Status) bool { return len(s.Groups) > 0 })
+	status := d.awaitStatus("the groups", func(s api.Status) bool { return len(s.Groups) > 0 })
 	for _, id := range status.Groups[0].Members {
 		d.members = append(d.members, id.Name())
 	}
@@ -37,7 +38,7 @@ func startLossDrill(t *testing.T) *lossDrill {
 	return d
 }
 
-func (d *lossDrill) offer(r client.Reading) client.Verdict {
+func (d *lossDrill) offer(r client.Reading) client.ReadingStatus {
 	verdicts, err := d.vehicles.Send(d.t.Context(), []client.Reading{r})
 	check(d.t, err)
 	return verdicts[0]
@@ -52,9 +53,9 @@ func (d *lossDrill) save() (r client.Reading) {
 	return r
 }
 
-func (d *lossDrill) askAbout(r client.Reading, patience time.Duration) client.Answer {
-	area := client.Box(d.home.Lon-1e-4, d.home.Lat-1e-4, d.home.Lon+1e-4, d.home.Lat+1e-4)
-	a, err := d.api.Ask(d.t.Context(), client.Question{
+func (d *lossDrill) askAbout(r client.Reading, patience time.Duration) api.Answer {
+	area := api.Box(d.home.Lon-1e-4, d.home.Lat-1e-4, d.home.Lon+1e-4, d.home.Lat+1e-4)
+	a, err := d.gateways.Ask(d.t.Context(), api.Question{
 		Area: area, Quantiles: []float64{0.5}, WindowS: 1, EndMS: (r.Second() + 1).Millis(), PatienceS: new(patience.Seconds()),
 	})
 	check(d.t, err)
@@ -98,7 +99,7 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 				check(t, os.CopyFS(filepath.Join(copies, name), os.DirFS(d.Node(name).DataDir)))
 			}
 			lost := d.save()
-			d.awaitStatus("the coordinators to hear of the seal", func(s client.Status) bool {
+			d.awaitStatus("the coordinators to hear of the seal", func(s api.Status) bool {
 				return s.Groups[0].SealedMS > lost.Time
 			})
 
@@ -110,10 +111,10 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 			fresh := d.save()
 			d.restart([]string{"merger-0", "merger-1"}, func(int, string) {})
 
-			if a := d.askAbout(fresh, hangs); a.Status != client.OK {
+			if a := d.askAbout(fresh, hangs); a.Status != api.OK {
 				t.Errorf("a new second is %s, with count %d", a.Status, a.Count)
 			}
-			if a := d.askAbout(lost, 2*time.Second); a.Status != client.Incomplete {
+			if a := d.askAbout(lost, 2*time.Second); a.Status != api.Incomplete {
 				t.Errorf("the lost second is %s, with count %d", a.Status, a.Count)
 			}
 			if verdict := d.offer(lost); verdict != client.Expired {
@@ -148,7 +149,7 @@ func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 		check(t, os.Rename(found, dir))
 	})
 	d.restart([]string{"merger-0", "merger-1"}, func(int, string) {})
-	if a := d.askAbout(lost, hangs); a.Status != client.OK {
+	if a := d.askAbout(lost, hangs); a.Status != api.OK {
 		t.Errorf("the second that was found again is %s", a.Status)
 	}
 }
@@ -166,7 +167,7 @@ func TestStationsStopRatherThanJoinCoordinatorsWhoseDisksWereAllEmptied(t *testi
 	}
 	for _, name := range d.members {
 		d.await(name+" to stop", func() bool { return !d.Running(name) })
-		if words := d.LastWords(name); !strings.Contains(words, "belongs to cluster") {
+		if words := d.ExitReason(name); !strings.Contains(words, "belongs to cluster") {
 			t.Errorf("%s does not say why it stops: %s", name, words)
 		}
 	}

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) {
@@ -12,11 +12,11 @@ func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) 
 	box := b.target.City.File.BBox
 	observed := func(fromMS, endMS int64) float64 {
 		t.Helper()
-		a, err := b.api.Ask(t.Context(), client.Question{
-			Area: client.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5},
+		a, err := b.gateways.Ask(t.Context(), api.Question{
+			Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5},
 			WindowS: int(endMS-fromMS) / 1000, EndMS: endMS, PatienceS: new(hangs.Seconds()),
 		})
-		if check(t, err); a.Status != client.Empty {
+		if check(t, err); a.Status != api.Empty {
 			t.Fatalf("got %+v", a)
 		}
 		return a.Observed
@@ -31,7 +31,7 @@ func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) 
 		return fromMS
 	}
 
-	firstMS := b.awaitStatus("the founding", func(client.Status) bool { return true }).FirstMS
+	firstMS := b.awaitStatus("the founding", func(api.Status) bool { return true }).FirstMS
 	if got := observed(firstMS-60_000, firstMS); got != 0 {
 		t.Errorf("of the minute before the cluster began, %v is observed", got)
 	}

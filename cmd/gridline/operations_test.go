@@ -11,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/city"
 )
@@ -34,7 +35,7 @@ func TestNodesAreAddedAndDrainedWithoutMissingAWindow(t *testing.T) {
 	town.add("merger-0", "--name", "merger-3")
 	town.add("gateway-0", "--name", "gateway-2")
 	spare := town.add("station-0", "--id", "9")
-	status := town.awaitStatus("two territories and a fifth group", func(s client.Status) bool {
+	status := town.awaitStatus("two territories and a fifth group", func(s api.Status) bool {
 		return len(s.Layouts) == 1 && len(s.Layouts[0].Territories) == 2 && len(s.Groups) == 5 && len(s.Groups[4].Voting) == city.GroupSize
 	})
 	town.awaitAnswers()
@@ -54,17 +55,17 @@ func TestNodesAreAddedAndDrainedWithoutMissingAWindow(t *testing.T) {
 	for _, name := range leaving {
 		town.command("forget " + name).output(t)
 	}
-	town.awaitStatus("the nodes to be forgotten", func(s client.Status) bool {
-		return !slices.ContainsFunc(s.Nodes, func(n client.NodeStatus) bool { return slices.Contains(leaving, n.Name) })
+	town.awaitStatus("the nodes to be forgotten", func(s api.Status) bool {
+		return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return slices.Contains(leaving, n.Name) })
 	})
 
 	// The new gateway has every answer too, with those of the mergers that are gone.
-	added := status.Nodes[slices.IndexFunc(status.Nodes, func(n client.NodeStatus) bool { return n.Name == "gateway-2" })]
+	added := status.Nodes[slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == "gateway-2" })]
 	newcomer, err := client.New(client.Options{API: []string{added.HTTP}, Token: town.options().Token})
 	check(t, err)
 	defer newcomer.Close()
 	now := time.Now().UnixMilli()
-	town.listen(t, newcomer, 1, func(a client.Answer) bool { town.mustBeComplete(a); return a.EndMS >= now })
+	town.listen(t, newcomer, 1, func(a api.Answer) bool { town.mustBeComplete(a); return a.EndMS >= now })
 	town.checkAnswers()
 }
 
@@ -75,15 +76,15 @@ func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {
 	place, err := c.City(t.Context())
 	check(t, err)
 	w, s, e, n := place.BBox[0], place.BBox[1], place.BBox[2], place.BBox[3]
-	whole := client.Query{Area: client.Box(w, s, e, n), Quantiles: []float64{0.5}, WindowS: 5, RefreshS: 1, MinCount: 7}
-	road := client.Query{Area: client.LineString([][2]float64{{w, s}, {e, n}}), WidthM: 30, Quantiles: []float64{0.85}, WindowS: 60, RefreshS: 2, Epsilon: 0.01}
-	put := func(id string, q client.Query) {
+	whole := api.Query{Area: api.Box(w, s, e, n), Quantiles: []float64{0.5}, WindowS: 5, RefreshS: 1, MinCount: 7}
+	road := api.Query{Area: api.LineString([][2]float64{{w, s}, {e, n}}), WidthM: 30, Quantiles: []float64{0.85}, WindowS: 60, RefreshS: 2, Epsilon: 0.01}
+	put := func(id string, q api.Query) {
 		_, err := c.PutQuery(t.Context(), id, q)
 		check(t, err)
 	}
 	put("whole", whole)
 	put("ring/road", road)
-	_, err = c.PutRule(t.Context(), "jam", client.Rule{Query: "ring/road", Quantile: 0.85, BelowMPS: &slow, Labels: map[string]string{"team": "roads"}})
+	_, err = c.PutRule(t.Context(), "jam", api.Rule{Query: "ring/road", Quantile: 0.85, BelowMPS: &slow, Labels: map[string]string{"team": "roads"}})
 	check(t, err)
 	launch(t, "backup "+file+" --dir "+from.dir).output(t)
 	from.Process.Signal(syscall.SIGTERM)

@@ -11,20 +11,21 @@ import (
 
 	"github.com/chromedp/chromedp"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 )
 
 // A visit is somebody at the demo's page.
 type visit struct {
 	browser
-	demo *running
-	api  *client.Client
+	demo     *running
+	gateways *client.Client
 }
 
 func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	b, dir := openBrowser(t), filepath.Join(t.TempDir(), "data")
 	v := visit{browser: b, demo: startDemo(t, dir, dir)}
-	v.api = v.demo.connect(t)
+	v.gateways = v.demo.connect(t)
 	v.arrive()
 	v.drawAnArea()
 	v.drawARoadInMPH()
@@ -61,9 +62,9 @@ func (v visit) draw(button string, points ...[2]float64) {
 	}
 }
 
-func (v visit) query(id string) client.Registered {
+func (v visit) query(id string) api.Registered {
 	v.t.Helper()
-	q, err := v.api.Query(v.t.Context(), id)
+	q, err := v.gateways.Query(v.t.Context(), id)
 	check(v.t, err)
 	return q
 }
@@ -108,7 +109,7 @@ func (v visit) loadDistricts() {
 	}
 	ward := func(name string, west, south float64) string {
 		return fmt.Sprintf(`{"type": "Feature", "properties": {"code": 1, "ward_name": %q}, "geometry": {"type": "Polygon", "coordinates": %s}}`,
-			name, client.Box(west, south, west+0.03, south+0.03).Coordinates)
+			name, api.Box(west, south, west+0.03, south+0.03).Coordinates)
 	}
 	load("ward,speed")
 	v.sees("#notice", "not GeoJSON")
@@ -135,17 +136,17 @@ func (v visit) addAnAlertAndRemoveItsQuery() {
 func (v visit) lookBackBeforeTheClusterBegan() {
 	long := v.query("stadium").Query
 	long.WindowS = 900
-	_, err := v.api.PutQuery(v.t.Context(), "long", long)
+	_, err := v.gateways.PutQuery(v.t.Context(), "long", long)
 	check(v.t, err)
 	long.MinSpeedMPS = 160
-	_, err = v.api.PutQuery(v.t.Context(), "long-racing", long)
+	_, err = v.gateways.PutQuery(v.t.Context(), "long-racing", long)
 	check(v.t, err)
 	v.sees("#query-list", `long\s+[\d.]+ mph.*\d+% observed.*long-racing\s+Not observed`)
 	v.run(`location.hash = "query=long-racing"`)
 	v.sees("#readout", `Not observed.*only \d+% observed`)
 	v.paints("#chart", "#8a6d3b")
 	for _, id := range []string{"long", "long-racing"} {
-		check(v.t, v.api.DeleteQuery(v.t.Context(), id))
+		check(v.t, v.gateways.DeleteQuery(v.t.Context(), id))
 	}
 }
 

@@ -18,11 +18,11 @@ func (*planCommand) Help() string {
 }
 
 func (c *planCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	plan, err := api.Plan(ctx)
+	plan, err := gateways.Plan(ctx)
 	if err != nil {
 		return err
 	}
@@ -41,7 +41,7 @@ func (c *planCommand) Run(ctx context.Context) error {
 				fractions = append(fractions, text)
 			}
 			fmt.Fprintf(w, "%d\t%.4f, %.4f\t%d\t%s\t%.0f%%\t%s\n", cell.Cell, (cell.BBox[0]+cell.BBox[2])/2, (cell.BBox[1]+cell.BBox[3])/2,
-				cell.Readings, strings.Join(fractions, ", "), 100*cell.Allowance, cell.Reason)
+				cell.Readings, strings.Join(fractions, ", "), 100*cell.ErrorBudget, cell.Reason)
 		}
 	})
 }

@@ -5,12 +5,13 @@ import (
 	"sync/atomic"
 	"testing"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/proving/load"
 )
 
 // crowdIn is a source of readings in one cell, all of them heard by the first station.
@@ -39,28 +40,28 @@ func TestOneHotCellIsThinnedThenSplitAndComesHomeWithEveryBoundKept(t *testing.T
 	home, _ := grid.PointAt(place.Stations[0].Lon, place.Stations[0].Lat)
 	cell, _, _ := place.Grid.Locate(home)
 	box := place.Grid.Bounds(cell).Degrees()
-	whole := client.Query{Area: client.Box(place.BBox[0], place.BBox[1], place.BBox[2], place.BBox[3]), Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: 2, Epsilon: 0.1}
+	whole := api.Query{Area: api.Box(place.BBox[0], place.BBox[1], place.BBox[2], place.BBox[3]), Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: 2, Epsilon: 0.1}
 	half := whole
-	half.Area = client.Box(box[0], box[1], (box[0]+box[2])/2, box[3])
+	half.Area = api.Box(box[0], box[1], (box[0]+box[2])/2, box[3])
 	town.stand("whole", whole)
 	town.stand("half", half)
 	var rate atomic.Int32
 	town.follow()
 	town.send(crowdIn(place.Grid.Bounds(cell), &rate))
-	at := func(readings int32, what string, planned func([]client.CellPlan) bool) {
+	at := func(readings int32, what string, planned func([]api.CellPlan) bool) {
 		rate.Store(readings)
-		town.await(what, func() bool { p, err := town.api.Plan(t.Context()); return err == nil && planned(p.Cells) })
+		town.await(what, func() bool { p, err := town.gateways.Plan(t.Context()); return err == nil && planned(p.Cells) })
 		town.awaitAnswers()
 	}
 
-	at(2500, "an allowance", func(cells []client.CellPlan) bool { return len(cells) == 1 && cells[0].Allowance > 0 })
+	at(2500, "an allowance", func(cells []api.CellPlan) bool { return len(cells) == 1 && cells[0].ErrorBudget > 0 })
 	half.Epsilon, whole.Epsilon = 0, 0.001
 	town.stand("exact", half)
 	town.stand("strict", whole)
 	town.awaitAnswers()
-	at(6000, "a split", func(cells []client.CellPlan) bool {
-		return len(cells) == 1 && slices.ContainsFunc(cells[0].Fractions[1:], func(f client.Fraction) bool { return f.Readings > 0 && f.Held < 1 })
+	at(6000, "a split", func(cells []api.CellPlan) bool {
+		return len(cells) == 1 && slices.ContainsFunc(cells[0].Fractions[1:], func(f api.Fraction) bool { return f.Readings > 0 && f.Held < 1 })
 	})
-	at(100, "the cell to come home", func(cells []client.CellPlan) bool { return len(cells) == 0 })
+	at(100, "the cell to come home", func(cells []api.CellPlan) bool { return len(cells) == 0 })
 	town.checkAnswers()
 }

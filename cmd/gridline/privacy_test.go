@@ -11,7 +11,7 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -51,7 +51,7 @@ func TestAVehicleIsNamedNowhereButInTheLogsOfStationsAndLeavesThose(t *testing.T
 	check(t, os.WriteFile(town.cityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
 		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`), 0o600))
 	town.up(t)
-	_, err := town.connect(t).PutQuery(t.Context(), "all", client.Query{Area: client.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
+	_, err := town.connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
 	check(t, err)
 
 	t.Run("idle", func(t *testing.T) { town.trail(t, "WVWZZZ1KZ6W123456") })

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 )
 
@@ -46,8 +47,8 @@ func (b *box) UnmarshalText(text []byte) error {
 }
 
 // query returns what the flags ask, and the features if the area is a collection.
-func (f *questionFlags) query(ctx context.Context, c *client.Client) (q client.Query, features []client.Feature, err error) {
-	q = client.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinSpeedMPS: f.toMPS(f.MinSpeed), MinCount: f.MinCount}
+func (f *questionFlags) query(ctx context.Context, c *client.Client) (q api.Query, features []api.Feature, err error) {
+	q = api.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinSpeedMPS: f.toMPS(f.MinSpeed), MinCount: f.MinCount}
 	for _, p := range f.Percentiles {
 		q.Quantiles = append(q.Quantiles, p.quantile())
 	}
@@ -58,31 +59,31 @@ func (f *questionFlags) query(ctx context.Context, c *client.Client) (q client.Q
 	case f.Area != "":
 		q.Area, features, err = readArea(f.Area)
 	case f.Box != nil:
-		q.Area = client.Box(f.Box.west, f.Box.south, f.Box.east, f.Box.north)
+		q.Area = api.Box(f.Box.west, f.Box.south, f.Box.east, f.Box.north)
 	default:
-		var city client.City
+		var city api.City
 		city, err = c.City(ctx)
-		q.Area = client.Box(city.BBox[0], city.BBox[1], city.BBox[2], city.BBox[3])
+		q.Area = api.Box(city.BBox[0], city.BBox[1], city.BBox[2], city.BBox[3])
 	}
 	return q, features, err
 }
 
-func readArea(path string) (client.Geometry, []client.Feature, error) {
+func readArea(path string) (api.Geometry, []api.Feature, error) {
 	text, err := os.ReadFile(path)
 	if path == "-" {
 		text, err = io.ReadAll(os.Stdin)
 	}
 	var file struct {
-		client.Geometry
-		Inner    client.Geometry `json:"geometry"`
-		Features []client.Feature
+		api.Geometry
+		Inner    api.Geometry `json:"geometry"`
+		Features []api.Feature
 	}
 	if err == nil {
 		err = json.Unmarshal(text, &file)
 	}
 	switch {
 	case err != nil:
-		return client.Geometry{}, nil, fmt.Errorf("--area %s: %w", path, err)
+		return api.Geometry{}, nil, fmt.Errorf("--area %s: %w", path, err)
 	case file.Type == "Feature":
 		return file.Inner, nil, nil
 	case len(file.Features) == 1: // as drawing tools save a single shape
@@ -109,32 +110,32 @@ func (*queryAddCommand) Help() string {
 }
 
 func (c *queryAddCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	q, features, err := c.query(ctx, api)
+	q, features, err := c.query(ctx, gateways)
 	if err != nil {
 		return err
 	}
 	q.RefreshS = int(c.Refresh)
 	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "") {
-		return c.addCollection(ctx, api, q, features)
+		return c.addCollection(ctx, gateways, q, features)
 	}
 	if c.ID == "" {
 		return errors.New("give the query an id: gridline query add ID")
 	}
-	r, err := api.PutQuery(ctx, c.ID, q)
+	r, err := gateways.PutQuery(ctx, c.ID, q)
 	if err != nil {
 		return err
 	}
 	return c.say(r, "Registered %s. Its first window ends at %s. To see its answers: gridline watch %q", r.ID, timeOfDay(r.FirstEndMS), r.ID)
 }
 
-func (c *queryAddCommand) addCollection(ctx context.Context, api *client.Client, q client.Query, features []client.Feature) error {
+func (c *queryAddCommand) addCollection(ctx context.Context, gateways *client.Client, q api.Query, features []api.Feature) error {
 	done := showWaiting(fmt.Sprintf("Registering %d queries", len(features)))
-	queries, err := api.PutCollection(ctx, client.Collection{
-		Areas: client.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID,
+	queries, err := gateways.PutCollection(ctx, api.Collection{
+		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID,
 		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
 		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
 	})
@@ -142,10 +143,10 @@ func (c *queryAddCommand) addCollection(ctx context.Context, api *client.Client,
 	if err != nil {
 		return err
 	}
-	return c.print(client.QueryList{Queries: queries}, queryTable(queries...))
+	return c.print(api.QueryList{Queries: queries}, queryTable(queries...))
 }
 
-func queryTable(queries ...client.Registered) func(*tabwriter.Writer) {
+func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 	return func(w *tabwriter.Writer) {
 		fmt.Fprintln(w, "ID\tAREA\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON")
 		for _, q := range queries {
@@ -168,18 +169,18 @@ type queryListCommand struct {
 }
 
 func (c *queryListCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	queries, err := api.Queries(ctx)
+	queries, err := gateways.Queries(ctx)
 	if err != nil {
 		return err
 	}
 	if len(queries) == 0 {
-		return c.say(client.QueryList{Queries: queries}, "There are no queries. To make one: gridline query add ID")
+		return c.say(api.QueryList{Queries: queries}, "There are no queries. To make one: gridline query add ID")
 	}
-	return c.print(client.QueryList{Queries: queries}, queryTable(queries...))
+	return c.print(api.QueryList{Queries: queries}, queryTable(queries...))
 }
 
 type queryShowCommand struct {
@@ -190,18 +191,18 @@ type queryShowCommand struct {
 }
 
 func (c *queryShowCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
 	var shown struct {
-		client.Registered
-		Latest *client.Answer `json:"latest,omitempty"`
+		api.Registered
+		Latest *api.Answer `json:"latest,omitempty"`
 	}
-	if shown.Registered, err = api.Query(ctx, c.ID); err != nil {
+	if shown.Registered, err = gateways.Query(ctx, c.ID); err != nil {
 		return err
 	}
-	if a, err := api.Latest(ctx, c.ID); err == nil {
+	if a, err := gateways.Latest(ctx, c.ID); err == nil {
 		shown.Latest = &a
 	}
 	return c.print(shown, func(w *tabwriter.Writer) {
@@ -227,9 +228,9 @@ type queryRemoveCommand struct {
 }
 
 func (c *queryRemoveCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	for i := 0; err == nil && i < len(c.IDs); i++ {
-		if err = api.DeleteQuery(ctx, c.IDs[i]); err == nil {
+		if err = gateways.DeleteQuery(ctx, c.IDs[i]); err == nil {
 			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
 		}
 	}
@@ -244,11 +245,11 @@ type queryAskCommand struct {
 }
 
 func (c *queryAskCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	q, features, err := c.query(ctx, api)
+	q, features, err := c.query(ctx, gateways)
 	if len(features) > 1 {
 		err = cmp.Or(err, fmt.Errorf("--area: a question is about one area, and this file has %d", len(features)))
 	}
@@ -256,7 +257,7 @@ func (c *queryAskCommand) Run(ctx context.Context) error {
 		return err
 	}
 	done := showWaiting("Fetching the saved readings")
-	a, err := api.Ask(ctx, client.Question{
+	a, err := gateways.Ask(ctx, api.Question{
 		Area: q.Area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, EndMS: int64(c.End), Epsilon: q.Epsilon,
 		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
 	})

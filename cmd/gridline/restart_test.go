@@ -7,10 +7,11 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/proving/audit"
-	"github.com/gridline/gridline/internal/proving/load"
-	"github.com/gridline/gridline/internal/proving/traffic"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/traffic"
 )
 
 // A witness asks queries and writes down their answers.
@@ -19,7 +20,7 @@ type witness struct {
 	queries map[string]*audit.Query
 }
 
-func (w *witness) ask(t *testing.T, c *client.Client, id string, q client.Query) {
+func (w *witness) ask(t *testing.T, c *client.Client, id string, q api.Query) {
 	t.Helper()
 	ack, err := c.PutQuery(t.Context(), id, q)
 	check(t, err)
@@ -31,7 +32,7 @@ func (w *witness) ask(t *testing.T, c *client.Client, id string, q client.Query)
 }
 
 // listen subscribes to the windows that end after a time, and notes them until every query has had an answer that is enough.
-func (w *witness) listen(t *testing.T, c *client.Client, afterMS int64, enough func(client.Answer) bool) {
+func (w *witness) listen(t *testing.T, c *client.Client, afterMS int64, enough func(api.Answer) bool) {
 	t.Helper()
 	ctx, cancel := context.WithTimeout(t.Context(), hangs)
 	defer cancel()
@@ -55,7 +56,7 @@ func (w *witness) listen(t *testing.T, c *client.Client, afterMS int64, enough f
 
 func (w *witness) settled(lot *load.Lot) {
 	for i, r := range lot.Readings {
-		for v := range client.Verdict(8) {
+		for v := range client.ReadingStatus(8) {
 			if lot.Fates[i].Has(v) {
 				w.Verdict(r, v)
 			}
@@ -83,7 +84,7 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 	sending.Go(func() {
 		sender.Run(t.Context(), load.Load{Source: load.Synthetic(model, new(load.Stadium).Surge), First: first, End: first + 12, Settled: w.settled})
 	})
-	w.listen(t, c, 1, func(a client.Answer) bool { return a.EndMS >= (first + 2).Millis() })
+	w.listen(t, c, 1, func(a api.Answer) bool { return a.EndMS >= (first + 2).Millis() })
 
 	town.Process.Kill()
 	for _, n := range town.Nodes {
@@ -97,8 +98,8 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 		t.Fatalf("%d of %d queries are back: %v", len(back), len(w.queries), err)
 	}
 	// Every window from before the kill is owed again, and the last one holds all the readings.
-	w.listen(t, c, (first + 2).Millis(), func(a client.Answer) bool {
-		return a.EndMS > max(killedMS, (first+12).Millis()) && (a.Status == client.OK || a.Status == client.Empty)
+	w.listen(t, c, (first + 2).Millis(), func(a api.Answer) bool {
+		return a.EndMS > max(killedMS, (first+12).Millis()) && (a.Status == api.OK || a.Status == api.Empty)
 	})
 	sending.Wait()
 	result, fates := w.Check(t.Context()), sender.Totals().Fates

@@ -30,13 +30,13 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics, Spent: p.Spent, Hurry: p.Hurry})
+	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics, Usage: p.Usage, HeartbeatNow: p.HeartbeatNow})
 	if err != nil {
 		return err
 	}
 	senders := ingest.New(p.Do, logic)
 	senders.Mount(p.Mux)
-	logic.Collect, senders.Respite = senders.Collect, logic.Respite
+	logic.Collect, senders.Backpressure = senders.Collect, logic.Backpressure
 	if c.MQTT != "" {
 		listener, err := p.ListenForClients("--mqtt", c.MQTT)
 		if err != nil {

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -23,11 +23,11 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	s, err := api.Status(ctx)
+	s, err := gateways.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -42,7 +42,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	})
 }
 
-func summarise(w io.Writer, s *client.Status) {
+func summarise(w io.Writer, s *api.Status) {
 	readings := 0
 	for _, g := range s.Groups {
 		readings += g.Readings
@@ -66,7 +66,7 @@ func summarise(w io.Writer, s *client.Status) {
 	}
 }
 
-func troubleOf(n client.NodeStatus) string {
+func troubleOf(n api.NodeStatus) string {
 	switch {
 	case !n.Alive:
 		return fmt.Sprintf("silent for %d s", n.SilentMS/1000)
@@ -80,14 +80,14 @@ func troubleOf(n client.NodeStatus) string {
 	return ""
 }
 
-func (c *statusCommand) listStations(w io.Writer, s *client.Status) {
-	nodes := map[string]client.NodeStatus{}
+func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
+	nodes := map[string]api.NodeStatus{}
 	for _, n := range s.Nodes {
 		nodes[n.Name] = n
 	}
 	groups := slices.Clone(s.Groups)
 	if !c.All {
-		slices.SortStableFunc(groups, func(a, b client.GroupStatus) int {
+		slices.SortStableFunc(groups, func(a, b api.GroupStatus) int {
 			return cmp.Or(len(a.Voting)-len(b.Voting), b.Readings-a.Readings)
 		})
 		groups = groups[:min(len(groups), listed)]

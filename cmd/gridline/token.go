@@ -10,7 +10,7 @@ import (
 	"text/tabwriter"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 type tokenCommand struct {
@@ -28,17 +28,17 @@ type tokenCreateCommand struct {
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
-	grant := client.Grant{Rights: c.Rights}
+	grant := api.Grant{Rights: c.Rights}
 	text, _ := json.Marshal(c.Limit)
 	limits := json.NewDecoder(bytes.NewReader(text))
 	if limits.DisallowUnknownFields(); limits.Decode(&grant.Limits) != nil {
 		return fmt.Errorf("--limit: not all of %s are limits; \"gridline token list --json\" shows their names", text)
 	}
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	token, err := api.CreateToken(ctx, c.Name, grant)
+	token, err := gateways.CreateToken(ctx, c.Name, grant)
 	if err != nil {
 		return err
 	}
@@ -52,15 +52,15 @@ type tokenListCommand struct {
 }
 
 func (c *tokenListCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err != nil {
 		return err
 	}
-	tokens, err := api.Tokens(ctx)
+	tokens, err := gateways.Tokens(ctx)
 	if err != nil {
 		return err
 	}
-	return c.print(client.TokenList{Tokens: tokens}, func(table *tabwriter.Writer) {
+	return c.print(api.TokenList{Tokens: tokens}, func(table *tabwriter.Writer) {
 		fmt.Fprintln(table, "NAME\tRIGHTS\tMADE")
 		for _, t := range tokens {
 			fmt.Fprintf(table, "%s\t%s\t%s\n", t.Name, strings.Join(t.Rights, ","), time.UnixMilli(t.CreatedMS).Format(time.DateTime))
@@ -75,9 +75,9 @@ type tokenRevokeCommand struct {
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context) error {
-	api, err := c.connect()
+	gateways, err := c.connect()
 	if err == nil {
-		err = api.RevokeToken(ctx, c.Name)
+		err = gateways.RevokeToken(ctx, c.Name)
 	}
 	if err != nil {
 		return err

@@ -8,12 +8,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/proving/audit"
-	"github.com/gridline/gridline/internal/proving/load"
-	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 // A busyTown is a cluster under traffic, with a subscriber who must get every window complete.
@@ -21,11 +22,11 @@ import (
 type busyTown struct {
 	*cluster.Cluster
 	witness
-	t      *testing.T
-	api    *client.Client
-	target *load.Target
-	sender *load.Sender
-	quiet  func() // ends the traffic, and waits for its verdicts
+	t        *testing.T
+	gateways *client.Client
+	target   *load.Target
+	sender   *load.Sender
+	quiet    func() // ends the traffic, and waits for its verdicts
 
 	mu      sync.Mutex
 	streams map[string]*audit.Stream
@@ -39,9 +40,9 @@ func startQuietTown(t *testing.T, cityFlags string, args func(cluster.Node) []st
 	b.Cluster, err = cluster.Start(t.Context(), cluster.Config{City: place, Dir: t.TempDir(), Args: args})
 	check(t, err)
 	t.Cleanup(b.Stop)
-	b.api, err = client.New(b.options())
+	b.gateways, err = client.New(b.options())
 	check(t, err)
-	t.Cleanup(b.api.Close)
+	t.Cleanup(b.gateways.Close)
 	b.target, err = load.Discover(t.Context(), b.options())
 	check(t, err)
 	return b
@@ -61,11 +62,11 @@ func startBusyTown(t *testing.T) *busyTown {
 }
 
 // stand adds a standing query.
-func (b *busyTown) stand(id string, q client.Query) {
+func (b *busyTown) stand(id string, q api.Query) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	q.RefreshS, q.PatienceS = 1, new(hangs.Seconds())
-	b.ask(b.t, b.api, id, q)
+	b.ask(b.t, b.gateways, id, q)
 	b.streams[id] = b.Subscribe(b.queries[id], 1)
 }
 
@@ -75,7 +76,7 @@ func (b *busyTown) options() client.Options {
 }
 
 func (b *busyTown) follow() {
-	answers, err := b.api.Watch(b.t.Context(), client.WatchOptions{AfterMS: 1})
+	answers, err := b.gateways.Watch(b.t.Context(), client.WatchOptions{AfterMS: 1})
 	check(b.t, err)
 	var following sync.WaitGroup
 	b.t.Cleanup(following.Wait)
@@ -91,8 +92,8 @@ func (b *busyTown) follow() {
 	})
 }
 
-func (b *busyTown) mustBeComplete(a client.Answer) {
-	if a.Status != client.OK && a.Status != client.Empty {
+func (b *busyTown) mustBeComplete(a api.Answer) {
+	if a.Status != api.OK && a.Status != api.Empty {
 		b.t.Errorf("a window was missed: %+v", a)
 	}
 }
@@ -133,9 +134,9 @@ func (b *busyTown) awaitAnswers() {
 	}
 }
 
-func (b *busyTown) awaitStatus(what string, done func(client.Status) bool) (s client.Status) {
+func (b *busyTown) awaitStatus(what string, done func(api.Status) bool) (s api.Status) {
 	b.t.Helper()
-	b.await(what, func() bool { s, _ = b.api.Status(b.t.Context()); return s.Leader != "" && done(s) })
+	b.await(what, func() bool { s, _ = b.gateways.Status(b.t.Context()); return s.Leader != "" && done(s) })
 	return s
 }
 

@@ -38,7 +38,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	running, err := startCluster(ctx, cluster.Config{
-		City: place, Dir: c.Dir, APIPort: usualAPIPort, MQTT: c.MQTT, Protection: cluster.Protection{TLS: c.TLS},
+		City: place, Dir: c.Dir, APIPort: usualAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
 		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, Args: c.nodeFlags,
 	})
 	if err != nil {

@@ -10,6 +10,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 )
 
@@ -24,12 +25,12 @@ type streamFlags struct {
 
 // subscribe opens the stream. A query in lastEndMS starts after that window.
 func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64) (*client.Subscription, error) {
-	api, err := s.connect()
+	gateways, err := s.connect()
 	if err != nil {
 		return nil, err
 	}
 	var toldAt time.Time
-	return api.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), AfterMSOf: lastEndMS, Moved: func(from string, why error) {
+	return gateways.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), AfterMSOf: lastEndMS, Moved: func(from string, why error) {
 		if time.Since(toldAt) > 10*time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)
@@ -38,7 +39,7 @@ func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64)
 }
 
 // each calls f with every answer until the flags, the user or the deletion of the queries end the stream.
-func (s *streamFlags) each(ctx context.Context, lastEndMS map[string]int64, f func(client.Answer) error) error {
+func (s *streamFlags) each(ctx context.Context, lastEndMS map[string]int64, f func(api.Answer) error) error {
 	if s.For > 0 {
 		var cancel context.CancelFunc
 		ctx, cancel = context.WithTimeout(ctx, time.Duration(s.For)*time.Second)
@@ -50,7 +51,7 @@ func (s *streamFlags) each(ctx context.Context, lastEndMS map[string]int64, f fu
 	}
 	defer answers.Close()
 	for n := 0; err == nil && (s.Count == 0 || n < s.Count); n++ {
-		var a client.Answer
+		var a api.Answer
 		if a, err = answers.Next(); err == nil {
 			err = f(a)
 		} else if ctx.Err() != nil {
@@ -72,22 +73,22 @@ type watchCommand struct {
 
 func (c *watchCommand) Run(ctx context.Context) error {
 	width := 0
-	return c.each(ctx, nil, func(a client.Answer) error {
+	return c.each(ctx, nil, func(a api.Answer) error {
 		width = max(width, len(a.Query))
 		return c.say(a, "%s  %-*s  %s", timeOfDay(a.EndMS), width, a.Query, c.describe(&a))
 	})
 }
 
 // describe puts an answer in words. The band in brackets, rounded outwards, holds the exact percentile.
-func (f unitFlag) describe(a *client.Answer) string {
+func (f unitFlag) describe(a *api.Answer) string {
 	switch a.Status {
-	case client.Empty:
+	case api.Empty:
 		return "no readings" + observedNote(a)
-	case client.Withheld:
+	case api.Withheld:
 		return "withheld: too few readings" + observedNote(a)
-	case client.Incomplete:
+	case api.Incomplete:
 		return fmt.Sprintf("incomplete: %.1f%% covered, missing stations %v", math.Floor(1000*a.Covered)/10, a.Missing)
-	case client.Gap:
+	case api.Gap:
 		return fmt.Sprintf("gap from %s: %s", timeOfDay(a.FirstEndMS), a.Reason)
 	}
 	var text strings.Builder
@@ -102,7 +103,7 @@ func (f unitFlag) describe(a *client.Answer) string {
 }
 
 // observedNote keeps an outage from passing for a quiet road. It rounds down, so it never says 100%.
-func observedNote(a *client.Answer) string {
+func observedNote(a *api.Answer) string {
 	if a.Observed >= 1 {
 		return ""
 	}

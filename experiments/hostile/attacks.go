@@ -14,6 +14,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 )
 
@@ -77,7 +78,7 @@ func (f *foe) subscribers() {
 }
 
 // star is a polygon whose vertices lie in turn on two circles, as parts of the city's width.
-func (f *foe) star(vertices int, inner, outer float64) client.Geometry {
+func (f *foe) star(vertices int, inner, outer float64) api.Geometry {
 	at, width := f.city.Stations[0], f.city.BBox[2]-f.city.BBox[0]
 	ring := make([][2]float64, vertices+1)
 	for i := range ring {
@@ -85,13 +86,13 @@ func (f *foe) star(vertices int, inner, outer float64) client.Geometry {
 		radius := width * []float64{inner, outer}[i%2]
 		ring[i] = [2]float64{at.Lon + radius*cos, at.Lat + radius*sin}
 	}
-	return client.Polygon(ring)
+	return api.Polygon(ring)
 }
 
 // costly returns queries that each make the most of one kind of cost.
 func (f *foe) costly() (bodies [][]byte) {
-	everywhere := client.Box(-180, -90, 180, 90)
-	for _, q := range []client.Query{
+	everywhere := api.Box(-180, -90, 180, 90)
+	for _, q := range []api.Query{
 		{Area: f.star(9000, 0.001, 0.004), WindowS: 1, Epsilon: 0.5}, // thousands of edges over one cell's readings
 		{Area: f.star(2000, 0.01, 0.5), WindowS: 1, Epsilon: 0.5},    // every cell on the border
 		{Area: everywhere, WindowS: 3600},                            // memory, and history
@@ -120,7 +121,7 @@ func (f *foe) queries() {
 }
 
 func (f *foe) questions() {
-	body, _ := json.Marshal(client.Question{Area: client.Box(-180, -90, 180, 90), Quantiles: []float64{0.5}, WindowS: 600})
+	body, _ := json.Marshal(api.Question{Area: api.Box(-180, -90, 180, 90), Quantiles: []float64{0.5}, WindowS: 600})
 	f.swarm("questions", 40, func(i int) any { return f.call("POST", f.gateway(i)+"/v1/ask", f.Token, body, nil) })
 }
 
@@ -153,7 +154,7 @@ func (f *foe) pour(name string, age time.Duration) {
 				readings[i] = one
 				readings[i].Vehicle, readings[i].Time = rand.Uint64(), time.Now().Add(-age).UnixMilli()
 			}
-			if stream.Send(readings, func(v []client.Verdict) { f.count(fmt.Sprint(name, ": readings ", v[0]), len(v)) }) != nil {
+			if stream.Send(readings, func(v []client.ReadingStatus) { f.count(fmt.Sprint(name, ": readings ", v[0]), len(v)) }) != nil {
 				time.Sleep(20 * time.Millisecond)
 			}
 		}

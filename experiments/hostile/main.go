@@ -16,6 +16,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 )
@@ -32,7 +33,7 @@ var (
 type foe struct {
 	client.Options
 	ctx  context.Context
-	city client.City
+	city api.City
 
 	running sync.WaitGroup
 	mu      sync.Mutex
@@ -81,7 +82,7 @@ func (f *foe) enrol() error {
 		return err
 	}
 	token, err := root.CreateToken(context.Background(), fmt.Sprint("hostile-", time.Now().Unix()),
-		client.Grant{Rights: []string{client.RightSend, client.RightRead, client.RightManage}})
+		api.Grant{Rights: []string{api.RightSend, api.RightRead, api.RightManage}})
 	f.Token = token.Secret
 	return err
 }

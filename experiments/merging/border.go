@@ -10,7 +10,7 @@ import (
 
 // ByQuery makes panes of the queries' border cells alone, in package pane's order.
 func ByQuery(queries []*pane.Query, shares []frame.Share, panes []sketch.Pane) {
-	g := pane.TakeGatherer()
+	g := pane.GetCollector()
 	defer g.Release()
 	for n, q := range queries {
 		for i, cell := range q.Cover.Border() {
@@ -22,7 +22,7 @@ func ByQuery(queries []*pane.Query, shares []frame.Share, panes []sketch.Pane) {
 
 // PointByPoint makes the same panes with the exact test alone.
 func PointByPoint(queries []*pane.Query, shares []frame.Share, panes []sketch.Pane) {
-	g := pane.TakeGatherer()
+	g := pane.GetCollector()
 	defer g.Release()
 	var room []reading.Speed
 	for n, q := range queries {

@@ -10,11 +10,11 @@ import (
 	"slices"
 	"testing"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -64,7 +64,7 @@ func withMaps(c *city.City) keeper {
 
 // withLedger keeps only the entry, and drops repeats at the seal.
 func withLedger(c *city.City) keeper {
-	l := ledger.New(ledger.Config{City: c, Founded: first})
+	l := ledger.New(ledger.Config{City: c, ClusterStart: first})
 	return func(s reading.Second, _ []reading.Reading, entry []byte) {
 		l.Apply(entry, unobserved{})
 		l.Apply(ledger.SealEntry(s), unobserved{})
@@ -73,10 +73,10 @@ func withLedger(c *city.City) keeper {
 
 type unobserved struct{}
 
-func (unobserved) Accepted(ledger.Parcel, []reading.Status) {}
-func (unobserved) Missed(ledger.Parcel)                     {}
-func (unobserved) Framed(reading.Second, []byte)            {}
-func (unobserved) Moved(grid.Cell)                          {}
+func (unobserved) Accepted(ledger.Batch, []reading.Status) {}
+func (unobserved) Missed(ledger.Batch)                     {}
+func (unobserved) Framed(reading.Second, []byte)           {}
+func (unobserved) Moved(grid.Cell)                         {}
 
 func BenchmarkSecond(b *testing.B) {
 	c, err := city.New(city.File{BBox: []float64{0, 0, 0.0069, 0.0069}, CellM: 111.32, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 1}, {ID: 2, Lon: 2}}})
@@ -94,7 +94,7 @@ func measure(b *testing.B, c *city.City, rate int, newKeeper func(*city.City) ke
 	before, keep := heap(), newKeeper(c)
 	for second := first; b.Loop(); second++ {
 		b.StopTimer()
-		parcel := ledger.NewParcel(nil, second, 0)
+		parcel := ledger.NewBatch(nil, second, 0)
 		for i := range readings {
 			r := &readings[i]
 			*r = reading.Reading{
@@ -107,7 +107,7 @@ func measure(b *testing.B, c *city.City, rate int, newKeeper func(*city.City) ke
 			_, _, record := ledger.Pack(&c.Grid, r, second)
 			parcel = parcel.Append(record)
 		}
-		entry := append(ledger.ParcelsEntry(nil), parcel...)
+		entry := append(ledger.BatchesEntry(nil), parcel...)
 		b.StartTimer()
 		keep(second, readings, entry)
 	}

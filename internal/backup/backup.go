@@ -20,6 +20,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 )
 
@@ -28,36 +29,36 @@ const format = 1
 
 // A Backup is queries and rules, by id.
 type Backup struct {
-	Format  int                     `json:"gridline_backup"`
-	Cluster string                  `json:"cluster"`
-	Taken   time.Time               `json:"taken"`
-	Queries map[string]client.Query `json:"queries"`
-	Rules   map[string]client.Rule  `json:"rules"`
+	Format  int                  `json:"gridline_backup"`
+	Cluster string               `json:"cluster"`
+	Taken   time.Time            `json:"taken"`
+	Queries map[string]api.Query `json:"queries"`
+	Rules   map[string]api.Rule  `json:"rules"`
 }
 
 // Take returns all that had been acknowledged when it was called. It fails if no coordinator can vouch for that.
-func Take(ctx context.Context, api *client.Client) (*Backup, error) {
-	status, err := api.Status(ctx)
+func Take(ctx context.Context, gateways *client.Client) (*Backup, error) {
+	status, err := gateways.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	list, err := api.QueryList(ctx)
+	list, err := gateways.QueryList(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if list.Stale || status.Leader == "" {
 		return nil, errors.New("no coordinator leads, so the newest queries and rules might be missed: try again")
 	}
-	alerts, err := api.Alerts(ctx)
+	alerts, err := gateways.Alerts(ctx)
 	if err != nil {
 		return nil, err
 	}
-	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]client.Query{}, map[string]client.Rule{}}
+	b := &Backup{format, status.Cluster, time.UnixMilli(status.TimeMS).UTC(), map[string]api.Query{}, map[string]api.Rule{}}
 	for _, q := range list.Queries {
 		b.Queries[q.ID] = q.Query
 	}
 	for _, a := range alerts {
-		if a.Webhook == client.Hidden {
+		if a.Webhook == api.Hidden {
 			return nil, fmt.Errorf("this token may not see the webhook of rule %q: use one with the rights read, manage and administer", a.ID)
 		}
 		b.Rules[a.ID] = a.Rule
@@ -106,9 +107,9 @@ type Result struct {
 
 // Restore registers the queries and then the rules, which become the caller's.
 // One that is refused does not stop the others; any other failure does.
-func (b *Backup) Restore(ctx context.Context, api *client.Client, replace bool) (r Result, err error) {
-	queries := shelf[client.Query, client.Registered]{"query", api.PutQuery, api.DeleteQuery, replace}
-	rules := shelf[client.Rule, client.Alert]{"rule", api.PutRule, api.DeleteRule, replace}
+func (b *Backup) Restore(ctx context.Context, gateways *client.Client, replace bool) (r Result, err error) {
+	queries := shelf[api.Query, api.Registered]{"query", gateways.PutQuery, gateways.DeleteQuery, replace}
+	rules := shelf[api.Rule, api.Alert]{"rule", gateways.PutRule, gateways.DeleteRule, replace}
 	if r.Queries, err = queries.fill(ctx, b.Queries, &r.Refused); err == nil {
 		r.Rules, err = rules.fill(ctx, b.Rules, &r.Refused)
 	}
@@ -160,7 +161,7 @@ func (s shelf[T, Reply]) place(ctx context.Context, id string, thing T) error {
 }
 
 func statusOf(err error) int {
-	if problem, ok := errors.AsType[*client.Problem](err); ok {
+	if problem, ok := errors.AsType[*api.Problem](err); ok {
 		return problem.Status
 	}
 	return 0

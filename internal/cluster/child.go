@@ -116,8 +116,8 @@ func (c *Cluster) Terminate(name string) {
 	}
 }
 
-// LastWords says why a node that is not running stopped.
-func (c *Cluster) LastWords(name string) string {
+// ExitReason says why a node that is not running stopped.
+func (c *Cluster) ExitReason(name string) string {
 	return fmt.Sprintf("%s (%v)", lastWords(c.Node(name).Log), cmp.Or(c.child(name).exit, errors.New("exit status 0")))
 }
 

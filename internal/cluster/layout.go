@@ -22,7 +22,7 @@ type Config struct {
 	Coordinators, Mergers, Gateways int
 	// Part, if set, makes this machine one of several. It then has only the mergers and gateways asked for.
 	Part *Part
-	Protection
+	Security
 
 	APIPort int                 // the first gateway's, if it is free; otherwise any
 	MQTT    bool                // whether stations listen for MQTT

@@ -14,9 +14,9 @@ import (
 // secretsDir is beside the nodes' folders, so that a node whose own has been emptied can still start.
 const secretsDir = "secrets"
 
-// Protection says how the nodes keep strangers out. A whole cluster
+// Security says how the nodes keep strangers out. A whole cluster
 // makes its own secrets, and keeps them. A Part has only those that it is given.
-type Protection struct {
+type Security struct {
 	TLS      bool // for a whole cluster; one that was made with it keeps it
 	NoTokens bool // for a whole cluster: let everybody do everything
 
@@ -58,7 +58,7 @@ func (c *Config) certify(nodes []Node) error {
 			hosts = append(hosts, c.Host(n.Name))
 		}
 	}
-	return c.Secrets.Issue(c.Secrets, names(nodes), hosts, trust.UsualLife)
+	return c.Secrets.Issue(c.Secrets, names(nodes), hosts, trust.DefaultValidity)
 }
 
 func names(nodes []Node) (names []string) {

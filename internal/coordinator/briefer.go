@@ -77,10 +77,10 @@ type transfer struct {
 
 var audienceOf = map[view.Role]audience{view.Station: stations, view.Merger: mergers, view.Gateway: gateways}
 
-var stillLeading = wire.EncodeOnce(&wire.Briefing{Leading: true})
+var stillLeading = wire.EncodeOnce(&wire.ViewUpdate{Leading: true})
 
 // answer replies to a report, and notes what the node lacks.
-func (b *briefer) answer(now node.Now, m *member, r *wire.Report) {
+func (b *briefer) answer(now node.Now, m *member, r *wire.Heartbeat) {
 	switch {
 	case !m.connected:
 		m.feed = feed{connected: true, sent: r.Revision, expected: r.Revision, answered: -never}
@@ -186,7 +186,7 @@ func (b *briefer) parcel(now node.Now, a audience, since, newest int64) *parcel 
 		}
 	}
 	update, rows := b.state.update(a, since)
-	briefing := &wire.Briefing{Leading: true, Update: update}
+	briefing := &wire.ViewUpdate{Leading: true, Update: update}
 	p := &parcel{revision: update.Revision, made: now.Mono}
 	b.parcels[key] = p
 	if rows < largeRows {

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 // expectInformed checks that every node soon has exactly its part of the leader's view.

@@ -138,13 +138,13 @@ func (c *Coordinator) Ready(now node.Now) error {
 // Receive implements node.Logic.
 func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 	switch m := m.(type) {
-	case *wire.Report:
+	case *wire.Heartbeat:
 		if c.leader != nil {
 			c.leader.report(now, from, m)
 		} else {
-			c.env.Send(from, &wire.Briefing{Leader: c.following})
+			c.env.Send(from, &wire.ViewUpdate{Leader: c.following})
 		}
-	case *wire.Briefing:
+	case *wire.ViewUpdate:
 		if m.Holder != nil && !c.seeHolder(now, *m.Holder) {
 			return
 		}
@@ -172,7 +172,7 @@ func (c *Coordinator) Advance(now node.Now) time.Duration {
 		return time.Minute
 	}
 	if now.Mono >= c.reportAt {
-		report := c.registration.Report(now)
+		report := c.registration.FillHeartbeat(now)
 		report.Node = &c.registration.Self
 		report.City = c.city
 		c.env.Send(c.following, report)

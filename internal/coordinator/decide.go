@@ -65,7 +65,7 @@ func (l *leader) found(now node.Now, b *batch) {
 	b.Groups.Drop, b.Layouts.Drop = slices.Sorted(maps.Keys(l.state.view.Groups)), slices.Sorted(maps.Keys(l.state.view.Layouts))
 	if len(mergers) > 0 {
 		layout := l.atlas.Layout(mergers)
-		l.atlas.SeeLayout(layout)
+		l.atlas.UpdateLayout(layout)
 		put(&b.Layouts, b.Revision, layout)
 	}
 	// The first second is the next to be sealed, or a city with a long grace would have nothing to show for that long.
@@ -84,8 +84,8 @@ func (l *leader) expireQueries(now node.Now, b *batch) {
 	slices.Sort(b.Queries.Drop)
 }
 
-func (l *leader) stationSurvey(now node.Now) plan.Survey {
-	s := plan.Survey{
+func (l *leader) stationSurvey(now node.Now) plan.ClusterState {
+	s := plan.ClusterState{
 		Groups: l.state.view.Groups,
 		Health: make(map[city.StationID]plan.Health, len(l.roster.byID)),
 		Voters: func(group city.StationID) []city.StationID { return l.voters(now, group) },
@@ -159,11 +159,11 @@ func (l *leader) arrangeMergers(now node.Now, b *batch) {
 
 // hearMerger notes in which layouts a merger has caught up. New queries are always
 // being filled, so once is enough for as long as it keeps up.
-func (l *leader) hearMerger(now node.Now, m *member, r *wire.Report) {
+func (l *leader) hearMerger(now node.Now, m *member, r *wire.Heartbeat) {
 	recent := l.clock.second(now) - reading.Second(5+l.config.City.GraceMS/1000)
 	layouts := map[int64]bool{}
 	for _, p := range r.Merger.Layouts {
-		layouts[p.Layout] = p.Newest >= recent && (p.Filling == 0 || m.layouts[p.Layout] && p.Filling*10 <= p.Queries)
+		layouts[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || m.layouts[p.Layout] && p.Backfilling*10 <= p.Queries)
 	}
 	m.layouts = layouts
 }

@@ -62,13 +62,13 @@ func (l *leader) handOver(m *member, to view.Node) {
 	l.config.Log.Info("a new process holds a name", "name", to.Name, "address", to.Address, "before", m.Address)
 	m.connected = false
 	if to.Name != l.config.Self.Name {
-		l.env.Send(to.Name, &wire.Briefing{Leading: true, Holder: &to})
+		l.env.Send(to.Name, &wire.ViewUpdate{Leading: true, Holder: &to})
 	}
 }
 
 // seeHolder takes note of who holds this coordinator's own name. It reports false if the coordinator must stop.
 func (c *Coordinator) seeHolder(now node.Now, holder view.Node) bool {
-	changed, err := c.registration.See(holder)
+	changed, err := c.registration.ApplyView(holder)
 	if err != nil {
 		c.env.Fail(err)
 	}

@@ -15,7 +15,7 @@ import (
 // reportAs hands the leader a report from a process that the world does not run.
 func (w *world) reportAs(n view.Node, replaces int64) {
 	w.leader.Do(func(now node.Now) {
-		w.leader.coordinator.Receive(now, n.Name, &wire.Report{Node: &n, Run: n.Run, Incarnation: n.Incarnation, Replaces: replaces, Clock: now.Wall})
+		w.leader.coordinator.Receive(now, n.Name, &wire.Heartbeat{Node: &n, Run: n.Run, Incarnation: n.Incarnation, Replaces: replaces, Clock: now.Wall})
 	})
 	w.Run(time.Second)
 }

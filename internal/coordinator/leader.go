@@ -33,7 +33,7 @@ type leader struct {
 	roster  roster
 	clock   clock
 	briefer briefer
-	atlas   *plan.Atlas
+	atlas   *plan.Topology
 	planner *plan.Planner
 	once    map[string]int64 // when each query that is asked only once is to be removed
 	owners  owners
@@ -65,12 +65,12 @@ type call struct {
 func newLeader(now node.Now, c *Coordinator, store Store, state *State) *leader {
 	l := &leader{
 		Coordinator: c, store: store, state: state, began: now.Mono, surveyAt: now.Mono,
-		roster: newRoster(now), atlas: plan.NewAtlas(c.config.City), once: map[string]int64{}, owners: owners{},
+		roster: newRoster(now), atlas: plan.NewTopology(c.config.City), once: map[string]int64{}, owners: owners{},
 	}
 	l.indexes.heard = map[control.GroupRef]uint64{}
 	l.briefer = briefer{env: c.env, state: state, parcels: map[parcelKey]*parcel{}}
 	l.planner = plan.NewPlanner(c.config.Plan, c.config.City, l.atlas, &state.view)
-	l.see(now, state.view.Whole())
+	l.see(now, state.view.Snapshot())
 	return l
 }
 
@@ -92,7 +92,7 @@ func (l *leader) accept(request *control.Request, reply func(*control.Reply)) {
 		c.bytes += len(w.Key) + len(w.Value) + len(w.Old)
 	}
 	if len(l.calls) >= maxWaitingCalls || l.callBytes >= maxWaitingBytes {
-		reply(&control.Reply{Failure: control.ErrUnavailable.Because("too many requests are waiting for the leader")})
+		reply(&control.Reply{Failure: control.ErrUnavailable.WithDetail("too many requests are waiting for the leader")})
 		return
 	}
 	l.calls, l.callBytes = append(l.calls, c), l.callBytes+c.bytes
@@ -214,11 +214,11 @@ func (l *leader) see(now node.Now, u *view.Update) {
 	}
 	l.roster.see(now, &l.state.view, u)
 	for _, n := range u.Nodes.Put {
-		l.atlas.SeeNode(n)
+		l.atlas.UpdateNode(n)
 	}
 	if touched(u.Layouts) {
 		_, newest := l.newestLayout()
-		l.atlas.SeeLayout(newest)
+		l.atlas.UpdateLayout(newest)
 		l.caughtUp = 0
 	}
 	for _, id := range u.Queries.Drop {
@@ -229,7 +229,7 @@ func (l *leader) see(now node.Now, u *view.Update) {
 			l.once[id] = max(q.Created, q.FirstEnd.Millis()) + q.Wait(int64(l.config.City.GraceMS)) + keepOnce.Milliseconds()
 		}
 	}
-	l.planner.See(u)
+	l.planner.ApplyView(u)
 }
 
 // overtake deals with a store that has gone back in time, as one restored from a backup has. Nodes

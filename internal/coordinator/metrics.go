@@ -18,7 +18,7 @@ var gauges = []struct {
 	{gauge("layouts", "Layouts of mergers; 2 during a change."), func(_ node.Now, l *leader) int { return len(l.state.view.Layouts) }},
 	{gauge("waiting_requests", "Requests that wait for a commit."), func(_ node.Now, l *leader) int { return len(l.calls) }},
 	{gauge("planned_cells", "Cells that are lent or thinned."), func(_ node.Now, l *leader) int { return len(l.state.view.Plan) }},
-	{gauge("unrelieved_stations", "Overloaded stations for which no capacity was found."), func(_ node.Now, l *leader) int { return l.planner.Unrelieved() }},
+	{gauge("unrelieved_stations", "Overloaded stations for which no capacity was found."), func(_ node.Now, l *leader) int { return l.planner.StillOverloaded() }},
 	{gauge("silent_nodes", "Nodes that do not report."), func(now node.Now, l *leader) (n int) {
 		for _, m := range l.roster.order {
 			if now.Mono-m.heard > silenceLimit {

@@ -24,20 +24,20 @@ const (
 func (l *leader) drain(now node.Now, b *batch, name string, draining bool) *control.Failure {
 	n, exists := lookUp(l.state.view.Nodes, &b.Nodes, name)
 	if !exists {
-		return control.ErrNotFound.Because("there is no node %q", name)
+		return control.ErrNotFound.WithDetail("there is no node %q", name)
 	}
 	if n.Draining == draining {
 		return nil
 	}
 	others := 0
 	for _, m := range l.roster.order {
-		if other, _ := lookUp(l.state.view.Nodes, &b.Nodes, m.Name); other.Role == n.Role && !other.Draining && m.Name != name && l.health(now, m) != plan.Away {
+		if other, _ := lookUp(l.state.view.Nodes, &b.Nodes, m.Name); other.Role == n.Role && !other.Draining && m.Name != name && l.health(now, m) != plan.Dead {
 			others++
 		}
 	}
 	needed := map[view.Role]int{view.Station: city.GroupSize, view.Merger: 1}[n.Role]
 	if draining && others < needed {
-		return control.ErrConflict.Because("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
+		return control.ErrConflict.WithDetail("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
 	}
 	n.Draining = draining
 	put(&b.Nodes, name, n)
@@ -50,9 +50,9 @@ func (l *leader) forget(now node.Now, b *batch, name string) *control.Failure {
 	case m == nil || !m.listed && !m.alive(now):
 		return nil
 	case now.Mono-m.heard <= silenceLimit:
-		return control.ErrConflict.Because("%s may still be running: stop it, and wait a few seconds", name)
+		return control.ErrConflict.WithDetail("%s may still be running: stop it, and wait a few seconds", name)
 	case l.hasWork(now, m):
-		return control.ErrConflict.Because("%s still has work: drain it first", name)
+		return control.ErrConflict.WithDetail("%s still has work: drain it first", name)
 	}
 	drop(&b.Nodes, name)
 	return nil
@@ -74,27 +74,27 @@ func (l *leader) hasWork(now node.Now, m *member) bool {
 			return true
 		}
 	}
-	return m.alive(now) && m.station != nil && m.station.Unbequeathed > 0
+	return m.alive(now) && m.station != nil && m.station.PendingHandoffs > 0
 }
 
 func (l *leader) replaceGroup(now node.Now, b *batch, ref control.GroupRef) (*view.Group, *control.Failure) {
 	g, exists := lookUp(l.state.view.Groups, &b.Groups, ref.Group)
 	switch {
 	case !exists:
-		return nil, control.ErrNotFound.Because("there is no group %d", ref.Group)
+		return nil, control.ErrNotFound.WithDetail("there is no group %d", ref.Group)
 	case g.Epoch == ref.Epoch+1:
 		return &g, nil
 	case g.Epoch != ref.Epoch:
-		return nil, control.ErrConflict.Because("group %d is in epoch %d, not %d", ref.Group, g.Epoch, ref.Epoch)
+		return nil, control.ErrConflict.WithDetail("group %d is in epoch %d, not %d", ref.Group, g.Epoch, ref.Epoch)
 	}
 	stuck := now.Mono-max(l.roster.leads[ref.Group].at, l.began) >= stuckAfter
 	if holders := l.holders(now, ref.Group, g); 2*len(holders) > len(g.Members) && !stuck {
-		return nil, control.ErrConflict.Because("group %d may not be lost: %v have been heard from, or not yet listened for, in the last %v",
+		return nil, control.ErrConflict.WithDetail("group %d may not be lost: %v have been heard from, or not yet listened for, in the last %v",
 			ref.Group, holders, lostAfter)
 	}
-	members := l.atlas.Refound(l.stationSurvey(now), ref.Group)
+	members := l.atlas.PlaceNextEpoch(l.stationSurvey(now), ref.Group)
 	if members == nil {
-		return nil, control.ErrConflict.Because("a new group needs %d stations that are well", city.GroupSize)
+		return nil, control.ErrConflict.WithDetail("a new group needs %d stations that are well", city.GroupSize)
 	}
 	g = l.nextEpoch(now, ref.Group, g, members)
 	l.config.Log.Warn("replacing a lost group", "group", ref.Group, "epoch", g.Epoch, "members", members, "first", g.First)

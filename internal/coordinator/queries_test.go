@@ -6,10 +6,10 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
@@ -22,13 +22,13 @@ func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
 	other := testQuery("a")
 	other.Request = []byte("another body")
 	puts := w.put(testQuery("a"), other, testQuery("b"), testQuery("b"))
-	if first.Fresh = false; puts[0] != first {
+	if first.IsNew = false; puts[0] != first {
 		t.Errorf("first %+v, then %+v", first, puts[0])
 	}
 	if !errors.Is(puts[1].Failure, control.ErrConflict) {
 		t.Errorf("another body got %+v", puts[1])
 	}
-	if !puts[2].Fresh || puts[3].Fresh || puts[2].Key != puts[3].Key || puts[2].Key <= first.Key {
+	if !puts[2].IsNew || puts[3].IsNew || puts[2].Key != puts[3].Key || puts[2].Key <= first.Key {
 		t.Errorf("twice in one batch: %+v", puts[2:])
 	}
 }

@@ -26,7 +26,7 @@ func (e *extra) Lost(string) { e.leader.Store(rand.Int64N(3)) }
 
 func (e *extra) Receive(_ string, messages []wire.Message) {
 	for _, m := range messages {
-		switch b := m.(*wire.Briefing); {
+		switch b := m.(*wire.ViewUpdate); {
 		case b.Update != nil:
 			if b.Update.Since == 0 {
 				e.wholes.Add(1)
@@ -51,7 +51,7 @@ func (e *extra) play(id city.StationID, unused net.Listener) {
 			return
 		}
 		to := coordinatorNames[e.leader.Load()]
-		m.Send(to, e.nodes[to], &wire.Report{Node: self, Revision: e.revision.Load(), Clock: time.Now().UnixMilli()})
+		m.Send(to, e.nodes[to], &wire.Heartbeat{Node: self, Revision: e.revision.Load(), Clock: time.Now().UnixMilli()})
 	}
 }
 

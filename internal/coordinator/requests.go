@@ -25,7 +25,7 @@ func (l *leader) serve(now node.Now, b *batch, r *control.Request) *control.Repl
 	case r.Status:
 		reply.Status = l.status(now)
 	case !l.state.founded():
-		reply.Failure = control.ErrUnavailable.Because("the cluster is not founded yet")
+		reply.Failure = control.ErrUnavailable.WithDetail("the cluster is not founded yet")
 	case len(r.PutQueries) > 0:
 		purse := l.purseOf(b, r.PutQueries[0].Owner) // a request has one sender
 		for _, q := range r.PutQueries {
@@ -39,7 +39,7 @@ func (l *leader) serve(now node.Now, b *batch, r *control.Request) *control.Repl
 		}
 	case r.GetRecord != nil:
 		if reply.Record, _ = lookUp(l.state.view.Records, &b.Records, *r.GetRecord); reply.Record == nil {
-			reply.Failure = control.ErrNotFound.Because("there is no record %q", *r.GetRecord)
+			reply.Failure = control.ErrNotFound.WithDetail("there is no record %q", *r.GetRecord)
 		}
 	case r.WriteRecord != nil:
 		reply.Failure = l.writeRecord(b, r.WriteRecord)
@@ -61,25 +61,25 @@ func (l *leader) getQuery(b *batch, id string) (*view.Query, *control.Failure) {
 	if q, exists := lookUp(l.state.view.Queries, &b.Queries, id); exists {
 		return &q, nil
 	}
-	return nil, control.ErrNotFound.Because("there is no query %q", id)
+	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
 }
 
-func (l *leader) putQuery(now node.Now, b *batch, q view.Query, purse *purse) control.Put {
+func (l *leader) putQuery(now node.Now, b *batch, q view.Query, purse *purse) control.PutResult {
 	old, exists := lookUp(l.state.view.Queries, &b.Queries, q.ID)
 	limit := min(l.store.MaxRowBytes(), control.MaxRowBytes)
 	switch {
 	case exists && bytes.Equal(old.Request, q.Request):
-		return control.Put{Key: old.Key, Created: old.Created, FirstEnd: old.FirstEnd}
+		return control.PutResult{Key: old.Key, Created: old.Created, FirstEnd: old.FirstEnd}
 	case exists:
-		return control.Put{Failure: control.ErrConflict.Because("a different query has the id %q; delete it first", q.ID)}
+		return control.PutResult{Failure: control.ErrConflict.WithDetail("a different query has the id %q; delete it first", q.ID)}
 	case q.ID == "" || len(q.ID) > maxIDBytes || q.Refresh < 1 || q.Window < 1:
-		return control.Put{Failure: control.ErrInvalid.Because("a query needs an id, a window and a refresh")}
+		return control.PutResult{Failure: control.ErrInvalid.WithDetail("a query needs an id, a window and a refresh")}
 	case control.Size(&q) > limit:
-		return control.Put{Failure: control.ErrInvalid.Because("area: the query takes more than the %d bytes that can be stored", limit)}
+		return control.PutResult{Failure: control.ErrInvalid.WithDetail("area: the query takes more than the %d bytes that can be stored", limit)}
 	case len(l.state.view.Queries)+len(b.Queries.Put) >= maxQueries:
-		return control.Put{Failure: control.ErrInvalid.Because("the cluster has %d queries already", maxQueries)}
+		return control.PutResult{Failure: control.ErrInvalid.WithDetail("the cluster has %d queries already", maxQueries)}
 	case q.Cost > purse.limit-purse.spent:
-		return control.Put{Failure: control.ErrOverLimit.Because("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
+		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
 			q.Owner, purse.limit, purse.spent, q.Cost)}
 	}
 	purse.spent += q.Cost
@@ -91,7 +91,7 @@ func (l *leader) putQuery(now node.Now, b *batch, q view.Query, purse *purse) co
 		q.FirstEnd = (reading.SecondOf(q.Created+firstEndLeadMS)/refresh + 1) * refresh
 	}
 	put(&b.Queries, q.ID, q)
-	return control.Put{Fresh: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
+	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
 }
 
 func (l *leader) writeRecord(b *batch, w *control.RecordWrite) *control.Failure {
@@ -99,16 +99,16 @@ func (l *leader) writeRecord(b *batch, w *control.RecordWrite) *control.Failure 
 	limit := min(l.store.MaxRowBytes(), control.MaxRowBytes) - 2*maxIDBytes
 	switch {
 	case !strings.Contains(w.Key, "/") || len(w.Key) > maxIDBytes:
-		return control.ErrInvalid.Because("a record's key is \"kind/id\", in at most %d bytes", maxIDBytes)
+		return control.ErrInvalid.WithDetail("a record's key is \"kind/id\", in at most %d bytes", maxIDBytes)
 	case len(w.Value) > limit:
-		return control.ErrInvalid.Because("a record holds at most %d bytes", limit)
+		return control.ErrInvalid.WithDetail("a record holds at most %d bytes", limit)
 	case bytes.Equal(old, w.Value):
 	case w.Swap && !bytes.Equal(old, w.Old):
-		return control.ErrConflict.Because("the record %q has changed", w.Key)
+		return control.ErrConflict.WithDetail("the record %q has changed", w.Key)
 	case len(w.Value) == 0:
 		drop(&b.Records, w.Key)
 	case !exists && len(l.state.view.Records)+len(b.Records.Put) >= maxRecords:
-		return control.ErrInvalid.Because("the cluster has %d records already", maxRecords)
+		return control.ErrInvalid.WithDetail("the cluster has %d records already", maxRecords)
 	default:
 		put(&b.Records, w.Key, w.Value)
 	}

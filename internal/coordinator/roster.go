@@ -137,17 +137,17 @@ func (r *roster) present(now node.Now, role view.Role) (present []*member) {
 func (l *leader) health(now node.Now, m *member) plan.Health {
 	switch {
 	case m.away >= l.config.ReplaceAfter:
-		return plan.Away
+		return plan.Dead
 	case m.Draining:
 		return plan.Draining
 	case !m.alive(now) || !m.listed || now.Mono-m.since < steadyAfter:
-		return plan.Unsure
+		return plan.Suspect
 	}
-	return plan.Steady
+	return plan.Alive
 }
 
 // report takes in a node's report, and answers it.
-func (l *leader) report(now node.Now, from string, r *wire.Report) {
+func (l *leader) report(now node.Now, from string, r *wire.Heartbeat) {
 	// A refused node stops, so the leader must be sure that no successor has founded the cluster that it speaks of.
 	if r.Cluster != "" && !l.state.founded() && now.Mono-l.confirmed > surveyEvery*3/2 {
 		l.doubting = true
@@ -155,7 +155,7 @@ func (l *leader) report(now node.Now, from string, r *wire.Report) {
 	}
 	if refusal := l.refusal(from, r); refusal != "" {
 		l.config.Log.Warn("refused a node", "name", from, "reason", refusal)
-		l.env.Send(from, &wire.Briefing{Refusal: refusal})
+		l.env.Send(from, &wire.ViewUpdate{Refusal: refusal})
 		return
 	}
 	if r.Node != nil {
@@ -163,11 +163,11 @@ func (l *leader) report(now node.Now, from string, r *wire.Report) {
 	}
 	m := l.roster.members[from]
 	if m == nil {
-		l.env.Send(from, &wire.Briefing{Leader: l.config.Self.Name}) // which makes it introduce itself
+		l.env.Send(from, &wire.ViewUpdate{Leader: l.config.Self.Name}) // which makes it introduce itself
 		return
 	}
 	if m.listed && (r.Run != m.Run || r.Incarnation != m.Incarnation) {
-		l.env.Send(from, &wire.Briefing{Leading: true, Holder: new(m.Node)})
+		l.env.Send(from, &wire.ViewUpdate{Leading: true, Holder: new(m.Node)})
 	}
 	if r.Revision > l.state.view.Revision && l.state.founded() && r.Revision < 1<<62 {
 		l.outrun = max(l.outrun, r.Revision)
@@ -185,7 +185,7 @@ func (l *leader) report(now node.Now, from string, r *wire.Report) {
 	l.briefer.answer(now, m, r)
 }
 
-func (l *leader) refusal(from string, r *wire.Report) string {
+func (l *leader) refusal(from string, r *wire.Heartbeat) string {
 	n, known := r.Node, l.roster.members[from]
 	switch {
 	case r.Cluster != "" && r.Cluster != l.state.view.Cluster.ID:
@@ -231,11 +231,11 @@ func (l *leader) hearStation(now node.Now, m *member, load *wire.StationLoad) {
 			l.roster.leads[g.Group] = lead{m.Station, now.Mono}
 		}
 	}
-	l.planner.Report(now.Mono, m.Station, load)
+	l.planner.RecordLoad(now.Mono, m.Station, load)
 }
 
 func (l *leader) hearSelf(now node.Now) {
-	l.introduce(now, application{l.registration.Self, l.registration.Report(now).Replaces})
+	l.introduce(now, application{l.registration.Self, l.registration.FillHeartbeat(now).Replaces})
 	l.hear(now, l.roster.members[l.config.Self.Name], now.Wall)
 }
 

@@ -20,7 +20,7 @@ import (
 func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Backend) error {
 	c := New(config, p)
 	p.Ready(c.Ready)
-	p.Mux.Handle("POST "+control.Path, access.Administer, api{p, c})
+	p.Mux.Handle("POST "+control.Path, access.Administer, controlHandler{p, c})
 	p.Metrics.MustRegister(metrics{p, c})
 
 	ctx, stop := context.WithCancel(ctx)
@@ -99,12 +99,12 @@ func serveTerm(p *process.Process, c *Coordinator, term *etcd.Term) error {
 }
 
 // api serves package control's requests.
-type api struct {
+type controlHandler struct {
 	process     *process.Process
 	coordinator *Coordinator
 }
 
-func (a api) ServeHTTP(w http.ResponseWriter, r *http.Request) {
+func (a controlHandler) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	body, err := io.ReadAll(http.MaxBytesReader(w, r.Body, control.MaxRequestBytes))
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusBadRequest)
@@ -112,7 +112,7 @@ func (a api) ServeHTTP(w http.ResponseWriter, r *http.Request) {
 	}
 	replies := make(chan *control.Reply, 1)
 	if request, err := control.Decode[control.Request](body); err != nil {
-		replies <- &control.Reply{Failure: control.ErrInvalid.Because("unreadable request: %v", err)}
+		replies <- &control.Reply{Failure: control.ErrInvalid.WithDetail("unreadable request: %v", err)}
 	} else {
 		a.process.Do(func(node.Now) { a.coordinator.Handle(request, func(reply *control.Reply) { replies <- reply }) })
 	}

@@ -104,11 +104,11 @@ type listener struct {
 	queries atomic.Int64
 }
 
-func (*listener) Receive(node.Now, string, wire.Message) {}
-func (*listener) Lost(node.Now, string)                  {}
-func (*listener) Advance(node.Now) time.Duration         { return time.Hour }
-func (*listener) Report(node.Now, *wire.Report)          {}
-func (l *listener) See(_ node.Now, v *view.View, _ *view.Update) {
+func (*listener) Receive(node.Now, string, wire.Message)  {}
+func (*listener) Lost(node.Now, string)                   {}
+func (*listener) Advance(node.Now) time.Duration          { return time.Hour }
+func (*listener) FillHeartbeat(node.Now, *wire.Heartbeat) {}
+func (l *listener) ApplyView(_ node.Now, v *view.View, _ *view.Update) {
 	if l.queries.Store(int64(len(v.Queries))); !l.seen {
 		l.seen = true
 		l.briefed.Add(1)

@@ -48,7 +48,7 @@ func (l *leader) nodeStatus(now node.Now, m *member) control.NodeStatus {
 	if r := m.station; r != nil {
 		s.Load = &control.Load{
 			Station: m.Station, CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
-			Heard: r.Heard, Followed: r.Followed, Refused: r.Refused,
+			Received: r.Received, Replicated: r.Replicated, Refused: r.Refused,
 		}
 		for _, g := range r.Groups {
 			s.Load.Owned += g.Readings
@@ -82,7 +82,7 @@ func (l *leader) plan() *control.Plan {
 		row := v.Plan[cell]
 		c := control.CellPlan{
 			Cell: cell, BBox: v.City.Grid.Bounds(cell).Degrees(), Home: v.City.Home(cell),
-			Allowance: row.Allowance, Reason: row.Reason,
+			ErrorBudget: row.ErrorBudget, Reason: row.Reason,
 		}
 		add := func(station city.StationID, slots reading.Slots) {
 			held := l.planner.Held(station, cell)
@@ -90,11 +90,11 @@ func (l *leader) plan() *control.Plan {
 			c.Fractions = append(c.Fractions, control.Fraction{Station: station, Fraction: slots.Fraction(), Held: held.Slots.Fraction(), Readings: held.Readings})
 		}
 		atHome := reading.AllSlots
-		for _, loan := range row.Loans {
+		for _, loan := range row.Transfers {
 			atHome &^= loan.Slots
 		}
 		add(c.Home, atHome)
-		for _, loan := range row.Loans {
+		for _, loan := range row.Transfers {
 			add(loan.To, loan.Slots)
 		}
 		p.Cells = append(p.Cells, c)

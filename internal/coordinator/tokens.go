@@ -18,15 +18,15 @@ const tokensEvery = 700 * time.Millisecond
 // followTokens keeps a coordinator's own keyring up to date. Only the leader has a view, so each reads the store.
 func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Keyring) {
 	topic := rowKey(tokenTopic, "")
-	for !keyring.Open() {
-		if rows, err := backend.Glance(ctx, topic); err == nil {
+	for !keyring.Disabled() {
+		if rows, err := backend.ReadLocal(ctx, topic); err == nil {
 			var u view.Update
 			for _, row := range rows {
 				if _, value, err := splitRow(row); err == nil && len(value) > 0 {
 					_ = tables[tokenTopic].decode(&u, strings.TrimPrefix(row.Key, topic), value) // one that is unreadable lets nobody in
 				}
 			}
-			keyring.See(u.Records.Put)
+			keyring.ApplyView(u.Records.Put)
 		}
 		select {
 		case <-time.After(tokensEvery):
@@ -59,7 +59,7 @@ func (l *leader) purseOf(b *batch, owner string) *purse {
 	if json.Unmarshal(l.state.view.Records[access.RecordPrefix+owner], &token) != nil {
 		return &purse{limit: math.MaxInt}
 	}
-	p := &purse{limit: access.WithUsual(token.Limits).QueryCost}
+	p := &purse{limit: access.WithDefaults(token.Limits).QueryCost}
 	for id := range l.owners[owner] {
 		if q, exists := lookUp(l.state.view.Queries, &b.Queries, id); exists && q.Owner == owner {
 			p.spent += q.Cost

@@ -12,13 +12,13 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/etcd/memstore"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 var coordinatorNames = []string{"coordinator-0", "coordinator-1", "coordinator-2"}
@@ -51,7 +51,7 @@ func testCity(t testing.TB, stations int) *city.City {
 func newWorld(t testing.TB, stations int) *world {
 	w := &world{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}}
 	w.Tap = func(_, to string, m wire.Message) {
-		if b, ok := m.(*wire.Briefing); ok && b.Update != nil {
+		if b, ok := m.(*wire.ViewUpdate); ok && b.Update != nil {
 			if w.hosts[to].updates++; b.Update.Since == 0 {
 				w.hosts[to].wholes++
 			}
@@ -104,7 +104,7 @@ func (w *world) startCoordinator(name string, c *city.City) {
 	h.Start(func(env node.Env) node.Logic {
 		h.coordinator = New(Config{
 			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Run: uint64(h.Starts())}, City: c, ClusterID: "founded by " + name,
-			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, Allowance: 0.5}, ReplaceAfter: 30 * time.Second, FoundAfter: time.Minute,
+			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, FoundAfter: time.Minute,
 		}, env)
 		return h.coordinator
 	})
@@ -185,7 +185,7 @@ func testQueries(prefix string, n int) (queries []view.Query) {
 	return queries
 }
 
-func (w *world) put(queries ...view.Query) []control.Put {
+func (w *world) put(queries ...view.Query) []control.PutResult {
 	w.Helper()
 	return w.expect(nil, control.Request{PutQueries: queries}).Puts
 }
@@ -213,7 +213,7 @@ func (*role) Receive(node.Now, string, wire.Message) {}
 func (*role) Lost(node.Now, string)                  {}
 func (*role) Advance(node.Now) time.Duration         { return time.Hour }
 
-func (r *role) See(_ node.Now, v *view.View, u *view.Update) {
+func (r *role) ApplyView(_ node.Now, v *view.View, u *view.Update) {
 	r.seen = v
 	for id, g := range u.Groups.Put {
 		if _, was := r.joined[id]; r.self.Role != view.Station || !slices.Contains(g.Members, r.self.Station) {
@@ -232,7 +232,7 @@ func (r *role) See(_ node.Now, v *view.View, u *view.Update) {
 	}
 }
 
-func (r *role) Report(_ node.Now, report *wire.Report) {
+func (r *role) FillHeartbeat(_ node.Now, report *wire.Heartbeat) {
 	sealed := r.world.Second() - 1
 	switch r.self.Role {
 	case view.Merger:
@@ -240,12 +240,12 @@ func (r *role) Report(_ node.Now, report *wire.Report) {
 		for id, since := range r.layouts {
 			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed}
 			if r.stuck || r.world.Elapsed()-since < catchUpTime {
-				p.Filling = 1
+				p.Backfilling = 1
 			}
 			report.Merger.Layouts = append(report.Merger.Layouts, p)
 		}
 	case view.Station:
-		report.Station = &wire.StationLoad{CPULimit: 1, Unbequeathed: r.unbequeathed}
+		report.Station = &wire.StationLoad{CPULimit: 1, PendingHandoffs: r.unbequeathed}
 		for _, id := range slices.Sorted(maps.Keys(r.joined)) {
 			g, voters := r.seen.Groups[id], r.voters(id)
 			load := wire.GroupLoad{Group: id, Epoch: g.Epoch, Voting: slices.Contains(voters, r.self.Station), Sealed: sealed}

@@ -10,10 +10,10 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/proving/load"
 )
 
 // Path is where a demo's gateways serve its controls.

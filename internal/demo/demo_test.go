@@ -8,7 +8,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/gridline/gridline/internal/proving/load"
+	"github.com/gridline/gridline/internal/load"
 )
 
 // killed is the names of the nodes that are not running.

@@ -13,10 +13,11 @@ import (
 	"math"
 	"slices"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 const (
@@ -56,19 +57,19 @@ func widen(f *city.File, factor float64) {
 }
 
 // Ask registers the town's queries, and an alert that the stadium's crowd sets off.
-func (t Town) Ask(ctx context.Context, api *client.Client) error {
+func (t Town) Ask(ctx context.Context, gateways *client.Client) error {
 	for id, q := range t.queries() {
 		q.RefreshS = 1
-		if _, err := api.PutQuery(ctx, id, q); err != nil {
+		if _, err := gateways.PutQuery(ctx, id, q); err != nil {
 			return fmt.Errorf("query %s: %w", id, err)
 		}
 	}
 	crawl := 50 / 3.6
-	_, err := api.PutRule(ctx, "stadium-jam", client.Rule{Query: "stadium", Quantile: 0.85, BelowMPS: &crawl, HoldS: 5})
+	_, err := gateways.PutRule(ctx, "stadium-jam", api.Rule{Query: "stadium", Quantile: 0.85, BelowMPS: &crawl, HoldS: 5})
 	return err
 }
 
-func (t Town) queries() map[string]client.Query {
+func (t Town) queries() map[string]api.Query {
 	const walking = 5 / 3.6
 	box := t.City.Grid.Box.Degrees()
 	stadium, _ := t.Stadium()
@@ -76,11 +77,11 @@ func (t Town) queries() map[string]client.Query {
 	slices.SortFunc(streets, func(a, b traffic.Street) int {
 		return cmp.Or(cmp.Compare(b.Limit, a.Limit), cmp.Compare(len(b.Line), len(a.Line)))
 	})
-	return map[string]client.Query{
-		"whole-town": {Area: client.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5, 0.85, 0.99}, WindowS: 60, Epsilon: 0.005},
+	return map[string]api.Query{
+		"whole-town": {Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5, 0.85, 0.99}, WindowS: 60, Epsilon: 0.005},
 		"downtown":   {Area: t.district(t.downtown(), 520), Quantiles: []float64{0.5, 0.85}, WindowS: 15, Epsilon: 0.02},
 		"stadium":    {Area: t.district(stadium, 600), Quantiles: []float64{0.5, 0.85}, WindowS: 5, Epsilon: 0.05},
-		"expressway": {Area: client.LineString(degrees(streets[0].Line)), WidthM: 40,
+		"expressway": {Area: api.LineString(degrees(streets[0].Line)), WidthM: 40,
 			Quantiles: []float64{0.15, 0.5, 0.85}, WindowS: 10, Epsilon: 0.02, MinSpeedMPS: walking},
 	}
 }
@@ -98,17 +99,17 @@ func (t Town) downtown() grid.Point {
 }
 
 // district is an uneven heptagon round a place.
-func (t Town) district(middle grid.Point, metres float64) client.Geometry {
+func (t Town) district(middle grid.Point, metres float64) api.Geometry {
 	reaches := []float64{1, 0.85, 1.05, 0.9, 1.1, 0.8, 0.95}
 	north := metres / grid.MetresPerDegree * grid.UnitsPerDegree
 	var ring []grid.Point
 	for i, reach := range reaches {
 		sin, cos := math.Sincos(2 * math.Pi * float64(i) / float64(len(reaches)))
 		ring = append(ring, grid.Point{
-			X: middle.X + int32(reach*cos*north/t.City.Grid.Box.Squeeze()), Y: middle.Y + int32(reach*sin*north),
+			X: middle.X + int32(reach*cos*north/t.City.Grid.Box.LonScale()), Y: middle.Y + int32(reach*sin*north),
 		})
 	}
-	return client.Polygon(degrees(append(ring, ring[0])))
+	return api.Polygon(degrees(append(ring, ring[0])))
 }
 
 func degrees(points []grid.Point) [][2]float64 {

@@ -63,12 +63,12 @@ type Gateway struct {
 
 // Counts are a gateway's running totals.
 type Counts struct {
-	Whole, Incomplete, Gaps uint64 // windows settled
-	PoorlyObserved          uint64 // whole windows that were less than well observed
-	Recalled                uint64 // batches
-	Malformed               uint64 // batches
-	Overtaken               uint64 // times that a subscriber's windows were no longer kept
-	Delays                  Delays
+	Complete, Incomplete, Gaps uint64 // windows settled
+	PoorlyObserved             uint64 // whole windows that were less than well observed
+	Replayed                   uint64 // batches
+	Malformed                  uint64 // batches
+	Overtaken                  uint64 // times that a subscriber's windows were no longer kept
+	Delays                     Delays
 }
 
 // New returns a gateway that knows nothing yet.
@@ -76,8 +76,8 @@ func New(env node.Env) *Gateway {
 	return &Gateway{env: env, byID: map[string]*track{}, byKey: map[uint64]*track{}, calmFrom: calm}
 }
 
-// See follows the mergers and the queries.
-func (g *Gateway) See(now node.Now, v *view.View, u *view.Update) {
+// ApplyView follows the mergers and the queries.
+func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	g.view = v
 	if len(u.Nodes.Put) > 0 || len(u.Nodes.Drop) > 0 {
 		g.seeMergers()
@@ -138,13 +138,13 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 		g.clock.sealed(now, m.Newest, g.grace())
 		g.take(now, s.voice, m.Answers)
 		s.note(now, m, g.clock.millis(now))
-	case *wire.Recalled:
+	case *wire.ReplayReply:
 		for _, b := range slices.Backward(m.Batches) {
 			g.take(now, s.voice, b.Answers)
 			s.fill(now, b.Run, b.Number)
-			g.counts.Recalled++
+			g.counts.Replayed++
 		}
-	case *wire.Surveyed:
+	case *wire.CellSpeedsReply:
 		g.survey.add(from, m)
 	}
 	s.recall(now, g.env)
@@ -204,7 +204,7 @@ func (g *Gateway) put(now node.Now, from voice, a *arrival) {
 		g.clock.ended(now, a.End)
 		t.hold(now, from, &a.Answer)
 	case t.settle(&a.Answer):
-		g.counts.Whole++
+		g.counts.Complete++
 		if a.Observed < answer.WellObserved {
 			g.counts.PoorlyObserved++
 		}
@@ -237,8 +237,8 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 	return tick
 }
 
-// Report adds nothing: the plan does not depend on gateways.
-func (g *Gateway) Report(node.Now, *wire.Report) {}
+// FillHeartbeat adds nothing: the plan does not depend on gateways.
+func (g *Gateway) FillHeartbeat(node.Now, *wire.Heartbeat) {}
 
 // Ready says why the gateway cannot yet tell which windows are current, or returns nil.
 func (g *Gateway) Ready(node.Now) error {
@@ -260,8 +260,8 @@ func (g *Gateway) Healthy(now node.Now) error {
 	return nil
 }
 
-// Tell gives the cluster's time to a gateway that has not heard it from any merger.
-func (g *Gateway) Tell(now node.Now, millis int64) { g.clock.hint(now, millis) }
+// SetClusterTime gives the cluster's time to a gateway that has not heard it from any merger.
+func (g *Gateway) SetClusterTime(now node.Now, millis int64) { g.clock.hint(now, millis) }
 
 // Millis is a time that the cluster's clock has passed.
 func (g *Gateway) Millis(now node.Now) int64 { return g.clock.millis(now) }
@@ -305,7 +305,7 @@ type State struct {
 	Subscribers int
 	Mergers     []string // those that it hears
 	Newest      reading.Second
-	Recalling   bool
+	Replaying   bool
 }
 
 // State describes the gateway.
@@ -314,7 +314,7 @@ func (g *Gateway) State(now node.Now) State {
 	for _, s := range g.sources {
 		if s.audible(now) {
 			state.Mergers = append(state.Mergers, s.name)
-			state.Recalling = state.Recalling || len(s.holes) > 0
+			state.Replaying = state.Replaying || len(s.holes) > 0
 		}
 	}
 	return state

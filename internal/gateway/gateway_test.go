@@ -87,7 +87,7 @@ func TestAGatewayStartedWithoutMergersGivesGapsOnceToldTheTime(t *testing.T) {
 	s := r.subscribe(Subscription{After: epoch + 10})
 	r.until(30)
 	r.expect(s, "")
-	r.g.Tell(r.clock(), (epoch + 30).Millis())
+	r.g.SetClusterTime(r.clock(), (epoch + 30).Millis())
 	r.until(30.5)
 	r.expect(s, "q gap 11-22")
 }
@@ -220,7 +220,7 @@ func TestAMarkIsHeldBackByAWaitingQueryButNotByARareOne(t *testing.T) {
 	r.add("waits", 12, 1)
 	r.answer(11, 14, q)
 	drain(s)
-	if m := s.Mark(r.clock()); m.After != epoch+11 {
+	if m := s.Offset(r.clock()); m.After != epoch+11 {
 		t.Errorf("the mark is after %d", m.After-epoch)
 	}
 }
@@ -230,21 +230,21 @@ func TestAMarkSkipsNothingOfAQueryThatItsGatewayDidNotKnow(t *testing.T) {
 	late := r.draft("late", 11, 1)
 	r.answer(11, 14, q, late)
 	drain(s)
-	mark, err := ParseMark(string(s.Mark(r.clock()).Append(nil)))
+	mark, err := ParseOffset(string(s.Offset(r.clock()).Append(nil)))
 	if err != nil {
 		t.Fatal(err)
 	}
 	r.put(late)
-	r.expect(r.subscribe(Subscription{Mark: mark}), "late ok 11-14")
+	r.expect(r.subscribe(Subscription{Offset: mark}), "late ok 11-14")
 }
 
 func TestAMarkFromAGatewayThatKnewNoQuerySkipsNothingOfTheFirst(t *testing.T) {
 	r := newRig(t, 500)
 	first := r.draft("first", 1, 1)
 	r.answer(1, 4, first)
-	mark := r.subscribe(Subscription{}).Mark(r.clock())
+	mark := r.subscribe(Subscription{}).Offset(r.clock())
 	r.put(first)
-	r.expect(r.subscribe(Subscription{Mark: mark}), "first ok 1-4")
+	r.expect(r.subscribe(Subscription{Offset: mark}), "first ok 1-4")
 }
 
 func TestAOneOffQuestionAboutThePastIsAnsweredOnlyToItsAsker(t *testing.T) {
@@ -275,8 +275,8 @@ func TestAnswersOfTheWrongShapeAreIgnored(t *testing.T) {
 
 func TestTheMapIsSurveyedOnceForAllWhoLookAndMovesToTheTwin(t *testing.T) {
 	r, _, _ := begin(t)
-	var got []*wire.Surveyed
-	look := func() { r.g.Survey(r.clock(), func(s *wire.Surveyed) { got = append(got, s) }) }
+	var got []*wire.CellSpeedsReply
+	look := func() { r.g.CellSpeeds(r.clock(), func(s *wire.CellSpeedsReply) { got = append(got, s) }) }
 	r.a.cut = true
 	look()
 	r.until(12)

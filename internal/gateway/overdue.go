@@ -44,9 +44,9 @@ func (g *Gateway) audible(now node.Now) (mergers int) {
 	return mergers
 }
 
-// Deaf reports whether the gateway is out of touch with mergers that it cannot do without. It finds
+// Isolated reports whether the gateway is out of touch with mergers that it cannot do without. It finds
 // that out before it gives a gap, so a subscriber has time to try another. Any goroutine may call it.
-func (g *Gateway) Deaf() bool { return g.deaf.Load() }
+func (g *Gateway) Isolated() bool { return g.deaf.Load() }
 
 // hearsEnough reports whether a merger is heard for each territory of some layout.
 func (g *Gateway) hearsEnough(now node.Now) bool {

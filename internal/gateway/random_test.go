@@ -39,9 +39,9 @@ func TestOneSoundMergerIsEnoughForEveryWindowOnceAndInOrder(t *testing.T) {
 				r.say(r.a, whole(q, end))
 			}
 			if calm && end < 690 && random.IntN(10) == 0 {
-				mark := s.Mark(r.clock())
+				mark := s.Offset(r.clock())
 				r.restart()
-				s = r.subscribe(Subscription{Mark: mark, AfterOf: last})
+				s = r.subscribe(Subscription{Offset: mark, AfterOf: last})
 				r.until(float64(end) + 1.5)
 			}
 			if end < 690 && random.IntN(5) > 0 {
@@ -87,8 +87,8 @@ func FuzzAMarkSurvivesItsText(f *testing.F) {
 	f.Add("1800000000000-77")
 	f.Add("1800000000000-77-90-1799999000000-12")
 	f.Fuzz(func(t *testing.T, text string) {
-		if m, err := ParseMark(text); err == nil {
-			if again, err := ParseMark(string(m.Append(nil))); err != nil || again != m {
+		if m, err := ParseOffset(text); err == nil {
+			if again, err := ParseOffset(string(m.Append(nil))); err != nil || again != m {
 				t.Fatalf("%q is %v, and then %v, %v", text, m, again, err)
 			}
 		}

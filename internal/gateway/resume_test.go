@@ -7,8 +7,8 @@ import (
 )
 
 // markOf returns a subscriber's mark as it comes back from a client.
-func (r *rig) markOf(s *Subscriber) Mark {
-	mark, err := ParseMark(string(s.Mark(r.clock()).Append(nil)))
+func (r *rig) markOf(s *Subscriber) Offset {
+	mark, err := ParseOffset(string(s.Offset(r.clock()).Append(nil)))
 	if err != nil {
 		r.t.Fatal(err)
 	}
@@ -33,14 +33,14 @@ func TestAGatewayThatMissedADeletionLeavesNoHole(t *testing.T) {
 	current, behind, s := beginWithADeletion(t)
 	mark := current.markOf(s)
 	places := map[string]Position{"gone": {After: epoch + 10}, "q": {After: epoch + 20}}
-	behind.expect(behind.subscribe(Subscription{Mark: mark, AfterOf: places}), "gone ok 11-20")
-	behind.expect(behind.subscribe(Subscription{Mark: mark}), "gone ok 1-20, q ok 1-20")
+	behind.expect(behind.subscribe(Subscription{Offset: mark, AfterOf: places}), "gone ok 11-20")
+	behind.expect(behind.subscribe(Subscription{Offset: mark}), "gone ok 1-20, q ok 1-20")
 }
 
 func TestAGatewayThatKnowsOfADeletionRepeatsNothing(t *testing.T) {
 	current, other, s := beginWithADeletion(t)
 	other.drop("gone")
-	other.expect(other.subscribe(Subscription{Mark: current.markOf(s)}), "")
+	other.expect(other.subscribe(Subscription{Offset: current.markOf(s)}), "")
 }
 
 func TestAVisitToAGatewayThatKnowsOfADeletionLeavesNoHole(t *testing.T) {
@@ -50,12 +50,12 @@ func TestAVisitToAGatewayThatKnowsOfADeletionLeavesNoHole(t *testing.T) {
 	mark := behind.markOf(first)
 
 	current.restart()
-	visit := current.subscribe(Subscription{After: epoch + 15, Mark: mark})
+	visit := current.subscribe(Subscription{After: epoch + 15, Offset: mark})
 	current.answer(21, 25, current.view.Queries["q"])
 	current.expect(visit, "q ok 21-25")
 
 	behind.answer(21, 25, behind.view.Queries["gone"], behind.view.Queries["q"])
-	back := behind.subscribe(Subscription{After: epoch + 15, Mark: current.markOf(visit)})
+	back := behind.subscribe(Subscription{After: epoch + 15, Offset: current.markOf(visit)})
 	behind.expect(back, "gone ok 16-25, q ok 16-25")
 }
 
@@ -66,7 +66,7 @@ func TestAMarkSkipsNothingOfAQueryMadeAgainUnderItsID(t *testing.T) {
 	drain(s)
 	mark := r.markOf(s)
 	r.put(again)
-	r.expect(r.subscribe(Subscription{Mark: mark}), "q ok 11-14")
+	r.expect(r.subscribe(Subscription{Offset: mark}), "q ok 11-14")
 }
 
 // patient returns a query that waits an hour for missing data.

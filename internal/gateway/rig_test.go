@@ -67,13 +67,13 @@ func (r *rig) see(u *view.Update) {
 	if err := r.view.Apply(u); err != nil {
 		r.t.Fatal(err)
 	}
-	r.g.See(r.clock(), &r.view, u)
+	r.g.ApplyView(r.clock(), &r.view, u)
 }
 
 // restart puts a fresh gateway in the old one's place.
 func (r *rig) restart() {
 	r.g, r.born, r.asked = New(r), r.now, nil
-	r.g.See(r.clock(), &r.view, r.view.Whole())
+	r.g.ApplyView(r.clock(), &r.view, r.view.Snapshot())
 }
 
 func (r *rig) draft(id string, first, refresh int) view.Query {
@@ -123,15 +123,15 @@ func (r *rig) until(seconds float64) {
 
 func (r *rig) serve(m *merger, request wire.Message) {
 	switch request := request.(type) {
-	case *wire.Tail:
+	case *wire.SubscribeAnswers:
 		r.deliver(m, new(r.batch(m, nil)))
-	case *wire.Recall:
+	case *wire.ReplayRequest:
 		if !m.slow && request.Run == m.run {
 			from := max(request.From, request.To-min(request.To, 49))
-			r.deliver(m, &wire.Recalled{Batches: m.batches[from-1 : request.To]})
+			r.deliver(m, &wire.ReplayReply{Batches: m.batches[from-1 : request.To]})
 		}
-	case *wire.Survey:
-		r.deliver(m, &wire.Surveyed{ID: request.ID, Cells: []grid.Cell{7}, Counts: []uint32{3}, Medians: []reading.Speed{100}})
+	case *wire.CellSpeedsRequest:
+		r.deliver(m, &wire.CellSpeedsReply{ID: request.ID, Cells: []grid.Cell{7}, Counts: []uint32{3}, Medians: []reading.Speed{100}})
 	}
 }
 

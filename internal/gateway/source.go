@@ -50,7 +50,7 @@ func newSource(name string) *source {
 func (s *source) audible(now node.Now) bool { return s.heard && now.Mono-s.heardAt < silence }
 
 func (s *source) tail(now node.Now, env node.Env) {
-	if now.Mono >= s.nextTail && env.Send(s.name, &wire.Tail{}) && s.audible(now) {
+	if now.Mono >= s.nextTail && env.Send(s.name, &wire.SubscribeAnswers{}) && s.audible(now) {
 		s.nextTail = now.Mono + tailEvery
 	}
 }
@@ -121,7 +121,7 @@ func (s *source) recall(now node.Now, env node.Env) {
 		return
 	}
 	h := s.holes[len(s.holes)-1]
-	env.Send(s.name, &wire.Recall{Run: s.run, From: h.from, To: h.to})
+	env.Send(s.name, &wire.ReplayRequest{Run: s.run, From: h.from, To: h.to})
 	s.nextRecall = now.Mono + recallTimeout
 }
 

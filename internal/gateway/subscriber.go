@@ -30,7 +30,7 @@ type Subscription struct {
 
 	Live    bool // start with the windows that are still to be settled, unless AfterOf says where; the gateway must be Ready
 	After   reading.Second
-	Mark    Mark
+	Offset  Offset
 	AfterOf map[string]Position
 
 	// Wake, if set, is called when there is something to Read after there was nothing. It must not call the gateway.
@@ -48,7 +48,7 @@ type Subscriber struct {
 	head    int
 
 	origin   Position // where the stream began, on whichever gateway
-	mark     Mark
+	mark     Offset
 	nextMark time.Duration
 }
 
@@ -92,7 +92,7 @@ func (g *Gateway) Subscribe(now node.Now, wants Subscription) (*Subscriber, erro
 		}
 		s.attach(t, next)
 	}
-	if s.origin = wants.Mark.origin(); wants.Live {
+	if s.origin = wants.Offset.origin(); wants.Live {
 		s.origin = s.position(now)
 	}
 	return s, nil
@@ -113,7 +113,7 @@ func (t *track) current(millis int64) reading.Second {
 func (s *Subscriber) follows(t *track) bool { return s.named[t.ID] || s.named == nil && !t.Once }
 
 func (s *Subscriber) start(t *track) reading.Second {
-	shared := s.wants.Mark.positionFor(s.gateway.view.Revision)
+	shared := s.wants.Offset.positionFor(s.gateway.view.Revision)
 	return t.after(max(s.wants.After, shared.of(t.Key), s.wants.AfterOf[t.ID].of(t.Key)))
 }
 
@@ -200,13 +200,13 @@ func (s *Subscriber) read(c *cursor, e *Event) {
 	}
 }
 
-// Mark returns a place that the subscriber has read up to. It walks every cursor, so it is renewed only now and then.
-func (s *Subscriber) Mark(now node.Now) Mark {
+// Offset returns a place that the subscriber has read up to. It walks every cursor, so it is renewed only now and then.
+func (s *Subscriber) Offset(now node.Now) Offset {
 	if now.Mono < s.nextMark {
 		return s.mark
 	}
 	s.nextMark = now.Mono + markEvery
-	s.mark = Mark{Position: s.position(now), Revision: s.gateway.queriesRevision, Origin: s.origin}
+	s.mark = Offset{Position: s.position(now), Revision: s.gateway.queriesRevision, Origin: s.origin}
 	return s.mark
 }
 

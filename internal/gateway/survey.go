@@ -22,18 +22,18 @@ type survey struct {
 	asked   map[string]view.Territory // by merger, until it replies
 	askedAt time.Duration
 	turn    int // which twin to ask; it moves on when one has not served
-	result  *wire.Surveyed
-	waiting []func(*wire.Surveyed)
+	result  *wire.CellSpeedsReply
+	waiting []func(*wire.CellSpeedsReply)
 }
 
-// Survey calls done, now or within about a second, with the current speeds of the city's cells, which it must not change.
-func (g *Gateway) Survey(now node.Now, done func(*wire.Surveyed)) {
+// CellSpeeds calls done, now or within about a second, with the current speeds of the city's cells, which it must not change.
+func (g *Gateway) CellSpeeds(now node.Now, done func(*wire.CellSpeedsReply)) {
 	s := &g.survey
 	s.waiting = append(s.waiting, done)
 	if len(s.asked) == 0 && (s.result == nil || now.Mono-s.askedAt >= surveyLife) {
-		s.id, s.askedAt, s.asked, s.result = s.id+1, now.Mono, map[string]view.Territory{}, &wire.Surveyed{}
+		s.id, s.askedAt, s.asked, s.result = s.id+1, now.Mono, map[string]view.Territory{}, &wire.CellSpeedsReply{}
 		for _, t := range g.territories() {
-			if merger := g.surveyor(now, t); merger != "" && g.env.Send(merger, &wire.Survey{ID: s.id}) {
+			if merger := g.surveyor(now, t); merger != "" && g.env.Send(merger, &wire.CellSpeedsRequest{ID: s.id}) {
 				s.asked[merger] = t
 			} else {
 				s.result.Silent = append(s.result.Silent, t.Homes...)
@@ -60,7 +60,7 @@ func (g *Gateway) surveyor(now node.Now, t view.Territory) string {
 	return ""
 }
 
-func (s *survey) add(from string, part *wire.Surveyed) {
+func (s *survey) add(from string, part *wire.CellSpeedsReply) {
 	if _, asked := s.asked[from]; !asked || part.ID != s.id || len(part.Counts) != len(part.Cells) || len(part.Medians) != len(part.Cells) {
 		return
 	}

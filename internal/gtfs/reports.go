@@ -96,7 +96,7 @@ func (b *Bridge) speed(p *realtime.Position, last, now fix) (_ reading.Speed, wh
 }
 
 func metres(p, q grid.Point) float64 {
-	squeeze := grid.Box{Min: p, Max: q}.Squeeze()
+	squeeze := grid.Box{Min: p, Max: q}.LonScale()
 	return math.Hypot((float64(q.X)-float64(p.X))*squeeze, float64(q.Y)-float64(p.Y)) / grid.UnitsPerDegree * grid.MetresPerDegree
 }
 

@@ -45,7 +45,7 @@ func (w *world) watch(q view.Query) *record {
 func (w *world) gatewayReceives(from *host, m wire.Message) {
 	batch, ok := m.(*wire.Answers)
 	if !ok {
-		if s, ok := m.(*wire.Surveyed); ok {
+		if s, ok := m.(*wire.CellSpeedsReply); ok {
 			m = new(*s)
 		}
 		w.others = append(w.others, m)

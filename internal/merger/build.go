@@ -5,7 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/supply"
+	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -23,7 +23,7 @@ type instalment struct {
 }
 
 type yield struct {
-	lack  timeline.Lack // once this instalment is counted
+	lack  timeline.Missing // once this instalment is counted
 	pane  sketch.Pane
 	ready sketch.Pane // of further readings, from the head start or the stations' extracts
 	unmet bool        // the query cannot use one of the thinned shares
@@ -67,7 +67,7 @@ func (e *engine) buildDue(now node.Now) time.Duration {
 			in := e.cut(c)
 			e.spendHeadStart(in)
 			e.buildLive(now, in)
-		case len(c.queries) <= fewQueries && c.lane != supply.Live:
+		case len(c.queries) <= fewQueries && c.lane != fetch.Live:
 			c.building, e.few.claims = true, append(e.few.claims, c)
 		default:
 			c.building, e.many.claims = true, append(e.many.claims, c)
@@ -125,8 +125,8 @@ func (e *engine) launch(b *backlog, build func(*instalment)) {
 func (e *engine) cut(c *claim) *instalment {
 	in := &instalment{claim: c, taken: c.taken, queries: c.queries, yields: make([]yield, len(c.queries))}
 	c.taken = taken{}
-	if !c.account.Settled() {
-		spreadQueries(e.config.Workers, len(in.queries), func(_, i int) { in.yields[i].lack = c.account.Lack(in.queries[i].reach) })
+	if !c.account.Complete() {
+		spreadQueries(e.config.Workers, len(in.queries), func(_, i int) { in.yields[i].lack = c.account.Missing(in.queries[i].reach) })
 	}
 	return in
 }

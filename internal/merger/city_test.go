@@ -14,6 +14,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"golang.org/x/sys/unix"
 
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -23,7 +24,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/proving/traffic"
 	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
@@ -74,7 +74,7 @@ func BenchmarkCity(b *testing.B) {
 	b.Run("restart", func(b *testing.B) {
 		c.start()
 		c.measure(b, func() {})
-		b.ReportMetric(float64(c.merger.engines[0].progress().Filling), "still-filling")
+		b.ReportMetric(float64(c.merger.engines[0].progress().Backfilling), "still-filling")
 	})
 }
 
@@ -143,7 +143,7 @@ func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
 
 func (c *benchCity) start() {
 	c.merger = New(c, Config{Name: "a", Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, FetchRate: *cityFetch << 20})
-	c.merger.See(c.clock(), &c.view, c.view.Whole())
+	c.merger.ApplyView(c.clock(), &c.view, c.view.Snapshot())
 }
 
 func (c *benchCity) replaceQueries(n int) {
@@ -165,7 +165,7 @@ func (c *benchCity) replaceQueries(n int) {
 	if err := c.view.Apply(u); err != nil {
 		c.b.Fatal(err)
 	}
-	c.merger.See(c.clock(), &c.view, u)
+	c.merger.ApplyView(c.clock(), &c.view, u)
 }
 
 func (c *benchCity) measure(b *testing.B, before func()) {
@@ -200,12 +200,12 @@ func (c *benchCity) second() {
 	for group := range city.StationID(groups) {
 		encoded := c.frame(group, c.next-1)
 		if frames[group] = (&wire.Delivery{Frame: encoded}); !*cityPlain && c.late == 0 {
-			c.receive(&wire.Draft{Frame: encoded})
-			frames[group] = &wire.Confirm{Group: group, Second: c.next - 1, Sum: xxhash.Sum64(encoded)}
+			c.receive(&wire.SpeculativeFrame{Frame: encoded})
+			frames[group] = &wire.ConfirmFrame{Group: group, Second: c.next - 1, Sum: xxhash.Sum64(encoded)}
 		}
 	}
 	c.now = time.Duration(c.next-epoch) * time.Second
-	c.merger.Receive(c.clock(), "gateway", &wire.Tail{})
+	c.merger.Receive(c.clock(), "gateway", &wire.SubscribeAnswers{})
 	began := time.Now()
 	for i := range groups {
 		if i == groups-c.late {
@@ -262,18 +262,18 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 				delete(c.waiting, a.Query)
 			}
 		}
-	case *wire.Fetch:
+	case *wire.FetchRequest:
 		c.pending = append(c.pending, func() { c.serve(m) })
 	}
 	return true
 }
 
 // serve plays a station, whose time is counted apart from the merger's.
-func (c *benchCity) serve(m *wire.Fetch) {
+func (c *benchCity) serve(m *wire.FetchRequest) {
 	runtime.LockOSThread()
 	began := cpu(unix.CLOCK_THREAD_CPUTIME_ID)
-	reply := &wire.Fetched{ID: m.ID, Through: min(m.To, c.next-1)}
-	recipe, err := thinning.ReadRecipe(m.Recipe)
+	reply := &wire.FetchReply{ID: m.ID, Through: min(m.To, c.next-1)}
+	recipe, err := thinning.ReadPushdown(m.Pushdown)
 	c.selected = c.selected[:0]
 	for s := m.From; s <= reply.Through; s++ {
 		start, whole := len(c.selected), c.frame(m.Group, s)

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/account"
-	"github.com/gridline/gridline/internal/merger/recent"
-	"github.com/gridline/gridline/internal/merger/supply"
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -19,9 +19,9 @@ import (
 // A claim is what some queries are still owed of one second. It is a supply.Want.
 type claim struct {
 	second  reading.Second
-	lane    supply.Lane
+	lane    fetch.Priority
 	queries []*standing // in order of key; each leaves when its second is whole. None closes the claim.
-	account *account.Account
+	account *coverage.Coverage
 	stretch *stretch    // the filler's, until the first instalment
 	lone    *pane.Query // its only query, if stations may send extracts for that
 	asked   bool        // the supply is fetching what is owed
@@ -43,11 +43,11 @@ type taken struct {
 
 func (c *claim) Second() reading.Second { return c.second }
 
-func (c *claim) OwedBy(group city.StationID) []grid.Cell {
+func (c *claim) MissingFrom(group city.StationID) []grid.Cell {
 	if len(c.queries) == 0 {
 		return nil
 	}
-	return c.account.OwedBy(group)
+	return c.account.MissingFrom(group)
 }
 
 // claimTable is an engine's open claims.
@@ -76,7 +76,7 @@ var (
 const fetchAfter = 250 * time.Millisecond
 
 // openClaim opens a claim for those of the queries that need the second, which must be in no other claim on it.
-func (e *engine) openClaim(now node.Now, s reading.Second, lane supply.Lane, queries []*standing, reach account.Reach, st *stretch) {
+func (e *engine) openClaim(now node.Now, s reading.Second, lane fetch.Priority, queries []*standing, reach coverage.Footprint, st *stretch) {
 	c := &claim{second: s, lane: lane, stretch: st, queries: make([]*standing, 0, len(queries))}
 	for _, q := range queries {
 		if q.needs(s) {
@@ -84,7 +84,7 @@ func (e *engine) openClaim(now node.Now, s reading.Second, lane supply.Lane, que
 		}
 	}
 	if len(c.queries) == 0 {
-		if lane == supply.Live {
+		if lane == fetch.Live {
 			e.built = max(e.built, s)
 		}
 		return
@@ -92,7 +92,7 @@ func (e *engine) openClaim(now node.Now, s reading.Second, lane supply.Lane, que
 	c.account = e.atlas.Open(reach)
 	e.claims[s], e.open = append(e.claims[s], c), append(e.open, c)
 	e.offerRecent(now, c, c.account.Sources())
-	if lane == supply.Live {
+	if lane == fetch.Live {
 		e.unasked = append(e.unasked, c)
 		return
 	}
@@ -128,28 +128,28 @@ func (e *engine) chaseLive(now node.Now) {
 }
 
 // offer lets a claim take what it is owed of a frame.
-func (e *engine) offer(now node.Now, c *claim, f *recent.Frame) {
-	if len(c.queries) == 0 || c.account.Settled() {
+func (e *engine) offer(now node.Now, c *claim, f *framecache.Frame) {
+	if len(c.queries) == 0 || c.account.Complete() {
 		return
 	}
 	before := c.taken.bytes
 	news := e.takeShares(now, c, f)
 	// History is always exact: the thinning was done for the queries of its day.
 	for _, t := range f.Thinned {
-		if c.lane == supply.Live && e.accept(now, c, f, t.Cell, t.Slots) {
+		if c.lane == fetch.Live && e.accept(now, c, f, t.Cell, t.Slots) {
 			c.taken.thinned, news = append(c.taken.thinned, t), true
 			c.taken.bytes += t.Whole.Size()
 		}
 	}
 	e.unbuilt += c.taken.bytes - before
-	e.followLoans(now, c, f.Loans, news)
+	e.followLoans(now, c, f.Transfers, news)
 }
 
 // followLoans ends an offer: it looks for what the loans say is elsewhere, and stirs the claim if there is news.
-func (e *engine) followLoans(now node.Now, c *claim, loans []frame.Loan, news bool) {
+func (e *engine) followLoans(now node.Now, c *claim, loans []frame.Transfer, news bool) {
 	var borrowers []city.StationID
 	for _, loan := range loans {
-		if c.account.Lend(loan) && !slices.Contains(borrowers, loan.To) {
+		if c.account.RecordTransfer(loan) && !slices.Contains(borrowers, loan.To) {
 			borrowers = append(borrowers, loan.To)
 		}
 	}
@@ -165,7 +165,7 @@ func (e *engine) followLoans(now node.Now, c *claim, loans []frame.Loan, news bo
 }
 
 // takeShares keeps the shares that are taken as slices of the frame's own: usually one slice, of all.
-func (e *engine) takeShares(now node.Now, c *claim, f *recent.Frame) (took bool) {
+func (e *engine) takeShares(now node.Now, c *claim, f *framecache.Frame) (took bool) {
 	start := 0
 	for i := 0; i <= len(f.Shares); i++ {
 		if i < len(f.Shares) && e.accept(now, c, f, f.Shares[i].Cell, f.Shares[i].Slots) {
@@ -180,15 +180,15 @@ func (e *engine) takeShares(now node.Now, c *claim, f *recent.Frame) (took bool)
 	return took
 }
 
-func (e *engine) accept(now node.Now, c *claim, f *recent.Frame, cell grid.Cell, slots reading.Slots) bool {
+func (e *engine) accept(now node.Now, c *claim, f *framecache.Frame, cell grid.Cell, slots reading.Slots) bool {
 	verdict := c.account.Take(cell, slots)
-	if verdict == account.Overlaps {
+	if verdict == coverage.Overlaps {
 		e.alarm(now, "overlapping", "group", f.Group, "second", f.Second, "cell", cell)
 	}
-	if verdict == account.Taken && f.Unobserved {
+	if verdict == coverage.Taken && f.Unobserved {
 		c.account.MarkUnobserved(cell, slots)
 	}
-	return verdict == account.Taken
+	return verdict == coverage.Taken
 }
 
 // stir sets the time of a claim's next instalment.
@@ -198,14 +198,14 @@ func (e *engine) stir(now node.Now, c *claim) {
 	}
 	var w wait
 	switch {
-	case c.account.Settled():
+	case c.account.Complete():
 	case !c.account.Awaits(func(group city.StationID) bool { return !e.supply.Silent(now, group) }):
 		w = hopelessWait
 	case e.isLive(c) && e.hasHeadStart(c):
 		w = aheadWait
 	case e.isLive(c):
 		w = liveWait
-	case c.lane == supply.Live:
+	case c.lane == fetch.Live:
 		w = lateWait
 	default:
 		w = historyWait
@@ -215,7 +215,7 @@ func (e *engine) stir(now node.Now, c *claim) {
 
 // isLive reports whether answers are probably waiting for this very claim.
 func (e *engine) isLive(c *claim) bool {
-	return c.lane == supply.Live && c.second > e.opened-longestStep
+	return c.lane == fetch.Live && c.second > e.opened-longestStep
 }
 
 // sweep closes the claims that no query needs any more, and those whose frames have expired.

@@ -1,19 +1,19 @@
 package merger
 
 import (
-	"github.com/gridline/gridline/internal/merger/recent"
+	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A draft is a frame that may yet change. No account ever sees one: it becomes a frame by being confirmed.
 type draft struct {
-	*recent.Frame
+	*framecache.Frame
 	sum uint64
 }
 
 // drafted keeps a group's draft, in place of its last.
-func (m *Merger) drafted(now node.Now, from string, d *wire.Draft) {
+func (m *Merger) drafted(now node.Now, from string, d *wire.SpeculativeFrame) {
 	f := m.decode(now, from, d.Frame, d.Thinned)
 	if f == nil {
 		return
@@ -28,7 +28,7 @@ func (m *Merger) drafted(now node.Now, from string, d *wire.Draft) {
 }
 
 // confirmed delivers a draft. If that was lost, the frame is fetched like any other that does not come.
-func (m *Merger) confirmed(now node.Now, c *wire.Confirm) {
+func (m *Merger) confirmed(now node.Now, c *wire.ConfirmFrame) {
 	if d, held := m.drafts[c.Group]; held && d.Second == c.Second && d.sum == c.Sum {
 		m.takeLive(now, d.Frame)
 	}

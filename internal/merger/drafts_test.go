@@ -56,7 +56,7 @@ func TestALoneQuerysOldSecondsComeAsExtractsAlsoFromBorrowers(t *testing.T) {
 	w := newWorld(t, options{history: 100_000})
 	w.eager, w.hot = true, 200
 	w.run(60)
-	w.loans[hotCell] = frame.Loan{Cell: hotCell, Slots: 0xffff_ffff, To: 7}
+	w.loans[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff_ffff, To: 7}
 	w.run(140.2)
 	w.fetchedFrames = 0
 	r := w.ask(view.Query{Area: rectangle(1.5, 0, 5, 5), Window: 180, Epsilon: 0.02, MinSpeed: 300})

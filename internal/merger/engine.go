@@ -7,8 +7,8 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/account"
-	"github.com/gridline/gridline/internal/merger/supply"
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -28,7 +28,7 @@ type engine struct {
 	*Merger
 	layout    *layout
 	place     int
-	atlas     *account.Atlas
+	atlas     *coverage.Territory
 	territory *pane.Territory
 	stopped   bool
 
@@ -186,7 +186,7 @@ func (e *engine) keepTime(now node.Now) {
 	e.sweep()
 	for e.opened < newest {
 		e.opened++
-		e.openClaim(now, e.opened, supply.Live, e.queries, e.atlas.Everything(), nil)
+		e.openClaim(now, e.opened, fetch.Live, e.queries, e.atlas.Everything(), nil)
 	}
 }
 
@@ -269,7 +269,7 @@ func (e *engine) progress() wire.LayoutProgress {
 	}
 	if !e.founded {
 		p.Queries = len(e.uncompiled) + e.compiling
-		p.Filling = p.Queries
+		p.Backfilling = p.Queries
 	}
 	for _, q := range e.queries {
 		if q.home != e.place {
@@ -277,7 +277,7 @@ func (e *engine) progress() wire.LayoutProgress {
 		}
 		p.Queries++
 		if q.founding = q.founding && q.hasBlank(e.horizon(e.opened), e.opened-longestStep); q.founding {
-			p.Filling++
+			p.Backfilling++
 		}
 	}
 	return p

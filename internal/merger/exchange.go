@@ -23,7 +23,7 @@ type exchange struct {
 }
 
 type parcel struct {
-	parts []wire.Part
+	parts []wire.PaneRange
 	bytes int // of panes
 }
 
@@ -39,7 +39,7 @@ const (
 // pack adds a run of a query's own part to a parcel, or as much as fits, and reports whether all did.
 func (p *parcel) pack(q *standing, r timeline.Run) bool {
 	for u := range q.parts[0].unobserved.Runs(r.From, r.To) {
-		if r.From, r.To = u.From, u.To; !p.packAlike(q, r, u.Lack.Weight) {
+		if r.From, r.To = u.From, u.To; !p.packAlike(q, r, u.Missing.Weight) {
 			return false
 		}
 	}
@@ -48,9 +48,9 @@ func (p *parcel) pack(q *standing, r timeline.Run) bool {
 
 // packAlike is pack for seconds of which the same weight is unobserved.
 func (p *parcel) packAlike(q *standing, r timeline.Run, unobserved float64) bool {
-	part := wire.Part{Seconds: wire.Seconds{Query: q.Key, First: r.From}, Lacking: r.Lack.Weight, Missing: r.Lack.Stations, Unobserved: unobserved}
+	part := wire.PaneRange{Seconds: wire.QueryRange{Query: q.Key, First: r.From}, MissingArea: r.Missing.Weight, Missing: r.Missing.Stations, Unobserved: unobserved}
 	end := r.To
-	if r.Whole() {
+	if r.Complete() {
 		for end = r.From; end < r.To && (end == r.From || p.bytes+len(part.Panes) < parcelBytes); end++ {
 			part.Panes = q.pane(&q.parts[0], end).Append(part.Panes)
 		}
@@ -62,7 +62,7 @@ func (p *parcel) packAlike(q *standing, r timeline.Run, unobserved float64) bool
 
 // postSecond tells a query's home what has become of a second here.
 func (e *engine) postSecond(q *standing, s reading.Second) {
-	if r := q.parts[0].known.At(s); !r.Blank {
+	if r := q.parts[0].known.At(s); !r.Unknown {
 		e.post[q.home].pack(q, r)
 	}
 }
@@ -103,7 +103,7 @@ func (e *engine) receivePanes(now node.Now, from string, m *wire.Panes) {
 		return
 	}
 	var queries []*standing
-	var parts [][]wire.Part
+	var parts [][]wire.PaneRange
 	places := map[*standing]int{}
 	for _, part := range m.Parts {
 		i, found := e.find(part.Seconds.Query)
@@ -131,7 +131,7 @@ func (e *engine) receivePanes(now node.Now, from string, m *wire.Panes) {
 }
 
 // receive counts another territory's seconds, up to the given one. A whole second is final.
-func (q *standing) receive(territory int, in wire.Part, newest reading.Second) error {
+func (q *standing) receive(territory int, in wire.PaneRange, newest reading.Second) error {
 	i := slices.IndexFunc(q.parts, func(p part) bool { return p.territory == territory })
 	if i < 0 || in.Seconds.First < 0 || in.Seconds.First > newest {
 		return nil
@@ -139,10 +139,10 @@ func (q *standing) receive(territory int, in wire.Part, newest reading.Second) e
 	p, first := &q.parts[i], in.Seconds.First
 	end := first + reading.Second(min(in.Seconds.Count, int(newest+1-first)))
 	if len(in.Missing) > 0 {
-		if !(in.Lacking >= 0 && in.Lacking < math.MaxFloat32) {
+		if !(in.MissingArea >= 0 && in.MissingArea < math.MaxFloat32) {
 			return errors.New("a territory lacks an impossible amount")
 		}
-		p.note(max(first, q.floor()), end, timeline.Lack{Weight: in.Lacking, Stations: in.Missing})
+		p.note(max(first, q.floor()), end, timeline.Missing{Weight: in.MissingArea, Stations: in.Missing})
 		return nil
 	}
 	if !(in.Unobserved >= 0 && in.Unobserved < math.MaxFloat32) {
@@ -157,9 +157,9 @@ func (q *standing) receive(territory int, in wire.Part, newest reading.Second) e
 		if !pane.Within(q.Epsilon) {
 			return errors.New("a pane is beyond its query's bound")
 		}
-		if q.needs(s) && !p.known.At(s).Whole() {
+		if q.needs(s) && !p.known.At(s).Complete() {
 			q.add(p, s, pane)
-			p.known.Set(s, s+1, timeline.Lack{})
+			p.known.Set(s, s+1, timeline.Missing{})
 			p.markUnobserved(s, s+1, in.Unobserved)
 		}
 	}
@@ -167,9 +167,9 @@ func (q *standing) receive(territory int, in wire.Part, newest reading.Second) e
 }
 
 // note records a lack for those seconds of which nothing better is known.
-func (p *part) note(from, to reading.Second, lack timeline.Lack) {
+func (p *part) note(from, to reading.Second, lack timeline.Missing) {
 	for _, r := range slices.Collect(p.known.Runs(from, to)) {
-		if r.Blank || !r.Whole() && lack.Weight <= r.Lack.Weight {
+		if r.Unknown || !r.Complete() && lack.Weight <= r.Missing.Weight {
 			p.known.Set(r.From, r.To, lack)
 		}
 	}
@@ -191,24 +191,24 @@ func (e *engine) chasePanes(now node.Now) {
 }
 
 // sendMissed asks the first of the peers that can be reached.
-func (e *engine) sendMissed(territory int, wanted []wire.Seconds, peers []string) {
+func (e *engine) sendMissed(territory int, wanted []wire.QueryRange, peers []string) {
 	for _, peer := range peers {
-		if len(wanted) == 0 || e.tell(peer, &wire.MissedPanes{Layout: e.layout.id, From: e.place, To: territory, Wanted: wanted}) {
+		if len(wanted) == 0 || e.tell(peer, &wire.PanesRequest{Layout: e.layout.id, From: e.place, To: territory, Wanted: wanted}) {
 			return
 		}
 	}
 }
 
 // overduePanes returns, for each territory, the seconds that should be whole by now and are not.
-func (e *engine) overduePanes(now node.Now) [][]wire.Seconds {
-	wanted := make([][]wire.Seconds, len(e.post))
+func (e *engine) overduePanes(now node.Now) [][]wire.QueryRange {
+	wanted := make([][]wire.QueryRange, len(e.post))
 	end := min(e.clock.newestFor(now, chaseAfter), e.opened) + 1
 	for _, q := range e.queries {
 		for i := 1; i < len(q.parts); i++ {
 			p := &q.parts[i]
 			for r := range p.known.Runs(q.floor(), q.neededUpTo(end)) {
-				if !r.Whole() {
-					wanted[p.territory] = append(wanted[p.territory], wire.Seconds{Query: q.Key, First: r.From, Count: int(r.To - r.From)})
+				if !r.Complete() {
+					wanted[p.territory] = append(wanted[p.territory], wire.QueryRange{Query: q.Key, First: r.From, Count: int(r.To - r.From)})
 				}
 			}
 		}
@@ -217,7 +217,7 @@ func (e *engine) overduePanes(now node.Now) [][]wire.Seconds {
 }
 
 // resendPanes replies with what is known here of the seconds that a home asks for.
-func (e *engine) resendPanes(from string, m *wire.MissedPanes) {
+func (e *engine) resendPanes(from string, m *wire.PanesRequest) {
 	if e.env.Queued(from) > 4*parcelBytes {
 		return // live panes must not queue behind old ones
 	}
@@ -230,7 +230,7 @@ func (e *engine) resendPanes(from string, m *wire.MissedPanes) {
 
 // packWanted reports whether everything fitted. Lacks are small, and do not count against the
 // limit: they are asked for again and again, and would otherwise crowd out the panes behind them.
-func (e *engine) packWanted(p *parcel, m *wire.MissedPanes) bool {
+func (e *engine) packWanted(p *parcel, m *wire.PanesRequest) bool {
 	for _, w := range m.Wanted {
 		i, found := e.find(w.Query)
 		if !found || e.queries[i].done || e.queries[i].home != m.From || w.First < 0 || w.First > e.opened {
@@ -238,7 +238,7 @@ func (e *engine) packWanted(p *parcel, m *wire.MissedPanes) bool {
 		}
 		q := e.queries[i]
 		for r := range q.parts[0].known.Runs(max(w.First, q.floor()), w.First+reading.Second(min(w.Count, int(e.opened+1-w.First)))) {
-			if !r.Blank && (!p.pack(q, r) || p.bytes >= parcelBytes) {
+			if !r.Unknown && (!p.pack(q, r) || p.bytes >= parcelBytes) {
 				return false
 			}
 		}

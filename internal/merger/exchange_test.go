@@ -52,7 +52,7 @@ func TestAMergerTalksOnlyToItsOwnGroupsAndTheirBorrowers(t *testing.T) {
 	if w.contacts[[2]string{"a", "station-8"}] || w.contacts[[2]string{"a", "b"}] {
 		t.Errorf("contacts: %v", w.contacts)
 	}
-	w.loans[hotCell] = frame.Loan{Cell: hotCell, Slots: 0xff, To: 8} // of which the plan says nothing
+	w.loans[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 8} // of which the plan says nothing
 	w.run(6)
 	w.wantWhole(r, 0, 20, normal)
 	w.wantWhole(r, 17, 20, prompt)
@@ -97,7 +97,7 @@ func TestANewLayoutTakesOverWithoutLosingAWindow(t *testing.T) {
 	caughtUp := func(name string) bool {
 		load := w.hosts[name].load()
 		p := load[len(load)-1]
-		return p.Layout == 2 && p.Filling == 0 && p.Newest >= w.second()-2
+		return p.Layout == 2 && p.Backfilling == 0 && p.Newest >= w.second()-2
 	}
 	for !caughtUp("a") || !caughtUp("b") {
 		if w.run(0.1); w.now > 70*time.Second {
@@ -129,15 +129,15 @@ func FuzzPanesFromAnotherTerritory(f *testing.F) {
 		w := threeTerritories(t, options{})
 		r := w.ask(view.Query{Area: everywhere})
 		w.run(4)
-		seconds := wire.Seconds{Query: r.Key, First: epoch + reading.Second(first), Count: count}
-		part := wire.Part{Seconds: seconds, Panes: panes, Lacking: lacking}
+		seconds := wire.QueryRange{Query: r.Key, First: epoch + reading.Second(first), Count: count}
+		part := wire.PaneRange{Seconds: seconds, Panes: panes, MissingArea: lacking}
 		if missing {
 			part.Missing = []city.StationID{1}
 		}
 		for to, name := range []string{"a", "b", "c"} {
 			m, now := w.hosts[name].merger, w.hosts[name].clock()
-			m.Receive(now, "x", &wire.Panes{Layout: 1, From: from, To: to, Parts: []wire.Part{part}})
-			m.Receive(now, "x", &wire.MissedPanes{Layout: 1, From: from, To: to, Wanted: []wire.Seconds{seconds}})
+			m.Receive(now, "x", &wire.Panes{Layout: 1, From: from, To: to, Parts: []wire.PaneRange{part}})
+			m.Receive(now, "x", &wire.PanesRequest{Layout: 1, From: from, To: to, Wanted: []wire.QueryRange{seconds}})
 		}
 	})
 }

@@ -17,8 +17,10 @@ func (c *claim) Extractor() (key uint64, ok bool) {
 	return c.lone.Key, true
 }
 
-// Recipe implements supply.Want.
-func (c *claim) Recipe(cells []grid.Span) []byte { return thinning.AppendRecipe(nil, c.lone, cells) }
+// Pushdown implements supply.Want.
+func (c *claim) Pushdown(cells []grid.Span) []byte {
+	return thinning.AppendPushdown(nil, c.lone, cells)
+}
 
 func (m *Merger) takeExtract(now node.Now, from string, encoded []byte) {
 	x, err := thinning.ReadExtract(encoded)
@@ -48,5 +50,5 @@ func (e *engine) offerExtract(now node.Now, c *claim, x *thinning.Extract) {
 			c.account.MarkUnobserved(s.Cell, s.Slots)
 		}
 	}
-	e.followLoans(now, c, x.Loans, took)
+	e.followLoans(now, c, x.Transfers, took)
 }

@@ -132,7 +132,7 @@ func (w *world) randomFault() {
 	case 3:
 		w.lag[station] = w.upTo(2 * time.Second)
 	case 4, 5:
-		w.loans[cell] = frame.Loan{Cell: cell, Slots: oneOf(w, 0, reading.AllSlots, reading.Slots(w.rand.Uint64())), To: station}
+		w.loans[cell] = frame.Transfer{Cell: cell, Slots: oneOf(w, 0, reading.AllSlots, reading.Slots(w.rand.Uint64())), To: station}
 	case 6:
 		w.allow(cell, oneOf(w, 0, 0.3, 1))
 	case 7:

@@ -3,8 +3,8 @@ package merger
 import (
 	"slices"
 
-	"github.com/gridline/gridline/internal/merger/account"
-	"github.com/gridline/gridline/internal/merger/supply"
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -56,7 +56,7 @@ func (e *engine) needHistory(q *standing, from, to reading.Second) {
 	if from >= to || q.done || q.reach.Empty() {
 		return
 	}
-	q.unfilled.Set(from, to, timeline.Lack{})
+	q.unfilled.Set(from, to, timeline.Missing{})
 	if e.fillable = true; !q.queued {
 		q.queued, e.alone = true, append(e.alone, q)
 	}
@@ -144,7 +144,7 @@ func (e *engine) openStretch(now node.Now, k kind) bool {
 	for s := to - 1; s >= from; s-- {
 		waiting = waiting[:0]
 		for _, q := range queries {
-			if !q.unfilled.At(s).Blank {
+			if !q.unfilled.At(s).Unknown {
 				waiting = append(waiting, q)
 			}
 		}
@@ -160,10 +160,10 @@ func (e *engine) openStretch(now node.Now, k kind) bool {
 }
 
 // choose returns the queries whose turn it is.
-func (e *engine) choose(k kind) ([]*standing, supply.Lane) {
+func (e *engine) choose(k kind) ([]*standing, fetch.Priority) {
 	if k == crowded {
 		e.crowd = slices.DeleteFunc(e.crowd, e.filled)
-		return e.crowd, supply.Bulk
+		return e.crowd, fetch.Bulk
 	}
 	e.alone = slices.DeleteFunc(e.alone, e.filled)
 	var best []*standing
@@ -176,12 +176,12 @@ func (e *engine) choose(k kind) ([]*standing, supply.Lane) {
 			best, least = []*standing{q}, left
 		}
 	}
-	return best, supply.Fresh
+	return best, fetch.NewQuery
 }
 
 // reachOf returns the cells needed by those of the queries that may have a part in a stretch that ends at to.
-func (e *engine) reachOf(queries []*standing, to reading.Second) account.Reach {
-	var reaches []account.Reach
+func (e *engine) reachOf(queries []*standing, to reading.Second) coverage.Footprint {
+	var reaches []coverage.Footprint
 	for _, q := range queries {
 		if run, _ := q.unfilled.Newest(); run.To > to-stretchSeconds {
 			reaches = append(reaches, q.reach)
@@ -193,4 +193,4 @@ func (e *engine) reachOf(queries []*standing, to reading.Second) account.Reach {
 	return e.atlas.Around(reaches)
 }
 
-func (e *engine) bytesOf(r account.Reach) int { return 1 + e.atlas.Bytes(r, e.supply.FrameBytes) }
+func (e *engine) bytesOf(r coverage.Footprint) int { return 1 + e.atlas.Bytes(r, e.supply.FrameBytes) }

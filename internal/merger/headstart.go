@@ -4,7 +4,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/recent"
+	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -45,7 +45,7 @@ const (
 	mostLatecomers = 64
 )
 
-func (e *engine) noteDraft(now node.Now, f *recent.Frame) {
+func (e *engine) noteDraft(now node.Now, f *framecache.Frame) {
 	h := &e.headStart
 	if !e.clock.set || f.Second != e.opened+1 || !e.atlas.IsHome(f.Group) {
 		return
@@ -82,7 +82,7 @@ func (e *engine) startAhead(now node.Now) time.Duration {
 		}
 	}
 	in := &instalment{taken: taken{shares: [][]frame.Share{h.shares}}, queries: queries, yields: make([]yield, len(queries))}
-	e.flat = in.buildWith(e.set.PanesAtLeisure, e.flat)
+	e.flat = in.buildWith(e.set.PanesInBackground, e.flat)
 	for i, q := range queries {
 		q.early = earlyPane{h.second, in.yields[i].pane}
 	}
@@ -114,7 +114,7 @@ func (e *engine) hasHeadStart(c *claim) bool {
 // The claim keeps all that it has taken, for the others. A late station so costs no building, unless
 // it is so late that this reports false.
 func (e *engine) buildWholeQueries(now node.Now, c *claim) bool {
-	if !e.hasHeadStart(c) || c.account.Settled() || now.Mono >= c.first+aheadWait.most {
+	if !e.hasHeadStart(c) || c.account.Complete() || now.Mono >= c.first+aheadWait.most {
 		return false
 	}
 	all := e.cut(c)
@@ -130,7 +130,7 @@ func (e *engine) buildWholeQueries(now node.Now, c *claim) bool {
 	}
 	whole.yields = make([]yield, len(whole.queries))
 	// A query that lacks nothing touches no cell in which anything is owed.
-	if !e.useHeadStart(whole, c.account.Owes) {
+	if !e.useHeadStart(whole, c.account.Needs) {
 		return false
 	}
 	e.buildLive(now, whole)

@@ -5,7 +5,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/merger/account"
+	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
@@ -16,13 +16,13 @@ import (
 type layout struct {
 	id          int64
 	city        *city.City
-	atlases     []*account.Atlas // by territory
+	atlases     []*coverage.Territory // by territory
 	territoryOf map[city.StationID]int
 }
 
 // newLayout refuses a layout that leaves out a station or names one twice: its answers would miscount.
 func newLayout(c *city.City, id int64, l view.Layout, workers int) (*layout, error) {
-	laid := &layout{id: id, city: c, territoryOf: map[city.StationID]int{}, atlases: make([]*account.Atlas, len(l.Territories))}
+	laid := &layout{id: id, city: c, territoryOf: map[city.StationID]int{}, atlases: make([]*coverage.Territory, len(l.Territories))}
 	for place, t := range l.Territories {
 		for _, home := range t.Homes {
 			if other, twice := laid.territoryOf[home]; twice && other != place {
@@ -41,13 +41,13 @@ func newLayout(c *city.City, id int64, l view.Layout, workers int) (*layout, err
 			c.Home(c.Grid.At(col, row))
 		}
 	})
-	spread(workers, len(l.Territories), func(place int) { laid.atlases[place] = account.NewAtlas(c, l.Territories[place].Homes) })
+	spread(workers, len(l.Territories), func(place int) { laid.atlases[place] = coverage.NewTerritory(c, l.Territories[place].Homes) })
 	return laid, nil
 }
 
 // divides reports whether a row of the view divides the city just as this layout does.
 func (l *layout) divides(row view.Layout) bool {
-	return slices.EqualFunc(l.atlases, row.Territories, func(a *account.Atlas, t view.Territory) bool {
+	return slices.EqualFunc(l.atlases, row.Territories, func(a *coverage.Territory, t view.Territory) bool {
 		return slices.Equal(a.Homes(), slices.Compact(slices.Sorted(slices.Values(t.Homes))))
 	})
 }

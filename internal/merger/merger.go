@@ -30,9 +30,9 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/outbox"
-	"github.com/gridline/gridline/internal/merger/recent"
-	"github.com/gridline/gridline/internal/merger/supply"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -86,8 +86,8 @@ type Merger struct {
 	metrics *metrics
 
 	clock    clock
-	supply   *supply.Supply
-	recent   *recent.Store
+	supply   *fetch.Fetcher
+	recent   *framecache.Store
 	drafts   map[city.StationID]draft
 	outbox   *outbox.Outbox
 	engines  []*engine // in order of layout and territory
@@ -104,7 +104,7 @@ func New(env node.Env, c Config) *Merger {
 		config:  c,
 		env:     env,
 		metrics: newMetrics(c.Metrics),
-		recent:  recent.NewStore(c.HistoryBytes),
+		recent:  framecache.NewStore(c.HistoryBytes),
 		drafts:  map[city.StationID]draft{},
 		outbox:  outbox.New(env, c.Run),
 	}
@@ -119,20 +119,20 @@ func (m *Merger) Ready(node.Now) error {
 		return errors.New("waiting for the first frame from a station")
 	}
 	for _, e := range m.engines {
-		if p := e.progress(); p.Filling > 0 || p.Newest == 0 {
-			return fmt.Errorf("catching up: %d of %d queries wait for their history", p.Filling, p.Queries)
+		if p := e.progress(); p.Backfilling > 0 || p.Newest == 0 {
+			return fmt.Errorf("catching up: %d of %d queries wait for their history", p.Backfilling, p.Queries)
 		}
 	}
 	return nil
 }
 
-// See implements node.Role.
-func (m *Merger) See(now node.Now, v *view.View, u *view.Update) {
+// ApplyView implements node.Role.
+func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if m.view == nil {
-		m.view, m.supply = v, supply.New(m.env, v, m.config.FetchRate)
+		m.view, m.supply = v, fetch.New(m.env, v, m.config.FetchRate)
 		m.clock.grace = int64(v.City.GraceMS)
 	}
-	m.supply.See(u)
+	m.supply.ApplyView(u)
 	for _, e := range m.engines {
 		e.see(u.Queries)
 	}
@@ -152,7 +152,7 @@ func (m *Merger) neededGroups() (groups []city.StationID) {
 	for _, e := range m.engines {
 		groups = append(groups, e.atlas.Homes()...)
 		for cell, plan := range m.view.Plan {
-			for _, loan := range plan.Loans {
+			for _, loan := range plan.Transfers {
 				if e.atlas.Has(cell) {
 					groups = append(groups, loan.To)
 				}
@@ -167,25 +167,25 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Delivery:
 		m.delivered(now, from, message)
-	case *wire.Draft:
+	case *wire.SpeculativeFrame:
 		m.drafted(now, from, message)
-	case *wire.Confirm:
+	case *wire.ConfirmFrame:
 		m.confirmed(now, message)
-	case *wire.Fetched:
+	case *wire.FetchReply:
 		m.fetched(now, from, message)
 	case *wire.Panes:
 		if e := m.engine(message.Layout, message.To); e != nil {
 			e.receivePanes(now, from, message)
 		}
-	case *wire.MissedPanes:
+	case *wire.PanesRequest:
 		if e := m.engine(message.Layout, message.To); e != nil {
 			e.resendPanes(from, message)
 		}
-	case *wire.Tail:
-		m.outbox.Tail(now, from)
-	case *wire.Recall:
-		m.outbox.Recall(from, message)
-	case *wire.Survey:
+	case *wire.SubscribeAnswers:
+		m.outbox.Subscribe(now, from)
+	case *wire.ReplayRequest:
+		m.outbox.Replay(from, message)
+	case *wire.CellSpeedsRequest:
 		m.survey(now, from, message.ID)
 	}
 }
@@ -199,23 +199,23 @@ func (m *Merger) delivered(now node.Now, from string, d *wire.Delivery) {
 	m.takeLive(now, f)
 }
 
-func (m *Merger) takeLive(now node.Now, f *recent.Frame) {
-	if _, exists := m.view.Groups[f.Group]; exists && m.clock.sealed(now, f.Group, f.Second, m.supply.Followed()) {
+func (m *Merger) takeLive(now node.Now, f *framecache.Frame) {
+	if _, exists := m.view.Groups[f.Group]; exists && m.clock.sealed(now, f.Group, f.Second, m.supply.Subscriptions()) {
 		m.outbox.Sealed(f.Second)
 	}
 	m.supply.Delivered(now, f.Group, len(f.Encoded))
 	for _, e := range m.engines {
 		e.keepTime(now)
-		for _, loan := range f.Loans {
+		for _, loan := range f.Transfers {
 			if e.atlas.Has(loan.Cell) {
-				m.supply.Borrows(now, loan.To)
+				m.supply.SubscribeToTransferee(now, loan.To)
 			}
 		}
 	}
 	m.take(now, f)
 }
 
-func (m *Merger) fetched(now node.Now, from string, reply *wire.Fetched) {
+func (m *Merger) fetched(now node.Now, from string, reply *wire.FetchReply) {
 	for _, encoded := range reply.Frames {
 		m.metrics.fetched.Add(float64(len(encoded)))
 		if f := m.decode(now, from, encoded, nil); f != nil {
@@ -229,9 +229,9 @@ func (m *Merger) fetched(now node.Now, from string, reply *wire.Fetched) {
 	m.supply.Fetched(now, reply)
 }
 
-func (m *Merger) decode(now node.Now, from string, encoded, thinned []byte) *recent.Frame {
+func (m *Merger) decode(now node.Now, from string, encoded, thinned []byte) *framecache.Frame {
 	decoded, err := frame.Decode(encoded)
-	f := &recent.Frame{Frame: decoded, Encoded: encoded}
+	f := &framecache.Frame{Frame: decoded, Encoded: encoded}
 	if err == nil && len(thinned) > 0 {
 		f.Thinned, err = thinning.Read(thinned)
 	}
@@ -246,7 +246,7 @@ func (m *Merger) decode(now node.Now, from string, encoded, thinned []byte) *rec
 }
 
 // take offers a frame to every claim on its second, and keeps it for claims to come.
-func (m *Merger) take(now node.Now, f *recent.Frame) {
+func (m *Merger) take(now node.Now, f *framecache.Frame) {
 	for _, e := range m.engines {
 		for _, c := range e.claims[f.Second] {
 			e.offer(now, c, f)
@@ -273,7 +273,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 	if ticked {
 		m.nextTick = now.Mono + tick
 		m.giveOrders(now)
-		m.supply.Follow(now)
+		m.supply.RenewSubscriptions(now)
 	}
 	wake, unbuilt := m.nextTick, 0
 	for _, e := range m.engines {
@@ -294,14 +294,14 @@ func (m *Merger) horizon(newest reading.Second) reading.Second {
 	return newest - reading.Second(m.view.City.RetentionS) - slack
 }
 
-// Report implements node.Role.
-func (m *Merger) Report(now node.Now, r *wire.Report) {
+// FillHeartbeat implements node.Role.
+func (m *Merger) FillHeartbeat(now node.Now, r *wire.Heartbeat) {
 	r.Merger = &wire.MergerLoad{}
 	for _, e := range m.engines {
 		p := e.progress()
 		if n := len(r.Merger.Layouts); n > 0 && r.Merger.Layouts[n-1].Layout == p.Layout {
 			sum := &r.Merger.Layouts[n-1]
-			sum.Queries, sum.Filling, sum.Newest = sum.Queries+p.Queries, sum.Filling+p.Filling, min(sum.Newest, p.Newest)
+			sum.Queries, sum.Backfilling, sum.Newest = sum.Queries+p.Queries, sum.Backfilling+p.Backfilling, min(sum.Newest, p.Newest)
 		} else {
 			r.Merger.Layouts = append(r.Merger.Layouts, p)
 		}

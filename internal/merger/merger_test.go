@@ -107,7 +107,7 @@ func TestAMissingBorrowerIsNamedAndItsSlotsAreWeighed(t *testing.T) {
 	box := w.view.City.Grid.Bounds(hotCell)
 	ring := []grid.Point{box.Min, {X: box.Max.X, Y: box.Min.Y}, box.Max, {X: box.Min.X, Y: box.Max.Y}}
 	r, neighbour := w.ask(view.Query{Area: [][][]grid.Point{{ring}}}), w.ask(view.Query{Area: rectangle(2.5, 2.5, 3.5, 3.5)})
-	w.loans[hotCell], w.silent[7] = frame.Loan{Cell: hotCell, Slots: 0xffff, To: 7}, true
+	w.loans[hotCell], w.silent[7] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}, true
 	w.run(21)
 	if h := r.best(epoch + 10); math.Abs(h.Covered-0.75) > 1e-9 || !slices.Equal(h.Missing, []city.StationID{7}) {
 		t.Errorf("got %+v, want 0.75 covered and station 7 missing", h.Answer)
@@ -118,7 +118,7 @@ func TestAMissingBorrowerIsNamedAndItsSlotsAreWeighed(t *testing.T) {
 func TestAShareThatOverlapsWhatWasTakenIsAnAlarmAndIsNotCounted(t *testing.T) {
 	w := newWorld(t, options{})
 	r := w.ask(view.Query{Area: southWest})
-	w.loans[hotCell], w.lag[7] = frame.Loan{Cell: hotCell, Slots: 0xffff, To: 7}, 200*time.Millisecond
+	w.loans[hotCell], w.lag[7] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}, 200*time.Millisecond
 	w.run(6.6)
 	rogue := frame.Frame{Group: 3, Second: epoch + 5, Shares: []frame.Share{{Cell: hotCell, Slots: 0x1ffff, Speeds: []reading.Speed{7}, X: []uint16{1}, Y: []uint16{1}}}}
 	w.send("station-3", "a", &wire.Delivery{Frame: rogue.Encode()})
@@ -216,7 +216,7 @@ func TestAStationThatForgetsItsFollowersIsToldAgain(t *testing.T) {
 
 func TestThinnedSharesKeepEveryBoundEvenThatOfAStricterNewcomer(t *testing.T) {
 	w := newWorld(t, options{})
-	w.hot, w.loans[hotCell] = 2000, frame.Loan{Cell: hotCell, Slots: 0xffffffff, To: 7}
+	w.hot, w.loans[hotCell] = 2000, frame.Transfer{Cell: hotCell, Slots: 0xffffffff, To: 7}
 	inner := w.ask(view.Query{Area: southWest, Epsilon: 0.05})
 	cut := w.ask(view.Query{Area: rectangle(1.5, 0, 5, 5), Epsilon: 0.02, MinSpeed: 300})
 	w.allow(hotCell, 0.5)
@@ -241,7 +241,7 @@ func TestThinnedSharesKeepEveryBoundEvenThatOfAStricterNewcomer(t *testing.T) {
 
 func TestAQueryThatCannotUseALateThinnedShareDoesNotCountTheEarlyOnesTwice(t *testing.T) {
 	w := newWorld(t, options{})
-	w.hot, w.loans[hotCell] = 2000, frame.Loan{Cell: hotCell, Slots: reading.AllSlots, To: 7}
+	w.hot, w.loans[hotCell] = 2000, frame.Transfer{Cell: hotCell, Slots: reading.AllSlots, To: 7}
 	w.lag[7] = 200 * time.Millisecond
 	w.ask(view.Query{Area: southWest, Epsilon: 0.05})
 	w.allow(hotCell, 0.5)
@@ -256,9 +256,9 @@ func TestAQueryThatCannotUseALateThinnedShareDoesNotCountTheEarlyOnesTwice(t *te
 }
 
 func (w *world) allow(cell grid.Cell, allowance float64) {
-	plan := view.CellPlan{Allowance: allowance}
+	plan := view.CellPlan{ErrorBudget: allowance}
 	if loan := w.loans[cell]; loan.Slots != 0 {
-		plan.Loans = []view.Loan{{To: loan.To, Slots: loan.Slots}}
+		plan.Transfers = []view.Transfer{{To: loan.To, Slots: loan.Slots}}
 	}
 	w.change(&view.Update{Plan: view.Changes[grid.Cell, view.CellPlan]{Put: map[grid.Cell]view.CellPlan{cell: plan}}})
 }
@@ -267,9 +267,9 @@ func TestASurveyHasEachCellsCountAndMedian(t *testing.T) {
 	w := newWorld(t, options{})
 	w.repeats, w.silent[8] = 0.5, true
 	w.run(10)
-	w.send("gateway", "a", &wire.Survey{ID: 7})
+	w.send("gateway", "a", &wire.CellSpeedsRequest{ID: 7})
 	w.run(1)
-	got := w.others[0].(*wire.Surveyed)
+	got := w.others[0].(*wire.CellSpeedsReply)
 	want := map[grid.Cell][]reading.Speed{}
 	for s := got.End - reading.Second(got.Seconds); s < got.End; s++ {
 		for _, r := range w.saved[s] {

@@ -6,7 +6,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/supply"
+	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -47,23 +47,23 @@ func (m *Merger) giveOrders(now node.Now) {
 	old := m.orders.byCell
 	m.orders = orders{byCell: map[grid.Cell]order{}, next: now.Mono + ordersEvery}
 	cells := slices.DeleteFunc(slices.Sorted(maps.Keys(m.view.Plan)), func(cell grid.Cell) bool {
-		return m.view.Plan[cell].Allowance <= 0 || !slices.ContainsFunc(m.engines, func(e *engine) bool { return e.atlas.Has(cell) })
+		return m.view.Plan[cell].ErrorBudget <= 0 || !slices.ContainsFunc(m.engines, func(e *engine) bool { return e.atlas.Has(cell) })
 	})
-	byGroup := map[city.StationID]supply.Orders{}
+	byGroup := map[city.StationID]fetch.Orders{}
 	for _, cell := range cells {
 		plan := m.view.Plan[cell]
 		o := old[cell]
-		if o.allowance != plan.Allowance {
-			o = order{plan.Allowance, thinning.AppendOrder(nil, cell, plan.Allowance, m.touching(cell))}
+		if o.allowance != plan.ErrorBudget {
+			o = order{plan.ErrorBudget, thinning.AppendOrder(nil, cell, plan.ErrorBudget, m.touching(cell))}
 		}
 		m.orders.byCell[cell] = o
 		groups := []city.StationID{m.view.City.Home(cell)}
-		for _, loan := range plan.Loans {
+		for _, loan := range plan.Transfers {
 			groups = append(groups, loan.To)
 		}
 		for _, group := range groups {
 			if byGroup[group] == nil {
-				byGroup[group] = supply.Orders{}
+				byGroup[group] = fetch.Orders{}
 			}
 			byGroup[group][cell] = o.encoded
 		}

@@ -4,7 +4,7 @@ import (
 	"math"
 	"slices"
 
-	"github.com/gridline/gridline/internal/merger/account"
+	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -18,7 +18,7 @@ import (
 type standing struct {
 	view.Query
 	compiled *pane.Query
-	reach    account.Reach // in this territory
+	reach    coverage.Footprint // in this territory
 	home     int
 
 	next  reading.Second // the end of the oldest window that is not answered yet
@@ -41,7 +41,7 @@ type standing struct {
 // A part is one territory's share of a query.
 type part struct {
 	territory int
-	blank     timeline.Lack // of a second of which nothing has come
+	blank     timeline.Missing // of a second of which nothing has come
 	known     timeline.Timeline
 	panes     []sketch.Pane // by second, from the query's floor
 
@@ -50,7 +50,7 @@ type part struct {
 
 func (p *part) markUnobserved(from, to reading.Second, weight float64) {
 	if weight > 0 {
-		p.unobserved.Set(from, to, timeline.Lack{Weight: weight})
+		p.unobserved.Set(from, to, timeline.Missing{Weight: weight})
 	}
 }
 
@@ -61,11 +61,11 @@ func newStanding(l *layout, place int, t *pane.Territory, row view.Query) *stand
 	if home != place && !slices.Contains(touched, place) {
 		return nil
 	}
-	q.home, q.reach = home, l.atlases[place].Reach(q.compiled.Cover)
-	q.parts = []part{{territory: place, blank: l.atlases[place].Blank(q.reach)}}
+	q.home, q.reach = home, l.atlases[place].Footprint(q.compiled.Cover)
+	q.parts = []part{{territory: place, blank: l.atlases[place].AllMissing(q.reach)}}
 	for _, other := range touched {
 		if a := l.atlases[other]; home == place && other != place {
-			q.parts = append(q.parts, part{territory: other, blank: a.Blank(a.Reach(q.compiled.Cover))})
+			q.parts = append(q.parts, part{territory: other, blank: a.AllMissing(a.Footprint(q.compiled.Cover))})
 		}
 	}
 	if home == place {
@@ -89,7 +89,7 @@ func (q *standing) begin(clusterFirst, earliestEnd reading.Second) {
 		clusterFirst = lastSecond
 	}
 	for i := range q.parts {
-		q.parts[i].known.Set(q.floor(), clusterFirst, timeline.Lack{})
+		q.parts[i].known.Set(q.floor(), clusterFirst, timeline.Missing{})
 	}
 }
 
@@ -143,7 +143,7 @@ func (q *standing) whole() bool { return q.wholeBefore(q.next) }
 // wholeBefore reports whether nothing is lacking from the floor up to a later second.
 func (q *standing) wholeBefore(end reading.Second) bool {
 	for i := range q.parts {
-		if !q.parts[i].known.Whole(q.floor(), end) {
+		if !q.parts[i].known.Complete(q.floor(), end) {
 			return false
 		}
 	}
@@ -154,7 +154,7 @@ func (q *standing) wholeBefore(end reading.Second) bool {
 func (q *standing) hasBlank(from, to reading.Second) bool {
 	for i := range q.parts {
 		for r := range q.parts[i].known.Runs(max(from, q.floor()), q.neededUpTo(to)) {
-			if r.Blank {
+			if r.Unknown {
 				return true
 			}
 		}
@@ -224,7 +224,7 @@ func (q *standing) observed() float64 {
 		p := &q.parts[i]
 		total += p.blank.Weight * float64(q.Window)
 		for r := range p.unobserved.Runs(q.floor(), q.next) {
-			unobserved += r.Lack.Weight * float64(r.To-r.From)
+			unobserved += r.Missing.Weight * float64(r.To-r.From)
 		}
 	}
 	if unobserved == 0 {
@@ -240,11 +240,11 @@ func (q *standing) excuse(a *answer.Answer) {
 		p := &q.parts[i]
 		total += p.blank.Weight * float64(q.Window)
 		for r := range p.known.Runs(q.floor(), q.next) {
-			if r.Blank {
-				r.Lack = p.blank
+			if r.Unknown {
+				r.Missing = p.blank
 			}
-			covered += (p.blank.Weight - r.Lack.Weight) * float64(r.To-r.From)
-			a.Missing = append(a.Missing, r.Lack.Stations...)
+			covered += (p.blank.Weight - r.Missing.Weight) * float64(r.To-r.From)
+			a.Missing = append(a.Missing, r.Missing.Stations...)
 		}
 	}
 	slices.Sort(a.Missing)

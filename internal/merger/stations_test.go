@@ -27,7 +27,7 @@ type stations struct {
 	saved    map[reading.Second][]reading.Reading
 	archives [stationCount]map[reading.Second][][]byte
 	follows  map[follow]lease
-	loans    map[grid.Cell]frame.Loan
+	loans    map[grid.Cell]frame.Transfer
 	hot      int // readings a second in the hot cell
 
 	unobserved map[reading.Second][]frame.Share
@@ -52,12 +52,12 @@ type follow struct {
 }
 
 type lease struct {
-	groups []wire.Followed
+	groups []wire.GroupSubscription
 	until  time.Duration
 }
 
 func (w *world) startStations() {
-	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, follows: map[follow]lease{}, loans: map[grid.Cell]frame.Loan{}, contacts: map[[2]string]bool{}}
+	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, follows: map[follow]lease{}, loans: map[grid.Cell]frame.Transfer{}, contacts: map[[2]string]bool{}}
 	w.unobserved = map[reading.Second][]frame.Share{}
 	for group := range w.archives {
 		w.archives[group] = map[reading.Second][][]byte{}
@@ -97,7 +97,7 @@ func (w *world) draft(s reading.Second) {
 		w.drafted[f.Group] = f.Encode()
 		for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
 			if !w.silent[f.Group] {
-				w.send(f.Group.Name(), merger, &wire.Draft{Frame: w.drafted[f.Group]})
+				w.send(f.Group.Name(), merger, &wire.SpeculativeFrame{Frame: w.drafted[f.Group]})
 			}
 		}
 	}
@@ -154,7 +154,7 @@ func (w *world) frames(s reading.Second, readings []reading.Reading) []frame.Fra
 		default:
 			frames[loan.To].Shares = append(frames[loan.To].Shares, share(cell, loan.Slots))
 		}
-		frames[home].Loans = append(frames[home].Loans, loan)
+		frames[home].Transfers = append(frames[home].Transfers, loan)
 	}
 	return frames
 }
@@ -167,7 +167,7 @@ func (w *world) deliver(group city.StationID, encoded []byte) {
 	}
 	for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
 		l := w.follows[follow{merger, members[leader]}]
-		i := slices.IndexFunc(l.groups, func(f wire.Followed) bool { return f.Group == group })
+		i := slices.IndexFunc(l.groups, func(f wire.GroupSubscription) bool { return f.Group == group })
 		if i < 0 || l.until < w.now {
 			continue
 		}
@@ -176,7 +176,7 @@ func (w *world) deliver(group city.StationID, encoded []byte) {
 			w.t.Fatal(err)
 		}
 		if _, second, _ := frame.Peek(encoded); len(l.groups[i].Thinning) == 0 && bytes.Equal(encoded, w.drafted[group]) {
-			w.send(members[leader].Name(), merger, &wire.Confirm{Group: group, Second: second, Sum: xxhash.Sum64(encoded)})
+			w.send(members[leader].Name(), merger, &wire.ConfirmFrame{Group: group, Second: second, Sum: xxhash.Sum64(encoded)})
 			continue
 		}
 		var d wire.Delivery
@@ -193,16 +193,16 @@ func (w *world) stationReceives(from, to string, m wire.Message) {
 			continue
 		}
 		switch m := m.(type) {
-		case *wire.Follow:
+		case *wire.SubscribeFrames:
 			if !w.deaf {
-				w.follows[follow{from, id}] = lease{m.Groups, w.now + wire.FollowLeaseSeconds*time.Second}
+				w.follows[follow{from, id}] = lease{m.Groups, w.now + wire.FrameLeaseSeconds*time.Second}
 			}
-		case *wire.Amend: // of two orders for a cell, the later is read
+		case *wire.UpdateThinning: // of two orders for a cell, the later is read
 			groups := w.follows[follow{from, id}].groups
-			if i := slices.IndexFunc(groups, func(g wire.Followed) bool { return g.Group == m.Group }); i >= 0 && !w.deaf {
+			if i := slices.IndexFunc(groups, func(g wire.GroupSubscription) bool { return g.Group == m.Group }); i >= 0 && !w.deaf {
 				groups[i].Thinning = slices.Concat(groups[i].Thinning, m.Thinning)
 			}
-		case *wire.Fetch:
+		case *wire.FetchRequest:
 			if !w.silent[m.Group] {
 				w.send(to, from, w.fetch(m))
 			}
@@ -211,8 +211,8 @@ func (w *world) stationReceives(from, to string, m wire.Message) {
 }
 
 // fetch cuts its replies short after a few seconds, as a real station does after a megabyte.
-func (w *world) fetch(m *wire.Fetch) *wire.Fetched {
-	reply := &wire.Fetched{ID: m.ID, Through: m.From - 1}
+func (w *world) fetch(m *wire.FetchRequest) *wire.FetchReply {
+	reply := &wire.FetchReply{ID: m.ID, Through: m.From - 1}
 	for s := m.From; s <= m.To && w.saved[s] != nil && len(reply.Frames) < 12; s++ {
 		for _, encoded := range w.archives[m.Group][s] {
 			reply.Frames = append(reply.Frames, filter(encoded, m.Cells))
@@ -227,8 +227,8 @@ func (w *world) fetch(m *wire.Fetch) *wire.Fetched {
 }
 
 // extract replaces a reply's frames by their extracts, if the fetch has a recipe.
-func extract(m *wire.Fetch, reply *wire.Fetched) {
-	recipe, err := thinning.ReadRecipe(m.Recipe)
+func extract(m *wire.FetchRequest, reply *wire.FetchReply) {
+	recipe, err := thinning.ReadPushdown(m.Pushdown)
 	if err != nil {
 		return
 	}
@@ -244,7 +244,7 @@ func filter(encoded []byte, cells []grid.Span) []byte {
 	}
 	f, _ := frame.Decode(encoded)
 	f.Shares = slices.DeleteFunc(f.Shares, func(s frame.Share) bool { return unwanted(s.Cell) })
-	f.Loans = slices.DeleteFunc(f.Loans, func(l frame.Loan) bool { return unwanted(l.Cell) })
+	f.Transfers = slices.DeleteFunc(f.Transfers, func(l frame.Transfer) bool { return unwanted(l.Cell) })
 	return f.Encode()
 }
 

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"sort"
 
-	"github.com/gridline/gridline/internal/merger/account"
-	"github.com/gridline/gridline/internal/merger/recent"
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -17,7 +17,7 @@ import (
 // surveys are the map's pictures. One is made from recent frames only when somebody asks, in the
 // background, and at most once a second. A picture is for the eye: it carries no guarantee.
 type surveys struct {
-	last    wire.Surveyed
+	last    wire.CellSpeedsReply
 	waiting []surveyor // for the one that is being made
 }
 
@@ -33,7 +33,7 @@ const (
 
 func (m *Merger) survey(now node.Now, gateway string, id uint64) {
 	if len(m.engines) == 0 || !m.clock.set {
-		m.env.Send(gateway, &wire.Surveyed{ID: id})
+		m.env.Send(gateway, &wire.CellSpeedsReply{ID: id})
 		return
 	}
 	s := &m.surveys
@@ -59,8 +59,8 @@ func (m *Merger) sendSurvey() {
 }
 
 func (m *Merger) startSurvey(now node.Now, end reading.Second) {
-	picture := wire.Surveyed{End: end, Seconds: surveySeconds}
-	var atlases []*account.Atlas
+	picture := wire.CellSpeedsReply{End: end, Seconds: surveySeconds}
+	var atlases []*coverage.Territory
 	for _, e := range m.engines {
 		if e.layout.id != m.engines[0].layout.id {
 			break
@@ -72,7 +72,7 @@ func (m *Merger) startSurvey(now node.Now, end reading.Second) {
 			}
 		}
 	}
-	var seconds [surveySeconds][]*recent.Frame
+	var seconds [surveySeconds][]*framecache.Frame
 	for i := range seconds {
 		s := end - 1 - reading.Second(i)
 		for _, group := range m.recent.Groups(s) {
@@ -92,7 +92,7 @@ type patch struct {
 	thinned sketch.Pane       // the largest
 }
 
-func paint(picture *wire.Surveyed, atlases []*account.Atlas, seconds [][]*recent.Frame) {
+func paint(picture *wire.CellSpeedsReply, atlases []*coverage.Territory, seconds [][]*framecache.Frame) {
 	patches := map[grid.Cell]patch{}
 	for _, atlas := range atlases {
 		for _, frames := range seconds {
@@ -109,16 +109,16 @@ func paint(picture *wire.Surveyed, atlases []*account.Atlas, seconds [][]*recent
 	}
 }
 
-func collect(patches map[grid.Cell]patch, acc *account.Account, f *recent.Frame) {
+func collect(patches map[grid.Cell]patch, acc *coverage.Coverage, f *framecache.Frame) {
 	for _, s := range f.Shares {
-		if acc.Take(s.Cell, s.Slots) == account.Taken && len(s.Speeds) > 0 {
+		if acc.Take(s.Cell, s.Slots) == coverage.Taken && len(s.Speeds) > 0 {
 			p := patches[s.Cell]
 			p.count, p.speeds = p.count+uint64(len(s.Speeds)), append(p.speeds, s.Speeds)
 			patches[s.Cell] = p
 		}
 	}
 	for _, t := range f.Thinned {
-		if acc.Take(t.Cell, t.Slots) == account.Taken && t.Whole.Count() > 0 {
+		if acc.Take(t.Cell, t.Slots) == coverage.Taken && t.Whole.Count() > 0 {
 			p := patches[t.Cell]
 			if p.count += t.Whole.Count(); t.Whole.Count() > p.thinned.Count() {
 				p.thinned = t.Whole

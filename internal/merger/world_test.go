@@ -67,7 +67,7 @@ func newWorld(t testing.TB, o options) *world {
 	for id := range city.StationID(stationCount) {
 		file.Stations = append(file.Stations, city.Station{ID: id, Lon: 0.002 + 0.004*float64(id%3), Lat: 0.002 + 0.004*float64(id/3)})
 		members := []city.StationID{id, (id + 4) % stationCount, (id + 5) % stationCount}
-		u.Groups.Put[id] = view.Group{Members: members, Founders: members}
+		u.Groups.Put[id] = view.Group{Members: members, InitialMembers: members}
 	}
 	u.Cluster.City = file
 	if err := w.view.Apply(u); err != nil {
@@ -193,7 +193,7 @@ func (w *world) start(name string) *host {
 	config.Name, config.Run = name, w.runs
 	h.merger = New(h, config)
 	w.hosts[name] = h
-	whole := *w.view.Whole()
+	whole := *w.view.Snapshot()
 	h.updates = []*view.Update{&whole}
 	h.call(h.brief)
 	h.tail()
@@ -204,7 +204,7 @@ func (w *world) kill(name string) { delete(w.hosts, name) }
 
 func (h *host) tail() {
 	if h.hosts[h.name] == h {
-		h.call(func(now node.Now) { h.merger.Receive(now, "gateway", &wire.Tail{}) })
+		h.call(func(now node.Now) { h.merger.Receive(now, "gateway", &wire.SubscribeAnswers{}) })
 		h.after(time.Second, h.tail)
 	}
 }
@@ -214,7 +214,7 @@ func (h *host) brief(now node.Now) {
 		if err := h.own.Apply(u); err != nil {
 			h.t.Fatal(err)
 		}
-		h.merger.See(now, &h.own, u)
+		h.merger.ApplyView(now, &h.own, u)
 	}
 	h.updates = nil
 }
@@ -245,7 +245,7 @@ func (h *host) pause(d time.Duration) {
 	h.after(d, func() {
 		held := h.held
 		h.paused, h.held = false, nil
-		h.merger.Receive(h.clock(), "gateway", &wire.Tail{}) // or the audit would miss what a gateway would recall
+		h.merger.Receive(h.clock(), "gateway", &wire.SubscribeAnswers{}) // or the audit would miss what a gateway would recall
 		for _, f := range held {
 			h.call(f)
 		}
@@ -253,8 +253,8 @@ func (h *host) pause(d time.Duration) {
 }
 
 func (h *host) load() []wire.LayoutProgress {
-	var r wire.Report
-	h.merger.Report(h.clock(), &r)
+	var r wire.Heartbeat
+	h.merger.FillHeartbeat(h.clock(), &r)
 	return r.Merger.Layouts
 }
 

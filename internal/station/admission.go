@@ -3,9 +3,9 @@ package station
 import (
 	"time"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 // admission keeps a station within its CPU and its uplink, by turning work away before it has cost much.
@@ -57,8 +57,8 @@ func (d *debt) strain(b budget) strain { return strain(d.owed) / strain(b.burst)
 func (s *Station) strain(now node.Now) strain {
 	const lookEvery = 5 * time.Millisecond
 	a := &s.admission
-	if elapsed := now.Mono - a.at; s.Spent != nil && elapsed >= lookEvery {
-		spent := s.Spent(now)
+	if elapsed := now.Mono - a.at; s.Usage != nil && elapsed >= lookEvery {
+		spent := s.Usage(now)
 		a.cpu.run(cpuBudget, spent.CPU, elapsed)
 		a.uplink.run(uplinkBudget, spent.Uplink, elapsed)
 		a.at, a.uplinkLimit = now.Mono, spent.UplinkLimit
@@ -98,8 +98,8 @@ func (s *Station) admitsFrom(now node.Now) reading.Second {
 	return 0
 }
 
-// Respite is how long senders should now be left waiting, unread.
-func (s *Station) Respite(now node.Now) time.Duration {
+// Backpressure is how long senders should now be left waiting, unread.
+func (s *Station) Backpressure(now node.Now) time.Duration {
 	s.strain(now)
 	return time.Duration(float64(max(0, s.admission.cpu.strain(cpuBudget)-hearingLimit)) * float64(cpuBudget.burst))
 }

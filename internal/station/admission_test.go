@@ -9,12 +9,12 @@ import (
 )
 
 func TestAStationPastALimitRefusesThePastFirstAndRecoversByItself(t *testing.T) {
-	for name, use := range map[string]func(*node.Spent) *time.Duration{
-		"CPU":    func(s *node.Spent) *time.Duration { return &s.CPU },
-		"uplink": func(s *node.Spent) *time.Duration { return &s.Uplink },
+	for name, use := range map[string]func(*node.Usage) *time.Duration{
+		"CPU":    func(s *node.Usage) *time.Duration { return &s.CPU },
+		"uplink": func(s *node.Usage) *time.Duration { return &s.Uplink },
 	} {
-		var spent node.Spent
-		s := &Station{Config: Config{Spent: func(node.Now) node.Spent { return spent }}, rounds: rounds{grace: 500, zero: founded.Millis()}}
+		var spent node.Usage
+		s := &Station{Config: Config{Usage: func(node.Now) node.Usage { return spent }}, rounds: rounds{grace: 500, zero: founded.Millis()}}
 		now := node.Now{}
 		// work runs at a part of the limit, in one burst each round, and returns when the past and the present were first refused.
 		work := func(part float64, span time.Duration) (past, present time.Duration) {
@@ -41,11 +41,11 @@ func TestAStationPastALimitRefusesThePastFirstAndRecoversByItself(t *testing.T) 
 		if past, present := work(map[string]float64{"CPU": 1, "uplink": 1.2}[name], time.Minute); past == 0 || present <= past {
 			t.Errorf("%s: the past was refused at %v and the present at %v", name, past, present)
 		}
-		if rests := s.Respite(now) > 0; rests != (name == "CPU") {
+		if rests := s.Backpressure(now) > 0; rests != (name == "CPU") {
 			t.Errorf("%s: senders are left waiting: %v", name, rests)
 		}
 		work(0.1, 2*time.Second)
-		if past, _ := work(0.5, time.Minute); past != 0 || s.Respite(now) > 0 {
+		if past, _ := work(0.5, time.Minute); past != 0 || s.Backpressure(now) > 0 {
 			t.Errorf("%s: still refusing after the overload", name)
 		}
 	}
@@ -65,7 +65,7 @@ func TestOnlyASteepRiseIsReportedOutOfTurn(t *testing.T) {
 		{200_000, 125_000, 0, half, false},
 	} {
 		l := load{heard: c.heard, unheard: c.unheard}
-		if l.rates.Heard = c.before; l.soars(c.now) != c.want {
+		if l.rates.Received = c.before; l.soars(c.now) != c.want {
 			t.Errorf("%+v", c)
 		}
 	}

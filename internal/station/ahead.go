@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -57,7 +57,7 @@ func (l *leader) giveNotice(now node.Now) {
 		a.tardy >= second-1 || l.due > 0 || now.Mono < l.settled {
 		return
 	}
-	if l.propose(now, proposal{entry: ledger.NoticeEntry(second), oldest: ledger.Forever, then: l.sendDraft}) {
+	if l.propose(now, proposal{entry: ledger.SealIntentEntry(second), oldest: ledger.Forever, then: l.sendDraft}) {
 		a.noticed = second
 	}
 }
@@ -66,7 +66,7 @@ func (l *leader) giveNotice(now node.Now) {
 func (l *leader) pinNotice(now node.Now) {
 	s, a := l.station, &l.ahead
 	left := millis(s.rounds.sealTime(a.noticed) - s.clock(now))
-	if left <= pinLead && a.noticed == l.ledger.Noticed() && a.noticed > max(a.pinned, l.sealing) {
+	if left <= pinLead && a.noticed == l.ledger.SealIntent() && a.noticed > max(a.pinned, l.sealing) {
 		a.pinned = a.noticed
 		a.pin = l.log.Pin(now)
 	}
@@ -86,18 +86,18 @@ func (l *leader) hurry(now node.Now, second reading.Second) {
 // closeAhead delivers the noticed second's frame, if its time has come and it can no
 // longer change. It returns how long the rest of the round should wait.
 func (l *leader) closeAhead(now node.Now) time.Duration {
-	s, second := l.station, l.ledger.Noticed()
+	s, second := l.station, l.ledger.SealIntent()
 	if now.Mono < l.sealAt || second != l.ahead.pinned || second <= max(l.sealing, l.ahead.delivered) {
 		return 0
 	}
-	vouched, ok := l.log.Vouched(now)
+	vouched, ok := l.log.QuorumTime(now)
 	left := millis(s.rounds.sealTime(second) - vouched)
 	if !ok || left > hush/2 {
 		return 0
 	}
 	s.hearer.dispatch(now, toSelf)
 	l.noteOutage(now, vouched)
-	if !l.proposeUnobserved(now) || l.mayChange(second) || l.ledger.Draft() == nil {
+	if !l.proposeUnobserved(now) || l.mayChange(second) || l.ledger.SpeculativeFrame() == nil {
 		return 0
 	}
 	if left > 0 {
@@ -109,7 +109,7 @@ func (l *leader) closeAhead(now node.Now) time.Duration {
 		}
 		return 0
 	}
-	l.closed, l.ahead.delivered, l.ahead.frame = second, second, l.ledger.Draft()
+	l.closed, l.ahead.delivered, l.ahead.frame = second, second, l.ledger.SpeculativeFrame()
 	l.deliver(now, l.ahead.frame)
 	l.timeFrame(now, second)
 	return hush

@@ -5,12 +5,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 // drivePromptly starts traffic of which nothing is still on its way in the last round before a seal.
@@ -74,7 +74,7 @@ func TestASuccessorLendsNoSlotsOfAFrameThatWasDelivered(t *testing.T) {
 		w := newTown(t, 1)
 		old := w.depose(phase)
 		old.stale = true
-		w.plan(0, view.Loan{To: 3, Slots: 0xffff})
+		w.plan(0, view.Transfer{To: 3, Slots: 0xffff})
 		w.Run(2 * time.Second)
 		old.cut = false
 		w.audit(founded, w.stop())
@@ -89,10 +89,10 @@ func TestASuccessorAdoptsNoSlotsIntoAFrameThatWasDelivered(t *testing.T) {
 	heal := w.Impair(func(from, to string) bool {
 		return from == giver.id.Name() && to != merger && w.site(to).id < giver.id
 	}, sim.Conditions{Loses: 1})
-	w.plan(cell, view.Loan{To: 0, Slots: 0xffff})
+	w.plan(cell, view.Transfer{To: 0, Slots: 0xffff})
 	old := w.depose(afterPin)
 	pinned := w.Second() - 1
-	offer := &wire.HandOver{Offer: giver.station.leaderOf(giver.id).ledger.Offers()[0], Revision: w.view.Revision}
+	offer := &wire.TransferRequest{Offer: giver.station.leaderOf(giver.id).ledger.Offers()[0], Revision: w.view.Revision}
 	successor.Do(func(now node.Now) { successor.station.Receive(now, giver.id.Name(), offer) })
 	heal()
 	w.Run(2 * time.Second)
@@ -203,7 +203,7 @@ func TestAHandOverJustBeforeTheSealMakesNoReadingLate(t *testing.T) {
 	w := newTown(t, 1)
 	w.Impair(sim.Everywhere, sim.Conditions{Delay: 10 * ms})
 	w.Run(2*time.Second + 420*ms)
-	w.plan(0, view.Loan{To: 3, Slots: reading.AllSlots})
+	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
 	w.Run(25 * ms)
 	got := w.sites[0].offer(w.reading(0, w.Millis()-1000))
 	w.Run(2 * time.Second)

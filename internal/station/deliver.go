@@ -27,8 +27,8 @@ type follower struct {
 	orders map[city.StationID]*thinning.Orders // nil for exact frames
 }
 
-func (s *Station) takeFollow(now node.Now, from string, m *wire.Follow) {
-	f := &follower{name: from, expiry: now.Mono + wire.FollowLeaseSeconds*time.Second, orders: map[city.StationID]*thinning.Orders{}}
+func (s *Station) takeFollow(now node.Now, from string, m *wire.SubscribeFrames) {
+	f := &follower{name: from, expiry: now.Mono + wire.FrameLeaseSeconds*time.Second, orders: map[city.StationID]*thinning.Orders{}}
 	for _, g := range m.Groups {
 		f.orders[g.Group] = nil
 		if len(g.Thinning) == 0 {
@@ -47,7 +47,7 @@ func (s *Station) takeFollow(now node.Now, from string, m *wire.Follow) {
 	}
 }
 
-func (s *Station) takeAmend(from string, m *wire.Amend) {
+func (s *Station) takeAmend(from string, m *wire.UpdateThinning) {
 	changes, err := thinning.ReadOrders(m.Thinning)
 	if err != nil {
 		s.Log.Warn("keeping the last orders for thinning", "merger", from, "error", err)
@@ -91,18 +91,18 @@ func (l *leader) deliver(now node.Now, frame []byte) {
 // A draft is a frame that was sent before its seal.
 type draft struct {
 	frame    []byte
-	confirms map[string]*wire.Confirm // for each follower that was sent it
+	confirms map[string]*wire.ConfirmFrame // for each follower that was sent it
 }
 
 func (l *leader) sendDraft(now node.Now) {
-	s, d := l.station, draft{l.ledger.Draft(), map[string]*wire.Confirm{}}
+	s, d := l.station, draft{l.ledger.SpeculativeFrame(), map[string]*wire.ConfirmFrame{}}
 	if d.frame == nil {
 		return
 	}
 	for f, orders := range s.followersOf(now, l.log.ID) {
-		var m wire.Draft
+		var m wire.SpeculativeFrame
 		if m.Frame, m.Thinned = orders.Apply(d.frame); s.Env.Send(f.name, &m) {
-			d.confirms[f.name] = &wire.Confirm{Group: l.log.ID, Second: l.ledger.Noticed(), Sum: m.Sum()}
+			d.confirms[f.name] = &wire.ConfirmFrame{Group: l.log.ID, Second: l.ledger.SealIntent(), Sum: m.Sum()}
 			s.metrics.delivered.Add(float64(len(m.Frame) + len(m.Thinned)))
 		}
 	}

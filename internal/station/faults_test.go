@@ -7,12 +7,12 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 func TestLosingALeaderAtAnyMomentLosesNoReadingAndDelaysLittle(t *testing.T) {
@@ -122,7 +122,7 @@ func TestSlotsAreLentMovedAndGivenBackWithoutLosingTime(t *testing.T) {
 		w := newTown(t, uint64(phase))
 		w.drive(everywhere...)
 		w.Run(time.Second + phase)
-		for _, loans := range [][]view.Loan{
+		for _, loans := range [][]view.Transfer{
 			{{To: 3, Slots: 0xffff_ffff}, {To: townSize, Slots: 0xffff << 32}},
 			{{To: 4, Slots: 0xffff}, {To: 3, Slots: 0xffff_ffff << 16}},
 			nil,
@@ -147,7 +147,7 @@ func TestAHearerWithAStalePlanLearnsFromTheOwners(t *testing.T) {
 	w.sites[5].stale = true
 	w.drive(5)
 	w.Run(time.Second)
-	w.plan(0, view.Loan{To: 3, Slots: reading.AllSlots})
+	w.plan(0, view.Transfer{To: 3, Slots: reading.AllSlots})
 	w.Run(4 * time.Second)
 	w.plan(0)
 	w.Run(4 * time.Second)
@@ -158,11 +158,11 @@ func TestAHearerWithAStalePlanLearnsFromTheOwners(t *testing.T) {
 func TestAReplacedGroupIsWholeAgainWithItsLoansInBothDirections(t *testing.T) {
 	w := newTown(t, 1)
 	borrowed := w.view.City.CellsOf(3)[0]
-	w.regroup(5, view.Group{Members: []city.StationID{5, 3, 4}, Founders: w.view.Groups[5].Founders, First: founded})
-	w.regroup(1, view.Group{Members: []city.StationID{2, 3, 4}, Founders: w.view.Groups[1].Founders, First: founded})
-	w.regroup(townSize, view.Group{Members: []city.StationID{townSize, 3, 4}, Founders: w.view.Groups[townSize].Founders, First: founded})
-	w.plan(0, view.Loan{To: 3, Slots: 0xffff_ffff})
-	w.plan(borrowed, view.Loan{To: 0, Slots: 0xffff_ffff})
+	w.regroup(5, view.Group{Members: []city.StationID{5, 3, 4}, InitialMembers: w.view.Groups[5].InitialMembers, First: founded})
+	w.regroup(1, view.Group{Members: []city.StationID{2, 3, 4}, InitialMembers: w.view.Groups[1].InitialMembers, First: founded})
+	w.regroup(townSize, view.Group{Members: []city.StationID{townSize, 3, 4}, InitialMembers: w.view.Groups[townSize].InitialMembers, First: founded})
+	w.plan(0, view.Transfer{To: 3, Slots: 0xffff_ffff})
+	w.plan(borrowed, view.Transfer{To: 0, Slots: 0xffff_ffff})
 	w.drive(2, 3, 4, 5)
 	w.Run(10 * time.Second)
 	w.sites[0].kill()
@@ -170,7 +170,7 @@ func TestAReplacedGroupIsWholeAgainWithItsLoansInBothDirections(t *testing.T) {
 	w.Run(3 * time.Second)
 
 	first, members := w.Second()+3, []city.StationID{2, 4, 5}
-	w.regroup(0, view.Group{Members: members, Founders: members, Epoch: 1, First: first})
+	w.regroup(0, view.Group{Members: members, InitialMembers: members, Epoch: 1, First: first})
 	w.Run(8 * time.Second)
 	w.audit(first, w.stop())
 	if got := w.sites[3].station.leaderOf(3).ledger.Owned(0, w.Second()); got != 0xffff_ffff {
@@ -188,7 +188,7 @@ func TestCountsStayExactThroughRandomFaultsAndPlans(t *testing.T) {
 			w := newTown(t, seed, func(f *city.File) { f.ResendHorizonS = 25 })
 			w.drive(everywhere...)
 			for range 25 {
-				w.plan(grid.Cell(3*w.Random.IntN(3)), view.Loan{To: city.StationID(w.Random.IntN(townSize + 1)), Slots: reading.Slots(w.Random.Uint64())})
+				w.plan(grid.Cell(3*w.Random.IntN(3)), view.Transfer{To: city.StationID(w.Random.IntN(townSize + 1)), Slots: reading.Slots(w.Random.Uint64())})
 				// The steps of a hand-over are milliseconds apart.
 				w.Run(time.Duration(w.Random.IntN(40)) * ms)
 				heal := w.sites[w.Random.IntN(len(w.sites))].harm()
@@ -259,7 +259,7 @@ func TestALogIsNotAppliedByTheViewOfAnEarlierEpoch(t *testing.T) {
 	w.Run(3 * time.Second)
 	first, members := w.Second()+3, []city.StationID{2, 4, 5}
 	w.sites[0].cut, w.sites[1].cut = false, false
-	w.regroup(0, view.Group{Members: members, Founders: members, Epoch: 1, First: first})
+	w.regroup(0, view.Group{Members: members, InitialMembers: members, Epoch: 1, First: first})
 	w.Run(8 * time.Second)
 
 	w.sites[2].kill()

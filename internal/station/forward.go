@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -142,7 +142,7 @@ func (h *hearer) load(now node.Now, l *lane, forwards *postbag[wire.Forward], cl
 			h.wake = min(h.wake, now.Mono+forwardMargin/5)
 		default:
 			f := forwards.to(l.leader)
-			f.Parcels = append(f.Parcels, wire.Forwarded{ID: p.id, Group: l.group, Parcel: p.contents})
+			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: p.id, Group: l.group, Batch: p.contents})
 			p.stage, p.sentAt, room = sent, now.Mono, room-len(p.contents)
 			p.expected = s.rounds.proposedBy() + silence
 		}
@@ -196,7 +196,7 @@ func (h *hearer) lost(now node.Now, peer string) {
 	}
 }
 
-func (h *hearer) takeVerdicts(now node.Now, from string, v *wire.Verdicts) {
+func (h *hearer) takeVerdicts(now node.Now, from string, v *wire.Acks) {
 	for _, id := range v.Saved {
 		if p := h.parcels[id]; p != nil && p.stage != filling {
 			h.settle(now, p, reading.Saved, nil)
@@ -230,8 +230,8 @@ func (h *hearer) expectsVerdicts() bool {
 	})
 }
 
-func (h *hearer) takeVerdict(now node.Now, p *parcel, v *wire.Verdict) {
-	unheardOf := func(s reading.Status) bool { return s > reading.Expired && s != ledger.NotMine }
+func (h *hearer) takeVerdict(now node.Now, p *parcel, v *wire.Ack) {
+	unheardOf := func(s reading.Status) bool { return s > reading.Expired && s != ledger.NotOwner }
 	if len(v.Statuses) == 0 || len(v.Statuses) != len(p.positions) || slices.ContainsFunc(v.Statuses, unheardOf) {
 		h.settle(now, p, reading.Unknown, nil)
 		return
@@ -239,7 +239,7 @@ func (h *hearer) takeVerdict(now node.Now, p *parcel, v *wire.Verdict) {
 	c := h.station.view.City
 	for _, cell := range disowned(&c.Grid, p.contents, v.Statuses) {
 		if c.Home(cell) == p.group {
-			h.routes.learn(cell, v.Loans)
+			h.routes.learn(cell, v.Transfers)
 		} else {
 			h.routes.doubt(cell, p.group, p.second)
 		}
@@ -248,9 +248,9 @@ func (h *hearer) takeVerdict(now node.Now, p *parcel, v *wire.Verdict) {
 }
 
 // disowned returns the cells of a parcel's readings that are NotMine.
-func disowned(g *grid.Grid, p ledger.Parcel, statuses []reading.Status) (cells []grid.Cell) {
+func disowned(g *grid.Grid, p ledger.Batch, statuses []reading.Status) (cells []grid.Cell) {
 	for i, status := range statuses {
-		if status == ledger.NotMine {
+		if status == ledger.NotOwner {
 			cell := p.At(i).Cell(g, p.Block())
 			if at, found := slices.BinarySearch(cells, cell); !found {
 				cells = slices.Insert(cells, at, cell)

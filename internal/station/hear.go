@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -77,7 +77,7 @@ type parcel struct {
 	address
 	id        uint64
 	lane      *lane
-	contents  ledger.Parcel
+	contents  ledger.Batch
 	positions []int32 // of each reading in its ticket
 	runs      []run
 
@@ -191,7 +191,7 @@ func (h *hearer) parcelFor(now node.Now, to address) *parcel {
 		p = h.blankParcel()
 		*p = parcel{
 			address: to, id: h.lastID, lane: lane, deadline: now.Mono + untilBegun + patience,
-			contents: ledger.NewParcel(p.contents, to.second, to.block), positions: p.positions[:0], runs: p.runs[:0],
+			contents: ledger.NewBatch(p.contents, to.second, to.block), positions: p.positions[:0], runs: p.runs[:0],
 		}
 		h.parcels[p.id], h.filling[to], lane.parcels = p, p, append(lane.parcels, p)
 		if r := &s.rounds; to.second <= r.closing && r.sealTime(to.second) > s.clock(now) {
@@ -247,7 +247,7 @@ func (h *hearer) settle(now node.Now, p *parcel, all reading.Status, statuses []
 			switch position := p.positions[j]; {
 			case statuses == nil:
 				t.statuses[position] = all
-			case statuses[j] == ledger.NotMine:
+			case statuses[j] == ledger.NotOwner:
 				h.redirect(now, p, j, t)
 			default:
 				t.statuses[position] = statuses[j]

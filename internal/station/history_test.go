@@ -12,15 +12,15 @@ import (
 func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing.T) {
 	const uplink, past = 75_000, 90
 	asks := map[string]func(from, to reading.Second) wire.Message{
-		merger:      func(from, to reading.Second) wire.Message { return &wire.Fetch{From: from, To: to} },
-		"station-1": func(from, to reading.Second) wire.Message { return &wire.Want{From: from, To: to} },
+		merger:      func(from, to reading.Second) wire.Message { return &wire.FetchRequest{From: from, To: to} },
+		"station-1": func(from, to reading.Second) wire.Message { return &wire.RepairRequest{From: from, To: to} },
 	}
 	for asker, ask := range asks {
 		t.Run(asker, func(t *testing.T) {
 			w := newTown(t, 1)
 			hot, history := w.sites[0], time.Duration(0)
 			hot.SetUplink(uplink)
-			hot.station.Spent = func(node.Now) node.Spent { return node.Spent{Uplink: hot.Sending - history, UplinkLimit: uplink} }
+			hot.station.Usage = func(node.Now) node.Usage { return node.Usage{Uplink: hot.Sending - history, UplinkLimit: uplink} }
 			w.Every(100*ms, func() {
 				readings := make([]reading.Reading, 50)
 				for i := range readings {
@@ -42,9 +42,9 @@ func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing
 			}
 			w.Tap = func(from, to string, m wire.Message) {
 				switch m := m.(type) {
-				case *wire.Fetched:
+				case *wire.FetchReply:
 					askOn(m.Through)
-				case *wire.Spares:
+				case *wire.RepairReply:
 					askOn(m.Through)
 				default:
 					w.overhear(from, to, m)

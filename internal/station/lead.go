@@ -4,10 +4,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -50,8 +50,8 @@ type leader struct {
 	unobserved unobserved
 
 	lending lending
-	offered ledger.Tally   // since the last report
-	report  wire.GroupLoad // only its rates
+	offered ledger.CellCounts // since the last report
+	report  wire.GroupLoad    // only its rates
 }
 
 // A proposal is an entry, and what is to follow when it is applied.
@@ -67,11 +67,11 @@ type proposal struct {
 }
 
 func newLeader(now node.Now, m *member) *leader {
-	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: ledger.Tally{}, lending: newLending()}
+	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: ledger.CellCounts{}, lending: newLending()}
 	l.sealAt, l.sealing = l.settled, m.ledger.Sealed()
 	l.closed = l.sealing
 	if m.log.MayBePinned(m.noticeIndex) {
-		l.closed = max(l.sealing, m.ledger.Noticed()) // whoever gave that notice may have delivered the frame
+		l.closed = max(l.sealing, m.ledger.SealIntent()) // whoever gave that notice may have delivered the frame
 	}
 	l.unobserved = unobserved{lastRound: now.Mono, resumed: now.Mono}
 	l.reconsider(now)
@@ -79,7 +79,7 @@ func newLeader(now node.Now, m *member) *leader {
 }
 
 // admit copies a parcel into the backlog, unless it can be answered at once.
-func (l *leader) admit(now node.Now, c claim, p ledger.Parcel) {
+func (l *leader) admit(now node.Now, c claim, p ledger.Batch) {
 	if p.Check() != nil || p.Second() > l.station.second(now)+maxOpenAhead {
 		l.refuse(c)
 		return
@@ -98,9 +98,9 @@ func (l *leader) admit(now node.Now, c claim, p ledger.Parcel) {
 	}
 }
 
-func (l *leader) enqueue(at time.Duration, c claim, p ledger.Parcel) {
+func (l *leader) enqueue(at time.Duration, c claim, p ledger.Batch) {
 	if l.due == len(l.backlog) {
-		l.backlog = append(l.backlog, proposal{entry: ledger.ParcelsEntry(l.spare), oldest: ledger.Forever, at: at})
+		l.backlog = append(l.backlog, proposal{entry: ledger.BatchesEntry(l.spare), oldest: ledger.Forever, at: at})
 		l.spare = nil
 	}
 	last := &l.backlog[len(l.backlog)-1]
@@ -183,7 +183,7 @@ func (l *leader) committed(now node.Now) proposal {
 func (l *leader) seal(now node.Now) {
 	s := l.station
 	l.sealAt = never
-	vouched, ok := l.log.Vouched(now)
+	vouched, ok := l.log.QuorumTime(now)
 	if ok {
 		l.noteOutage(now, vouched)
 	}
@@ -226,7 +226,7 @@ func (l *leader) sift() {
 		l.backlogBytes -= old.parcelBytes
 		parcels := old.entry[len(old.entry)-old.parcelBytes:]
 		for _, c := range old.claims {
-			if p := ledger.Parcel(parcels[:c.size]); p.Second() <= l.sealing {
+			if p := ledger.Batch(parcels[:c.size]); p.Second() <= l.sealing {
 				l.lookUp(c, p)
 			} else {
 				l.enqueue(old.at, c, p)
@@ -241,7 +241,7 @@ func (l *leader) sealed(now node.Now) {
 	if l.ledger.Sealed() > l.ahead.delivered {
 		l.timeFrame(now, l.ledger.Sealed())
 	}
-	l.log.Lull()
+	l.log.SuggestCheckpoint()
 	l.lookUpStragglers()
 	// The clocks may have vouched for less than was due. Waiting for a round would leave every later seal as far behind.
 	if l.station.clock(now)+clockTolerance >= l.station.rounds.sealTime(l.sealing+1) {

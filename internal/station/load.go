@@ -5,10 +5,10 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -37,11 +37,11 @@ type load struct {
 
 func (l *load) soars(now node.Now) bool {
 	span := now.Mono - l.since
-	return span >= urgentSpan && float64(l.heard-l.unheard)/span.Seconds() > 1.5*float64(l.rates.Heard)+steepRise
+	return span >= urgentSpan && float64(l.heard-l.unheard)/span.Seconds() > 1.5*float64(l.rates.Received)+steepRise
 }
 
-// Report implements node.Role.
-func (s *Station) Report(now node.Now, r *wire.Report) {
+// FillHeartbeat implements node.Role.
+func (s *Station) FillHeartbeat(now node.Now, r *wire.Heartbeat) {
 	if s.view == nil {
 		return
 	}
@@ -49,7 +49,7 @@ func (s *Station) Report(now node.Now, r *wire.Report) {
 		s.takeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	report := s.load.rates
-	report.Unbequeathed = s.archive.Unbequeathed()
+	report.PendingHandoffs = s.archive.PendingHandoffs()
 	for _, m := range s.members {
 		g := m.log.Load()
 		g.Sealed = m.ledger.Sealed()
@@ -64,7 +64,7 @@ func (s *Station) Report(now node.Now, r *wire.Report) {
 func (s *Station) takeRates(now node.Now, rate func(int) int) {
 	l := s.load
 	s.metrics.count(l)
-	s.load = load{since: now.Mono, rates: wire.StationLoad{Heard: rate(l.heard), Refused: rate(l.refused + l.unheard + l.shed), Unheard: rate(l.unheard), Followed: rate(l.followed)}}
+	s.load = load{since: now.Mono, rates: wire.StationLoad{Received: rate(l.heard), Refused: rate(l.refused + l.unheard + l.shed), RefusedUnread: rate(l.unheard), Replicated: rate(l.followed)}}
 	for _, m := range s.members {
 		if m.leader != nil {
 			m.leader.takeRates(rate)
@@ -73,7 +73,7 @@ func (s *Station) takeRates(now node.Now, rate func(int) int) {
 }
 
 // count notes a parcel as the group's load, unless its second is long sealed: no loan could take that away.
-func (l *leader) count(p ledger.Parcel) {
+func (l *leader) count(p ledger.Batch) {
 	if p.Second() >= l.sealing {
 		l.offered.Add(p)
 	}
@@ -91,7 +91,7 @@ func (l *leader) takeRates(rate func(int) int) {
 	var cells, plain []wire.CellLoad
 	for cell := range l.ledger.Cells() {
 		load := wire.CellLoad{Cell: cell, Slots: l.ledger.Owned(cell, ledger.Forever-1), Readings: rate(counts[cell])}
-		if slices.ContainsFunc(l.ledger.Loans(cell), func(loan ledger.Loan) bool { return loan.Until > l.ledger.Sealed() }) {
+		if slices.ContainsFunc(l.ledger.Transfers(cell), func(loan ledger.Transfer) bool { return loan.Until > l.ledger.Sealed() }) {
 			cells = append(cells, load)
 		} else if load.Readings > 0 && load.Slots != 0 {
 			plain = append(plain, load)

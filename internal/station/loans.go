@@ -5,12 +5,12 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 // lending is a leader's work on hand-overs. The ledger makes each step safe; this only
@@ -24,8 +24,8 @@ type lending struct {
 	revision int64
 
 	pending map[chore]bool
-	offered map[city.StationID]bool           // the groups that have left an offer unanswered
-	cleared map[city.StationID]ledger.Receipt // while a new epoch waits to begin
+	offered map[city.StationID]bool               // the groups that have left an offer unanswered
+	cleared map[city.StationID]ledger.TransferAck // while a new epoch waits to begin
 }
 
 // A chore is a kind of entry and the other group in it. One of each is proposed at a time.
@@ -42,7 +42,7 @@ const (
 )
 
 func newLending() lending {
-	return lending{pending: map[chore]bool{}, offered: map[city.StationID]bool{}, cleared: map[city.StationID]ledger.Receipt{}}
+	return lending{pending: map[chore]bool{}, offered: map[city.StationID]bool{}, cleared: map[city.StationID]ledger.TransferAck{}}
 }
 
 // reconsider has the loans compared with the plan at once.
@@ -56,7 +56,7 @@ func (l *leader) tendLoans(now node.Now) {
 		gifts := l.gifts()
 		l.lending.untidy = len(gifts) > 0
 		for _, group := range slices.Sorted(maps.Keys(gifts)) {
-			gift := ledger.Gift{To: l.station.party(group), Parts: gifts[group]}
+			gift := ledger.TransferOut{To: l.station.party(group), Parts: gifts[group]}
 			l.attempt(now, chore{giving, group}, gift.Entry(), func(node.Now) { l.sendOffers(group) })
 		}
 	}
@@ -70,12 +70,12 @@ func (l *leader) tendLoans(now node.Now) {
 
 // gifts returns what the group should lend or give back, by taker. A
 // taker with no parts is one whose lost epoch the ledger has yet to hear of.
-func (l *leader) gifts() map[city.StationID][]ledger.Part {
+func (l *leader) gifts() map[city.StationID][]ledger.CellSlots {
 	v, self := l.station.view, l.log.ID
-	gifts := map[city.StationID][]ledger.Part{}
+	gifts := map[city.StationID][]ledger.CellSlots{}
 	give := func(to city.StationID, cell grid.Cell, slots reading.Slots) {
 		if _, exists := v.Groups[to]; exists && to != self && slots != 0 {
-			gifts[to] = append(gifts[to], ledger.Part{Cell: cell, Slots: slots})
+			gifts[to] = append(gifts[to], ledger.CellSlots{Cell: cell, Slots: slots})
 		}
 	}
 	for _, party := range l.ledger.Peers() {
@@ -89,7 +89,7 @@ func (l *leader) gifts() map[city.StationID][]ledger.Part {
 			give(v.City.Home(cell), cell, held&^wanted(plan, self))
 			continue
 		}
-		for _, loan := range plan.Loans {
+		for _, loan := range plan.Transfers {
 			give(loan.To, cell, held&loan.Slots)
 		}
 	}
@@ -118,7 +118,7 @@ func (l *leader) sendOffers(to city.StationID) {
 }
 
 // send sends an offer to the taker's likeliest leader, and to all its members if that has not helped.
-func (l *leader) send(offer ledger.Offer) {
+func (l *leader) send(offer ledger.TransferOffer) {
 	s, group := l.station, offer.To.Group
 	members := s.view.Groups[group].Members
 	if !l.lending.offered[group] {
@@ -126,15 +126,15 @@ func (l *leader) send(offer ledger.Offer) {
 	}
 	l.lending.offered[group] = true
 	for _, id := range members {
-		s.tell(id.Name(), &wire.HandOver{Offer: offer, Revision: s.view.Revision})
+		s.tell(id.Name(), &wire.TransferRequest{Offer: offer, Revision: s.view.Revision})
 	}
 }
 
-func (l *leader) takeOffer(now node.Now, from string, m *wire.HandOver) {
+func (l *leader) takeOffer(now node.Now, from string, m *wire.TransferRequest) {
 	l.lending.revision = max(l.lending.revision, m.Revision)
 	answer := func(node.Now) {
 		if receipt, _ := l.ledger.Consider(m.Offer); receipt != nil {
-			l.station.tell(from, &wire.HandedOver{Receipt: *receipt})
+			l.station.tell(from, &wire.TransferReply{Ack: *receipt})
 		}
 	}
 	if _, commit := l.ledger.Consider(m.Offer); commit {
@@ -144,7 +144,7 @@ func (l *leader) takeOffer(now node.Now, from string, m *wire.HandOver) {
 	}
 }
 
-func (l *leader) takeReceipt(now node.Now, r ledger.Receipt) {
+func (l *leader) takeReceipt(now node.Now, r ledger.TransferAck) {
 	delete(l.lending.offered, r.From.Group)
 	if l.ledger.Awaits(r) {
 		l.attempt(now, chore{confirming, r.From.Group}, r.Entry(), nil)
@@ -165,7 +165,7 @@ func (l *leader) seekClearance(now node.Now) {
 			begin.From = max(begin.From, r.Clear)
 		} else if group != l.log.ID {
 			clear = false
-			l.send(ledger.Offer{From: l.ledger.Self, To: party})
+			l.send(ledger.TransferOffer{From: l.ledger.Self, To: party})
 		}
 	}
 	if clear {

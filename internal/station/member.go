@@ -9,12 +9,12 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/replica"
 )
 
@@ -43,12 +43,12 @@ const (
 	seekerMemory = 10 * time.Second
 )
 
-func (s *Station) join(_ node.Now, g *replica.Group) replica.Machine {
+func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
 	m := &member{station: s, log: g, seekers: map[string]time.Duration{}, ledger: ledger.New(ledger.Config{
-		City:    s.view.City,
-		Founded: s.view.Cluster.First,
-		Self:    s.party(g.ID),
-		Salt:    xxhash.Sum64String(s.view.Cluster.ID) ^ s.Run,
+		City:         s.view.City,
+		ClusterStart: s.view.Cluster.First,
+		Self:         s.party(g.ID),
+		Salt:         xxhash.Sum64String(s.view.Cluster.ID) ^ s.Run,
 	})}
 	s.members = append(s.members, m)
 	slices.SortStableFunc(s.members, func(a, b *member) int { return cmp.Compare(a.log.ID, b.log.ID) })
@@ -56,9 +56,9 @@ func (s *Station) join(_ node.Now, g *replica.Group) replica.Machine {
 }
 
 // party returns the epoch of a group that is in the view.
-func (s *Station) party(id city.StationID) ledger.Party {
+func (s *Station) party(id city.StationID) ledger.GroupEpoch {
 	g := s.view.Groups[id]
-	return ledger.Party{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
+	return ledger.GroupEpoch{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
 }
 
 // memberOf returns nil unless the station is in the group.
@@ -111,13 +111,13 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	if m.leader != nil {
 		a.proposal = m.leader.committed(now)
 	}
-	sealed, noticed := m.ledger.Sealed(), m.ledger.Noticed()
+	sealed, noticed := m.ledger.Sealed(), m.ledger.SealIntent()
 	if err := m.ledger.Apply(entry, &a); err != nil {
 		m.station.Env.Fail(fmt.Errorf("group %d, entry %d: %w", m.log.ID, index, err))
 		return
 	}
 	m.checkpoints.applied = index
-	if m.ledger.Noticed() > noticed {
+	if m.ledger.SealIntent() > noticed {
 		m.noticeIndex = index
 	}
 	if a.then != nil {
@@ -148,8 +148,8 @@ func (m *member) Lead(now node.Now, leading bool) {
 			}
 		}
 		clear(m.seekers)
-	} else if leading && s.Hurry != nil {
-		s.Hurry()
+	} else if leading && s.HeartbeatNow != nil {
+		s.HeartbeatNow()
 	}
 }
 
@@ -171,7 +171,7 @@ type application struct {
 	proposal
 }
 
-func (a *application) Accepted(p ledger.Parcel, statuses []reading.Status) {
+func (a *application) Accepted(p ledger.Batch, statuses []reading.Status) {
 	if len(a.claims) == 0 {
 		a.member.station.load.followed += p.Len()
 		return
@@ -180,7 +180,7 @@ func (a *application) Accepted(p ledger.Parcel, statuses []reading.Status) {
 	a.claims = a.claims[1:]
 }
 
-func (a *application) Missed(p ledger.Parcel) {
+func (a *application) Missed(p ledger.Batch) {
 	if len(a.claims) > 0 {
 		a.Accepted(p, a.member.ledger.Lookup(p))
 	}
@@ -201,7 +201,7 @@ func (a *application) Framed(second reading.Second, encoded []byte) {
 func (a *application) Moved(cell grid.Cell) {
 	m, s := a.member, a.member.station
 	if s.view.City.Home(cell) == m.log.ID {
-		s.hearer.routes.learn(cell, m.ledger.Loans(cell))
+		s.hearer.routes.learn(cell, m.ledger.Transfers(cell))
 	}
 	if m.leader != nil {
 		m.leader.lending.untidy = true

@@ -111,11 +111,11 @@ func (w *town) merge(m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Delivery:
 		frames = [][]byte{m.Frame}
-	case *wire.Draft:
+	case *wire.SpeculativeFrame:
 		w.drafts[m.Sum()] = m.Frame
-	case *wire.Confirm:
+	case *wire.ConfirmFrame:
 		frames = [][]byte{w.drafts[m.Sum]}
-	case *wire.Fetched:
+	case *wire.FetchReply:
 		frames, w.fetched = m.Frames, m.Through
 	}
 	for _, encoded := range frames {
@@ -165,7 +165,7 @@ func (w *town) fetch() {
 	for _, s := range w.sites {
 		for _, group := range w.sites {
 			s.Do(func(now node.Now) {
-				s.station.Receive(now, merger, &wire.Fetch{Group: group.id, From: founded, To: w.Second()})
+				s.station.Receive(now, merger, &wire.FetchRequest{Group: group.id, From: founded, To: w.Second()})
 			})
 			w.Run(20 * time.Millisecond)
 		}

@@ -70,7 +70,7 @@ func (s *Station) clock(now node.Now) int64 { return s.rounds.zero + now.Mono.Mi
 
 // knowsTheTime reports whether the clock is fit to tell a sender to give up on a reading.
 func (s *Station) knowsTheTime(now node.Now) bool {
-	return len(s.view.City.Stations) == 1 || s.host.Seconded(now, s.clock(now))
+	return len(s.view.City.Stations) == 1 || s.host.ClocksAgree(now, s.clock(now))
 }
 
 func (s *Station) second(now node.Now) reading.Second { return reading.SecondOf(s.clock(now)) }
@@ -100,8 +100,8 @@ func (s *Station) commitRound(now node.Now) {
 	s.spareUplink(now)
 	s.hearer.routes.forget(s.second(now))
 	s.publishGauges(now)
-	if s.Hurry != nil && s.load.soars(now) {
-		s.Hurry()
+	if s.HeartbeatNow != nil && s.load.soars(now) {
+		s.HeartbeatNow()
 	}
 
 	clock := now.Wall

@@ -45,10 +45,10 @@ type Config struct {
 
 	// Collect, if set, is called at the start of each round, and may call Offer.
 	Collect func(node.Now)
-	// Hurry, if set, has the next report made at once.
-	Hurry func()
-	// Spent, if set, lets the station turn away what it has no capacity for.
-	Spent func(node.Now) node.Spent
+	// HeartbeatNow, if set, has the next report made at once.
+	HeartbeatNow func()
+	// Usage, if set, lets the station turn away what it has no capacity for.
+	Usage func(node.Now) node.Usage
 }
 
 // A Station is a node.Role, and an ingest.Station.
@@ -64,7 +64,7 @@ type Station struct {
 	rounds     rounds
 	hearer     hearer
 	members    []*member // in order of group
-	replies    postbag[wire.Verdicts]
+	replies    postbag[wire.Acks]
 	notes      []wire.Message // to itself
 	followers  []*follower    // in order of name
 	nextSecure time.Duration
@@ -91,8 +91,8 @@ func Open(c Config) (*Station, error) {
 	return s, nil
 }
 
-// See follows the view's groups and its plan.
-func (s *Station) See(now node.Now, v *view.View, u *view.Update) {
+// ApplyView follows the view's groups and its plan.
+func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if s.view == nil {
 		if s.host.Outdates(v) {
 			s.Log.Warn("waiting for a view that is as new as this station's logs", "revision", v.Revision)
@@ -104,7 +104,7 @@ func (s *Station) See(now node.Now, v *view.View, u *view.Update) {
 		}
 	}
 	s.hearer.routes.follow(u.Plan, s.second(now)+1)
-	s.host.See(now, v, u)
+	s.host.ApplyView(now, v, u)
 	if len(u.Plan.Put)+len(u.Plan.Drop)+len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		for _, m := range s.members {
 			if m.leader != nil {
@@ -142,22 +142,22 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Forward:
 		s.takeForward(now, from, m)
-	case *wire.Verdicts:
+	case *wire.Acks:
 		s.hearer.takeVerdicts(now, from, m)
-	case *wire.HandOver:
+	case *wire.TransferRequest:
 		if l := s.leaderOf(m.Offer.To.Group); l != nil {
 			l.takeOffer(now, from, m)
 		}
-	case *wire.HandedOver:
-		if l := s.leaderOf(m.Receipt.To.Group); l != nil {
-			l.takeReceipt(now, m.Receipt)
+	case *wire.TransferReply:
+		if l := s.leaderOf(m.Ack.To.Group); l != nil {
+			l.takeReceipt(now, m.Ack)
 		}
-	case *wire.Amend:
+	case *wire.UpdateThinning:
 		s.takeAmend(from, m)
-	case *wire.Follow:
+	case *wire.SubscribeFrames:
 		s.takeFollow(now, from, m)
 	default:
-		if _, fetch := m.(*wire.Fetch); fetch && s.strain(now) > fetchLimit {
+		if _, fetch := m.(*wire.FetchRequest); fetch && s.strain(now) > fetchLimit {
 			return // another member will be asked
 		}
 		if !s.archive.Receive(now, from, m) {

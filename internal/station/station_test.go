@@ -6,12 +6,12 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/ledger"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const ms = time.Millisecond
@@ -122,7 +122,7 @@ func TestResendsCostAtMostOneMoreAnswerForEachForward(t *testing.T) {
 		withResends := 0
 		w.Tap = func(from, to string, m wire.Message) {
 			w.overhear(from, to, m)
-			if f, is := m.(*wire.Forward); is && slices.ContainsFunc(f.Parcels, w.isPastItsGrace) {
+			if f, is := m.(*wire.Forward); is && slices.ContainsFunc(f.Batches, w.isPastItsGrace) {
 				withResends++
 			}
 		}
@@ -135,8 +135,8 @@ func TestResendsCostAtMostOneMoreAnswerForEachForward(t *testing.T) {
 }
 
 // isPastItsGrace reports whether a parcel that is sent now is too late for its second.
-func (w *town) isPastItsGrace(p wire.Forwarded) bool {
-	return (ledger.Parcel(p.Parcel).Second()+1).Millis()+int64(w.view.City.GraceMS) <= w.Millis()
+func (w *town) isPastItsGrace(p wire.ForwardedBatch) bool {
+	return (ledger.Batch(p.Batch).Second()+1).Millis()+int64(w.view.City.GraceMS) <= w.Millis()
 }
 
 func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
@@ -198,13 +198,13 @@ func TestAnOwnerThatIsOfferedTooMuchTurnsTheExcessAwayAndStillSeals(t *testing.T
 func TestAReportHasRatesByGroupAndByCell(t *testing.T) {
 	w := newTown(t, 1)
 	w.Every(10*ms, func() { w.sites[0].offer(w.reading(0, w.Millis()), w.reading(1, w.Millis()), w.reading(1, w.Millis())) })
-	var r wire.Report
+	var r wire.Heartbeat
 	for range 3 {
 		w.Run(time.Second)
-		w.sites[0].Do(func(now node.Now) { w.sites[0].station.Report(now, &r) })
+		w.sites[0].Do(func(now node.Now) { w.sites[0].station.FillHeartbeat(now, &r) })
 	}
 	want := []wire.CellLoad{{Cell: 1, Slots: reading.AllSlots, Readings: 200}, {Cell: 0, Slots: reading.AllSlots, Readings: 100}}
-	if g := r.Station.Groups[0]; r.Station.Heard != 300 || !g.Leading || g.Readings != 300 || !slices.Equal(g.Cells, want) {
+	if g := r.Station.Groups[0]; r.Station.Received != 300 || !g.Leading || g.Readings != 300 || !slices.Equal(g.Cells, want) {
 		t.Errorf("the report is %+v", *r.Station)
 	}
 }

@@ -5,13 +5,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/proving/sim"
 )
 
 const (
@@ -54,7 +54,7 @@ func newTown(t testing.TB, seed uint64, adjust ...func(*city.File)) *town {
 			file.Stations = append(file.Stations, city.Station{ID: id, Lon: 0.0015 + 0.003*float64(id)})
 		}
 		members := []city.StationID{id, (id + 1) % townSize, (id + 2) % townSize}
-		groups[id] = view.Group{Members: members, Founders: members, First: founded}
+		groups[id] = view.Group{Members: members, InitialMembers: members, First: founded}
 		w.sites = append(w.sites, &site{town: w, Host: w.Host(id.Name()), id: id, disk: memdisk.New(seed + uint64(id))})
 	}
 	for _, f := range adjust {
@@ -110,8 +110,8 @@ func (w *town) change(u view.Update) {
 	}
 }
 
-func (w *town) plan(cell grid.Cell, loans ...view.Loan) {
-	w.change(view.Update{Plan: view.Changes[grid.Cell, view.CellPlan]{Put: map[grid.Cell]view.CellPlan{cell: {Loans: loans}}}})
+func (w *town) plan(cell grid.Cell, loans ...view.Transfer) {
+	w.change(view.Update{Plan: view.Changes[grid.Cell, view.CellPlan]{Put: map[grid.Cell]view.CellPlan{cell: {Transfers: loans}}}})
 }
 
 func (w *town) regroup(id city.StationID, g view.Group) {
@@ -144,16 +144,16 @@ func (s *site) brief() {
 	if !s.Running() || s.seen.City != nil && (s.stale || s.seen.Revision == s.view.Revision) {
 		return
 	}
-	u := s.view.Whole()
+	u := s.view.Snapshot()
 	u.Nodes.Put = map[string]view.Node{s.id.Name(): {Incarnation: int64(s.Starts())}}
 	s.seen.Apply(u)
-	s.Do(func(now node.Now) { s.station.See(now, s.seen, u) })
+	s.Do(func(now node.Now) { s.station.ApplyView(now, s.seen, u) })
 }
 
 func (s *site) follow() {
-	var follow wire.Follow
+	var follow wire.SubscribeFrames
 	for _, other := range s.sites {
-		follow.Groups = append(follow.Groups, wire.Followed{Group: other.id})
+		follow.Groups = append(follow.Groups, wire.GroupSubscription{Group: other.id})
 	}
 	s.Do(func(now node.Now) { s.station.Receive(now, merger, &follow) })
 }

@@ -125,7 +125,7 @@ func TestAChangeOfLeaderThatLosesNothingLeavesAllObserved(t *testing.T) {
 func TestAHandOverOfAQuietCellJustBeforeASealLeavesAllObserved(t *testing.T) {
 	for phase := 470 * ms; phase <= 510*ms; phase += 2 * ms {
 		w := newTown(t, uint64(phase))
-		for _, loans := range [][]view.Loan{{{To: 3, Slots: reading.AllSlots}}, nil} {
+		for _, loans := range [][]view.Transfer{{{To: 3, Slots: reading.AllSlots}}, nil} {
 			w.Run(2 * time.Second)
 			w.runTo(phase)
 			w.plan(0, loans...)
@@ -144,7 +144,7 @@ func TestReadingsRefusedForLackOfRoomMakeTheirSecondUnobserved(t *testing.T) {
 		}
 		w.Run(2 * time.Second)
 		w.runTo(100 * ms)
-		strained.station.Spent = func(now node.Now) node.Spent { return node.Spent{Uplink: 2 * now.Mono} }
+		strained.station.Usage = func(now node.Now) node.Usage { return node.Usage{Uplink: 2 * now.Mono} }
 		second := w.Second()
 		told := w.sites[hearer].offer(w.reading(w.view.City.CellsOf(0)[0], w.Millis()))
 		w.Run(4 * time.Second)

@@ -6,9 +6,9 @@ import (
 	"io"
 	"time"
 
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/proving/load"
-	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 const (

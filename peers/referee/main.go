@@ -24,9 +24,9 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/bench"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/proving/bench"
-	"github.com/gridline/gridline/internal/proving/load"
 )
 
 const (

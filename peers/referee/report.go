@@ -9,10 +9,11 @@ import (
 
 	"github.com/prometheus/procfs"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/proving/audit"
-	"github.com/gridline/gridline/internal/proving/load"
 )
 
 // tail is how many of a run's last seconds are also reported by themselves. By then most
@@ -122,10 +123,10 @@ func (a *audience) sample() (claims []audit.Claim) {
 			if !got.came || random.IntN(a.Seconds*a.Queries) >= a.Checks {
 				continue
 			}
-			said := client.Answer{Status: client.Empty, EndMS: (a.start + reading.Second(offset)).Millis(), Count: got.count}
+			said := api.Answer{Status: api.Empty, EndMS: (a.start + reading.Second(offset)).Millis(), Count: got.count}
 			for i, quantile := range a.queries[query].Quantiles {
 				if got.count > 0 {
-					said.Status, said.Values = client.OK, append(said.Values, client.Value{Quantile: quantile, SpeedMPS: got.speeds[i].MPS()})
+					said.Status, said.Values = api.OK, append(said.Values, api.Value{Quantile: quantile, SpeedMPS: got.speeds[i].MPS()})
 				}
 			}
 			claims = append(claims, audit.Claim{Query: a.audited[query], Answer: said})

@@ -9,12 +9,12 @@ import (
 	"strings"
 	"sync"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/proving/audit"
-	"github.com/gridline/gridline/internal/proving/traffic"
 )
 
 // A workload is the traffic and the standing queries of a run. Queries are known by their place in the list.
@@ -37,7 +37,7 @@ func newWorkload(o Options) (*workload, error) {
 	}
 	for n := range o.Queries {
 		q := w.model.Query(n, traffic.Mix{})
-		audited, err := audit.NewQuery(q.Request(), client.Registered{ID: q.ID})
+		audited, err := audit.NewQuery(q.Request(), api.Registered{ID: q.ID})
 		if err != nil {
 			return nil, err
 		}

@@ -252,8 +252,8 @@ func (e *Embedded) Close() {
 	e.server.Close()
 }
 
-// Glance implements Backend. It must follow Start.
-func (e *Embedded) Glance(ctx context.Context, prefix string) ([]Row, error) {
+// ReadLocal implements Backend. It must follow Start.
+func (e *Embedded) ReadLocal(ctx context.Context, prefix string) ([]Row, error) {
 	return glance(ctx, e.running.Load().client, Prefix+rowsKey, prefix)
 }
 

@@ -41,8 +41,8 @@ func (o *Outside) Start(context.Context) error { return nil }
 // Close implements Backend.
 func (o *Outside) Close() { o.client.Close() }
 
-// Glance implements Backend.
-func (o *Outside) Glance(ctx context.Context, prefix string) ([]Row, error) {
+// ReadLocal implements Backend.
+func (o *Outside) ReadLocal(ctx context.Context, prefix string) ([]Row, error) {
 	return glance(ctx, o.client, o.prefix+rowsKey, prefix)
 }
 

@@ -54,8 +54,8 @@ type Backend interface {
 	Start(ctx context.Context) error
 	// Campaign returns when this coordinator has begun a term. Meanwhile it calls follow with each leader that it learns of.
 	Campaign(ctx context.Context, follow func(leader string)) (*Term, error)
-	// Glance returns the rows whose keys have a prefix. It needs no leader, and may be out of date.
-	Glance(ctx context.Context, prefix string) ([]Row, error)
+	// ReadLocal returns the rows whose keys have a prefix. It needs no leader, and may be out of date.
+	ReadLocal(ctx context.Context, prefix string) ([]Row, error)
 	Close()
 }
 

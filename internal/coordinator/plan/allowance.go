@@ -37,7 +37,7 @@ func (d *draft) allow(s *station) {
 			continue
 		}
 		for _, share := range d.shares(g) {
-			allowed := d.row(share.cell).Allowance > 0
+			allowed := d.row(share.cell).ErrorBudget > 0
 			if allowed && share.readings < leastThinned/2 || !allowed && (share.readings < leastThinned || s.delivery() <= tooLate) {
 				continue
 			}
@@ -47,7 +47,7 @@ func (d *draft) allow(s *station) {
 			}
 			if d.wanted[share.cell] = d.now; !allowed {
 				e := d.edit(share.cell)
-				e.Allowance = d.settings.Allowance
+				e.ErrorBudget = d.settings.ErrorBudget
 				e.whyThinned = fmt.Sprintf("thinned because %s's uplink would take %.0f ms for a second's readings, and the strictest bound of %d queries nearby is %g",
 					s.id.Name(), 1000*s.delivery(), queries, strictest)
 			}
@@ -58,8 +58,8 @@ func (d *draft) allow(s *station) {
 // withdrawAllowances ends those that no station has called for lately.
 func (d *draft) withdrawAllowances() {
 	for _, cell := range d.planned {
-		if d.row(cell).Allowance > 0 && d.now-max(d.wanted[cell], d.began) > keepAllowance {
-			d.edit(cell).Allowance = 0
+		if d.row(cell).ErrorBudget > 0 && d.now-max(d.wanted[cell], d.began) > keepAllowance {
+			d.edit(cell).ErrorBudget = 0
 			delete(d.wanted, cell)
 		}
 	}

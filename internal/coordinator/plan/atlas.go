@@ -63,17 +63,17 @@ func (s *site) cost(t *site) (cost int) {
 	return cost
 }
 
-// An Atlas knows where the stations are.
-type Atlas struct {
+// An Topology knows where the stations are.
+type Topology struct {
 	mapped []*site // those of the city file, in its order
 	sites  map[city.StationID]*site
 }
 
-// NewAtlas places the stations of the city file.
-func NewAtlas(c *city.City) *Atlas {
-	a := &Atlas{sites: map[city.StationID]*site{}}
+// NewTopology places the stations of the city file.
+func NewTopology(c *city.City) *Topology {
+	a := &Topology{sites: map[city.StationID]*site{}}
 	for _, s := range c.Stations {
-		at := &site{id: s.ID, x: s.Lon * c.Grid.Box.Squeeze() * grid.MetresPerDegree, y: s.Lat * grid.MetresPerDegree}
+		at := &site{id: s.ID, x: s.Lon * c.Grid.Box.LonScale() * grid.MetresPerDegree, y: s.Lat * grid.MetresPerDegree}
 		a.mapped, a.sites[s.ID] = append(a.mapped, at), at
 	}
 	// In a small city most stations are near each other, and only the nearest can be avoided.
@@ -94,7 +94,7 @@ func NewAtlas(c *city.City) *Atlas {
 }
 
 // site returns a station's site. One that is not in the city file is nobody's neighbour.
-func (a *Atlas) site(id city.StationID) *site {
+func (a *Topology) site(id city.StationID) *site {
 	s := a.sites[id]
 	if s == nil {
 		s = &site{id: id, reach: -1}
@@ -104,18 +104,20 @@ func (a *Atlas) site(id city.StationID) *site {
 }
 
 // Mapped reports whether a station is in the city file.
-func (a *Atlas) Mapped(id city.StationID) bool { return a.sites[id] != nil && a.sites[id].reach >= 0 }
+func (a *Topology) Mapped(id city.StationID) bool {
+	return a.sites[id] != nil && a.sites[id].reach >= 0
+}
 
-// SeeNode notes a station's machine and zone.
-func (a *Atlas) SeeNode(n view.Node) {
+// UpdateNode notes a station's machine and zone.
+func (a *Topology) UpdateNode(n view.Node) {
 	if n.Role == view.Station {
 		s := a.site(n.Station)
 		s.machine, s.zone = n.Machine, n.Zone
 	}
 }
 
-// SeeLayout notes the stations' territories.
-func (a *Atlas) SeeLayout(l view.Layout) {
+// UpdateLayout notes the stations' territories.
+func (a *Topology) UpdateLayout(l view.Layout) {
 	for i, t := range l.Territories {
 		for _, id := range t.Homes {
 			a.site(id).territory = i

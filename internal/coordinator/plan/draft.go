@@ -75,7 +75,7 @@ func (p *Planner) newDraft(now time.Duration) *draft {
 
 // expect shifts each owner of a cell from what it reported to what the plan gives it.
 func (d *draft) expect(cell grid.Cell) {
-	home, loans := d.home(cell), d.view.Plan[cell].Loans
+	home, loans := d.home(cell), d.view.Plan[cell].Transfers
 	owners := []*group{home}
 	if len(loans) > 0 {
 		home.lends = append(home.lends, cell)
@@ -114,7 +114,7 @@ func (d *draft) rate(cell grid.Cell) float64 {
 	rate, known := home.rates[cell]
 	if !known {
 		rate = float64(home.holds(cell).Readings)
-		for _, loan := range d.view.Plan[cell].Loans {
+		for _, loan := range d.view.Plan[cell].Transfers {
 			rate += float64(d.group(loan.To).holds(cell).Readings)
 		}
 		if home.rates == nil {
@@ -148,7 +148,7 @@ func (d *draft) edit(cell grid.Cell) *edit {
 	e := d.edited[cell]
 	if e == nil {
 		e = &edit{CellPlan: d.view.Plan[cell]}
-		if e.Loans = slices.Clone(e.Loans); len(e.Loans) > 0 {
+		if e.Transfers = slices.Clone(e.Transfers); len(e.Transfers) > 0 {
 			e.whyLent, e.whyThinned, _ = strings.Cut(e.Reason, reasonBreak)
 		} else {
 			e.whyThinned = e.Reason
@@ -163,7 +163,7 @@ func (d *draft) share(g *group, cell grid.Cell) share {
 	if s.home == g {
 		s.slots = reading.AllSlots
 	}
-	for _, loan := range d.row(cell).Loans {
+	for _, loan := range d.row(cell).Transfers {
 		if s.slots &^= loan.Slots; loan.To == g.id {
 			s.slots |= loan.Slots
 		}
@@ -205,15 +205,15 @@ func (d *draft) move(s *share, n int, to *group) {
 	d.noteMotion(s)
 
 	e := d.edit(s.cell)
-	if to != s.home && !slices.ContainsFunc(e.Loans, func(l view.Loan) bool { return l.To == to.id }) {
-		e.Loans, to.borrows = append(e.Loans, view.Loan{To: to.id}), append(to.borrows, s.cell)
+	if to != s.home && !slices.ContainsFunc(e.Transfers, func(l view.Transfer) bool { return l.To == to.id }) {
+		e.Transfers, to.borrows = append(e.Transfers, view.Transfer{To: to.id}), append(to.borrows, s.cell)
 	}
-	for i := range e.Loans {
-		if e.Loans[i].Slots &^= moved; e.Loans[i].To == to.id {
-			e.Loans[i].Slots |= moved
+	for i := range e.Transfers {
+		if e.Transfers[i].Slots &^= moved; e.Transfers[i].To == to.id {
+			e.Transfers[i].Slots |= moved
 		}
 	}
-	e.Loans = slices.DeleteFunc(e.Loans, func(l view.Loan) bool { return l.Slots == 0 })
+	e.Transfers = slices.DeleteFunc(e.Transfers, func(l view.Transfer) bool { return l.Slots == 0 })
 }
 
 func (d *draft) noteMotion(s *share) {
@@ -231,10 +231,10 @@ func (d *draft) changes() (c view.Changes[grid.Cell, view.CellPlan]) {
 	for _, cell := range slices.Sorted(maps.Keys(d.edited)) {
 		e := d.edited[cell]
 		var reasons []string
-		if len(e.Loans) > 0 {
+		if len(e.Transfers) > 0 {
 			reasons = append(reasons, e.whyLent)
 		}
-		if e.Allowance > 0 {
+		if e.ErrorBudget > 0 {
 			reasons = append(reasons, e.whyThinned)
 		}
 		if e.Reason = strings.Join(reasons, reasonBreak); len(reasons) == 0 {

@@ -78,14 +78,14 @@ func newFleet(t testing.TB, stations int, mode Mode, cores, uplink float64) *fle
 	for range ids {
 		f.cpuLimit, f.uplinkLimit = append(f.cpuLimit, cores), append(f.uplinkLimit, uplink)
 	}
-	f.view.Groups = NewAtlas(c).Place(ids, 0)
+	f.view.Groups = NewTopology(c).Place(ids, 0)
 	f.newLeader(mode)
 	return f
 }
 
 func (f *fleet) newLeader(mode Mode) {
-	f.Planner = NewPlanner(Settings{mode, 0.5}, f.view.City, NewAtlas(f.view.City), f.view)
-	f.See(f.view.Whole())
+	f.Planner = NewPlanner(Settings{mode, 0.5}, f.view.City, NewTopology(f.view.City), f.view)
+	f.ApplyView(f.view.Snapshot())
 }
 
 // heat gives some cells of a station the given readings a second between them.
@@ -101,7 +101,7 @@ func (f *fleet) ask(id string, cell grid.Cell, epsilon float64) {
 	u := &view.Update{Since: 1}
 	u.Queries.Put = map[string]view.Query{id: {Area: [][][]grid.Point{{{b.Min, {X: b.Max.X, Y: b.Min.Y}, b.Max}}}, Epsilon: epsilon}}
 	f.view.Apply(u)
-	f.See(u)
+	f.ApplyView(u)
 }
 
 func (f *fleet) inForce() map[grid.Cell]view.CellPlan {
@@ -111,7 +111,7 @@ func (f *fleet) inForce() map[grid.Cell]view.CellPlan {
 func (f *fleet) owners(cell grid.Cell) map[city.StationID]reading.Slots {
 	home := f.view.City.Home(cell)
 	owners := map[city.StationID]reading.Slots{home: reading.AllSlots}
-	for _, loan := range f.inForce()[cell].Loans {
+	for _, loan := range f.inForce()[cell].Transfers {
 		if owners[home]&loan.Slots != loan.Slots || owners[loan.To] != 0 {
 			f.Fatalf("cell %d is lent twice: %+v", cell, f.inForce()[cell])
 		}
@@ -188,7 +188,7 @@ func (f *fleet) load(id city.StationID) *wire.StationLoad {
 	load := &wire.StationLoad{
 		CPU: min(cores(w)*(0.93+0.14*f.random.Float64()), f.cpuLimit[id]), CPULimit: f.cpuLimit[id],
 		Uplink: uplinkBytes(w), UplinkLimit: f.uplinkLimit[id],
-		Heard: int(w.heard), Followed: int(w.followed), Groups: []wire.GroupLoad{g},
+		Received: int(w.heard), Replicated: int(w.followed), Groups: []wire.GroupLoad{g},
 	}
 	if load.UplinkLimit > 0 {
 		load.Uplink = min(load.Uplink, load.UplinkLimit)
@@ -207,7 +207,7 @@ func (f *fleet) run(d time.Duration) (worst float64) {
 		worst = max(worst, f.strain())
 		for _, id := range f.ids {
 			if int(id)%10 == int(f.now/tick)%10 && !f.dead[id] {
-				f.Report(f.now, id, f.load(id))
+				f.RecordLoad(f.now, id, f.load(id))
 			}
 		}
 		if f.Due() <= f.now {
@@ -216,7 +216,7 @@ func (f *fleet) run(d time.Duration) (worst float64) {
 				f.edits++
 			}
 			f.view.Apply(u)
-			f.See(u)
+			f.ApplyView(u)
 		}
 	}
 	return worst
@@ -237,7 +237,7 @@ func (f *fleet) surge(ids ...city.StationID) (worst float64) {
 func (f *fleet) borrowed() map[city.StationID]float64 {
 	borrowed := map[city.StationID]float64{}
 	for cell, row := range f.view.Plan {
-		for _, loan := range row.Loans {
+		for _, loan := range row.Transfers {
 			borrowed[loan.To] += max(f.hot[cell], usualRate) * loan.Slots.Fraction()
 		}
 	}

@@ -10,7 +10,7 @@ import (
 
 // Layout gives each pair of the mergers a compact territory with an equal number of stations.
 // A single merger works alone, and the last of an odd number is kept as a spare.
-func (a *Atlas) Layout(mergers []view.Node) view.Layout {
+func (a *Topology) Layout(mergers []view.Node) view.Layout {
 	var layout view.Layout
 	pairs := pair(mergers)
 	pairs = pairs[:min(len(pairs), len(a.mapped))]
@@ -27,7 +27,7 @@ func (a *Atlas) Layout(mergers []view.Node) view.Layout {
 
 // Outdated reports whether a new layout of the usable mergers would do better than l.
 // A merger is leaving when it is drained or forgotten. One that is neither is away, and may return.
-func (a *Atlas) Outdated(l view.Layout, usable []view.Node, leaving func(merger string) bool) bool {
+func (a *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(merger string) bool) bool {
 	if len(usable) == 0 {
 		return false
 	}

@@ -238,7 +238,7 @@ func (d *draft) giveBack() {
 // loans returns the shares that a home has lent, the least first.
 func (d *draft) loans(home *group) (loans []share) {
 	for _, cell := range home.lends {
-		for _, loan := range d.row(cell).Loans {
+		for _, loan := range d.row(cell).Transfers {
 			loans = append(loans, share{cell, d.group(loan.To), home, loan.Slots, d.rate(cell) * loan.Slots.Fraction()})
 		}
 	}

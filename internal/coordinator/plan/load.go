@@ -110,7 +110,7 @@ func (s *station) room(w work, ceiling float64) float64 {
 // take notes a report. Best is the pace of the busiest station, in which the cost of merely running counts least.
 func (s *station) take(now time.Duration, load *wire.StationLoad, best float64) {
 	// What it refused unheard comes again and again, and would pass for a steep rise in very cheap readings.
-	w := work{heard: float64(load.Heard - load.Unheard), followed: float64(load.Followed)}
+	w := work{heard: float64(load.Received - load.RefusedUnread), followed: float64(load.Replicated)}
 	for _, g := range load.Groups {
 		w.owned += float64(g.Readings)
 	}
@@ -126,7 +126,7 @@ func (s *station) take(now time.Duration, load *wire.StationLoad, best float64) 
 	if s.pace = load.CPU / max(w.cost(cpu), 1); load.CPU < s.limit[cpu]/3 && best > 0 {
 		s.pace = min(s.pace, best)
 	}
-	s.takeDemand(now, min(1, float64(load.Refused)/max(float64(load.Heard), w.owned, 1)))
+	s.takeDemand(now, min(1, float64(load.Refused)/max(float64(load.Received), w.owned, 1)))
 }
 
 // takeRise expects a steep rise to go on, for by the time that a second report confirms it the hand-over

@@ -27,7 +27,7 @@ func (r ring) cost() (cost int) {
 
 // Place makes the first groups: one for each station that is present, of which there must
 // be three, and one for each absent station of the city file, so that its cells are served.
-func (a *Atlas) Place(present []city.StationID, first reading.Second) map[city.StationID]view.Group {
+func (a *Topology) Place(present []city.StationID, first reading.Second) map[city.StationID]view.Group {
 	groups := map[city.StationID]view.Group{}
 	seats := map[city.StationID]int{}
 	for _, r := range a.rings(present) {
@@ -47,11 +47,11 @@ func (a *Atlas) Place(present []city.StationID, first reading.Second) map[city.S
 
 // NewGroup is a group at the start of an epoch.
 func NewGroup(members []city.StationID, epoch uint32, first reading.Second) view.Group {
-	return view.Group{Members: members, Founders: slices.Clone(members), Epoch: epoch, First: first, Founding: true}
+	return view.Group{Members: members, InitialMembers: slices.Clone(members), Epoch: epoch, First: first, Founding: true}
 }
 
 // rings deals the stations of each territory into rings from distant parts of it, and then improves on that.
-func (a *Atlas) rings(present []city.StationID) []ring {
+func (a *Topology) rings(present []city.StationID) []ring {
 	var sites []*site
 	for _, id := range present {
 		sites = append(sites, a.site(id))
@@ -109,7 +109,7 @@ func trySwap(r ring, i int, s ring, j int) {
 
 // fill adds the best of the candidates to members until they make a group, and counts their new seats.
 // It returns nil if there are too few.
-func (a *Atlas) fill(members, candidates []city.StationID, seats map[city.StationID]int) []city.StationID {
+func (a *Topology) fill(members, candidates []city.StationID, seats map[city.StationID]int) []city.StationID {
 	for len(members) < city.GroupSize {
 		best, found := a.bestPartner(members, members, candidates, seats)
 		if !found {
@@ -125,7 +125,7 @@ func (a *Atlas) fill(members, candidates []city.StationID, seats map[city.Statio
 const seatCost = 6
 
 // bestPartner returns the candidate, not among taken, that suits the given members best.
-func (a *Atlas) bestPartner(members, taken, candidates []city.StationID, seats map[city.StationID]int) (best city.StationID, found bool) {
+func (a *Topology) bestPartner(members, taken, candidates []city.StationID, seats map[city.StationID]int) (best city.StationID, found bool) {
 	least := 0
 	for _, id := range candidates {
 		if slices.Contains(taken, id) {
@@ -138,7 +138,7 @@ func (a *Atlas) bestPartner(members, taken, candidates []city.StationID, seats m
 	return best, found
 }
 
-func (a *Atlas) suitability(id city.StationID, members []city.StationID) (cost int) {
+func (a *Topology) suitability(id city.StationID, members []city.StationID) (cost int) {
 	for _, m := range members {
 		cost += a.site(id).cost(a.site(m))
 	}

@@ -20,8 +20,8 @@ func testMergers(n, machines int) (mergers []view.Node) {
 func TestEveryStationLeadsOneLogAndFollowsTwo(t *testing.T) {
 	for n := 3; n < 30; n++ {
 		c, ids := testCity(t, n)
-		a := NewAtlas(c)
-		a.SeeLayout(a.Layout(testMergers(n%8+1, 1)))
+		a := NewTopology(c)
+		a.UpdateLayout(a.Layout(testMergers(n%8+1, 1)))
 		groups, seats, alike := a.Place(ids, 0), map[city.StationID]int{}, 0
 		sorted := func(id city.StationID) []city.StationID { return slices.Sorted(slices.Values(groups[id].Members)) }
 		for _, id := range ids {
@@ -42,11 +42,11 @@ func TestEveryStationLeadsOneLogAndFollowsTwo(t *testing.T) {
 
 func TestCopiesAreKeptApart(t *testing.T) {
 	c, ids := testCity(t, 400)
-	a := NewAtlas(c)
+	a := NewTopology(c)
 	for _, id := range ids {
-		a.SeeNode(view.Node{Role: view.Station, Station: id, Machine: fmt.Sprint(id / 10), Zone: fmt.Sprint(id / 10 % 4)})
+		a.UpdateNode(view.Node{Role: view.Station, Station: id, Machine: fmt.Sprint(id / 10), Zone: fmt.Sprint(id / 10 % 4)})
 	}
-	a.SeeLayout(a.Layout(testMergers(8, 8)))
+	a.UpdateLayout(a.Layout(testMergers(8, 8)))
 	abroad := 0
 	for id, g := range a.Place(ids, 0) {
 		cost := ring{a.site(g.Members[0]), a.site(g.Members[1]), a.site(g.Members[2])}.cost()
@@ -67,7 +67,7 @@ func TestALayoutNamesEveryStationOnceAndSplitsEachPair(t *testing.T) {
 			machine[m.Name] = m.Machine
 		}
 		var homes []city.StationID
-		for _, territory := range NewAtlas(c).Layout(mergers).Territories {
+		for _, territory := range NewTopology(c).Layout(mergers).Territories {
 			homes = append(homes, territory.Homes...)
 			if pair := territory.Mergers; machine[pair[0]] == machine[pair[1]] || len(territory.Homes) > 100/(n/2)+1 {
 				t.Errorf("%d mergers: %v", n, territory)
@@ -81,9 +81,9 @@ func TestALayoutNamesEveryStationOnceAndSplitsEachPair(t *testing.T) {
 
 func TestAFormerMemberThatStillHoldsTheLogTakesTheSeatOfOneThatIsAway(t *testing.T) {
 	c, _ := testCity(t, 6)
-	moves := NewAtlas(c).Repair(Survey{
-		Groups: map[city.StationID]view.Group{1: {Members: []city.StationID{1, 3, 0}, Founders: []city.StationID{1, 3, 5}}},
-		Health: map[city.StationID]Health{0: Away, 1: Steady, 3: Away, 5: Steady},
+	moves := NewTopology(c).Repair(ClusterState{
+		Groups: map[city.StationID]view.Group{1: {Members: []city.StationID{1, 3, 0}, InitialMembers: []city.StationID{1, 3, 5}}},
+		Health: map[city.StationID]Health{0: Dead, 1: Alive, 3: Dead, 5: Alive},
 		Voters: func(city.StationID) []city.StationID { return []city.StationID{1, 5} },
 	}, 0)
 	if len(moves) != 1 || !slices.Equal(moves[0].To.Members, []city.StationID{1, 0, 5}) {
@@ -94,8 +94,8 @@ func TestAFormerMemberThatStillHoldsTheLogTakesTheSeatOfOneThatIsAway(t *testing
 func BenchmarkFounding(b *testing.B) {
 	c, ids := testCity(b, 4000)
 	for b.Loop() {
-		a := NewAtlas(c)
-		a.SeeLayout(a.Layout(testMergers(20, 20)))
+		a := NewTopology(c)
+		a.UpdateLayout(a.Layout(testMergers(20, 20)))
 		a.Place(ids, 0)
 	}
 }

@@ -22,8 +22,8 @@ const (
 
 // Settings are the operator's choices.
 type Settings struct {
-	Mode      Mode
-	Allowance float64 // the part of each query's bound that a thinned cell may spend
+	Mode        Mode
+	ErrorBudget float64 // the part of each query's bound that a thinned cell may spend
 }
 
 // Marks, as parts of a station's limit. The gaps between them are what keeps the plan from flapping.
@@ -51,7 +51,7 @@ const (
 type Planner struct {
 	settings Settings
 	city     *city.City
-	atlas    *Atlas
+	atlas    *Topology
 	view     *view.View
 	bounds   bounds
 
@@ -69,7 +69,7 @@ type Planner struct {
 }
 
 // NewPlanner returns a planner that follows v, and must be shown each change of it, starting with the whole.
-func NewPlanner(settings Settings, c *city.City, atlas *Atlas, v *view.View) *Planner {
+func NewPlanner(settings Settings, c *city.City, atlas *Topology, v *view.View) *Planner {
 	return &Planner{
 		settings: settings, city: c, atlas: atlas, view: v, bounds: newBounds(&c.Grid), began: never,
 		stations: map[city.StationID]*station{}, groups: map[city.StationID]*group{},
@@ -77,8 +77,8 @@ func NewPlanner(settings Settings, c *city.City, atlas *Atlas, v *view.View) *Pl
 	}
 }
 
-// See says that the view has changed by u.
-func (p *Planner) See(u *view.Update) {
+// ApplyView says that the view has changed by u.
+func (p *Planner) ApplyView(u *view.Update) {
 	for _, id := range u.Queries.Drop {
 		p.bounds.remove(id)
 	}
@@ -125,8 +125,8 @@ func (p *Planner) group(id city.StationID) *group {
 	return g
 }
 
-// Report takes a station's load, and keeps it.
-func (p *Planner) Report(now time.Duration, id city.StationID, load *wire.StationLoad) {
+// RecordLoad takes a station's load, and keeps it.
+func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.StationLoad) {
 	p.began = min(p.began, now)
 	s, best := p.station(id), 0.0
 	if p.busiest != nil && p.busiest != s {
@@ -182,8 +182,8 @@ func (p *Planner) Replan(now time.Duration) view.Changes[grid.Cell, view.CellPla
 	return d.changes()
 }
 
-// Unrelieved is the number of stations that are above the high mark although all that could be moved has been.
-func (p *Planner) Unrelieved() (n int) {
+// StillOverloaded is the number of stations that are above the high mark although all that could be moved has been.
+func (p *Planner) StillOverloaded() (n int) {
 	for _, s := range p.stations {
 		if s.unrelieved && s.fresh(p.last) {
 			n++

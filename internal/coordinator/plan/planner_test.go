@@ -44,7 +44,7 @@ func TestASurgeIsSpreadHeldStillAndTakenBack(t *testing.T) {
 				t.Errorf("%d further edits", f.edits-edits)
 			}
 			for cell, row := range f.view.Plan {
-				if !strings.Contains(row.Reason, name) || row.Allowance != 0 {
+				if !strings.Contains(row.Reason, name) || row.ErrorBudget != 0 {
 					t.Fatalf("cell %d: %+v", cell, row)
 				}
 			}
@@ -109,8 +109,8 @@ func TestWithNoRoomAnywhereNothingIsPassedAround(t *testing.T) {
 	f.surge(0)
 	f.run(10 * time.Second)
 	edits := f.edits
-	if f.run(time.Minute); f.edits > edits+2 || f.Unrelieved() != 1 {
-		t.Fatalf("%d further edits, %d stations unrelieved", f.edits-edits, f.Unrelieved())
+	if f.run(time.Minute); f.edits > edits+2 || f.StillOverloaded() != 1 {
+		t.Fatalf("%d further edits, %d stations unrelieved", f.edits-edits, f.StillOverloaded())
 	}
 }
 
@@ -168,7 +168,7 @@ func TestOnlyCellsWhoseQueriesAllowItAreThinned(t *testing.T) {
 	f.ask("exact", exact, 0)
 	f.heat(0, 2, 250_000)
 	f.run(5 * time.Second)
-	if row := f.view.Plan[loose]; row.Allowance != 0.5 || len(row.Loans) > 0 || !strings.Contains(row.Reason, "0.01") || len(f.view.Plan) != 1 {
+	if row := f.view.Plan[loose]; row.ErrorBudget != 0.5 || len(row.Transfers) > 0 || !strings.Contains(row.Reason, "0.01") || len(f.view.Plan) != 1 {
 		t.Fatal(f.view.Plan)
 	}
 	if f.run(time.Minute); f.edits != 1 {
@@ -246,7 +246,7 @@ func BenchmarkReplan(b *testing.B) {
 		}
 		report := func() {
 			for id, load := range loads {
-				f.Report(f.now, city.StationID(id), load)
+				f.RecordLoad(f.now, city.StationID(id), load)
 			}
 		}
 		name := fmt.Sprintf("cells=%d/queries=%d", f.view.City.Grid.Cells(), size[1])

@@ -14,14 +14,14 @@ import (
 type Health uint8
 
 const (
-	Away     Health = iota // silent for so long that its work should go to others, or forgotten
+	Dead     Health = iota // silent for so long that its work should go to others, or forgotten
 	Draining               // it reports, but is to have no work
-	Unsure                 // silent for a while, or only just back
-	Steady
+	Suspect                // silent for a while, or only just back
+	Alive
 )
 
-// A Survey is the stations and their groups at one moment.
-type Survey struct {
+// A ClusterState is the stations and their groups at one moment.
+type ClusterState struct {
 	Groups map[city.StationID]view.Group
 	Health map[city.StationID]Health
 	// Voters returns the stations that keep a group's log, have caught up and report, if the group has a leader.
@@ -37,17 +37,17 @@ type Move struct {
 
 // A repair is one pass over the groups.
 type repair struct {
-	*Atlas
-	Survey
+	*Topology
+	ClusterState
 	steady []city.StationID
 	seats  map[city.StationID]int
 	moves  []Move
 }
 
-func (a *Atlas) newRepair(s Survey) *repair {
-	r := &repair{Atlas: a, Survey: s, seats: map[city.StationID]int{}}
+func (a *Topology) newRepair(s ClusterState) *repair {
+	r := &repair{Topology: a, ClusterState: s, seats: map[city.StationID]int{}}
 	for _, id := range slices.Sorted(maps.Keys(s.Health)) {
-		if s.Health[id] == Steady {
+		if s.Health[id] == Alive {
 			r.steady = append(r.steady, id)
 		}
 	}
@@ -62,7 +62,7 @@ func (a *Atlas) newRepair(s Survey) *repair {
 // Repair replaces members that are away or draining, and then brings groups back towards their
 // founders. A move changes one member, and never takes away one that the log depends on. A station that
 // has no group yet gets one that begins at the given second.
-func (a *Atlas) Repair(s Survey, first reading.Second) []Move {
+func (a *Topology) Repair(s ClusterState, first reading.Second) []Move {
 	r := a.newRepair(s)
 	groups := slices.Sorted(maps.Keys(s.Groups))
 	// Each move copies a log, so only some are under way at a time.
@@ -92,11 +92,11 @@ func (a *Atlas) Repair(s Survey, first reading.Second) []Move {
 	return r.moves
 }
 
-// Refound chooses the members of a lost group's next epoch. It returns nil if there are too few stations.
-func (a *Atlas) Refound(s Survey, group city.StationID) []city.StationID {
+// PlaceNextEpoch chooses the members of a lost group's next epoch. It returns nil if there are too few stations.
+func (a *Topology) PlaceNextEpoch(s ClusterState, group city.StationID) []city.StationID {
 	r := a.newRepair(s)
 	var members []city.StationID
-	if s.Health[group] == Steady {
+	if s.Health[group] == Alive {
 		members = append(members, group)
 	}
 	return a.fill(members, r.steady, r.seats)
@@ -105,7 +105,7 @@ func (a *Atlas) Refound(s Survey, group city.StationID) []city.StationID {
 func (r *repair) catchingUp(group city.StationID) bool {
 	voters := r.Voters(group)
 	return len(voters) > 0 && slices.ContainsFunc(r.Groups[group].Members, func(m city.StationID) bool {
-		return r.Health[m] == Steady && !slices.Contains(voters, m)
+		return r.Health[m] == Alive && !slices.Contains(voters, m)
 	})
 }
 
@@ -116,7 +116,7 @@ func (r *repair) replace(group city.StationID) {
 			continue
 		}
 		if next, found := r.successor(group, m); found {
-			r.move(group, m, next, [...]string{Away: "is away", Draining: "is being drained"}[r.Health[m]])
+			r.move(group, m, next, [...]string{Dead: "is away", Draining: "is being drained"}[r.Health[m]])
 			return
 		}
 	}
@@ -129,7 +129,7 @@ func (r *repair) successor(group, member city.StationID) (city.StationID, bool) 
 	if r.holdWithout(group, member) {
 		return r.bestPartner(without(members, member), members, r.steady, r.seats)
 	}
-	at := slices.IndexFunc(voters, func(v city.StationID) bool { return r.Health[v] == Steady && !slices.Contains(members, v) })
+	at := slices.IndexFunc(voters, func(v city.StationID) bool { return r.Health[v] == Alive && !slices.Contains(members, v) })
 	if at < 0 || slices.Contains(voters, member) {
 		return 0, false
 	}
@@ -147,10 +147,10 @@ func (r *repair) holdWithout(group, member city.StationID) bool {
 // rebalance gives a seat back to the group's own station or a founder, or else moves a stand-in's seat to an idler station.
 func (r *repair) rebalance(group city.StationID) {
 	g := r.Groups[group]
-	rightful := func(m city.StationID) bool { return m == group || slices.Contains(g.Founders, m) }
+	rightful := func(m city.StationID) bool { return m == group || slices.Contains(g.InitialMembers, m) }
 	spare := g.Members[len(g.Members)-1]
 	for _, m := range g.Members {
-		if r.Health[m] != Steady {
+		if r.Health[m] != Alive {
 			return
 		}
 		if !rightful(m) {
@@ -158,7 +158,7 @@ func (r *repair) rebalance(group city.StationID) {
 		}
 	}
 	switch {
-	case r.Health[group] == Steady && !slices.Contains(g.Members, group):
+	case r.Health[group] == Alive && !slices.Contains(g.Members, group):
 		if r.whole(group) {
 			r.move(group, spare, group, "makes way for the group's own station")
 		}
@@ -172,8 +172,8 @@ func (r *repair) whole(group city.StationID) bool { return r.holdWithout(group, 
 
 func (r *repair) relieve(group, standIn city.StationID) {
 	g := r.Groups[group]
-	for _, founder := range g.Founders {
-		if r.Health[founder] == Steady && !slices.Contains(g.Members, founder) {
+	for _, founder := range g.InitialMembers {
+		if r.Health[founder] == Alive && !slices.Contains(g.Members, founder) {
 			r.move(group, standIn, founder, "stood in for a founder that is back")
 			return
 		}

@@ -17,7 +17,7 @@ package alert
 import (
 	"slices"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
 )
 
@@ -26,14 +26,14 @@ type Rule struct {
 	ID        string `json:"id"`
 	CreatedMS int64  `json:"created_ms"`
 	Owner     string `json:"owner,omitempty"` // the name of the token that made it
-	client.Rule
+	api.Rule
 }
 
-// A Verdict is what one window says about a rule.
-type Verdict uint8
+// A Outcome is what one window says about a rule.
+type Outcome uint8
 
 const (
-	Clear     Verdict = iota // the exact percentile is not beyond the threshold
+	Clear     Outcome = iota // the exact percentile is not beyond the threshold
 	Uncertain                // its band lies across the threshold, or a breach may have gone unobserved
 	Breach                   // it is beyond the threshold
 	NoTraffic                // there are too few readings for there to be one
@@ -43,21 +43,21 @@ const (
 // hardlyObserved is the share below which a window without a breach counts as missing data, even if it has a percentile.
 const hardlyObserved = 0.5
 
-// Judge returns a window's verdict, and the value that it rests on.
-func (r *Rule) Judge(a *client.Answer) (Verdict, client.Value) {
-	i := slices.IndexFunc(a.Values, func(v client.Value) bool { return v.Quantile == r.Quantile })
+// Evaluate returns a window's verdict, and the value that it rests on.
+func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
+	i := slices.IndexFunc(a.Values, func(v api.Value) bool { return v.Quantile == r.Quantile })
 	wellObserved := a.Observed >= answer.WellObserved
 	switch {
-	case (a.Status == client.Empty || a.Status == client.Withheld) && wellObserved:
-		return NoTraffic, client.Value{}
-	case a.Status != client.OK || i < 0:
-		return Missing, client.Value{}
+	case (a.Status == api.Empty || a.Status == api.Withheld) && wellObserved:
+		return NoTraffic, api.Value{}
+	case a.Status != api.OK || i < 0:
+		return Missing, api.Value{}
 	}
 	switch v := a.Values[i]; {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
 		return Breach, v
 	case a.Observed < hardlyObserved:
-		return Missing, client.Value{}
+		return Missing, api.Value{}
 	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS) || !wellObserved:
 		return Uncertain, v
 	default:
@@ -84,12 +84,12 @@ func (e *Episode) extend(firstMS, lastMS, holdMS int64) {
 
 // A State is all that a rule remembers of the windows up to EndMS.
 type State struct {
-	CreatedMS int64        `json:"created_ms"` // the rule's
-	EndMS     int64        `json:"end_ms"`
-	Last      Verdict      `json:"last"`
-	Speed     Episode      `json:"speed"`
-	Data      Episode      `json:"data"`
-	Value     client.Value `json:"value"` // of the newest breach
+	CreatedMS int64     `json:"created_ms"` // the rule's
+	EndMS     int64     `json:"end_ms"`
+	Last      Outcome   `json:"last"`
+	Speed     Episode   `json:"speed"`
+	Data      Episode   `json:"data"`
+	Value     api.Value `json:"value"` // of the newest breach
 }
 
 // Start is a rule's state before any window.
@@ -99,11 +99,11 @@ func (r *Rule) Start() State { return State{CreatedMS: r.CreatedMS, EndMS: r.Cre
 const minMissingMS = 10_000
 
 // Step returns the state after one more answer.
-func (r *Rule) Step(s State, a *client.Answer) State {
+func (r *Rule) Step(s State, a *api.Answer) State {
 	if a.EndMS <= s.EndMS {
 		return s
 	}
-	verdict, value := r.Judge(a)
+	verdict, value := r.Evaluate(a)
 	hold := int64(r.HoldS) * 1000
 	switch {
 	case verdict == Breach:
@@ -115,7 +115,7 @@ func (r *Rule) Step(s State, a *client.Answer) State {
 	switch {
 	case verdict != Missing:
 		s.Data = Episode{}
-	case a.Status == client.Gap:
+	case a.Status == api.Gap:
 		s.Data.extend(max(a.FirstEndMS, s.EndMS+1), a.EndMS, max(hold, minMissingMS))
 	default:
 		s.Data.extend(a.EndMS, a.EndMS, max(hold, minMissingMS))
@@ -143,15 +143,15 @@ func (s State) Skip(endMS int64) State {
 func (s State) Name() (name string, sinceMS int64) {
 	switch {
 	case s.Last == Missing:
-		return client.NoData, s.Data.SinceMS
+		return api.NoData, s.Data.SinceMS
 	case s.Speed.Firing:
-		return client.Firing, s.Speed.SinceMS
+		return api.Firing, s.Speed.SinceMS
 	case s.Speed.SinceMS != 0:
-		return client.Pending, s.Speed.SinceMS
+		return api.Pending, s.Speed.SinceMS
 	case s.Last == NoTraffic:
-		return client.NoTraffic, 0
+		return api.NoTraffic, 0
 	}
-	return client.Normal, 0
+	return api.Normal, 0
 }
 
 // saveEveryMS is how often a long hold is saved. It is well within the five minutes of answers that a fresh gateway can go over again.

@@ -10,50 +10,50 @@ import (
 	"testing"
 	"unicode"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 // window is an answer for a rule of "below 5": Breach, Uncertain, Clear, Empty, Incomplete, or a Gap of one window.
 // A small letter is the same in a window that was hardly observed.
-func window(kind rune, end int) *client.Answer {
-	a := &client.Answer{Status: client.OK, EndMS: int64(end) * 5000, Observed: 1}
+func window(kind rune, end int) *api.Answer {
+	a := &api.Answer{Status: api.OK, EndMS: int64(end) * 5000, Observed: 1}
 	if unicode.IsLower(kind) {
 		a.Observed = 0.1
 	}
 	switch unicode.ToUpper(kind) {
 	case 'B':
-		a.Values = []client.Value{{Quantile: 0.5, LowMPS: 3, SpeedMPS: 4, HighMPS: 4.99}}
+		a.Values = []api.Value{{Quantile: 0.5, LowMPS: 3, SpeedMPS: 4, HighMPS: 4.99}}
 	case 'U':
-		a.Values = []client.Value{{Quantile: 0.5, LowMPS: 3, SpeedMPS: 4, HighMPS: 5}}
+		a.Values = []api.Value{{Quantile: 0.5, LowMPS: 3, SpeedMPS: 4, HighMPS: 5}}
 	case 'C':
-		a.Values = []client.Value{{Quantile: 0.5, LowMPS: 5, SpeedMPS: 6, HighMPS: 7}}
+		a.Values = []api.Value{{Quantile: 0.5, LowMPS: 5, SpeedMPS: 6, HighMPS: 7}}
 	case 'E':
-		a.Status = client.Empty
+		a.Status = api.Empty
 	case 'I':
-		a.Status = client.Incomplete
+		a.Status = api.Incomplete
 	case 'G':
-		a.Status, a.FirstEndMS = client.Gap, a.EndMS
+		a.Status, a.FirstEndMS = api.Gap, a.EndMS
 	}
 	return a
 }
 
 func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
-	rule := Rule{ID: "jam", Rule: client.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), HoldS: 10}}
+	rule := Rule{ID: "jam", Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), HoldS: 10}}
 	for _, c := range []struct{ name, windows, state, notices string }{
-		{"a breach must last", "BB", client.Pending, ""},
-		{"then it fires once", "CBBBB", client.Firing, "4 Speed firing"},
-		{"a value under the threshold is not enough", "UUUUU", client.Normal, ""},
-		{"doubt starts the hold again", "BBUBB", client.Pending, ""},
-		{"so does missing data", "BBIBB", client.Pending, ""},
-		{"doubt resolves nothing", "BBBUUB", client.Firing, "3 Speed firing"},
-		{"a clear band resolves", "BBBC", client.Normal, "3 Speed firing, 4 Speed resolved"},
-		{"an empty road is no jam", "BBBE", client.NoTraffic, "3 Speed firing, 4 Speed resolved"},
-		{"an outage is no empty road", "Ce", client.NoData, ""},
-		{"a glimpse of a clear road resolves nothing", "BBBcB", client.Firing, "3 Speed firing"},
-		{"a long outage is missing data", "BBBeucC", client.Normal, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
-		{"a jam that is glimpsed is a jam", "bbb", client.Firing, "3 Speed firing"},
-		{"missing data is its own alert", "CIGIC", client.Normal, "4 NoData firing, 5 NoData resolved"},
-		{"and does not end a jam", "BBBGGG", client.NoData, "3 Speed firing, 6 NoData firing"},
+		{"a breach must last", "BB", api.Pending, ""},
+		{"then it fires once", "CBBBB", api.Firing, "4 Speed firing"},
+		{"a value under the threshold is not enough", "UUUUU", api.Normal, ""},
+		{"doubt starts the hold again", "BBUBB", api.Pending, ""},
+		{"so does missing data", "BBIBB", api.Pending, ""},
+		{"doubt resolves nothing", "BBBUUB", api.Firing, "3 Speed firing"},
+		{"a clear band resolves", "BBBC", api.Normal, "3 Speed firing, 4 Speed resolved"},
+		{"an empty road is no jam", "BBBE", api.NoTraffic, "3 Speed firing, 4 Speed resolved"},
+		{"an outage is no empty road", "Ce", api.NoData, ""},
+		{"a glimpse of a clear road resolves nothing", "BBBcB", api.Firing, "3 Speed firing"},
+		{"a long outage is missing data", "BBBeucC", api.Normal, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
+		{"a jam that is glimpsed is a jam", "bbb", api.Firing, "3 Speed firing"},
+		{"missing data is its own alert", "CIGIC", api.Normal, "4 NoData firing, 5 NoData resolved"},
+		{"and does not end a jam", "BBBGGG", api.NoData, "3 Speed firing, 6 NoData firing"},
 	} {
 		state := rule.Start()
 		var notices []string
@@ -71,16 +71,16 @@ func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 }
 
 func TestOnlyAWindowThatWasNearlyAllObservedEndsAJam(t *testing.T) {
-	rule := Rule{Rule: client.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
+	rule := Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
 	jam := rule.Step(rule.Start(), window('B', 1))
 	for _, c := range []struct {
 		status   string
 		observed float64
 		state    string
 	}{
-		{client.OK, 0.49, client.NoData}, {client.OK, 0.5, client.Firing}, {client.OK, 0.89, client.Firing}, {client.OK, 0.9, client.Normal},
-		{client.Empty, 0.89, client.NoData}, {client.Empty, 0.9, client.NoTraffic},
-		{client.Withheld, 0.89, client.NoData}, {client.Withheld, 0.9, client.NoTraffic},
+		{api.OK, 0.49, api.NoData}, {api.OK, 0.5, api.Firing}, {api.OK, 0.89, api.Firing}, {api.OK, 0.9, api.Normal},
+		{api.Empty, 0.89, api.NoData}, {api.Empty, 0.9, api.NoTraffic},
+		{api.Withheld, 0.89, api.NoData}, {api.Withheld, 0.9, api.NoTraffic},
 	} {
 		a := window('C', 2)
 		a.Status = c.status
@@ -93,7 +93,7 @@ func TestOnlyAWindowThatWasNearlyAllObservedEndsAJam(t *testing.T) {
 }
 
 func TestEachEpisodeHasOneIDOfItsOwn(t *testing.T) {
-	rule := Rule{ID: "jam", Rule: client.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
+	rule := Rule{ID: "jam", Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0)}}
 	first := rule.Step(rule.Start(), window('B', 1))
 	still := rule.Step(first, window('B', 2))
 	second := rule.Step(rule.Step(still, window('C', 3)), window('B', 4))
@@ -103,7 +103,7 @@ func TestEachEpisodeHasOneIDOfItsOwn(t *testing.T) {
 }
 
 func TestWindowsThatWereNotSeenDoNotCountTowardsAHold(t *testing.T) {
-	rule := Rule{Rule: client.Rule{Quantile: 0.5, BelowMPS: new(5.0), HoldS: 60}}
+	rule := Rule{Rule: api.Rule{Quantile: 0.5, BelowMPS: new(5.0), HoldS: 60}}
 	if s := rule.Step(rule.Step(rule.Start(), window('B', 1)).Skip(99*5000), window('B', 100)); s.Speed.Firing {
 		t.Errorf("got %+v", s)
 	}
@@ -126,7 +126,7 @@ func TestWebhooksLieUnderAnAllowedPrefix(t *testing.T) {
 			t.Errorf("%s: %v", url, err)
 		}
 	}
-	if Allowed(nil).Check("http://ops:9093/") == nil {
+	if Allowlist(nil).Check("http://ops:9093/") == nil {
 		t.Error("a webhook is allowed by default")
 	}
 }
@@ -135,7 +135,7 @@ func TestACourierTriesAgainInOrderAndFollowsNoRedirect(t *testing.T) {
 	var tries atomic.Int32
 	taken := make(chan string, 10)
 	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
-		var list []Notice
+		var list []Notification
 		json.NewDecoder(r.Body).Decode(&list)
 		if tries.Add(1) == 1 {
 			http.Redirect(w, r, "/elsewhere", http.StatusTemporaryRedirect)
@@ -145,8 +145,8 @@ func TestACourierTriesAgainInOrderAndFollowsNoRedirect(t *testing.T) {
 	}))
 	defer hook.Close()
 	allowed, _ := Allow([]string{hook.URL})
-	c := NewCourier(hook.URL+"/alerts", allowed)
-	c.Send([]Notice{{ID: "1", Status: "firing"}, {ID: "1", Status: "firing"}, {ID: "1", Status: "resolved"}})
+	c := NewNotifier(hook.URL+"/alerts", allowed)
+	c.Send([]Notification{{ID: "1", Status: "firing"}, {ID: "1", Status: "firing"}, {ID: "1", Status: "resolved"}})
 	go c.Run(t.Context())
 	if first, second := <-taken, <-taken; first != "/alerts firing" || second != "/alerts resolved" {
 		t.Errorf("got %q and %q", first, second)

@@ -8,12 +8,12 @@ import (
 	"strings"
 )
 
-// Allowed is the URL prefixes under which an operator lets webhooks lie. With none, there are no
+// Allowlist is the URL prefixes under which an operator lets webhooks lie. With none, there are no
 // webhooks: whoever may write a rule could otherwise make gateways post to anything that they can reach.
-type Allowed []*url.URL
+type Allowlist []*url.URL
 
 // Allow checks an operator's prefixes.
-func Allow(prefixes []string) (allowed Allowed, err error) {
+func Allow(prefixes []string) (allowed Allowlist, err error) {
 	for _, prefix := range prefixes {
 		u, err := parseURL(prefix)
 		if err != nil {
@@ -29,7 +29,7 @@ func Allow(prefixes []string) (allowed Allowed, err error) {
 
 // Check says why a webhook is not allowed, or returns nil. A prefix is compared by parts and
 // whole path segments, so http://ops allows neither http://ops.example.com nor http://ops:81.
-func (a Allowed) Check(webhook string) error {
+func (a Allowlist) Check(webhook string) error {
 	u, err := parseURL(webhook)
 	if err != nil {
 		return err

@@ -25,31 +25,31 @@ const (
 // webhooks follows no redirect, which could lead anywhere.
 var webhooks = &http.Client{Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-// A Courier delivers one rule's notices in order, and tries again until they are taken.
-type Courier struct {
+// A Notifier delivers one rule's notices in order, and tries again until they are taken.
+type Notifier struct {
 	url     string
-	allowed Allowed
+	allowed Allowlist
 	wake    chan struct{}
 
 	mu      sync.Mutex
-	waiting []*Notice
+	waiting []*Notification
 	failure error
 }
 
-// NewCourier returns a courier for a webhook. It delivers while Run runs.
-func NewCourier(url string, allowed Allowed) *Courier {
-	return &Courier{url: url, allowed: allowed, wake: make(chan struct{}, 1)}
+// NewNotifier returns a courier for a webhook. It delivers while Run runs.
+func NewNotifier(url string, allowed Allowlist) *Notifier {
+	return &Notifier{url: url, allowed: allowed, wake: make(chan struct{}, 1)}
 }
 
 // Send queues notices without blocking. One that still waits is brought up to date, and when too many wait the oldest is dropped.
-func (c *Courier) Send(notices []Notice) {
+func (c *Notifier) Send(notices []Notification) {
 	if c.url == "" || len(notices) == 0 {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	for _, n := range notices {
-		c.waiting = append(slices.DeleteFunc(c.waiting, func(old *Notice) bool { return old.ID == n.ID && old.Status == n.Status }), &n)
+		c.waiting = append(slices.DeleteFunc(c.waiting, func(old *Notification) bool { return old.ID == n.ID && old.Status == n.Status }), &n)
 	}
 	c.waiting = slices.Delete(c.waiting, 0, max(0, len(c.waiting)-maxWaiting))
 	select {
@@ -59,14 +59,14 @@ func (c *Courier) Send(notices []Notice) {
 }
 
 // Failure returns the error of the last try.
-func (c *Courier) Failure() error {
+func (c *Notifier) Failure() error {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	return c.failure
 }
 
 // Run delivers until ctx ends.
-func (c *Courier) Run(ctx context.Context) {
+func (c *Notifier) Run(ctx context.Context) {
 	for {
 		select {
 		case <-c.wake:
@@ -84,7 +84,7 @@ func (c *Courier) Run(ctx context.Context) {
 }
 
 // deliver posts what waits, one notice at a time: a receiver need not keep the order within a list.
-func (c *Courier) deliver(ctx context.Context) error {
+func (c *Notifier) deliver(ctx context.Context) error {
 	for {
 		c.mu.Lock()
 		if len(c.waiting) == 0 {
@@ -98,7 +98,7 @@ func (c *Courier) deliver(ctx context.Context) error {
 
 		c.mu.Lock()
 		if c.failure = err; err == nil {
-			c.waiting = slices.DeleteFunc(c.waiting, func(other *Notice) bool { return other == n })
+			c.waiting = slices.DeleteFunc(c.waiting, func(other *Notification) bool { return other == n })
 		}
 		c.mu.Unlock()
 		if err != nil {
@@ -107,12 +107,12 @@ func (c *Courier) deliver(ctx context.Context) error {
 	}
 }
 
-func (c *Courier) post(ctx context.Context, n *Notice) error {
+func (c *Notifier) post(ctx context.Context, n *Notification) error {
 	// The rule was checked when it was made, but perhaps by another gateway, or under an older list.
 	if err := c.allowed.Check(c.url); err != nil {
 		return err
 	}
-	body, err := json.Marshal([]*Notice{n})
+	body, err := json.Marshal([]*Notification{n})
 	if err != nil {
 		return err
 	}

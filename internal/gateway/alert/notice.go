@@ -14,9 +14,9 @@ const (
 	NoDataAlert = "GridlineNoData"
 )
 
-// A Notice says that an alert fires or is resolved. A list of them is what Alertmanager takes at
+// A Notification says that an alert fires or is resolved. A list of them is what Alertmanager takes at
 // /api/v2/alerts; it ignores ID and Status, which are for other receivers.
-type Notice struct {
+type Notification struct {
 	ID          string            `json:"id"`     // the same for an episode's every notice, from every gateway
 	Status      string            `json:"status"` // firing or resolved
 	Labels      map[string]string `json:"labels"`
@@ -26,10 +26,10 @@ type Notice struct {
 }
 
 // Firing returns a notice for each of a state's alerts.
-func (r *Rule) Firing(s State) []Notice { return r.Changes(State{}, s) }
+func (r *Rule) Firing(s State) []Notification { return r.Changes(State{}, s) }
 
 // Changes returns the notices that take a receiver from one state to a later one.
-func (r *Rule) Changes(from, to State) (notices []Notice) {
+func (r *Rule) Changes(from, to State) (notices []Notification) {
 	for _, c := range []struct {
 		name     string
 		from, to Episode
@@ -46,9 +46,9 @@ func (r *Rule) Changes(from, to State) (notices []Notice) {
 	return notices
 }
 
-func (r *Rule) notice(name string, e Episode, s State) Notice {
+func (r *Rule) notice(name string, e Episode, s State) Notification {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %s %d", r.ID, r.CreatedMS, name, e.SinceMS))
-	n := Notice{
+	n := Notification{
 		ID: fmt.Sprintf("%x", sum[:12]), Status: "firing", StartsAt: time.UnixMilli(e.SinceMS).UTC(),
 		Labels: map[string]string{}, Annotations: map[string]string{},
 	}

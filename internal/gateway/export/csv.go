@@ -12,7 +12,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 var errOtherColumns = errors.New("its columns are not those of an export")
@@ -37,7 +37,7 @@ func newCSVWriter(w io.Writer) csvWriter {
 	return c
 }
 
-func (c csvWriter) Write(a *client.Answer) error { return c.write(rowsOf(a)) }
+func (c csvWriter) Write(a *api.Answer) error { return c.write(rowsOf(a)) }
 
 func (c csvWriter) write(rows []row) error {
 	cells := make([]string, len(columns))

@@ -10,12 +10,12 @@ import (
 	"strings"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 // A Writer takes answers. Its file is whole once it is closed.
 type Writer interface {
-	Write(*client.Answer) error
+	Write(*api.Answer) error
 	Close() error
 }
 
@@ -50,13 +50,13 @@ type row struct {
 	Observed *float64   `parquet:"observed"`
 }
 
-func rowsOf(a *client.Answer) []row {
+func rowsOf(a *api.Answer) []row {
 	r := row{Query: a.Query, Status: a.Status, Start: time.UnixMilli(a.StartMS), End: time.UnixMilli(a.EndMS), Epsilon: a.Epsilon}
-	if a.Status != client.Incomplete && a.Status != client.Gap {
+	if a.Status != api.Incomplete && a.Status != api.Gap {
 		r.Observed = &a.Observed
 	}
 	switch a.Status {
-	case client.OK:
+	case api.OK:
 		r.Count, r.Error = new(int64(a.Count)), &a.Error
 		rows := make([]row, len(a.Values))
 		for i := range a.Values {
@@ -65,11 +65,11 @@ func rowsOf(a *client.Answer) []row {
 			rows[i] = r
 		}
 		return rows
-	case client.Empty:
+	case api.Empty:
 		r.Count = new(int64)
-	case client.Incomplete:
+	case api.Incomplete:
 		r.Covered, r.Missing = &a.Covered, new(strings.Trim(fmt.Sprint(a.Missing), "[]"))
-	case client.Gap:
+	case api.Gap:
 		r.GapFrom, r.Reason = new(time.UnixMilli(a.FirstEndMS)), &a.Reason
 	}
 	return []row{r}

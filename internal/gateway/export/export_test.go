@@ -6,14 +6,14 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
-var oneOfEach = []client.Answer{
-	{Query: "a,b", Status: client.OK, EndMS: 1000, Observed: 1, Count: 9, Values: []client.Value{{}, {Quantile: 1, SpeedMPS: 2, LowMPS: 1.5, HighMPS: 3}}},
-	{Query: "q", Status: client.Empty, EndMS: 2000},
-	{Query: "q", Status: client.Incomplete, EndMS: 3000, Missing: []int{4, 5}},
-	{Query: "q", Status: client.Gap, EndMS: 9000, FirstEndMS: 4000, Reason: "why"},
+var oneOfEach = []api.Answer{
+	{Query: "a,b", Status: api.OK, EndMS: 1000, Observed: 1, Count: 9, Values: []api.Value{{}, {Quantile: 1, SpeedMPS: 2, LowMPS: 1.5, HighMPS: 3}}},
+	{Query: "q", Status: api.Empty, EndMS: 2000},
+	{Query: "q", Status: api.Incomplete, EndMS: 3000, Missing: []int{4, 5}},
+	{Query: "q", Status: api.Gap, EndMS: 9000, FirstEndMS: 4000, Reason: "why"},
 }
 
 func written(t *testing.T, format string) []byte {

@@ -9,7 +9,7 @@ import (
 
 	"github.com/parquet-go/parquet-go"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 // rowGroup bounds the rows that wait in memory.
@@ -23,7 +23,7 @@ func newParquetWriter(w io.Writer) parquetWriter {
 	return parquetWriter{parquet.NewGenericWriter[row](w, parquet.Compression(&parquet.Zstd), parquet.MaxRowsPerRowGroup(rowGroup))}
 }
 
-func (p parquetWriter) Write(a *client.Answer) error { return p.write(rowsOf(a)) }
+func (p parquetWriter) Write(a *api.Answer) error { return p.write(rowsOf(a)) }
 
 func (p parquetWriter) write(rows []row) error {
 	_, err := p.rows.Write(rows)

@@ -5,7 +5,7 @@ import (
 	"io"
 	"os"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 // Progress is how far a recording had come, and so where a stream must start to carry it on.
@@ -37,7 +37,7 @@ func readProgress(log *os.File) (Progress, error) {
 		if last.rows == 0 {
 			return
 		}
-		if p.LastEndMS[last.Query] = last.End.UnixMilli(); last.Status == client.OK {
+		if p.LastEndMS[last.Query] = last.End.UnixMilli(); last.Status == api.OK {
 			usualRows[last.Query] = last.rows
 		}
 	}
@@ -55,7 +55,7 @@ func readProgress(log *os.File) (Progress, error) {
 		return nil
 	})
 	usual, known := usualRows[last.Query]
-	if last.Status == client.OK && (last.rows < usual || !known && p.wholeBytes < size) {
+	if last.Status == api.OK && (last.rows < usual || !known && p.wholeBytes < size) {
 		p.wholeBytes = last.offset
 	} else {
 		accept()

@@ -15,7 +15,7 @@ import (
 	"syscall"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 // A Mode says what becomes of a file that is there already.
@@ -129,7 +129,7 @@ func (r *Recording) restoreLog() error {
 }
 
 // Write adds an answer. Once it returns, killing the process cannot lose that answer.
-func (r *Recording) Write(a *client.Answer) error {
+func (r *Recording) Write(a *api.Answer) error {
 	if err := context.Cause(r.running); err != nil {
 		return err
 	}

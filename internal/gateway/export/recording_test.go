@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 func check(t *testing.T, err error) {
@@ -18,7 +18,7 @@ func check(t *testing.T, err error) {
 }
 
 // record writes those of the answers that the file lacks, as a resumed stream would bring them.
-func record(t *testing.T, path string, mode Mode, answers []client.Answer) *Recording {
+func record(t *testing.T, path string, mode Mode, answers []api.Answer) *Recording {
 	t.Helper()
 	r, err := Record(path, mode)
 	check(t, err)
@@ -58,7 +58,7 @@ func TestEachAnswerIsInTheLogAsSoonAsItIsWritten(t *testing.T) {
 }
 
 func TestALogThatIsCutAnywhereIsResumedWithoutLossOrRepeat(t *testing.T) {
-	answers := append([]client.Answer{oneOfEach[0]}, oneOfEach...)
+	answers := append([]api.Answer{oneOfEach[0]}, oneOfEach...)
 	answers[0].EndMS = 1000
 	answers[1].EndMS = 2000
 	path := filepath.Join(t.TempDir(), "a.csv")

@@ -88,19 +88,19 @@ func (o *Outbox) broadcast(now node.Now, a wire.Answers) {
 	}
 }
 
-// Tail begins or renews a gateway's lease.
-func (o *Outbox) Tail(now node.Now, gateway string) {
+// Subscribe begins or renews a gateway's lease.
+func (o *Outbox) Subscribe(now node.Now, gateway string) {
 	o.tails = slices.DeleteFunc(o.tails, func(t tail) bool { return t.gateway == gateway })
 	if len(o.tails) < mostTails {
-		o.tails = append(o.tails, tail{gateway, now.Mono + wire.TailLeaseSeconds*time.Second})
+		o.tails = append(o.tails, tail{gateway, now.Mono + wire.AnswerLeaseSeconds*time.Second})
 		mark := o.mark()
 		o.env.Send(gateway, &mark)
 	}
 }
 
-// Recall sends a gateway the newest of the batches that it asks for: none, if they are another run's.
-func (o *Outbox) Recall(gateway string, r *wire.Recall) {
-	var reply wire.Recalled
+// Replay sends a gateway the newest of the batches that it asks for: none, if they are another run's.
+func (o *Outbox) Replay(gateway string, r *wire.ReplayRequest) {
+	var reply wire.ReplayReply
 	if r.Run == o.run {
 		size := 0
 		for n := min(r.To, o.number); n >= max(r.From, o.oldest()) && size < recallBytes; n-- {

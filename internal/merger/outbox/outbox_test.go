@@ -23,12 +23,12 @@ func at(seconds int) node.Now { return node.Now{Mono: time.Duration(seconds) * t
 func TestBatchesGoToAGatewayOnlyWhileItsLeaseLasts(t *testing.T) {
 	g := &gateway{}
 	o := New(g, 9)
-	o.Tail(at(0), "g")
+	o.Subscribe(at(0), "g")
 	for s := 1; s <= 20; s++ {
 		o.Add(at(s), []byte{byte(s)})
 		o.Flush(at(s))
 	}
-	if len(g.got) != 1+wire.TailLeaseSeconds {
+	if len(g.got) != 1+wire.AnswerLeaseSeconds {
 		t.Fatalf("%d messages", len(g.got))
 	}
 	for i, m := range g.got {
@@ -47,8 +47,8 @@ func TestTheLastFiveMinutesCanBeRecalledNewestFirst(t *testing.T) {
 	}
 	to := uint64(2000)
 	for next := uint64(1000); ; {
-		o.Recall("g", &wire.Recall{Run: 9, To: to})
-		batches := g.got[len(g.got)-1].(*wire.Recalled).Batches
+		o.Replay("g", &wire.ReplayRequest{Run: 9, To: to})
+		batches := g.got[len(g.got)-1].(*wire.ReplayReply).Batches
 		if len(batches) == 0 {
 			break
 		}
@@ -60,7 +60,7 @@ func TestTheLastFiveMinutesCanBeRecalledNewestFirst(t *testing.T) {
 	if to > 700 || to < 600 {
 		t.Errorf("the batches after %d of 1000 were kept", to)
 	}
-	if o.Recall("g", &wire.Recall{Run: 8, To: 1000}); len(g.got[len(g.got)-1].(*wire.Recalled).Batches) > 0 {
+	if o.Replay("g", &wire.ReplayRequest{Run: 8, To: 1000}); len(g.got[len(g.got)-1].(*wire.ReplayReply).Batches) > 0 {
 		t.Error("another run's numbers were honoured")
 	}
 }

@@ -14,26 +14,28 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Lack is what one second of an area is short of. The zero Lack is a whole second.
-type Lack struct {
+// A Missing is what one second of an area is short of. The zero Lack is a whole second.
+type Missing struct {
 	Weight   float64          // how much of the area, in cells
 	Stations []city.StationID // who owes it, in order
 }
 
 // None reports whether nothing is lacking.
-func (l Lack) None() bool { return len(l.Stations) == 0 }
+func (l Missing) None() bool { return len(l.Stations) == 0 }
 
-func (l Lack) equal(m Lack) bool { return l.Weight == m.Weight && slices.Equal(l.Stations, m.Stations) }
+func (l Missing) equal(m Missing) bool {
+	return l.Weight == m.Weight && slices.Equal(l.Stations, m.Stations)
+}
 
 // A Run is the seconds from From up to, but not including, To.
 type Run struct {
 	From, To reading.Second
-	Lack     Lack
-	Blank    bool // nothing is known of them
+	Missing  Missing
+	Unknown  bool // nothing is known of them
 }
 
-// Whole reports whether the run's seconds are known to lack nothing.
-func (r Run) Whole() bool { return !r.Blank && r.Lack.None() }
+// Complete reports whether the run's seconds are known to lack nothing.
+func (r Run) Complete() bool { return !r.Unknown && r.Missing.None() }
 
 // A Timeline is blank until it is set. Like a Run's, its ranges leave out their ends.
 type Timeline struct {
@@ -41,17 +43,17 @@ type Timeline struct {
 }
 
 // Set records the same lack for a range of seconds.
-func (t *Timeline) Set(from, to reading.Second, lack Lack) {
+func (t *Timeline) Set(from, to reading.Second, lack Missing) {
 	if from >= to {
 		return
 	}
-	if n := len(t.runs); n > 0 && t.runs[n-1].To == from && t.runs[n-1].Lack.equal(lack) {
+	if n := len(t.runs); n > 0 && t.runs[n-1].To == from && t.runs[n-1].Missing.equal(lack) {
 		t.runs[n-1].To = to
 		return
 	}
 	t.Clear(from, to)
 	i := t.find(from)
-	t.runs = slices.Insert(t.runs, i, Run{From: from, To: to, Lack: lack})
+	t.runs = slices.Insert(t.runs, i, Run{From: from, To: to, Missing: lack})
 	t.join(i + 1)
 	t.join(i)
 }
@@ -68,10 +70,10 @@ func (t *Timeline) Clear(from, to reading.Second) {
 	}
 	kept := make([]Run, 0, 2)
 	if r := t.runs[first]; r.From < from {
-		kept = append(kept, Run{From: r.From, To: from, Lack: r.Lack})
+		kept = append(kept, Run{From: r.From, To: from, Missing: r.Missing})
 	}
 	if r := t.runs[end-1]; r.To > to {
-		kept = append(kept, Run{From: to, To: r.To, Lack: r.Lack})
+		kept = append(kept, Run{From: to, To: r.To, Missing: r.Missing})
 	}
 	t.runs = slices.Replace(t.runs, first, end, kept...)
 }
@@ -86,31 +88,31 @@ func (t *Timeline) Forget(before reading.Second) {
 	}
 }
 
-// Whole reports whether every second of a range is known to lack nothing.
-func (t *Timeline) Whole(from, to reading.Second) bool {
+// Complete reports whether every second of a range is known to lack nothing.
+func (t *Timeline) Complete(from, to reading.Second) bool {
 	i := t.find(from)
-	return i < len(t.runs) && t.runs[i].From <= from && to <= t.runs[i].To && t.runs[i].Lack.None()
+	return i < len(t.runs) && t.runs[i].From <= from && to <= t.runs[i].To && t.runs[i].Missing.None()
 }
 
 // At returns the run of a single second.
 func (t *Timeline) At(s reading.Second) Run {
 	if i := t.find(s); i < len(t.runs) && t.runs[i].From <= s {
-		return Run{From: s, To: s + 1, Lack: t.runs[i].Lack}
+		return Run{From: s, To: s + 1, Missing: t.runs[i].Missing}
 	}
-	return Run{From: s, To: s + 1, Blank: true}
+	return Run{From: s, To: s + 1, Unknown: true}
 }
 
 // Runs yields the runs that make up a range, blank ones too, oldest first.
 func (t *Timeline) Runs(from, to reading.Second) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		for at, i := from, t.find(from); at < to; {
-			r := Run{From: at, To: to, Blank: true}
+			r := Run{From: at, To: to, Unknown: true}
 			switch {
 			case i == len(t.runs):
 			case t.runs[i].From > at:
 				r.To = min(to, t.runs[i].From)
 			default:
-				r = Run{From: at, To: min(to, t.runs[i].To), Lack: t.runs[i].Lack}
+				r = Run{From: at, To: min(to, t.runs[i].To), Missing: t.runs[i].Missing}
 				i++
 			}
 			if !yield(r) {
@@ -144,7 +146,7 @@ func (t *Timeline) find(s reading.Second) int {
 
 // join makes one run of run i and the one before it, if they touch and are alike.
 func (t *Timeline) join(i int) {
-	if i > 0 && i < len(t.runs) && t.runs[i-1].To == t.runs[i].From && t.runs[i-1].Lack.equal(t.runs[i].Lack) {
+	if i > 0 && i < len(t.runs) && t.runs[i-1].To == t.runs[i].From && t.runs[i-1].Missing.equal(t.runs[i].Missing) {
 		t.runs[i-1].To = t.runs[i].To
 		t.runs = slices.Delete(t.runs, i, i+1)
 	}

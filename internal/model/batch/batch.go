@@ -42,8 +42,8 @@ func (m Message) Size() int { return headerSize + len(m.rows) }
 // NextBatch returns the batch at the start of b. It reports false if b holds only part of one.
 func NextBatch(b []byte) (Message, bool, error) { return next(b, readingSize) }
 
-// NextVerdict returns the verdict at the start of b. It reports false if b holds only part of one.
-func NextVerdict(b []byte) (Message, bool, error) { return next(b, runSize) }
+// NextAck returns the verdict at the start of b. It reports false if b holds only part of one.
+func NextAck(b []byte) (Message, bool, error) { return next(b, runSize) }
 
 func next(b []byte, rowSize int) (Message, bool, error) {
 	if len(b) < headerSize {
@@ -90,8 +90,8 @@ func (m Message) Readings(buffer []reading.Reading) []reading.Reading {
 	return readings
 }
 
-// AppendVerdict appends a batch's verdict: a row for each run of readings that share a status other than saved.
-func AppendVerdict(b []byte, number uint32, statuses []reading.Status) []byte {
+// AppendAck appends a batch's verdict: a row for each run of readings that share a status other than saved.
+func AppendAck(b []byte, number uint32, statuses []reading.Status) []byte {
 	start := len(b)
 	b = le.AppendUint32(le.AppendUint32(b, number), 0)
 	for i := 0; i < len(statuses); {

@@ -17,7 +17,7 @@ func TestTheBytesAreThoseOfTheDocument(t *testing.T) {
 		t.Errorf("batch is % x, want % x", got, want)
 	}
 	want = []byte("\x07\x00\x00\x00\x01\x00\x00\x00\x01\x00\x02\x00\x01")
-	if got := AppendVerdict(nil, 7, []reading.Status{reading.Saved, reading.Late, reading.Late, reading.Saved}); !bytes.Equal(got, want) {
+	if got := AppendAck(nil, 7, []reading.Status{reading.Saved, reading.Late, reading.Late, reading.Saved}); !bytes.Equal(got, want) {
 		t.Errorf("verdict is % x, want % x", got, want)
 	}
 }
@@ -41,14 +41,14 @@ func FuzzABatchEncodesAsItWasRead(f *testing.F) {
 }
 
 func FuzzAVerdictKeepsItsStatuses(f *testing.F) {
-	f.Add(AppendVerdict(nil, 1, []reading.Status{0, 1, 1, 4, 0, 5}), uint8(6))
+	f.Add(AppendAck(nil, 1, []reading.Status{0, 1, 1, 4, 0, 5}), uint8(6))
 	f.Fuzz(func(t *testing.T, b []byte, n uint8) {
-		m, whole, _ := NextVerdict(b)
+		m, whole, _ := NextAck(b)
 		statuses, err := m.Statuses(nil, int(n))
 		if !whole || err != nil {
 			return
 		}
-		m, _, _ = NextVerdict(AppendVerdict(nil, m.Number, statuses))
+		m, _, _ = NextAck(AppendAck(nil, m.Number, statuses))
 		if again, err := m.Statuses(nil, int(n)); err != nil || !slices.Equal(again, statuses) {
 			t.Fatalf("%v became %v, %v", statuses, again, err)
 		}

@@ -103,7 +103,7 @@ func (f *File) checkStations() error {
 // settle fills in the settings that were left out, and checks those that were not.
 func (f *File) settle(box grid.Box) error {
 	if f.CellM == 0 {
-		squareDegrees := (f.BBox[2] - f.BBox[0]) * box.Squeeze() * (f.BBox[3] - f.BBox[1])
+		squareDegrees := (f.BBox[2] - f.BBox[0]) * box.LonScale() * (f.BBox[3] - f.BBox[1])
 		f.CellM = grid.MetresPerDegree * math.Sqrt(squareDegrees/float64(cellsPerStation*len(f.Stations)))
 	}
 	if !(f.CellM > 0) {

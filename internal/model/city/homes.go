@@ -57,7 +57,7 @@ type homes struct {
 
 func newHomes(g *grid.Grid, stations []Station) homes {
 	h := homes{
-		squeeze: int64(math.Round(g.Box.Squeeze() * 256)),
+		squeeze: int64(math.Round(g.Box.LonScale() * 256)),
 		known:   make([]atomic.Int32, g.Cells()),
 	}
 	for _, s := range stations {

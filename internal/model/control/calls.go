@@ -8,18 +8,18 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A Put is what became of one query. Unless it failed, the fields that the leader assigns are those of the query in force.
-type Put struct {
+// A PutResult is what became of one query. Unless it failed, the fields that the leader assigns are those of the query in force.
+type PutResult struct {
 	_        struct{} `cbor:",toarray"`
 	Failure  *Failure // ErrConflict if the id is taken by a query with another Request
-	Fresh    bool     // this try made the query
+	IsNew    bool     // this try made the query
 	Key      uint64
 	Created  int64
 	FirstEnd reading.Second
 }
 
 // Fill copies the assigned fields into q.
-func (p Put) Fill(q *view.Query) { q.Key, q.Created, q.FirstEnd = p.Key, p.Created, p.FirstEnd }
+func (p PutResult) Fill(q *view.Query) { q.Key, q.Created, q.FirstEnd = p.Key, p.Created, p.FirstEnd }
 
 // PutQuery makes a checked query durable, and fills in its Key, Created and FirstEnd. A query that
 // is Once keeps a FirstEnd that it already has. If the id is taken by a query with the same
@@ -34,13 +34,13 @@ func (c *Client) PutQuery(ctx context.Context, q *view.Query) (fresh bool, err e
 		return false, puts[0].Failure
 	}
 	puts[0].Fill(q)
-	return puts[0].Fresh, nil
+	return puts[0].IsNew, nil
 }
 
 // PutQueries is PutQuery for any number of queries, each of which succeeds or fails by itself.
 // With an error come the results of the queries before it.
-func (c *Client) PutQueries(ctx context.Context, queries []view.Query) ([]Put, error) {
-	puts := make([]Put, 0, len(queries))
+func (c *Client) PutQueries(ctx context.Context, queries []view.Query) ([]PutResult, error) {
+	puts := make([]PutResult, 0, len(queries))
 	for len(queries) > 0 {
 		n := batchLength(queries)
 		reply, err := c.Call(ctx, &Request{PutQueries: queries[:n]})
@@ -48,7 +48,7 @@ func (c *Client) PutQueries(ctx context.Context, queries []view.Query) ([]Put, e
 			return puts, err
 		}
 		if len(reply.Puts) != n {
-			return puts, ErrUnavailable.Because("the leader answered for %d of %d queries", len(reply.Puts), n)
+			return puts, ErrUnavailable.WithDetail("the leader answered for %d of %d queries", len(reply.Puts), n)
 		}
 		puts, queries = append(puts, reply.Puts...), queries[n:]
 	}

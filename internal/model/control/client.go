@@ -17,8 +17,8 @@ import (
 )
 
 const (
-	// Patience is how long a call looks for a leader, unless its context ends sooner.
-	Patience = 20 * time.Second
+	// LeaderTimeout is how long a call looks for a leader, unless its context ends sooner.
+	LeaderTimeout = 20 * time.Second
 
 	firstTry      = 2 * time.Second // a paused leader never answers; later tries wait longer, for a slow one
 	pause         = 25 * time.Millisecond
@@ -41,13 +41,13 @@ func NewClient(urls ...string) *Client {
 	return &Client{HTTP: &http.Client{Transport: transport}, urls: urls}
 }
 
-// Identify sets the token or the certificate that the client shows. It must come before any call.
-func (c *Client) Identify(token string, security *tls.Config) {
+// SetCredentials sets the token or the certificate that the client shows. It must come before any call.
+func (c *Client) SetCredentials(token string, security *tls.Config) {
 	c.token, c.HTTP.Transport.(*http.Transport).TLSClientConfig = token, security
 }
 
-// See takes the coordinators' URLs from a view that has just changed by u.
-func (c *Client) See(v *view.View, u *view.Update) {
+// ApplyView takes the coordinators' URLs from a view that has just changed by u.
+func (c *Client) ApplyView(v *view.View, u *view.Update) {
 	if len(u.Nodes.Put) == 0 && len(u.Nodes.Drop) == 0 {
 		return
 	}
@@ -67,9 +67,9 @@ func (c *Client) See(v *view.View, u *view.Update) {
 func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
 	body, err := cbor.Marshal(request)
 	if err != nil || len(body) > MaxRequestBytes {
-		return &Reply{}, ErrInvalid.Because("the request cannot be encoded in %d bytes", MaxRequestBytes)
+		return &Reply{}, ErrInvalid.WithDetail("the request cannot be encoded in %d bytes", MaxRequestBytes)
 	}
-	ctx, cancel := context.WithTimeout(ctx, Patience)
+	ctx, cancel := context.WithTimeout(ctx, LeaderTimeout)
 	defer cancel()
 	for start := time.Now(); ; {
 		url := c.guess()
@@ -84,7 +84,7 @@ func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
-			return &Reply{}, ErrUnavailable.Because("no coordinator leads; the last try: %v", err)
+			return &Reply{}, ErrUnavailable.WithDetail("no coordinator leads; the last try: %v", err)
 		}
 	}
 }

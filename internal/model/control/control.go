@@ -72,7 +72,7 @@ type Reply struct {
 	Revision int64    // a view at this revision or later shows the request's effect
 	Failure  *Failure `cbor:",omitempty"`
 
-	Puts   []Put       `cbor:",omitempty"`
+	Puts   []PutResult `cbor:",omitempty"`
 	Query  *view.Query `cbor:",omitempty"`
 	Record []byte      `cbor:",omitempty"`
 	Group  *view.Group `cbor:",omitempty"`
@@ -95,8 +95,8 @@ var (
 	ErrUnavailable = &Failure{http.StatusServiceUnavailable, "no coordinator leads"} // the request may yet take effect
 )
 
-// Because returns a failure of f's kind with its own detail.
-func (f *Failure) Because(format string, args ...any) *Failure {
+// WithDetail returns a failure of f's kind with its own detail.
+func (f *Failure) WithDetail(format string, args ...any) *Failure {
 	return &Failure{f.Status, fmt.Sprintf(format, args...)}
 }
 

@@ -31,7 +31,7 @@ func TestACallGetsPastADeadAPausedAndAFollowingCoordinator(t *testing.T) {
 	dead := serve(t, func(http.ResponseWriter, *http.Request) { panic(http.ErrAbortHandler) })
 	paused := serve(t, func(_ http.ResponseWriter, r *http.Request) { io.ReadAll(r.Body); <-r.Context().Done() })
 	following := serve(t, func(w http.ResponseWriter, _ *http.Request) { w.WriteHeader(http.StatusServiceUnavailable) })
-	c := NewClient(dead, paused, following, leader(t, func(*Request) Reply { return Reply{Failure: ErrNotFound.Because("no")} }))
+	c := NewClient(dead, paused, following, leader(t, func(*Request) Reply { return Reply{Failure: ErrNotFound.WithDetail("no")} }))
 	if _, err := c.GetQuery(t.Context(), "a"); !errors.Is(err, ErrNotFound) {
 		t.Fatal(err)
 	}
@@ -52,7 +52,7 @@ func TestManyQueriesGoInSeveralRequestsAndKeepTheirOrder(t *testing.T) {
 	}
 	c := NewClient(leader(t, func(r *Request) (reply Reply) {
 		for _, q := range r.PutQueries {
-			reply.Puts = append(reply.Puts, Put{Key: uint64(q.Window), Fresh: len(r.PutQueries) < 30})
+			reply.Puts = append(reply.Puts, PutResult{Key: uint64(q.Window), IsNew: len(r.PutQueries) < 30})
 		}
 		return reply
 	}))
@@ -61,7 +61,7 @@ func TestManyQueriesGoInSeveralRequestsAndKeepTheirOrder(t *testing.T) {
 		t.Fatal(len(puts), err)
 	}
 	for i, p := range puts {
-		if p.Key != uint64(i) || !p.Fresh {
+		if p.Key != uint64(i) || !p.IsNew {
 			t.Fatalf("result %d is %+v", i, p)
 		}
 	}

@@ -42,9 +42,9 @@ type Load struct {
 	CPULimit    float64        `json:"cores_limit"`
 	Uplink      float64        `json:"uplink_bytes_per_s"`
 	UplinkLimit float64        `json:"uplink_limit_bytes_per_s,omitempty"`
-	Heard       int            `json:"heard_per_s"`
+	Received    int            `json:"heard_per_s"`
 	Owned       int            `json:"owned_per_s"`
-	Followed    int            `json:"followed_per_s"`
+	Replicated  int            `json:"followed_per_s"`
 	Refused     int            `json:"refused_per_s"`
 }
 
@@ -81,13 +81,13 @@ type Plan struct {
 
 // A CellPlan says who processes what fraction of a cell, and why.
 type CellPlan struct {
-	Cell      grid.Cell      `json:"cell"`
-	BBox      [4]float64     `json:"bbox"`
-	Home      city.StationID `json:"home"`
-	Readings  int            `json:"readings_per_s"`
-	Fractions []Fraction     `json:"fractions"` // the home's first; they add up to 1
-	Allowance float64        `json:"allowance"` // the part of each query's bound that thinning may spend
-	Reason    string         `json:"reason"`
+	Cell        grid.Cell      `json:"cell"`
+	BBox        [4]float64     `json:"bbox"`
+	Home        city.StationID `json:"home"`
+	Readings    int            `json:"readings_per_s"`
+	Fractions   []Fraction     `json:"fractions"` // the home's first; they add up to 1
+	ErrorBudget float64        `json:"allowance"` // the part of each query's bound that thinning may spend
+	Reason      string         `json:"reason"`
 }
 
 // A Fraction is one station's part of a cell.

@@ -20,10 +20,10 @@ import (
 
 // A Frame is one group's account of one second.
 type Frame struct {
-	Group  city.StationID
-	Second reading.Second
-	Shares []Share // in order of cell
-	Loans  []Loan  // in order of cell
+	Group     city.StationID
+	Second    reading.Second
+	Shares    []Share    // in order of cell
+	Transfers []Transfer // in order of cell
 
 	// Unobserved says that a reading which came on time may not have been saved: the
 	// group was down, had no room, or did not own the slots yet. What was saved is all here.
@@ -39,8 +39,8 @@ type Share struct {
 	X, Y   []uint16
 }
 
-// A Loan says that another group accounts for some slots of one of this group's own cells.
-type Loan struct {
+// A Transfer says that another group accounts for some slots of one of this group's own cells.
+type Transfer struct {
 	Cell  grid.Cell
 	Slots reading.Slots
 	To    city.StationID
@@ -60,7 +60,7 @@ var le = binary.LittleEndian
 
 // Encode returns the frame's bytes.
 func (f *Frame) Encode() []byte {
-	size := headerSize + rowSize*(len(f.Shares)+len(f.Loans))
+	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers))
 	for i := range f.Shares {
 		size += readingSize * len(f.Shares[i].Speeds)
 	}
@@ -71,11 +71,11 @@ func (f *Frame) Encode() []byte {
 	}
 	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
-	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Loans)))
+	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Transfers)))
 	for _, s := range f.Shares {
 		b = appendRow(b, s.Cell, uint32(len(s.Speeds)), s.Slots)
 	}
-	for _, l := range f.Loans {
+	for _, l := range f.Transfers {
 		b = appendRow(b, l.Cell, uint32(l.To), l.Slots)
 	}
 	for _, s := range f.Shares {
@@ -133,7 +133,7 @@ func open(b []byte) (Frame, error) {
 	}
 	for i := range loans {
 		cell, to, slots := readRow(rows[rowSize*(shares+i):])
-		f.Loans = append(f.Loans, Loan{cell, slots, city.StationID(to)})
+		f.Transfers = append(f.Transfers, Transfer{cell, slots, city.StationID(to)})
 	}
 	if len(columns) > 0 {
 		return Frame{}, errors.New("frame has bytes after its end")

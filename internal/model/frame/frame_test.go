@@ -15,7 +15,7 @@ var example = Frame{
 		{Cell: 3, Slots: reading.AllSlots},
 		{Cell: 4, Slots: 0xff, Speeds: []reading.Speed{0, 0, 1388}, X: []uint16{1, 2, 3}, Y: []uint16{4, 5, 6}},
 	},
-	Loans: []Loan{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
+	Transfers: []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
 }
 
 func TestAFrameSurvivesEncoding(t *testing.T) {

@@ -10,7 +10,7 @@ import (
 )
 
 func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
-	seed := Frame{Group: 3, Second: 9, Loans: []Loan{{2, 1, 5}, {7, 2, 6}}}
+	seed := Frame{Group: 3, Second: 9, Transfers: []Transfer{{2, 1, 5}, {7, 2, 6}}}
 	for cell := range grid.Cell(9) {
 		n := int(cell) % 4
 		seed.Shares = append(seed.Shares, Share{cell, 4, make([]reading.Speed, n), slices.Repeat([]uint16{uint16(cell)}, n), make([]uint16, n)})
@@ -23,13 +23,13 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 		got, ok := Select(nil, b, []grid.Span{a, {First: next, Last: next}})
 		want, err := Decode(b)
 		inOrder := slices.IsSortedFunc(want.Shares, func(s, t Share) int { return int(s.Cell) - int(t.Cell) }) &&
-			slices.IsSortedFunc(want.Loans, func(l, m Loan) int { return int(l.Cell) - int(m.Cell) })
+			slices.IsSortedFunc(want.Transfers, func(l, m Transfer) int { return int(l.Cell) - int(m.Cell) })
 		if err != nil || !inOrder {
 			return
 		}
 		unwanted := func(c grid.Cell) bool { return (c < a.First || c > a.Last) && c != next }
 		want.Shares = slices.DeleteFunc(want.Shares, func(s Share) bool { return unwanted(s.Cell) })
-		want.Loans = slices.DeleteFunc(want.Loans, func(l Loan) bool { return unwanted(l.Cell) })
+		want.Transfers = slices.DeleteFunc(want.Transfers, func(l Transfer) bool { return unwanted(l.Cell) })
 		if !ok || !bytes.Equal(got, want.Encode()) {
 			t.Fatalf("got % x, want %+v", got, want)
 		}

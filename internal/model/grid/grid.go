@@ -50,8 +50,8 @@ func (b Box) Degrees() [4]float64 {
 	return [4]float64{w, s, e, n}
 }
 
-// Squeeze is how much shorter a degree of longitude is than one of latitude, at the box's middle.
-func (b Box) Squeeze() float64 {
+// LonScale is how much shorter a degree of longitude is than one of latitude, at the box's middle.
+func (b Box) LonScale() float64 {
 	return math.Cos((float64(b.Min.Y) + float64(b.Max.Y)) / 2 / UnitsPerDegree * math.Pi / 180)
 }
 
@@ -70,7 +70,7 @@ func New(box Box, sideMetres float64) (Grid, error) {
 	side := sideMetres / MetresPerDegree * UnitsPerDegree
 	g := Grid{
 		Box:    box,
-		Width:  int32(max(1, min(math.Ceil(side/box.Squeeze()), MaxSide))),
+		Width:  int32(max(1, min(math.Ceil(side/box.LonScale()), MaxSide))),
 		Height: int32(max(1, min(math.Ceil(side), MaxSide))),
 	}
 	g.Cols = int((int64(box.Max.X)-int64(box.Min.X))/int64(g.Width)) + 1

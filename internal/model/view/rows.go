@@ -34,8 +34,8 @@ type Node struct {
 // A Group is the stations that should keep one station's log. Its leader brings the
 // log's real membership into line, one member at a time.
 type Group struct {
-	Members  []city.StationID // in order of preference for the lead
-	Founders []city.StationID // the members with which this epoch's log began
+	Members        []city.StationID // in order of preference for the lead
+	InitialMembers []city.StationID // the members with which this epoch's log began
 
 	// A group that is lost for good is replaced by a new epoch, which has
 	// a new log and accounts for the seconds from First on.
@@ -97,13 +97,13 @@ func (q *Query) Wait(grace int64) int64 {
 
 // A CellPlan is the planner's wish for a cell that is not simply left to its home.
 type CellPlan struct {
-	Loans     []Loan  // with disjoint slots; the rest stay at home
-	Allowance float64 // the part (0 to 1) of each query's bound that stations may spend on thinning this cell
-	Reason    string
+	Transfers   []Transfer // with disjoint slots; the rest stay at home
+	ErrorBudget float64    // the part (0 to 1) of each query's bound that stations may spend on thinning this cell
+	Reason      string
 }
 
-// A Loan gives some slots of a cell to another station's group.
-type Loan struct {
+// A Transfer gives some slots of a cell to another station's group.
+type Transfer struct {
 	To    city.StationID
 	Slots reading.Slots
 }

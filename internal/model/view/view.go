@@ -75,8 +75,8 @@ func (v *View) Apply(u *Update) error {
 	return nil
 }
 
-// Whole returns the update that makes any view equal to this one. It shares the view's tables.
-func (v *View) Whole() *Update {
+// Snapshot returns the update that makes any view equal to this one. It shares the view's tables.
+func (v *View) Snapshot() *Update {
 	u := &Update{Revision: v.Revision}
 	if v.City != nil {
 		u.Cluster = &v.Cluster

@@ -15,22 +15,22 @@ import (
 	"testing/synctest"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 // recordsOf makes tokens that may read, and whose secrets are their names.
-func recordsOf(limits client.Limits, names ...string) map[string][]byte {
+func recordsOf(limits api.Limits, names ...string) map[string][]byte {
 	records := map[string][]byte{}
 	for _, name := range names {
-		token := client.Token{Name: name, Grant: client.Grant{Rights: []string{client.RightRead}, Limits: limits}}
+		token := api.Token{Name: name, Grant: api.Grant{Rights: []string{api.RightRead}, Limits: limits}}
 		records[RecordPrefix+name], _ = json.Marshal(Record{token, DigestOf(name)})
 	}
 	return records
 }
 
-func routerOf(limits client.Limits, names ...string) *Router {
+func routerOf(limits api.Limits, names ...string) *Router {
 	r := NewRouter(NewKeyring(DigestOf("root")))
-	r.keyring.See(recordsOf(limits, names...))
+	r.keyring.ApplyView(recordsOf(limits, names...))
 	r.HandleFunc("/echo", Read, func(w http.ResponseWriter, r *http.Request) { io.Copy(w, r.Body) })
 	r.HandleFunc("/metrics", Local|Read, func(http.ResponseWriter, *http.Request) {})
 	return r
@@ -44,7 +44,7 @@ func serve(r *Router, path, token, body string) int {
 	return w.Code
 }
 
-func statusOf(_ *Pass, err error) int {
+func statusOf(_ *Principal, err error) int {
 	if refusal, refused := errors.AsType[*Refusal](err); refused {
 		return refusal.Status
 	}
@@ -55,7 +55,7 @@ func TestATokenThatIsOnItsWayIsWaitedForAndNoneIsCalledBadBeforeAnyAreKnown(t *t
 	synctest.Test(t, func(t *testing.T) {
 		k := NewKeyring(DigestOf("root"))
 		early := statusOf(k.Find(t.Context(), "a"))
-		time.AfterFunc(newsDelay/2, func() { k.See(recordsOf(client.Limits{}, "a")) })
+		time.AfterFunc(newsDelay/2, func() { k.ApplyView(recordsOf(api.Limits{}, "a")) })
 		if got := [...]int{early, statusOf(k.Find(t.Context(), "a")), statusOf(k.Find(t.Context(), "b"))}; got != [...]int{503, 200, 401} {
 			t.Errorf("got %v", got)
 		}
@@ -68,7 +68,7 @@ func (c *closer) Close() error { c.closed.Store(true); return nil }
 
 func TestRevokingATokenClosesItsConnectionsAndNoOthers(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		k := routerOf(client.Limits{}, "a", "b").keyring
+		k := routerOf(api.Limits{}, "a", "b").keyring
 		var conns [3]closer
 		for i, token := range []string{"a", "a", "b"} {
 			p, _ := k.Find(t.Context(), token)
@@ -76,7 +76,7 @@ func TestRevokingATokenClosesItsConnectionsAndNoOthers(t *testing.T) {
 				leave() // a proxy has given the connection to another token
 			}
 		}
-		k.See(recordsOf(client.Limits{}, "b"))
+		k.ApplyView(recordsOf(api.Limits{}, "b"))
 		time.Sleep(2 * lastWords)
 		if got := [...]bool{conns[0].closed.Load(), conns[1].closed.Load(), conns[2].closed.Load()}; got != [...]bool{true, false, false} {
 			t.Errorf("closed: %v", got)
@@ -86,7 +86,7 @@ func TestRevokingATokenClosesItsConnectionsAndNoOthers(t *testing.T) {
 
 func TestAFloodGetsItsRateAndEvenItsRefusalsAreSlow(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		r, start := routerOf(client.Limits{RequestsPerS: 10}, "flood", "calm"), time.Now()
+		r, start := routerOf(api.Limits{RequestsPerS: 10}, "flood", "calm"), time.Now()
 		var served, refused atomic.Int64
 		var flood sync.WaitGroup
 		for range 50 {
@@ -111,7 +111,7 @@ func TestAFloodGetsItsRateAndEvenItsRefusalsAreSlow(t *testing.T) {
 }
 
 func TestBytesArePacedEachWayButNotForTheRoot(t *testing.T) {
-	for _, limits := range []client.Limits{{BytesInPerS: 100_000}, {BytesOutPerS: 100_000}} {
+	for _, limits := range []api.Limits{{BytesInPerS: 100_000}, {BytesOutPerS: 100_000}} {
 		synctest.Test(t, func(t *testing.T) {
 			for token, want := range map[string]time.Duration{"a": 9 * time.Second, "root": 0} {
 				start := time.Now()
@@ -125,15 +125,15 @@ func TestBytesArePacedEachWayButNotForTheRoot(t *testing.T) {
 }
 
 func TestMetricsNeedATokenFromAnotherMachine(t *testing.T) {
-	r := routerOf(client.Limits{}, "a")
+	r := routerOf(api.Limits{}, "a")
 	if got := [...]int{serve(r, "/metrics", "", ""), serve(r, "/metrics", "a", "")}; got != [...]int{401, 200} {
 		t.Errorf("got %v", got)
 	}
 }
 
 func TestIdleConnectionsCountAgainstTheirTokenUntilTheyClose(t *testing.T) {
-	server := httptest.NewUnstartedServer(routerOf(client.Limits{Connections: 1}, "a", "b"))
-	Guard(server.Config)
+	server := httptest.NewUnstartedServer(routerOf(api.Limits{Connections: 1}, "a", "b"))
+	NewAuthenticator(server.Config)
 	server.Start()
 	defer server.Close()
 	get := func(over *http.Transport, token string) int {
@@ -155,10 +155,10 @@ func TestIdleConnectionsCountAgainstTheirTokenUntilTheyClose(t *testing.T) {
 }
 
 func TestAFullLobbyClosesTheConnectionThatHasWaitedLongest(t *testing.T) {
-	var lobby Lobby
+	var lobby Unauthenticated
 	conns := make([]closer, maxStrangers+2)
 	for i := range conns {
-		if leave := lobby.Enter(&conns[i]); i == 0 {
+		if leave := lobby.Add(&conns[i]); i == 0 {
 			leave()
 		}
 	}
@@ -183,7 +183,7 @@ func FuzzNoRecordMakesATokenTheRoot(f *testing.F) {
 	f.Add([]byte(`{"name": "", "rights": ["public", "read"], "digest": "` + DigestOf("a") + `"}`))
 	f.Fuzz(func(t *testing.T, record []byte) {
 		k := NewKeyring(DigestOf("root"))
-		k.See(map[string][]byte{RecordPrefix + "a": record})
+		k.ApplyView(map[string][]byte{RecordPrefix + "a": record})
 		for _, p := range k.passes {
 			if !p.Limited() || p.rights&^everything != 0 {
 				t.Errorf("%s gives %v", record, p.rights.Names())

@@ -8,15 +8,15 @@ import (
 	"sync"
 )
 
-// A Door knows whose each of an HTTP server's connections is. One is a stranger's until it shows a token.
-type Door struct {
-	lobby  Lobby
+// A Authenticator knows whose each of an HTTP server's connections is. One is a stranger's until it shows a token.
+type Authenticator struct {
+	lobby  Unauthenticated
 	visits sync.Map // of *visit by net.Conn
 }
 
-// Guard puts a door in front of a server whose handler leads to a Router.
-func Guard(server *http.Server) {
-	d, next := new(Door), server.Handler
+// NewAuthenticator puts a door in front of a server whose handler leads to a Router.
+func NewAuthenticator(server *http.Server) {
+	d, next := new(Authenticator), server.Handler
 	server.ConnContext, server.ConnState = d.enter, d.follow
 	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		// A connection that a handler takes over lasts for as long as that handler.
@@ -32,7 +32,7 @@ func Guard(server *http.Server) {
 // A visit is one connection. It has one request at a time, so only one goroutine uses it.
 type visit struct {
 	socket   net.Conn
-	pass     *Pass // of its last request that had one
+	pass     *Principal // of its last request that had one
 	leave    func()
 	hijacked bool
 }
@@ -44,14 +44,14 @@ func visitOf(r *http.Request) *visit {
 	return v
 }
 
-func (d *Door) enter(ctx context.Context, conn net.Conn) context.Context {
+func (d *Authenticator) enter(ctx context.Context, conn net.Conn) context.Context {
 	v := &visit{socket: SocketOf(conn)}
-	v.leave = d.lobby.Enter(v.socket)
+	v.leave = d.lobby.Add(v.socket)
 	d.visits.Store(conn, v)
 	return context.WithValue(ctx, visitKey{}, v)
 }
 
-func (d *Door) follow(conn net.Conn, state http.ConnState) {
+func (d *Authenticator) follow(conn net.Conn, state http.ConnState) {
 	if state != http.StateClosed && state != http.StateHijacked {
 		return
 	}
@@ -64,7 +64,7 @@ func (d *Door) follow(conn net.Conn, state http.ConnState) {
 }
 
 // claim makes the connection a token's. Behind a proxy, it may be another's with each request.
-func (v *visit) claim(p *Pass) error {
+func (v *visit) claim(p *Principal) error {
 	if v == nil || v.pass == p {
 		return nil
 	}

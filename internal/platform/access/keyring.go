@@ -16,11 +16,11 @@ const newsDelay = time.Second
 // A Keyring is the tokens that one node knows. It is safe for concurrent use.
 type Keyring struct {
 	root     Digest // empty in an open cluster
-	rootPass *Pass
+	rootPass *Principal
 
 	mu      sync.Mutex
-	passes  map[Digest]*Pass // nil until the first See
-	changed chan struct{}    // closed and replaced by See
+	passes  map[Digest]*Principal // nil until the first See
+	changed chan struct{}         // closed and replaced by See
 }
 
 // NewKeyring returns a keyring that knows only the root token. Without one, everybody is root.
@@ -28,18 +28,18 @@ func NewKeyring(root Digest) *Keyring {
 	return &Keyring{root: root, rootPass: rootPass(), changed: make(chan struct{})}
 }
 
-// Open reports whether the node asks for no tokens.
-func (k *Keyring) Open() bool { return k.root == "" }
+// Disabled reports whether the node asks for no tokens.
+func (k *Keyring) Disabled() bool { return k.root == "" }
 
-// See takes the tokens from among all the records there are, and revokes the passes of those that have gone.
-func (k *Keyring) See(records map[string][]byte) {
+// ApplyView takes the tokens from among all the records there are, and revokes the passes of those that have gone.
+func (k *Keyring) ApplyView(records map[string][]byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
-	old := map[string]*Pass{}
+	old := map[string]*Principal{}
 	for _, p := range k.passes {
 		old[p.record] = p
 	}
-	k.passes = map[Digest]*Pass{}
+	k.passes = map[Digest]*Principal{}
 	for key, record := range records {
 		if !strings.HasPrefix(key, RecordPrefix) {
 			continue
@@ -60,8 +60,8 @@ func (k *Keyring) See(records map[string][]byte) {
 }
 
 // Find returns the pass of a token.
-func (k *Keyring) Find(ctx context.Context, secret string) (*Pass, error) {
-	if k.Open() {
+func (k *Keyring) Find(ctx context.Context, secret string) (*Principal, error) {
+	if k.Disabled() {
 		return k.rootPass, nil
 	}
 	if secret == "" {

@@ -5,12 +5,12 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
-// WithUsual gives each limit that is 0 its usual value.
-func WithUsual(l client.Limits) client.Limits {
-	return client.Limits{
+// WithDefaults gives each limit that is 0 its usual value.
+func WithDefaults(l api.Limits) api.Limits {
+	return api.Limits{
 		Connections:  cmp.Or(l.Connections, 256),
 		RequestsPerS: cmp.Or(l.RequestsPerS, 200),
 		BodyBytes:    cmp.Or(l.BodyBytes, 4<<20),
@@ -26,15 +26,15 @@ func WithUsual(l client.Limits) client.Limits {
 	}
 }
 
-// A Stock is something of which a token may hold only so much at a time, at one node.
-type Stock int
+// A Quota is something of which a token may hold only so much at a time, at one node.
+type Quota int
 
 const (
-	Connections Stock = iota
+	Connections Quota = iota
 	Subscribers
 	Followed
 	Questions
-	BodyRoom // bytes of a station's memory, for bodies that are being handled
+	BodyBytes // bytes of a station's memory, for bodies that are being handled
 	stocks
 )
 
@@ -43,7 +43,7 @@ var stockNames = [stocks]string{"connections", "subscribers", "followed", "quest
 // bodiesAtOnce is how many of its largest bodies a token may have under way at a station.
 const bodiesAtOnce = 8
 
-func stocksOf(l client.Limits) [stocks]int {
+func stocksOf(l api.Limits) [stocks]int {
 	return [stocks]int{l.Connections, l.Subscribers, l.Followed, l.Questions, bodiesAtOnce * l.BodyBytes}
 }
 

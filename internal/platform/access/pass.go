@@ -8,7 +8,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 const (
@@ -22,10 +22,10 @@ const (
 	toilShare = 0.25
 )
 
-// A Pass is one token at one node: its rights, and what it is using. It is safe for concurrent use.
-type Pass struct {
+// A Principal is one token at one node: its rights, and what it is using. It is safe for concurrent use.
+type Principal struct {
 	Name   string // empty for the root
-	Limits client.Limits
+	Limits api.Limits
 
 	rights  Rights
 	digest  Digest
@@ -42,11 +42,11 @@ type Pass struct {
 	left [stocks]int
 }
 
-func rootPass() *Pass { return &Pass{rights: everything, revoked: context.Background()} }
+func rootPass() *Principal { return &Principal{rights: everything, revoked: context.Background()} }
 
-func newPass(r Record, record string) *Pass {
-	l := WithUsual(r.Limits)
-	p := &Pass{
+func newPass(r Record, record string) *Principal {
+	l := WithDefaults(r.Limits)
+	p := &Principal{
 		Name: r.Name, Limits: l, rights: RightsOf(r.Rights), digest: r.Digest, record: record,
 		requests: meter{perSecond: float64(l.RequestsPerS), credit: 2 * time.Second},
 		in:       meter{perSecond: float64(l.BytesInPerS), credit: time.Second},
@@ -60,16 +60,16 @@ func newPass(r Record, record string) *Pass {
 }
 
 // Limited reports whether the pass is not the root's.
-func (p *Pass) Limited() bool { return p.revoke != nil }
+func (p *Principal) Limited() bool { return p.revoke != nil }
 
 // Has reports whether the token has all of some rights.
-func (p *Pass) Has(r Rights) bool { return r&everything&^p.rights == 0 }
+func (p *Principal) Has(r Rights) bool { return r&everything&^p.rights == 0 }
 
 // Owns reports whether the token may change what a token of that name made.
-func (p *Pass) Owns(owner string) bool { return p.Name == owner || p.Has(Administer) }
+func (p *Principal) Owns(owner string) bool { return p.Name == owner || p.Has(Administer) }
 
 // Admit lets in one request, or one connection of another protocol, that needs some rights.
-func (p *Pass) Admit(needs Rights) error {
+func (p *Principal) Admit(needs Rights) error {
 	if !p.Limited() {
 		return nil
 	}
@@ -86,13 +86,13 @@ func (p *Pass) Admit(needs Rights) error {
 	return nil
 }
 
-// Exceeds is the refusal for going over a limit, which is named as in client.Limits.
-func (p *Pass) Exceeds(limit string, value int) *Refusal {
+// Exceeds is the refusal for going over a limit, which is named as in api.Limits.
+func (p *Principal) Exceeds(limit string, value int) *Refusal {
 	return refuse(http.StatusTooManyRequests, "token %q is at its limit: %s is %d", p.Name, limit, value)
 }
 
-// Hold takes some of a stock, which must be released.
-func (p *Pass) Hold(s Stock, amount int) error {
+// Acquire takes some of a stock, which must be released.
+func (p *Principal) Acquire(s Quota, amount int) error {
 	if !p.Limited() {
 		return nil
 	}
@@ -106,7 +106,7 @@ func (p *Pass) Hold(s Stock, amount int) error {
 }
 
 // Release gives back what Hold took.
-func (p *Pass) Release(s Stock, amount int) {
+func (p *Principal) Release(s Quota, amount int) {
 	if p.Limited() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
@@ -115,8 +115,8 @@ func (p *Pass) Release(s Stock, amount int) {
 }
 
 // Connect counts a connection as the token's until leave is called, and closes it if the token is revoked.
-func (p *Pass) Connect(conn io.Closer) (leave func(), err error) {
-	if err := p.Hold(Connections, 1); err != nil {
+func (p *Principal) Connect(conn io.Closer) (leave func(), err error) {
+	if err := p.Acquire(Connections, 1); err != nil {
 		return nil, err
 	}
 	spare := context.AfterFunc(p.revoked, func() { time.AfterFunc(lastWords, func() { conn.Close() }) })
@@ -126,32 +126,32 @@ func (p *Pass) Connect(conn io.Closer) (leave func(), err error) {
 	}, nil
 }
 
-// Took counts bytes that have come in, for a caller that must not wait.
-func (p *Pass) Took(bytes int) {
+// ChargeInput counts bytes that have come in, for a caller that must not wait.
+func (p *Principal) ChargeInput(bytes int) {
 	if p.Limited() {
 		p.in.charge(bytes)
 	}
 }
 
-// Overdrawn reports whether no more bytes may come in for now.
-func (p *Pass) Overdrawn() bool { return p.Limited() && p.in.charge(0) > 0 }
+// InputExhausted reports whether no more bytes may come in for now.
+func (p *Principal) InputExhausted() bool { return p.Limited() && p.in.charge(0) > 0 }
 
-// Pace counts bytes that have come in, and waits until more may follow.
-func (p *Pass) Pace(bytes int) {
+// ThrottleInput counts bytes that have come in, and waits until more may follow.
+func (p *Principal) ThrottleInput(bytes int) {
 	if p.Limited() {
 		p.sleep(p.in.charge(bytes))
 	}
 }
 
-// PaceReply counts bytes that are to go out, and waits until they may.
-func (p *Pass) PaceReply(bytes int) {
+// ThrottleOutput counts bytes that are to go out, and waits until they may.
+func (p *Principal) ThrottleOutput(bytes int) {
 	if p.Limited() {
 		p.sleep(p.out.charge(bytes))
 	}
 }
 
 // ReadHistory counts cell-seconds of saved readings. One read may be of any size, and the next then waits its turn.
-func (p *Pass) ReadHistory(cellSeconds int) error {
+func (p *Principal) ReadHistory(cellSeconds int) error {
 	if !p.Limited() || cellSeconds == 0 {
 		return nil
 	}
@@ -163,8 +163,8 @@ func (p *Pass) ReadHistory(cellSeconds int) error {
 	return nil
 }
 
-// InTurn calls f when few of the token's other requests are being worked on, unless ctx ends first.
-func (p *Pass) InTurn(ctx context.Context, f func()) {
+// LimitConcurrency calls f when few of the token's other requests are being worked on, unless ctx ends first.
+func (p *Principal) LimitConcurrency(ctx context.Context, f func()) {
 	if p.Limited() {
 		select {
 		case p.turns <- struct{}{}:
@@ -176,8 +176,8 @@ func (p *Pass) InTurn(ctx context.Context, f func()) {
 	f()
 }
 
-// Toil calls f, which may compute for long, when no other call for the token does, and keeps all such calls to a part of one core.
-func (p *Pass) Toil(f func()) {
+// RunExpensive calls f, which may compute for long, when no other call for the token does, and keeps all such calls to a part of one core.
+func (p *Principal) RunExpensive(f func()) {
 	if p.Limited() {
 		p.toiling.Lock()
 		defer p.toiling.Unlock()
@@ -187,7 +187,7 @@ func (p *Pass) Toil(f func()) {
 	f()
 }
 
-func (p *Pass) sleep(d time.Duration) {
+func (p *Principal) sleep(d time.Duration) {
 	if d > 0 {
 		select {
 		case <-time.After(d):
@@ -198,8 +198,8 @@ func (p *Pass) sleep(d time.Duration) {
 
 type passKey struct{}
 
-// PassOf returns the pass with which a Router let a request in. It is nil for a route that needed none.
-func PassOf(ctx context.Context) *Pass {
-	p, _ := ctx.Value(passKey{}).(*Pass)
+// PrincipalOf returns the pass with which a Router let a request in. It is nil for a route that needed none.
+func PrincipalOf(ctx context.Context) *Principal {
+	p, _ := ctx.Value(passKey{}).(*Principal)
 	return p
 }

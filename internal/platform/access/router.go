@@ -14,10 +14,10 @@ import (
 
 // A Router is a node's HTTP routes, each with the rights that it needs.
 type Router struct {
-	// Vouch, if set, says whether a request has proved in some other way that it may do what the root may.
-	Vouch func(*http.Request) bool
+	// Preauthorized, if set, says whether a request has proved in some other way that it may do what the root may.
+	Preauthorized func(*http.Request) bool
 	// Refused counts refusals: for lack of a token, for lack of a right, and for a limit.
-	Refused struct{ Strangers, Forbidden, Limited atomic.Uint64 }
+	Refused struct{ Unauthenticated, Forbidden, Limited atomic.Uint64 }
 
 	keyring *Keyring
 	mux     http.ServeMux
@@ -87,8 +87,8 @@ func (r *Router) HandleFunc(pattern string, needs Rights, h http.HandlerFunc, pa
 
 func (r *Router) ServeHTTP(w http.ResponseWriter, request *http.Request) { r.mux.ServeHTTP(w, request) }
 
-func (r *Router) admit(request *http.Request, needs Rights) (p *Pass, err error) {
-	if r.Vouch != nil && r.Vouch(request) {
+func (r *Router) admit(request *http.Request, needs Rights) (p *Principal, err error) {
+	if r.Preauthorized != nil && r.Preauthorized(request) {
 		p = r.keyring.rootPass
 	} else if p, err = r.keyring.Find(request.Context(), bearer(request)); err != nil {
 		return nil, err
@@ -109,7 +109,7 @@ func (r *Router) admit(request *http.Request, needs Rights) (p *Pass, err error)
 func (r *Router) turnAway(w http.ResponseWriter, refusal *Refusal) {
 	switch refusal.Status {
 	case http.StatusUnauthorized:
-		r.Refused.Strangers.Add(1)
+		r.Refused.Unauthenticated.Add(1)
 	case http.StatusForbidden:
 		r.Refused.Forbidden.Add(1)
 	case http.StatusTooManyRequests, http.StatusRequestEntityTooLarge:
@@ -136,7 +136,7 @@ func FromThisMachine(r *http.Request) bool {
 
 type pacedBody struct {
 	io.ReadCloser
-	pass *Pass
+	pass *Principal
 }
 
 // pacedRead is the most that is read before waiting, so that many connections at once gain little.
@@ -144,17 +144,17 @@ const pacedRead = 32 << 10
 
 func (b pacedBody) Read(to []byte) (int, error) {
 	n, err := b.ReadCloser.Read(to[:min(len(to), pacedRead)])
-	b.pass.Pace(n)
+	b.pass.ThrottleInput(n)
 	return n, err
 }
 
 type pacedReply struct {
 	http.ResponseWriter
-	pass *Pass
+	pass *Principal
 }
 
 func (w pacedReply) Write(b []byte) (int, error) {
-	w.pass.PaceReply(len(b))
+	w.pass.ThrottleOutput(len(b))
 	return w.ResponseWriter.Write(b)
 }
 

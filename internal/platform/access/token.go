@@ -22,7 +22,7 @@ import (
 	"os"
 	"strings"
 
-	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/api"
 )
 
 // Rights are what a token has, or what a route needs all of.
@@ -44,7 +44,7 @@ const (
 	everything = Send | Read | Manage | Administer
 )
 
-var rightNames = []string{client.RightSend, client.RightRead, client.RightManage, client.RightAdminister, "public", "local"}
+var rightNames = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister, "public", "local"}
 
 // Names lists the rights as the API spells them.
 func (r Rights) Names() []string {
@@ -74,7 +74,7 @@ const RecordPrefix = "token/"
 
 // A Record is a token as the cluster keeps it, in JSON. It has no secret.
 type Record struct {
-	client.Token
+	api.Token
 	Digest Digest `json:"digest"`
 }
 

@@ -10,7 +10,7 @@ import (
 	"net"
 	"time"
 
-	"github.com/gridline/gridline/internal/platform/quiet"
+	"github.com/gridline/gridline/internal/platform/rawconn"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -70,7 +70,7 @@ func (c *conn) Close() error { return c.socket.Close() }
 // greet exchanges greetings, and closes the socket if that fails.
 func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 	giveUpWhenStalled(socket, stallTimeout)
-	c := &conn{Conn: quiet.Conn(socket), socket: socket, dialled: dialled, since: time.Now()}
+	c := &conn{Conn: rawconn.Conn(socket), socket: socket, dialled: dialled, since: time.Now()}
 	switch {
 	case m.TLS != nil && dialled:
 		c.Conn = tls.Client(c.Conn, m.TLS)

@@ -47,7 +47,7 @@ type Mesh struct {
 	// TLS, if set before the mesh is used, secures every connection. It must demand and check a certificate at both ends.
 	TLS *tls.Config
 
-	lobby    access.Lobby
+	lobby    access.Unauthenticated
 	self     greeting
 	listener net.Listener
 	handler  Handler
@@ -98,7 +98,7 @@ func (m *Mesh) Accept() {
 			continue
 		}
 		go func() {
-			leave := m.lobby.Enter(socket)
+			leave := m.lobby.Add(socket)
 			c, err := m.greet(socket, false)
 			if leave(); err != nil {
 				m.Refused.Add(1)

@@ -48,13 +48,13 @@ func TestMessagesOfAnySizeArriveInOrderAndCanBeAnswered(t *testing.T) {
 			t.Fatalf("got %d bytes, want %d", got, size)
 		}
 	}
-	b.Send("a", "", &wire.Tail{})
+	b.Send("a", "", &wire.SubscribeAnswers{})
 	<-a.messages
 }
 
 func TestAPeerThatStopsIsReportedLost(t *testing.T) {
 	a, b := start(t, "a", 0), start(t, "b", 0)
-	a.Send("b", b.address, &wire.Tail{})
+	a.Send("b", b.address, &wire.SubscribeAnswers{})
 	<-b.messages
 	b.Close()
 	if peer := <-a.lost; peer != "b" {
@@ -64,7 +64,7 @@ func TestAPeerThatStopsIsReportedLost(t *testing.T) {
 
 func TestANodeAtAnotherNodesAddressGetsNothing(t *testing.T) {
 	a, b := start(t, "a", 0), start(t, "b", 0)
-	a.Send("c", b.address, &wire.Tail{})
+	a.Send("c", b.address, &wire.SubscribeAnswers{})
 	if peer := <-a.lost; peer != "c" || len(b.messages) > 0 {
 		t.Fatalf("lost %s, and b has %d messages", peer, len(b.messages))
 	}
@@ -74,17 +74,17 @@ func TestASupersededProcessCannotTakeItsSuccessorsMessages(t *testing.T) {
 	a, old, successor := start(t, "a", 0), start(t, "b", 0), start(t, "b", 0)
 	old.SetIncarnation("b", 1)
 	successor.SetIncarnation("b", 2)
-	old.Send("a", a.address, &wire.Tail{})
+	old.Send("a", a.address, &wire.SubscribeAnswers{})
 	<-a.messages
 	a.SetIncarnation("b", 2)
 	<-a.lost
 	<-old.lost
-	successor.Send("a", a.address, &wire.Tail{})
+	successor.Send("a", a.address, &wire.SubscribeAnswers{})
 	<-a.messages
 
-	old.Send("a", a.address, &wire.Tail{})
+	old.Send("a", a.address, &wire.SubscribeAnswers{})
 	<-old.lost
-	a.Send("b", "", &wire.Tail{})
+	a.Send("b", "", &wire.SubscribeAnswers{})
 	if <-successor.messages; len(a.messages)+len(old.messages) > 0 {
 		t.Fatal("the superseded process still talks")
 	}

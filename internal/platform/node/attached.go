@@ -63,12 +63,12 @@ func (a *Attached) View() *view.View { return &a.view }
 // Started reports whether the role has seen a founded cluster.
 func (a *Attached) Started() bool { return a.started }
 
-// Hurry has the next report made at once. It is for the role to call.
-func (a *Attached) Hurry() { a.due = 0 }
+// HeartbeatNow has the next report made at once. It is for the role to call.
+func (a *Attached) HeartbeatNow() { a.due = 0 }
 
 // Receive takes briefings, and gives the role everything else.
 func (a *Attached) Receive(now Now, from string, m wire.Message) {
-	if b, ok := m.(*wire.Briefing); ok {
+	if b, ok := m.(*wire.ViewUpdate); ok {
 		a.brief(now, from, b)
 	} else if a.started {
 		a.role.Receive(now, from, m)
@@ -107,7 +107,7 @@ func (a *Attached) try(now Now, coordinator int) {
 }
 
 func (a *Attached) report(now Now) {
-	r := a.registration.Report(now)
+	r := a.registration.FillHeartbeat(now)
 	r.Cluster = a.cluster
 	r.Revision = a.view.Revision
 	self := &a.registration.Self
@@ -117,13 +117,13 @@ func (a *Attached) report(now Now) {
 		r.Node = self
 	}
 	if a.started {
-		a.role.Report(now, r)
+		a.role.FillHeartbeat(now, r)
 	}
 	a.lastReport, a.due = now.Mono, never
 	a.env.Send(a.coordinators[a.leader], r)
 }
 
-func (a *Attached) brief(now Now, from string, b *wire.Briefing) {
+func (a *Attached) brief(now Now, from string, b *wire.ViewUpdate) {
 	sender := slices.Index(a.coordinators, from)
 	switch {
 	case sender < 0:
@@ -155,7 +155,7 @@ func (a *Attached) brief(now Now, from string, b *wire.Briefing) {
 }
 
 func (a *Attached) seeHolder(now Now, holder view.Node) error {
-	changed, err := a.registration.See(holder)
+	changed, err := a.registration.ApplyView(holder)
 	if changed && !a.started {
 		a.due = min(a.due, now.Mono)
 	}
@@ -191,8 +191,8 @@ func (a *Attached) update(now Now, u *view.Update) error {
 				return err
 			}
 		}
-		a.cluster, a.started, u = a.view.Cluster.ID, true, a.view.Whole()
+		a.cluster, a.started, u = a.view.Cluster.ID, true, a.view.Snapshot()
 	}
-	a.role.See(now, &a.view, u)
+	a.role.ApplyView(now, &a.view, u)
 	return nil
 }

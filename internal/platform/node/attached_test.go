@@ -29,11 +29,11 @@ func newRig(t *testing.T, cluster string) *rig {
 	return r
 }
 
-func (r *rig) Send(to string, _ wire.Message) bool     { r.reported = to; return true }
-func (r *rig) Fail(err error)                          { r.failure = err }
-func (r *rig) See(_ Now, _ *view.View, u *view.Update) { r.seen = append(r.seen, u.Revision) }
-func (r *rig) Advance(Now) time.Duration               { return time.Hour }
-func (r *rig) Report(Now, *wire.Report)                {}
+func (r *rig) Send(to string, _ wire.Message) bool           { r.reported = to; return true }
+func (r *rig) Fail(err error)                                { r.failure = err }
+func (r *rig) ApplyView(_ Now, _ *view.View, u *view.Update) { r.seen = append(r.seen, u.Revision) }
+func (r *rig) Advance(Now) time.Duration                     { return time.Hour }
+func (r *rig) FillHeartbeat(Now, *wire.Heartbeat)            {}
 
 func (r *rig) pass(d time.Duration) {
 	end := r.now.Mono + d
@@ -46,12 +46,12 @@ func (r *rig) update(from string, since, revision int64) {
 	file := city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}}
 	u := &view.Update{Since: since, Revision: revision, Cluster: &view.Cluster{ID: "ours", City: file}}
 	u.Nodes.Put = map[string]view.Node{"merger-0": r.holder}
-	r.attached.Receive(r.now, from, &wire.Briefing{Leading: true, Update: u})
+	r.attached.Receive(r.now, from, &wire.ViewUpdate{Leading: true, Update: u})
 }
 
 func TestReportsFollowTheLeaderAndPassOverASilentOne(t *testing.T) {
 	r := newRig(t, "")
-	r.attached.Receive(r.now, "a", &wire.Briefing{Leader: "c"})
+	r.attached.Receive(r.now, "a", &wire.ViewUpdate{Leader: "c"})
 	if r.pass(time.Second); r.reported != "c" {
 		t.Fatalf("reported to %s after being sent to c", r.reported)
 	}

@@ -19,8 +19,8 @@ type Now struct {
 	Mono time.Duration // since the node started. Every timeout uses this one.
 }
 
-// Spent is how long all of a node's work so far would take at the limits of its CPU and of its uplink.
-type Spent struct {
+// Usage is how long all of a node's work so far would take at the limits of its CPU and of its uplink.
+type Usage struct {
 	CPU, Uplink time.Duration
 	UplinkLimit float64 // bytes a second; 0 for none
 }
@@ -39,11 +39,11 @@ type Logic interface {
 // A Role is Logic that is briefed by the coordinators. Nothing else is called before the first See.
 type Role interface {
 	Logic
-	// See says that the view has changed by u. It is always the same View, of a founded cluster,
+	// ApplyView says that the view has changed by u. It is always the same View, of a founded cluster,
 	// and it changes only between calls. The first update is the whole view.
-	See(now Now, v *view.View, u *view.Update)
-	// Report adds the role's load to the report that goes to the leader once a second.
-	Report(now Now, r *wire.Report)
+	ApplyView(now Now, v *view.View, u *view.Update)
+	// FillHeartbeat adds the role's load to the report that goes to the leader once a second.
+	FillHeartbeat(now Now, r *wire.Heartbeat)
 }
 
 // Env is all that Logic can do to the world, apart from its disk.

@@ -21,14 +21,14 @@ type Registration struct {
 	replaces int64
 }
 
-// Report begins a report to the leader.
-func (r *Registration) Report(now Now) *wire.Report {
-	return &wire.Report{Run: r.Self.Run, Incarnation: r.Self.Incarnation, Replaces: r.replaces, Clock: now.Wall}
+// FillHeartbeat begins a report to the leader.
+func (r *Registration) FillHeartbeat(now Now) *wire.Heartbeat {
+	return &wire.Heartbeat{Run: r.Self.Run, Incarnation: r.Self.Incarnation, Replaces: r.replaces, Clock: now.Wall}
 }
 
-// See takes note of the process that holds the name, or once did. It reports whether the leader
+// ApplyView takes note of the process that holds the name, or once did. It reports whether the leader
 // should hear from this one at once, and returns an error if this one is superseded.
-func (r *Registration) See(holder view.Node) (changed bool, _ error) {
+func (r *Registration) ApplyView(holder view.Node) (changed bool, _ error) {
 	before := *r
 	switch {
 	case holder.Run == r.Self.Run:

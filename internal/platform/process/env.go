@@ -70,7 +70,7 @@ func (p *Process) Send(to string, m wire.Message) bool {
 	before := p.mesh.Taken.Load()
 	queued := p.mesh.Send(to, address, m)
 	switch m.(type) {
-	case *wire.Fetched, *wire.Spares:
+	case *wire.FetchReply, *wire.RepairReply:
 		p.meter.history += p.mesh.Taken.Load() - before
 	}
 	return queued

@@ -5,8 +5,8 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gridline/gridline/internal/platform/cgroup"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/quota"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -26,9 +26,9 @@ func (m *meter) limit(now node.Now) float64 {
 	return m.cores
 }
 
-// Spent returns how much of its limits the node has used. It is called as a method of the logic.
+// Usage returns how much of its limits the node has used. It is called as a method of the logic.
 // History and repair are left out: they take only what is spare of the uplink, and must not cost a sender its reading.
-func (p *Process) Spent(now node.Now) (spent node.Spent) {
+func (p *Process) Usage(now node.Now) (spent node.Usage) {
 	m, cpu := &p.meter, cpuTime()
 	m.cpu, m.cpuSpent = cpu, m.cpuSpent+time.Duration(float64(cpu-m.cpu)/m.limit(now))
 	if spent.UplinkLimit = p.options.uplink(); spent.UplinkLimit > 0 {
@@ -38,8 +38,8 @@ func (p *Process) Spent(now node.Now) (spent node.Spent) {
 	return spent
 }
 
-// Hurry has the next report made at once. It is called as a method of the logic.
-func (p *Process) Hurry() { p.attached.Hurry() }
+// HeartbeatNow has the next report made at once. It is called as a method of the logic.
+func (p *Process) HeartbeatNow() { p.attached.HeartbeatNow() }
 
 // metered adds the meter's figures to a station's reports.
 type metered struct {
@@ -54,8 +54,8 @@ func newMetered(role node.Role, p *Process) *metered {
 	return &metered{Role: role, process: p, cpu: cpuTime()}
 }
 
-func (m *metered) Report(now node.Now, r *wire.Report) {
-	m.Role.Report(now, r)
+func (m *metered) Report(now node.Now, r *wire.Heartbeat) {
+	m.Role.FillHeartbeat(now, r)
 	if r.Station == nil {
 		return
 	}
@@ -67,7 +67,7 @@ func (m *metered) Report(now node.Now, r *wire.Report) {
 }
 
 // cpuLimit is the cores that this process may use.
-func cpuLimit() float64 { return min(float64(runtime.GOMAXPROCS(0)), quota.Cores()) }
+func cpuLimit() float64 { return min(float64(runtime.GOMAXPROCS(0)), cgroup.Cores()) }
 
 func cpuTime() time.Duration {
 	var usage syscall.Rusage

@@ -30,7 +30,7 @@ func (p *Process) serveOperators() {
 		counter("gridline_received_bytes_total", "Bytes received from other nodes.", &p.mesh.Received),
 		counter("gridline_dropped_messages_total", "Messages not sent because the peer was unreachable or its queue was full.", &p.mesh.Dropped),
 		counter("gridline_refused_nodes_total", "Connections to the nodes' port that showed no good certificate or greeting.", &p.mesh.Refused),
-		counter("gridline_refused_strangers_total", "Requests without a good token.", &p.Mux.Refused.Strangers),
+		counter("gridline_refused_strangers_total", "Requests without a good token.", &p.Mux.Refused.Unauthenticated),
 		counter("gridline_refused_forbidden_total", "Requests whose token lacks a right.", &p.Mux.Refused.Forbidden),
 		counter("gridline_refused_limited_total", "Requests over their token's limit on connections, rate or size.", &p.Mux.Refused.Limited))
 	if p.Identity != nil {

@@ -12,7 +12,7 @@ type Options struct {
 	UplinkMbit   float64           `help:"Limit on what this node sends to other nodes, in Mbit/s."`
 	Verbose      bool              `help:"Log more."`
 
-	Protection `group:"Keeping strangers out"`
+	Security `group:"Keeping strangers out"`
 }
 
 // uplink is the limit in bytes a second.

@@ -14,7 +14,7 @@ import (
 type twoWayListener struct {
 	net.Listener
 	security *tls.Config
-	lobby    access.Lobby
+	lobby    access.Unauthenticated
 	accepted chan accepted
 	closed   chan struct{}
 }
@@ -72,7 +72,7 @@ func (t *twoWayListener) pass(a accepted) bool {
 func (t *twoWayListener) choose(conn *net.TCPConn) net.Conn {
 	var first [1]byte
 	if raw, err := conn.SyscallConn(); err == nil && conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
-		defer t.lobby.Enter(conn)()
+		defer t.lobby.Add(conn)()
 		_ = conn.SetReadDeadline(time.Now().Add(headerTimeout))
 		_ = raw.Read(func(fd uintptr) bool {
 			_, _, err := syscall.Recvfrom(int(fd), first[:], syscall.MSG_PEEK)

@@ -172,7 +172,7 @@ func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 	if p.toClients != nil {
 		server.Handler, p.clients = onlyProbesInPlain(server.Handler), listenTwoWays(p.clients, p.toClients)
 	}
-	access.Guard(server)
+	access.NewAuthenticator(server)
 	go p.mesh.Accept()
 	go func() { p.Fail(server.Serve(p.clients)) }()
 	p.Log.Info("listening", "nodes", p.Self.Address, "clients", p.Self.HTTP)

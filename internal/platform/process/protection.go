@@ -15,8 +15,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Protection is the flags that say how a node keeps strangers out.
-type Protection struct {
+// Security is the flags that say how a node keeps strangers out.
+type Security struct {
 	RootTokenFile   string      `type:"path" placeholder:"FILE" help:"The root token, or just its digest. With it, clients need tokens. A gateway without TLS needs the token itself."`
 	TLS             trust.Files `embed:"" prefix:"tls-"`
 	PublicCert      string      `type:"path" placeholder:"FILE" and:"public" help:"A further certificate, for clients that do not know the cluster's authority."`
@@ -26,7 +26,7 @@ type Protection struct {
 
 // protect reads the node's secrets.
 func (p *Process) protect() (err error) {
-	o, root := &p.options.Protection, access.Digest("")
+	o, root := &p.options.Security, access.Digest("")
 	if o.RootTokenFile != "" {
 		if p.rootToken, root, err = access.ReadRoot(o.RootTokenFile); err != nil {
 			return fmt.Errorf("--root-token-file: %w", err)
@@ -53,7 +53,7 @@ func (p *Process) secure() error {
 		return fmt.Errorf("--tls-cert: it is %s's, and this is a %s named %s", p.Identity.Name, p.Self.Role, p.Self.Name)
 	case p.Self.Role == view.Coordinator:
 		// Only here are callers asked for a certificate: a browser would put that question to its user.
-		p.toClients, p.Mux.Vouch = p.Identity.ToClientsAndNodes(), fromGateway
+		p.toClients, p.Mux.Preauthorized = p.Identity.ToClientsAndNodes(), fromGateway
 	case o.PublicCert == "":
 		p.toClients = p.Identity.ToClients()
 	default:
@@ -79,7 +79,7 @@ func (p *Process) ToCoordinators() (token string, security *tls.Config) {
 // CheckExposure refuses an address beyond loopback, unless the node is protected or told that it need not be.
 func (p *Process) CheckExposure(address string) error {
 	resolved, err := net.ResolveTCPAddr("tcp", address)
-	if err != nil || resolved.IP.IsLoopback() || p.options.InsecureNetwork || p.Identity != nil && !p.Mux.Keyring().Open() {
+	if err != nil || resolved.IP.IsLoopback() || p.options.InsecureNetwork || p.Identity != nil && !p.Mux.Keyring().Disabled() {
 		return err
 	}
 	return fmt.Errorf("%s can be reached from other machines: give --tls-cert and --root-token-file "+
@@ -114,9 +114,9 @@ type informed struct {
 	seen       bool
 }
 
-func (i *informed) See(now node.Now, v *view.View, u *view.Update) {
+func (i *informed) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if !i.seen || len(u.Records.Put)+len(u.Records.Drop) > 0 {
-		i.process.Mux.Keyring().See(v.Records)
+		i.process.Mux.Keyring().ApplyView(v.Records)
 	}
 	for name, n := range u.Nodes.Put {
 		if i.process.shutsOutPredecessorsOf(n) {
@@ -127,20 +127,20 @@ func (i *informed) See(now node.Now, v *view.View, u *view.Update) {
 		i.neighbours.see(v)
 	}
 	i.seen = true
-	i.Role.See(now, v, u)
+	i.Role.ApplyView(now, v, u)
 }
 
 // mayCome reports whether a node of some role has any business sending a message. So one that
 // is stolen can lie only as its own role can: a station cannot make up answers, or ask for them.
 func mayCome(from view.Role, m wire.Message) bool {
 	switch m.(type) {
-	case *wire.Report:
+	case *wire.Heartbeat:
 		return true
-	case *wire.Briefing:
+	case *wire.ViewUpdate:
 		return from == view.Coordinator
-	case *wire.Tail, *wire.Recall, *wire.Survey:
+	case *wire.SubscribeAnswers, *wire.ReplayRequest, *wire.CellSpeedsRequest:
 		return from == view.Gateway
-	case *wire.Answers, *wire.Recalled, *wire.Surveyed, *wire.Panes, *wire.MissedPanes, *wire.Follow, *wire.Amend, *wire.Fetch:
+	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.Panes, *wire.PanesRequest, *wire.SubscribeFrames, *wire.UpdateThinning, *wire.FetchRequest:
 		return from == view.Merger
 	}
 	return from == view.Station

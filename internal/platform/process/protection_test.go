@@ -8,7 +8,7 @@ import (
 )
 
 func TestAStationCanNeitherBriefNorAnswerNorAskForAnswers(t *testing.T) {
-	for _, m := range []wire.Message{&wire.Briefing{}, &wire.Answers{}, &wire.Panes{}, &wire.Tail{}, &wire.Recall{}, &wire.Follow{}, &wire.Fetch{}} {
+	for _, m := range []wire.Message{&wire.ViewUpdate{}, &wire.Answers{}, &wire.Panes{}, &wire.SubscribeAnswers{}, &wire.ReplayRequest{}, &wire.SubscribeFrames{}, &wire.FetchRequest{}} {
 		if mayCome(view.Station, m) {
 			t.Errorf("a station may send %T", m)
 		}

@@ -15,8 +15,8 @@ import (
 
 const (
 	authorityLife = 10 * 365 * 24 * time.Hour
-	// UsualLife is how long a node's certificate is good for. Some browsers take none over 825 days.
-	UsualLife = 2 * 365 * 24 * time.Hour
+	// DefaultValidity is how long a node's certificate is good for. Some browsers take none over 825 days.
+	DefaultValidity = 2 * 365 * 24 * time.Hour
 	// A certificate is good from this long before it was made, for a node whose clock is behind.
 	backdating = 48 * time.Hour
 )

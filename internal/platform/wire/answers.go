@@ -8,20 +8,20 @@ import (
 
 // Between a gateway and a merger: kinds 100 to 119.
 func init() {
-	register[Tail](100)
+	register[SubscribeAnswers](100)
 	register[Answers](101)
-	register[Recall](102)
-	register[Recalled](103)
-	register[Survey](104)
-	register[Surveyed](105)
+	register[ReplayRequest](102)
+	register[ReplayReply](103)
+	register[CellSpeedsRequest](104)
+	register[CellSpeedsReply](105)
 }
 
-// Tail asks a merger, for the next TailLeaseSeconds, for each batch of answers as it is made.
+// SubscribeAnswers asks a merger, for the next TailLeaseSeconds, for each batch of answers as it is made.
 // The merger replies at once with a batch that has no answers and the number of its newest one.
-type Tail struct{}
+type SubscribeAnswers struct{}
 
-// TailLeaseSeconds is how long a Tail lasts unless it is renewed.
-const TailLeaseSeconds = 10
+// AnswerLeaseSeconds is how long a Tail lasts unless it is renewed.
+const AnswerLeaseSeconds = 10
 
 // Answers is one batch. A merger numbers its batches from 1 in each run, and keeps them
 // for over five minutes. Within a layout it answers each window of a query once, in order.
@@ -33,24 +33,24 @@ type Answers struct {
 	Answers []byte         // in the encoding of package answer
 }
 
-// Recall asks for the batches From to To inclusive, which a gateway missed.
-type Recall struct {
+// ReplayRequest asks for the batches From to To inclusive, which a gateway missed.
+type ReplayRequest struct {
 	Run      uint64
 	From, To uint64
 }
 
-// Recalled holds the newest of the batches asked for, up to about a megabyte, oldest first.
-type Recalled struct {
+// ReplayReply holds the newest of the batches asked for, up to about a megabyte, oldest first.
+type ReplayReply struct {
 	Batches []Answers
 }
 
-// Survey asks for the current speeds of each cell, for the map.
-type Survey struct {
+// CellSpeedsRequest asks for the current speeds of each cell, for the map.
+type CellSpeedsRequest struct {
 	ID uint64
 }
 
-// Surveyed covers the merger's own territory over the few whole seconds before End.
-type Surveyed struct {
+// CellSpeedsReply covers the merger's own territory over the few whole seconds before End.
+type CellSpeedsReply struct {
 	ID      uint64
 	End     reading.Second
 	Seconds int

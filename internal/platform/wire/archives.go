@@ -7,41 +7,41 @@ import (
 
 // Between the archives of two stations: kinds 120 to 139.
 func init() {
-	register[Inventory](120)
-	register[Want](121)
-	register[Spares](122)
-	register[Inherited](123)
+	register[FrameDigests](120)
+	register[RepairRequest](121)
+	register[RepairReply](122)
+	register[HandoffAck](123)
 }
 
-// InventorySpan is the number of seconds that one digest of an Inventory stands for.
-const InventorySpan = 64
+// DigestSpan is the number of seconds that one digest of an Inventory stands for.
+const DigestSpan = 64
 
-// An Inventory tells a group's members which of its frames the sender has, of the seconds From to To
+// An FrameDigests tells a group's members which of its frames the sender has, of the seconds From to To
 // inclusive. A digest is the sum of the checksums of a span's frames; the first span begins at From.
-type Inventory struct {
-	Group    city.StationID
-	From, To reading.Second
-	Digests  []uint64
-	Ask      bool   `cbor:",omitempty"` // the sender may lack frames, and wants an inventory in return
-	Bequest  uint64 `cbor:",omitempty"` // the sender is being drained, and wants this number back in an Inherited
+type FrameDigests struct {
+	Group     city.StationID
+	From, To  reading.Second
+	Digests   []uint64
+	Ask       bool   `cbor:",omitempty"` // the sender may lack frames, and wants an inventory in return
+	HandoffID uint64 `cbor:",omitempty"` // the sender is being drained, and wants this number back in an Inherited
 }
 
-// Inherited says that a member has on its disk all the frames that an Inventory offered.
-type Inherited struct {
-	Group   city.StationID
-	Bequest uint64
+// HandoffAck says that a member has on its disk all the frames that an Inventory offered.
+type HandoffAck struct {
+	Group     city.StationID
+	HandoffID uint64
 }
 
-// Want asks for a group's frames of the seconds From to To inclusive, other than those with the checksums in Have.
-type Want struct {
+// RepairRequest asks for a group's frames of the seconds From to To inclusive, other than those with the checksums in Have.
+type RepairRequest struct {
 	ID       uint64
 	Group    city.StationID
 	From, To reading.Second
 	Have     []uint64
 }
 
-// Spares answers a Want as far as the second Through.
-type Spares struct {
+// RepairReply answers a Want as far as the second Through.
+type RepairReply struct {
 	ID      uint64
 	Frames  [][]byte
 	Through reading.Second

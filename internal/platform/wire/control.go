@@ -9,12 +9,12 @@ import (
 
 // Between any node and the leading coordinator: kinds 1 to 19.
 func init() {
-	register[Report](1)
-	register[Briefing](2)
+	register[Heartbeat](1)
+	register[ViewUpdate](2)
 }
 
-// A Report goes to the leader once a second. It is also how a node joins.
-type Report struct {
+// A Heartbeat goes to the leader once a second. It is also how a node joins.
+type Heartbeat struct {
 	Node     *view.Node `cbor:",omitempty"` // until the node sees itself, as it is, in its view
 	Cluster  string     `cbor:",omitempty"` // the id of the cluster that the node's disk belongs to, if any
 	Revision int64      // of the node's view
@@ -29,9 +29,9 @@ type Report struct {
 	Merger  *MergerLoad  `cbor:",omitempty"`
 }
 
-// A Briefing answers a Report, and is also sent unasked when the view changes. The leader answers
+// A ViewUpdate answers a Report, and is also sent unasked when the view changes. The leader answers
 // every report that has a Node or an old revision, and at least one in two of the others.
-type Briefing struct {
+type ViewUpdate struct {
 	Leader  string       `cbor:",omitempty"` // from a coordinator that does not lead: the one that does, if known
 	Leading bool         `cbor:",omitempty"`
 	Update  *view.Update `cbor:",omitempty"`
@@ -43,12 +43,12 @@ type Briefing struct {
 type StationLoad struct {
 	CPU, CPULimit       float64 // cores; the limit is what the station may use
 	Uplink, UplinkLimit float64 // bytes sent to other nodes; a limit of 0 means none
-	Heard               int     // readings from senders
+	Received            int     // readings from senders
 	Refused             int     // of those, turned away for lack of capacity
-	Unheard             int     `cbor:",omitempty"` // of those, before they had cost anything
-	Followed            int     // readings logged for groups that others lead
+	RefusedUnread       int     `cbor:",omitempty"` // of those, before they had cost anything
+	Replicated          int     // readings logged for groups that others lead
 	Groups              []GroupLoad
-	Unbequeathed        int `cbor:",omitempty"` // groups that it has left, and whose members may lack some of its frames
+	PendingHandoffs     int `cbor:",omitempty"` // groups that it has left, and whose members may lack some of its frames
 }
 
 // GroupLoad is one member's view of a group.
@@ -83,8 +83,8 @@ type MergerLoad struct {
 
 // LayoutProgress says whether a merger could take over from older layouts.
 type LayoutProgress struct {
-	Layout  int64
-	Queries int // whose home it is
-	Filling int // of those, still waiting for history
-	Newest  reading.Second
+	Layout      int64
+	Queries     int // whose home it is
+	Backfilling int // of those, still waiting for history
+	Newest      reading.Second
 }

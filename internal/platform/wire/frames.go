@@ -10,34 +10,34 @@ import (
 
 // Between a merger and a station: kinds 60 to 79.
 func init() {
-	register[Follow](60)
+	register[SubscribeFrames](60)
 	register[Delivery](61)
-	register[Fetch](62)
-	register[Fetched](63)
-	register[Draft](64)
-	register[Confirm](65)
-	register[Amend](66)
+	register[FetchRequest](62)
+	register[FetchReply](63)
+	register[SpeculativeFrame](64)
+	register[ConfirmFrame](65)
+	register[UpdateThinning](66)
 }
 
-// FollowLeaseSeconds is how long a Follow lasts unless it is renewed.
-const FollowLeaseSeconds = 30
+// FrameLeaseSeconds is how long a Follow lasts unless it is renewed.
+const FrameLeaseSeconds = 30
 
-// Follow asks a member for the frames that it makes from now on, while it leads one of the
+// SubscribeFrames asks a member for the frames that it makes from now on, while it leads one of the
 // groups. A merger tells every member, so that a new leader delivers at once; a new leader also
 // delivers its newest two seconds again. Whatever a merger still misses, it fetches.
-// A Follow replaces the sender's last one, and ends early if the connection is lost.
-type Follow struct {
-	Groups []Followed
+// A SubscribeFrames replaces the sender's last one, and ends early if the connection is lost.
+type SubscribeFrames struct {
+	Groups []GroupSubscription
 }
 
-// Followed is one group of a Follow.
-type Followed struct {
+// GroupSubscription is one group of a Follow.
+type GroupSubscription struct {
 	Group    city.StationID
 	Thinning []byte `cbor:",omitempty"` // orders, in the encoding of package thinning
 }
 
-// Amend replaces the orders for some cells of a group that the sender follows. If it is lost, the next Follow does.
-type Amend Followed
+// UpdateThinning replaces the orders for some cells of a group that the sender follows. If it is lost, the next Follow does.
+type UpdateThinning GroupSubscription
 
 // A Delivery is one live frame. With thinning, Frame lacks the shares that are in Thinned.
 type Delivery struct {
@@ -45,41 +45,41 @@ type Delivery struct {
 	Thinned []byte `cbor:",omitempty"`
 }
 
-// A Draft is what a frame will be, unless more is saved before its seal. It counts for nothing by itself.
-type Draft struct {
+// A SpeculativeFrame is what a frame will be, unless more is saved before its seal. It counts for nothing by itself.
+type SpeculativeFrame struct {
 	Frame   []byte
 	Thinned []byte `cbor:",omitempty"` // as in a Delivery
 }
 
 // Sum tells drafts apart.
-func (d *Draft) Sum() uint64 {
+func (d *SpeculativeFrame) Sum() uint64 {
 	h := xxhash.New()
 	h.Write(d.Frame)
 	h.Write(d.Thinned)
 	return h.Sum64()
 }
 
-// A Confirm stands for the Delivery of a frame that was sent as a Draft, and has not changed.
-type Confirm struct {
+// A ConfirmFrame stands for the Delivery of a frame that was sent as a Draft, and has not changed.
+type ConfirmFrame struct {
 	_      struct{} `cbor:",toarray"`
 	Group  city.StationID
 	Second reading.Second
 	Sum    uint64 // the draft's
 }
 
-// Fetch asks any member for a group's exact frames of the seconds From to To inclusive.
-type Fetch struct {
+// FetchRequest asks any member for a group's exact frames of the seconds From to To inclusive.
+type FetchRequest struct {
 	ID       uint64
 	Group    city.StationID
 	From, To reading.Second
 	Cells    []grid.Span `cbor:",omitempty"` // in order; only these cells' shares and loans are wanted. None means all.
-	Recipe   []byte      `cbor:",omitempty"` // in the encoding of package thinning; extracts by it would do as well as frames
+	Pushdown []byte      `cbor:",omitempty"` // in the encoding of package thinning; extracts by it would do as well as frames
 }
 
-// Fetched answers a Fetch with the frames that the member has of the seconds From to Through, oldest
+// FetchReply answers a Fetch with the frames that the member has of the seconds From to Through, oldest
 // first. Through is less than To when the rest would pass about a megabyte, or is not sealed yet.
 // Another member may have a frame that this one lacks.
-type Fetched struct {
+type FetchReply struct {
 	ID      uint64
 	Frames  [][]byte
 	Through reading.Second

@@ -14,16 +14,16 @@ func init() {
 
 // Raft is all that one station has to say to another, for the moment, about the logs that they share.
 type Raft struct {
-	From      city.StationID `cbor:"1,keyasint"`
-	Run       uint64         `cbor:"2,keyasint"`           // rises each time that the sender starts
-	ToRun     uint64         `cbor:"3,keyasint,omitempty"` // the highest Run of the receiver's id that the sender knows
-	Number    uint64         `cbor:"4,keyasint"`           // rises within a run
-	Wall      int64          `cbor:"5,keyasint"`           // the sender's clock, in Unix milliseconds
-	Steps     []Step         `cbor:"6,keyasint,omitempty"`
-	Standings []Standing     `cbor:"7,keyasint,omitempty"`
-	Excerpts  []Excerpt      `cbor:"8,keyasint,omitempty"`
-	Fenced    bool           `cbor:"9,keyasint,omitempty"`  // ToRun is on the sender's disk
-	Runs      []StationRun   `cbor:"10,keyasint,omitempty"` // of third stations
+	From     city.StationID `cbor:"1,keyasint"`
+	Run      uint64         `cbor:"2,keyasint"`           // rises each time that the sender starts
+	ToRun    uint64         `cbor:"3,keyasint,omitempty"` // the highest Run of the receiver's id that the sender knows
+	Number   uint64         `cbor:"4,keyasint"`           // rises within a run
+	Wall     int64          `cbor:"5,keyasint"`           // the sender's clock, in Unix milliseconds
+	Messages []RaftMessage  `cbor:"6,keyasint,omitempty"`
+	Statuses []LogStatus    `cbor:"7,keyasint,omitempty"`
+	Chunks   []LogChunk     `cbor:"8,keyasint,omitempty"`
+	Fenced   bool           `cbor:"9,keyasint,omitempty"`  // ToRun is on the sender's disk
+	Runs     []StationRun   `cbor:"10,keyasint,omitempty"` // of third stations
 }
 
 // A StationRun is the highest run that is known of a station. Processes with lower ones are superseded.
@@ -33,8 +33,8 @@ type StationRun struct {
 	Run     uint64
 }
 
-// A Step is one message of the Raft library, whose names its fields keep.
-type Step struct {
+// A RaftMessage is one message of the Raft library, whose names its fields keep.
+type RaftMessage struct {
 	Group      city.StationID `cbor:"1,keyasint"`
 	Epoch      uint32         `cbor:"2,keyasint,omitempty"`
 	Type       int32          `cbor:"3,keyasint"`
@@ -73,37 +73,37 @@ func (p Position) Compare(q Position) int {
 
 // A Snapshot stands for a log's entries up to a position.
 type Snapshot struct {
-	At     Position `cbor:"1,keyasint"`
-	Roster Roster   `cbor:"2,keyasint"`
-	State  []byte   `cbor:"3,keyasint,omitempty"`
+	At         Position   `cbor:"1,keyasint"`
+	Membership Membership `cbor:"2,keyasint"`
+	State      []byte     `cbor:"3,keyasint,omitempty"`
 }
 
-// A Roster is the real membership of a group at some position of its log.
-type Roster struct {
+// A Membership is the real membership of a group at some position of its log.
+type Membership struct {
 	Voters   []city.StationID `cbor:"1,keyasint,omitempty"`
 	Learners []city.StationID `cbor:"2,keyasint,omitempty"`
 	Leaving  []city.StationID `cbor:"3,keyasint,omitempty"` // the voter that the latest change removed
 }
 
-// A Standing says how far one station's copy of a log goes. A station without a copy gives zeros.
-type Standing struct {
-	Group    city.StationID   `cbor:"1,keyasint"`
-	Epoch    uint32           `cbor:"2,keyasint,omitempty"`
-	Ask      bool             `cbor:"3,keyasint,omitempty"` // the receiver's is wanted in return
-	Leading  bool             `cbor:"4,keyasint,omitempty"`
-	Term     uint64           `cbor:"5,keyasint,omitempty"`
-	Last     Position         `cbor:"6,keyasint"`
-	Applied  Position         `cbor:"7,keyasint"`
-	Roster   Roster           `cbor:"8,keyasint"`            // as of Applied
-	Promoted []city.StationID `cbor:"9,keyasint,omitempty"`  // made voters by the entries after Applied
-	Borrow   bool             `cbor:"10,keyasint,omitempty"` // an Excerpt is wanted in return
+// A LogStatus says how far one station's copy of a log goes. A station without a copy gives zeros.
+type LogStatus struct {
+	Group      city.StationID   `cbor:"1,keyasint"`
+	Epoch      uint32           `cbor:"2,keyasint,omitempty"`
+	Ask        bool             `cbor:"3,keyasint,omitempty"` // the receiver's is wanted in return
+	Leading    bool             `cbor:"4,keyasint,omitempty"`
+	Term       uint64           `cbor:"5,keyasint,omitempty"`
+	Last       Position         `cbor:"6,keyasint"`
+	Applied    Position         `cbor:"7,keyasint"`
+	Membership Membership       `cbor:"8,keyasint"`            // as of Applied
+	Promoted   []city.StationID `cbor:"9,keyasint,omitempty"`  // made voters by the entries after Applied
+	WantChunk  bool             `cbor:"10,keyasint,omitempty"` // an Excerpt is wanted in return
 
 	// Pin is the highest index that the station has pinned, or nil if it may have forgotten.
 	Pin *uint64 `cbor:"20,keyasint,omitempty"`
 }
 
-// An Excerpt is part of a member's log, for one that is behind while nobody can be elected.
-type Excerpt struct {
+// An LogChunk is part of a member's log, for one that is behind while nobody can be elected.
+type LogChunk struct {
 	Group    city.StationID `cbor:"1,keyasint"`
 	Epoch    uint32         `cbor:"2,keyasint,omitempty"`
 	After    Position       `cbor:"3,keyasint"`

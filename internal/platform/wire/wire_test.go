@@ -10,8 +10,8 @@ import (
 
 func TestFieldsFromANewerVersionAreSkipped(t *testing.T) {
 	body, _ := cbor.Marshal(map[string]any{"Leader": "coordinator-1", "Novelty": 5})
-	m, err := Decode(append([]byte{kindOf[reflect.TypeFor[*Briefing]()]}, body...))
-	if err != nil || m.(*Briefing).Leader != "coordinator-1" {
+	m, err := Decode(append([]byte{kindOf[reflect.TypeFor[*ViewUpdate]()]}, body...))
+	if err != nil || m.(*ViewUpdate).Leader != "coordinator-1" {
 		t.Fatalf("got %+v, %v", m, err)
 	}
 }

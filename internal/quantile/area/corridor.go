@@ -51,7 +51,7 @@ func Corridor(line [][]float64, widthMetres float64) (Area, error) {
 // roundEnd returns, anticlockwise, half a circle around the end of a segment. The radius is in units of latitude.
 func roundEnd(from, to grid.Point, radius float64) []grid.Point {
 	const nearPole = 1e-3
-	squeeze := max(grid.Box{Min: to, Max: to}.Squeeze(), nearPole)
+	squeeze := max(grid.Box{Min: to, Max: to}.LonScale(), nearPole)
 	heading := math.Atan2(float64(to.Y)-float64(from.Y), (float64(to.X)-float64(from.X))*squeeze)
 	arc := make([]grid.Point, capSteps+1)
 	for i := range arc {

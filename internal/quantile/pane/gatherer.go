@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A Gatherer collects the readings of one pane after another.
-type Gatherer struct {
+// A Collector collects the readings of one pane after another.
+type Collector struct {
 	builder *sketch.Builder
 	whole   []whole
 	clipped area.Selection
@@ -22,21 +22,21 @@ type whole struct {
 	minSpeed reading.Speed
 }
 
-var gatherers = sync.Pool{New: func() any { return &Gatherer{builder: sketch.NewBuilder()} }}
+var gatherers = sync.Pool{New: func() any { return &Collector{builder: sketch.NewBuilder()} }}
 
-// TakeGatherer returns an empty gatherer.
-func TakeGatherer() *Gatherer { return gatherers.Get().(*Gatherer) }
+// GetCollector returns an empty gatherer.
+func GetCollector() *Collector { return gatherers.Get().(*Collector) }
 
 // Release gives back a gatherer to which nothing was added since its last pane.
-func (g *Gatherer) Release() { gatherers.Put(g) }
+func (g *Collector) Release() { gatherers.Put(g) }
 
 // Add takes those of some ascending speeds that are at least minSpeed.
-func (g *Gatherer) Add(speeds []reading.Speed, minSpeed reading.Speed) {
+func (g *Collector) Add(speeds []reading.Speed, minSpeed reading.Speed) {
 	g.whole = append(g.whole, whole{speeds, minSpeed})
 }
 
 // AddClipped takes a share's readings that are within a clip and at least minSpeed.
-func (g *Gatherer) AddClipped(s *frame.Share, clip area.Clip, minSpeed reading.Speed) {
+func (g *Collector) AddClipped(s *frame.Share, clip area.Clip, minSpeed reading.Speed) {
 	slow := 0
 	if minSpeed > 0 {
 		slow = below(s.Speeds, minSpeed)
@@ -45,7 +45,7 @@ func (g *Gatherer) AddClipped(s *frame.Share, clip area.Clip, minSpeed reading.S
 }
 
 // Pane returns the pane of what was added, and empties the gatherer. What was added must not change before.
-func (g *Gatherer) Pane(epsilon float64) sketch.Pane {
+func (g *Collector) Pane(epsilon float64) sketch.Pane {
 	const ahead = 4
 	for i, w := range g.whole {
 		prefetch.Start(g.whole[min(i+ahead, len(g.whole)-1)].speeds)

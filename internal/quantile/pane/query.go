@@ -80,7 +80,7 @@ func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
 // Pane returns this query's pane of some lists of shares, such as those of several frames, in any order.
 // Its cost follows the shares given, so leave out frames that the query does not touch.
 func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane {
-	g := TakeGatherer()
+	g := GetCollector()
 	defer g.Release()
 	var (
 		inner   grid.Span // of the last share: the next is usually in it too

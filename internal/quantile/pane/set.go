@@ -96,9 +96,9 @@ func (s *Set) Panes(shares []frame.Share, thinned []Thinned) []Result {
 	return s.panes(shares, thinned, s.workers)
 }
 
-// PanesAtLeisure is Panes on as few goroutines as will take some tens of milliseconds. That
+// PanesInBackground is Panes on as few goroutines as will take some tens of milliseconds. That
 // costs less in all, because each core that takes part has to fetch most of the readings for itself.
-func (s *Set) PanesAtLeisure(shares []frame.Share, thinned []Thinned) []Result {
+func (s *Set) PanesInBackground(shares []frame.Share, thinned []Thinned) []Result {
 	const (
 		readingsPerPair = 150        // that cost as much as the pair itself
 		workerReadings  = 50_000_000 // and their like
@@ -118,7 +118,7 @@ func (s *Set) panes(shares []frame.Share, thinned []Thinned, workers int) []Resu
 	// Waking a goroutine costs about as much as this many readings do.
 	const readingsPerWorker = 10_000
 	workers = min(workers, 1+p.starts[len(p.shares)]/readingsPerWorker+len(thinned)/4)
-	inParallel(workers, len(roots), 1, func(_ *Gatherer, i int) { p.build(roots[i], 0, false) })
+	inParallel(workers, len(roots), 1, func(_ *Collector, i int) { p.build(roots[i], 0, false) })
 
 	call := call{pyramid: p, thinned: thinned}
 	for i := range p.shares {
@@ -129,7 +129,7 @@ func (s *Set) panes(shares []frame.Share, thinned []Thinned, workers int) []Resu
 		call.thinnedExtent = call.thinnedExtent.around(call.thinnedAt[i])
 	}
 	const neighbours = 16
-	inParallel(workers, len(s.byPlace), neighbours, func(g *Gatherer, i int) { call.answer(g, s.byPlace[i]) })
+	inParallel(workers, len(s.byPlace), neighbours, func(g *Collector, i int) { call.answer(g, s.byPlace[i]) })
 
 	clear(s.results)
 	s.results = s.results[:0]
@@ -151,7 +151,7 @@ type call struct {
 	thinnedExtent tile
 }
 
-func (c *call) answer(g *Gatherer, r *Result) {
+func (c *call) answer(g *Collector, r *Result) {
 	q := r.Query
 	if q.extent.overlaps(c.extent) {
 		c.gatherInner(g, q)
@@ -163,7 +163,7 @@ func (c *call) answer(g *Gatherer, r *Result) {
 	r.Pane = g.Pane(q.Epsilon)
 }
 
-func (c *call) gatherInner(g *Gatherer, q *Query) {
+func (c *call) gatherInner(g *Collector, q *Query) {
 	for _, number := range q.tiles {
 		if t := &c.tiles[number]; q.MinSpeed > 0 {
 			g.Add(t.Moving(), q.MinSpeed)
@@ -173,7 +173,7 @@ func (c *call) gatherInner(g *Gatherer, q *Query) {
 	}
 }
 
-func (c *call) gatherBorder(g *Gatherer, q *Query) {
+func (c *call) gatherBorder(g *Collector, q *Query) {
 	for _, b := range q.border {
 		held := c.held[b.tile]
 		for i := held.first; i < held.last; i++ {
@@ -182,7 +182,7 @@ func (c *call) gatherBorder(g *Gatherer, q *Query) {
 	}
 }
 
-func (c *call) gatherThinned(g *Gatherer, q *Query) (unmet []int) {
+func (c *call) gatherThinned(g *Collector, q *Query) (unmet []int) {
 	for i, place := range c.thinnedAt {
 		if !q.extent.overlaps(place) {
 			continue
@@ -197,10 +197,10 @@ func (c *call) gatherThinned(g *Gatherer, q *Query) (unmet []int) {
 }
 
 // inParallel calls do for each number below n. A worker takes a stretch of them at a time, and has a gatherer to itself.
-func inParallel(workers, n, stretch int, do func(*Gatherer, int)) {
+func inParallel(workers, n, stretch int, do func(*Collector, int)) {
 	var taken atomic.Int64
 	work := func() {
-		g := TakeGatherer()
+		g := GetCollector()
 		defer g.Release()
 		for {
 			first := int(taken.Add(int64(stretch))) - stretch

@@ -19,8 +19,8 @@ type Extract struct {
 	Pane        sketch.Pane
 }
 
-// A Recipe tells a station how to make one query's extracts. It is immutable.
-type Recipe struct {
+// A Pushdown tells a station how to make one query's extracts. It is immutable.
+type Pushdown struct {
 	key      uint64
 	epsilon  float64
 	minSpeed reading.Speed
@@ -30,8 +30,8 @@ type Recipe struct {
 // extractShare is the part of a query's bound that stations spend. The rest rounds the sum of their panes.
 const extractShare = 0.5
 
-// AppendRecipe adds to b a query's recipe for frames of the given cells, all of which it touches.
-func AppendRecipe(b []byte, q *pane.Query, cells []grid.Span) []byte {
+// AppendPushdown adds to b a query's recipe for frames of the given cells, all of which it touches.
+func AppendPushdown(b []byte, q *pane.Query, cells []grid.Span) []byte {
 	b = appendNumbers(b, q.Key, math.Float64bits(extractShare*q.Epsilon), uint64(q.MinSpeed))
 	for _, span := range cells {
 		for cell := span.First; cell <= span.Last; cell++ {
@@ -43,10 +43,10 @@ func AppendRecipe(b []byte, q *pane.Query, cells []grid.Span) []byte {
 	return b
 }
 
-// ReadRecipe checks and decodes wire.Fetch.Recipe.
-func ReadRecipe(b []byte) (*Recipe, error) {
+// ReadPushdown checks and decodes wire.Fetch.Recipe.
+func ReadPushdown(b []byte) (*Pushdown, error) {
 	r := reader{rest: b}
-	recipe := &Recipe{key: r.number(), epsilon: math.Float64frombits(r.number()), minSpeed: reading.Speed(r.number()), clips: map[grid.Cell]area.Clip{}}
+	recipe := &Pushdown{key: r.number(), epsilon: math.Float64frombits(r.number()), minSpeed: reading.Speed(r.number()), clips: map[grid.Cell]area.Clip{}}
 	for r.more() {
 		if cell := r.cell(); r.err == nil {
 			recipe.clips[cell], r.rest, r.err = area.ReadClip(r.rest)
@@ -59,12 +59,12 @@ func ReadRecipe(b []byte) (*Recipe, error) {
 }
 
 // AppendExtract adds to b the extract of a frame that has only the recipe's cells. It adds nothing if that is no frame.
-func (r *Recipe) AppendExtract(b, encodedFrame []byte) []byte {
+func (r *Pushdown) AppendExtract(b, encodedFrame []byte) []byte {
 	f, err := frame.Decode(encodedFrame)
 	if err != nil {
 		return b
 	}
-	g := pane.TakeGatherer()
+	g := pane.GetCollector()
 	defer g.Release()
 	for i := range f.Shares {
 		share := &f.Shares[i]

@@ -28,7 +28,7 @@ func (o *Orders) Apply(encodedFrame []byte) (rest, thinned []byte) {
 	if err != nil {
 		return encodedFrame, nil // for the merger to refuse
 	}
-	g := pane.TakeGatherer()
+	g := pane.GetCollector()
 	defer g.Release()
 	exact := f.Shares[:0]
 	for _, share := range f.Shares {
@@ -53,7 +53,7 @@ const (
 )
 
 // appendThinned adds a share's panes to b, unless they would take as much room as its readings.
-func (o *order) appendThinned(b []byte, g *pane.Gatherer, share *frame.Share) (_ []byte, done bool) {
+func (o *order) appendThinned(b []byte, g *pane.Collector, share *frame.Share) (_ []byte, done bool) {
 	room := readingSize * len(share.Speeds)
 	if room <= leastCutSize*(1+len(o.cuts)) {
 		return b, false

@@ -7,12 +7,12 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/proving/traffic"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -153,14 +153,14 @@ func FuzzOrdersRecipesAndWhatIsMadeByThem(f *testing.F) {
 	_, thinned := must(ReadOrders(order)).Apply(exact)
 	f.Add(order)
 	f.Add(thinned)
-	recipe := AppendRecipe(nil, s.set.Touching(cell)[0], []grid.Span{{First: cell, Last: cell}})
+	recipe := AppendPushdown(nil, s.set.Touching(cell)[0], []grid.Span{{First: cell, Last: cell}})
 	f.Add(recipe)
-	f.Add(must(ReadRecipe(recipe)).AppendExtract(nil, exact))
+	f.Add(must(ReadPushdown(recipe)).AppendExtract(nil, exact))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if orders, err := ReadOrders(b); err == nil {
 			orders.Apply(exact)
 		}
-		if recipe, err := ReadRecipe(b); err == nil {
+		if recipe, err := ReadPushdown(b); err == nil {
 			must(ReadExtract(recipe.AppendExtract(nil, exact)))
 		}
 		if x, err := ReadExtract(b); err == nil {

@@ -118,15 +118,15 @@ func (a *Archive) Add(now node.Now, b []byte) bool {
 // Receive handles m, and reports true, if it is a wire.Fetch or a message between archives.
 func (a *Archive) Receive(now node.Now, from string, m wire.Message) bool {
 	switch m := m.(type) {
-	case *wire.Fetch:
+	case *wire.FetchRequest:
 		a.receiveFetch(now, from, m)
-	case *wire.Want:
+	case *wire.RepairRequest:
 		a.receiveWant(now, from, m)
-	case *wire.Inventory:
+	case *wire.FrameDigests:
 		a.receiveInventory(from, m)
-	case *wire.Inherited:
+	case *wire.HandoffAck:
 		a.receiveInherited(from, m)
-	case *wire.Spares:
+	case *wire.RepairReply:
 		a.receiveSpares(now, from, m)
 	default:
 		return false

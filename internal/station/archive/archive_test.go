@@ -56,7 +56,7 @@ func TestAFetchGetsOnlyItsGroupSecondsAndCells(t *testing.T) {
 	}
 	s.sync()
 	s.Add(w.now, frameOf(1, first+7, 2, 0))
-	reply := s.fetch(&wire.Fetch{ID: 5, Group: 1, From: first + 7, To: math.MaxInt64, Cells: []grid.Span{{First: 3, Last: 4}}})
+	reply := s.fetch(&wire.FetchRequest{ID: 5, Group: 1, From: first + 7, To: math.MaxInt64, Cells: []grid.Span{{First: 3, Last: 4}}})
 	if reply.ID != 5 || reply.Through != first+9 || len(reply.Frames) != 4 {
 		t.Fatalf("%d frames through %d", len(reply.Frames), reply.Through-first)
 	}
@@ -65,7 +65,7 @@ func TestAFetchGetsOnlyItsGroupSecondsAndCells(t *testing.T) {
 			t.Errorf("frame %d is %+v, %v", i, f, err)
 		}
 	}
-	for _, m := range []*wire.Fetch{{Group: 9, From: first, To: first}, {Group: 1, From: first + 20, To: first + 30}, {Group: 1, From: first + 5, To: first}} {
+	for _, m := range []*wire.FetchRequest{{Group: 9, From: first, To: first}, {Group: 1, From: first + 20, To: first + 30}, {Group: 1, From: first + 5, To: first}} {
 		if reply := s.fetch(m); reply.Through >= m.From || len(reply.Frames) > 0 {
 			t.Errorf("%+v got %+v", m, reply)
 		}
@@ -76,7 +76,7 @@ func TestAPeerThatIsBackedUpWaitsAndHoldsUpNoOther(t *testing.T) {
 	w, s := alone(t, 1)
 	w.seal(5, 5)
 	s.backedUp["slow"] = backedUpBytes
-	s.Receive(w.now, "slow", &wire.Fetch{From: first, To: first})
+	s.Receive(w.now, "slow", &wire.FetchRequest{From: first, To: first})
 	if s.mustHold(w.made); w.sent["slow"] > 0 {
 		t.Error("history went ahead of live traffic")
 	}
@@ -200,7 +200,7 @@ func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 		_, s := alone(t, 1)
 		disk.WriteFile(s.disk, segmentName(1), file)
 		s.start()
-		for _, b := range s.fetch(&wire.Fetch{From: first, To: first + 9}).Frames {
+		for _, b := range s.fetch(&wire.FetchRequest{From: first, To: first + 9}).Frames {
 			if !bytes.Equal(b, a.queue[0].bytes) && !bytes.Equal(b, a.queue[1].bytes) {
 				t.Fatalf("served % x", b)
 			}

@@ -23,7 +23,7 @@ func (*atOnce) Queued(string) int                           { return 0 }
 func (*atOnce) Background(work func(), then func(node.Now)) { work(); then(node.Now{}) }
 
 func (e *atOnce) Send(_ string, m wire.Message) bool {
-	e.through = m.(*wire.Fetched).Through
+	e.through = m.(*wire.FetchReply).Through
 	return true
 }
 
@@ -50,7 +50,7 @@ func BenchmarkAnHourOfAMeanStation(b *testing.B) {
 			for i := 0; b.Loop(); i++ {
 				from := first + reading.Second(i%59*60)
 				for env.through = from - 1; env.through < from+59; a.serve(node.Now{}) {
-					a.Receive(node.Now{}, merger, &wire.Fetch{From: env.through + 1, To: from + 59, Cells: cells})
+					a.Receive(node.Now{}, merger, &wire.FetchRequest{From: env.through + 1, To: from + 59, Cells: cells})
 				}
 			}
 		})

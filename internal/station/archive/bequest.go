@@ -18,8 +18,8 @@ type bequest struct {
 	inherited map[string]uint64 // the contents that each member has confirmed
 }
 
-// Unbequeathed counts the groups that the station has left, and whose members may lack some of its frames.
-func (a *Archive) Unbequeathed() (groups int) {
+// PendingHandoffs counts the groups that the station has left, and whose members may lack some of its frames.
+func (a *Archive) PendingHandoffs() (groups int) {
 	for _, s := range a.shelves {
 		if a.unbequeathed(s) {
 			groups++
@@ -48,12 +48,12 @@ func (a *Archive) inherit(e *errand) {
 	}
 	a.Sync(func(_ node.Now, err error) {
 		if err == nil {
-			a.env.Send(e.peer, &wire.Inherited{Group: e.group, Bequest: e.bequest})
+			a.env.Send(e.peer, &wire.HandoffAck{Group: e.group, HandoffID: e.bequest})
 		}
 	})
 }
 
-func (a *Archive) receiveInherited(from string, m *wire.Inherited) {
+func (a *Archive) receiveInherited(from string, m *wire.HandoffAck) {
 	s := a.shelf(m.Group)
 	if s == nil || !slices.ContainsFunc(a.view.Groups[m.Group].Members, func(id city.StationID) bool { return id.Name() == from }) {
 		return
@@ -61,5 +61,5 @@ func (a *Archive) receiveInherited(from string, m *wire.Inherited) {
 	if s.bequest.inherited == nil {
 		s.bequest.inherited = map[string]uint64{}
 	}
-	s.bequest.inherited[from] = m.Bequest
+	s.bequest.inherited[from] = m.HandoffID
 }

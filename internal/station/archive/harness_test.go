@@ -33,7 +33,7 @@ type world struct {
 	stations []*station
 	events   []func() // happen at the next tick
 	loss     float64
-	fetched  []*wire.Fetched
+	fetched  []*wire.FetchReply
 	sent     map[string]int // bytes, by receiver
 
 	next reading.Second
@@ -97,7 +97,7 @@ func (s *station) Send(to string, m wire.Message) bool {
 	w.sent[to] += b.Len()
 	m, _ = wire.Decode(b.Bytes())
 	if to == merger {
-		w.fetched = append(w.fetched, m.(*wire.Fetched))
+		w.fetched = append(w.fetched, m.(*wire.FetchReply))
 		return true
 	}
 	w.events = append(w.events, func() {
@@ -169,7 +169,7 @@ func (s *station) sync() (err error) {
 	return err
 }
 
-func (s *station) fetch(m *wire.Fetch) *wire.Fetched {
+func (s *station) fetch(m *wire.FetchRequest) *wire.FetchReply {
 	w := s.world
 	w.fetched = nil
 	s.Receive(w.now, merger, m)
@@ -187,7 +187,7 @@ func (s *station) holdings() map[string]bool {
 		made[string(b)] = true
 	}
 	for from := first; ; {
-		reply := s.fetch(&wire.Fetch{From: from, To: s.world.next})
+		reply := s.fetch(&wire.FetchRequest{From: from, To: s.world.next})
 		for _, b := range reply.Frames {
 			if !made[string(b)] || held[string(b)] {
 				s.world.Fatalf("station %d served a frame twice, or one that was never made", s.id)

@@ -27,7 +27,7 @@ func (it item) onDisk() bool { return it.segment != 0 }
 type readJob struct {
 	items     []item // in order of second
 	cells     []grid.Span
-	recipe    *thinning.Recipe
+	recipe    *thinning.Pushdown
 	limit     int // of the reply's bytes
 	checkOnly bool
 

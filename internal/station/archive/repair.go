@@ -69,7 +69,7 @@ func (a *Archive) sendInventories(now node.Now) {
 		m := a.inventory(s)
 		m.Ask = restores || g.interval < inventoryInterval && a.isMember(s.group)
 		if bequeaths {
-			m.Bequest = s.bequest.contents
+			m.HandoffID = s.bequest.contents
 		}
 		for _, member := range g.members {
 			if member != a.self {
@@ -83,8 +83,8 @@ func (a *Archive) sendInventories(now node.Now) {
 	}
 }
 
-func (a *Archive) inventory(s *shelf) *wire.Inventory {
-	m := &wire.Inventory{Group: s.group, To: s.newest}
+func (a *Archive) inventory(s *shelf) *wire.FrameDigests {
+	m := &wire.FrameDigests{Group: s.group, To: s.newest}
 	if a.isMember(s.group) && s.newest > a.newest-freshSeconds {
 		m.To = a.newest - freshSeconds
 	}
@@ -93,23 +93,23 @@ func (a *Archive) inventory(s *shelf) *wire.Inventory {
 	}
 	// Frames that are about to expire are left out too, since stations differ a little on when they do.
 	m.From = max(s.entries[0].second, a.oldest()+Margin/2)
-	for from := m.From; from <= m.To; from += wire.InventorySpan {
-		m.Digests = append(m.Digests, s.digest(from, min(from+wire.InventorySpan-1, m.To)))
+	for from := m.From; from <= m.To; from += wire.DigestSpan {
+		m.Digests = append(m.Digests, s.digest(from, min(from+wire.DigestSpan-1, m.To)))
 	}
 	return m
 }
 
-func (a *Archive) receiveInventory(from string, m *wire.Inventory) {
+func (a *Archive) receiveInventory(from string, m *wire.FrameDigests) {
 	if s := a.shelf(m.Group); s != nil && m.Ask {
 		a.env.Send(from, a.inventory(s))
 	}
 	if !a.isMember(m.Group) {
 		return
 	}
-	s, e := a.shelfFor(m.Group), &errand{peer: from, group: m.Group, bequest: m.Bequest}
+	s, e := a.shelfFor(m.Group), &errand{peer: from, group: m.Group, bequest: m.HandoffID}
 	for i, digest := range m.Digests {
-		first := m.From + reading.Second(i*wire.InventorySpan)
-		last := min(first+wire.InventorySpan-1, m.To)
+		first := m.From + reading.Second(i*wire.DigestSpan)
+		last := min(first+wire.DigestSpan-1, m.To)
 		if digest != 0 && last >= a.oldest() && digest != s.digest(first, last) {
 			e.spans = append(e.spans, span{first, last, digest, first})
 		}
@@ -151,7 +151,7 @@ func (a *Archive) ask(e *errand) bool {
 	for ; len(e.spans) > 0; e.spans = e.spans[:len(e.spans)-1] {
 		if p := e.spans[len(e.spans)-1]; p.next <= p.to && p.digest != s.digest(p.from, p.to) {
 			a.wantID++
-			return a.env.Send(e.peer, &wire.Want{ID: a.wantID, Group: e.group, From: p.next, To: p.to, Have: s.sums(p.next, p.to)})
+			return a.env.Send(e.peer, &wire.RepairRequest{ID: a.wantID, Group: e.group, From: p.next, To: p.to, Have: s.sums(p.next, p.to)})
 		}
 	}
 	a.conclude(e)
@@ -164,16 +164,16 @@ func (a *Archive) conclude(e *errand) {
 	a.restore(e)
 }
 
-func (a *Archive) receiveWant(now node.Now, from string, m *wire.Want) {
+func (a *Archive) receiveWant(now node.Now, from string, m *wire.RepairRequest) {
 	a.request(now, request{
 		peer: from, group: m.Group, from: m.From, to: m.To, except: slices.Sorted(slices.Values(m.Have)),
 		reply: func(j *readJob) wire.Message {
-			return &wire.Spares{ID: m.ID, Frames: j.frames, Through: j.through}
+			return &wire.RepairReply{ID: m.ID, Frames: j.frames, Through: j.through}
 		},
 	})
 }
 
-func (a *Archive) receiveSpares(now node.Now, from string, m *wire.Spares) {
+func (a *Archive) receiveSpares(now node.Now, from string, m *wire.RepairReply) {
 	if !a.asking || m.ID != a.wantID || from != a.errands[0].peer {
 		return
 	}

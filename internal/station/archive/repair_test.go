@@ -69,7 +69,7 @@ func TestADrainedStationIsNeededUntilEveryMemberHasItsFramesOnDisk(t *testing.T)
 	w.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
 	w.stations[1].Archive, w.stations[2].Archive = nil, nil
 	w.setMembers(3, 4, 5)
-	for began := w.now.Mono; w.stations[0].Unbequeathed() > 0; w.run(tick) {
+	for began := w.now.Mono; w.stations[0].PendingHandoffs() > 0; w.run(tick) {
 		if w.now.Mono-began > time.Minute {
 			t.Fatal("the station is never let go")
 		}

@@ -44,27 +44,27 @@ type request struct {
 	peer     string // none for a scrub
 	group    city.StationID
 	from, to reading.Second
-	cells    []grid.Span      // none means all
-	except   []uint64         // checksums, in order
-	recipe   *thinning.Recipe // if extracts are wanted
+	cells    []grid.Span        // none means all
+	except   []uint64           // checksums, in order
+	recipe   *thinning.Pushdown // if extracts are wanted
 	live     bool
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
 }
 
-func (a *Archive) receiveFetch(now node.Now, from string, m *wire.Fetch) {
+func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
 	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells}
 	if s := a.shelf(m.Group); s != nil {
 		r.live = m.From > s.newest-liveSeconds
 	}
-	if len(m.Recipe) > 0 && len(m.Cells) > 0 {
-		r.recipe, _ = thinning.ReadRecipe(m.Recipe) // without one, the frames will do
+	if len(m.Pushdown) > 0 && len(m.Cells) > 0 {
+		r.recipe, _ = thinning.ReadPushdown(m.Pushdown) // without one, the frames will do
 	}
 	r.reply = func(j *readJob) wire.Message {
 		if j.recipe != nil {
-			return &wire.Fetched{ID: m.ID, Extracts: j.frames, Read: j.taken, Through: j.through}
+			return &wire.FetchReply{ID: m.ID, Extracts: j.frames, Read: j.taken, Through: j.through}
 		}
-		return &wire.Fetched{ID: m.ID, Frames: j.frames, Through: j.through}
+		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
 	}
 	a.request(now, r)
 }

@@ -26,21 +26,21 @@ var errNoRoom = errors.New("the station is overloaded, and took none of these re
 // An allowance is the room that one body takes up, from its first byte until its reply.
 type allowance struct {
 	bodies     *semaphore.Weighted
-	pass       *access.Pass // which may hold only a part of the room
+	pass       *access.Principal // which may hold only a part of the room
 	used, held int64
 }
 
 func (a *allowance) take(bytes int) error {
 	a.used += int64(bytes)
 	more := max(a.used, leastBodyBytes) - a.held
-	if a.pass.Hold(access.BodyRoom, int(more)) != nil {
+	if a.pass.Acquire(access.BodyBytes, int(more)) != nil {
 		return errNoRoom
 	}
 	if more > 0 && !a.bodies.TryAcquire(more) {
 		ctx, cancel := context.WithTimeout(context.Background(), roomTimeout)
 		defer cancel()
 		if a.bodies.Acquire(ctx, more) != nil {
-			a.pass.Release(access.BodyRoom, int(more))
+			a.pass.Release(access.BodyBytes, int(more))
 			return errNoRoom
 		}
 	}
@@ -50,13 +50,13 @@ func (a *allowance) take(bytes int) error {
 
 func (a *allowance) release() {
 	a.bodies.Release(a.held)
-	a.pass.Release(access.BodyRoom, int(a.held))
+	a.pass.Release(access.BodyBytes, int(a.held))
 }
 
 func (a *allowance) decode(body []byte, decode func([]byte) (submission, error)) (submission, error) {
 	sent, err := decode(body)
 	if err == nil {
-		a.pass.Pace(faultBytes * len(sent.faults))
+		a.pass.ThrottleInput(faultBytes * len(sent.faults))
 		err = a.take(faultBytes * len(sent.faults))
 	}
 	return sent, err

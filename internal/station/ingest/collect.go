@@ -49,7 +49,7 @@ func (st *stream) readSocket() {
 		ended, full = st.ended, st.unread
 	}
 	for !ended && st.awaitWindow(streamWindow) {
-		st.pass.Pace(0)
+		st.pass.ThrottleInput(0)
 		st.server.rest()
 		err := st.socket.onReadable(func() (stop bool) {
 			ended = true // unless the logic is still there to say otherwise
@@ -71,7 +71,7 @@ func (st *stream) noteWake(now node.Now) {
 }
 
 func (st *stream) mayRead() bool {
-	return !st.windowIsFull() && !st.pass.Overdrawn() && st.server.restLeft() <= 0
+	return !st.windowIsFull() && !st.pass.InputExhausted() && st.server.restLeft() <= 0
 }
 
 // drain offers what is in the socket, without waiting, and returns how many bytes that was.
@@ -79,7 +79,7 @@ func (st *stream) drain(now node.Now) (total int) {
 	for st.unread = true; st.unread && !st.ended && total < mostReadBytes && st.mayRead(); {
 		n, err := st.readNow(st.room())
 		total += n
-		st.pass.Took(n)
+		st.pass.ChargeInput(n)
 		st.unread = st.filled(n)
 		st.offerBatches(now)
 		st.ended = st.ended || err != nil

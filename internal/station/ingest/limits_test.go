@@ -8,6 +8,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -15,21 +16,21 @@ import (
 )
 
 // limitedStation knows the tokens "root" and "limited".
-func limitedStation(limits client.Limits) *fakeStation {
+func limitedStation(limits api.Limits) *fakeStation {
 	keyring := access.NewKeyring(access.DigestOf("root"))
 	record, _ := json.Marshal(access.Record{
-		Token: client.Token{Name: "limited", Grant: client.Grant{Rights: []string{client.RightSend}, Limits: limits}}, Digest: access.DigestOf("limited"),
+		Token: api.Token{Name: "limited", Grant: api.Grant{Rights: []string{api.RightSend}, Limits: limits}}, Digest: access.DigestOf("limited"),
 	})
-	keyring.See(map[string][]byte{access.RecordPrefix + "limited": record})
+	keyring.ApplyView(map[string][]byte{access.RecordPrefix + "limited": record})
 	return newStationWith(keyring)
 }
 
 func TestAStreamOverItsRateIsHeldBackAndOthersAreNot(t *testing.T) {
-	s := limitedStation(client.Limits{BytesInPerS: 1})
+	s := limitedStation(api.Limits{BytesInPerS: 1})
 	url := s.listen(t)
 	stream := dial(t, url, client.SendOptions{Token: "limited"})
 	for range 100 {
-		stream.Send(make([]client.Reading, 1000), func([]client.Verdict) {})
+		stream.Send(make([]client.Reading, 1000), func([]client.ReadingStatus) {})
 	}
 	var done sync.WaitGroup
 	sendChecked(t, dial(t, url, client.SendOptions{Token: "root"}), &done, 1)
@@ -43,7 +44,7 @@ func TestAStreamOverItsRateIsHeldBackAndOthersAreNot(t *testing.T) {
 }
 
 func TestAStreamThatIsHeldBackLosesNothing(t *testing.T) {
-	s := limitedStation(client.Limits{BytesInPerS: 4 << 20})
+	s := limitedStation(api.Limits{BytesInPerS: 4 << 20})
 	server := newCollectableTLSServer(s.mux)
 	defer server.Close()
 	stream := dial(t, server.URL, client.SendOptions{Token: "limited", Timeout: time.Minute, TLS: server.Client().Transport.(*http.Transport).TLSClientConfig})
@@ -60,7 +61,7 @@ func TestAStreamThatIsHeldBackLosesNothing(t *testing.T) {
 }
 
 func TestATokenCannotTakeAllOfTheRoomForBodies(t *testing.T) {
-	s := limitedStation(client.Limits{BodyBytes: 4 << 10, BytesInPerS: 1 << 30})
+	s := limitedStation(api.Limits{BodyBytes: 4 << 10, BytesInPerS: 1 << 30})
 	url := s.listen(t)
 	post := func(token string, faults int) int {
 		request, _ := http.NewRequest(http.MethodPost, url+"/v1/readings", strings.NewReader(`{"readings":[`+strings.Repeat("1,", faults)+`1]}`))

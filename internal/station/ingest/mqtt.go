@@ -37,7 +37,7 @@ const (
 func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *access.Keyring) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	clients := semaphore.NewWeighted(maxMQTTClients)
-	var lobby access.Lobby
+	var lobby access.Unauthenticated
 	for clients.Acquire(ctx, 1) == nil {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -53,7 +53,7 @@ func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			defer conn.Close()
 			c := &mqttClient{server: s, conn: conn, in: bufio.NewReaderSize(conn, 1024), out: bufio.NewWriterSize(conn, 256)}
-			c.leave = lobby.Enter(access.SocketOf(conn))
+			c.leave = lobby.Add(access.SocketOf(conn))
 			defer func() { c.leave() }()
 			if c.connect(ctx, keyring) == nil {
 				c.run()
@@ -70,7 +70,7 @@ type mqttClient struct {
 	leave  func() // the lobby, or the token's connections
 
 	// Fixed by the CONNECT.
-	pass         *access.Pass
+	pass         *access.Principal
 	version      byte
 	silence      time.Duration // after which the client counts as gone; 0 for never
 	largest      int           // packet that the client takes
@@ -198,7 +198,7 @@ func (c *mqttClient) read(room *allowance) (packets.Packet, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.pass.Pace(batchBytes + len(b))
+	c.pass.ThrottleInput(batchBytes + len(b))
 	return decodePacket(b, c.version)
 }
 

@@ -29,7 +29,7 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	s.rest()
-	room := &allowance{bodies: s.bodies, pass: access.PassOf(r.Context())}
+	room := &allowance{bodies: s.bodies, pass: access.PrincipalOf(r.Context())}
 	defer room.release()
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(senderTimeout))

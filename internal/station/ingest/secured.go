@@ -8,7 +8,7 @@ import (
 	"sync"
 
 	"github.com/gridline/gridline/internal/platform/access"
-	"github.com/gridline/gridline/internal/platform/quiet"
+	"github.com/gridline/gridline/internal/platform/rawconn"
 )
 
 const (
@@ -102,6 +102,6 @@ func (s *secured) write(b []byte) (int, error) {
 	s.mu.Lock()
 	s.spare, s.unsent = s.unsent, s.spare[:0]
 	s.mu.Unlock()
-	_, err := quiet.Conn(s.Conn).Write(s.spare)
+	_, err := rawconn.Conn(s.Conn).Write(s.spare)
 	return len(b), err
 }

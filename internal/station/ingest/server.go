@@ -33,10 +33,10 @@ type Station interface {
 
 // A Server takes readings from senders and offers them to a station.
 type Server struct {
-	// Respite, if set, is asked after each offer how long the station needs before it reads any more.
-	Respite   func(node.Now) time.Duration
-	restUntil atomic.Int64 // since born
-	born      time.Time
+	// Backpressure, if set, is asked after each offer how long the station needs before it reads any more.
+	Backpressure func(node.Now) time.Duration
+	restUntil    atomic.Int64 // since born
+	born         time.Time
 
 	do      func(func(node.Now))
 	station Station
@@ -62,10 +62,10 @@ func New(do func(func(node.Now)), station Station) *Server {
 }
 
 func (s *Server) offer(now node.Now, readings []reading.Reading, settled func([]reading.Status)) {
-	if s.station.Offer(now, readings, settled); s.Respite == nil {
+	if s.station.Offer(now, readings, settled); s.Backpressure == nil {
 		return
 	}
-	if respite := s.Respite(now); respite > 0 {
+	if respite := s.Backpressure(now); respite > 0 {
 		s.restUntil.Store(int64(time.Since(s.born) + respite))
 	}
 }

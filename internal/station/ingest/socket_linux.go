@@ -5,7 +5,7 @@ import (
 	"net"
 	"syscall"
 
-	"github.com/gridline/gridline/internal/platform/quiet"
+	"github.com/gridline/gridline/internal/platform/rawconn"
 )
 
 // A socket is a plain TCP connection that can be read without waiting.
@@ -32,7 +32,7 @@ func (s socket) onReadable(f func() (stop bool)) error {
 
 // read returns what has arrived, which may be nothing. It does not disturb a goroutine that waits in onReadable.
 func (s socket) read(b []byte) (n int, err error) {
-	if closed := s.raw.Control(func(fd uintptr) { n, err = quiet.Read(fd, b) }); closed != nil {
+	if closed := s.raw.Control(func(fd uintptr) { n, err = rawconn.Read(fd, b) }); closed != nil {
 		return 0, closed
 	}
 	switch {

@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/quiet"
+	"github.com/gridline/gridline/internal/platform/rawconn"
 )
 
 const (
@@ -35,7 +35,7 @@ const (
 // A stream is one sender's connection. Its handler reads, a second goroutine writes, and the logic stands between them.
 type stream struct {
 	server        *Server
-	pass          *access.Pass
+	pass          *access.Principal
 	conn          net.Conn
 	socket        socket                    // not usable on every system
 	readNow, send func([]byte) (int, error) // through TLS, if there is any; readNow needs the socket
@@ -78,8 +78,8 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	st := &stream{server: s, pass: access.PassOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), heardAt: -idleGap, wake: make(chan struct{}, 1)}
-	st.readNow, st.send, st.changed.L = st.socket.read, quiet.Conn(conn).Write, &st.mu
+	st := &stream{server: s, pass: access.PrincipalOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), heardAt: -idleGap, wake: make(chan struct{}, 1)}
+	st.readNow, st.send, st.changed.L = st.socket.read, rawconn.Conn(conn).Write, &st.mu
 	if s := secure(conn); s != nil {
 		st.socket, st.readNow, st.send = s.socket, s.read, s.write
 	}
@@ -108,7 +108,7 @@ func (st *stream) readConn() {
 		st.server.rest()
 		n, err := st.conn.Read(st.room())
 		st.filled(n)
-		st.pass.Pace(n)
+		st.pass.ThrottleInput(n)
 		more = false
 		st.server.do(func(now node.Now) {
 			st.offerBatches(now)
@@ -167,7 +167,7 @@ func (st *stream) offer(now node.Now, m batch.Message) {
 		o.settled = o.settle
 	}
 	o.stream, o.number, o.readings = st, m.Number, m.Readings(o.readings)
-	st.pass.Took(batchBytes)
+	st.pass.ChargeInput(batchBytes)
 	st.mu.Lock()
 	st.window += o.weight()
 	st.mu.Unlock()
@@ -186,7 +186,7 @@ func (o *offer) settle(statuses []reading.Status) {
 	st := o.stream
 	st.server.waiting -= o.weight()
 	st.mu.Lock()
-	st.verdicts = batch.AppendVerdict(st.verdicts, o.number, statuses)
+	st.verdicts = batch.AppendAck(st.verdicts, o.number, statuses)
 	st.answered += o.weight()
 	st.mu.Unlock()
 	select {

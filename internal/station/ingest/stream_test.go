@@ -181,7 +181,7 @@ func TestWholeBatchesAreAnsweredHoweverAStreamEnds(t *testing.T) {
 	first := batch.Append(nil, 7, slices.Repeat([]reading.Reading{good}, 300))
 	for name, tail := range map[string][]byte{"cleanly": nil, "cut short": first[:20], "malformed": bytes.Repeat([]byte{0xff}, 8)} {
 		s := newStation()
-		if got := converse(t, s.listen(t), slices.Concat(first, tail)); !bytes.Equal(got, batch.AppendVerdict(nil, 7, nil)) {
+		if got := converse(t, s.listen(t), slices.Concat(first, tail)); !bytes.Equal(got, batch.AppendAck(nil, 7, nil)) {
 			t.Errorf("%s: got % x", name, got)
 		}
 	}

@@ -32,17 +32,17 @@ func (g *Group) borrow(now node.Now) {
 	lenders := slices.DeleteFunc(r.answered(), func(s city.StationID) bool { return r.standings[s].Last.Compare(r.floor) < 0 })
 	if len(lenders) > 0 {
 		out := &g.host.peer(lenders[r.asked%len(lenders)]).out
-		out.Standings = append(out.Standings, wire.Standing{Group: g.ID, Epoch: g.Epoch, Borrow: true, Last: g.log.last(), Applied: g.log.at(g.applied)})
+		out.Statuses = append(out.Statuses, wire.LogStatus{Group: g.ID, Epoch: g.Epoch, WantChunk: true, Last: g.log.last(), Applied: g.log.at(g.applied)})
 	}
 }
 
 // lend sends the log from where the borrower's is surely the same, until it is ahead of the borrower's and some more.
-func (g *Group) lend(to *peer, borrower wire.Standing) {
+func (g *Group) lend(to *peer, borrower wire.LogStatus) {
 	c := g.log
 	if c.last().Compare(borrower.Last) <= 0 || borrower.Applied.Index > c.last().Index || g.host.backedUp(to) {
 		return
 	}
-	copied := wire.Excerpt{Group: g.ID, Epoch: g.Epoch, After: borrower.Applied, Commit: c.commit}
+	copied := wire.LogChunk{Group: g.ID, Epoch: g.Epoch, After: borrower.Applied, Commit: c.commit}
 	if copied.After.Index < c.base.At.Index {
 		copied.After, copied.Snapshot = c.base.At, c.base
 	}
@@ -53,10 +53,10 @@ func (g *Group) lend(to *peer, borrower wire.Standing) {
 		}
 	}
 	copied.Entries = wireEntries(entries[:n])
-	to.out.Excerpts = append(to.out.Excerpts, copied)
+	to.out.Chunks = append(to.out.Chunks, copied)
 }
 
-func (g *Group) adopt(now node.Now, x *wire.Excerpt) {
+func (g *Group) adopt(now node.Now, x *wire.LogChunk) {
 	if g.node == nil || g.recovery.reached {
 		return
 	}

@@ -66,8 +66,8 @@ func median(clocks []int64, guess int64) int64 {
 	return min(max(guess, clocks[(len(clocks)-1)/2]), clocks[len(clocks)/2])
 }
 
-// Seconded reports whether two of those clocks are near a time. A station that has just started has only its own.
-func (h *Host) Seconded(now node.Now, millis int64) bool {
+// ClocksAgree reports whether two of those clocks are near a time. A station that has just started has only its own.
+func (h *Host) ClocksAgree(now node.Now, millis int64) bool {
 	near, agreed := func(wall int64) bool { return max(wall-millis, millis-wall) <= clockJump.Milliseconds() }, 0
 	if near(now.Wall) {
 		agreed++
@@ -80,9 +80,9 @@ func (h *Host) Seconded(now node.Now, millis int64) bool {
 	return agreed >= 2
 }
 
-// Vouched is the latest Unix millisecond that the clocks of a majority of members have reached. It may
+// QuorumTime is the latest Unix millisecond that the clocks of a majority of members have reached. It may
 // be a millisecond or two behind them. It is false while too few of them have been heard from.
-func (g *Group) Vouched(now node.Now) (int64, bool) {
+func (g *Group) QuorumTime(now node.Now) (int64, bool) {
 	clocks := make([]int64, 0, 8)
 	for _, s := range g.roster.Voters {
 		if s == g.host.Self {

@@ -93,7 +93,7 @@ func newCluster(t testing.TB, seed uint64, n int) *cluster {
 		for i := range city.StationID(min(n, 3)) {
 			members = append(members, (g+i)%city.StationID(min(n, 3)))
 		}
-		c.groups[g] = view.Group{Members: members, Founders: members}
+		c.groups[g] = view.Group{Members: members, InitialMembers: members}
 	}
 	for id := range city.StationID(n) {
 		s := c.newStation(id)
@@ -336,7 +336,7 @@ func (s *station) see(now node.Now) {
 	if err := s.view.Apply(u); err != nil {
 		s.t.Fatal(err)
 	}
-	s.host.See(now, &s.view, u)
+	s.host.ApplyView(now, &s.view, u)
 }
 
 func (s *station) rounds() {
@@ -413,7 +413,7 @@ type machine struct {
 	outstanding   []uint64
 }
 
-func (s *station) join(_ node.Now, g *Group) Machine { return &machine{station: s, group: g} }
+func (s *station) join(_ node.Now, g *Group) StateMachine { return &machine{station: s, group: g} }
 
 func (m *machine) propose() error {
 	m.serial++
@@ -440,7 +440,7 @@ func (m *machine) Apply(_ node.Now, index uint64, data []byte) {
 	if m.recent = append(m.recent, [2]uint64{index, m.digest}); len(m.recent) >= horizon+4 {
 		m.group.Compact(m.recent[3][0], binary.BigEndian.AppendUint64(nil, m.recent[3][1]))
 		m.recent = m.recent[4:]
-		m.group.Lull()
+		m.group.SuggestCheckpoint()
 	}
 }
 

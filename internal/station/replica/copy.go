@@ -15,7 +15,7 @@ import (
 type logCopy struct {
 	group    city.StationID
 	epoch    uint32
-	farewell *wire.Standing // set if the station has ever left this epoch
+	farewell *wire.LogStatus // set if the station has ever left this epoch
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
@@ -28,7 +28,7 @@ type logCopy struct {
 
 func copyFrom(r wal.Record) *logCopy {
 	c := &logCopy{
-		group: r.Group, epoch: r.Epoch, farewell: r.Base.Farewell,
+		group: r.Group, epoch: r.Epoch, farewell: r.Base.StatusAtRemoval,
 		term: r.Term, vote: r.Vote, commit: r.Commit,
 		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries),
 	}
@@ -44,7 +44,7 @@ func (c *logCopy) record(checkpoint bool) wal.Record {
 		r.Entries = wireEntries(c.after(c.saved))
 	}
 	if checkpoint || c.baseUnsaved {
-		r.Base = &wal.Base{Snapshot: c.base, Farewell: c.farewell}
+		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.farewell}
 	}
 	c.unsaved, c.baseUnsaved, c.saved = false, false, c.last().Index
 	return r
@@ -88,10 +88,10 @@ func (c *logCopy) install(s *wire.Snapshot) {
 
 // compact moves the base forward. The disk follows at the next checkpoint.
 func (c *logCopy) compact(index uint64, state []byte) {
-	base := &wire.Snapshot{At: c.at(index), Roster: c.base.Roster, State: state}
+	base := &wire.Snapshot{At: c.at(index), Membership: c.base.Membership, State: state}
 	for _, e := range c.entries[:index-c.base.At.Index] {
 		if change, ok := changeIn(e); ok {
-			base.Roster = change.apply(base.Roster)
+			base.Membership = change.apply(base.Membership)
 		}
 	}
 	c.base, c.entries = base, slices.Clone(c.after(index))
@@ -103,7 +103,7 @@ func (c *logCopy) compact(index uint64, state []byte) {
 // storage shows a copy to Raft.
 type storage struct {
 	log    *logCopy
-	roster wire.Roster // as of the entry that was last applied when Raft was started
+	roster wire.Membership // as of the entry that was last applied when Raft was started
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
@@ -144,5 +144,5 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 
 // Snapshot gives only the position. The snapshot itself is added as the message is sent.
 func (s storage) Snapshot() (*raftpb.Snapshot, error) {
-	return raftSnapshot(s.log.base.At, wire.Roster{}), nil
+	return raftSnapshot(s.log.base.At, wire.Membership{}), nil
 }

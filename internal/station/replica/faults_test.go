@@ -151,7 +151,7 @@ func (m *mischief) reassign(id city.StationID) {
 		}
 	}
 	if m.random.IntN(12) == 0 {
-		m.setGroup(id, view.Group{Members: members, Founders: members, Epoch: m.groups[id].Epoch + 1})
+		m.setGroup(id, view.Group{Members: members, InitialMembers: members, Epoch: m.groups[id].Epoch + 1})
 	} else {
 		m.setMembers(id, members...)
 	}

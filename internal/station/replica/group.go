@@ -21,9 +21,9 @@ const (
 	maxApply       = 2 << 20  // bytes applied in one turn, so that a long replay does not silence the other groups
 )
 
-// A Machine is what one group's log drives. Its methods are called only from Host.See and
+// A StateMachine is what one group's log drives. Its methods are called only from Host.See and
 // Host.Advance, and may call any method of a Group.
-type Machine interface {
+type StateMachine interface {
 	// Restore replaces the state by a snapshot that some member gave to Compact. The entries after
 	// index follow. A machine that is never restored is applied the log from its beginning.
 	Restore(now node.Now, index uint64, snapshot []byte)
@@ -52,7 +52,7 @@ type Group struct {
 	host    *Host
 	log     *logCopy
 	logger  *slog.Logger
-	machine Machine
+	machine StateMachine
 	wanted  []city.StationID // the view's members
 
 	node     *raft.RawNode // nil while mute, and once gone
@@ -64,9 +64,9 @@ type Group struct {
 	lead     *lead // set while Raft leads
 
 	applied     uint64
-	roster      wire.Roster // as of applied
-	restore     bool        // the machine has yet to be given the log's base
-	ledIn       uint64      // the term in which the machine believes that it leads, or 0
+	roster      wire.Membership // as of applied
+	restore     bool            // the machine has yet to be given the log's base
+	ledIn       uint64          // the term in which the machine believes that it leads, or 0
 	uncommitted int
 	appendedAt  time.Duration
 	pin         uint64 // the highest index that it has pinned: see pin.go
@@ -78,8 +78,8 @@ type Group struct {
 func newGroup(h *Host, c *logCopy) *Group {
 	return &Group{
 		ID: c.group, Epoch: c.epoch, host: h, log: c, logger: h.Log.With("group", c.group),
-		applied: c.base.At.Index, roster: c.base.Roster, restore: c.base.At.Index > 0, stirred: true,
-		recovery: recovery{standings: map[city.StationID]wire.Standing{}, committed: h.committed(c)},
+		applied: c.base.At.Index, roster: c.base.Membership, restore: c.base.At.Index > 0, stirred: true,
+		recovery: recovery{standings: map[city.StationID]wire.LogStatus{}, committed: h.committed(c)},
 	}
 }
 

@@ -35,9 +35,9 @@ type relapses struct {
 	count    int
 }
 
-// Lull says that now, just after a seal was applied, is a good moment to pass the lead to a
+// SuggestCheckpoint says that now, just after a seal was applied, is a good moment to pass the lead to a
 // member that is preferred. Without it the lead is passed a few seconds later.
-func (g *Group) Lull() {
+func (g *Group) SuggestCheckpoint() {
 	if g.lead != nil {
 		g.lead.lull, g.stirred = true, true
 	}
@@ -80,7 +80,7 @@ func (g *Group) passLead(now node.Now) {
 	switch last := g.log.last().Index; {
 	case g.applied == last && heir.match == last:
 		g.logger.Info("passing the lead", "to", heir.id)
-		g.post(now, heir.id, wire.Step{Type: int32(raftpb.MsgTimeoutNow), Term: l.term})
+		g.post(now, heir.id, wire.RaftMessage{Type: int32(raftpb.MsgTimeoutNow), Term: l.term})
 		g.startRaft(now)
 		g.support(now, heir.id)
 		g.relapses.passedAt = now.Mono

@@ -29,7 +29,7 @@ type Config struct {
 	Log  *slog.Logger
 
 	// Join makes the machine of a group that the station is found to be a member of.
-	Join func(now node.Now, g *Group) Machine
+	Join func(now node.Now, g *Group) StateMachine
 }
 
 // A Host is one station's member of each of its groups. It is a node.Logic.
@@ -102,8 +102,8 @@ func (h *Host) Outdates(v *view.View) bool {
 	})
 }
 
-// See follows the view's groups.
-func (h *Host) See(now node.Now, v *view.View, u *view.Update) {
+// ApplyView follows the view's groups.
+func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if h.view == nil {
 		h.firstRun(now, v)
 	}
@@ -156,13 +156,13 @@ func (h *Host) followView(now node.Now) {
 	h.regroup = false
 	for _, id := range slices.Sorted(maps.Keys(h.view.Groups)) {
 		row, c := h.view.Groups[id], h.copy(id)
-		founder := slices.Contains(row.Founders, h.Self) && (c == nil || c.epoch < row.Epoch || c.farewell == nil)
+		founder := slices.Contains(row.InitialMembers, h.Self) && (c == nil || c.epoch < row.Epoch || c.farewell == nil)
 		listed := founder || slices.Contains(row.Members, h.Self)
 		if c == nil && listed || c != nil && c.epoch < row.Epoch {
 			c = h.replaceCopy(&logCopy{group: id, epoch: row.Epoch})
 		}
-		if listed && c.epoch == row.Epoch && !c.kept() && len(row.Founders) > 0 {
-			c.install(&wire.Snapshot{Roster: wire.Roster{Voters: slices.Sorted(slices.Values(row.Founders))}})
+		if listed && c.epoch == row.Epoch && !c.kept() && len(row.InitialMembers) > 0 {
+			c.install(&wire.Snapshot{Membership: wire.Membership{Voters: slices.Sorted(slices.Values(row.InitialMembers))}})
 			h.saver.touch(now, true)
 		}
 	}

@@ -31,8 +31,8 @@ type follower struct {
 	id                      city.StationID
 	sentAt, beatAt, heardAt time.Duration
 	match                   uint64
-	pin                     uint64      // the highest that it has reported in this term
-	held                    []wire.Step // appends that wait for room on the way to it
+	pin                     uint64             // the highest that it has reported in this term
+	held                    []wire.RaftMessage // appends that wait for room on the way to it
 
 	// It is well while it keeps reaching the index at which the log ended a moment before.
 	goal      uint64
@@ -152,9 +152,9 @@ func (g *Group) beat(now node.Now, f *follower) {
 	if g.host.Env.Queued(g.host.peer(f.id).name) > beatQueue {
 		return
 	}
-	g.post(now, f.id, wire.Step{Type: int32(raftpb.MsgHeartbeat), Term: g.lead.term})
+	g.post(now, f.id, wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: g.lead.term})
 	if last := g.log.last(); f.match == last.Index {
-		g.post(now, f.id, wire.Step{Type: int32(raftpb.MsgApp), Term: g.lead.term, LogTerm: last.Term, Index: last.Index, Commit: g.log.commit})
+		g.post(now, f.id, wire.RaftMessage{Type: int32(raftpb.MsgApp), Term: g.lead.term, LogTerm: last.Term, Index: last.Index, Commit: g.log.commit})
 	}
 }
 

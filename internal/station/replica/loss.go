@@ -20,7 +20,7 @@ func (h *Host) committed(c *logCopy) uint64 {
 }
 
 // noteLoss decides whether the log is lost: the best standing is too short, and nobody who may have more is still to answer.
-func (g *Group) noteLoss(best wire.Standing) {
+func (g *Group) noteLoss(best wire.LogStatus) {
 	r, asked := &g.recovery, g.wanted
 	if best.Last.Index > 0 { // The witnesses of an empty log are the founders, who may have left long ago.
 		asked = union(asked, witnesses(best))

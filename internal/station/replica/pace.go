@@ -23,13 +23,13 @@ const (
 func (h *Host) backedUp(p *peer) bool { return p.outSize+h.Env.Queued(p.name) >= shortQueue }
 
 // hold takes an append that must wait its turn, and reports whether it has.
-func (g *Group) hold(now node.Now, f *follower, s wire.Step) bool {
+func (g *Group) hold(now node.Now, f *follower, s wire.RaftMessage) bool {
 	kind := raftpb.MessageType(s.Type)
 	if kind != raftpb.MsgApp && kind != raftpb.MsgSnap || f.well && len(f.held) == 0 {
 		return false
 	}
 	// When Raft goes back, it will send again all that follows.
-	f.held = append(slices.DeleteFunc(f.held, func(old wire.Step) bool { return old.Index >= s.Index }), s)
+	f.held = append(slices.DeleteFunc(f.held, func(old wire.RaftMessage) bool { return old.Index >= s.Index }), s)
 	g.due = min(g.due, g.letGo(now, f))
 	return true
 }

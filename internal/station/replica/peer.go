@@ -73,7 +73,7 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	// Only a message that names this run is sure to have been written after it began.
 	fresh := in.ToRun == h.fence.run
 	p.greet = p.greet || !fresh
-	for _, s := range in.Standings {
+	for _, s := range in.Statuses {
 		if s.Ask {
 			h.stand(p, s.Group, s.Epoch, false)
 		}
@@ -84,13 +84,13 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	if !fresh && in.ToRun != 0 {
 		return
 	}
-	for _, x := range in.Excerpts {
+	for _, x := range in.Chunks {
 		if g := h.Group(x.Group); g != nil && g.Epoch == x.Epoch {
 			g.adopt(now, &x)
 		}
 	}
-	for i := range in.Steps {
-		s := &in.Steps[i]
+	for i := range in.Messages {
+		s := &in.Messages[i]
 		if g := h.Group(s.Group); g != nil && g.Epoch == s.Epoch {
 			g.step(now, p.id, s)
 		} else if c := h.copy(s.Group); c != nil && c.epoch > s.Epoch {
@@ -134,9 +134,9 @@ func (h *Host) lose(now node.Now, id city.StationID) {
 	}
 }
 
-func (h *Host) post(now node.Now, to city.StationID, s wire.Step) {
+func (h *Host) post(now node.Now, to city.StationID, s wire.RaftMessage) {
 	p := h.peer(to)
-	p.out.Steps = append(p.out.Steps, s)
+	p.out.Messages = append(p.out.Messages, s)
 	for _, e := range s.Entries {
 		p.outSize += len(e.Data)
 	}
@@ -148,7 +148,7 @@ func (h *Host) post(now node.Now, to city.StationID, s wire.Step) {
 // flush sends each peer what has gathered for it, and forgets those that have long been silent.
 func (h *Host) flush(now node.Now) {
 	for _, p := range h.peers {
-		if p.greet || len(p.out.Steps)+len(p.out.Standings)+len(p.out.Excerpts) > 0 {
+		if p.greet || len(p.out.Messages)+len(p.out.Statuses)+len(p.out.Chunks) > 0 {
 			h.sendTo(now, p)
 		}
 	}
@@ -159,15 +159,15 @@ func (h *Host) flush(now node.Now) {
 func (h *Host) sendTo(now node.Now, p *peer) {
 	h.sent++
 	p.out.From, p.out.Run, p.out.ToRun, p.out.Number, p.out.Wall = h.Self, h.fence.run, p.run, h.sent, now.Wall
-	p.out.Fenced = len(p.out.Standings) > 0 && p.savedRun == p.run
+	p.out.Fenced = len(p.out.Statuses) > 0 && p.savedRun == p.run
 	p.out.Runs = h.appendRuns(p.out.Runs, p.id)
 	h.Env.Send(p.name, &p.out)
 	p.discard()
 }
 
 func (p *peer) discard() {
-	clear(p.out.Steps)
-	p.out, p.outSize, p.greet = wire.Raft{Steps: p.out.Steps[:0], Runs: p.out.Runs[:0]}, 0, false
+	clear(p.out.Messages)
+	p.out, p.outSize, p.greet = wire.Raft{Messages: p.out.Messages[:0], Runs: p.out.Runs[:0]}, 0, false
 }
 
 func (h *Host) heardLately(now node.Now, id city.StationID) bool {

@@ -23,7 +23,7 @@ func (g *Group) Pin(now node.Now) uint64 {
 	if g.leads() {
 		g.raisePin(g.applied)
 		for _, f := range g.lead.followers {
-			g.host.post(now, f.id, wire.Step{Group: g.ID, Epoch: g.Epoch, Type: int32(raftpb.MsgHeartbeat), Term: g.lead.term, Pin: g.applied})
+			g.host.post(now, f.id, wire.RaftMessage{Group: g.ID, Epoch: g.Epoch, Type: int32(raftpb.MsgHeartbeat), Term: g.lead.term, Pin: g.applied})
 		}
 	}
 	return g.applied
@@ -51,7 +51,7 @@ func (g *Group) MayBePinned(index uint64) bool { return g.pin >= index }
 func (g *Group) raisePin(index uint64) { g.pin = max(g.pin, index) }
 
 // takePin keeps the pin that a step carries. One from an earlier term can no longer help its leader to a majority.
-func (g *Group) takePin(from city.StationID, s *wire.Step) {
+func (g *Group) takePin(from city.StationID, s *wire.RaftMessage) {
 	if s.Term < g.log.term {
 		return
 	}

@@ -28,7 +28,7 @@ const (
 //
 // A leader's word alone would not do, since it may have been deposed without knowing.
 type recovery struct {
-	standings map[city.StationID]wire.Standing // the newest of each station, until the floor is reached
+	standings map[city.StationID]wire.LogStatus // the newest of each station, until the floor is reached
 	floor     wire.Position
 	reached   bool
 	done      bool // the floor is reached, durably
@@ -43,14 +43,14 @@ type recovery struct {
 func (r *recovery) answered() []city.StationID { return slices.Sorted(maps.Keys(r.standings)) }
 
 // standing says how far the station's copy of a group goes, to one who asks about an epoch.
-func (h *Host) standing(group city.StationID, epoch uint32) wire.Standing {
+func (h *Host) standing(group city.StationID, epoch uint32) wire.LogStatus {
 	c := h.copy(group)
 	if c == nil || c.epoch < epoch {
-		return wire.Standing{Group: group, Epoch: epoch}
+		return wire.LogStatus{Group: group, Epoch: epoch}
 	}
-	s := wire.Standing{Group: group, Epoch: c.epoch, Term: c.term}
+	s := wire.LogStatus{Group: group, Epoch: c.epoch, Term: c.term}
 	if g := h.Group(group); g != nil && !g.gone {
-		s.Last, s.Applied, s.Roster, s.Leading = c.last(), c.at(g.applied), g.roster, g.lead != nil
+		s.Last, s.Applied, s.Membership, s.Leading = c.last(), c.at(g.applied), g.roster, g.lead != nil
 		s.Pin = g.knownPin()
 		for _, e := range c.after(g.applied) {
 			if change, ok := changeIn(e); ok && change.kind == promote {
@@ -60,32 +60,32 @@ func (h *Host) standing(group city.StationID, epoch uint32) wire.Standing {
 	}
 	// Without the farewell, stations that have all left a group could be taken for founders of a new one.
 	if f := c.farewell; f != nil && compareStandings(*f, s) >= 0 {
-		s.Last, s.Applied, s.Roster, s.Promoted = f.Last, f.Applied, f.Roster, nil
+		s.Last, s.Applied, s.Membership, s.Promoted = f.Last, f.Applied, f.Membership, nil
 	}
 	return s
 }
 
-func compareStandings(a, b wire.Standing) int {
-	return cmp.Or(a.Last.Compare(b.Last), a.Applied.Compare(b.Applied), cmp.Compare(len(a.Roster.Voters), len(b.Roster.Voters)))
+func compareStandings(a, b wire.LogStatus) int {
+	return cmp.Or(a.Last.Compare(b.Last), a.Applied.Compare(b.Applied), cmp.Compare(len(a.Membership.Voters), len(b.Membership.Voters)))
 }
 
 func (h *Host) stand(to *peer, group city.StationID, epoch uint32, ask bool) {
 	s := h.standing(group, epoch)
 	s.Ask = ask
-	to.out.Standings = append(to.out.Standings, s)
+	to.out.Statuses = append(to.out.Statuses, s)
 }
 
 // hearStanding takes a standing that was given to this run. Fenced says that its sender has saved the run.
-func (h *Host) hearStanding(now node.Now, from *peer, s wire.Standing, fenced bool) {
+func (h *Host) hearStanding(now node.Now, from *peer, s wire.LogStatus, fenced bool) {
 	g := h.Group(s.Group)
 	switch {
 	case g == nil || g.gone || s.Epoch < g.Epoch:
 	case s.Epoch > g.Epoch:
 		h.replaceCopy(&logCopy{group: s.Group, epoch: s.Epoch})
-	case s.Borrow:
+	case s.WantChunk:
 		g.lend(from, s)
 	case g.dismissedBy(s):
-		farewell := &wire.Standing{Last: s.Applied, Applied: s.Applied, Roster: s.Roster}
+		farewell := &wire.LogStatus{Last: s.Applied, Applied: s.Applied, Membership: s.Membership}
 		if old := g.log.farewell; old != nil && compareStandings(*old, *farewell) > 0 {
 			farewell = old
 		}
@@ -103,10 +103,10 @@ func (h *Host) hearStanding(now node.Now, from *peer, s wire.Standing, fenced bo
 
 // dismissedBy reports whether the member may delete its copy: it is not wanted, and
 // a roster that is committed, and no older than all that it has acknowledged, leaves it out.
-func (g *Group) dismissedBy(s wire.Standing) bool {
+func (g *Group) dismissedBy(s wire.LogStatus) bool {
 	self := g.host.Self
 	return g.wanted != nil && !slices.Contains(g.wanted, self) &&
-		len(s.Roster.Voters) > 0 && !enrolled(s.Roster, self) && s.Applied.Index >= g.log.last().Index
+		len(s.Membership.Voters) > 0 && !enrolled(s.Membership, self) && s.Applied.Index >= g.log.last().Index
 }
 
 // inquire carries recovery forward, asks for the standings that the member needs, and returns when to ask again.
@@ -169,7 +169,7 @@ func (g *Group) recover(now node.Now) {
 //
 // Who must answer is read from that standing and not from the member's own disk. If a still newer roster
 // were committed, one of those who answered would have it in its log, and be the most up to date.
-func (g *Group) survey() (best wire.Standing, term uint64, enough bool) {
+func (g *Group) survey() (best wire.LogStatus, term uint64, enough bool) {
 	self, standings := g.host.Self, g.recovery.standings
 	best = g.host.standing(g.ID, g.Epoch)
 	term = best.Term
@@ -190,7 +190,7 @@ func (g *Group) survey() (best wire.Standing, term uint64, enough bool) {
 	}
 	// A newcomer has promised nothing, and a majority is enough to show that it is one.
 	// That is what lets it replace a member that is lost.
-	return best, term, silent <= (len(best.Roster.Voters)-1)/2
+	return best, term, silent <= (len(best.Membership.Voters)-1)/2
 }
 
 // awaited names the stations that keep a member mute. The view may no longer list them.
@@ -205,6 +205,6 @@ func (g *Group) awaited() (names []string) {
 }
 
 // witnesses are the stations that may lately have stood for election or helped to commit.
-func witnesses(s wire.Standing) []city.StationID {
-	return union(s.Roster.Voters, s.Roster.Leaving, s.Promoted)
+func witnesses(s wire.LogStatus) []city.StationID {
+	return union(s.Membership.Voters, s.Membership.Leaving, s.Promoted)
 }

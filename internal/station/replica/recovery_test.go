@@ -122,7 +122,7 @@ func wakeDeposedLeader(t *testing.T, slowAfter time.Duration) {
 func TestAStandingFromBeforeTheRestartDoesNotCount(t *testing.T) {
 	c := running(t, 3)
 	s := c.stations[1]
-	straggler := &wire.Raft{From: 0, Run: c.stations[0].host.fence.run, ToRun: s.host.fence.run, Fenced: true, Number: 1, Standings: []wire.Standing{{Group: 0}}}
+	straggler := &wire.Raft{From: 0, Run: c.stations[0].host.fence.run, ToRun: s.host.fence.run, Fenced: true, Number: 1, Statuses: []wire.LogStatus{{Group: 0}}}
 	c.isolate(2, true, true)
 	c.run(3 * sec)
 	c.stations[0].powerOff()

@@ -43,8 +43,8 @@ func (c change) raft() *raftpb.ConfChange {
 }
 
 // apply returns the next roster. Rosters are shared, so none is changed in place.
-func (c change) apply(r wire.Roster) wire.Roster {
-	next := wire.Roster{Voters: r.Voters, Learners: r.Learners}
+func (c change) apply(r wire.Membership) wire.Membership {
+	next := wire.Membership{Voters: r.Voters, Learners: r.Learners}
 	switch c.within(r).kind {
 	case admit:
 		next.Learners = with(r.Learners, c.station)
@@ -136,7 +136,7 @@ func (g *Group) dispensable() (found city.StationID, ok bool) {
 	return found, ok
 }
 
-func enrolled(r wire.Roster, s city.StationID) bool {
+func enrolled(r wire.Membership, s city.StationID) bool {
 	return slices.Contains(r.Voters, s) || slices.Contains(r.Learners, s) || slices.Contains(r.Leaving, s)
 }
 

@@ -190,7 +190,7 @@ func TestAGroupMovesToAllNewMembersAndBack(t *testing.T) {
 func TestANewEpochFencesTheOldOne(t *testing.T) {
 	c := running(t, 5)
 	c.stations[0].stale, c.stations[1].stale = true, true
-	c.setGroup(0, view.Group{Members: ids{2, 3, 4}, Founders: ids{2, 3, 4}, Epoch: 1})
+	c.setGroup(0, view.Group{Members: ids{2, 3, 4}, InitialMembers: ids{2, 3, 4}, Epoch: 1})
 	c.settle(3 * sec)
 	c.stations[0].kill()
 	c.stations[0].start()
@@ -238,7 +238,7 @@ func TestOneWrongClockMovesNeitherTheSealNorTheClusterTime(t *testing.T) {
 			c.stations[wrong].skew = skew
 			c.run(sec)
 			now, truth := c.stations[0].clocks(), c.stations[(wrong+1)%3].clocks().Wall
-			vouched, ok := c.member(0, 0).Vouched(now)
+			vouched, ok := c.member(0, 0).QuorumTime(now)
 			if clock := c.stations[0].host.Clock(now); !ok || min(vouched, clock) < truth-2 || max(vouched, clock) > truth {
 				t.Errorf("station %d is off by %v: vouched %+d ms, clock %+d ms", wrong, skew, vouched-truth, clock-truth)
 			}

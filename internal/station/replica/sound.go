@@ -16,10 +16,10 @@ import (
 const maxNumber = 1 << 62
 
 func soundMessage(m *wire.Raft) bool {
-	return all(m.Steps, soundStep) && all(m.Standings, soundStanding) && all(m.Excerpts, soundExcerpt)
+	return all(m.Messages, soundStep) && all(m.Statuses, soundStanding) && all(m.Chunks, soundExcerpt)
 }
 
-func soundStep(s wire.Step) bool {
+func soundStep(s wire.RaftMessage) bool {
 	if max(s.Term, s.LogTerm, s.Index, s.Commit, s.RejectHint, s.Pin) > maxNumber {
 		return false
 	}
@@ -34,16 +34,16 @@ func soundStep(s wire.Step) bool {
 	return true
 }
 
-func soundStanding(s wire.Standing) bool {
+func soundStanding(s wire.LogStatus) bool {
 	return s.Term <= maxNumber && (s.Pin == nil || *s.Pin <= maxNumber)
 }
 
-func soundExcerpt(x wire.Excerpt) bool {
+func soundExcerpt(x wire.LogChunk) bool {
 	return termsRise(x.After.Term, x.Entries, maxNumber) && (x.Snapshot == nil || soundSnapshot(x.Snapshot) && x.Snapshot.At == x.After)
 }
 
 func soundSnapshot(s *wire.Snapshot) bool {
-	r := s.Roster
+	r := s.Membership
 	return s.At.Term > 0 && s.At.Index <= maxNumber && len(r.Voters) > 0 && len(union(r.Voters, r.Learners)) == len(r.Voters)+len(r.Learners)
 }
 
@@ -59,7 +59,7 @@ func termsRise(first uint64, entries []wire.Entry, last uint64) bool {
 }
 
 // keepsCommitted reports whether an excerpt that joins the log leaves its committed entries as they are.
-func (c *logCopy) keepsCommitted(x *wire.Excerpt) bool {
+func (c *logCopy) keepsCommitted(x *wire.LogChunk) bool {
 	if x.After.Index >= c.commit {
 		return true
 	}
@@ -68,7 +68,7 @@ func (c *logCopy) keepsCommitted(x *wire.Excerpt) bool {
 }
 
 // within returns the change, or one that does nothing if the roster cannot bear it. Every member decides alike.
-func (c change) within(r wire.Roster) change {
+func (c change) within(r wire.Membership) change {
 	votes := slices.Contains(r.Voters, c.station)
 	if c.kind == promote || c.kind == admit && !votes || c.kind == remove && (!votes || len(r.Voters) > 1) {
 		return c

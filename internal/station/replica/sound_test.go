@@ -34,7 +34,7 @@ func forge(t testing.TB, target uint8, write func(g *Group) *wire.Raft) {
 	}
 	g := h.Group(0)
 	if target%targets == toLaggard {
-		g.recovery = recovery{floor: wire.Position{Term: 1, Index: 1000}, standings: map[city.StationID]wire.Standing{}}
+		g.recovery = recovery{floor: wire.Position{Term: 1, Index: 1000}, standings: map[city.StationID]wire.LogStatus{}}
 	}
 	m, p := write(g), h.peer(from.id)
 	m.From, m.Run, m.ToRun, m.Number = from.id, p.run, h.fence.run, p.number+1
@@ -62,17 +62,17 @@ type forgery struct {
 	write  func(g *Group) *wire.Raft
 }
 
-func forgedStep(target uint8, kind raftpb.MessageType, fill func(s *wire.Step)) forgery {
+func forgedStep(target uint8, kind raftpb.MessageType, fill func(s *wire.RaftMessage)) forgery {
 	return forgery{target, func(g *Group) *wire.Raft {
 		last := g.log.last()
-		s := wire.Step{Type: int32(kind), Term: g.log.term, LogTerm: last.Term, Index: last.Index}
+		s := wire.RaftMessage{Type: int32(kind), Term: g.log.term, LogTerm: last.Term, Index: last.Index}
 		fill(&s)
-		return &wire.Raft{Steps: []wire.Step{s}}
+		return &wire.Raft{Messages: []wire.RaftMessage{s}}
 	}}
 }
 
 func forgedChanges(changes ...change) forgery {
-	return forgedStep(toFollower, raftpb.MsgApp, func(s *wire.Step) {
+	return forgedStep(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) {
 		for _, c := range changes {
 			data, _ := proto.Marshal(c.raft())
 			s.Entries = append(s.Entries, wire.Entry{Term: s.Term, Change: true, Data: data})
@@ -81,36 +81,36 @@ func forgedChanges(changes ...change) forgery {
 	})
 }
 
-func forgedSnapshot(r wire.Roster) forgery {
-	return forgedStep(toFollower, raftpb.MsgSnap, func(s *wire.Step) {
-		s.Snapshot = &wire.Snapshot{At: wire.Position{Term: s.Term, Index: 100}, Roster: r}
+func forgedSnapshot(r wire.Membership) forgery {
+	return forgedStep(toFollower, raftpb.MsgSnap, func(s *wire.RaftMessage) {
+		s.Snapshot = &wire.Snapshot{At: wire.Position{Term: s.Term, Index: 100}, Membership: r}
 	})
 }
 
-func forgedExcerpt(x wire.Excerpt) forgery {
+func forgedExcerpt(x wire.LogChunk) forgery {
 	return forgery{toLaggard, func(g *Group) *wire.Raft {
 		g.log.term += 5
-		return &wire.Raft{Excerpts: []wire.Excerpt{x}}
+		return &wire.Raft{Chunks: []wire.LogChunk{x}}
 	}}
 }
 
 var forgeries = map[string]forgery{
-	"a heartbeat that commits too much": forgedStep(toFollower, raftpb.MsgHeartbeat, func(s *wire.Step) { s.Commit = 100 }),
-	"an acknowledgement of too much":    forgedStep(toLeader, raftpb.MsgAppResp, func(s *wire.Step) { s.Index = 100 }),
-	"the last term":                     forgedStep(toFollower, raftpb.MsgApp, func(s *wire.Step) { s.Term = math.MaxUint64 }),
-	"an entry of no term":               forgedStep(toFollower, raftpb.MsgApp, func(s *wire.Step) { s.Entries, s.Commit = []wire.Entry{{}}, 100 }),
+	"a heartbeat that commits too much": forgedStep(toFollower, raftpb.MsgHeartbeat, func(s *wire.RaftMessage) { s.Commit = 100 }),
+	"an acknowledgement of too much":    forgedStep(toLeader, raftpb.MsgAppResp, func(s *wire.RaftMessage) { s.Index = 100 }),
+	"the last term":                     forgedStep(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) { s.Term = math.MaxUint64 }),
+	"an entry of no term":               forgedStep(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) { s.Entries, s.Commit = []wire.Entry{{}}, 100 }),
 	"an unknown change":                 forgedChanges(change{9, 0}),
 	"the removal of all":                forgedChanges(change{remove, 0}, change{remove, 2}, change{remove, 1}),
 	"the demotion of all":               forgedChanges(change{admit, 0}, change{admit, 2}, change{admit, 1}),
-	"a snapshot without voters":         forgedSnapshot(wire.Roster{}),
-	"a snapshot whose voter learns":     forgedSnapshot(wire.Roster{Voters: ids{1}, Learners: ids{1}}),
-	"an excerpt that undoes commits":    forgedExcerpt(wire.Excerpt{Entries: []wire.Entry{{Term: 5}}}),
-	"an excerpt that is not after its snapshot": forgedExcerpt(wire.Excerpt{
+	"a snapshot without voters":         forgedSnapshot(wire.Membership{}),
+	"a snapshot whose voter learns":     forgedSnapshot(wire.Membership{Voters: ids{1}, Learners: ids{1}}),
+	"an excerpt that undoes commits":    forgedExcerpt(wire.LogChunk{Entries: []wire.Entry{{Term: 5}}}),
+	"an excerpt that is not after its snapshot": forgedExcerpt(wire.LogChunk{
 		After: wire.Position{Term: 5, Index: 100}, Entries: []wire.Entry{{Term: 5}}, Commit: 101,
-		Snapshot: &wire.Snapshot{At: wire.Position{Term: 5, Index: 50}, Roster: wire.Roster{Voters: ids{0, 1, 2}}},
+		Snapshot: &wire.Snapshot{At: wire.Position{Term: 5, Index: 50}, Membership: wire.Membership{Voters: ids{0, 1, 2}}},
 	}),
 	"a request for a log": {toFollower, func(*Group) *wire.Raft {
-		return &wire.Raft{Standings: []wire.Standing{{Borrow: true, Ask: true, Applied: wire.Position{Term: 1, Index: 2}}}}
+		return &wire.Raft{Statuses: []wire.LogStatus{{WantChunk: true, Ask: true, Applied: wire.Position{Term: 1, Index: 2}}}}
 	}},
 }
 

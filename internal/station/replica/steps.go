@@ -37,7 +37,7 @@ func (g *Group) startRaft(now node.Now) {
 func (g *Group) local(m *raftpb.Message) { _ = g.node.Step(m) }
 
 // step takes a message from another member.
-func (g *Group) step(now node.Now, from city.StationID, s *wire.Step) {
+func (g *Group) step(now node.Now, from city.StationID, s *wire.RaftMessage) {
 	if g.node == nil || s.Term == 0 {
 		return
 	}
@@ -71,7 +71,7 @@ func (g *Group) follow(now node.Now, from city.StationID, m *raftpb.Message, sna
 		return
 	}
 	// A snapshot is usually older than a newcomer's admission, and Raft takes none that leaves out the receiver.
-	roster := snapshot.Roster
+	roster := snapshot.Membership
 	if !slices.Contains(roster.Voters, g.host.Self) {
 		roster.Learners = with(roster.Learners, g.host.Self)
 	}
@@ -136,7 +136,7 @@ func (g *Group) keep(now node.Now, ready *raft.Ready, offered *wire.Snapshot) {
 func (g *Group) install(now node.Now, s *wire.Snapshot) {
 	g.logger.Info("restoring a snapshot", "index", s.At.Index)
 	g.log.install(s)
-	g.applied, g.roster, g.restore = s.At.Index, s.Roster, true
+	g.applied, g.roster, g.restore = s.At.Index, s.Membership, true
 	g.host.saver.touch(now, true)
 }
 
@@ -193,7 +193,7 @@ func (g *Group) send(now node.Now, m *raftpb.Message) {
 	g.post(now, to, s)
 }
 
-func (g *Group) post(now node.Now, to city.StationID, s wire.Step) {
+func (g *Group) post(now node.Now, to city.StationID, s wire.RaftMessage) {
 	s.Group, s.Epoch = g.ID, g.Epoch
 	if f := g.follower(to); f != nil && raftpb.MessageType(s.Type) != raftpb.MsgAppResp {
 		if g.hold(now, f, s) {

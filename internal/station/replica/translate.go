@@ -14,14 +14,14 @@ import (
 func raftID(s city.StationID) uint64     { return uint64(uint32(s)) + 1 }
 func stationOf(id uint64) city.StationID { return city.StationID(id - 1) }
 
-func wireStep(m *raftpb.Message) wire.Step {
-	return wire.Step{
+func wireStep(m *raftpb.Message) wire.RaftMessage {
+	return wire.RaftMessage{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
 		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Entries: wireEntries(m.Entries),
 	}
 }
 
-func raftMessage(from, to city.StationID, s *wire.Step) *raftpb.Message {
+func raftMessage(from, to city.StationID, s *wire.RaftMessage) *raftpb.Message {
 	return &raftpb.Message{
 		Type: new(raftpb.MessageType(s.Type)), From: new(raftID(from)), To: new(raftID(to)),
 		Term: &s.Term, LogTerm: &s.LogTerm, Index: &s.Index, Commit: &s.Commit,
@@ -48,7 +48,7 @@ func raftEntries(after uint64, entries []wire.Entry) []*raftpb.Entry {
 	return out
 }
 
-func confState(r wire.Roster) *raftpb.ConfState {
+func confState(r wire.Membership) *raftpb.ConfState {
 	c := &raftpb.ConfState{AutoLeave: new(false)}
 	for _, s := range r.Voters {
 		c.Voters = append(c.Voters, raftID(s))
@@ -59,7 +59,7 @@ func confState(r wire.Roster) *raftpb.ConfState {
 	return c
 }
 
-func raftSnapshot(at wire.Position, r wire.Roster) *raftpb.Snapshot {
+func raftSnapshot(at wire.Position, r wire.Membership) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &at.Term, Index: &at.Index, ConfState: confState(r)}}
 }
 

@@ -30,8 +30,8 @@ type Record struct {
 
 // A Base is the part of a copy that seldom needs writing.
 type Base struct {
-	Snapshot *wire.Snapshot `cbor:"1,keyasint,omitempty"` // where the entries begin; nil if no copy is kept
-	Farewell *wire.Standing `cbor:"2,keyasint,omitempty"` // how the group stood when the station last left it
+	Snapshot        *wire.Snapshot  `cbor:"1,keyasint,omitempty"` // where the entries begin; nil if no copy is kept
+	StatusAtRemoval *wire.LogStatus `cbor:"2,keyasint,omitempty"` // how the group stood when the station last left it
 }
 
 func (r *Record) lastIndex() uint64 { return r.After.Index + uint64(len(r.Entries)) }

@@ -1,0 +1,76 @@
+package api
+
+import "encoding/json"
+
+// The statuses of an answer.
+const (
+	OK         = "ok"         // Count is exact, and each value is within Error
+	Empty      = "empty"      // everything is accounted for, and no readings were saved; see Observed
+	Withheld   = "withheld"   // everything is accounted for, but there are fewer readings than the query's MinCount
+	Incomplete = "incomplete" // some data is out of reach
+	Gap        = "gap"        // no answer can be given for the windows ending from FirstEndMS to EndMS
+)
+
+// An Answer is about one window of one query, [StartMS, EndMS), or is a gap of one or more windows.
+type Answer struct {
+	Query   string  `json:"query"`
+	Status  string  `json:"status" enum:"ok,empty,withheld,incomplete,gap"`
+	StartMS int64   `json:"start_ms"`
+	EndMS   int64   `json:"end_ms"`
+	Area    Area    `json:"area"`
+	Epsilon float64 `json:"epsilon"`
+
+	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one."`
+
+	Observed float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the share of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."`
+
+	Error  float64 `json:"error,omitempty" doc:"When ok: the rank error proved for every value, at most epsilon."`
+	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`
+	Values []Value `json:"values,omitempty" doc:"When ok: one for each of the query's quantiles."`
+
+	Covered float64 `json:"covered,omitempty" doc:"When incomplete: the share of the area's cell-seconds that is accounted for."`
+	Missing []int   `json:"missing,omitempty" doc:"When incomplete: the ids of the stations whose data is out of reach."`
+
+	FirstEndMS int64  `json:"first_end_ms,omitempty" doc:"When a gap: the end of its first window. start_ms and end_ms are those of its last."`
+	Reason     string `json:"reason,omitempty" doc:"When a gap: why."`
+}
+
+// MarshalJSON writes the fields that the answer's status has, also where they are zero.
+func (a Answer) MarshalJSON() ([]byte, error) {
+	type plain Answer
+	full := struct {
+		plain
+		Observed *float64 `json:"observed,omitempty"`
+		Error    *float64 `json:"error,omitempty"`
+		Count    *uint64  `json:"count,omitempty"`
+		Covered  *float64 `json:"covered,omitempty"`
+		Missing  []int    `json:"missing,omitzero"`
+	}{plain: plain(a)}
+	switch a.Status {
+	case OK:
+		full.Observed = &a.Observed
+		full.Error, full.Count = &a.Error, &a.Count
+	case Empty:
+		full.Observed = &a.Observed
+		full.Count = &a.Count
+	case Withheld:
+		full.Observed = &a.Observed
+	case Incomplete:
+		full.Covered, full.Missing = &a.Covered, append([]int{}, a.Missing...)
+	}
+	return json.Marshal(full)
+}
+
+// Area identifies the area that an answer is about.
+type Area struct {
+	Digest string     `json:"digest"`
+	BBox   [4]float64 `json:"bbox"` // west, south, east, north
+}
+
+// A Value is one percentile. The exact one lies from LowMPS to HighMPS.
+type Value struct {
+	Quantile float64 `json:"quantile"`
+	SpeedMPS float64 `json:"speed_mps"`
+	LowMPS   float64 `json:"low_mps"`
+	HighMPS  float64 `json:"high_mps"`
+}

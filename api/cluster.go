@@ -1,0 +1,78 @@
+package api
+
+import (
+	"github.com/gridline/gridline/internal/model/control"
+)
+
+// The parts of a Status and a Plan, as the leading coordinator reports them.
+type (
+	ClusterStatus = control.Status
+	NodeStatus    = control.NodeStatus
+	GroupStatus   = control.GroupStatus
+	Plan          = control.Plan
+	CellPlan      = control.CellPlan
+	Fraction      = control.Fraction
+)
+
+// Status is the cluster as its leader sees it. While no coordinator leads, Leader
+// is empty, and the rest is only what the gateway remembers.
+type Status struct {
+	ClusterStatus
+	Gateway GatewayStatus `json:"gateway"`
+}
+
+// GatewayStatus is the state of the gateway that was asked.
+type GatewayStatus struct {
+	Name        string   `json:"name"`
+	Subscribers int      `json:"subscribers"`
+	Mergers     []string `json:"mergers"`   // those that it hears
+	NewestMS    int64    `json:"newest_ms"` // the end of the newest sealed second that it knows of
+	Replaying   bool     `json:"recalling"` // it is still fetching answers that it missed
+}
+
+// City is what was fixed when the cluster was founded, and where its stations listen.
+type City struct {
+	BBox     [4]float64    `json:"bbox"` // west, south, east, north
+	Stations []CityStation `json:"stations"`
+	Grid     Grid          `json:"grid"`
+	FirstMS  int64         `json:"first_ms"` // all time before it is empty
+
+	CellM          float64 `json:"cell_m"`
+	GraceMS        int     `json:"grace_ms"`
+	CommitMS       int     `json:"commit_ms"`
+	RetentionS     int     `json:"retention_s"`
+	ResendHorizonS int     `json:"resend_horizon_s"`
+}
+
+// A CityStation is a station's place, and the URL at which it takes readings once it has joined.
+type CityStation struct {
+	ID  int     `json:"id"`
+	Lon float64 `json:"lon"`
+	Lat float64 `json:"lat"`
+	URL string  `json:"url,omitempty"`
+}
+
+// Grid is the city's cells. They are numbered row by row from the south-west corner.
+type Grid struct {
+	Cols      int     `json:"cols"`
+	Rows      int     `json:"rows"`
+	WidthDeg  float64 `json:"width_deg"`
+	HeightDeg float64 `json:"height_deg"`
+}
+
+// Cells is the current speed in each cell that has readings. Cell, Count and MedianMPS run in parallel.
+type Cells struct {
+	StartMS   int64     `json:"start_ms"`
+	EndMS     int64     `json:"end_ms"`
+	Cell      []uint32  `json:"cell"`
+	Count     []uint32  `json:"count"`
+	MedianMPS []float64 `json:"median_mps"`
+	Missing   []int     `json:"missing"` // stations whose readings are not in it
+}
+
+// A Group is the stations that keep one station's log, from FirstMS on.
+type Group struct {
+	Epoch   uint32 `json:"epoch"`
+	Members []int  `json:"members"`
+	FirstMS int64  `json:"first_ms"`
+}

@@ -1,0 +1,109 @@
+package api
+
+import (
+	"encoding/json"
+)
+
+// A Geometry is a GeoJSON Polygon, MultiPolygon or LineString.
+type Geometry struct {
+	_           struct{}        `additionalProperties:"true"` // GeoJSON allows foreign members
+	Type        string          `json:"type" enum:"Polygon,MultiPolygon,LineString"`
+	Coordinates json.RawMessage `json:"coordinates" doc:"As in GeoJSON. Vertices are rounded to 1e-7 degrees, and a point on an edge is inside."`
+}
+
+// Polygon makes a geometry of an outline and its holes. A ring is pairs of longitude and latitude, and ends where it began.
+func Polygon(rings ...[][2]float64) Geometry { return geometry("Polygon", rings) }
+
+// MultiPolygon makes a geometry of several polygons, each given as its rings.
+func MultiPolygon(parts ...[][][2]float64) Geometry { return geometry("MultiPolygon", parts) }
+
+// LineString makes the centre line of a corridor.
+func LineString(line [][2]float64) Geometry { return geometry("LineString", line) }
+
+// Box makes a rectangle.
+func Box(west, south, east, north float64) Geometry {
+	return Polygon([][2]float64{{west, south}, {east, south}, {east, north}, {west, north}, {west, south}})
+}
+
+func geometry(kind string, coordinates any) Geometry {
+	text, _ := json.Marshal(coordinates) // a NaN leaves them null, which a gateway refuses by name
+	return Geometry{Type: kind, Coordinates: text}
+}
+
+// A Query is a standing question about the speeds in an area.
+type Query struct {
+	Area      Geometry  `json:"area"`
+	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"The corridor's whole width, when the area is a LineString."`
+	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128" doc:"Each from 0 to 1: 0.85 is the 85th percentile."`
+	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600"`
+	RefreshS  int       `json:"refresh_s" minimum:"1" maximum:"3600" doc:"Windows end at multiples of this."`
+	Epsilon   float64   `json:"epsilon" minimum:"0" maximum:"0.5" doc:"The rank error allowed. 0 is exact."`
+
+	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600" doc:"How long after a window's end missing data is waited for. By default 5."`
+	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Slower readings are left out."`
+	MinCount    uint64   `json:"min_count,omitempty" doc:"An answer over fewer readings is withheld."`
+}
+
+// A Registered query is one that the cluster has durably accepted.
+type Registered struct {
+	ID         string `json:"id"`
+	FirstEndMS int64  `json:"first_end_ms" doc:"The end of the query's first window."`
+	CreatedMS  int64  `json:"created_ms"`
+	Digest     string `json:"digest" doc:"Of the area, as in each answer."`
+	Stale      bool   `json:"stale,omitempty" doc:"The gateway could reach no leading coordinator, so the query may have been deleted since."`
+	Owner      string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
+	Cost       int    `json:"cost" doc:"What it counts against that token's query_cost."`
+	Query
+}
+
+// A Question asks once about one window, which may be anywhere within the cluster's retention. Its fields are as a Query's.
+type Question struct {
+	Area      Geometry  `json:"area"`
+	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0"`
+	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128"`
+	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600"`
+	EndMS     int64     `json:"end_ms,omitempty" minimum:"0" multipleOf:"1000" doc:"The window's end. By default the end of the newest sealed second."`
+	Epsilon   float64   `json:"epsilon" minimum:"0" maximum:"0.5"`
+
+	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"300" doc:"How long the saved readings are waited for. By default 30."`
+	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8"`
+	MinCount    uint64   `json:"min_count,omitempty"`
+}
+
+// A Collection asks the same of each feature of a GeoJSON FeatureCollection. Its other fields are as a Query's.
+type Collection struct {
+	Areas      FeatureCollection `json:"areas"`
+	IDProperty string            `json:"id_property,omitempty" doc:"The property that names each query. By default a feature's id, or else its name."`
+	IDPrefix   string            `json:"id_prefix,omitempty" doc:"Goes before each name."`
+
+	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"For each LineString that has no width_m property."`
+	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128"`
+	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600"`
+	RefreshS  int       `json:"refresh_s" minimum:"1" maximum:"3600"`
+	Epsilon   float64   `json:"epsilon" minimum:"0" maximum:"0.5"`
+
+	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600"`
+	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8"`
+	MinCount    uint64   `json:"min_count,omitempty"`
+}
+
+// A FeatureCollection is GeoJSON's.
+type FeatureCollection struct {
+	_        struct{}  `additionalProperties:"true"`
+	Type     string    `json:"type" enum:"FeatureCollection"`
+	Features []Feature `json:"features" nullable:"false" minItems:"1" maxItems:"10000"`
+}
+
+// A Feature is GeoJSON's.
+type Feature struct {
+	_          struct{}       `additionalProperties:"true"`
+	ID         any            `json:"id,omitempty"`
+	Geometry   Geometry       `json:"geometry"`
+	Properties map[string]any `json:"properties,omitempty" nullable:"true"`
+}
+
+// A QueryList is some queries, in order of id or of their features.
+type QueryList struct {
+	Queries []Registered `json:"queries"`
+	Stale   bool         `json:"stale,omitempty" doc:"No coordinator leads, so the newest changes may be missing."`
+}

@@ -1,0 +1,83 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway/alert"
+)
+
+func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
+	t.Parallel()
+	notices := make(chan alert.Notification, 100)
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var list []alert.Notification
+		json.NewDecoder(r.Body).Decode(&list)
+		notices <- list[0]
+	}))
+	defer hook.Close()
+	r := newRig(t, 1, hook.URL)
+	r.add("q")
+	_, err := r.client(0).PutRule(t.Context(), "jam", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), HoldS: 3, Webhook: hook.URL + "/alerts"})
+	r.must(err)
+	for end := 1; end <= 4; end++ {
+		r.say(r.ok("q", end, 300))
+	}
+	fired := <-notices
+	records := func(n int) func() bool {
+		return func() bool {
+			r.mu.Lock()
+			defer r.mu.Unlock()
+			return len(r.view.Records) == n
+		}
+	}
+	await(records(2))
+
+	// The old gateway hears no more, and the new one comes too late to see the jam begin.
+	r.mu.Lock()
+	old := r.gateways[0]
+	r.gateways, r.batches = nil, nil
+	r.mu.Unlock()
+	old.kill()
+	r.start()
+	for end := 200; end <= 1000; end++ {
+		r.say(r.ok("q", end, 300))
+	}
+	if a, err := r.client(0).Alert(t.Context(), "jam"); err != nil || a.State != api.Firing {
+		t.Fatalf("got %+v, %v", a, err)
+	}
+	r.say(r.ok("q", 1001, 900))
+	if resolved := <-notices; fired.Status != "firing" || resolved.Status != "resolved" || resolved.ID != fired.ID {
+		t.Errorf("got %+v and then %+v", fired, resolved)
+	}
+	r.must(r.client(0).DeleteRule(t.Context(), "jam"))
+	await(records(0))
+}
+
+func TestABadRuleIsRefusedByField(t *testing.T) {
+	r := newRig(t, 1, "http://127.0.0.1:9/hooks")
+	r.add("q")
+	good := api.Rule{Query: "q", Quantile: 0.5, AboveMPS: new(0.0)}
+	for range 2 {
+		_, err := r.client(0).PutRule(t.Context(), "r", good)
+		r.must(err)
+	}
+	for field, spoil := range map[string]func(*api.Rule){
+		"id":        func(r *api.Rule) { r.HoldS = 1 },
+		"query":     func(r *api.Rule) { r.Query = "typo" },
+		"quantile":  func(r *api.Rule) { r.Quantile = 0.85 },
+		"below_mps": func(r *api.Rule) { r.BelowMPS = r.AboveMPS },
+		"webhook":   func(r *api.Rule) { r.Webhook = "http://127.0.0.1:9/other" },
+		"labels":    func(r *api.Rule) { r.Labels = map[string]string{"alertname": "mine"} },
+	} {
+		rule := good
+		spoil(&rule)
+		if _, err := r.client(0).PutRule(t.Context(), "r", rule); err == nil || !strings.HasPrefix(err.Error(), field+":") {
+			t.Errorf("%s: %v", field, err)
+		}
+	}
+}

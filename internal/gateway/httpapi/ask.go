@@ -1,0 +1,121 @@
+package httpapi
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// maxQuestions bounds the one-off questions under way at a gateway, as each makes mergers fetch history.
+	maxQuestions      = 16
+	questionPatienceS = 30.0
+	// lateAnswer is how long after its patience a question has surely had an answer or a gap, if this gateway was told of it.
+	lateAnswer = 15 * time.Second
+)
+
+// ask makes a query with a single window, waits for its answer, and deletes it.
+func (s *Server) ask(ctx context.Context, in *struct{ Body api.Question }) (*reply[api.Answer], error) {
+	c, err := s.city()
+	if err != nil {
+		return nil, err
+	}
+	q, err := s.compileQuestion(ctx, in.Body, c)
+	if err == nil {
+		err = s.makeRoomToAsk(ctx)
+	}
+	if err != nil {
+		return nil, err
+	}
+	defer func() { go s.withdraw(context.WithoutCancel(ctx), q.ID) }()
+	if err := s.chargeHistory(ctx, q); err != nil {
+		return nil, err
+	}
+	f, err := s.follow(gateway.Subscription{Queries: []string{q.ID}})
+	if err != nil {
+		return nil, err
+	}
+	defer f.close()
+	if _, err := s.Control.PutQuery(ctx, &q); err != nil {
+		return nil, err
+	}
+	timeout := time.After(time.Duration(q.Wait(int64(c.GraceMS)))*time.Millisecond + lateAnswer)
+	for {
+		select {
+		case <-f.wake:
+		case <-timeout:
+			return nil, errors.New("the question was not answered in time")
+		case <-ctx.Done():
+			return nil, ctx.Err()
+		}
+		if events, err := f.read(); err != nil {
+			return nil, err
+		} else if len(events) > 0 {
+			return &reply[api.Answer]{answerOf(&events[0])}, nil
+		}
+	}
+}
+
+// makeRoomToAsk takes one of the token's places and one of the gateway's, which withdraw gives back.
+func (s *Server) makeRoomToAsk(ctx context.Context) error {
+	pass := access.PrincipalOf(ctx)
+	if err := pass.Acquire(access.Questions, 1); err != nil {
+		return err
+	}
+	select {
+	case s.asking <- struct{}{}:
+		return nil
+	default:
+		pass.Release(access.Questions, 1)
+		return huma.Error429TooManyRequests("this gateway is answering as many one-off questions as it can; ask again shortly")
+	}
+}
+
+// withdraw deletes a question. If it cannot, the leader does so in time.
+func (s *Server) withdraw(ctx context.Context, id string) {
+	_ = s.Control.DeleteQuery(ctx, id)
+	<-s.asking
+	access.PrincipalOf(ctx).Release(access.Questions, 1)
+}
+
+func (s *Server) compileQuestion(ctx context.Context, question api.Question, c *city.City) (q view.Query, err error) {
+	if err := checkMillis("body.end_ms", question.EndMS); err != nil {
+		return q, err
+	}
+	if question.PatienceS == nil {
+		question.PatienceS = new(questionPatienceS)
+	}
+	q, err = compileFor(ctx, "ask-"+rand.Text(), api.Query{
+		Area: question.Area, WidthM: question.WidthM, Quantiles: question.Quantiles, WindowS: question.WindowS, RefreshS: 1,
+		Epsilon: question.Epsilon, PatienceS: question.PatienceS, MinSpeedMPS: question.MinSpeedMPS, MinCount: question.MinCount,
+	}, "body.area", c)
+	if err != nil {
+		return q, err
+	}
+	var millis int64
+	if err := s.do(func(now node.Now) error { millis = s.Millis(now); return s.Ready(now) }); err != nil {
+		return q, err
+	}
+	q.Once, q.FirstEnd = true, reading.SecondOf(question.EndMS)
+	if question.EndMS == 0 {
+		q.FirstEnd = reading.SecondOf(millis - int64(c.GraceMS))
+	}
+	switch present := reading.SecondOf(millis); {
+	case q.FirstEnd > present+2:
+		return q, invalid("body.end_ms", "%d is in the future; the cluster's time is %d", question.EndMS, millis)
+	case question.EndMS != 0 && q.FirstEnd-reading.Second(q.Window) < present-reading.Second(c.RetentionS):
+		return q, invalid("body.end_ms", "the window begins over %d s ago, and older readings are not kept", c.RetentionS)
+	}
+	return q, nil
+}

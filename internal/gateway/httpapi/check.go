@@ -1,0 +1,133 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"math"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/mistake"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+const (
+	maxIDLength    = 200
+	usualPatienceS = 5.0
+	maxAreaCost    = 2_000_000 // about 32 MB at each merger
+)
+
+func checkID(field, id string) error {
+	if n := utf8.RuneCountInString(id); n == 0 || n > maxIDLength || !utf8.ValidString(id) || strings.ContainsFunc(id, unicode.IsControl) {
+		return invalid(field, "an id is 1 to %d characters of UTF-8, with no control characters", maxIDLength)
+	}
+	return nil
+}
+
+// compile checks what a query's schema cannot, and puts it in the form that is saved. The area is at areaField of the request.
+func compile(id string, q api.Query, areaField string, c *city.City) (view.Query, error) {
+	for i, quantile := range q.Quantiles {
+		if !(0 <= quantile && quantile <= 1) {
+			return view.Query{}, invalid(fmt.Sprintf("body.quantiles[%d]", i), "%v is not from 0 to 1 (the 85th percentile is 0.85)", quantile)
+		}
+	}
+	if q.WindowS > c.RetentionS {
+		return view.Query{}, invalid("body.window_s", "%d is longer than this cluster's retention_s of %d", q.WindowS, c.RetentionS)
+	}
+	shape, err := areaOf(q, areaField)
+	if err != nil {
+		return view.Query{}, err
+	}
+	if err := checkInCity(shape, areaField, c.Grid.Box); err != nil {
+		return view.Query{}, err
+	}
+	crossings := area.Cost(&c.Grid, shape)
+	if crossings > maxAreaCost {
+		return view.Query{}, invalid(areaField, "its edges cross over %d cells in all; simplify it", maxAreaCost)
+	}
+	if q.PatienceS == nil {
+		q.PatienceS = new(usualPatienceS)
+	}
+	request, err := canonical(q)
+	compiled := view.Query{
+		ID: id, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
+		Patience: int64(math.Round(*q.PatienceS * 1000)), MinSpeed: leastSpeed(q.MinSpeedMPS), MinCount: q.MinCount, Request: request,
+	}
+	compiled.Cost = costOf(&compiled, crossings)
+	return compiled, err
+}
+
+// checkInCity refuses an area that no reading can be in, whose answers would be empty for ever.
+func checkInCity(shape area.Area, field string, box grid.Box) error {
+	if area.Near(shape, box) {
+		return nil
+	}
+	advice := "positions are [longitude, latitude], in degrees"
+	swapped := grid.Box{Min: grid.Point{X: box.Min.Y, Y: box.Min.X}, Max: grid.Point{X: box.Max.Y, Y: box.Max.X}}
+	if area.Near(shape, swapped) {
+		advice = "longitude and latitude are probably swapped: the longitude comes first"
+	}
+	return invalid(field, "it lies wholly outside the city, whose west, south, east and north are %v; %s", box.Degrees(), advice)
+}
+
+// checkMillis refuses a time that seems to be in another unit.
+func checkMillis(field string, ms int64) error {
+	if advice := mistake.TimeUnit(ms); advice != "" {
+		return invalid(field, "%s", advice)
+	}
+	return nil
+}
+
+// leastSpeed is the slowest saved speed that is not slower than mps.
+func leastSpeed(mps float64) reading.Speed {
+	speed, _ := reading.SpeedOf(mps)
+	if speed.MPS() < mps {
+		speed++
+	}
+	return speed
+}
+
+func areaOf(q api.Query, field string) (shape area.Area, err error) {
+	var line [][]float64
+	switch corridor := q.Area.Type == "LineString"; {
+	case corridor && q.WidthM == 0:
+		return nil, invalid("body.width_m", "%s is a LineString, which needs a width", strings.TrimPrefix(field, "body."))
+	case !corridor && q.WidthM != 0:
+		return nil, invalid("body.width_m", "only a LineString has a width")
+	case !corridor:
+		shape, err = area.FromGeoJSON(q.Area.Type, q.Area.Coordinates)
+	case json.Unmarshal(q.Area.Coordinates, &line) != nil || strings.Contains(string(q.Area.Coordinates), "null"):
+		return nil, invalid(field, "the coordinates of a LineString are a list of [longitude, latitude]")
+	default:
+		shape, err = area.Corridor(line, q.WidthM)
+	}
+	if err != nil {
+		return nil, invalid(field, "%v", err)
+	}
+	return shape, nil
+}
+
+// canonical writes a query so that two bodies that mean the same, however they are spaced or their numbers spelt, are equal.
+func canonical(q api.Query) (text []byte, err error) {
+	var coordinates any
+	if err = json.Unmarshal(q.Area.Coordinates, &coordinates); err != nil {
+		return nil, err
+	}
+	if q.Area.Coordinates, err = json.Marshal(coordinates); err != nil {
+		return nil, err
+	}
+	return json.Marshal(q)
+}
+
+// registered is a saved query as the API shows it.
+func registered(q *view.Query, digest string) (api.Registered, error) {
+	r := api.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.Created, Digest: digest, Owner: q.Owner, Cost: q.Cost}
+	err := json.Unmarshal(q.Request, &r.Query)
+	return r, err
+}

@@ -1,0 +1,152 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// statusTimeout is short, because the status is wanted most when no coordinator leads.
+const statusTimeout = 1500 * time.Millisecond
+
+func (s *Server) registerCluster() {
+	register(s, operation{
+		route: "GET /v1/status", right: Read, id: "status", summary: "Show the state of the cluster",
+		details: "While no coordinator leads, leader is empty and the rest is only what this gateway remembers.",
+	}, s.status)
+	register(s, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split or thinned, and why"}, s.plan)
+	register(s, operation{route: "GET /v1/city", right: Read, id: "city", summary: "Show the city's box, stations, grid and settings"}, s.describeCity)
+	register(s, operation{route: "GET /v1/cells", right: Read, id: "cells", summary: "Show each cell's current median speed, for a map"}, s.cells)
+	register(s, operation{route: "GET /v1/targets", right: Read, id: "targets", summary: "List the nodes, for Prometheus's service discovery"}, s.targets)
+
+	refusals := func() []int { return []int{http.StatusNotFound, http.StatusConflict} }
+	register(s, operation{
+		route: "PUT /v1/nodes/{name}/drain", right: Administer, id: "drain", summary: "Move a node's work to others", refusals: refusals(),
+	}, onNode(s.Control.Drain))
+	register(s, operation{
+		route: "DELETE /v1/nodes/{name}/drain", right: Administer, id: "undrain", summary: "Give a node work again", refusals: refusals(),
+	}, onNode(s.Control.Undrain))
+	register(s, operation{
+		route: "DELETE /v1/nodes/{name}", right: Administer, id: "forget", summary: "Remove a node that is drained and stopped", refusals: refusals(),
+	}, onNode(s.Control.Forget))
+	register(s, operation{
+		route: "POST /v1/groups/{group}/replace", right: Administer, id: "replace-group", summary: "Give up a station's log as lost for good",
+		details:  "A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group reports.",
+		refusals: refusals(), maxBody: 1 << 10,
+	}, s.replaceGroup)
+}
+
+type nodeRequest struct {
+	Name string `path:"name" minLength:"1" maxLength:"200" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]+$" patternDescription:"free of control characters"`
+}
+
+func onNode(act func(context.Context, string) error) func(context.Context, *nodeRequest) (*struct{}, error) {
+	return func(ctx context.Context, in *nodeRequest) (*struct{}, error) {
+		if err := checkID("path.name", in.Name); err != nil {
+			return nil, err
+		}
+		return nil, act(ctx, in.Name)
+	}
+}
+
+func (s *Server) replaceGroup(ctx context.Context, in *struct {
+	Group int32 `path:"group" minimum:"0" maximum:"2147483647" doc:"The id of the group's station."`
+	Body  struct {
+		Epoch uint32 `json:"epoch" maximum:"4294967295" doc:"The epoch to give up, as the status shows it, so that a repeated request replaces only once."`
+	}
+}) (*reply[api.Group], error) {
+	g, err := s.Control.ReplaceGroup(ctx, city.StationID(in.Group), in.Body.Epoch)
+	if err != nil {
+		return nil, err
+	}
+	return &reply[api.Group]{api.Group{Epoch: g.Epoch, Members: ints(g.Members), FirstMS: g.First.Millis()}}, nil
+}
+
+func (s *Server) leaderStatus(ctx context.Context) (*control.Status, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return s.Control.Status(ctx)
+}
+
+// ClusterReport is api.Status under a name of its own in the OpenAPI document.
+type ClusterReport api.Status
+
+func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[ClusterReport], error) {
+	led, leaderless := s.leaderStatus(ctx)
+	status, err := inspect(s, func(now node.Now) ClusterReport {
+		if leaderless != nil {
+			led = s.rememberedStatus(now)
+		}
+		state := s.State(now)
+		return ClusterReport{ClusterStatus: *led, Gateway: api.GatewayStatus{
+			Name: s.options.Name, Subscribers: state.Subscribers, Mergers: state.Mergers, NewestMS: (state.Newest + 1).Millis(), Replaying: state.Replaying,
+		}}
+	})
+	return &reply[ClusterReport]{status}, err
+}
+
+func (s *Server) rememberedStatus(now node.Now) *control.Status {
+	v := s.View()
+	status := &control.Status{Cluster: v.Cluster.ID, Revision: v.Revision, TimeMS: s.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries)}
+	for _, n := range v.Nodes {
+		status.Nodes = append(status.Nodes, control.NodeStatus{Name: n.Name, Role: n.Role, HTTP: n.HTTP, Machine: n.Machine, Zone: n.Zone, Draining: n.Draining})
+	}
+	slices.SortFunc(status.Nodes, func(a, b control.NodeStatus) int { return strings.Compare(a.Name, b.Name) })
+	return status
+}
+
+func (s *Server) plan(ctx context.Context, _ *struct{}) (*reply[*api.Plan], error) {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	plan, err := s.Control.Plan(ctx)
+	return &reply[*api.Plan]{plan}, err
+}
+
+func (s *Server) describeCity(context.Context, *struct{}) (*reply[api.City], error) {
+	described, err := inspect(s, func(node.Now) api.City {
+		v := s.View()
+		c, g := v.City, &v.City.Grid
+		described := api.City{
+			BBox: g.Box.Degrees(), FirstMS: v.Cluster.First.Millis(),
+			Grid:  api.Grid{Cols: g.Cols, Rows: g.Rows, WidthDeg: float64(g.Width) / grid.UnitsPerDegree, HeightDeg: float64(g.Height) / grid.UnitsPerDegree},
+			CellM: c.CellM, GraceMS: c.GraceMS, CommitMS: c.CommitMS, RetentionS: c.RetentionS, ResendHorizonS: c.ResendHorizonS,
+		}
+		for _, station := range c.Stations {
+			described.Stations = append(described.Stations, api.CityStation{
+				ID: int(station.ID), Lon: station.Lon, Lat: station.Lat, URL: v.Nodes[station.ID.Name()].HTTP,
+			})
+		}
+		return described
+	})
+	return &reply[api.City]{described}, err
+}
+
+func (s *Server) cells(ctx context.Context, _ *struct{}) (*reply[api.Cells], error) {
+	done := make(chan *wire.CellSpeedsReply, 1)
+	if err := s.do(func(now node.Now) error { s.CellSpeeds(now, func(r *wire.CellSpeedsReply) { done <- r }); return nil }); err != nil {
+		return nil, err
+	}
+	select {
+	case r := <-done:
+		cells := api.Cells{
+			StartMS: (r.End - reading.Second(r.Seconds)).Millis(), EndMS: r.End.Millis(), Missing: ints(r.Silent),
+			Cell: make([]uint32, len(r.Cells)), Count: make([]uint32, len(r.Cells)), MedianMPS: make([]float64, len(r.Cells)),
+		}
+		for i, cell := range r.Cells {
+			cells.Cell[i], cells.Count[i], cells.MedianMPS[i] = uint32(cell), r.Counts[i], r.Medians[i].MPS()
+		}
+		return &reply[api.Cells]{cells}, nil
+	case <-ctx.Done():
+		return nil, ctx.Err()
+	}
+}

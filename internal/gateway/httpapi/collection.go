@@ -1,0 +1,120 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+func featureField(i int) string { return fmt.Sprintf("body.areas.features[%d]", i) }
+
+func (s *Server) putCollection(ctx context.Context, in *struct{ Body api.Collection }) (*reply[api.QueryList], error) {
+	queries, err := s.compileCollection(ctx, &in.Body)
+	if err == nil {
+		err = s.checkFree(ctx, queries)
+	}
+	if err == nil {
+		err = s.chargeHistory(ctx, queries...)
+	}
+	if err != nil {
+		return nil, err
+	}
+	puts, err := s.Control.PutQueries(ctx, queries)
+	if err != nil {
+		return nil, err
+	}
+	list := api.QueryList{Queries: make([]api.Registered, len(queries))}
+	for i, put := range puts {
+		q := &queries[i]
+		if put.Failure != nil && errors.Is(put.Failure, control.ErrConflict) {
+			return nil, taken(featureField(i), q.ID)
+		} else if put.Failure != nil {
+			return nil, refuse(put.Failure.Status, featureField(i), "%s", put.Failure.Detail)
+		}
+		put.Fill(q)
+		if list.Queries[i], err = registered(q, area.Digest(q.Area)); err != nil {
+			return nil, err
+		}
+	}
+	return &reply[api.QueryList]{list}, nil
+}
+
+func (s *Server) compileCollection(ctx context.Context, c *api.Collection) ([]view.Query, error) {
+	city, err := s.city()
+	if err != nil {
+		return nil, err
+	}
+	queries := make([]view.Query, len(c.Areas.Features))
+	seen := make(map[string]int, len(queries))
+	for i, f := range c.Areas.Features {
+		name := featureName(f, c.IDProperty)
+		if name == "" {
+			return nil, invalid(featureField(i), "it has nothing to name its query by; set id_property to a property that every feature has")
+		}
+		id := c.IDPrefix + name
+		if err := checkID(featureField(i), id); err != nil {
+			return nil, err
+		}
+		if other, twice := seen[id]; twice {
+			return nil, invalid(featureField(i), "%q is also the name of feature %d", name, other)
+		}
+		seen[id] = i
+		if queries[i], err = compileFor(ctx, id, featureQuery(f, c), featureField(i)+".geometry", city); err != nil {
+			return nil, err
+		}
+	}
+	return queries, nil
+}
+
+func featureName(f api.Feature, property string) string {
+	name := f.ID
+	if property != "" {
+		name = f.Properties[property]
+	} else if name == nil {
+		name = f.Properties["name"]
+	}
+	switch name := name.(type) {
+	case string:
+		return name
+	case float64:
+		return strconv.FormatFloat(name, 'f', -1, 64)
+	}
+	return ""
+}
+
+func featureQuery(f api.Feature, c *api.Collection) api.Query {
+	q := api.Query{
+		Area: f.Geometry, Quantiles: c.Quantiles, WindowS: c.WindowS, RefreshS: c.RefreshS, Epsilon: c.Epsilon,
+		PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount,
+	}
+	if f.Geometry.Type == "LineString" {
+		q.WidthM = c.WidthM
+		if width, ok := f.Properties["width_m"].(float64); ok {
+			q.WidthM = width
+		}
+	}
+	return q
+}
+
+// checkFree finds a conflict before anything is registered. Only one made at the same moment can get past it.
+func (s *Server) checkFree(ctx context.Context, queries []view.Query) error {
+	if err := s.catchUp(ctx); err != nil {
+		return err
+	}
+	return s.do(func(node.Now) error {
+		for i, q := range queries {
+			if other := s.Query(q.ID); other != nil && !bytes.Equal(other.Request, q.Request) {
+				return taken(featureField(i), q.ID)
+			}
+		}
+		return nil
+	})
+}

@@ -1,0 +1,88 @@
+package httpapi
+
+import (
+	"bytes"
+	"context"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// How much of each thing that a query asks of a merger costs 1. They are rough:
+// 1 is meant to be at most about 100 kB, or some tens of microseconds a second.
+const (
+	crossingsPerCost = 25     // of an edge through a cell, each of which is tested against that cell's readings
+	speedsPerCost    = 2000   // in the pane that is made each second
+	keptPerCost      = 40_000 // speeds in all the panes of a window
+	quantilesPerCost = 8      // in each answer
+)
+
+// costOf is what a query counts against its token's limit. It takes no account
+// of traffic, so it is the same at every gateway, and bounds the busiest hour too.
+func costOf(q *view.Query, crossings int) int {
+	speeds := int(min(1/q.Epsilon, float64(reading.MaxSpeed)))
+	// A window that waits keeps the seconds that come meanwhile.
+	seconds := q.Window + int(q.Patience/1000)
+	return 1 + crossings/crossingsPerCost + speeds/speedsPerCost + speeds*seconds/keptPerCost + len(q.Quantiles)/quantilesPerCost
+}
+
+// compileFor is compile within the limits of the caller's token, which becomes the query's owner.
+func compileFor(ctx context.Context, id string, q api.Query, areaField string, c *city.City) (compiled view.Query, err error) {
+	pass := access.PrincipalOf(ctx)
+	if vertices := positionsIn(q.Area.Coordinates); pass.Limited() && vertices > pass.Limits.Vertices {
+		return compiled, invalid(areaField, "it has %d vertices, and token %q may have %d", vertices, pass.Name, pass.Limits.Vertices)
+	}
+	pass.RunExpensive(func() {
+		if err = ctx.Err(); err == nil {
+			compiled, err = compile(id, q, areaField, c)
+		}
+	})
+	compiled.Owner = pass.Name
+	return compiled, err
+}
+
+// positionsIn counts the innermost arrays of some JSON.
+func positionsIn(coordinates []byte) (n int) {
+	for array := range bytes.SplitSeq(coordinates, []byte("[")) {
+		if bytes.IndexByte(array, ']') >= 0 {
+			n++
+		}
+	}
+	return n
+}
+
+// chargeHistory counts what mergers will read for those of some queries that are new. Many
+// that come together are filled in one sweep, which is never more than the whole city's.
+func (s *Server) chargeHistory(ctx context.Context, queries ...view.Query) error {
+	pass := access.PrincipalOf(ctx)
+	if !pass.Limited() {
+		return nil
+	}
+	boxes := make([]grid.Box, len(queries))
+	for i := range queries {
+		boxes[i] = area.Bounds(queries[i].Area)
+	}
+	return s.do(func(node.Now) error {
+		g, each, longest := &s.View().City.Grid, 0, 0
+		for i, q := range queries {
+			if s.Query(q.ID) == nil {
+				each, longest = each+cellsUnder(g, boxes[i])*q.Window, max(longest, q.Window)
+			}
+		}
+		return pass.ReadHistory(min(each, g.Cells()*longest))
+	})
+}
+
+// cellsUnder is about how many of the city's cells a box touches.
+func cellsUnder(g *grid.Grid, b grid.Box) int {
+	across := func(least, most, cityLeast, cityMost int32, size int64) int {
+		return int(max(0, int64(min(most, cityMost))-int64(max(least, cityLeast)))/size) + 1
+	}
+	return across(b.Min.X, b.Max.X, g.Box.Min.X, g.Box.Max.X, int64(g.Width)) * across(b.Min.Y, b.Max.Y, g.Box.Min.Y, g.Box.Max.Y, int64(g.Height))
+}

@@ -1,0 +1,137 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promhttp"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/export"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// exportLimit ends an export whose reader is too slow to finish within the answers that are kept.
+const exportLimit = 10 * time.Minute
+
+// exportedBytes is what an answer counts against a token's rate, besides its real bytes. Those may be few, but are no less work to make.
+const exportedBytes = 300
+
+func (s *Server) registerExports() {
+	register(s, operation{
+		route: "GET /v1/export", right: Read, lasting: true, id: "export", summary: "Download the answers that are kept, as a table",
+		details:  "By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.",
+		refusals: []int{http.StatusNotFound},
+		replies:  map[string]*huma.Response{"200": content[string](s, "The table.", export.Formats["csv"].MediaType, export.Formats["parquet"].MediaType)},
+	}, s.export)
+	register(s, operation{
+		route: "GET /v1/metrics", right: Read, id: "answer-metrics", summary: "Show the newest answers and the alerts' states as Prometheus metrics",
+		refusals: []int{http.StatusNotFound}, replies: map[string]*huma.Response{"200": content[string](s, "The metrics.", "text/plain")},
+	}, s.answerMetrics)
+}
+
+func (s *Server) export(ctx context.Context, in *struct {
+	Selection
+	Format string `query:"format" enum:"csv,parquet" default:"csv"`
+}) (*huma.StreamResponse, error) {
+	if err := s.know(ctx, "query.query", in.Queries...); err != nil {
+		return nil, err
+	}
+	var millis int64
+	err := s.do(func(now node.Now) error {
+		if millis = s.Millis(now); s.State(now).Replaying {
+			return huma.Error503ServiceUnavailable("this gateway is still fetching the recent answers; ask again shortly, or ask another")
+		}
+		return s.Ready(now)
+	})
+	if err != nil {
+		return nil, err
+	}
+	if in.after == nil {
+		in.AfterMS = millis - (5 * time.Minute).Milliseconds()
+	}
+	f, err := s.followFor(ctx, gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
+	if err != nil {
+		return nil, err
+	}
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		defer f.close()
+		_, w := humago.Unwrap(ctx)
+		w.Header().Set("Content-Type", export.Formats[in.Format].MediaType)
+		w.Header().Set("Content-Disposition", "attachment; filename=answers."+in.Format)
+		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(exportLimit))
+		if f.copyTo(export.Formats[in.Format].New(w), reading.SecondOf(millis), access.PrincipalOf(ctx.Context())) != nil {
+			panic(http.ErrAbortHandler) // so that half a table does not pass for a whole one
+		}
+	}}, nil
+}
+
+// copyTo writes what is settled of the windows that end by last.
+func (f *feed) copyTo(table export.Writer, last reading.Second, pass *access.Principal) error {
+	for {
+		events, err := f.read()
+		pass.ThrottleOutput(exportedBytes * len(events))
+		for i := 0; err == nil && i < len(events); i++ {
+			if e := &events[i]; e.Answer.End <= last || e.Gap != "" && e.GapFrom <= last {
+				err = table.Write(new(answerOf(e)))
+			}
+		}
+		if err != nil {
+			return err
+		}
+		if !f.full(events) {
+			return table.Close()
+		}
+	}
+}
+
+// answerMetrics is apart from /metrics, which is about the node: here there are several series for each query.
+func (s *Server) answerMetrics(ctx context.Context, in *struct{ Chosen }) (*huma.StreamResponse, error) {
+	if err := s.know(ctx, "query.query", in.Queries...); err != nil {
+		return nil, err
+	}
+	var found snapshot
+	var err error
+	if found.answers, err = s.newestAnswers(slices.Compact(slices.Sorted(slices.Values(in.Queries)))); err != nil {
+		return nil, err
+	}
+	if found.alerts, err = s.alerts(); err != nil {
+		return nil, err
+	}
+	found.alerts = slices.DeleteFunc(found.alerts, func(a api.Alert) bool { return len(in.Queries) > 0 && !slices.Contains(in.Queries, a.Query) })
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(found)
+	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		r, w := humago.Unwrap(ctx)
+		promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(w, r)
+	}}, nil
+}
+
+// newestAnswers enters the logic for a few queries at a time, so that a scrape makes no stream late.
+func (s *Server) newestAnswers(ids []string) (answers []api.Answer, err error) {
+	if len(ids) == 0 {
+		queries, _ := inspect(s, func(node.Now) []*gateway.Query { return s.Queries() })
+		for _, q := range queries {
+			ids = append(ids, q.ID)
+		}
+	}
+	for some := range slices.Chunk(ids, maxRead) {
+		err = s.do(func(node.Now) error {
+			for _, id := range some {
+				if e, ok := s.Latest(id); ok {
+					answers = append(answers, answerOf(&e))
+				}
+			}
+			return nil
+		})
+	}
+	return answers, err
+}

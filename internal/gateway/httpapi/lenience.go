@@ -1,0 +1,51 @@
+package httpapi
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"math"
+	"slices"
+	"strconv"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/go-json-experiment/json/jsontext"
+)
+
+// unmarshal is json.Unmarshal, but takes 5.0 and 5e0 for the integer 5, as JSON Schema does and as some languages write it.
+func unmarshal(text []byte, v any) error {
+	err := json.Unmarshal(text, v)
+	if _, mistyped := errors.AsType[*json.UnmarshalTypeError](err); mistyped {
+		err = json.Unmarshal(withPlainIntegers(text), v)
+	}
+	return err
+}
+
+// withPlainIntegers respells the whole numbers of well-formed JSON.
+func withPlainIntegers(text []byte) (plain []byte) {
+	d, copied := jsontext.NewDecoder(bytes.NewReader(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)), 0
+	for {
+		token, err := d.ReadToken()
+		if err != nil {
+			return append(plain, text[copied:]...)
+		}
+		if token.Kind() != '0' {
+			continue
+		}
+		spelt, end := token.String(), int(d.InputOffset())
+		if x, _ := strconv.ParseFloat(spelt, 64); x == math.Trunc(x) && math.Abs(x) <= 1<<53 {
+			plain, copied = strconv.AppendInt(append(plain, text[copied:end-len(spelt)]...), int64(x), 10), end
+		}
+	}
+}
+
+// allowNulls makes the document say what the validator does, which takes null for a member that may be left out.
+func allowNulls(document *huma.OpenAPI) {
+	for _, schema := range document.Components.Schemas.Map() {
+		for name, member := range schema.Properties {
+			if member.Type != "" && !slices.Contains(schema.Required, name) {
+				member.Nullable = true
+			}
+		}
+	}
+}

@@ -1,0 +1,161 @@
+package httpapi
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/http"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+// newGuardedRig has one gateway, whose root token is "root".
+func newGuardedRig(t *testing.T, webhooks ...string) *rig {
+	r := newRig(t, 0, webhooks...)
+	r.root = access.DigestOf("root")
+	r.start()
+	return r
+}
+
+func (r *rig) as(token string) *client.Client {
+	c, err := client.New(client.Options{API: []string{r.gateways[0].web.URL}, Token: token})
+	r.must(err)
+	r.t.Cleanup(c.Close)
+	return c
+}
+
+// tenant makes a token that may read and manage.
+func (r *rig) tenant(name string, limits api.Limits) *client.Client {
+	token, err := r.as("root").CreateToken(r.t.Context(), name, api.Grant{Rights: []string{api.RightRead, api.RightManage}, Limits: limits})
+	r.must(err)
+	return r.as(token.Secret)
+}
+
+func errorOf[T any](_ T, err error) error { return err }
+
+func (r *rig) refused(err error, status int, naming string) {
+	r.t.Helper()
+	if client.StatusOf(err) != status || !strings.Contains(err.Error(), naming) {
+		r.t.Errorf("got %d %v, want %d naming %s", client.StatusOf(err), err, status, naming)
+	}
+}
+
+func TestEachLimitRefusesByNameAndSparesOtherTokens(t *testing.T) {
+	r, ctx := newGuardedRig(t), t.Context()
+	other, long := r.tenant("other", api.Limits{}), someQuery()
+	long.WindowS = 600
+	for _, id := range []string{"a", "b"} {
+		r.must(errorOf(other.PutQuery(ctx, id, someQuery())))
+		r.must(errorOf(other.Query(ctx, id)))
+	}
+	made := 0
+	put := func(c *client.Client) error { made++; return errorOf(c.PutQuery(ctx, fmt.Sprint(made), long)) }
+	watch := func(c *client.Client) error {
+		s, err := c.Watch(ctx, client.WatchOptions{Queries: []string{"a", "b"}})
+		if err == nil {
+			t.Cleanup(func() { s.Close() })
+		}
+		return err
+	}
+	rule := func(c *client.Client) error {
+		made++
+		if err := errorOf(c.PutRule(ctx, fmt.Sprint(made), api.Rule{Query: "a", Quantile: 0.5, BelowMPS: new(1.0)})); err != nil {
+			return err
+		}
+		return errorOf(c.Alerts(ctx))
+	}
+	for _, c := range []struct {
+		name    string
+		limits  api.Limits
+		try     func(*client.Client) error
+		allowed int
+		status  int
+	}{
+		{"vertices", api.Limits{Vertices: 4}, put, 0, 422},
+		{"bytes", api.Limits{BodyBytes: 50}, put, 0, 413},
+		{"history_per_s", api.Limits{HistoryPerS: 1}, put, 1, 429},
+		{"subscribers", api.Limits{Subscribers: 2}, watch, 2, 429},
+		{"followed", api.Limits{Followed: 5}, watch, 2, 429},
+		{"rules", api.Limits{Rules: 2}, rule, 2, 429},
+	} {
+		limited := r.tenant(c.name, c.limits)
+		for range c.allowed {
+			r.must(c.try(limited))
+		}
+		r.refused(c.try(limited), c.status, c.name)
+		r.must(c.try(other))
+	}
+}
+
+func TestOneOffQuestionsAreLimitedForEachToken(t *testing.T) {
+	r := newGuardedRig(t)
+	c, question := r.tenant("asker", api.Limits{Questions: 1}), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 1}
+	outcomes := make(chan error, 2)
+	for range 2 {
+		go func() { outcomes <- errorOf(c.Ask(t.Context(), question)) }()
+	}
+	r.refused(<-outcomes, http.StatusTooManyRequests, "questions")
+}
+
+func TestAQueryOrRuleIsItsOwnersAndAWebhookIsHiddenFromOthers(t *testing.T) {
+	const webhook = "http://127.0.0.1:9/hooks/secret"
+	r, ctx := newGuardedRig(t, "http://127.0.0.1:9/hooks"), t.Context()
+	owner, other := r.tenant("owner", api.Limits{}), r.tenant("other", api.Limits{})
+	rule := api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(100.0), Webhook: webhook}
+	r.must(errorOf(owner.PutQuery(ctx, "q", someQuery())))
+	r.must(errorOf(owner.PutRule(ctx, "slow", rule)))
+	r.say(r.ok("q", 1, 500))
+	await(func() bool { a, _ := owner.Alert(ctx, "slow"); return a.DeliveryError != "" && a.Webhook == webhook })
+
+	one, _ := other.Alert(ctx, "slow")
+	all, _ := other.Alerts(ctx)
+	if shown := fmt.Sprint(one, all); strings.Contains(shown, "127.0.0.1") || one.Webhook != api.Hidden || len(all) != 1 {
+		t.Errorf("another token is shown %s", shown)
+	}
+	r.refused(errorOf(other.PutRule(ctx, "slow", rule)), http.StatusConflict, "slow") // or it could test its guesses
+	r.refused(other.DeleteRule(ctx, "slow"), http.StatusForbidden, "administer")
+	r.refused(other.DeleteQuery(ctx, "q"), http.StatusForbidden, "administer")
+	r.must(owner.DeleteRule(ctx, "slow"))
+	r.must(r.as("root").DeleteQuery(ctx, "q"))
+}
+
+func TestATokenIsKeptAndListedWithoutItsSecret(t *testing.T) {
+	r, ctx, grant := newGuardedRig(t), t.Context(), api.Grant{Rights: []string{api.RightRead}}
+	root := r.as("root")
+	made, err := root.CreateToken(ctx, "page", grant)
+	r.must(err)
+	r.refused(errorOf(root.CreateToken(ctx, "page", grant)), http.StatusConflict, "page")
+	listed, err := root.Tokens(ctx)
+	r.must(err)
+	if kept := fmt.Sprintf("%v %s", listed, r.view.Records); len(listed) != 1 || strings.Contains(kept, made.Secret) {
+		t.Errorf("the cluster keeps %s", kept)
+	}
+	r.must(root.RevokeToken(ctx, "page"))
+	r.refused(root.RevokeToken(ctx, "page"), http.StatusNotFound, "page")
+	r.refused(errorOf(r.as(made.Secret).Queries(ctx)), http.StatusUnauthorized, "revoked")
+}
+
+func TestAWholeNumberMayBeSpeltWithAPointOrAnExponent(t *testing.T) {
+	r := newRig(t, 1)
+	for i, spelling := range []string{"60.0", "60", "6e1", "600E-1"} {
+		response := r.request("PUT", "/v1/queries/q", strings.Replace(goodBody, `"window_s":60`, `"window_s":`+spelling, 1))
+		if response.StatusCode != putStatus(i == 0) {
+			t.Errorf("%s: %s", spelling, r.text(response))
+		}
+	}
+}
+
+func FuzzRespellingNumbersChangesNoValue(f *testing.F) {
+	f.Add([]byte(`{"a": [5.0, 1e2, 0.5, -3.000, "4.0", 1e300, 9007199254740993]}`))
+	f.Fuzz(func(t *testing.T, text []byte) {
+		var before, after any
+		plain := withPlainIntegers(text)
+		if json.Unmarshal(text, &before) == nil && (json.Unmarshal(plain, &after) != nil || !reflect.DeepEqual(before, after)) {
+			t.Errorf("%s became %s", text, plain)
+		}
+	})
+}

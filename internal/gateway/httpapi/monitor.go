@@ -1,0 +1,199 @@
+package httpapi
+
+import (
+	"context"
+	"encoding/json"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// The kinds of record. A rule's state is saved now and then, by whichever gateway is first.
+const (
+	ruleRecord  = "rule/"
+	stateRecord = "rule-state/"
+)
+
+const (
+	// checkEvery is how often a monitor looks for what no answer announces: a deleted query, or a state that is still to be saved.
+	checkEvery = 2 * time.Second
+	// farewell is how long the resolutions of a deleted rule's alerts are tried.
+	farewell = time.Minute
+)
+
+// A monitor is a subscriber that judges one rule.
+type monitor struct {
+	server  *Server
+	record  string // the rule as it is saved
+	rule    alert.Rule
+	courier *alert.Notifier
+	deleted chan struct{}
+
+	mu    sync.Mutex
+	state alert.State
+}
+
+// seeRules starts and stops monitors. It is called within the logic.
+func (s *Server) seeRules(v *view.View, u *view.Update) {
+	if len(u.Records.Put) == 0 && len(u.Records.Drop) == 0 {
+		return
+	}
+	for id, m := range s.monitors {
+		if m.record != string(v.Records[ruleRecord+id]) {
+			close(m.deleted)
+			delete(s.monitors, id)
+		}
+	}
+	for key, record := range u.Records.Put {
+		id, isRule := strings.CutPrefix(key, ruleRecord)
+		if !isRule || s.monitors[id] != nil {
+			continue
+		}
+		m := &monitor{server: s, record: string(record), deleted: make(chan struct{})}
+		if err := json.Unmarshal(record, &m.rule); err != nil {
+			s.options.Log.Error("cannot read an alert rule", "rule", id, "error", err)
+			continue
+		}
+		m.courier, m.state = alert.NewNotifier(m.rule.Webhook, s.options.Webhooks), m.saved(v.Records[stateRecord+id])
+		s.monitors[id] = m
+		go m.run(s.life)
+	}
+}
+
+// saved reads a state's record. One that belongs to an earlier rule of the same id counts as none.
+func (m *monitor) saved(record []byte) (state alert.State) {
+	if json.Unmarshal(record, &state) != nil || state.CreatedMS != m.rule.CreatedMS {
+		return m.rule.Start()
+	}
+	return state
+}
+
+func (m *monitor) current() alert.State {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	return m.state
+}
+
+func (m *monitor) moveTo(next alert.State) {
+	m.mu.Lock()
+	defer m.mu.Unlock()
+	m.courier.Send(m.rule.Changes(m.state, next))
+	m.state = next
+}
+
+func (m *monitor) run(ctx context.Context) {
+	ctx, stop := context.WithCancel(ctx)
+	defer stop()
+	go m.courier.Run(ctx)
+	var keeper sync.WaitGroup
+	keeper.Go(func() { m.keepSaved(ctx) })
+	for m.watch(ctx) != nil && m.sleep(ctx, checkEvery) {
+	}
+	if ctx.Err() != nil {
+		return // a gateway that stops resolves nothing: the others go on
+	}
+	m.moveTo(alert.State{EndMS: m.current().EndMS})
+	keeper.Wait()
+	select {
+	case <-time.After(farewell):
+	case <-ctx.Done():
+	}
+}
+
+// sleep reports whether the monitor is still wanted after a time.
+func (m *monitor) sleep(ctx context.Context, d time.Duration) bool {
+	select {
+	case <-time.After(d):
+		return true
+	case <-m.deleted:
+	case <-ctx.Done():
+	}
+	return false
+}
+
+// watch judges answers until the rule is deleted or the gateway stops.
+func (m *monitor) watch(ctx context.Context) error {
+	f, err := m.server.follow(gateway.Subscription{Queries: []string{m.rule.Query}, After: reading.SecondOf(m.current().EndMS)})
+	if err != nil {
+		return err
+	}
+	defer f.close()
+	check, repeat := time.NewTicker(checkEvery), time.NewTicker(alert.RepeatEvery)
+	defer check.Stop()
+	defer repeat.Stop()
+	for {
+		events, err := f.read()
+		if err != nil {
+			return err
+		}
+		for i := range events {
+			m.judge(&events[i])
+		}
+		if f.full(events) {
+			continue
+		}
+		select {
+		case <-f.wake:
+		case <-check.C:
+			m.missQuery()
+		case <-repeat.C:
+			m.courier.Send(m.rule.Firing(m.current()))
+		case <-m.deleted:
+			return nil
+		case <-ctx.Done():
+			return nil
+		}
+	}
+}
+
+func (m *monitor) judge(e *gateway.Event) {
+	if a := answerOf(e); e.Gap == gateway.Forgotten {
+		m.moveTo(m.current().Skip(a.EndMS))
+	} else {
+		m.moveTo(m.rule.Step(m.current(), &a))
+	}
+}
+
+// missQuery counts the time for which a rule's query does not exist as a gap.
+func (m *monitor) missQuery() {
+	millis, _ := inspect(m.server, func(now node.Now) int64 {
+		if m.server.standing(m.rule.Query) != nil {
+			return 0
+		}
+		return m.server.Millis(now)
+	})
+	// The gap starts from the last window, which every gateway agrees on, so the alert's id is the same at each.
+	m.moveTo(m.rule.Step(m.current(), &api.Answer{Status: api.Gap, EndMS: millis}))
+}
+
+// keepSaved runs beside the judging, which must not wait for a coordinator.
+func (m *monitor) keepSaved(ctx context.Context) {
+	key := stateRecord + m.rule.ID
+	for m.sleep(ctx, checkEvery) {
+		old, _ := inspect(m.server, func(node.Now) []byte { return m.server.View().Records[key] })
+		if state := m.current(); state.Supersedes(m.saved(old)) {
+			record, _ := json.Marshal(state)
+			_ = m.server.Control.SwapRecord(ctx, key, old, record) // another gateway was first, or the next round tries again
+		}
+	}
+	// Each gateway does this after its own last write, so no state outlives its rule.
+	if old, err := m.server.Control.GetRecord(ctx, key); err == nil && m.saved(old) != m.rule.Start() {
+		_ = m.server.Control.SwapRecord(ctx, key, old, nil)
+	}
+}
+
+func (m *monitor) describe() api.Alert {
+	a := api.Alert{ID: m.rule.ID, CreatedMS: m.rule.CreatedMS, Owner: m.rule.Owner, Rule: m.rule.Rule}
+	a.State, a.SinceMS = m.current().Name()
+	if err := m.courier.Failure(); err != nil {
+		a.DeliveryError = err.Error()
+	}
+	return a
+}

@@ -1,0 +1,120 @@
+package httpapi
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"net/http"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/validation"
+
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/mistake"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+// maxFaults is how many of a request's faults a problem lists.
+const maxFaults = 10
+
+// refuse is a problem with one field, such as "body.window_s".
+func refuse(status int, field, format string, args ...any) error {
+	return huma.NewError(status, "", &huma.ErrorDetail{Location: field, Message: fmt.Sprintf(format, args...)})
+}
+
+func invalid(field, format string, args ...any) error {
+	return refuse(http.StatusUnprocessableEntity, field, format, args...)
+}
+
+// asProblem gives any error a status. One without its own is the cluster's fault, and worth trying again.
+func asProblem(err error) error {
+	if err == nil {
+		return nil
+	}
+	if problem, ok := errors.AsType[huma.StatusError](err); ok {
+		return problem
+	}
+	if refusal, ok := errors.AsType[*access.Refusal](err); ok {
+		return huma.ErrorWithHeaders(huma.NewError(refusal.Status, refusal.Detail), refusal.Header())
+	}
+	if failure, ok := errors.AsType[*control.Failure](err); ok {
+		return huma.NewError(failure.Status, failure.Detail)
+	}
+	return huma.Error503ServiceUnavailable(err.Error())
+}
+
+// explainUnknownKeys says what was probably meant by each key that a request's body may not have.
+func (s *Server) explainUnknownKeys(ctx huma.Context, _ string, body any) (any, error) {
+	problem, ok := body.(*huma.ErrorModel)
+	if !ok {
+		return body, nil
+	}
+	for _, e := range problem.Errors[:min(len(problem.Errors), maxFaults)] {
+		if e != nil && e.Message == validation.MsgUnexpectedProperty {
+			known, key := s.keysBeside(ctx.Operation().RequestBody.Content["application/json"].Schema, strings.TrimPrefix(e.Location, "body."))
+			e.Message = "unknown key; " + mistake.Name(key, known)
+		}
+	}
+	return problem, nil
+}
+
+// keysBeside follows a path such as "limits.rules" as far as a schema knows it. It returns the keys that are allowed there, and the rest of the path.
+func (s *Server) keysBeside(schema *huma.Schema, path string) (known []string, rest string) {
+	if schema.Ref != "" {
+		schema = s.OpenAPI().Components.Schemas.SchemaFromRef(schema.Ref)
+	}
+	if key, inner, nested := strings.Cut(path, "."); nested && schema.Properties[key] != nil {
+		return s.keysBeside(schema.Properties[key], inner)
+	}
+	return slices.Sorted(maps.Keys(schema.Properties)), path
+}
+
+// tidyProblem makes a problem's detail name the fields at fault, and keeps it from echoing megabytes of the request.
+func tidyProblem(_ huma.Context, _ string, body any) (any, error) {
+	problem, ok := body.(*huma.ErrorModel)
+	if !ok {
+		return body, nil
+	}
+	problem.Type = "about:blank"
+	problem.Errors = slices.DeleteFunc(problem.Errors, func(e *huma.ErrorDetail) bool { return e == nil })
+	problem.Errors = problem.Errors[:min(len(problem.Errors), maxFaults)]
+	var faults []string
+	for _, e := range problem.Errors {
+		e.Value, e.Location, e.Message = nil, fmt.Sprintf("%.300s", e.Location), fmt.Sprintf("%.600s", e.Message)
+		if _, field, nested := strings.Cut(e.Location, "."); nested {
+			faults = append(faults, field+": "+e.Message)
+		} else {
+			faults = append(faults, strings.TrimPrefix(e.Location+": "+e.Message, ": "))
+		}
+	}
+	if len(faults) > 0 {
+		problem.Detail = strings.Join(faults, "; ")
+	}
+	return problem, nil
+}
+
+// refusals answers unknown paths and methods with problems too.
+func (s *Server) refusals() http.Handler {
+	mux := http.NewServeMux()
+	for path, methods := range s.methods {
+		allowed := strings.Join(methods, ", ")
+		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) {
+			w.Header().Set("Allow", allowed)
+			writeProblem(w, http.StatusMethodNotAllowed, "this path takes only "+allowed)
+		})
+	}
+	mux.HandleFunc("/v1/", func(w http.ResponseWriter, r *http.Request) {
+		detail := "there is no such path; /openapi.yaml lists them all"
+		if r.URL.Path == "/v1/readings" {
+			detail = "readings go to a station, not to a gateway; /v1/city gives the stations' URLs"
+		}
+		writeProblem(w, http.StatusNotFound, detail)
+	})
+	return mux
+}
+
+func writeProblem(w http.ResponseWriter, status int, detail string) {
+	(&access.Refusal{Status: status, Detail: detail}).Write(w)
+}

@@ -1,0 +1,299 @@
+package httpapi
+
+import (
+	"bytes"
+	"io"
+	"log/slog"
+	"net/http"
+	"net/http/httptest"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// epoch is the cluster's time, which stands still unless an answer moves it. Tests name seconds from it.
+const epoch reading.Second = 1_800_000_000
+
+// A rig is real gateways around a scripted leader and merger.
+type rig struct {
+	t        testing.TB
+	webhooks alert.Allowlist
+	root     access.Digest // for the gateways that start from now on; empty for open ones
+	leader   *httptest.Server
+
+	mu       sync.Mutex
+	view     view.View
+	gateways []*host
+	batches  []*wire.Answers
+}
+
+// A host runs one gateway. Its view trails the leader's by some milliseconds.
+type host struct {
+	node.Env
+	*Server
+	web     *httptest.Server
+	mu      sync.Mutex
+	view    view.View
+	updates chan *view.Update
+	frozen  atomic.Bool   // its connections stay open, and carry nothing more
+	cut     bool          // it hears no merger
+	later   time.Duration // how far its time has been moved on
+}
+
+func (h *host) Send(string, wire.Message) bool { return true }
+
+func (h *host) Do(f func(node.Now)) {
+	h.mu.Lock()
+	defer h.mu.Unlock()
+	f(node.Now{Mono: time.Minute + h.later})
+}
+
+func newRig(t testing.TB, gateways int, webhooks ...string) *rig {
+	r := &rig{t: t}
+	r.webhooks, _ = alert.Allow(webhooks)
+	r.leader = httptest.NewServer(http.HandlerFunc(r.lead))
+	t.Cleanup(r.leader.Close)
+	u := &view.Update{Cluster: &view.Cluster{City: city.File{
+		BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}, RetentionS: 600,
+	}}}
+	u.Nodes.Put = map[string]view.Node{"merger": {Role: view.Merger}, "leader": {Role: view.Coordinator, HTTP: r.leader.URL}}
+	r.commit(u)
+	r.say()
+	for range gateways {
+		r.start()
+	}
+	return r
+}
+
+func (r *rig) start() *host {
+	h := &host{updates: make(chan *view.Update, 1000)}
+	ctx := r.t.Context()
+	h.Server = New(ctx, h, Options{Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks})
+	mux := access.NewRouter(access.NewKeyring(r.root))
+	h.Mount(mux)
+	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
+		mux.ServeHTTP(freezer{w, h}, request)
+	}))
+	r.t.Cleanup(h.kill)
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	h.see(r.view.Snapshot())
+	for _, b := range r.batches {
+		h.Do(func(now node.Now) { h.Receive(now, "merger", b) })
+	}
+	r.gateways = append(r.gateways, h)
+	go func() {
+		for {
+			select {
+			case u := <-h.updates:
+				time.Sleep(5 * time.Millisecond)
+				h.see(u)
+			case <-ctx.Done():
+				return
+			}
+		}
+	}()
+	return h
+}
+
+func (h *host) see(u *view.Update) {
+	h.Do(func(now node.Now) {
+		own := *u
+		h.view.Apply(&own)
+		h.keyring.ApplyView(h.view.Records)
+		h.ApplyView(now, &h.view, &own)
+	})
+}
+
+func (h *host) kill() {
+	h.web.Listener.Close()
+	h.web.CloseClientConnections()
+}
+
+type freezer struct {
+	http.ResponseWriter
+	host *host
+}
+
+func (f freezer) Unwrap() http.ResponseWriter { return f.ResponseWriter }
+
+func (f freezer) Write(b []byte) (int, error) {
+	if f.host.frozen.Load() {
+		return len(b), nil
+	}
+	return f.ResponseWriter.Write(b)
+}
+
+func (r *rig) commit(u *view.Update) {
+	u.Since, u.Revision = r.view.Revision, r.view.Revision+1
+	r.view.Apply(u)
+	for _, h := range r.gateways {
+		h.updates <- u
+	}
+}
+
+func (r *rig) lead(w http.ResponseWriter, request *http.Request) {
+	body, _ := io.ReadAll(request.Body)
+	in, err := control.Decode[control.Request](body)
+	if err != nil {
+		return
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var out control.Reply
+	switch {
+	case in.PutQueries != nil:
+		out.Puts = r.putQueries(in.PutQueries)
+	case in.GetQuery != nil && r.view.Queries[*in.GetQuery].Key != 0:
+		out.Query = new(r.view.Queries[*in.GetQuery])
+	case in.DeleteQuery != nil:
+		r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Drop: []string{in.DeleteQuery.ID}}})
+	case in.GetRecord != nil && r.view.Records[*in.GetRecord] != nil:
+		out.Record = r.view.Records[*in.GetRecord]
+	case in.GetQuery != nil || in.GetRecord != nil:
+		out.Failure = control.ErrNotFound
+	case in.WriteRecord != nil:
+		out.Failure = r.swap(in.WriteRecord)
+	case in.Status:
+		out.Status = &control.Status{Leader: "leader"}
+	}
+	out.Revision = r.view.Revision
+	cbor.NewEncoder(w).Encode(out)
+}
+
+func (r *rig) putQueries(queries []view.Query) (puts []control.PutResult) {
+	u := &view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
+	for i, q := range queries {
+		old, exists := r.view.Queries[q.ID]
+		if exists && !bytes.Equal(old.Request, q.Request) {
+			puts = append(puts, control.PutResult{Failure: control.ErrConflict})
+			continue
+		}
+		if q.Key = uint64(r.view.Revision)<<20 + uint64(i); exists {
+			q = old
+		} else if !q.Once {
+			q.FirstEnd = epoch + reading.Second(q.Refresh)
+		}
+		u.Queries.Put[q.ID] = q
+		puts = append(puts, control.PutResult{IsNew: !exists, Key: q.Key, FirstEnd: q.FirstEnd})
+	}
+	r.commit(u)
+	return puts
+}
+
+func (r *rig) swap(w *control.RecordWrite) *control.Failure {
+	switch now := r.view.Records[w.Key]; {
+	case !bytes.Equal(now, w.Old):
+		return control.ErrConflict
+	case len(w.Value) == 0:
+		r.commit(&view.Update{Records: view.Changes[string, []byte]{Drop: []string{w.Key}}})
+	default:
+		r.commit(&view.Update{Records: view.Changes[string, []byte]{Put: map[string][]byte{w.Key: w.Value}}})
+	}
+	return nil
+}
+
+func (r *rig) say(answers ...answer.Answer) {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	b := &wire.Answers{Run: 1, Number: uint64(len(r.batches)), Oldest: 1, Newest: epoch - 1}
+	for _, a := range answers {
+		b.Answers, b.Newest = a.Append(b.Answers), max(b.Newest, a.End-1)
+	}
+	r.batches = append(r.batches, b)
+	for _, h := range r.gateways {
+		if !h.cut {
+			h.Do(func(now node.Now) { h.Receive(now, "merger", b) })
+		}
+	}
+}
+
+// cutOff leaves a gateway without mergers for so long that it gives gaps.
+func (h *host) cutOff() {
+	h.cut = true
+	for range 60 {
+		h.Do(func(now node.Now) { h.later += 200 * time.Millisecond; h.Advance(now) })
+	}
+}
+
+// ok is an answer to a query of one quantile.
+func (r *rig) ok(id string, end int, speed reading.Speed) answer.Answer {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	return answer.Answer{
+		Query: r.view.Queries[id].Key, End: epoch + reading.Second(end), Observed: 1, Count: 100, Error: 0.005,
+		Values: []answer.Value{{Speed: speed, Low: speed - 5, High: speed + 5}},
+	}
+}
+
+func (r *rig) client(gateways ...int) *client.Client {
+	var urls []string
+	for _, i := range gateways {
+		urls = append(urls, r.gateways[i].web.URL)
+	}
+	c, err := client.New(client.Options{API: urls})
+	r.must(err)
+	r.t.Cleanup(c.Close)
+	return c
+}
+
+func someQuery() api.Query {
+	return api.Query{Area: api.Box(0, 0, 0.05, 0.05), Quantiles: []float64{0.5}, WindowS: 10, RefreshS: 1, Epsilon: 0.01}
+}
+
+func (r *rig) add(ids ...string) {
+	c := r.client(0)
+	for _, id := range ids {
+		_, err := c.PutQuery(r.t.Context(), id, someQuery())
+		r.must(err)
+	}
+}
+
+// request asks the first gateway. Header is names and values in turn.
+func (r *rig) request(method, path, body string, header ...string) *http.Response {
+	request, err := http.NewRequestWithContext(r.t.Context(), method, r.gateways[0].web.URL+path, strings.NewReader(body))
+	r.must(err)
+	for i := 0; i < len(header); i += 2 {
+		request.Header.Set(header[i], header[i+1])
+	}
+	response, err := http.DefaultClient.Do(request)
+	r.must(err)
+	r.t.Cleanup(func() { response.Body.Close() })
+	return response
+}
+
+func (r *rig) text(response *http.Response) string {
+	text, err := io.ReadAll(response.Body)
+	r.must(err)
+	return string(text)
+}
+
+func (r *rig) must(err error) {
+	r.t.Helper()
+	if err != nil {
+		r.t.Fatal(err)
+	}
+}
+
+// await polls for as long as the test may run.
+func await(done func() bool) {
+	for !done() {
+		time.Sleep(10 * time.Millisecond)
+	}
+}

@@ -1,0 +1,33 @@
+package httpapi
+
+import (
+	"context"
+	"net/url"
+	"slices"
+	"strings"
+
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A Target is a node in the form of Prometheus's HTTP service discovery.
+type Target struct {
+	Targets []string          `json:"targets"`
+	Labels  map[string]string `json:"labels"`
+}
+
+// targets needs no leader, because monitoring matters most when there is none.
+func (s *Server) targets(context.Context, *struct{}) (*reply[[]Target], error) {
+	targets, err := inspect(s, func(node.Now) []Target {
+		targets := []Target{}
+		for _, n := range s.View().Nodes {
+			if address, err := url.Parse(n.HTTP); err == nil && address.Host != "" {
+				targets = append(targets, Target{[]string{address.Host}, map[string]string{
+					"__scheme__": address.Scheme, "instance": n.Name, "role": string(n.Role), "machine": n.Machine, "zone": n.Zone,
+				}})
+			}
+		}
+		return targets
+	})
+	slices.SortFunc(targets, func(a, b Target) int { return strings.Compare(a.Labels["instance"], b.Labels["instance"]) })
+	return &reply[[]Target]{targets}, err
+}

@@ -1,0 +1,179 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"math"
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+)
+
+// A Record is a whole run written down: every verdict that senders got, and every answer
+// that subscribers got. The zero Record is empty. It is safe for concurrent use.
+type Record struct {
+	mu       sync.Mutex
+	readings map[identity]entry
+	streams  []*Stream
+}
+
+// An identity is what makes two readings the same.
+type identity struct {
+	vehicle  uint64
+	time     int64
+	position client.Position
+}
+
+type entry struct {
+	speed  client.Speed
+	fate   Fate
+	rivals bool // copies differed in speed, and a sender cannot know which was saved first
+}
+
+// fastest is the greatest speed that a station accepts.
+const fastest client.Speed = 16380
+
+// Verdict notes what a sender was told of a reading. Note Unknown before
+// sending it, if there is any chance that no verdict will be noted afterwards.
+func (r *Record) Verdict(sent client.Reading, v client.ReadingStatus) {
+	if v == client.Invalid && sent.Speed > fastest {
+		return // that says nothing about a copy with a better speed
+	}
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	if r.readings == nil {
+		r.readings = map[identity]entry{}
+	}
+	id := identity{sent.Vehicle, sent.Time, sent.Position}
+	e, known := r.readings[id]
+	r.readings[id] = entry{sent.Speed, e.fate.With(v), e.rivals || known && e.speed != sent.Speed}
+}
+
+// Unsettled returns, in order of time, the readings that must be resent before every answer can be checked exactly.
+func (r *Record) Unsettled() []client.Reading {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var readings []client.Reading
+	for id, e := range r.readings {
+		if e.fate.Doubtful() {
+			readings = append(readings, id.with(e.speed))
+		}
+	}
+	slices.SortFunc(readings, inOrder)
+	return readings
+}
+
+func (id identity) with(speed client.Speed) client.Reading {
+	return client.Reading{Vehicle: id.vehicle, Time: id.time, Position: id.position, Speed: speed}
+}
+
+func inOrder(a, b client.Reading) int {
+	return cmp.Or(cmp.Compare(a.Time, b.Time), cmp.Compare(a.Vehicle, b.Vehicle),
+		cmp.Compare(a.Position.X, b.Position.X), cmp.Compare(a.Position.Y, b.Position.Y))
+}
+
+// A Stream is the answers that one subscriber got for one query.
+type Stream struct {
+	record    *Record
+	query     *Query
+	afterMS   int64
+	throughMS int64
+	answers   []api.Answer
+}
+
+// Subscribe starts the record of a subscriber that is owed the query's windows that end after afterMS.
+func (r *Record) Subscribe(q *Query, afterMS int64) *Stream {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	s := &Stream{record: r, query: q, afterMS: afterMS}
+	r.streams = append(r.streams, s)
+	return s
+}
+
+// Got notes the subscriber's next answer.
+func (s *Stream) Got(a api.Answer) {
+	s.record.mu.Lock()
+	defer s.record.mu.Unlock()
+	s.answers = append(s.answers, a)
+}
+
+// Owed notes that the subscriber has waited long enough for every window that ends at or before throughMS.
+func (s *Stream) Owed(throughMS int64) {
+	s.record.mu.Lock()
+	defer s.record.mu.Unlock()
+	s.throughMS = throughMS
+}
+
+// Check makes every check on every verdict and answer.
+func (r *Record) Check(ctx context.Context) Result {
+	r.mu.Lock()
+	defer r.mu.Unlock()
+	var result Result
+	var claims []Claim
+	for _, s := range r.streams {
+		f := s.query.Follow(s.afterMS)
+		for _, a := range s.answers {
+			result.Add(f.Take(&a))
+			claims = append(claims, Claim{s.query, a})
+		}
+		result.Add(f.Finish(s.throughMS))
+	}
+	var certain, doubtful, contradictory []client.Reading
+	for id, e := range r.readings {
+		switch {
+		case e.fate.Doubtful(), e.fate.Saved() && e.rivals:
+			doubtful = append(doubtful, id.with(e.speed))
+		case e.fate.Saved():
+			certain = append(certain, id.with(e.speed))
+		}
+		if e.fate.Contradictory() {
+			contradictory = append(contradictory, id.with(e.speed))
+		}
+	}
+	slices.SortFunc(contradictory, inOrder)
+	for _, c := range contradictory {
+		result.Add(Contradicted(c, r.readings[identity{c.Vehicle, c.Time, c.Position}].fate))
+	}
+	result.Merge(Verify(ctx, claims, TruthOf(certain, doubtful)))
+	return result
+}
+
+// Contradicted is the fault of a reading with a contradictory fate.
+func Contradicted(r client.Reading, f Fate) *Fault {
+	return &Fault{Kind: Contradiction, Detail: fmt.Sprintf("the reading at %d from %d, %d was called %s", r.Time, r.Position.X, r.Position.Y, f)}
+}
+
+// TruthOf is the truth of lists of different readings: those that were saved, and those that may have been.
+func TruthOf(saved, doubtful []client.Reading) Truth {
+	if len(saved)+len(doubtful) == 0 {
+		return Truth{}
+	}
+	t := Truth{
+		First: math.MaxInt64, End: math.MinInt64,
+		SouthWest: client.Position{X: math.MaxInt32, Y: math.MaxInt32},
+		NorthEast: client.Position{X: math.MinInt32, Y: math.MinInt32},
+	}
+	lots := map[int64][2][]client.Reading{}
+	for kind, readings := range [][]client.Reading{saved, doubtful} {
+		for _, r := range readings {
+			second := int64(math.Floor(float64(r.Time) / 1000))
+			lot := lots[second]
+			lot[kind] = append(lot[kind], r)
+			lots[second] = lot
+			t.First, t.End, t.Rate = min(t.First, second), max(t.End, second+1), max(t.Rate, len(lot[kind]))
+			t.SouthWest = client.Position{X: min(t.SouthWest.X, r.Position.X), Y: min(t.SouthWest.Y, r.Position.Y)}
+			t.NorthEast = client.Position{X: max(t.NorthEast.X, r.Position.X), Y: max(t.NorthEast.Y, r.Position.Y)}
+		}
+	}
+	t.Second = func(second int64, take func([]client.Reading, bool)) {
+		for kind, lot := range lots[second] {
+			if len(lot) > 0 {
+				take(lot, kind == 1)
+			}
+		}
+	}
+	return t
+}

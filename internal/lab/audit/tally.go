@@ -1,0 +1,128 @@
+package audit
+
+import (
+	"math"
+	"math/big"
+	"strconv"
+
+	"github.com/gridline/gridline/api"
+)
+
+// roundOff allows for the floating point in which an answer's error is worked out and sent.
+// It is less than one rank in any count below a million million.
+const roundOff = 1e-12
+
+// A tally is what must be known of the readings to judge one answer.
+type tally struct {
+	answer          *api.Answer
+	count, doubtful uint64
+	marks           [][4]mark // for each value
+}
+
+// A mark counts the readings that are no faster than a speed, in units of 0.01 m/s.
+type mark struct {
+	speed int
+	upto  uint64
+}
+
+const (
+	belowValue = iota
+	uptoValue
+	belowLow
+	uptoHigh
+)
+
+func newTally(a *api.Answer) tally {
+	t := tally{answer: a, marks: make([][4]mark, len(a.Values))}
+	for i, v := range a.Values {
+		t.marks[i] = [4]mark{
+			belowValue: {speed: speedBelow(v.SpeedMPS)},
+			uptoValue:  {speed: speedUpto(v.SpeedMPS)},
+			belowLow:   {speed: speedBelow(v.LowMPS)},
+			uptoHigh:   {speed: speedUpto(v.HighMPS)},
+		}
+	}
+	return t
+}
+
+// An answer need not give a speed that a reading could have, so these two round each its own way.
+func speedUpto(mps float64) int  { return int(math.Floor(min(mps, 1000)*100 + 1e-6)) }
+func speedBelow(mps float64) int { return int(math.Ceil(min(mps, 1000)*100-1e-6)) - 1 }
+
+func nearestSpeed(mps float64) int { return int(math.Round(mps * 100)) }
+
+// add takes some readings of the window, given as the number up to each speed.
+func (t *tally) add(upto []uint32, doubtful bool) {
+	last := len(upto) - 1
+	if doubtful {
+		t.doubtful += uint64(upto[last])
+		return
+	}
+	t.count += uint64(upto[last])
+	for i := range t.marks {
+		for j := range t.marks[i] {
+			if m := &t.marks[i][j]; m.speed >= 0 {
+				m.upto += uint64(upto[min(m.speed, last)])
+			}
+		}
+	}
+}
+
+func (t *tally) judge(q *Query, result *Result) {
+	fault := t.judgeCount(q)
+	if t.doubtful > 0 {
+		result.Undecided++
+		result.Add(fault)
+		return
+	}
+	result.Checked++
+	for i := 0; i < len(t.marks) && fault == nil && t.count > 0; i++ {
+		if q.Asked.Epsilon > 0 {
+			result.WorstErrorOverBound = max(result.WorstErrorOverBound, t.rankError(i)/q.Asked.Epsilon)
+		}
+		fault = t.judgeValue(q, i)
+	}
+	result.Add(fault)
+}
+
+func (t *tally) judgeCount(q *Query) *Fault {
+	a := t.answer
+	switch {
+	case a.Status == api.Withheld:
+		if t.count >= q.Asked.MinCount {
+			return q.fault(WrongCount, a.EndMS, "is withheld, but %d readings were saved", t.count)
+		}
+	case a.Count < t.count || a.Count > t.count+t.doubtful:
+		return q.fault(WrongCount, a.EndMS, "is %s with a count of %d, but %d readings were saved and %d more may have been", a.Status, a.Count, t.count, t.doubtful)
+	case a.Status == api.OK && a.Count < q.Asked.MinCount:
+		return q.fault(WrongCount, a.EndMS, "is over only %d readings, but was not withheld", a.Count)
+	}
+	return nil
+}
+
+func (t *tally) rankError(value int) float64 {
+	n, quantile, marks := float64(t.count), t.answer.Values[value].Quantile, &t.marks[value]
+	return max(0, float64(marks[belowValue].upto)/n-quantile, quantile-float64(marks[uptoValue].upto)/n)
+}
+
+func (t *tally) judgeValue(q *Query, value int) *Fault {
+	a, v, marks := t.answer, t.answer.Values[value], &t.marks[value]
+	if off := t.rankError(value); off > min(a.Error, q.Asked.Epsilon)+roundOff {
+		return q.fault(WrongRank, a.EndMS, "%v for quantile %v is off by %v of %d readings; it claims %v, within %v",
+			v.SpeedMPS, v.Quantile, off, t.count, a.Error, q.Asked.Epsilon)
+	}
+	if rank := nearestRank(v.Quantile, t.count); marks[belowLow].upto >= rank || marks[uptoHigh].upto < rank {
+		return q.fault(WrongBand, a.EndMS, "%v to %v holds ranks %d to %d of %d, but quantile %v is rank %d",
+			v.LowMPS, v.HighMPS, marks[belowLow].upto+1, marks[uptoHigh].upto, t.count, v.Quantile, rank)
+	}
+	return nil
+}
+
+// nearestRank is the least rank from 1 that is at least quantile × n. The quantile is taken
+// as the decimal that was written: 0.07 of 100 is rank 7, though floating point makes it a hair more.
+func nearestRank(quantile float64, n uint64) uint64 {
+	exact, _ := new(big.Rat).SetString(strconv.FormatFloat(quantile, 'f', -1, 64))
+	rank, rest := new(big.Int).SetUint64(n), new(big.Int)
+	rank.QuoRem(rank.Mul(rank, exact.Num()), exact.Denom(), rest)
+	return max(1, rank.Uint64()+uint64(rest.Sign()))
+}

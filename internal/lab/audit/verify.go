@@ -1,0 +1,183 @@
+package audit
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+)
+
+// Truth is the readings of a run, by the senders' account. There were no others.
+type Truth struct {
+	First, End           int64           // Unix seconds: every reading is in [First, End)
+	SouthWest, NorthEast client.Position // and in this box
+	Rate                 int             // roughly how many there are in a second, to size an index
+
+	// Second hands the readings of one second to take, in as many lots as it likes, each reading once.
+	// A doubtful lot is of readings that may or may not have been counted. Take does not keep the slice.
+	// Second is called for several seconds at once, and only for those that some answer depends on.
+	Second func(second int64, take func(lot []client.Reading, doubtful bool))
+}
+
+// A Claim is an answer to be held against the truth.
+type Claim struct {
+	Query  *Query
+	Answer api.Answer
+}
+
+// Verify checks claims exactly, on all cores. Those that claim nothing about readings (incomplete
+// answers and gaps) are passed over. It stops early, with a useless result, if ctx ends.
+//
+// It goes through the readings once. Each second is indexed, counted by speed for every query
+// with a claim that includes it, and at once reduced to the few ranks that those claims turn on.
+func Verify(ctx context.Context, claims []Claim, truth Truth) Result {
+	var result Result
+	for _, c := range countAll(ctx, claims, truth) {
+		for i := range c.tallies {
+			c.tallies[i].judge(c.query, &result)
+		}
+	}
+	return result
+}
+
+// A Measurement is how far an answer is from the saved readings.
+type Measurement struct {
+	Claim
+	Count     uint64  // the true one
+	RankError float64 // the greatest among the answer's values
+}
+
+// BreaksBound reports whether a value is further from its quantile than the query allows, or is missing or made up.
+func (m Measurement) BreaksBound() bool {
+	return m.RankError > m.Query.Asked.Epsilon+roundOff || (m.Count == 0) != (len(m.Answer.Values) == 0)
+}
+
+// Measure counts as Verify does, but passes no judgement. It is for the answers of other
+// systems, which state no band and may miscount, and whose rank errors are wanted all the same.
+func Measure(ctx context.Context, claims []Claim, truth Truth) []Measurement {
+	var measurements []Measurement
+	for _, c := range countAll(ctx, claims, truth) {
+		for _, t := range c.tallies {
+			m := Measurement{Claim: Claim{c.query, *t.answer}, Count: t.count}
+			for i := 0; i < len(t.marks) && t.count > 0; i++ {
+				m.RankError = max(m.RankError, t.rankError(i))
+			}
+			measurements = append(measurements, m)
+		}
+	}
+	return measurements
+}
+
+// countAll tallies the readings for every claim.
+func countAll(ctx context.Context, claims []Claim, truth Truth) []*queryCase {
+	cases := casesOf(claims)
+	grid := newLattice(pointOf(truth.SouthWest), pointOf(truth.NorthEast), max(64, min(truth.Rate/4, 4<<20)))
+	inParallel(ctx, int64(len(cases)), func() func(int64) {
+		return func(i int64) { cases[i].footprint = grid.footprint(cases[i].query.Area) }
+	})
+	inParallel(ctx, truth.End-truth.First, func() func(int64) {
+		c := &counter{index: index{lattice: &grid}}
+		return func(i int64) { c.countSecond(cases, truth, truth.First+i) }
+	})
+	return cases
+}
+
+// inParallel does jobs 0 to n-1 with one worker for each core.
+func inParallel(ctx context.Context, n int64, worker func() func(job int64)) {
+	var next atomic.Int64
+	var workers sync.WaitGroup
+	for range runtime.GOMAXPROCS(0) {
+		workers.Go(func() {
+			do := worker()
+			for job := next.Add(1) - 1; job < n && ctx.Err() == nil; job = next.Add(1) - 1 {
+				do(job)
+			}
+		})
+	}
+	workers.Wait()
+}
+
+// A queryCase is all the claims about one query.
+type queryCase struct {
+	query     *Query
+	footprint footprint
+
+	mu      sync.Mutex
+	tallies []tally // in order of their windows
+}
+
+func casesOf(claims []Claim) []*queryCase {
+	var cases []*queryCase
+	byQuery := map[*Query]*queryCase{}
+	for i := range claims {
+		q, a := claims[i].Query, &claims[i].Answer
+		if a.Status == api.Incomplete || a.Status == api.Gap {
+			continue
+		}
+		if byQuery[q] == nil {
+			byQuery[q] = &queryCase{query: q}
+			cases = append(cases, byQuery[q])
+		}
+		byQuery[q].tallies = append(byQuery[q].tallies, newTally(a))
+	}
+	for _, c := range cases {
+		slices.SortFunc(c.tallies, func(a, b tally) int { return cmp.Compare(a.answer.EndMS, b.answer.EndMS) })
+	}
+	return cases
+}
+
+// including returns the tallies whose windows include a second.
+func (c *queryCase) including(second int64) []tally {
+	endingAfter := func(second int64) int {
+		return sort.Search(len(c.tallies), func(i int) bool { return c.tallies[i].answer.EndMS > second*1000 })
+	}
+	return c.tallies[endingAfter(second):endingAfter(second+int64(c.query.Asked.WindowS))]
+}
+
+// A counter is one worker's memory.
+type counter struct {
+	index
+	counts []uint32
+}
+
+func (c *counter) countSecond(cases []*queryCase, truth Truth, second int64) {
+	cases = slices.DeleteFunc(slices.Clone(cases), func(qc *queryCase) bool { return len(qc.including(second)) == 0 })
+	if len(cases) == 0 {
+		return
+	}
+	truth.Second(second, func(lot []client.Reading, doubtful bool) {
+		c.fill(lot)
+		for _, qc := range cases {
+			if !c.mayHold(qc.query.Area) {
+				continue
+			}
+			upto := c.ranks(qc)
+			qc.mu.Lock()
+			for tallies, i := qc.including(second), 0; i < len(tallies); i++ {
+				tallies[i].add(upto, doubtful)
+			}
+			qc.mu.Unlock()
+		}
+	})
+}
+
+// ranks returns, for each speed up to the fastest, how many of the query's readings are no faster.
+func (c *counter) ranks(qc *queryCase) []uint32 {
+	speeds := int(c.fastest) + 1
+	c.counts = slices.Grow(c.counts[:0], speeds)[:speeds]
+	clear(c.counts)
+	c.count(qc.footprint, c.counts)
+	clear(c.counts[:min(speeds, nearestSpeed(qc.query.Asked.MinSpeedMPS))])
+	total := uint32(0)
+	for speed, n := range c.counts {
+		total += n
+		c.counts[speed] = total
+	}
+	return c.counts
+}

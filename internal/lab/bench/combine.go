@@ -1,0 +1,166 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"reflect"
+	"slices"
+	"sync"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/load/traffic"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Combine adds up the records of all the parts of a run in a city, checks the answers that they drew, and reports.
+func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, error) {
+	whole, err := addUp(records)
+	if err != nil {
+		return nil, err
+	}
+	model := traffic.New(c, whole.Profile.Rate, whole.Profile.Seed)
+	for _, r := range records {
+		if r.Part.Count > 0 && r.Fingerprint != model.Fingerprint() {
+			return nil, fmt.Errorf("part %d made other traffic than is made here: is this the cluster's city file, and the same program?", r.Part.Index)
+		}
+	}
+	claims, err := whole.claims(model)
+	if err != nil {
+		return nil, err
+	}
+	checked := audit.Verify(ctx, claims, whole.truth(model))
+	checked.Merge(whole.Sent.Audit)
+	checked.Merge(whole.Heard.Audit)
+
+	var machines []Machine
+	for _, r := range records {
+		if r.Machine != nil {
+			machines = append(machines, *r.Machine)
+		}
+	}
+	return newReport(whole, c, machines, checked), ctx.Err()
+}
+
+// addUp makes one record of those of all parts. With any part missing the truth is unknown, so that is an error.
+func addUp(records []*Record) (*Record, error) {
+	first := slices.IndexFunc(records, func(r *Record) bool { return r.Part.Count > 0 })
+	if first < 0 {
+		return nil, errors.New("no record is of a part that sent readings")
+	}
+	p := records[first].Profile
+	whole := &Record{Profile: p, Start: records[first].Start, Part: Part{Count: records[first].Part.Count}, Heard: newHeard(p.Seconds)}
+	whole.Sent.Saved, whole.Sent.Acks, whole.Sent.Lag = make([]uint64, p.Seconds), latency.Histogram{}, latency.Histogram{}
+	present := map[int]bool{}
+	for _, r := range records {
+		if r.Start != whole.Start || r.Profile.Seconds != p.Seconds {
+			return nil, errors.New("the records are of different runs: their starts or lengths differ")
+		}
+		whole.Relief = cmp.Or(whole.Relief, r.Relief)
+		whole.Notes, whole.Void = append(whole.Notes, r.Notes...), append(whole.Void, r.Void...)
+		if r.Part.Count == 0 {
+			continue
+		}
+		if r.Part.Count != whole.Part.Count || !reflect.DeepEqual(r.Profile, p) || present[r.Part.Index] {
+			return nil, fmt.Errorf("part %d/%d is given twice, or had other flags than the rest", r.Part.Index, r.Part.Count)
+		}
+		present[r.Part.Index] = true
+		whole.Sent.merge(&r.Sent)
+		whole.Heard.merge(&r.Heard)
+	}
+	for i := range whole.Part.Count {
+		if !present[i] {
+			return nil, fmt.Errorf("the records of %d parts are missing, such as %d/%d", whole.Part.Count-len(present), i, whole.Part.Count)
+		}
+	}
+	return whole, nil
+}
+
+func (s *Sent) merge(other *Sent) {
+	s.Fates.Merge(other.Fates)
+	s.Resent += other.Resent
+	s.Acks.Merge(other.Acks)
+	s.Lag.Merge(other.Lag)
+	s.Audit.Merge(other.Audit)
+	for second, n := range other.Saved {
+		s.Saved[second] += n
+	}
+	s.Exceptions = append(s.Exceptions, other.Exceptions...)
+}
+
+func (r *Record) claims(m *traffic.Model) ([]audit.Claim, error) {
+	queries := map[int]*audit.Query{}
+	claims := make([]audit.Claim, len(r.Heard.Samples))
+	for i, s := range r.Heard.Samples {
+		if queries[s.Query] == nil {
+			var err error
+			q := r.Profile.query(m, s.Query)
+			if queries[s.Query], err = audit.NewQuery(q.Request(), api.Registered{ID: q.ID}); err != nil {
+				return nil, err
+			}
+		}
+		claims[i] = audit.Claim{Query: queries[s.Query], Answer: s.Answer}
+	}
+	return claims, nil
+}
+
+// truth is the readings that the senders made, less those that they recorded as not saved.
+func (r *Record) truth(m *traffic.Model) audit.Truth {
+	const lotSize = 1 << 21
+	exceptions := map[[2]int]Exception{}
+	for _, e := range r.Sent.Exceptions {
+		exceptions[[2]int{e.Station, e.Second}] = e
+	}
+	sieves := sync.Pool{New: func() any { return new(sieve) }}
+	box := m.City.Grid.Box
+	return audit.Truth{
+		First: int64(r.Start), End: int64(r.Start) + int64(r.Profile.Seconds),
+		SouthWest: box.Min, NorthEast: box.Max, Rate: r.Profile.Rate,
+		Second: func(unix int64, take func([]client.Reading, bool)) {
+			s, second := sieves.Get().(*sieve), reading.Second(unix)
+			defer sieves.Put(s)
+			for station := range m.City.Stations {
+				s.heard = m.Heard(s.heard[:0], station, second, r.Profile.surge(r.Start).Crowd(second))
+				s.sift(exceptions[[2]int{station, int(second - r.Start)}])
+				if len(s.saved) > lotSize || station == len(m.City.Stations)-1 {
+					s.empty(take)
+				}
+			}
+		},
+	}
+}
+
+// A sieve sorts what stations heard by its fate.
+type sieve struct {
+	heard           []traffic.Report
+	saved, doubtful []client.Reading
+}
+
+func (s *sieve) sift(e Exception) {
+	for i := range e.Doubtful.below(len(s.heard)) {
+		s.doubtful = append(s.doubtful, s.heard[i].Reading)
+	}
+	next := 0
+	keepUntil := func(end int) {
+		for ; next < end; next++ {
+			s.saved = append(s.saved, s.heard[next].Reading)
+		}
+		next = end + 1
+	}
+	for i := range e.Unsaved.below(len(s.heard)) {
+		keepUntil(i)
+	}
+	keepUntil(len(s.heard))
+}
+
+func (s *sieve) empty(take func([]client.Reading, bool)) {
+	if take(s.saved, false); len(s.doubtful) > 0 {
+		take(s.doubtful, true)
+	}
+	s.saved, s.doubtful = s.saved[:0], s.doubtful[:0]
+}

@@ -1,0 +1,71 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+const (
+	// startLead leaves every part time to hear the signal, subscribe, and catch up with its answers.
+	startLead = 15
+
+	musterTimeout = 15 * time.Minute
+)
+
+// Muster agrees on a start with the other parts, through the cluster itself. The first part waits until
+// all have registered their queries, and then registers one more, whose first window everyone can look up.
+func (p *Player) Muster(ctx context.Context) (reading.Second, error) {
+	ctx, cancel := context.WithTimeout(ctx, musterTimeout)
+	defer cancel()
+	c, err := client.New(p.Cluster)
+	if err != nil {
+		return 0, err
+	}
+	defer c.Close()
+	if p.leads() {
+		if err := p.giveSignal(ctx, c); err != nil {
+			return 0, err
+		}
+	}
+	signal, err := awaitQuery(ctx, c, p.signalID())
+	return reading.SecondOf(signal.FirstEndMS) + startLead, err
+}
+
+func (p *Player) leads() bool { return p.Part.Count > 0 && p.Part.Index == 0 }
+
+func (p *Player) signalID() string { return fmt.Sprintf("%016x-start", p.Profile.Seed) }
+
+func (p *Player) giveSignal(ctx context.Context, c *client.Client) error {
+	// Parts are dealt the standing queries in turn and register them in order, so the last few are each one's last.
+	standing := p.Profile.stays()[:p.Profile.StadiumQueries+p.Profile.Queries]
+	for _, last := range standing[max(0, len(standing)-p.Part.Count):] {
+		if _, err := awaitQuery(ctx, c, p.Profile.query(p.model, last.number).ID); err != nil {
+			return err
+		}
+	}
+	signal := p.Profile.query(p.model, 0).Request()
+	signal.WindowS, signal.RefreshS = 1, 1
+	return persist(ctx, func() error {
+		_, err := c.PutQuery(ctx, p.signalID(), signal)
+		return err
+	})
+}
+
+func awaitQuery(ctx context.Context, c *client.Client, id string) (api.Registered, error) {
+	for {
+		q, err := c.Query(ctx, id)
+		if status := client.StatusOf(err); err == nil || status == http.StatusUnauthorized || status == http.StatusForbidden {
+			return q, err
+		}
+		if !load.SleepUntil(ctx, time.Now().Add(2*time.Second)) {
+			return q, fmt.Errorf("waiting for another part to register query %s: %w", id, err)
+		}
+	}
+}

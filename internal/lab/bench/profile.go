@@ -1,0 +1,141 @@
+// Package bench measures the main job: how long after a window's end its subscriber holds the
+// complete answer, and how many cores that takes.
+//
+// A run is made of parts. Each sends the traffic of some stations, follows some of the queries,
+// watches the nodes on its own machine, and leaves a Record. Parts share a profile and a start
+// time, and never talk. Combine adds their records up and checks the answers. A record is small
+// because it holds no readings: it lists those that were not saved, and Combine makes all the others
+// again from the seed. On one machine, Run starts a cluster and is the only part.
+//
+// docs/benchmark.md explains the profiles and each figure of the report.
+package bench
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/gridline/gridline/internal/load/traffic"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Profile is the load of a run.
+type Profile struct {
+	Name     string `json:"name"`
+	Seed     uint64 `json:"seed"`
+	Stations int    `json:"stations"`
+	Rate     int    `json:"rate"` // readings a second, without the surge
+	Queries  int    `json:"queries"`
+	Seconds  int    `json:"seconds"`
+
+	Surge          bool `json:"surge"`
+	StadiumQueries int  `json:"stadium_queries"`
+	Crash          bool `json:"crash"`
+
+	Churn int         `json:"churn"` // queries that come, and that go, each second
+	Mix   traffic.Mix `json:"mix,omitzero"`
+
+	// Checks is about how many answers are drawn to be checked exactly. With 0, all are.
+	Checks int `json:"checks"`
+	// Used says that the cluster has readings from before the run, so that windows which reach back to them cannot be checked.
+	Used bool `json:"used_cluster,omitempty"`
+}
+
+// Named returns one of the standard profiles, without a seed.
+func Named(name string) (Profile, error) {
+	p := Profile{Name: name, Stations: 400, Rate: 2_000_000, Queries: 5000, Seconds: 120, Churn: 2, Checks: 2 * leastChecks}
+	switch name {
+	case "town":
+		p.Stations, p.Rate, p.Queries, p.Checks = 16, 80_000, 200, 0
+	case "city":
+	case "stadium", "crash":
+		p.Surge, p.StadiumQueries, p.Crash = true, 200, name == "crash"
+	case "region":
+		p.Stations, p.Rate, p.Queries = 4000, 20_000_000, 100_000
+	default:
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash or region", name)
+	}
+	return p, nil
+}
+
+// leastChecks is how many answers must be checked, of a run that has so many.
+const leastChecks = 2000
+
+// Validate names what is wrong with a profile.
+func (p Profile) Validate() error {
+	switch {
+	case p.Stations < 3:
+		return errors.New("--stations: at least 3 are needed")
+	case p.Rate < 1 || p.Queries < 1 || p.Seconds < 2:
+		return errors.New("--rate and --queries must be at least 1, and --seconds at least 2")
+	case p.Churn < 0 || p.Checks < 0 || p.Mix.Cells < 0 || p.Mix.Window < 0:
+		return errors.New("--churn, --checks, --area-cells and --window cannot be negative")
+	case p.Crash && p.Seconds < 20:
+		return errors.New("--seconds: nodes need at least 20 to be killed and come back")
+	}
+	return nil
+}
+
+// unsavedLimit is the part of the readings that may end unsaved.
+func (p Profile) unsavedLimit() float64 {
+	if p.Crash {
+		return 0.01
+	}
+	return 0.001
+}
+
+// steadyFrom is how many seconds into the run the nodes' costs begin to be counted.
+func (p Profile) steadyFrom() int { return min(10, p.Seconds/4) }
+
+// surge begins a quarter of the way into a run, and stays at its peak for 60 s or half of the run.
+func (p Profile) surge(start reading.Second) traffic.Surge {
+	if !p.Surge {
+		return traffic.Surge{}
+	}
+	from := start + reading.Second(p.Seconds/4)
+	return traffic.Surge{Start: from, End: from + reading.Second(traffic.SurgeRamp-1+min(60, p.Seconds/2))}
+}
+
+// outage returns how many seconds into the run nodes are killed, and come back.
+func (p Profile) outage() (from, until int) {
+	from = p.Seconds/4 + traffic.SurgeRamp + min(15, p.Seconds/8)
+	return from, from + min(15, p.Seconds/8)
+}
+
+// A stay is the time that one query spends in a run, in seconds from the start.
+type stay struct {
+	number   int // in the model's sequence of queries; the stadium's are numbered -1, -2, ...
+	newcomer bool
+	comes    int // if it is a newcomer
+	goes     int // its last window ends no later; the run's length if it stays to the end
+}
+
+// stays lists every query of a run. The oldest of a small pool leave and newcomers take
+// their places, so most queries stand from start to end, and long windows fill.
+func (p Profile) stays() []stay {
+	var stays []stay
+	for n := range p.StadiumQueries {
+		stays = append(stays, stay{number: -1 - n, goes: p.Seconds})
+	}
+	pool := min(60*p.Churn, p.Queries/2)
+	firstToGo := p.Queries - pool
+	for n := range p.Queries {
+		stays = append(stays, stay{number: n, goes: p.Seconds})
+	}
+	for i := 0; pool > 0 && 1+i/p.Churn < p.Seconds; i++ {
+		stays[p.StadiumQueries+firstToGo+i].goes = 1 + i/p.Churn
+		stays = append(stays, stay{number: p.Queries + i, newcomer: true, comes: 1 + i/p.Churn, goes: p.Seconds})
+	}
+	return stays
+}
+
+// query returns the query with a stay's number. Its id differs from those of runs with other seeds.
+func (p Profile) query(m *traffic.Model, number int) traffic.Query {
+	var q traffic.Query
+	if number < 0 {
+		q = m.StadiumQuery(-1-number, p.Mix)
+	} else {
+		q = m.Query(number, p.Mix)
+	}
+	q.ID = fmt.Sprintf("%04x-%s", uint16(p.Seed), q.ID)
+	return q
+}

@@ -1,0 +1,190 @@
+package bench
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"iter"
+	"math"
+	"os"
+
+	"github.com/fxamacker/cbor/v2"
+	"github.com/klauspost/compress/zstd"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Record is what one part of a run saw.
+type Record struct {
+	Profile     Profile
+	Start       reading.Second
+	Part        Part
+	Fingerprint uint64 // of the traffic model
+
+	Sent    Sent
+	Heard   Heard
+	Machine *Machine // nil if the part watched no nodes
+	Relief  *Relief  // nil unless stations were made small for a surge
+	Notes   []string // things that a reader of the report should know
+	Void    []string // and those that make it worthless
+}
+
+// A Part is one of Count shares of the stations and of the queries. The zero Part has none of either.
+type Part struct{ Index, Count int }
+
+// Sent is the senders' record.
+type Sent struct {
+	load.Totals
+	Saved      []uint64 // in each second of the run
+	Exceptions []Exception
+}
+
+// An Exception lists the readings of one lot that were not saved, by their places in it.
+type Exception struct {
+	_                 struct{} `cbor:",toarray"`
+	Station, Second   int      // the second is counted from the run's start
+	Unsaved, Doubtful places
+}
+
+// places is rising numbers, each written as its distance from the one before.
+type places []byte
+
+func placesOf(fates []audit.Fate, wanted func(audit.Fate) bool) (p places) {
+	last := 0
+	for i, fate := range fates {
+		if wanted(fate) {
+			p, last = binary.AppendUvarint(p, uint64(i-last)), i
+		}
+	}
+	return p
+}
+
+// below yields the places that are less than a limit.
+func (p places) below(limit int) iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for at := 0; len(p) > 0; {
+			step, size := binary.Uvarint(p)
+			if size <= 0 || step >= uint64(limit-at) {
+				return
+			}
+			if at, p = at+int(step), p[size:]; !yield(at) {
+				return
+			}
+		}
+	}
+}
+
+func (s *Sent) note(lot *load.Lot, start reading.Second) {
+	second, saved := int(lot.Second-start), 0
+	for _, fate := range lot.Fates {
+		if fate.Saved() {
+			saved++
+		}
+	}
+	s.Saved[second] += uint64(saved)
+	if saved < len(lot.Fates) {
+		s.Exceptions = append(s.Exceptions, Exception{
+			Station: lot.Station, Second: second,
+			Unsaved:  placesOf(lot.Fates, func(f audit.Fate) bool { return !f.Saved() }),
+			Doubtful: placesOf(lot.Fates, audit.Fate.Doubtful),
+		})
+	}
+}
+
+// Heard is the subscribers' record.
+type Heard struct {
+	Latency, Far        latency.Histogram
+	BySecond            []latency.Histogram // of the windows that end with each second of the run
+	First, FirstOfBrisk latency.Histogram   // until a newcomer's first complete answer
+	Incomplete, Gaps    int                 // windows
+	Moves               int                 // of subscriptions from one gateway to another
+	Audit               audit.Result        // of order, presence and form
+	Samples             []Sample
+}
+
+func newHeard(seconds int) Heard {
+	h := Heard{Latency: latency.Histogram{}, Far: latency.Histogram{}, First: latency.Histogram{}, FirstOfBrisk: latency.Histogram{}}
+	for range seconds {
+		h.BySecond = append(h.BySecond, latency.Histogram{})
+	}
+	return h
+}
+
+func (h *Heard) merge(other *Heard) {
+	h.Latency.Merge(other.Latency)
+	h.Far.Merge(other.Far)
+	h.First.Merge(other.First)
+	h.FirstOfBrisk.Merge(other.FirstOfBrisk)
+	for i := range min(len(h.BySecond), len(other.BySecond)) {
+		h.BySecond[i].Merge(other.BySecond[i])
+	}
+	h.Incomplete, h.Gaps, h.Moves = h.Incomplete+other.Incomplete, h.Gaps+other.Gaps, h.Moves+other.Moves
+	h.Audit.Merge(other.Audit)
+	h.Samples = append(h.Samples, other.Samples...)
+}
+
+// A Sample is an answer that was drawn to be checked exactly.
+type Sample struct {
+	Query  int // its number
+	Answer api.Answer
+}
+
+// Write stores a record in a file.
+func (r *Record) Write(path string) error {
+	encoded, err := r.encode()
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(path, encoded, 0o644)
+}
+
+func (r *Record) encode() ([]byte, error) {
+	plain, err := cbor.Marshal(r)
+	if err != nil {
+		return nil, err
+	}
+	compressor, err := zstd.NewWriter(nil, zstd.WithEncoderLevel(zstd.SpeedBetterCompression), zstd.WithEncoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	return compressor.EncodeAll(plain, nil), nil
+}
+
+// ReadRecord reads what Write stored.
+func ReadRecord(path string) (*Record, error) {
+	f, err := os.Open(path)
+	if err != nil {
+		return nil, err
+	}
+	defer f.Close()
+	r, err := decodeRecord(f)
+	if err != nil {
+		return nil, fmt.Errorf("%s is not the record of a part: %w", path, err)
+	}
+	return r, nil
+}
+
+func decodeRecord(in io.Reader) (*Record, error) {
+	plain, err := zstd.NewReader(in, zstd.WithDecoderConcurrency(1))
+	if err != nil {
+		return nil, err
+	}
+	defer plain.Close()
+	mode, err := cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
+	if err != nil {
+		return nil, err
+	}
+	var r Record
+	if err := mode.NewDecoder(plain).Decode(&r); err != nil {
+		return nil, err
+	}
+	if r.Part.Count > 0 && (r.Part.Index < 0 || r.Part.Index >= r.Part.Count || len(r.Sent.Saved) != r.Profile.Seconds) {
+		return nil, errors.New("it does not match its own profile")
+	}
+	return &r, r.Profile.Validate()
+}

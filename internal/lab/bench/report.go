@@ -1,0 +1,202 @@
+package bench
+
+import (
+	"fmt"
+	"io"
+	"math"
+	"strings"
+	"text/tabwriter"
+
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// A Report is the outcome of a run. docs/benchmark.md says how each figure is measured.
+// The figures come last in its JSON, so that they are what the end of a log shows.
+type Report struct {
+	Series   Series    `json:"by_second"`
+	Machines []Machine `json:"machines"`
+	Relief   *Relief   `json:"relief,omitempty"`
+
+	Profile  Profile `json:"profile"`
+	Cells    int     `json:"cells"`
+	CommitMS int     `json:"commit_ms"`
+	GraceMS  int     `json:"grace_ms"`
+	Parts    int     `json:"parts"`
+	StartMS  int64   `json:"start_ms"`
+
+	Fates             load.Fates      `json:"fates"`
+	Resent            uint64          `json:"resent"`
+	IncompleteWindows int             `json:"incomplete_windows"`
+	GapWindows        int             `json:"gap_windows"`
+	GatewayMoves      int             `json:"gateway_moves"`
+	SendLag           latency.Summary `json:"send_lag_ms"`
+	BriskFirstAnswer  latency.Summary `json:"brisk_first_answer_ms"`
+
+	Latency          latency.Summary `json:"latency_ms"`
+	FarLatency       latency.Summary `json:"far_latency_ms"`
+	Ack              latency.Summary `json:"ack_ms"`
+	FirstAnswer      latency.Summary `json:"first_answer_ms"`
+	SavedPerS        float64         `json:"saved_per_s"`
+	UnsavedFraction  float64         `json:"unsaved_fraction"`
+	CompleteFraction float64         `json:"complete_fraction"`
+	audit.Result
+
+	Cores                  ByRole  `json:"cores"`
+	MemoryMB               ByRole  `json:"memory_mb"`
+	DiskBytesPerReading    float64 `json:"disk_bytes_per_reading"`
+	StoredBytesPerReading  float64 `json:"stored_bytes_per_reading"`
+	NetworkBytesPerReading float64 `json:"network_bytes_per_reading"`
+
+	Notes       []string `json:"notes,omitempty"`
+	Void        bool     `json:"void"`
+	VoidBecause []string `json:"void_because,omitempty"`
+}
+
+// A Series has an entry for each second of the run.
+type Series struct {
+	P50       []latency.Millis `json:"latency_p50_ms"`
+	P99       []latency.Millis `json:"latency_p99_ms"`
+	Max       []latency.Millis `json:"latency_max_ms"`
+	Saved     []uint64         `json:"saved"`
+	Cores     []float64        `json:"cores"`
+	PrivateMB []float64        `json:"private_mb"`
+}
+
+func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Result) *Report {
+	sent, heard := &whole.Sent, &whole.Heard
+	r := &Report{
+		Series: newSeries(whole, machines), Machines: machines, Relief: whole.Relief,
+		Profile: whole.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: whole.Part.Count, StartMS: whole.Start.Millis(),
+		Fates: sent.Fates, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
+		IncompleteWindows: heard.Incomplete, GapWindows: heard.Gaps, GatewayMoves: heard.Moves,
+		Latency: heard.Latency.Summary(), FarLatency: heard.Far.Summary(),
+		FirstAnswer: heard.First.Summary(), BriskFirstAnswer: heard.FirstOfBrisk.Summary(),
+		SavedPerS:       math.Round(float64(sent.Fates.Saved) / float64(whole.Profile.Seconds)),
+		UnsavedFraction: ratio(sent.Fates.Readings-sent.Fates.Saved, sent.Fates.Readings),
+		Result:          checked, Notes: whole.Notes, VoidBecause: whole.Void,
+	}
+	r.CompleteFraction = ratio(r.Latency.Count-r.Latency.Endless, r.Latency.Count)
+	if r.SendLag.P99 > 100 {
+		r.Notes = append(r.Notes, "the senders fell behind, which happens on a machine that is too busy")
+	}
+	r.addCosts()
+	r.judge()
+	return r
+}
+
+func ratio(part, whole uint64) float64 { return float64(part) / float64(max(1, whole)) }
+
+func rounded(x float64) float64 { return math.Round(x*1000) / 1000 }
+
+func (b ByRole) rounded() ByRole {
+	return ByRole{rounded(b.Stations), rounded(b.Mergers), rounded(b.Coordinators), rounded(b.Gateways), rounded(b.Total)}
+}
+
+func newSeries(whole *Record, machines []Machine) Series {
+	s := Series{Saved: whole.Sent.Saved}
+	for second, h := range whole.Heard.BySecond {
+		windows, cores, memory := h.Summary(), 0.0, 0.0
+		for _, m := range machines {
+			if second < min(len(m.CoresBySecond), len(m.PrivateBySecond)) {
+				cores, memory = cores+float64(m.CoresBySecond[second]), memory+float64(m.PrivateBySecond[second])
+			}
+		}
+		s.P50, s.P99, s.Max = append(s.P50, windows.P50), append(s.P99, windows.P99), append(s.Max, windows.Max)
+		s.Cores, s.PrivateMB = append(s.Cores, rounded(cores)), append(s.PrivateMB, math.Round(memory))
+	}
+	return s
+}
+
+func (r *Report) addCosts() {
+	var steady, written, stored, sent uint64
+	for _, n := range r.Series.Saved[r.Profile.steadyFrom():] {
+		steady += n
+	}
+	for i := range r.Machines {
+		m := &r.Machines[i]
+		r.Cores.merge(m.Cores)
+		r.MemoryMB.merge(m.MemoryMB)
+		written, stored, sent = written+m.WrittenBytes, stored+m.StoredBytes, sent+m.SentBytes
+		m.Cores, m.MemoryMB = m.Cores.rounded(), m.MemoryMB.rounded()
+		m.BusiestStationCores, m.BenchCores, m.OtherCores = rounded(m.BusiestStationCores), rounded(m.BenchCores), rounded(m.OtherCores)
+	}
+	r.Cores, r.MemoryMB = r.Cores.rounded(), r.MemoryMB.rounded()
+	r.DiskBytesPerReading, r.NetworkBytesPerReading = rounded(ratio(written, steady)), rounded(ratio(sent, steady))
+	r.StoredBytesPerReading = rounded(ratio(stored, r.Fates.Saved))
+	if r.Cores.Stations == 0 || r.Cores.Mergers == 0 {
+		r.Notes = append(r.Notes, "the costs leave out nodes that no part could watch")
+	}
+}
+
+// judge says whether the run is void.
+func (r *Report) judge() {
+	voidIf := func(broken bool, format string, args ...any) {
+		if broken {
+			r.VoidBecause = append(r.VoidBecause, fmt.Sprintf(format, args...))
+		}
+	}
+	voidIf(r.Wrong > 0, "%d checks failed", r.Wrong)
+	voidIf(r.UnsavedFraction > r.Profile.unsavedLimit(), "%.3g%% of the readings were not saved, and the limit is %g%%",
+		100*r.UnsavedFraction, 100*r.Profile.unsavedLimit())
+	complete := int(r.Latency.Count - r.Latency.Endless)
+	needed := complete
+	if r.Profile.Checks > 0 || r.Profile.Used {
+		needed = min(leastChecks, complete/2)
+	}
+	voidIf(r.Checked < max(1, needed), "only %d answers could be checked exactly", r.Checked)
+	r.Void = len(r.VoidBecause) > 0
+}
+
+// Err says why the run is void, if it is.
+func (r *Report) Err() error {
+	if r.Void {
+		return fmt.Errorf("the run is void: %s", strings.Join(r.VoidBecause, "; "))
+	}
+	return nil
+}
+
+// Print writes the report as a table for people.
+func (r *Report) Print(w io.Writer) {
+	t := tabwriter.NewWriter(w, 0, 0, 3, ' ', 0)
+	fmt.Fprint(t, "\n\tp50\tp99\tmax\tof\n")
+	waits := func(name string, s latency.Summary) {
+		fmt.Fprintf(t, "%s\t%v\t%v\t%v\t%d\n", name, s.P50, s.P99, s.Max, s.Count)
+	}
+	if waits("window's end to answer", r.Latency); r.Profile.Surge {
+		waits("  far from the stadium", r.FarLatency)
+	}
+	waits("acknowledgement", r.Ack)
+	waits("first answer", r.FirstAnswer)
+	waits("  refresh 1 s, window to 60 s", r.BriskFirstAnswer)
+	waits("senders' own lag", r.SendLag)
+
+	fmt.Fprint(t, "\n\tstations\tmergers\tcoordinators\tgateways\ttotal\n")
+	costs := func(name string, digits int, b ByRole) {
+		fmt.Fprintf(t, "%s\t%.[2]*[3]f\t%.[2]*[4]f\t%.[2]*[5]f\t%.[2]*[6]f\t%.[2]*[7]f\n", name, digits, b.Stations, b.Mergers, b.Coordinators, b.Gateways, b.Total)
+	}
+	costs("cores", 2, r.Cores)
+	costs("memory, MB", 0, r.MemoryMB)
+	t.Flush()
+
+	fmt.Fprintf(w, "\nReadings:  %.0f saved a second, %.4g%% unsaved, %d resent\n", r.SavedPerS, 100*r.UnsavedFraction, r.Resent)
+	fmt.Fprintf(w, "Bytes:     %.1f written, %.1f stored and %.1f sent between nodes, for each reading\n",
+		r.DiskBytesPerReading, r.StoredBytesPerReading, r.NetworkBytesPerReading)
+	fmt.Fprintf(w, "Windows:   %.6g%% complete, %d incomplete, %d in gaps\n", 100*r.CompleteFraction, r.IncompleteWindows, r.GapWindows)
+	fmt.Fprintf(w, "Checked:   %d answers exactly, %d wrong; the worst rank error was %.3f of its bound\n", r.Checked, r.Wrong, r.WorstErrorOverBound)
+	if r.Relief != nil {
+		r.Relief.print(w)
+	}
+	if len(r.Machines) == 1 {
+		m := r.Machines[0]
+		fmt.Fprintf(w, "Machine:   %d cores, of which the benchmark took %.1f and other work %.1f\n", m.CPUs, m.BenchCores, m.OtherCores)
+	}
+	for _, f := range r.Examples {
+		fmt.Fprintln(w, "Wrong:    ", f)
+	}
+	for _, note := range r.Notes {
+		fmt.Fprintln(w, "Note:     ", note)
+	}
+}

@@ -1,0 +1,211 @@
+package bench
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"path/filepath"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// Options describe a run on one machine.
+type Options struct {
+	Profile  Profile
+	Cluster  cluster.Config // its Dir is the parent of the run's own folder; by default the system's temporary one
+	Roadside Roadside
+	Roll     bool // restart every node in turn during the run
+
+	Keep        bool   // the run's folder, with the nodes' data and logs
+	CPUProfiles string // a folder for profiles of the nodes
+	Progress    io.Writer
+}
+
+// Run starts a cluster of real processes, puts a profile's load on it, stops it, and checks its answers.
+func Run(ctx context.Context, o Options) (report *Report, err error) {
+	o.Progress = cmp.Or(o.Progress, io.Discard)
+	if o.Cluster.Dir, err = os.MkdirTemp(o.Cluster.Dir, "gridline-bench-"); err != nil {
+		return nil, err
+	}
+	defer func() { o.clearUp(ctx.Err() == nil && (err != nil || report.Void)) }()
+	record, err := o.record(ctx)
+	if err != nil {
+		return nil, err
+	}
+	fmt.Fprintf(o.Progress, "Checking %d answers against the senders' record ...\n", len(record.Heard.Samples))
+	return Combine(ctx, o.Cluster.City, []*Record{record})
+}
+
+func (o *Options) record(ctx context.Context) (*Record, error) {
+	p := o.Profile
+	fmt.Fprintf(o.Progress, "Profile %s, seed %d: %d stations, %d cells, %d readings/s, %d queries, %d s.\n",
+		p.Name, p.Seed, p.Stations, o.Cluster.City.Grid.Cells(), p.Rate, p.Queries+p.StadiumQueries, p.Seconds)
+	release, err := o.Roadside.limit(&o.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer release()
+	began := time.Now()
+	running, err := cluster.Start(ctx, o.Cluster)
+	if err != nil {
+		return nil, err
+	}
+	defer running.Stop()
+	fmt.Fprintf(o.Progress, "%d nodes are serving after %.1f s, in %s.\n", len(running.Nodes()), time.Since(began).Seconds(), running.Dir())
+
+	manifest := running.Manifest()
+	player := &Player{Profile: p, Part: Part{0, 1}, Nodes: manifest.Nodes, Progress: o.Progress}
+	if player.Cluster, err = manifest.Options(); err != nil {
+		return nil, err
+	}
+	defer player.Close()
+	if err := o.prepare(ctx, player); err != nil {
+		return nil, err
+	}
+	start := reading.SecondOf(time.Now().UnixMilli()+100) + 2
+
+	var beside sync.WaitGroup
+	var crashNote string
+	var crashErr, profileErr error
+	if p.Crash {
+		beside.Go(func() { crashNote, crashErr = crash(ctx, running, player, start) })
+	}
+	if o.CPUProfiles != "" {
+		beside.Go(func() { profileErr = takeProfiles(ctx, o.CPUProfiles, player, start) })
+	}
+	var rollErr error
+	if o.Roll {
+		beside.Go(func() { rollErr = roll(ctx, running, p, start) })
+	}
+	var relief *Relief
+	if p.Surge && len(o.Roadside.Cores)+len(o.Roadside.Mbit) > 0 {
+		beside.Go(func() {
+			relief = watchRelief(ctx, player, start)
+			relief.Stations = o.Roadside
+		})
+	}
+	record, err := player.Play(ctx, start)
+	beside.Wait()
+	record.Relief = relief
+	if rollErr != nil {
+		record.Void = append(record.Void, "the rolling restart failed: "+rollErr.Error())
+	}
+	if crashErr != nil {
+		record.Void = append(record.Void, "the crash did not go as planned: "+crashErr.Error())
+	} else if p.Crash {
+		record.Notes = append(record.Notes, crashNote)
+	}
+	if o.CPUProfiles != "" {
+		record.Notes = append(record.Notes, "profiling added to the nodes' costs")
+	}
+	if profileErr != nil {
+		record.Notes = append(record.Notes, "some profiles are missing: "+profileErr.Error())
+	}
+	for _, n := range running.Nodes() {
+		if !running.Running(n.Name) && len(record.Void) < mostNotes {
+			record.Void = append(record.Void, fmt.Sprintf("%s died (see %s)", n.Name, n.Log))
+		}
+	}
+	return record, err
+}
+
+func (o *Options) prepare(ctx context.Context, player *Player) (err error) {
+	began := time.Now()
+	if player.Target, err = Discover(ctx, player.Cluster); err != nil {
+		return err
+	}
+	if err := player.Prepare(ctx); err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
+	defer cancel()
+	if err := player.audience.awaitAnswers(ctx); err != nil {
+		return err
+	}
+	fmt.Fprintf(o.Progress, "The queries are being answered after %.1f s.\n", time.Since(began).Seconds())
+	return nil
+}
+
+// clearUp removes the run's folder, but for the logs of a run that failed.
+func (o *Options) clearUp(failed bool) {
+	if o.Keep {
+		return
+	}
+	entries, _ := os.ReadDir(o.Cluster.Dir)
+	for _, e := range entries {
+		if !failed || e.Name() != "logs" {
+			os.RemoveAll(filepath.Join(o.Cluster.Dir, e.Name()))
+		}
+	}
+	if os.Remove(o.Cluster.Dir) != nil {
+		fmt.Fprintf(o.Progress, "The nodes' logs are kept in %s.\n", o.Cluster.Dir)
+	}
+}
+
+// crash kills a hot station, a merger, a gateway and the leading coordinator at the peak of the surge, and later starts them again.
+func crash(ctx context.Context, running *cluster.Cluster, player *Player, start reading.Second) (note string, err error) {
+	from, until := player.Profile.outage()
+	// The seed picks the moment within the second, since what is lost depends on how near the seal is.
+	phase := time.Duration(player.Profile.Seed%1000) * time.Millisecond
+	at := func(second int) time.Time {
+		return time.UnixMilli((start + reading.Second(second)).Millis()).Add(phase)
+	}
+	load.SleepUntil(ctx, at(from).Add(-100*time.Millisecond))
+	status, err := player.audience.client(0).Status(ctx)
+	if err != nil || status.Leader == "" {
+		return "", fmt.Errorf("no leading coordinator was found: %v", err)
+	}
+	_, hot := player.model.Stadium()
+	victims := []string{city.StationID(hot[0]).Name(), firstOf(running, view.Merger), firstOf(running, view.Gateway), status.Leader}
+	for _, name := range victims {
+		player.meter.scrape(ctx, name)
+	}
+	player.meter.look()
+	load.SleepUntil(ctx, at(from))
+	var killing sync.WaitGroup
+	for _, name := range victims {
+		killing.Go(func() { running.Kill(name) })
+	}
+	killing.Wait()
+	if !load.SleepUntil(ctx, at(until)) {
+		return "", ctx.Err()
+	}
+	for _, name := range victims {
+		if err := running.Restart(name); err != nil {
+			return "", err
+		}
+	}
+	return fmt.Sprintf("%v were killed after %.3f s, and started again %d s later", victims, float64(from)+phase.Seconds(), until-from), nil
+}
+
+// roll stops and starts every node, each as soon as the one before is healthy.
+func roll(ctx context.Context, running *cluster.Cluster, p Profile, start reading.Second) error {
+	load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(p.steadyFrom())).Millis()))
+	ctx, cancel := context.WithDeadlineCause(ctx, time.UnixMilli((start + reading.Second(p.Seconds)).Millis()), errors.New("the run is too short"))
+	defer cancel()
+	for _, n := range running.Nodes() {
+		running.Terminate(n.Name)
+		if err := cmp.Or(running.Restart(n.Name), running.AwaitHealthy(ctx, n.Name)); err != nil {
+			return errors.Join(context.Cause(ctx), err)
+		}
+	}
+	return nil
+}
+
+func firstOf(running *cluster.Cluster, role view.Role) string {
+	for _, n := range running.Nodes() {
+		if n.Role == role {
+			return n.Name
+		}
+	}
+	return ""
+}

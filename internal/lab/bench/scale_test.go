@@ -1,0 +1,90 @@
+package bench
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/load/traffic"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
+	p, _ := Named("region")
+	random := rand.New(rand.NewPCG(1, 1))
+	r := &Record{Profile: p, Start: start, Heard: newHeard(p.Seconds), Sent: Sent{Saved: make([]uint64, p.Seconds)}}
+	r.Sent.Acks = latency.Histogram{}
+	for second := range p.Seconds {
+		// A bad run: as much is unsaved as any profile allows, at random, and waits are all over the place.
+		for station := range p.Stations / 1000 {
+			lot := &load.Lot{Station: station, Second: start + reading.Second(second), Fates: make([]audit.Fate, p.Rate/p.Stations)}
+			for i := range lot.Fates {
+				if random.IntN(100) > 0 {
+					lot.Fates[i] = lot.Fates[i].With(client.Saved)
+				}
+			}
+			r.Sent.note(lot, start)
+		}
+		for range p.Queries / 1000 {
+			wait := time.Duration(500+random.IntN(1000)) * time.Millisecond
+			for _, h := range []latency.Histogram{r.Heard.Latency, r.Heard.Far, r.Heard.BySecond[second], r.Sent.Acks} {
+				h.Add(wait, 1)
+			}
+		}
+	}
+	encoded, err := r.encode()
+	if t.Log(len(encoded), "bytes"); err != nil || len(encoded) > 60_000 {
+		t.Errorf("%d bytes, %v", len(encoded), err)
+	}
+}
+
+// unchecked returns a whole run's record with as many samples as the profile draws. They are all wrong, which costs no more.
+func unchecked(b *testing.B, profile string) (*Record, *traffic.Model, []audit.Claim) {
+	p, _ := Named(profile)
+	c, _ := city.New(traffic.NewCity(p.Stations, 1))
+	r, m, random := &Record{Profile: p, Start: start}, traffic.New(c, p.Rate, 1), rand.New(rand.NewPCG(1, 1))
+	for range p.Checks {
+		end := start + 1 + reading.Second(random.IntN(p.Seconds))
+		r.Heard.Samples = append(r.Heard.Samples, Sample{random.IntN(p.Queries), api.Answer{Status: api.OK, EndMS: end.Millis(), Values: make([]api.Value, 3)}})
+	}
+	claims, err := r.claims(m)
+	if err != nil {
+		b.Fatal(err)
+	}
+	return r, m, claims
+}
+
+func BenchmarkCheckARun(b *testing.B) {
+	for _, profile := range []string{"city", "region"} {
+		b.Run(profile, func(b *testing.B) {
+			r, m, claims := unchecked(b, profile)
+			for b.Loop() {
+				audit.Verify(b.Context(), claims, r.truth(m))
+			}
+		})
+	}
+}
+
+// BenchmarkCheckWithoutAnIndex says what a city's run would cost if each answer tested every reading of its window.
+func BenchmarkCheckWithoutAnIndex(b *testing.B) {
+	const one = 1000 // in so many readings is really tested
+	_, m, claims := unchecked(b, "city")
+	readings, cost := m.Readings(nil, start, 0), time.Duration(0)
+	for b.Loop() {
+		cost = 0
+		for _, c := range claims {
+			began := time.Now()
+			for i := 0; i < len(readings); i += one {
+				c.Query.Area.Touches(readings[i].Position, readings[i].Position)
+			}
+			cost += time.Since(began) * one * time.Duration(min(int64(c.Query.Asked.WindowS), c.Answer.EndMS/1000-int64(start)))
+		}
+	}
+	b.ReportMetric(cost.Seconds(), "core-s/run")
+}

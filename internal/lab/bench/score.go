@@ -1,0 +1,219 @@
+package bench
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// mostNotes bounds the notes of one part.
+const mostNotes = 10
+
+// A followed query is one that a part asks. The score's lock guards what changes.
+type followed struct {
+	stay
+	*audit.Follower // nil until the query is acknowledged
+
+	askedAt  time.Time
+	near     bool          // it touches a surging cell
+	answered chan struct{} // closed at its first complete answer
+	finished chan struct{} // closed when its last window has come
+
+	counting   bool  // it has had a complete answer
+	scoredToMS int64 // the windows up to here are in the score, or are not due
+	closed     bool
+}
+
+// A score turns answers into a subscribers' record. Every window that is due enters it exactly
+// once: with its latency if it came complete, and otherwise as a wait that never ended.
+type score struct {
+	profile Profile
+	drawn   float64 // the chance that an answer is checked exactly
+
+	mu      sync.Mutex
+	startMS int64 // far off until the start is known
+	heard   Heard
+	notes   []string
+}
+
+func newScore(p Profile) *score {
+	s := &score{profile: p, drawn: 1, startMS: math.MaxInt64 / 2, heard: newHeard(p.Seconds)}
+	if p.Checks > 0 {
+		s.drawn = float64(p.Checks) / float64((p.Queries+p.StadiumQueries)*p.Seconds)
+	}
+	return s
+}
+
+func (s *score) begin(start reading.Second, queries []*followed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.startMS = start.Millis()
+	for _, f := range queries {
+		if f.Follower != nil {
+			s.finishIfDone(f)
+		}
+	}
+}
+
+func (s *score) admit(f *followed, q *audit.Query, askedAt, ackedAt time.Time, near bool) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f.Follower, f.askedAt, f.near = q.Follow(0), askedAt, near
+	s.heard.Audit.Add(q.CheckFirstEnd(askedAt.UnixMilli(), ackedAt.UnixMilli()))
+	s.finishIfDone(f)
+}
+
+func (s *score) lastEndMS(f *followed) int64 { return s.startMS + int64(f.goes)*1000 }
+
+func (s *score) finishIfDone(f *followed) {
+	if f.NextEndMS > s.lastEndMS(f) && !isClosed(f.finished) {
+		close(f.finished)
+	}
+}
+
+func isClosed(c chan struct{}) bool {
+	select {
+	case <-c:
+		return true
+	default:
+		return false
+	}
+}
+
+// take scores an answer that the subscriber held at the given time.
+func (s *score) take(f *followed, a *api.Answer, at time.Time) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if f == nil {
+		s.heard.Audit.Add(&audit.Fault{Kind: audit.Malformed, Query: a.Query, EndMS: a.EndMS, Detail: "was not subscribed to"})
+		return
+	}
+	if f.closed {
+		return
+	}
+	s.heard.Audit.Add(f.Take(a))
+	defer s.finishIfDone(f)
+	if a.Status == api.Incomplete || a.Status == api.Gap {
+		if missed := s.miss(f, a.EndMS); a.Status == api.Gap {
+			s.heard.Gaps += missed
+		} else {
+			s.heard.Incomplete += missed
+		}
+		return
+	}
+	s.miss(f, a.EndMS-1)
+	if !f.counting {
+		f.counting = true
+		close(f.answered)
+		s.welcome(f, func(h latency.Histogram) { h.Add(at.Sub(f.askedAt), 1) })
+	}
+	if a.EndMS > max(s.startMS, f.scoredToMS) && a.EndMS <= s.lastEndMS(f) {
+		f.scoredToMS = a.EndMS
+		s.window(f, a.EndMS, func(h latency.Histogram) { h.Add(at.Sub(time.UnixMilli(a.EndMS)), 1) })
+	}
+	if s.draws(f, a) {
+		a.Query, a.Area = "", api.Area{}
+		s.heard.Samples = append(s.heard.Samples, Sample{f.number, *a})
+	}
+}
+
+// miss scores as never answered the windows up to a time that are not yet scored, and returns how many were due.
+func (s *score) miss(f *followed, throughMS int64) (missed int) {
+	if !f.newcomer || f.counting {
+		next := (max(s.startMS, f.scoredToMS)/f.RefreshMS() + 1) * f.RefreshMS()
+		for end := next; end <= min(throughMS, s.lastEndMS(f)); end += f.RefreshMS() {
+			s.window(f, end, func(h latency.Histogram) { h.AddEndless(1) })
+			missed++
+		}
+	}
+	f.scoredToMS = max(f.scoredToMS, throughMS)
+	return missed
+}
+
+// window adds to each histogram in which a window belongs.
+func (s *score) window(f *followed, endMS int64, add func(latency.Histogram)) {
+	add(s.heard.Latency)
+	add(s.heard.BySecond[(endMS-s.startMS-1)/1000])
+	if !f.near {
+		add(s.heard.Far)
+	}
+}
+
+// welcome adds to each histogram in which the wait for a query's first answer belongs.
+func (s *score) welcome(f *followed, add func(latency.Histogram)) {
+	if f.newcomer {
+		add(s.heard.First)
+		if f.Asked.RefreshS == 1 && f.Asked.WindowS <= 60 {
+			add(s.heard.FirstOfBrisk)
+		}
+	}
+}
+
+// draws decides by the seed whether an answer is to be checked exactly.
+func (s *score) draws(f *followed, a *api.Answer) bool {
+	if s.profile.Used && a.StartMS < s.startMS {
+		return false
+	}
+	if s.drawn >= 1 {
+		return true
+	}
+	lot := rand.NewPCG(s.profile.Seed, uint64(f.number)<<32|uint64(uint32(a.EndMS-s.startMS)))
+	lot.Uint64()
+	return a.EndMS > s.startMS && rand.New(lot).Float64() < s.drawn
+}
+
+// close ends the wait for a query's windows.
+func (s *score) close(f *followed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	f.closed = true
+	s.heard.Audit.Add(f.Finish(s.lastEndMS(f)))
+	s.miss(f, s.lastEndMS(f))
+	if !f.counting && f.FirstEndMS <= s.lastEndMS(f) {
+		s.welcome(f, func(h latency.Histogram) { h.AddEndless(1) })
+	}
+}
+
+// turnedAway scores a newcomer that could not be registered or followed.
+func (s *score) turnedAway(why error) {
+	s.note("%v", why)
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.heard.First.AddEndless(1)
+}
+
+// moved counts a subscription's leaving a gateway, unless that is because its queries are over.
+func (s *score) moved(queries []*followed) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if slices.ContainsFunc(queries, func(f *followed) bool { return !f.closed }) {
+		s.heard.Moves++
+	}
+}
+
+func (s *score) note(format string, args ...any) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if len(s.notes) < mostNotes {
+		s.notes = append(s.notes, fmt.Sprintf(format, args...))
+	}
+}
+
+// lately sums up the windows that ended in some seconds of the run, as far as they are scored.
+func (s *score) lately(from, until int) (windows latency.Summary, wrong int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	sum := latency.Histogram{}
+	for _, h := range s.heard.BySecond[max(0, from):until] {
+		sum.Merge(h)
+	}
+	return sum.Summary(), s.heard.Audit.Wrong
+}

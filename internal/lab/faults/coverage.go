@@ -1,0 +1,143 @@
+//go:build linux
+
+package faults
+
+import (
+	"context"
+	"fmt"
+	"reflect"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+// rounding is how far a share of an area may be from the one that is worked out here.
+const rounding = 0.002
+
+// An outage is a time in which some groups have lost two members, so that what answers must say of it can be worked out.
+type outage struct {
+	city   *city.City
+	down   []string
+	groups []int              // that are lost
+	lent   map[grid.Cell]bool // cells of which any station may own any part
+	// Seconds before the first of these were sealed and delivered, if the cluster was on time. Those from the second on were not.
+	maybeFromMS, surelyFromMS int64
+}
+
+// loseTwo takes two members from a group, and checks the answers of the next few windows.
+func (s *scene) loseTwo() outage {
+	before, _ := s.status(s.ctx)
+	o := outage{city: s.city, lent: map[grid.Cell]bool{}}
+	members := namesOf(pick(s.random, s.before.Groups).Members)
+	o.down = without(members, pick(s.random, members))
+	o.maybeFromMS = s.newestWholeMS()
+	s.powerOff(o.down...)
+	o.surelyFromMS = time.Now().UnixMilli()/1000*1000 + 1000
+	after, _ := s.status(s.ctx)
+
+	through := time.UnixMilli(o.surelyFromMS + 2000)
+	if !s.need(s.await(s.ctx, func(context.Context) error { return s.answered(through, func(*api.Answer) bool { return true }) })) {
+		return o
+	}
+	if !sameSettledGroups(before, after) {
+		s.say("members were changing, so which groups are lost is not known")
+		return o
+	}
+	for _, g := range before.Groups {
+		if len(without(namesOf(g.Members), o.down...)) < 2 {
+			o.groups = append(o.groups, int(g.Group))
+		}
+	}
+	s.checkCoverage(&o, through)
+	return o
+}
+
+// newestWholeMS is a time up to which the regulars have had the whole city.
+func (t *town) newestWholeMS() (endMS int64) {
+	for _, h := range t.heardSince(time.Now().Add(-time.Minute)) {
+		if h.Query == t.standing[0].ID && complete(&h.Answer) {
+			endMS = max(endMS, h.EndMS)
+		}
+	}
+	return endMS - 1000 // the other merger may have been a second behind
+}
+
+func sameSettledGroups(a, b api.Status) bool {
+	return len(a.Groups) > 0 && slices.EqualFunc(a.Groups, b.Groups, func(a, b api.GroupStatus) bool {
+		return settled(a) && reflect.DeepEqual(a.Members, b.Members)
+	})
+}
+
+func (s *scene) checkCoverage(o *outage, through time.Time) {
+	const loanLingers = 30 * time.Second // after it has left the plan, in windows that are still open
+	s.town.mu.Lock()
+	for cell, at := range s.lent {
+		o.lent[cell] = time.Since(at) < loanLingers
+	}
+	s.town.mu.Unlock()
+	checked, incomplete := 0, 0
+	for _, h := range s.heardSince(time.UnixMilli(o.surelyFromMS)) {
+		if h.EndMS <= o.surelyFromMS || h.EndMS > through.UnixMilli() {
+			continue
+		}
+		q := s.standing[slices.IndexFunc(s.standing, func(q *standing) bool { return q.ID == h.Query })]
+		if err := o.check(q, &h.Answer); err != nil {
+			s.breach(Coverage, "with groups %v lost, query %s, window ending %d: %v", o.groups, q.ID, h.EndMS, err)
+		}
+		if checked++; h.Status == api.Incomplete {
+			incomplete++
+		}
+	}
+	s.say("groups %v are lost: of %d answers checked for their coverage, %d are incomplete", o.groups, checked, incomplete)
+	s.report.CoverageChecked += checked
+}
+
+// check holds an answer against the cells that are surely out of reach, and those that may be.
+func (o *outage) check(q *standing, a *api.Answer) error {
+	surely, maybe, touches := o.lostShares(q)
+	switch {
+	case a.Status == api.Gap:
+		return fmt.Errorf("is a gap: %s", a.Reason)
+	case a.Status != api.Incomplete && surely > 0:
+		return fmt.Errorf("is %s, though %.4f of its area is out of reach", a.Status, surely)
+	case a.Status != api.Incomplete:
+		return nil
+	case !touches:
+		return fmt.Errorf("misses %v, though it needs no lost group", a.Missing)
+	case !slices.ContainsFunc(a.Missing, func(id int) bool { return slices.Contains(o.groups, id) }):
+		return fmt.Errorf("misses %v, none of which is lost", a.Missing)
+	case q.box == nil:
+		return nil
+	}
+	partFrom := func(ms int64) float64 { return float64(a.EndMS-max(ms, a.StartMS)) / float64(a.EndMS-a.StartMS) }
+	if least, most := 1-maybe*partFrom(o.maybeFromMS), 1-surely*partFrom(o.surelyFromMS); a.Covered < least-rounding || a.Covered > most+rounding {
+		return fmt.Errorf("covers %.4f, and should cover %.4f to %.4f", a.Covered, least, most)
+	}
+	return nil
+}
+
+// lostShares returns the parts of a rectangle's area that are surely and maybe lost, and whether any area touches such a cell.
+func (o *outage) lostShares(q *standing) (surely, maybe float64, touches bool) {
+	g := &o.city.Grid
+	for cell := range grid.Cell(g.Cells()) {
+		bounds, homeless := g.Bounds(cell), slices.Contains(o.groups, int(o.city.Home(cell)))
+		if !homeless && !o.lent[cell] {
+			continue
+		}
+		touches = touches || q.Area.Touches(bounds.Min, bounds.Max)
+		if q.box != nil {
+			share := overlap(bounds, *q.box) / overlap(*q.box, *q.box)
+			if maybe += share; !o.lent[cell] {
+				surely += share
+			}
+		}
+	}
+	return surely, maybe, touches
+}
+
+func overlap(a, b grid.Box) float64 {
+	return float64(max(0, min(a.Max.X, b.Max.X)-max(a.Min.X, b.Min.X))) * float64(max(0, min(a.Max.Y, b.Max.Y)-max(a.Min.Y, b.Min.Y)))
+}

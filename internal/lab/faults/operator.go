@@ -1,0 +1,88 @@
+//go:build linux
+
+package faults
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"math"
+	"os"
+	"os/exec"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/faults/drive"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// operate runs one of the program's own commands, as an operator would, until it succeeds.
+func (s *scene) operate(args ...string) bool {
+	return s.need(s.await(s.ctx, func(ctx context.Context) error {
+		self, _ := os.Executable()
+		output, err := exec.CommandContext(ctx, self, append(args, "--dir", s.Dir)...).CombinedOutput()
+		lines := bytes.Split(bytes.TrimSpace(output), []byte("\n"))
+		if err != nil {
+			sleep(ctx, time.Second)
+			return fmt.Errorf("gridline %s: %s", strings.Join(args, " "), lines[len(lines)-1])
+		}
+		s.say("$ gridline %s: %s", strings.Join(args, " "), lines[len(lines)-1])
+		return nil
+	}))
+}
+
+// stayAway keeps a station down until others have taken all its seats, with no operator.
+func stayAway(s *scene) {
+	s.victim = s.choose(view.Station, nil)
+	s.powerOff(s.victim)
+	if s.need(s.awaitWhole(s.ctx, s.victim)) {
+		s.say("every log has three copies without %s", s.victim)
+	}
+	s.powerOn(s.victim, pick(s.random, []drive.Harm{nil, drive.Empty}))
+	s.restart(s.victim)
+}
+
+// drain retires a station or a merger in good order, and then brings in a new one of the same name.
+func drain(s *scene) {
+	s.victim = s.choose(pick(s.random, []view.Role{view.Station, view.Station, view.Merger}), nil)
+	if !s.operate("drain", "--wait", s.victim) {
+		return
+	}
+	s.powerOff(s.victim)
+	_ = s.operate("forget", s.victim) && s.need(s.awaitWhole(s.ctx, s.victim))
+	s.powerOn(s.victim, drive.Empty)
+	s.restart(s.victim)
+}
+
+func loseTwo(s *scene) {
+	o := s.loseTwo()
+	endedMS := time.Now().UnixMilli()
+	for _, name := range o.down {
+		s.powerOn(name, nil)
+	}
+	s.restart(o.down...)
+	s.checkUnobserved(&o, endedMS)
+}
+
+// loseTwoForGood has the operator give up the lost logs. The town must be answered in full without the two,
+// and stay right when they turn up after all, one of them with its old disk.
+func loseTwoForGood(s *scene) {
+	s.auditHistory(s.ctx) // while there still is one
+	if !s.need(s.awaitWhole(s.ctx)) {
+		return
+	}
+	o := s.loseTwo()
+	s.vehicles.givenUpMS.Store(math.MaxInt64)
+	status, _ := s.status(s.ctx)
+	for _, g := range status.Groups {
+		if len(g.Voting) < 2 && !s.operate("replace-group", "--yes", fmt.Sprint(g.Group)) {
+			return
+		}
+	}
+	_ = s.need(s.awaitWhole(s.ctx, o.down...)) && s.operate("forget", o.down[0])
+	s.historyMS = time.Now().UnixMilli()
+	s.vehicles.givenUpMS.Store(s.historyMS)
+	s.powerOn(o.down[0], drive.Empty)
+	s.powerOn(o.down[1], nil)
+	s.restart(o.down...)
+}

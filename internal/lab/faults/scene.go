@@ -1,0 +1,133 @@
+//go:build linux
+
+package faults
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/faults/drive"
+	"github.com/gridline/gridline/internal/lab/faults/network"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// A scene is one fault, from when it strikes until it is lifted.
+type scene struct {
+	*run
+	ctx    context.Context
+	random *rand.Rand
+	before api.Status
+	victim string
+	stuck  bool // the run cannot go on
+}
+
+// choose returns a node that is not taken. Half the time a station is one of the stadium's, which lend their slots.
+func (s *scene) choose(role view.Role, taken []string) string {
+	switch _, hot := s.model.Stadium(); {
+	case role == leader && s.before.Leader != "":
+		return s.before.Leader
+	case role == leader || role == view.Coordinator:
+		return pick(s.random, without(s.named(view.Coordinator), append(taken, s.before.Leader)...))
+	case role == view.Station && s.random.IntN(2) == 0:
+		if free := without([]string{city.StationID(pick(s.random, hot)).Name()}, taken...); len(free) > 0 {
+			return free[0]
+		}
+	}
+	return pick(s.random, without(s.named(role), taken...))
+}
+
+func namesOf(stations []city.StationID) (names []string) {
+	for _, id := range stations {
+		names = append(names, id.Name())
+	}
+	return names
+}
+
+func list(names []string) string { return cmp.Or(strings.Join(names, ", "), "no node") }
+
+func (s *scene) say(format string, args ...any) { s.tell("  "+format, args...) }
+
+// hold lets a fault last: mostly beyond every timeout and term, and sometimes hardly at all.
+func (s *scene) hold() {
+	if s.random.IntN(4) == 0 {
+		sleep(s.ctx, between(s.random, 0, time.Second))
+	} else {
+		sleep(s.ctx, between(s.random, time.Second, replaceAfter*3/2))
+	}
+}
+
+// must ends the run if the rig itself fails.
+func (s *scene) must(err error) {
+	if err != nil {
+		s.breach(Stuck, "the fault could not be made or lifted: %v", err)
+		s.stuck = true
+	}
+}
+
+// need ends the run unless the cluster did what it was waited for.
+func (s *scene) need(done bool) bool {
+	s.stuck = s.stuck || !done
+	return done
+}
+
+func (s *scene) kill(names ...string) {
+	var killing sync.WaitGroup
+	for _, name := range names {
+		killing.Go(func() { s.cluster.Kill(name) })
+	}
+	killing.Wait()
+}
+
+func (s *scene) restart(names ...string) {
+	for _, name := range names {
+		s.must(s.cluster.Restart(name))
+	}
+	s.say("%s started", list(names))
+}
+
+// powerOff stops the disks first, so that whatever a node still gets out is about what it had synced before.
+func (s *scene) powerOff(names ...string) {
+	unsynced := 0
+	for _, name := range names {
+		unsynced += s.drives[name].PowerOff()
+	}
+	var unplugging sync.WaitGroup
+	for _, name := range names {
+		unplugging.Go(func() {
+			s.network.Unplug(name)
+			s.cluster.Kill(name)
+		})
+	}
+	unplugging.Wait()
+	s.say("%s lost power, with %d bytes not synced", list(names), unsynced)
+}
+
+// powerOn does not start the node.
+func (s *scene) powerOn(name string, harm drive.Harm) {
+	account, err := s.drives[name].PowerOn(s.random, harm)
+	if s.must(err); account != "" {
+		s.say("%s: %s", name, account)
+	}
+	s.must(s.network.Replug(name))
+}
+
+// endure imposes rules on the network for a while.
+func (s *scene) endure(rules ...network.Rule) {
+	for _, rule := range rules {
+		defer s.network.Impose(rule)()
+	}
+	s.hold()
+	s.say("the network is mended")
+}
+
+func bothWays(r network.Rule) []network.Rule {
+	back := r
+	back.From, back.To = r.To, r.From
+	return []network.Rule{r, back}
+}

@@ -1,0 +1,200 @@
+package formats
+
+import (
+	"bytes"
+	"errors"
+	"flag"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"reflect"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/batch"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/thinning"
+	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/replica/wal"
+)
+
+var add = flag.Bool("add", false, "write the specimens that are missing")
+
+const second reading.Second = 1_798_761_600
+
+var town = must(city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, CellM: 300, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}}))
+
+func must[T any](v T, err error) T {
+	if err != nil {
+		panic(err)
+	}
+	return v
+}
+
+// kept returns the specimen with a name. Today's bytes become it if there is none and -add is given.
+func kept(t *testing.T, name string, today []byte) []byte {
+	t.Helper()
+	path := filepath.Join("testdata", name)
+	b, err := os.ReadFile(path)
+	if errors.Is(err, fs.ErrNotExist) && *add {
+		b, err = today, os.WriteFile(path, today, 0o644)
+	}
+	if err != nil {
+		t.Fatalf("%v: a new format or message needs: go test ./internal/lab/formats -add", err)
+	}
+	return b
+}
+
+func readsAlike[T any](t *testing.T, name string, today []byte, read func([]byte) (T, error)) {
+	t.Helper()
+	old, err := read(kept(t, name, today))
+	if want := must(read(today)); err != nil || !reflect.DeepEqual(old, want) {
+		t.Errorf("%s is read as\n%+v, %v\nand not as\n%+v", name, old, err, want)
+	}
+}
+
+func mustRefuse(t *testing.T, err error, words string) {
+	t.Helper()
+	if err == nil || !strings.Contains(err.Error(), words) {
+		t.Errorf("got %v, want a refusal that says %q", err, words)
+	}
+}
+
+func sampleFrame(readings int) []byte {
+	share := frame.Share{Cell: 0, Slots: 0xff0f}
+	for i := range readings {
+		share.Speeds, share.X, share.Y = append(share.Speeds, reading.Speed(7*i)), append(share.X, uint16(i*311%20000)), append(share.Y, uint16(i*977%20000))
+	}
+	return (&frame.Frame{Group: 2, Second: second, Unobserved: true, Shares: []frame.Share{share}, Transfers: []frame.Transfer{{Cell: 0, Slots: 0xf0, To: 1}}}).Encode()
+}
+
+func TestFrames(t *testing.T) {
+	readsAlike(t, "frame.2", sampleFrame(5), frame.Decode)
+	newer := sampleFrame(5)
+	newer[0] = 9
+	_, err := frame.Decode(newer)
+	mustRefuse(t, err, "format 9")
+}
+
+func TestBatchesAndVerdicts(t *testing.T) {
+	sent := []reading.Reading{{Vehicle: 90817, Time: second.Millis() + 250, Position: grid.Point{X: -30596614, Y: 533271872}, Speed: 1388}}
+	for name, today := range map[string][]byte{
+		"batch.1":   batch.Append(nil, 7, sent),
+		"verdict.1": batch.AppendAck(nil, 7, []reading.Status{reading.Saved, reading.Saved, reading.Late, reading.Early, reading.Invalid, reading.Unknown, reading.Expired}),
+	} {
+		if !bytes.Equal(kept(t, name, today), today) {
+			t.Errorf("%s has changed, and other people's senders have not", name)
+		}
+	}
+}
+
+func TestAnswers(t *testing.T) {
+	ok := answer.Answer{Query: 300, End: second, Observed: 0.5, Count: 5000, Error: 0.004, Values: []answer.Value{{Speed: 20, Low: 10, High: 30}}}
+	incomplete := answer.Answer{Query: 301, End: second, Status: answer.Incomplete, Covered: 0.75, Missing: []city.StationID{4}}
+	readsAlike(t, "answers.2", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
+		if b, err = both[0].Read(b); err == nil {
+			_, err = both[1].Read(b)
+		}
+		return both, err
+	})
+}
+
+// Thinned shares hold panes, in the form in which they also cross between territories.
+func TestThinningOrdersAndThinnedShares(t *testing.T) {
+	corner := view.Query{Key: 5, Epsilon: 0.1, Area: [][][]grid.Point{{{{X: 0, Y: 0}, {X: 20000, Y: 0}, {X: 0, Y: 20000}}}}}
+	orders := thinning.AppendOrder(nil, 0, 0.5, []*pane.Query{pane.Compile(&town.Grid, &corner, nil)})
+	readsAlike(t, "orders.1", orders, thinning.ReadOrders)
+	_, thinned := must(thinning.ReadOrders(orders)).Apply(sampleFrame(400))
+	if len(thinned) == 0 {
+		t.Fatal("nothing was thinned")
+	}
+	readsAlike(t, "thinned.1", thinned, thinning.Read)
+}
+
+// frames is a ledger.Observer.
+type frames []frame.Frame
+
+func (*frames) Accepted(ledger.Batch, []reading.Status) {}
+func (*frames) Missed(ledger.Batch)                     {}
+func (*frames) Moved(grid.Cell)                         {}
+func (f *frames) Framed(_ reading.Second, b []byte)     { *f = append(*f, must(frame.Decode(b))) }
+
+var ledgerConfig = ledger.Config{City: town, ClusterStart: second, Self: ledger.GroupEpoch{Group: 0, First: second}}
+
+// sampleLog has an entry of every kind.
+func sampleLog() wal.Record {
+	self, other := ledgerConfig.Self, ledger.GroupEpoch{Group: 1, First: second}
+	_, block, record := ledger.Pack(&town.Grid, &reading.Reading{Vehicle: 8, Time: second.Millis() + 5, Position: grid.Point{X: 70, Y: 90}, Speed: 1388}, second)
+	r := wal.Record{Term: 3, Vote: 1, Commit: 2, Base: &wal.Base{Snapshot: &wire.Snapshot{}}}
+	for _, entry := range [][]byte{
+		append(ledger.BatchesEntry(nil), ledger.NewBatch(nil, second, block).Append(record)...),
+		ledger.TransferOut{To: other, Parts: []ledger.CellSlots{{Cell: 0, Slots: 0xf0}}}.Entry(),
+		ledger.TransferOffer{From: other, To: self, Releases: []ledger.Release{{Cell: town.Grid.At(town.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}.Entry(),
+		ledger.TransferAck{From: other, To: self, Adopted: 1}.Entry(),
+		ledger.Begin{From: second}.Entry(),
+		ledger.Unobserved{From: second + 1, Through: second + 2}.Entry(),
+		ledger.SealIntentEntry(second),
+		ledger.SealEntry(second + 1),
+	} {
+		r.Entries = append(r.Entries, wire.Entry{Term: 3, Data: entry})
+	}
+	return r
+}
+
+func replay(entries []wire.Entry) (*ledger.Ledger, frames, error) {
+	l, made := ledger.New(ledgerConfig), frames{}
+	for _, e := range entries {
+		if err := l.Apply(e.Data, &made); err != nil {
+			return nil, nil, err
+		}
+	}
+	return l, made, nil
+}
+
+func TestAStationsLogMakesTheSameFrames(t *testing.T) {
+	folder := memdisk.New(1)
+	log, _, err := wal.Open(folder, 0, 1)
+	if err := errors.Join(err, log.Append([]wal.Record{sampleLog()}, true), log.Close()); err != nil {
+		t.Fatal(err)
+	}
+	name := must(folder.List())[0]
+	today := append(bytes.TrimRight(must(disk.ReadFile(folder, name)), "\x00"), make([]byte, 16)...)
+	readsAlike(t, "log.2", today, func(b []byte) (any, error) {
+		folder := memdisk.New(1)
+		err := disk.WriteFile(folder, name, b)
+		_, records, openErr := wal.Open(folder, 0, 2)
+		if err = errors.Join(err, openErr); err != nil || len(records) != 1 {
+			return nil, fmt.Errorf("%d logs: %w", len(records), err)
+		}
+		l, made, err := replay(records[0].Entries)
+		if err != nil || len(made) != 2 {
+			return nil, fmt.Errorf("%d frames: %w", len(made), err)
+		}
+		return []any{records[0].Term, records[0].Vote, records[0].Commit, made, l.Snapshot()}, nil
+	})
+	_, _, err = replay([]wire.Entry{{Data: []byte{200}}})
+	mustRefuse(t, err, "newer version")
+}
+
+func TestSnapshots(t *testing.T) {
+	l, _, _ := replay(sampleLog().Entries)
+	readsAlike(t, "snapshot.2", l.Snapshot(), func(b []byte) ([]byte, error) {
+		restored, err := ledger.Restore(ledgerConfig, b)
+		if err != nil {
+			return nil, err
+		}
+		return restored.Snapshot(), nil
+	})
+	_, err := ledger.Restore(ledgerConfig, append([]byte{9}, l.Snapshot()[1:]...))
+	mustRefuse(t, err, "not in format")
+}

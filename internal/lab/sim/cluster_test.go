@@ -1,0 +1,273 @@
+package sim_test
+
+// A seed is one life of a small cluster of the real stations, mergers, gateways and coordinators:
+//
+//   - It is founded, with a shape and settings that the seed chooses (this file).
+//   - Senders offer readings and resend until they know their fate (senders_test.go). Queries come
+//     and go (queries_test.go), and subscribers follow them from gateway to gateway (subscribers_test.go).
+//   - Meanwhile things go wrong (faults_test.go, disks_test.go, ambush_test.go), in one of a few plots (plots_test.go).
+//   - Everything heals. The cluster must become whole and prompt again, and all that its
+//     clients were ever told is held against the promises (promises_test.go).
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator"
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/etcd/memstore"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/merger"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station"
+)
+
+const (
+	ms = time.Millisecond
+	s  = time.Second
+
+	west, south, side = 10.0, 50.0, 0.02 // of the city, in degrees
+)
+
+type cluster struct {
+	*sim.World
+	city         *city.City
+	replaceAfter time.Duration
+	machines     []*machine
+
+	election
+	senders
+	queries     []*query
+	subscribers []*subscriber
+	harm
+	witness
+	story
+}
+
+// A machine is a host with its role, and all that outlasts its processes.
+type machine struct {
+	*sim.Host
+	self    view.Node
+	cluster string // the mark on its folder
+
+	disk     *memdisk.Disk
+	capacity float64 // how much work a station can do in a second
+	lost     bool    // nothing will start it again
+	retired  bool    // likewise, with the cluster's consent
+	failing  bool    // its disk may stop it
+
+	attached    *node.Attached
+	station     *station.Station
+	gateway     *gateway.Gateway
+	coordinator *coordinator.Coordinator
+}
+
+func newCluster(seed uint64) *cluster {
+	c := &cluster{World: sim.New(seed), witness: newWitness(), story: story{tally: tally{}}}
+	c.Delay = pick(c, 100*time.Microsecond, ms, 10*ms)
+	c.Jitter, c.Tap = c.Delay/2, c.overhear
+	c.replaceAfter = pick(c, 3*s, 5*s, 10*s, 30*s)
+	c.city = c.drawCity()
+	for range 3 {
+		c.add(view.Coordinator)
+	}
+	for role, n := range []int{len(c.city.Stations), pick(c, 2, 2, 4), 2} {
+		for range n {
+			c.add([]view.Role{view.Station, view.Merger, view.Gateway}[role])
+		}
+	}
+	for _, m := range c.machines {
+		c.After(c.Between(0, 500*ms), func() { c.start(m) })
+	}
+	c.Every(100*ms, c.campaign)
+	c.tell("%d stations, %d cells, %d mergers; grace %d ms, commit %d ms, horizon %d s, retention %d s, replace after %v, links of %v",
+		len(c.city.Stations), c.city.Grid.Cells(), len(c.all(view.Merger)), c.city.GraceMS, c.city.CommitMS, c.city.ResendHorizonS, c.city.RetentionS, c.replaceAfter, c.Delay)
+	return c
+}
+
+func pick[T any](c *cluster, among ...T) T { return among[c.Random.IntN(len(among))] }
+
+func (c *cluster) drawCity() *city.City {
+	f := city.File{
+		BBox: []float64{west, south, west + side, south + side}, CellM: pick(c, 300.0, 450),
+		GraceMS: pick(c, 500, 500, 500, 500, 200, 1200, 3000), CommitMS: pick(c, 0, 250, 250, 150, 400, 1000),
+		ResendHorizonS: pick(c, 8, 15, 25, 60), RetentionS: pick(c, 3600, 3600, 3600, 30),
+	}
+	for id := range city.StationID(pick(c, 3, 4, 5, 6, 6, 6, 7, 7, 9)) {
+		f.Stations = append(f.Stations, city.Station{ID: id, Lon: west + side*c.Random.Float64(), Lat: south + side*c.Random.Float64()})
+	}
+	drawn, err := city.New(f)
+	must(err)
+	return drawn
+}
+
+func must(err error) {
+	if err != nil {
+		panic(err)
+	}
+}
+
+// add sets up a machine, and does not start it.
+func (c *cluster) add(role view.Role) *machine {
+	n := len(c.all(role))
+	name := fmt.Sprintf("%s-%d", role, n)
+	m := &machine{Host: c.Host(name), self: view.Node{Name: name, Role: role, Address: name, Machine: name}}
+	m.Skew, m.Failed = c.Between(-5*ms, 5*ms), func(err error) { c.stopped(m, err) }
+	if role == view.Station {
+		m.self.Station, m.disk, m.capacity = city.StationID(n), memdisk.New(c.Random.Uint64()), pick(c, 1500.0, 2500, 6000)
+	}
+	c.machines = append(c.machines, m)
+	return m
+}
+
+// all returns the machines of some roles.
+func (c *cluster) all(roles ...view.Role) []*machine {
+	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return !slices.Contains(roles, m.self.Role) })
+}
+
+func (c *cluster) machine(name string) *machine {
+	return c.machines[slices.IndexFunc(c.machines, func(m *machine) bool { return m.Name == name })]
+}
+
+func names(machines ...*machine) (names []string) {
+	for _, m := range machines {
+		names = append(names, m.Name)
+	}
+	return names
+}
+
+// start starts a machine's node, if it is down and can be started.
+func (c *cluster) start(m *machine) {
+	if m.Running() || m.lost || m.retired {
+		return
+	}
+	coordinators := names(c.all(view.Coordinator)...)
+	m.self.Run = uint64(m.Starts() + 1)
+	m.Start(func(env node.Env) node.Logic {
+		if m.self.Role == view.Coordinator {
+			m.Knows = func(peer string) bool { return slices.Contains(coordinators, peer) }
+			m.coordinator = coordinator.New(coordinator.Config{
+				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
+				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: c.replaceAfter, FoundAfter: 5 * s,
+			}, env)
+			return m.coordinator
+		}
+		attached := node.Attach(c.role(m, env), env, m.self, m.cluster, coordinators)
+		m.attached = attached
+		attached.Founded = func(id string) error { m.cluster = id; return nil }
+		m.Knows = func(peer string) bool {
+			return attached.View().Nodes[peer].Address != "" || slices.Contains(coordinators, peer)
+		}
+		return attached
+	})
+}
+
+func (c *cluster) role(m *machine, env node.Env) node.Role {
+	run := c.Random.Uint64() | 1
+	switch m.self.Role {
+	case view.Gateway:
+		m.gateway = gateway.New(env)
+		return m.gateway
+	case view.Merger:
+		return merger.New(env, merger.Config{Name: m.Name, Run: run, Workers: 1, HistoryBytes: pick(c, 8<<10, 64<<20), Log: c.logOf(m)})
+	}
+	var err error
+	before := m.Sending
+	m.station, err = station.Open(station.Config{
+		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m),
+		Usage: func(node.Now) node.Usage {
+			return node.Usage{Uplink: m.Sending - before, UplinkLimit: float64(m.Uplink())}
+		},
+	})
+	if err != nil {
+		env.Fail(err)
+	}
+	return &metered{Role: m.station, machine: m, sent: m.Sent}
+}
+
+// metered adds to a station's reports what the operating system would know. Its CPU is a model; its uplink is real.
+type metered struct {
+	node.Role
+	*machine
+	at   time.Duration
+	sent int
+}
+
+func (m *metered) Report(now node.Now, r *wire.Heartbeat) {
+	m.Role.FillHeartbeat(now, r)
+	if load := r.Station; load != nil {
+		work := load.Received + load.Replicated
+		for _, g := range load.Groups {
+			work += 2 * g.Readings
+		}
+		load.CPU, load.CPULimit = min(1, float64(work)/m.capacity), 1
+		load.Uplink, load.UplinkLimit = float64(m.Sent-m.sent)/max(now.Mono-m.at, 250*ms).Seconds(), float64(m.Uplink())
+		m.at, m.sent = now.Mono, m.Sent
+	}
+}
+
+// An election plays etcd's part. A coordinator can write while it is in touch with another. When it has
+// not been for a lease, another is elected, and it may be a while before it hears of that.
+type election struct {
+	store   memstore.Store
+	term    *memstore.Term
+	holder  *machine
+	starts  int // the holder's, when it was elected
+	renewed time.Duration
+}
+
+const lease = 1500 * ms
+
+func (c *cluster) inTouch(m *machine) bool {
+	return m.Awake() && slices.ContainsFunc(c.all(view.Coordinator), func(other *machine) bool {
+		return other != m && other.Awake() && c.Reaches(m.Name, other.Name)
+	})
+}
+
+func (c *cluster) campaign() {
+	coordinators := c.all(view.Coordinator)
+	if c.term.Holds() && c.inTouch(c.holder) && c.holder.Starts() == c.starts {
+		c.renewed = c.Elapsed()
+	} else if m := pick(c, coordinators...); c.inTouch(m) && (!c.term.Holds() || c.Elapsed()-c.renewed > lease) {
+		c.elect(m)
+	}
+	for _, m := range coordinators {
+		if m != c.holder && c.term.Holds() && m.Awake() && c.inTouch(m) && c.Chance(0.5) {
+			m.Do(func(now node.Now) { m.coordinator.Follow(now, c.holder.Name) })
+		}
+	}
+}
+
+func (c *cluster) elect(m *machine) {
+	term, rows := c.store.Elect()
+	state, err := coordinator.Load(rows)
+	must(err)
+	c.term, c.holder, c.starts, c.renewed = term, m, m.Starts(), c.Elapsed()
+	c.tell("%s leads", m.Name)
+	m.Do(func(now node.Now) { m.coordinator.Lead(now, quorumTerm{term, c, m}, state) })
+}
+
+// leader returns the coordinator that was elected last.
+func (c *cluster) leader() *machine { return cmp.Or(c.holder, c.machines[0]) }
+
+// A quorumTerm is a term whose commits fail while its holder is out of touch.
+type quorumTerm struct {
+	*memstore.Term
+	cluster *cluster
+	holder  *machine
+}
+
+func (t quorumTerm) Commit(rows []etcd.Row) error {
+	if !t.cluster.inTouch(t.holder) {
+		return etcd.ErrDeposed
+	}
+	return t.Term.Commit(rows)
+}

@@ -1,0 +1,92 @@
+package sim_test
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"strings"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/replica"
+)
+
+// comeback gives a station up while it is paused, starts another in its name, and lets the first wake.
+// The replacement's disk is empty or a copy, so it counts as the one disk that may forget.
+func comeback(c *cluster, m *machine) func() {
+	m = cmp.Or(c.forgetful, m)
+	peers := c.groupPeers(m)
+	if len(peers) < 2 || !m.healthy() || m.failing || m.Superseded() > 0 {
+		return nil
+	}
+	c.forgetful = m
+	wake := m.Supersede(func(err error) {
+		c.tell("the old %s stops: %v", m.Name, err)
+		if errors.Is(err, replica.ErrSuperseded) {
+			c.tally["stations stopped by a peer as superseded"]++
+		} else if !strings.Contains(err.Error(), "superseded") {
+			c.breach("the old %s stops for another reason: %v", m.Name, err)
+		}
+	})
+	replacement := memdisk.New(c.Random.Uint64())
+	if c.Chance(0.5) {
+		c.announce("%s is given up while paused, and replaced with an empty disk", m.Name)
+		m.cluster = ""
+	} else {
+		c.announce("%s is given up while paused, and replaced with a copy of its disk", m.Name)
+		replacement.Rollback(m.disk.Snapshot())
+	}
+	m.disk = replacement
+	c.start(m)
+	if c.Chance(0.3) {
+		return wake
+	}
+	c.later(c.Between(500*ms, 3*s), func() { c.tempt(wake, m, peers[0], peers[1]) })
+	return func() {}
+}
+
+// tempt leaves a group's newest entries with the replacement and one peer, and takes both away. The old
+// process then wakes beside the member that lacks those entries, and no coordinator can warn it.
+func (c *cluster) tempt(wake func(), replacement, keeper, laggard *machine) {
+	behind := c.Between(s, 2*s)
+	c.inflict(cutOff, laggard, behind)
+	c.later(behind, func() {
+		alone := c.Between(2*s, 6*s)
+		c.inflict(crash, keeper, alone)
+		c.inflict(crash, replacement, alone)
+		for _, coordinator := range c.all(view.Coordinator) {
+			c.later(alone, c.Impair(sim.Across(replacement.Name, coordinator.Name), sim.Conditions{Cut: true}))
+		}
+		c.tell("the old process of %s wakes", replacement.Name)
+		wake()
+	})
+}
+
+// groupPeers returns the other members of one of a station's groups, in any order.
+func (c *cluster) groupPeers(m *machine) (peers []*machine) {
+	var groups []view.Group
+	for _, station := range c.city.Stations {
+		if g := c.view.Groups[station.ID]; m.self.Role == view.Station && slices.Contains(g.Members, m.self.Station) {
+			groups = append(groups, g)
+		}
+	}
+	if len(groups) == 0 {
+		return nil
+	}
+	members := pick(c, groups...).Members
+	for _, i := range c.Random.Perm(len(members)) {
+		if members[i] != m.self.Station {
+			peers = append(peers, c.machine(members[i].Name()))
+		}
+	}
+	return peers
+}
+
+func (m *machine) healthy() (healthy bool) {
+	if m.Awake() {
+		m.Do(func(now node.Now) { healthy = m.station.Healthy(now) == nil })
+	}
+	return healthy
+}

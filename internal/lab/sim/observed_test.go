@@ -1,0 +1,54 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+)
+
+// A span is a time in Unix milliseconds.
+type span struct{ from, until int64 }
+
+// partOf returns the part of an answer's window that lies in the span.
+func (s span) partOf(a *api.Answer) float64 {
+	return float64(max(0, min(s.until, a.EndMS)-max(s.from, a.StartMS))) / float64(a.EndMS-a.StartMS)
+}
+
+// misobserved says what is wrong with a whole answer's observed share.
+func (c *cluster) misobserved(q *query, a *api.Answer) string {
+	if a.Observed < 1 {
+		c.tally["answers not wholly observed"]++
+		if slices.ContainsFunc(c.harmless, func(s span) bool { return s.partOf(a) == 1 }) {
+			return "though nothing kept a reading from being saved"
+		}
+	}
+	g := c.groundOf(q)
+	var inCity, dark float64
+	for _, cell := range g.near {
+		inCity += g.parts[cell]
+		if slices.Contains(c.dark, c.city.Home(cell)) && c.borrowers[cell] == nil {
+			dark += g.parts[cell]
+		}
+	}
+	if inCity == 0 {
+		return ""
+	}
+	if before := (span{0, c.view.Cluster.First.Millis()}).partOf(a); a.Observed > 1-before+1e-6 {
+		return fmt.Sprintf("though %.3f of it was before the cluster began", before)
+	}
+	// The member that is left may still log the second in which the others were lost.
+	during := span{c.darkFrom/1000*1000 + 1000, c.darkUntil}.partOf(a)
+	if least := (dark - groundError) * during; least > 0 && a.Observed > 1-least {
+		return fmt.Sprintf("though groups %v, with %.3f of its area, could save nothing for %.3f of it", c.dark, dark, during)
+	}
+	return ""
+}
+
+// expectNoHarm holds every window from now on to being wholly observed, until the result is called.
+func (c *cluster) expectNoHarm() (end func()) {
+	const sealing = 500 // a fault can cost the seconds that are not sealed when it strikes
+	i := len(c.harmless)
+	c.harmless = append(c.harmless, span{c.Millis(), 1 << 62})
+	return func() { c.harmless[i].until = c.Millis() - int64(c.city.GraceMS) - sealing }
+}

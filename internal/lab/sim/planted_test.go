@@ -1,0 +1,57 @@
+package sim_test
+
+import (
+	"os/exec"
+	"path/filepath"
+	"regexp"
+	"testing"
+
+	"github.com/gridline/gridline/internal/lab/mutants"
+)
+
+func bug(name, pkg, after, code string) mutants.Bug {
+	return mutants.Bug{Name: name, Edits: []mutants.Edit{{Package: "internal/" + pkg, After: after, Code: code}}}
+}
+
+// Each of these bugs needs a fault or an overload to do harm.
+var plantedBugs = []mutants.Bug{
+	bug("the-log-is-not-synced", "station/replica/wal", "\n\ts.note(records)", "return nil"),
+	bug("logs-are-cut-before-frames-are-safe", "station/archive", "func (a *Archive) Sync(done func(node.Now, error)) {", "done(node.Now{}, nil); return"),
+	bug("a-member-trusts-its-disk", "station/replica", "needed, silent := witnesses(best), 0", "return best, term, true"),
+	bug("a-superseded-process-is-heard", "station/replica", "func (h *Host) admit(now node.Now, p *peer, in *wire.Raft) bool {",
+		"if in.Run < p.run { h.raiseRun(now, p, in.Run) }"),
+	bug("one-clock-can-seal", "station/replica", "func (g *Group) Vouched(now node.Now) (int64, bool) {", "return now.Wall, true"),
+	bug("a-loan-includes-saved-readings", "ledger", "from := max(l.handOverFrom(), l.begun, to.Party.First)", "from = max(l.sealed+1, l.begun, to.Party.First)"),
+	bug("a-successor-ignores-a-notice", "station", "m.ledger.Noticed()) // whoever gave that notice may have delivered the frame", "l.closed = l.sealing"),
+	bug("a-notice-binds-without-a-pin", "station/replica", "func (g *Group) MayBePinned(index uint64) bool {", "return true"),
+	bug("an-outage-passes-for-empty-roads", "station", "func (l *leader) noteOutage(now node.Now, vouched int64) {", "return"),
+	bug("a-share-is-taken-twice", "merger/account", "func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {",
+		"if _, _, owed := a.find(cell); owed&slots == 0 && slots != reading.AllSlots { return Taken }"),
+	bug("a-query-is-acknowledged-before-its-commit", "coordinator", "c.result = l.serve(now, b, c.request)", "c.reply(c.result)"),
+	bug("a-mark-runs-ahead-of-a-waiting-query", "gateway", "Key: s.gateway.topKey}", "p.After -= 2; return p"),
+	bug("a-restart-forgets-patient-windows", "merger", "func (q *standing) oldestOwed(newest reading.Second) reading.Second {", "return newest - lookback"),
+	bug("a-mark-ignores-deletions", "gateway", "func (m Mark) positionFor(revision int64) Position {", "return m.Position"),
+	bug("a-place-outlasts-its-query", "gateway", "func (s *Subscriber) start(t *track) reading.Second {",
+		"if p, placed := s.wants.AfterOf[t.ID]; placed { return t.after(p.After) }"),
+}
+
+var firstBreach = regexp.MustCompile(`seed \d+: .*`)
+
+func TestTheSimulationFindsPlantedBugs(t *testing.T) {
+	if testing.Short() {
+		t.Skip("the tests are built again, with bugs in the cluster")
+	}
+	programs := t.TempDir()
+	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", plantedBugs...); err != nil {
+		t.Fatal(err)
+	}
+	for _, b := range plantedBugs {
+		t.Run(b.Name, func(t *testing.T) {
+			output, _ := exec.CommandContext(t.Context(), filepath.Join(programs, b.Name), "-test.run=Promises", "-test.failfast", "-seeds=1000").CombinedOutput()
+			if !firstBreach.Match(output) {
+				t.Fatalf("no seed failed:\n%s", output)
+			}
+			t.Logf("%.200s", firstBreach.Find(output))
+		})
+	}
+}

@@ -1,0 +1,149 @@
+package sim_test
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// replyTimeout is a little longer than a station tries to settle a reading that is stamped ahead.
+const replyTimeout = 6 * s
+
+// senders are the city's vehicles, and the record of what they were told.
+type senders struct {
+	record  audit.Record
+	surges  []*surge
+	parked  bool // no more readings are made
+	onSaved func()
+}
+
+// A surge is many readings in one cell.
+type surge struct {
+	cell    grid.Cell
+	perTick int
+}
+
+const trafficTick = 130 * ms
+
+// drive makes some readings near each of a few points, and more wherever there is a surge.
+func (c *cluster) drive() {
+	if c.parked {
+		return
+	}
+	for range 3 {
+		c.emit(grid.Cell(c.Random.IntN(c.city.Grid.Cells())), 1+c.Random.IntN(4))
+	}
+	for _, surge := range c.surges {
+		c.emit(surge.cell, surge.perTick)
+	}
+}
+
+func (c *cluster) emit(cell grid.Cell, n int) {
+	// Most batches are fresh. Some are stamped ahead, and some race their seal.
+	age := pick(c, 0, 0, 0, 0, 0, 0, c.Between(-1500*ms, 0), c.Between(0, 2*s))
+	batch := make([]reading.Reading, n)
+	for i := range batch {
+		batch[i] = reading.Reading{
+			Vehicle: c.Random.Uint64N(5000), Time: c.Millis() - (age + c.Between(0, 50*ms)).Milliseconds(),
+			Position: c.pointIn(cell), Speed: reading.Speed(pick(c, 0, 1389, c.Random.IntN(3000), c.Random.IntN(3000))),
+		}
+		c.record.Verdict(batch[i], reading.Unknown)
+	}
+	stations := c.all(view.Station)
+	first := stations[c.city.Home(cell)]
+	if !first.Running() || c.Chance(0.2) {
+		first = pick(c, stations...)
+	}
+	c.send(first, batch, age <= 0 && c.hasRoundToSpare(batch))
+	// Another station overhears the batch, or the sender asks again long after it knows.
+	if c.Chance(0.2) {
+		later := pick(c, 0, c.Between(0, 2*s), c.Between(0, time.Duration(c.city.ResendHorizonS+3)*s))
+		c.After(later, func() { c.send(pick(c, stations...), batch, false) })
+	}
+}
+
+// hasRoundToSpare reports whether two rounds will forward all of a batch, which is not stamped in the past, before its seal.
+func (c *cluster) hasRoundToSpare(batch []reading.Reading) bool {
+	const margin = 100 // ms, for forwarding
+	return c.city.CommitMS < c.city.GraceMS || !slices.ContainsFunc(batch, func(r reading.Reading) bool {
+		seal := (r.Second() + 1).Millis() + int64(c.city.GraceMS)
+		return seal-max(c.Millis(), r.Second().Millis()) <= int64(c.city.CommitMS)+margin
+	})
+}
+
+// pointIn returns a point of a cell, now and then on its edge.
+func (c *cluster) pointIn(cell grid.Cell) grid.Point {
+	box, limit := c.city.Grid.Bounds(cell), c.city.Grid.Box.Max
+	within := func(least, most int32) int32 {
+		if c.Chance(0.05) {
+			return pick(c, least, most)
+		}
+		return least + c.Random.Int32N(most-least+1)
+	}
+	return grid.Point{X: within(box.Min.X, min(box.Max.X, limit.X)), Y: within(box.Min.Y, min(box.Max.Y, limit.Y))}
+}
+
+// send offers a batch, and whatever that leaves unsettled to other stations, until it is beyond the horizon.
+// A batch is fresh if it has a round to spare for a wrong guess at its owner. Only a fault can then stop it from being saved.
+func (c *cluster) send(to *machine, batch []reading.Reading, fresh bool) {
+	waiting, answered := true, false
+	resend := func(rest []reading.Reading) {
+		if !waiting {
+			return
+		}
+		waiting = false
+		c.After(c.Between(0, 600*ms), func() {
+			if len(rest) > 0 && c.Millis()-rest[0].Time < 1000*int64(c.city.ResendHorizonS) {
+				c.send(pick(c, c.all(view.Station)...), rest, false)
+			}
+		})
+	}
+	if !to.Running() {
+		resend(batch)
+		return
+	}
+	c.After(replyTimeout, func() {
+		if waiting {
+			c.trouble("%s does not answer a sender", to.Name)
+		}
+		resend(batch)
+	})
+	to.Do(func(now node.Now) {
+		to.station.Offer(now, batch, func(verdicts []reading.Status) {
+			if answered {
+				c.breach("%s answers a batch twice", to.Name)
+			}
+			answered = true
+			resend(c.takeVerdicts(to, batch, verdicts, fresh))
+		})
+	})
+}
+
+// takeVerdicts returns the readings that are still unsettled.
+func (c *cluster) takeVerdicts(from *machine, batch []reading.Reading, verdicts []reading.Status, fresh bool) (rest []reading.Reading) {
+	for i, v := range verdicts {
+		r := batch[i]
+		c.record.Verdict(r, v)
+		c.tally["verdicts: "+v.String()]++
+		if v == reading.Unknown || v == reading.Early || v == reading.Expired && from == c.wrongClock {
+			rest = append(rest, r)
+		}
+		within := c.Millis()-r.Time < 1000*int64(c.city.ResendHorizonS-1)
+		switch {
+		case v == reading.Expired && within && c.wrongClock != from && !c.lostWithGroup(r):
+			c.breach("%s calls a reading of %.3f expired", from.Name, at(r.Time))
+		case v == reading.Unknown || fresh && v != reading.Saved:
+			c.trouble("%s calls a reading of %.3f %v", from.Name, at(r.Time), v)
+		}
+	}
+	if saved := c.onSaved; saved != nil && slices.Contains(verdicts, reading.Saved) {
+		c.onSaved = nil
+		c.After(0, saved)
+	}
+	return rest
+}

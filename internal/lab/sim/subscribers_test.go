@@ -1,0 +1,114 @@
+package sim_test
+
+import (
+	"encoding/json"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A subscriber follows one query, or all, from their first windows, and moves on when its gateway fails it.
+type subscriber struct {
+	queries []string
+	byMark  bool // it resumes by Last-Event-ID alone, and drops repeats
+	stalled bool
+
+	at     *machine
+	starts int // the gateway's, when it subscribed
+	feed   *gateway.Subscriber
+
+	mark gateway.Offset
+	last map[string]gateway.Position // by id, which is all that a gateway is told
+	got  map[*query][]api.Answer
+}
+
+func (c *cluster) subscribe(queries ...string) {
+	sub := &subscriber{queries: queries, byMark: c.Chance(0.5), last: map[string]gateway.Position{}, got: map[*query][]api.Answer{}}
+	c.subscribers = append(c.subscribers, sub)
+	c.connect(sub)
+	c.Every(100*ms, func() {
+		if sub.feed == nil || !c.serves(sub.at) || sub.at.Starts() != sub.starts || c.Chance(0.003) {
+			c.connect(sub)
+		}
+	})
+}
+
+// serves reports whether clients get anything out of a gateway. They are on the far side of a cut around it.
+func (c *cluster) serves(m *machine) bool {
+	return m.Awake() && m.gateway.View() != nil && c.Reaches(m.Name, "clients")
+}
+
+func (c *cluster) connect(sub *subscriber) {
+	if old := sub.feed; old != nil && sub.at.Starts() == sub.starts {
+		sub.at.Do(func(node.Now) { old.Close() })
+	}
+	serving := slices.DeleteFunc(c.all(view.Gateway), func(m *machine) bool { return !c.serves(m) })
+	if sub.feed = nil; len(serving) == 0 {
+		return
+	}
+	m := pick(c, serving...)
+	wants := gateway.Subscription{Queries: sub.queries, Offset: sub.mark, Wake: func() { c.After(c.Delay, func() { c.read(sub) }) }}
+	if !sub.byMark {
+		wants.AfterOf = maps.Clone(sub.last)
+	}
+	m.Do(func(now node.Now) {
+		feed, err := m.gateway.Subscribe(now, wants)
+		must(err)
+		sub.at, sub.starts, sub.feed, sub.mark = m, m.Starts(), feed, feed.Offset(now)
+	})
+}
+
+// read takes a few events at a time, so that a gateway can be lost in the middle of a backlog.
+func (c *cluster) read(sub *subscriber) {
+	if sub.feed == nil || sub.at.Starts() != sub.starts {
+		return
+	}
+	if sub.stalled || !c.serves(sub.at) {
+		c.After(100*ms, func() { c.read(sub) })
+		return
+	}
+	sub.at.Do(func(now node.Now) {
+		var events [8]gateway.Event
+		n := sub.feed.Read(events[:])
+		for i := range events[:n] {
+			var a api.Answer
+			must(json.Unmarshal(events[i].AppendJSON(nil), &a))
+			c.take(sub, c.query(events[i].Query.Request), a)
+		}
+		if sub.mark = sub.feed.Offset(now); n == len(events) {
+			c.After(c.Delay, func() { c.read(sub) })
+		}
+	})
+}
+
+// take drops what a client must: repeats if it resumes by mark, and the answers of a query that a later one has replaced.
+func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
+	last := sub.lastOf(q).Millis()
+	if a.Generation < sub.last[a.Query].Key || sub.byMark && a.EndMS <= last {
+		return
+	}
+	if sub.byMark && a.Status == api.Gap && a.FirstEndMS <= last {
+		a.FirstEndMS = last + 1000*int64(q.row.Refresh)
+	}
+	sub.last[a.Query] = gateway.Position{After: reading.SecondOf(a.EndMS), Key: a.Generation}
+	sub.got[q] = append(sub.got[q], a)
+	c.judge(q, &a, sub)
+}
+
+// lastOf returns the end of the last window that a subscriber got of a query, or 0.
+func (sub *subscriber) lastOf(q *query) reading.Second {
+	if got := sub.got[q]; len(got) > 0 {
+		return reading.SecondOf(got[len(got)-1].EndMS)
+	}
+	return 0
+}
+
+// follows reports whether a subscriber is owed a query's answers.
+func (sub *subscriber) follows(q *query) bool {
+	return len(sub.queries) == 0 && !q.row.Once || len(sub.queries) > 0 && sub.queries[0] == q.row.ID
+}

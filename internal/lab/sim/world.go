@@ -1,0 +1,127 @@
+// Package sim runs nodes' logic in a world that exists only in memory, in a time of its own.
+//
+// It stands in for package process and the machines under it. A Host has clocks that can be
+// wrong, and runs one process after another, each of which can be paused or killed (host.go).
+// Processes talk in the wire's encoding, over connections that are dialled, stall and break
+// as the mesh's do (connection.go), on a network that can be made worse (network.go).
+// Stations write to a memdisk, and coordinators to a memstore.
+//
+// Everything happens on the caller's goroutine, and all chance comes from one seed. So a seed
+// replays exactly, as long as the logic keeps the rules of package node. Trace shows whether it did.
+//
+// The package's own tests build a whole cluster of the real roles in such a world, harm it, and
+// hold what its clients were told against the promises. They begin at cluster_test.go.
+package sim
+
+import (
+	"container/heap"
+	"encoding/binary"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Dawn is the true time at which every world begins.
+const Dawn reading.Second = 1_800_000_000
+
+// A World is some hosts, the network between them, and all that is yet to happen.
+type World struct {
+	Random *rand.Rand
+	// Delay is the least time that a message takes, and Jitter the most that chance adds to it, or to any work.
+	Delay, Jitter time.Duration
+	// Tap, if set, is shown each message just before its receiver is. It must not change it.
+	Tap func(from, to string, m wire.Message)
+
+	now         time.Duration
+	agenda      agenda
+	scheduled   uint64
+	hosts       map[string]*Host
+	impairments []*impairment
+	trace       *xxhash.Digest
+}
+
+// New returns a world without hosts, whose messages take a millisecond.
+func New(seed uint64) *World {
+	return &World{Random: rand.New(rand.NewPCG(seed, 0)), Delay: time.Millisecond, hosts: map[string]*Host{}, trace: xxhash.New()}
+}
+
+// Elapsed is the time since Dawn.
+func (w *World) Elapsed() time.Duration { return w.now }
+
+// Millis is the true time in Unix milliseconds.
+func (w *World) Millis() int64 { return Dawn.Millis() + w.now.Milliseconds() }
+
+// Second is the second that is truly under way.
+func (w *World) Second() reading.Second { return reading.SecondOf(w.Millis()) }
+
+// Between draws a time from least to most.
+func (w *World) Between(least, most time.Duration) time.Duration {
+	return least + time.Duration(w.Random.Int64N(int64(most-least)+1))
+}
+
+// Chance is true with the given probability.
+func (w *World) Chance(p float64) bool { return p > 0 && w.Random.Float64() < p }
+
+// After has something done later. Things that are due together are done in the order of asking.
+func (w *World) After(d time.Duration, do func()) {
+	w.scheduled++
+	heap.Push(&w.agenda, &event{w.now + max(d, 0), w.scheduled, do})
+}
+
+// Every has something done again and again, for the first time after one period.
+func (w *World) Every(period time.Duration, do func()) {
+	w.After(period, func() { do(); w.Every(period, do) })
+}
+
+// Run lets some time pass.
+func (w *World) Run(d time.Duration) {
+	end := w.now + d
+	for len(w.agenda) > 0 && w.agenda[0].at <= end {
+		e := heap.Pop(&w.agenda).(*event)
+		w.now = e.at
+		e.do()
+	}
+	w.now = end
+}
+
+// Trace is a digest of every message that has arrived, with its time and its ends.
+func (w *World) Trace() uint64 { return w.trace.Sum64() }
+
+func (w *World) record(from, to string, m wire.Message, encoded []byte) {
+	var head [16]byte
+	binary.LittleEndian.PutUint64(head[:], uint64(w.now))
+	binary.LittleEndian.PutUint64(head[8:], uint64(len(encoded)))
+	w.trace.Write(head[:])
+	w.trace.WriteString(from)
+	w.trace.WriteString(to)
+	if _, hasMaps := m.(*wire.ViewUpdate); !hasMaps { // which are encoded in any order
+		w.trace.Write(encoded)
+	}
+	if w.Tap != nil {
+		w.Tap(from, to, m)
+	}
+}
+
+type event struct {
+	at    time.Duration
+	order uint64
+	do    func()
+}
+
+// An agenda is a heap of events, the soonest on top.
+type agenda []*event
+
+func (a agenda) Len() int      { return len(a) }
+func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a agenda) Less(i, j int) bool {
+	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
+}
+func (a *agenda) Push(e any) { *a = append(*a, e.(*event)) }
+func (a *agenda) Pop() (e any) {
+	e, *a = (*a)[len(*a)-1], (*a)[:len(*a)-1]
+	return e
+}

@@ -1,0 +1,202 @@
+// Package load sends traffic to a running cluster, as its vehicles and their radios would.
+//
+// The load is open-loop: readings go out when they are due, whether or not earlier ones have been
+// answered, and waits are counted from when they were due. A slow cluster therefore gets no relief.
+// Every 50 ms each station is sent one batch of what it has heard since the last. A reading whose
+// station is down, or says unknown, goes to a neighbour at once, and round the neighbours
+// until its fate is settled or it is too old to be looked up.
+package load
+
+import (
+	"context"
+	"math"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+const (
+	tick           = 50 * time.Millisecond
+	ticksPerSecond = int(time.Second / tick)
+
+	// mostPacers is the number of phases of a tick over which stations are spread.
+	mostPacers = 10
+
+	// Forever is the end of a load that lasts until it is stopped.
+	Forever reading.Second = math.MaxInt64 / 1000
+)
+
+// A Load is what to send, and when.
+type Load struct {
+	Source     Source
+	Stations   []int          // whose traffic to send, by index in the city file; nil for all
+	First, End reading.Second // the seconds [First, End)
+
+	// Settled, if set, is given each lot once nothing more will be heard of it. Calls come one at a time, and must not keep the lot.
+	Settled func(*Lot)
+}
+
+// A Source fills in an empty lot, whose station and second are set. It is called concurrently.
+type Source func(*Lot)
+
+// A Sender sends loads to one cluster.
+type Sender struct {
+	// Insistent, if set before Run, resends every second at least, however often stations refuse.
+	Insistent bool
+
+	target  *Target
+	links   []*link
+	settled func(*Lot)
+
+	stopped  context.Context // when it ends, nothing more is dialled or resent
+	stop     context.CancelFunc
+	unsolved sync.WaitGroup // lots
+	dialling sync.WaitGroup
+
+	mu     sync.Mutex
+	totals Totals
+}
+
+// NewSender makes no connection yet.
+func NewSender(target *Target, options client.SendOptions) *Sender {
+	if options.Timeout == 0 {
+		options.Timeout = 5 * time.Second
+	}
+	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}}
+	s.stopped, s.stop = context.WithCancel(context.Background())
+	for i, url := range target.URLs {
+		s.links = append(s.links, &link{sender: s, station: i, url: url, options: options})
+	}
+	return s
+}
+
+// Connect dials some stations (nil for all) and their nearest neighbours, so that the first readings
+// do not wait for that. It fails only if none of them can be reached.
+func (s *Sender) Connect(stations []int) error {
+	var needed []*link
+	for _, i := range s.orAll(stations) {
+		for _, near := range s.target.route(i)[:promptTries] {
+			s.links[near].connected()
+			needed = append(needed, s.links[near])
+		}
+	}
+	s.dialling.Wait()
+	var err error
+	for _, l := range needed {
+		if err = l.failure(); err == nil {
+			break
+		}
+	}
+	return err
+}
+
+func (s *Sender) orAll(stations []int) []int {
+	if stations == nil {
+		for i := range s.links {
+			stations = append(stations, i)
+		}
+	}
+	return stations
+}
+
+// Run sends one load, and returns when every reading is settled or given up. If ctx
+// ends first it sends nothing new, and waits a moment for the verdicts that are owed.
+func (s *Sender) Run(ctx context.Context, load Load) {
+	s.settled = load.Settled
+	stations := s.orAll(load.Stations)
+	pacers := make([]pacer, min(len(stations), mostPacers))
+	for i, station := range stations {
+		p := &pacers[i%len(pacers)]
+		p.feeds = append(p.feeds, feed{link: s.links[station]})
+		s.links[station].paced.Store(true)
+	}
+	const lastWait = 3 * time.Second
+	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastWait, s.Close) })()
+	var pacing sync.WaitGroup
+	for i := range pacers {
+		pacers[i].sender, pacers[i].load, pacers[i].phase = s, load, tick*time.Duration(i)/time.Duration(len(pacers))
+		pacing.Go(func() { pacers[i].run(ctx) })
+	}
+	pacing.Wait()
+	s.unsolved.Wait()
+}
+
+// Close drops the connections.
+func (s *Sender) Close() {
+	s.stop()
+	for _, l := range s.links {
+		l.close()
+	}
+}
+
+// A pacer keeps time for some stations.
+type pacer struct {
+	sender *Sender
+	load   Load
+	phase  time.Duration
+	feeds  []feed
+}
+
+// A feed is the lots that one station is being sent, oldest first.
+type feed struct {
+	link *link
+	lots []*Lot
+}
+
+func (p *pacer) run(ctx context.Context) {
+	defer p.leave()
+	origin := time.UnixMilli(p.load.First.Millis()).Add(p.phase)
+	for n := -ticksPerSecond; ; n++ {
+		due := origin.Add(time.Duration(n) * tick)
+		if !SleepUntil(ctx, due) {
+			return
+		}
+		busy := false
+		for i := range p.feeds {
+			busy = p.feeds[i].send(due) || busy
+		}
+		if n > 0 {
+			p.sender.noteLag(time.Since(due))
+		}
+		// Each second is made during the one before, a few stations at each tick.
+		next := p.load.First + reading.Second((n+ticksPerSecond)/ticksPerSecond)
+		if next >= p.load.End && !busy {
+			return
+		}
+		for i := (n + ticksPerSecond) % ticksPerSecond; i < len(p.feeds) && next < p.load.End; i += ticksPerSecond {
+			p.feeds[i].lots = append(p.feeds[i].lots, p.sender.newLot(p.load.Source, p.feeds[i].link.station, next, p.phase))
+		}
+	}
+}
+
+// send sends what a station has heard by a tick, and reports whether there will be more.
+func (f *feed) send(due time.Time) bool {
+	f.lots = slices.DeleteFunc(f.lots, func(lot *Lot) bool { return !lot.release(f.link, due) })
+	f.link.flush()
+	return len(f.lots) > 0
+}
+
+// leave lets go of what will now never be sent, and sends what others left in the stations' outboxes.
+func (p *pacer) leave() {
+	for _, f := range p.feeds {
+		for _, lot := range f.lots {
+			lot.letGo()
+		}
+		f.link.paced.Store(false)
+		f.link.flush()
+	}
+}
+
+// SleepUntil waits for a time, and reports false if ctx ends first.
+func SleepUntil(ctx context.Context, t time.Time) bool {
+	select {
+	case <-time.After(time.Until(t)):
+		return ctx.Err() == nil
+	case <-ctx.Done():
+		return false
+	}
+}

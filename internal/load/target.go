@@ -1,0 +1,57 @@
+package load
+
+import (
+	"context"
+	"fmt"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load/traffic"
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// A Target is a running cluster's city, and where its stations listen.
+type Target struct {
+	City *city.City
+	URLs []string // in the order of the city's stations; empty for one that has not joined
+
+	routes [][]int
+}
+
+// Discover asks a cluster about its city.
+func Discover(ctx context.Context, options client.Options) (*Target, error) {
+	gateways, err := client.New(options)
+	if err != nil {
+		return nil, err
+	}
+	defer gateways.Close()
+	told, err := gateways.City(ctx)
+	if err != nil {
+		return nil, err
+	}
+	file := city.File{BBox: told.BBox[:], CellM: told.CellM, GraceMS: told.GraceMS, CommitMS: told.CommitMS,
+		RetentionS: told.RetentionS, ResendHorizonS: told.ResendHorizonS}
+	var urls []string
+	for _, s := range told.Stations {
+		file.Stations, urls = append(file.Stations, city.Station{ID: city.StationID(s.ID), Lon: s.Lon, Lat: s.Lat}), append(urls, s.URL)
+	}
+	c, err := city.New(file)
+	if err != nil {
+		return nil, fmt.Errorf("the cluster's city: %w", err)
+	}
+	return NewTarget(c, urls), nil
+}
+
+// NewTarget is for callers that know the stations' URLs already.
+func NewTarget(c *city.City, urls []string) *Target {
+	t := &Target{City: c, URLs: urls}
+	for i, neighbours := range traffic.Neighbours(c) {
+		t.routes = append(t.routes, append([]int{i}, neighbours...))
+	}
+	return t
+}
+
+// route is a station and then its neighbours: the order in which its readings are offered.
+func (t *Target) route(station int) []int { return t.routes[station] }
+
+func (t *Target) horizon() time.Duration { return time.Duration(t.City.ResendHorizonS) * time.Second }

@@ -1,0 +1,111 @@
+package load
+
+import (
+	"maps"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load/latency"
+)
+
+// Fates counts readings by what became of them in the end. A reading that was sent twice counts once.
+type Fates struct {
+	Readings uint64 `json:"readings"` // all of the following
+	Saved    uint64 `json:"saved"`
+	Late     uint64 `json:"late"`
+	Early    uint64 `json:"early"`
+	Invalid  uint64 `json:"invalid"`
+	Unknown  uint64 `json:"unknown"` // still, when the sender gave up
+	Expired  uint64 `json:"expired"`
+	Unsent   uint64 `json:"unsent"` // no station could be reached, or the load was stopped first
+}
+
+// Merge adds other counts.
+func (f *Fates) Merge(o Fates) {
+	*f = Fates{f.Readings + o.Readings, f.Saved + o.Saved, f.Late + o.Late, f.Early + o.Early,
+		f.Invalid + o.Invalid, f.Unknown + o.Unknown, f.Expired + o.Expired, f.Unsent + o.Unsent}
+}
+
+// Outcome returns the verdict that says most about a reading, or false if it was never sent.
+func Outcome(f audit.Fate) (client.ReadingStatus, bool) {
+	for _, v := range [...]client.ReadingStatus{client.Saved, client.Late, client.Invalid, client.Expired, client.Unknown, client.Early} {
+		if f.Has(v) {
+			return v, true
+		}
+	}
+	return 0, false
+}
+
+func (f *Fates) add(fate audit.Fate, n uint64) {
+	f.Readings += n
+	if v, sent := Outcome(fate); sent {
+		*[...]*uint64{client.Saved: &f.Saved, client.Late: &f.Late, client.Early: &f.Early,
+			client.Invalid: &f.Invalid, client.Unknown: &f.Unknown, client.Expired: &f.Expired}[v] += n
+	} else {
+		f.Unsent += n
+	}
+}
+
+// Totals is what a sender has seen so far.
+type Totals struct {
+	Fates  Fates
+	Resent uint64            // times that a reading was sent again after an unknown
+	Acks   latency.Histogram // from when each reading was due to be sent, until its last verdict
+	Lag    latency.Histogram // by how much the sender itself was behind at each tick
+	Audit  audit.Result      // of verdicts that contradict each other
+}
+
+// Totals may be called while a load runs. Fates are counted a lot at a time.
+func (s *Sender) Totals() Totals {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	t := s.totals
+	t.Acks, t.Lag, t.Audit = maps.Clone(t.Acks), maps.Clone(t.Lag), audit.Result{}
+	t.Audit.Merge(s.totals.Audit)
+	return t
+}
+
+func (s *Sender) noteLag(lag time.Duration) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.totals.Lag.Add(lag, 1)
+}
+
+func (s *Sender) noteVerdicts(p parcel, open int) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	s.totals.Resent += uint64(open)
+	if !p.echo {
+		s.totals.Acks.Add(time.Since(p.due), len(p.indexes)-open)
+	}
+}
+
+func (s *Sender) noteGivenUp(p parcel) {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	if !p.echo {
+		s.totals.Acks.AddEndless(len(p.indexes))
+	}
+}
+
+func (s *Sender) account(lot *Lot) {
+	var counts [1 << 8]uint64
+	var contradictions audit.Result
+	for i, fate := range lot.Fates {
+		if counts[fate]++; fate.Contradictory() {
+			contradictions.Add(audit.Contradicted(lot.Readings[i], fate))
+		}
+	}
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	for fate, n := range counts {
+		if n > 0 {
+			s.totals.Fates.add(audit.Fate(fate), n)
+		}
+	}
+	s.totals.Audit.Merge(contradictions)
+	if s.settled != nil {
+		s.settled(lot)
+	}
+}

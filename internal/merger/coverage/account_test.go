@@ -1,0 +1,65 @@
+package coverage
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// oneCell opens an account of cell 0, whose home is station 5.
+func oneCell(t *testing.T) (*Coverage, Footprint) {
+	c, err := city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 5}, {ID: 6, Lon: 0.01}, {ID: 7, Lat: 0.01}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	atlas := NewTerritory(c, []city.StationID{5, 6})
+	reach := atlas.Footprint(area.NewCover(&c.Grid, area.Area{{{{X: 10, Y: 10}, {X: 900, Y: 10}, {X: 10, Y: 900}}}}))
+	return atlas.Open(reach), reach
+}
+
+func TestACellIsSettledOnlyByDisjointSlots(t *testing.T) {
+	a, _ := oneCell(t)
+	for i, step := range []struct {
+		cell    grid.Cell
+		slots   reading.Slots
+		want    Result
+		settled bool
+	}{
+		{0, 0x0f, Taken, false},
+		{0, 0x0f, Unwanted, false},
+		{0, 0, Unwanted, false},
+		{0, reading.AllSlots, Overlaps, false},
+		{1, reading.AllSlots, Unwanted, false},
+		{1 << 31, reading.AllSlots, Unwanted, false},
+		{0, ^reading.Slots(0x0f), Taken, true},
+		{0, reading.AllSlots, Unwanted, true},
+	} {
+		if got := a.Take(step.cell, step.slots); got != step.want || a.Complete() != step.settled {
+			t.Fatalf("step %d: got verdict %d, settled %v", i, got, a.Complete())
+		}
+	}
+}
+
+func TestALoanMovesTheBlameButBothGroupsAreAsked(t *testing.T) {
+	a, reach := oneCell(t)
+	all := a.Missing(reach)
+	loan := frame.Transfer{Cell: 0, Slots: 0xffff, To: 7}
+	a.Take(0, ^loan.Slots)
+	if !a.RecordTransfer(loan) || a.RecordTransfer(loan) {
+		t.Error("a loan must be news once")
+	}
+	if lack := a.Missing(reach); lack.Weight != all.Weight/4 || !slices.Equal(lack.Stations, []city.StationID{7}) {
+		t.Errorf("lack went from %+v to %+v", all, lack)
+	}
+	if !slices.Equal(a.Sources(), []city.StationID{5, 7}) || len(a.MissingFrom(5)) != 1 || len(a.MissingFrom(7)) != 1 || len(a.MissingFrom(6)) != 0 {
+		t.Errorf("sources are %v", a.Sources())
+	}
+	if a.Awaits(func(id city.StationID) bool { return id != 7 }) {
+		t.Error("a group other than the borrower is awaited")
+	}
+}

@@ -1,0 +1,128 @@
+package fetch
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// members replies to each fetch a tick later, by a rule.
+type members struct {
+	node.Env
+	supply  *Fetcher
+	now     node.Now
+	wants   map[reading.Second]*need
+	has     func(peer string, s reading.Second) bool
+	dead    string
+	replies []func()
+	asked   []string
+	bytes   int
+}
+
+type need struct {
+	second reading.Second
+	met    bool
+}
+
+func (n *need) Second() reading.Second { return n.second }
+
+func (n *need) MissingFrom(city.StationID) []grid.Cell {
+	if n.met {
+		return nil
+	}
+	return []grid.Cell{3, 4}
+}
+
+func (n *need) Extractor() (uint64, bool)   { return 0, false }
+func (n *need) Pushdown([]grid.Span) []byte { return nil }
+
+const rate = 1 << 20
+
+func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *members {
+	m := &members{has: has, wants: map[reading.Second]*need{}}
+	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, InitialMembers: []city.StationID{0, 1, 9}}}}
+	m.supply = New(m, v, rate)
+	for s := range seconds {
+		m.wants[s] = &need{second: s}
+		m.supply.Ask(m.now, 0, Bulk, m.wants[s])
+	}
+	return m
+}
+
+func (m *members) Send(to string, message wire.Message) bool {
+	f := *message.(*wire.FetchRequest)
+	if m.asked = append(m.asked, to); to == m.dead {
+		return true
+	}
+	m.replies = append(m.replies, func() {
+		reply := &wire.FetchReply{ID: f.ID, Through: f.To}
+		for s := f.From; s <= f.To; s++ {
+			if m.has(to, s) {
+				m.wants[s].met, m.bytes = true, m.bytes+10_000
+				reply.Frames = append(reply.Frames, make([]byte, 10_000))
+			}
+		}
+		m.supply.Fetched(m.now, reply)
+	})
+	return true
+}
+
+func (m *members) run(d time.Duration) (unmet []reading.Second) {
+	for until := m.now.Mono + d; m.now.Mono < until; m.now.Mono += 10 * time.Millisecond {
+		for ; len(m.replies) > 0; m.replies = m.replies[1:] {
+			m.replies[0]()
+		}
+		m.supply.Fetch(m.now, true, true)
+	}
+	for s, n := range m.wants {
+		if !n.met {
+			unmet = append(unmet, s)
+		}
+	}
+	slices.Sort(unmet)
+	return unmet
+}
+
+func TestEachSecondIsFoundAtWhicheverMemberHasItEvenAFormerOne(t *testing.T) {
+	holders := []string{"station-0", "station-1", "station-2", "station-9"}
+	m := newMembers(40, func(peer string, s reading.Second) bool { return peer == holders[s%4] })
+	if unmet := m.run(2 * time.Second); len(unmet) > 0 {
+		t.Errorf("%v are unmet after asking %v", unmet, m.asked)
+	}
+}
+
+func TestSecondsThatNobodyHasBlockNoOthersAndAreAskedForRarely(t *testing.T) {
+	m := newMembers(100, func(_ string, s reading.Second) bool { return s < 50 })
+	if unmet := m.run(2 * time.Second); len(unmet) != 50 {
+		t.Errorf("%v are unmet", unmet)
+	}
+	m.run(time.Minute)
+	m.asked = nil
+	if m.run(time.Minute); len(m.asked) == 0 || len(m.asked) > 60 {
+		t.Errorf("%d fetches in a minute", len(m.asked))
+	}
+}
+
+func TestAFormerMemberThatIsDeadHoldsUpTheOthersOnlyOnce(t *testing.T) {
+	var m *members
+	m = newMembers(40, func(string, reading.Second) bool { return m.now.Mono > 3*time.Second })
+	m.dead = "station-9"
+	if unmet := m.run(5 * time.Second); len(unmet) > 0 {
+		t.Errorf("%v are unmet after asking %v", unmet, m.asked)
+	}
+}
+
+func TestHistoryComesNewestFirstAndNoFasterThanTheRate(t *testing.T) {
+	m := newMembers(3600, func(string, reading.Second) bool { return true })
+	unmet := m.run(10 * time.Second)
+	if m.bytes < 9*rate || m.bytes > 11*rate || int(unmet[len(unmet)-1]) != len(unmet)-1 {
+		t.Errorf("%d bytes in 10 s, and the newest of %d unmet seconds is %d", m.bytes, len(unmet), unmet[len(unmet)-1])
+	}
+}

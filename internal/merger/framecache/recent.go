@@ -1,0 +1,115 @@
+// Package framecache keeps the newest frames in memory, to fill the windows of new queries.
+//
+// It is only a cache. It may hold a share twice or not at all, since whoever reads it goes by
+// the slots, and fetches what it does not find.
+//
+// Frames are kept encoded. Decoded, a minute of a city is millions of pointers for the collector to follow.
+package framecache
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/pane"
+)
+
+// A Frame is a decoded frame, and the thinned shares that came beside it. It is immutable.
+type Frame struct {
+	frame.Frame
+	Encoded []byte // what the frame's columns point into
+	Thinned []pane.Thinned
+}
+
+// A kept frame is one that has been checked.
+type kept struct {
+	encoded []byte
+	thinned []pane.Thinned
+}
+
+// size is about the memory that the frame takes.
+func (k *kept) size() int {
+	size := int(unsafe.Sizeof(*k)) + cap(k.encoded)
+	for _, t := range k.thinned {
+		size += t.Whole.Size()
+		for _, c := range t.Cuts {
+			size += c.Pane.Size()
+		}
+	}
+	return size
+}
+
+// A Store holds the newest seconds that fit in its budget.
+type Store struct {
+	budget, size int
+	seconds      map[reading.Second]map[city.StationID][]kept
+	order        []reading.Second // the keys of seconds, oldest first
+	floor        reading.Second   // older seconds were let go, and are not taken in again
+}
+
+// NewStore returns a store that holds about the given number of bytes.
+func NewStore(budget int) *Store {
+	return &Store{budget: budget, seconds: map[reading.Second]map[city.StationID][]kept{}}
+}
+
+// Add keeps a frame, unless it is too old or is kept already.
+func (s *Store) Add(f *Frame) {
+	same := func(k kept) bool { return bytes.Equal(f.Encoded, k.encoded) }
+	if f.Second < s.floor || slices.ContainsFunc(s.seconds[f.Second][f.Group], same) {
+		return
+	}
+	groups := s.seconds[f.Second]
+	if groups == nil {
+		groups = map[city.StationID][]kept{}
+		s.seconds[f.Second] = groups
+		i, _ := slices.BinarySearch(s.order, f.Second)
+		s.order = slices.Insert(s.order, i, f.Second)
+	}
+	k := kept{f.Encoded, f.Thinned}
+	groups[f.Group] = append(groups[f.Group], k)
+	s.size += k.size()
+	for s.size > s.budget {
+		s.Forget(s.order[0] + 1)
+	}
+}
+
+// Forget lets go of the seconds before the given one.
+func (s *Store) Forget(before reading.Second) {
+	s.floor = max(s.floor, before)
+	for ; len(s.order) > 0 && s.order[0] < before; s.order = s.order[1:] {
+		for _, frames := range s.seconds[s.order[0]] {
+			for _, f := range frames {
+				s.size -= f.size()
+			}
+		}
+		delete(s.seconds, s.order[0])
+	}
+}
+
+// Frames returns what is kept of one group's second.
+func (s *Store) Frames(second reading.Second, group city.StationID) (frames []*Frame) {
+	for _, k := range s.seconds[second][group] {
+		frames = append(frames, &Frame{frame.Reopen(k.encoded), k.encoded, k.thinned})
+	}
+	return frames
+}
+
+// Groups returns, in order, the groups of which something of a second is kept.
+func (s *Store) Groups(second reading.Second) []city.StationID {
+	return slices.Sorted(maps.Keys(s.seconds[second]))
+}
+
+// Oldest returns the oldest second of which anything is kept.
+func (s *Store) Oldest() (reading.Second, bool) {
+	if len(s.order) == 0 {
+		return 0, false
+	}
+	return s.order[0], true
+}
+
+// Size is the number of bytes kept.
+func (s *Store) Size() int { return s.size }

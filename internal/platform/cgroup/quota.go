@@ -1,0 +1,57 @@
+// Package cgroup reads and sets the CPU quotas of Linux's control groups, of version 1 or 2.
+//
+// A station reads its quota, so that the planner knows what it can carry when systemd or a
+// container runtime has given it part of a core. The benchmark sets quotas, to make roadside
+// stations out of a server's cores. On a system without control groups there are no quotas.
+package cgroup
+
+import (
+	"io/fs"
+	"math"
+	"os"
+	"path"
+	"slices"
+	"strconv"
+	"strings"
+)
+
+const mount = "sys/fs/cgroup"
+
+// Cores returns how many cores this process may use by its quota, which is infinite if it has none.
+func Cores() float64 { return cores(os.DirFS("/")) }
+
+// cores looks at every group above the process's own too: a slice's quota binds all its services, and
+// a container may see its own group as the root.
+func cores(root fs.FS) float64 {
+	least := math.Inf(1)
+	for dir := ownGroup(root); strings.HasPrefix(dir, mount); dir = path.Dir(dir) {
+		var words []string // the quota and its period
+		for _, name := range []string{"cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"} {
+			text, _ := fs.ReadFile(root, path.Join(dir, name))
+			words = append(words, strings.Fields(string(text))...)
+		}
+		if len(words) == 2 {
+			allowed, _ := strconv.ParseFloat(words[0], 64)
+			period, _ := strconv.ParseFloat(words[1], 64)
+			if allowed > 0 && period > 0 {
+				least = min(least, allowed/period)
+			}
+		}
+	}
+	return least
+}
+
+// ownGroup returns the folder of the group that governs this process's CPU. Where both versions are mounted, that is version 1's.
+func ownGroup(root fs.FS) (dir string) {
+	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
+	for line := range strings.Lines(string(groups)) {
+		switch fields := strings.SplitN(strings.TrimSpace(line), ":", 3); {
+		case len(fields) < 3:
+		case slices.Contains(strings.Split(fields[1], ","), "cpu"):
+			return path.Join(mount, "cpu", fields[2])
+		case fields[1] == "":
+			dir = path.Join(mount, fields[2])
+		}
+	}
+	return dir
+}

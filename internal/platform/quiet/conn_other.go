@@ -1,8 +1,0 @@
-//go:build !linux
-
-package quiet
-
-import "net"
-
-// Conn returns c: only on Linux is there a quieter way.
-func Conn(c net.Conn) net.Conn { return c }

@@ -1,0 +1,67 @@
+package rawconn
+
+import (
+	"io"
+	"net"
+	"os"
+	"syscall"
+	"unsafe"
+)
+
+// Conn returns a quiet form of a plain TCP connection, and any other as it is. TLS goes on top of it.
+func Conn(c net.Conn) net.Conn {
+	if tcp, ok := c.(*net.TCPConn); ok {
+		if raw, err := tcp.SyscallConn(); err == nil {
+			return conn{c, raw}
+		}
+	}
+	return c
+}
+
+type conn struct {
+	net.Conn
+	raw syscall.RawConn
+}
+
+func (c conn) Read(b []byte) (int, error) {
+	n, err := await(c.raw.Read, "read", syscall.SYS_READ, b)
+	if n == 0 && err == nil && len(b) > 0 {
+		return 0, io.EOF
+	}
+	return n, err
+}
+
+func (c conn) Write(b []byte) (written int, err error) {
+	for written < len(b) && err == nil {
+		var n int
+		n, err = await(c.raw.Write, "write", syscall.SYS_WRITE, b[written:])
+		written += n
+	}
+	return written, err
+}
+
+// Read is syscall.Read for a descriptor that does not block.
+func Read(fd uintptr, b []byte) (int, error) { return transfer(syscall.SYS_READ, fd, b) }
+
+// await makes one read or write, once the socket is ready for it.
+func await(whenReady func(func(fd uintptr) bool) error, name string, call uintptr, b []byte) (n int, err error) {
+	if stopped := whenReady(func(fd uintptr) bool {
+		n, err = transfer(call, fd, b)
+		return err != syscall.EAGAIN
+	}); stopped != nil {
+		return 0, stopped
+	}
+	return n, os.NewSyscallError(name, err)
+}
+
+func transfer(call, fd uintptr, b []byte) (int, error) {
+	for {
+		switch n, _, errno := syscall.RawSyscall(call, fd, uintptr(unsafe.Pointer(unsafe.SliceData(b))), uintptr(len(b))); errno {
+		case 0:
+			return int(n), nil
+		case syscall.EINTR:
+		default:
+			return 0, errno
+		}
+	}
+}

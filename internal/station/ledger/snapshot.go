@@ -1,0 +1,61 @@
+package ledger
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+const snapshotVersion = 2
+
+type snapshot struct {
+	Sealed, Accepted, Begun reading.Second
+	Noticed                 reading.Second `cbor:",omitempty"`
+	Loans                   []Transfer     `cbor:",omitempty"`
+	Peers                   []peer         `cbor:",omitempty"`
+	Unobserved              []Unobserved   `cbor:",omitempty"`
+}
+
+// Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
+// from it has no frames or verdicts for the seconds before what is now Untouched.
+func (l *Ledger) Snapshot() []byte {
+	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, Noticed: l.noticed}
+	s.Unobserved = l.unobserved
+	for _, h := range l.holdings.all {
+		s.Loans = append(s.Loans, h.loans...)
+	}
+	for _, p := range l.peers {
+		s.Peers = append(s.Peers, *p)
+	}
+	return encode(snapshotVersion, s)
+}
+
+// Restore returns the ledger that carries on from a snapshot.
+func Restore(c Config, b []byte) (*Ledger, error) {
+	if len(b) == 0 || b[0] != snapshotVersion {
+		return nil, fmt.Errorf("snapshot is not in format %d, which this program reads", snapshotVersion)
+	}
+	var s snapshot
+	if err := decoding.Unmarshal(b[1:], &s); err != nil {
+		return nil, fmt.Errorf("decoding a snapshot: %w", err)
+	}
+	if !plausible(s.Sealed+1) || !plausible(s.Accepted+1) {
+		return nil, errors.New("snapshot has a second out of range")
+	}
+	l := New(c)
+	l.sealed, l.accepted, l.begun, l.noticed = s.Sealed, s.Accepted, s.Begun, s.Noticed
+	l.unobserved = s.Unobserved
+	l.known = l.Untouched()
+	for _, loan := range s.Loans {
+		if int(loan.Cell) >= c.City.Grid.Cells() {
+			return nil, fmt.Errorf("snapshot has a loan in cell %d, which is not in this city", loan.Cell)
+		}
+		h := l.holdings.add(loan.Cell)
+		h.loans = append(h.loans, loan)
+	}
+	for i := range s.Peers {
+		l.peers = append(l.peers, &s.Peers[i])
+	}
+	return l, nil
+}

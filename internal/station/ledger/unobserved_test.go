@@ -1,0 +1,42 @@
+package ledger
+
+import (
+	"slices"
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// marks is an Observer of a log that has only seals and unobserved runs.
+type marks struct {
+	Observer
+	unobserved []reading.Second
+}
+
+func (m *marks) Framed(second reading.Second, encoded []byte) {
+	if frame.Reopen(encoded).Unobserved {
+		m.unobserved = append(m.unobserved, second)
+	}
+}
+
+func TestUnobservedSecondsThatAreStillOpenOutliveASnapshot(t *testing.T) {
+	town, err := city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}})
+	if err != nil {
+		t.Fatal(err)
+	}
+	config := Config{City: town, ClusterStart: 100}
+	var seen marks
+	l := New(config)
+	l.Apply(SealEntry(100), &seen)
+	l.Apply(Unobserved{From: 100, Through: 102}.Entry(), &seen)
+	l.Apply(SealEntry(101), &seen)
+	if l, err = Restore(config, l.Snapshot()); err != nil {
+		t.Fatal(err)
+	}
+	l.Apply(SealEntry(104), &seen)
+	if want := []reading.Second{101, 102}; !slices.Equal(seen.unobserved, want) || len(l.unobserved) > 0 {
+		t.Errorf("frames of %v are marked, want %v; %v is still kept", seen.unobserved, want, l.unobserved)
+	}
+}
