@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"fmt"
 	"strings"
 	"testing"
 
@@ -8,19 +9,22 @@ import (
 )
 
 // Package formats keeps a specimen of every field. These are of the keys, and of the revision before each value.
-func TestRowsOfTheFirstFormatStayReadableAndNewerOnesAreRefused(t *testing.T) {
+func TestRowsOfThisFormatStayReadableAndOthersAreRefused(t *testing.T) {
 	rows := []etcd.Row{
 		{Key: "group/12", Value: []byte("\x05\xa1\x65Epoch\x03")},
 		{Key: "query/gone", Value: []byte("\x06")},
 		{Key: "query/harbor", Value: []byte("\x81\x01\xa2\x62ID\x66harbor\x63Key\x07")},
-		{Key: "head", Value: []byte("\x81\x01\xa2\x66Format\x01\x67LastKey\x07")},
+		{Key: "head", Value: []byte("\x81\x01\xa2\x66Format\x02\x67LastKey\x07")},
 	}
 	s, err := Load(rows)
 	if err != nil || s.view.Revision != 129 || s.head.LastKey != 7 || s.view.Groups[12].Epoch != 3 || len(s.view.Queries) != 1 || s.view.Queries["harbor"].Key != 7 {
 		t.Fatalf("%+v, %v", s, err)
 	}
-	rows[0].Value, rows[3].Value = []byte("\x05something else"), []byte("\x81\x01\xa1\x66Format\x02")
-	if _, err := Load(rows); err == nil || !strings.Contains(err.Error(), "format 2") {
-		t.Errorf("got %v", err)
+	rows[0].Value = []byte("\x05something else")
+	for _, other := range []byte{1, 3} {
+		rows[3].Value = append([]byte("\x81\x01\xa1\x66Format"), other)
+		if _, err := Load(rows); err == nil || !strings.Contains(err.Error(), fmt.Sprint("format ", other)) {
+			t.Errorf("format %d: got %v", other, err)
+		}
 	}
 }

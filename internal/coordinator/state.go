@@ -13,7 +13,7 @@ import (
 
 const (
 	// format is the version of the stored rows.
-	format  = 1
+	format  = 2
 	headKey = "head"
 	// keptRemovals is how many removed rows of a topic are remembered. A node that has missed more gets the whole view.
 	keptRemovals = 4096

@@ -32,7 +32,7 @@ func TestFramesDoNotWaitForDisksWhenReadingsArePrompt(t *testing.T) {
 	w.audit(founded, w.stop())
 	w.mustHaveSavedAll()
 	w.mustBePrompt(503 * ms)
-	if w.sent["*wire.Confirm"] == 0 {
+	if w.sent["*wire.ConfirmFrame"] == 0 {
 		t.Error("no draft was confirmed")
 	}
 }

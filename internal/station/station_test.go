@@ -105,7 +105,7 @@ func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
 	w.Run(2 * time.Second)
 	clear(w.sent)
 	w.Run(time.Second)
-	for _, kind := range []string{"*wire.Forward", "*wire.Verdicts"} {
+	for _, kind := range []string{"*wire.Forward", "*wire.Acks"} {
 		if n := w.sent[kind]; n != 4*(townSize-1) {
 			t.Errorf("%d of %s in four rounds to %d peers", n, kind, townSize-1)
 		}
@@ -128,7 +128,7 @@ func TestResendsCostAtMostOneMoreAnswerForEachForward(t *testing.T) {
 		}
 		w.Run(time.Second)
 		const usual, most = 4 * (townSize - 1), 6 * (townSize - 1)
-		if forwards, answers := w.sent["*wire.Forward"], w.sent["*wire.Verdicts"]; forwards < usual || forwards > most || answers < usual || answers > forwards+withResends {
+		if forwards, answers := w.sent["*wire.Forward"], w.sent["*wire.Acks"]; forwards < usual || forwards > most || answers < usual || answers > forwards+withResends {
 			t.Errorf("seed %d: %d forwards, %d with resends, and %d answers in four rounds to %d peers", seed, forwards, withResends, answers, townSize-1)
 		}
 	}
