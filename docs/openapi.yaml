@@ -209,9 +209,6 @@ components:
     CellPlan:
       additionalProperties: false
       properties:
-        allowance:
-          format: double
-          type: number
         bbox:
           items:
             format: double
@@ -225,6 +222,9 @@ components:
           format: int32
           minimum: 0
           type: integer
+        error_budget:
+          format: double
+          type: number
         fractions:
           items:
             $ref: "#/components/schemas/Fraction"
@@ -245,7 +245,7 @@ components:
         - home
         - readings_per_s
         - fractions
-        - allowance
+        - error_budget
         - reason
       type: object
     Cells:
@@ -619,7 +619,7 @@ components:
         newest_ms:
           format: int64
           type: integer
-        recalling:
+        replaying:
           type: boolean
         subscribers:
           format: int64
@@ -629,7 +629,7 @@ components:
         - subscribers
         - mergers
         - newest_ms
-        - recalling
+        - replaying
       type: object
     Geometry:
       additionalProperties: true
@@ -884,16 +884,16 @@ components:
         cores_limit:
           format: double
           type: number
-        followed_per_s:
-          format: int64
-          type: integer
-        heard_per_s:
-          format: int64
-          type: integer
         owned_per_s:
           format: int64
           type: integer
+        received_per_s:
+          format: int64
+          type: integer
         refused_per_s:
+          format: int64
+          type: integer
+        replicated_per_s:
           format: int64
           type: integer
         station:
@@ -912,9 +912,9 @@ components:
         - cores
         - cores_limit
         - uplink_bytes_per_s
-        - heard_per_s
+        - received_per_s
         - owned_per_s
-        - followed_per_s
+        - replicated_per_s
         - refused_per_s
       type: object
     NodeStatus:
@@ -1431,7 +1431,7 @@ components:
           type:
             - array
             - "null"
-        unless_deaf:
+        unless_isolated:
           description: Refuse with 503 if this gateway is out of touch with the mergers.
           type:
             - boolean

@@ -21,19 +21,19 @@ type drainCommand struct {
 }
 
 func (c *drainCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	act, state, next := gateways.Drain, "draining", `"gridline status" says when it is drained.`
+	act, state, next := apiClient.Drain, "draining", `"gridline status" says when it is drained.`
 	if c.Undo {
-		act, state, next = gateways.Undrain, "working", ""
+		act, state, next = apiClient.Undrain, "working", ""
 	}
 	if err := act(ctx, c.Node); err != nil {
 		return err
 	}
 	if c.Wait {
-		if err := c.awaitDrained(ctx, gateways); err != nil {
+		if err := c.awaitDrained(ctx, apiClient); err != nil {
 			return err
 		}
 		state, next = "drained", "It can be stopped, and then forgotten: gridline forget "+c.Node
@@ -41,9 +41,9 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	return c.say(map[string]string{"node": c.Node, "state": state}, "%s is %s. %s", c.Node, state, next)
 }
 
-func (c *drainCommand) awaitDrained(ctx context.Context, gateways *client.Client) error {
+func (c *drainCommand) awaitDrained(ctx context.Context, apiClient *client.Client) error {
 	for waited := 0; ; waited++ {
-		s, _ := gateways.Status(ctx) // the work goes on through a failover
+		s, _ := apiClient.Status(ctx) // the work goes on through a failover
 		if slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Drained }) {
 			return nil
 		}
@@ -68,10 +68,10 @@ type forgetCommand struct {
 }
 
 func (c *forgetCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err == nil {
-		c.awaitSilence(ctx, gateways)
-		err = gateways.Forget(ctx, c.Node)
+		c.awaitSilence(ctx, apiClient)
+		err = apiClient.Forget(ctx, c.Node)
 	}
 	if err != nil {
 		return err
@@ -80,9 +80,9 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 }
 
 // awaitSilence gives the leader the few seconds that it takes to miss a node which has only just been stopped.
-func (c *forgetCommand) awaitSilence(ctx context.Context, gateways *client.Client) {
+func (c *forgetCommand) awaitSilence(ctx context.Context, apiClient *client.Client) {
 	for range 20 {
-		s, _ := gateways.Status(ctx)
+		s, _ := apiClient.Status(ctx)
 		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return n.Name == c.Node && n.Alive }) {
 			return
 		}
@@ -104,11 +104,11 @@ func (*replaceGroupCommand) Help() string {
 }
 
 func (c *replaceGroupCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	s, err := gateways.Status(ctx)
+	s, err := apiClient.Status(ctx)
 	if err != nil {
 		return err
 	}
@@ -121,7 +121,7 @@ func (c *replaceGroupCommand) Run(ctx context.Context) error {
 	case !c.Yes:
 		return fmt.Errorf("the log is kept by stations %v, of which %v are up; add --yes to give it up for good", s.Groups[i].Members, s.Groups[i].Voting)
 	}
-	g, err := gateways.ReplaceGroup(ctx, c.Station, s.Groups[i].Epoch)
+	g, err := apiClient.ReplaceGroup(ctx, c.Station, s.Groups[i].Epoch)
 	if err != nil {
 		return err
 	}

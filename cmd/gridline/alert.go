@@ -35,7 +35,7 @@ func (*alertAddCommand) Help() string {
 }
 
 func (c *alertAddCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
@@ -45,7 +45,7 @@ func (c *alertAddCommand) Run(ctx context.Context) error {
 	} else {
 		rule.AboveMPS = new(c.toMPS(*c.Above))
 	}
-	a, err := gateways.PutRule(ctx, c.ID, rule)
+	a, err := apiClient.PutRule(ctx, c.ID, rule)
 	if err != nil {
 		return err
 	}
@@ -67,11 +67,11 @@ type alertListCommand struct {
 }
 
 func (c *alertListCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	alerts, err := gateways.Alerts(ctx)
+	alerts, err := apiClient.Alerts(ctx)
 	if err != nil {
 		return err
 	}
@@ -99,9 +99,9 @@ type alertRemoveCommand struct {
 }
 
 func (c *alertRemoveCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	for i := 0; err == nil && i < len(c.IDs); i++ {
-		if err = gateways.DeleteRule(ctx, c.IDs[i]); err == nil {
+		if err = apiClient.DeleteRule(ctx, c.IDs[i]); err == nil {
 			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
 		}
 	}

@@ -21,11 +21,11 @@ func (*backupCommand) Help() string {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	b, err := backup.Take(ctx, gateways)
+	b, err := backup.Take(ctx, apiClient)
 	if err != nil {
 		return err
 	}
@@ -55,14 +55,14 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
 	if !c.JSON {
 		fmt.Fprintf(os.Stderr, "Restoring %d queries and %d rules ...\n", len(b.Queries), len(b.Rules))
 	}
-	result, err := b.Restore(ctx, gateways, c.Replace)
+	result, err := b.Restore(ctx, apiClient, c.Replace)
 	said := c.say(result, "%d queries and %d rules are in place.", result.Queries, result.Rules)
 	for _, refusal := range result.Refused {
 		fmt.Fprintln(os.Stderr, refusal)

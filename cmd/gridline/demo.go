@@ -81,12 +81,12 @@ func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.S
 	if err != nil {
 		return err
 	}
-	gateways, err := client.New(options)
+	apiClient, err := client.New(options)
 	if err != nil {
 		return err
 	}
-	defer gateways.Close()
-	if err := town.Ask(ctx, gateways); err != nil {
+	defer apiClient.Close()
+	if err := town.Ask(ctx, apiClient); err != nil {
 		return err
 	}
 	target, err := load.Discover(ctx, options)

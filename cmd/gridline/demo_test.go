@@ -27,12 +27,12 @@ func startDemo(t *testing.T, dir, wantDir string) *running {
 		if r.Manifest, err = cluster.ReadManifest(wantDir); err != nil {
 			return false
 		}
-		gateways, err := client.New(r.options())
+		apiClient, err := client.New(r.options())
 		check(t, err)
-		defer gateways.Close()
+		defer apiClient.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the manifest may be a killed demo's
 		defer cancel()
-		a, err := gateways.Latest(ctx, "downtown")
+		a, err := apiClient.Latest(ctx, "downtown")
 		return err == nil && a.Status == api.OK
 	})
 	return r

@@ -64,7 +64,7 @@ func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 	question := api.Question{Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1, EndMS: (saved[0].Second() + 1).Millis()}
 	var a api.Answer
 	town.await("a whole answer", func() bool {
-		a, _ = town.gateways.Ask(t.Context(), question)
+		a, _ = town.apiClient.Ask(t.Context(), question)
 		return a.Status == api.OK || a.Status == api.Empty
 	})
 	if int(a.Count) != len(saved) {

@@ -55,7 +55,7 @@ func (d *lossDrill) save() (r client.Reading) {
 
 func (d *lossDrill) askAbout(r client.Reading, patience time.Duration) api.Answer {
 	area := api.Box(d.home.Lon-1e-4, d.home.Lat-1e-4, d.home.Lon+1e-4, d.home.Lat+1e-4)
-	a, err := d.gateways.Ask(d.t.Context(), api.Question{
+	a, err := d.apiClient.Ask(d.t.Context(), api.Question{
 		Area: area, Quantiles: []float64{0.5}, WindowS: 1, EndMS: (r.Second() + 1).Millis(), PatienceS: new(patience.Seconds()),
 	})
 	check(d.t, err)

@@ -12,7 +12,7 @@ func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) 
 	box := b.target.City.File.BBox
 	observed := func(fromMS, endMS int64) float64 {
 		t.Helper()
-		a, err := b.gateways.Ask(t.Context(), api.Question{
+		a, err := b.apiClient.Ask(t.Context(), api.Question{
 			Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5},
 			WindowS: int(endMS-fromMS) / 1000, EndMS: endMS, PatienceS: new(hangs.Seconds()),
 		})

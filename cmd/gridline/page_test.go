@@ -18,14 +18,14 @@ import (
 // A visit is somebody at the demo's page.
 type visit struct {
 	browser
-	demo     *running
-	gateways *client.Client
+	demo      *running
+	apiClient *client.Client
 }
 
 func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	b, dir := openBrowser(t), filepath.Join(t.TempDir(), "data")
 	v := visit{browser: b, demo: startDemo(t, dir, dir)}
-	v.gateways = v.demo.connect(t)
+	v.apiClient = v.demo.connect(t)
 	v.arrive()
 	v.drawAnArea()
 	v.drawARoadInMPH()
@@ -64,7 +64,7 @@ func (v visit) draw(button string, points ...[2]float64) {
 
 func (v visit) query(id string) api.Registered {
 	v.t.Helper()
-	q, err := v.gateways.Query(v.t.Context(), id)
+	q, err := v.apiClient.Query(v.t.Context(), id)
 	check(v.t, err)
 	return q
 }
@@ -136,17 +136,17 @@ func (v visit) addAnAlertAndRemoveItsQuery() {
 func (v visit) lookBackBeforeTheClusterBegan() {
 	long := v.query("stadium").Query
 	long.WindowS = 900
-	_, err := v.gateways.PutQuery(v.t.Context(), "long", long)
+	_, err := v.apiClient.PutQuery(v.t.Context(), "long", long)
 	check(v.t, err)
 	long.MinSpeedMPS = 160
-	_, err = v.gateways.PutQuery(v.t.Context(), "long-racing", long)
+	_, err = v.apiClient.PutQuery(v.t.Context(), "long-racing", long)
 	check(v.t, err)
 	v.sees("#query-list", `long\s+[\d.]+ mph.*\d+% observed.*long-racing\s+Not observed`)
 	v.run(`location.hash = "query=long-racing"`)
 	v.sees("#readout", `Not observed.*only \d+% observed`)
 	v.paints("#chart", "#8a6d3b")
 	for _, id := range []string{"long", "long-racing"} {
-		check(v.t, v.gateways.DeleteQuery(v.t.Context(), id))
+		check(v.t, v.apiClient.DeleteQuery(v.t.Context(), id))
 	}
 }
 

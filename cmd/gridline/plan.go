@@ -18,11 +18,11 @@ func (*planCommand) Help() string {
 }
 
 func (c *planCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	plan, err := gateways.Plan(ctx)
+	plan, err := apiClient.Plan(ctx)
 	if err != nil {
 		return err
 	}

@@ -50,7 +50,7 @@ func TestOneHotCellIsThinnedThenSplitAndComesHomeWithEveryBoundKept(t *testing.T
 	town.send(crowdIn(place.Grid.Bounds(cell), &rate))
 	at := func(readings int32, what string, planned func([]api.CellPlan) bool) {
 		rate.Store(readings)
-		town.await(what, func() bool { p, err := town.gateways.Plan(t.Context()); return err == nil && planned(p.Cells) })
+		town.await(what, func() bool { p, err := town.apiClient.Plan(t.Context()); return err == nil && planned(p.Cells) })
 		town.awaitAnswers()
 	}
 

@@ -110,31 +110,31 @@ func (*queryAddCommand) Help() string {
 }
 
 func (c *queryAddCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	q, features, err := c.query(ctx, gateways)
+	q, features, err := c.query(ctx, apiClient)
 	if err != nil {
 		return err
 	}
 	q.RefreshS = int(c.Refresh)
 	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "") {
-		return c.addCollection(ctx, gateways, q, features)
+		return c.addCollection(ctx, apiClient, q, features)
 	}
 	if c.ID == "" {
 		return errors.New("give the query an id: gridline query add ID")
 	}
-	r, err := gateways.PutQuery(ctx, c.ID, q)
+	r, err := apiClient.PutQuery(ctx, c.ID, q)
 	if err != nil {
 		return err
 	}
 	return c.say(r, "Registered %s. Its first window ends at %s. To see its answers: gridline watch %q", r.ID, timeOfDay(r.FirstEndMS), r.ID)
 }
 
-func (c *queryAddCommand) addCollection(ctx context.Context, gateways *client.Client, q api.Query, features []api.Feature) error {
+func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.Client, q api.Query, features []api.Feature) error {
 	done := showWaiting(fmt.Sprintf("Registering %d queries", len(features)))
-	queries, err := gateways.PutCollection(ctx, api.Collection{
+	queries, err := apiClient.PutCollection(ctx, api.Collection{
 		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID,
 		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
 		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
@@ -169,11 +169,11 @@ type queryListCommand struct {
 }
 
 func (c *queryListCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	queries, err := gateways.Queries(ctx)
+	queries, err := apiClient.Queries(ctx)
 	if err != nil {
 		return err
 	}
@@ -191,7 +191,7 @@ type queryShowCommand struct {
 }
 
 func (c *queryShowCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
@@ -199,10 +199,10 @@ func (c *queryShowCommand) Run(ctx context.Context) error {
 		api.Registered
 		Latest *api.Answer `json:"latest,omitempty"`
 	}
-	if shown.Registered, err = gateways.Query(ctx, c.ID); err != nil {
+	if shown.Registered, err = apiClient.Query(ctx, c.ID); err != nil {
 		return err
 	}
-	if a, err := gateways.Latest(ctx, c.ID); err == nil {
+	if a, err := apiClient.Latest(ctx, c.ID); err == nil {
 		shown.Latest = &a
 	}
 	return c.print(shown, func(w *tabwriter.Writer) {
@@ -228,9 +228,9 @@ type queryRemoveCommand struct {
 }
 
 func (c *queryRemoveCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	for i := 0; err == nil && i < len(c.IDs); i++ {
-		if err = gateways.DeleteQuery(ctx, c.IDs[i]); err == nil {
+		if err = apiClient.DeleteQuery(ctx, c.IDs[i]); err == nil {
 			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
 		}
 	}
@@ -245,11 +245,11 @@ type queryAskCommand struct {
 }
 
 func (c *queryAskCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	q, features, err := c.query(ctx, gateways)
+	q, features, err := c.query(ctx, apiClient)
 	if len(features) > 1 {
 		err = cmp.Or(err, fmt.Errorf("--area: a question is about one area, and this file has %d", len(features)))
 	}
@@ -257,7 +257,7 @@ func (c *queryAskCommand) Run(ctx context.Context) error {
 		return err
 	}
 	done := showWaiting("Fetching the saved readings")
-	a, err := gateways.Ask(ctx, api.Question{
+	a, err := apiClient.Ask(ctx, api.Question{
 		Area: q.Area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, EndMS: int64(c.End), Epsilon: q.Epsilon,
 		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
 	})

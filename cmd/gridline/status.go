@@ -23,11 +23,11 @@ type statusCommand struct {
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	s, err := gateways.Status(ctx)
+	s, err := apiClient.Status(ctx)
 	if err != nil {
 		return err
 	}

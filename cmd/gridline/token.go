@@ -34,11 +34,11 @@ func (c *tokenCreateCommand) Run(ctx context.Context) error {
 	if limits.DisallowUnknownFields(); limits.Decode(&grant.Limits) != nil {
 		return fmt.Errorf("--limit: not all of %s are limits; \"gridline token list --json\" shows their names", text)
 	}
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	token, err := gateways.CreateToken(ctx, c.Name, grant)
+	token, err := apiClient.CreateToken(ctx, c.Name, grant)
 	if err != nil {
 		return err
 	}
@@ -52,11 +52,11 @@ type tokenListCommand struct {
 }
 
 func (c *tokenListCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err != nil {
 		return err
 	}
-	tokens, err := gateways.Tokens(ctx)
+	tokens, err := apiClient.Tokens(ctx)
 	if err != nil {
 		return err
 	}
@@ -75,9 +75,9 @@ type tokenRevokeCommand struct {
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context) error {
-	gateways, err := c.connect()
+	apiClient, err := c.connect()
 	if err == nil {
-		err = gateways.RevokeToken(ctx, c.Name)
+		err = apiClient.RevokeToken(ctx, c.Name)
 	}
 	if err != nil {
 		return err

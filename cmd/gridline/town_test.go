@@ -22,11 +22,11 @@ import (
 type busyTown struct {
 	*cluster.Cluster
 	witness
-	t        *testing.T
-	gateways *client.Client
-	target   *load.Target
-	sender   *load.Sender
-	quiet    func() // ends the traffic, and waits for its verdicts
+	t         *testing.T
+	apiClient *client.Client
+	target    *load.Target
+	sender    *load.Sender
+	quiet     func() // ends the traffic, and waits for its verdicts
 
 	mu      sync.Mutex
 	streams map[string]*audit.Stream
@@ -40,9 +40,9 @@ func startQuietTown(t *testing.T, cityFlags string, args func(cluster.Node) []st
 	b.Cluster, err = cluster.Start(t.Context(), cluster.Config{City: place, Dir: t.TempDir(), Args: args})
 	check(t, err)
 	t.Cleanup(b.Stop)
-	b.gateways, err = client.New(b.options())
+	b.apiClient, err = client.New(b.options())
 	check(t, err)
-	t.Cleanup(b.gateways.Close)
+	t.Cleanup(b.apiClient.Close)
 	b.target, err = load.Discover(t.Context(), b.options())
 	check(t, err)
 	return b
@@ -66,7 +66,7 @@ func (b *busyTown) stand(id string, q api.Query) {
 	b.mu.Lock()
 	defer b.mu.Unlock()
 	q.RefreshS, q.PatienceS = 1, new(hangs.Seconds())
-	b.ask(b.t, b.gateways, id, q)
+	b.ask(b.t, b.apiClient, id, q)
 	b.streams[id] = b.Subscribe(b.queries[id], 1)
 }
 
@@ -76,7 +76,7 @@ func (b *busyTown) options() client.Options {
 }
 
 func (b *busyTown) follow() {
-	answers, err := b.gateways.Watch(b.t.Context(), client.WatchOptions{AfterMS: 1})
+	answers, err := b.apiClient.Watch(b.t.Context(), client.WatchOptions{AfterMS: 1})
 	check(b.t, err)
 	var following sync.WaitGroup
 	b.t.Cleanup(following.Wait)
@@ -136,7 +136,7 @@ func (b *busyTown) awaitAnswers() {
 
 func (b *busyTown) awaitStatus(what string, done func(api.Status) bool) (s api.Status) {
 	b.t.Helper()
-	b.await(what, func() bool { s, _ = b.gateways.Status(b.t.Context()); return s.Leader != "" && done(s) })
+	b.await(what, func() bool { s, _ = b.apiClient.Status(b.t.Context()); return s.Leader != "" && done(s) })
 	return s
 }
 

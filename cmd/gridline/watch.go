@@ -25,12 +25,12 @@ type streamFlags struct {
 
 // subscribe opens the stream. A query in lastEndMS starts after that window.
 func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64) (*client.Subscription, error) {
-	gateways, err := s.connect()
+	apiClient, err := s.connect()
 	if err != nil {
 		return nil, err
 	}
 	var toldAt time.Time
-	return gateways.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), AfterMSOf: lastEndMS, Moved: func(from string, why error) {
+	return apiClient.Watch(ctx, client.WatchOptions{Queries: s.IDs, AfterMS: int64(s.After), AfterMSOf: lastEndMS, Moved: func(from string, why error) {
 		if time.Since(toldAt) > 10*time.Second {
 			toldAt = time.Now()
 			fmt.Fprintf(os.Stderr, "Lost %s (%v). Trying again; no window will be skipped.\n", from, why)

@@ -37,19 +37,19 @@ type Backup struct {
 }
 
 // Take returns all that had been acknowledged when it was called. It fails if no coordinator can vouch for that.
-func Take(ctx context.Context, gateways *client.Client) (*Backup, error) {
-	status, err := gateways.Status(ctx)
+func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
+	status, err := apiClient.Status(ctx)
 	if err != nil {
 		return nil, err
 	}
-	list, err := gateways.QueryList(ctx)
+	list, err := apiClient.QueryList(ctx)
 	if err != nil {
 		return nil, err
 	}
 	if list.Stale || status.Leader == "" {
 		return nil, errors.New("no coordinator leads, so the newest queries and rules might be missed: try again")
 	}
-	alerts, err := gateways.Alerts(ctx)
+	alerts, err := apiClient.Alerts(ctx)
 	if err != nil {
 		return nil, err
 	}
@@ -107,9 +107,9 @@ type Result struct {
 
 // Restore registers the queries and then the rules, which become the caller's.
 // One that is refused does not stop the others; any other failure does.
-func (b *Backup) Restore(ctx context.Context, gateways *client.Client, replace bool) (r Result, err error) {
-	queries := shelf[api.Query, api.Registered]{"query", gateways.PutQuery, gateways.DeleteQuery, replace}
-	rules := shelf[api.Rule, api.Alert]{"rule", gateways.PutRule, gateways.DeleteRule, replace}
+func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, replace bool) (r Result, err error) {
+	queries := shelf[api.Query, api.Registered]{"query", apiClient.PutQuery, apiClient.DeleteQuery, replace}
+	rules := shelf[api.Rule, api.Alert]{"rule", apiClient.PutRule, apiClient.DeleteRule, replace}
 	if r.Queries, err = queries.fill(ctx, b.Queries, &r.Refused); err == nil {
 		r.Rules, err = rules.fill(ctx, b.Rules, &r.Refused)
 	}

@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -34,7 +35,7 @@ func (w *world) expectGroups(want map[city.StationID]view.Group) {
 
 func (w *world) drained(name string) bool {
 	nodes := w.expect(nil, control.Request{Status: true}).Status.Nodes
-	return slices.ContainsFunc(nodes, func(n control.NodeStatus) bool { return n.Name == name && n.Drained })
+	return slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Drained })
 }
 
 func TestTheClusterIsFoundedWithoutAStationThatIsLate(t *testing.T) {

@@ -5,15 +5,15 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-func (l *leader) status(now node.Now) *control.Status {
+func (l *leader) status(now node.Now) *api.ClusterStatus {
 	v := &l.state.view
-	s := &control.Status{
+	s := &api.ClusterStatus{
 		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision,
 		TimeMS: l.clock.millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries),
 	}
@@ -26,17 +26,17 @@ func (l *leader) status(now node.Now) *control.Status {
 		s.Groups = append(s.Groups, l.groupStatus(now, id))
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.Layouts)) {
-		layout := control.LayoutStatus{Layout: id, CaughtUp: l.layoutCaughtUp(now, id)}
+		layout := api.LayoutStatus{Layout: id, CaughtUp: l.layoutCaughtUp(now, id)}
 		for _, t := range v.Layouts[id].Territories {
-			layout.Territories = append(layout.Territories, control.TerritoryStatus{Mergers: t.Mergers, Homes: len(t.Homes)})
+			layout.Territories = append(layout.Territories, api.TerritoryStatus{Mergers: t.Mergers, Homes: len(t.Homes)})
 		}
 		s.Layouts = append(s.Layouts, layout)
 	}
 	return s
 }
 
-func (l *leader) nodeStatus(now node.Now, m *member) control.NodeStatus {
-	s := control.NodeStatus{
+func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
+	s := api.NodeStatus{
 		Name: m.Name, Role: m.Role, HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
 		Alive: m.alive(now), SilentMS: (now.Mono - m.heard).Milliseconds(),
 		Draining: m.Draining, Drained: m.Draining && !l.hasWork(now, m),
@@ -46,7 +46,7 @@ func (l *leader) nodeStatus(now node.Now, m *member) control.NodeStatus {
 	}
 	s.SkewMS = m.offset - l.clock.offset
 	if r := m.station; r != nil {
-		s.Load = &control.Load{
+		s.Load = &api.Load{
 			Station: m.Station, CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
 			Received: r.Received, Replicated: r.Replicated, Refused: r.Refused,
 		}
@@ -57,9 +57,9 @@ func (l *leader) nodeStatus(now node.Now, m *member) control.NodeStatus {
 	return s
 }
 
-func (l *leader) groupStatus(now node.Now, id city.StationID) control.GroupStatus {
+func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 	g := l.state.view.Groups[id]
-	s := control.GroupStatus{Group: id, Epoch: g.Epoch, Members: g.Members, Voting: []city.StationID{}}
+	s := api.GroupStatus{Group: id, Epoch: g.Epoch, Members: g.Members, Voting: []city.StationID{}}
 	for _, m := range g.Members {
 		if said := l.progress(now, m, id); said != nil && said.Voting {
 			s.Voting = append(s.Voting, m)
@@ -75,19 +75,19 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) control.GroupStatu
 	return s
 }
 
-func (l *leader) plan() *control.Plan {
+func (l *leader) plan() *api.Plan {
 	v := &l.state.view
-	p := &control.Plan{Mode: string(l.config.Plan.Mode), Cells: []control.CellPlan{}}
+	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}}
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
 		row := v.Plan[cell]
-		c := control.CellPlan{
+		c := api.CellPlan{
 			Cell: cell, BBox: v.City.Grid.Bounds(cell).Degrees(), Home: v.City.Home(cell),
 			ErrorBudget: row.ErrorBudget, Reason: row.Reason,
 		}
 		add := func(station city.StationID, slots reading.Slots) {
 			held := l.planner.Held(station, cell)
 			c.Readings += held.Readings
-			c.Fractions = append(c.Fractions, control.Fraction{Station: station, Fraction: slots.Fraction(), Held: held.Slots.Fraction(), Readings: held.Readings})
+			c.Fractions = append(c.Fractions, api.Fraction{Station: station, Fraction: slots.Fraction(), Held: held.Slots.Fraction(), Readings: held.Readings})
 		}
 		atHome := reading.AllSlots
 		for _, loan := range row.Transfers {

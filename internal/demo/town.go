@@ -57,15 +57,15 @@ func widen(f *city.File, factor float64) {
 }
 
 // Ask registers the town's queries, and an alert that the stadium's crowd sets off.
-func (t Town) Ask(ctx context.Context, gateways *client.Client) error {
+func (t Town) Ask(ctx context.Context, apiClient *client.Client) error {
 	for id, q := range t.queries() {
 		q.RefreshS = 1
-		if _, err := gateways.PutQuery(ctx, id, q); err != nil {
+		if _, err := apiClient.PutQuery(ctx, id, q); err != nil {
 			return fmt.Errorf("query %s: %w", id, err)
 		}
 	}
 	crawl := 50 / 3.6
-	_, err := gateways.PutRule(ctx, "stadium-jam", api.Rule{Query: "stadium", Quantile: 0.85, BelowMPS: &crawl, HoldS: 5})
+	_, err := apiClient.PutRule(ctx, "stadium-jam", api.Rule{Query: "stadium", Quantile: 0.85, BelowMPS: &crawl, HoldS: 5})
 	return err
 }
 

@@ -20,12 +20,12 @@ type Target struct {
 
 // Discover asks a cluster about its city.
 func Discover(ctx context.Context, options client.Options) (*Target, error) {
-	gateways, err := client.New(options)
+	apiClient, err := client.New(options)
 	if err != nil {
 		return nil, err
 	}
-	defer gateways.Close()
-	told, err := gateways.City(ctx)
+	defer apiClient.Close()
+	told, err := apiClient.City(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -62,7 +62,7 @@ function cellsOf({ id, name, alive, draining, load, group, cpu, uplink, strain, 
     !alive && h("td.bad", { colSpan: 3 }, `Down${standIn}`),
     alive && [
       h("td.wraps", { title }, bar([strain, TONES[tone]]), percent(strain), refusing, draining && " draining"),
-      h("td.number", whole(load?.heard_per_s ?? 0)),
+      h("td.number", whole(load?.received_per_s ?? 0)),
       h("td.number", whole(load?.owned_per_s ?? 0)),
     ],
     h(`td.number.${short ? "warn" : ""}`, { title: group ? `Kept by stations ${group.members.join(", ")}` : "" }, group ? `${group.voting.length} of ${group.members.length}` : "–"),
@@ -83,7 +83,7 @@ function showPlan(map) {
       cells.slice(0, 4 * MOST_ROWS).map((cell) => planRow(map, cell))));
 }
 
-function planRow(map, { cell, bbox, home, readings_per_s, fractions, allowance, reason }) {
+function planRow(map, { cell, bbox, home, readings_per_s, fractions, error_budget, reason }) {
   const parts = fractions.filter(({ fraction }) => fraction > 0);
   return h("tr", { title: capital(reason), onclick: () => map.panTo(boundsOf(bbox).getCenter()) },
     h("td", cell, h("small", ` of station ${home}`)),
@@ -91,5 +91,5 @@ function planRow(map, { cell, bbox, home, readings_per_s, fractions, allowance, 
     h("td.wraps",
       bar(...parts.map(({ station, fraction }, i) => [fraction, station === home ? TONES.good : LENT + (i % 2 ? "99" : "")])),
       parts.map(({ station, fraction }) => `${station}\u00a0(${percent(fraction)})`).join(", "),
-      allowance > 0 && h("small", { title: `It may use ${percent(allowance)} of each query's precision to be sent sooner.` }, " · condensed")));
+      error_budget > 0 && h("small", { title: `It may use ${percent(error_budget)} of each query's precision to be sent sooner.` }, " · condensed")));
 }

@@ -42,7 +42,7 @@ const newMarker = (place, size) =>
   L.marker(place, { icon: L.divIcon({ className: "station", iconSize: [size, size] }), keyboard: false }).bindTooltip("", { direction: "top" });
 
 function describe({ id, alive, strain, load }) {
-  return alive ? `Station ${id}: ${percent(strain)} load, hears ${whole(load?.heard_per_s ?? 0)} readings a second` : `Station ${id} is down`;
+  return alive ? `Station ${id}: ${percent(strain)} load, hears ${whole(load?.received_per_s ?? 0)} readings a second` : `Station ${id} is down`;
 }
 
 // drawLoans shades the cells that are shared, and joins each lender to its helpers by a line as thick as the work.

@@ -9,7 +9,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -72,7 +71,7 @@ func (s *Server) replaceGroup(ctx context.Context, in *struct {
 	return &reply[api.Group]{api.Group{Epoch: g.Epoch, Members: ints(g.Members), FirstMS: g.First.Millis()}}, nil
 }
 
-func (s *Server) leaderStatus(ctx context.Context) (*control.Status, error) {
+func (s *Server) leaderStatus(ctx context.Context) (*api.ClusterStatus, error) {
 	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	return s.Control.Status(ctx)
@@ -95,13 +94,13 @@ func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[ClusterReport]
 	return &reply[ClusterReport]{status}, err
 }
 
-func (s *Server) rememberedStatus(now node.Now) *control.Status {
+func (s *Server) rememberedStatus(now node.Now) *api.ClusterStatus {
 	v := s.View()
-	status := &control.Status{Cluster: v.Cluster.ID, Revision: v.Revision, TimeMS: s.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries)}
+	status := &api.ClusterStatus{Cluster: v.Cluster.ID, Revision: v.Revision, TimeMS: s.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries)}
 	for _, n := range v.Nodes {
-		status.Nodes = append(status.Nodes, control.NodeStatus{Name: n.Name, Role: n.Role, HTTP: n.HTTP, Machine: n.Machine, Zone: n.Zone, Draining: n.Draining})
+		status.Nodes = append(status.Nodes, api.NodeStatus{Name: n.Name, Role: n.Role, HTTP: n.HTTP, Machine: n.Machine, Zone: n.Zone, Draining: n.Draining})
 	}
-	slices.SortFunc(status.Nodes, func(a, b control.NodeStatus) int { return strings.Compare(a.Name, b.Name) })
+	slices.SortFunc(status.Nodes, func(a, b api.NodeStatus) int { return strings.Compare(a.Name, b.Name) })
 	return status
 }
 

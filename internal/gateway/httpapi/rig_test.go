@@ -171,7 +171,7 @@ func (r *rig) lead(w http.ResponseWriter, request *http.Request) {
 	case in.WriteRecord != nil:
 		out.Failure = r.swap(in.WriteRecord)
 	case in.Status:
-		out.Status = &control.Status{Leader: "leader"}
+		out.Status = &api.ClusterStatus{Leader: "leader"}
 	}
 	out.Revision = r.view.Revision
 	cbor.NewEncoder(w).Encode(out)

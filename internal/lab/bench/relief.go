@@ -49,7 +49,7 @@ func watchRelief(ctx context.Context, player *Player, start reading.Second) *Rel
 	const looks = 10 // a second
 	w := reliefWatch{surging: player.model.SurgeCells(), lent: map[grid.Cell]bool{}}
 	w.Refused = make([]int, player.Profile.Seconds)
-	gateways, surgeAt := player.audience.client(0), time.UnixMilli(player.Profile.surge(start).Start.Millis())
+	apiClient, surgeAt := player.audience.client(0), time.UnixMilli(player.Profile.surge(start).Start.Millis())
 	for look := range looks * player.Profile.Seconds {
 		if !load.SleepUntil(ctx, time.UnixMilli(start.Millis()+int64(look)*1000/looks)) {
 			break
@@ -59,11 +59,11 @@ func watchRelief(ctx context.Context, player *Player, start reading.Second) *Rel
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, time.Second)
-		if plan, err := gateways.Plan(asking); err == nil {
+		if plan, err := apiClient.Plan(asking); err == nil {
 			w.see(plan, rounded(time.Since(surgeAt).Seconds()))
 		}
 		if look%looks == 0 {
-			status, _ := gateways.Status(asking)
+			status, _ := apiClient.Status(asking)
 			for _, n := range status.Nodes {
 				if n.Load != nil {
 					w.Refused[look/looks] += n.Load.Refused

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -157,7 +158,7 @@ func (c *cluster) turnover() {
 
 func (c *cluster) retire(m *machine) {
 	c.call(control.Request{Status: true}, func(reply *control.Reply) {
-		if !slices.ContainsFunc(reply.Status.Nodes, func(n control.NodeStatus) bool { return n.Name == m.Name && n.Drained }) {
+		if !slices.ContainsFunc(reply.Status.Nodes, func(n api.NodeStatus) bool { return n.Name == m.Name && n.Drained }) {
 			c.After(200*ms, func() { c.retire(m) })
 			return
 		}

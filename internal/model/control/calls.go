@@ -3,6 +3,7 @@ package control
 import (
 	"context"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -124,13 +125,13 @@ func (c *Client) SwapRecord(ctx context.Context, key string, old, value []byte) 
 }
 
 // Status returns the cluster as its leader sees it.
-func (c *Client) Status(ctx context.Context) (*Status, error) {
+func (c *Client) Status(ctx context.Context) (*api.ClusterStatus, error) {
 	reply, err := c.Call(ctx, &Request{Status: true})
 	return reply.Status, err
 }
 
 // Plan returns the fractions and allowances in force.
-func (c *Client) Plan(ctx context.Context) (*Plan, error) {
+func (c *Client) Plan(ctx context.Context) (*api.Plan, error) {
 	reply, err := c.Call(ctx, &Request{Plan: true})
 	return reply.Plan, err
 }

@@ -16,6 +16,7 @@ import (
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -72,12 +73,12 @@ type Reply struct {
 	Revision int64    // a view at this revision or later shows the request's effect
 	Failure  *Failure `cbor:",omitempty"`
 
-	Puts   []PutResult `cbor:",omitempty"`
-	Query  *view.Query `cbor:",omitempty"`
-	Record []byte      `cbor:",omitempty"`
-	Group  *view.Group `cbor:",omitempty"`
-	Status *Status     `cbor:",omitempty"`
-	Plan   *Plan       `cbor:",omitempty"`
+	Puts   []PutResult        `cbor:",omitempty"`
+	Query  *view.Query        `cbor:",omitempty"`
+	Record []byte             `cbor:",omitempty"`
+	Group  *view.Group        `cbor:",omitempty"`
+	Status *api.ClusterStatus `cbor:",omitempty"`
+	Plan   *api.Plan          `cbor:",omitempty"`
 }
 
 // A Failure is a request's refusal by the leader. It matches the error of its kind under errors.Is.

@@ -1,35 +1,5 @@
 package api
 
-import (
-	"github.com/gridline/gridline/internal/model/control"
-)
-
-// The parts of a Status and a Plan, as the leading coordinator reports them.
-type (
-	ClusterStatus = control.Status
-	NodeStatus    = control.NodeStatus
-	GroupStatus   = control.GroupStatus
-	Plan          = control.Plan
-	CellPlan      = control.CellPlan
-	Fraction      = control.Fraction
-)
-
-// Status is the cluster as its leader sees it. While no coordinator leads, Leader
-// is empty, and the rest is only what the gateway remembers.
-type Status struct {
-	ClusterStatus
-	Gateway GatewayStatus `json:"gateway"`
-}
-
-// GatewayStatus is the state of the gateway that was asked.
-type GatewayStatus struct {
-	Name        string   `json:"name"`
-	Subscribers int      `json:"subscribers"`
-	Mergers     []string `json:"mergers"`   // those that it hears
-	NewestMS    int64    `json:"newest_ms"` // the end of the newest sealed second that it knows of
-	Replaying   bool     `json:"recalling"` // it is still fetching answers that it missed
-}
-
 // City is what was fixed when the cluster was founded, and where its stations listen.
 type City struct {
 	BBox     [4]float64    `json:"bbox"` // west, south, east, north

@@ -1,13 +1,28 @@
-package control
+package api
 
 import (
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Status is the cluster as its leader sees it. The JSON form is fit to show to people.
+// Status is the cluster as its leader sees it. While no coordinator leads, Leader
+// is empty, and the rest is only what the gateway remembers.
 type Status struct {
+	ClusterStatus
+	Gateway GatewayStatus `json:"gateway"`
+}
+
+// GatewayStatus is the state of the gateway that was asked.
+type GatewayStatus struct {
+	Name        string   `json:"name"`
+	Subscribers int      `json:"subscribers"`
+	Mergers     []string `json:"mergers"`   // those that it hears
+	NewestMS    int64    `json:"newest_ms"` // the end of the newest sealed second that it knows of
+	Replaying   bool     `json:"replaying"` // it is still fetching answers that it missed
+}
+
+// ClusterStatus is the cluster as its leader sees it. The JSON form is fit to show to people.
+type ClusterStatus struct {
 	Cluster  string         `json:"cluster"` // empty until the founding
 	Leader   string         `json:"leader"`
 	Revision int64          `json:"revision"`
@@ -42,9 +57,9 @@ type Load struct {
 	CPULimit    float64        `json:"cores_limit"`
 	Uplink      float64        `json:"uplink_bytes_per_s"`
 	UplinkLimit float64        `json:"uplink_limit_bytes_per_s,omitempty"`
-	Received    int            `json:"heard_per_s"`
+	Received    int            `json:"received_per_s"`
 	Owned       int            `json:"owned_per_s"`
-	Replicated  int            `json:"followed_per_s"`
+	Replicated  int            `json:"replicated_per_s"`
 	Refused     int            `json:"refused_per_s"`
 }
 
@@ -71,29 +86,4 @@ type LayoutStatus struct {
 type TerritoryStatus struct {
 	Mergers []string `json:"mergers"`
 	Homes   int      `json:"stations"`
-}
-
-// A Plan lists the cells that are not simply left to their homes.
-type Plan struct {
-	Mode  string     `json:"mode"` // off, fractions or full
-	Cells []CellPlan `json:"cells"`
-}
-
-// A CellPlan says who processes what fraction of a cell, and why.
-type CellPlan struct {
-	Cell        grid.Cell      `json:"cell"`
-	BBox        [4]float64     `json:"bbox"`
-	Home        city.StationID `json:"home"`
-	Readings    int            `json:"readings_per_s"`
-	Fractions   []Fraction     `json:"fractions"` // the home's first; they add up to 1
-	ErrorBudget float64        `json:"allowance"` // the part of each query's bound that thinning may spend
-	Reason      string         `json:"reason"`
-}
-
-// A Fraction is one station's part of a cell.
-type Fraction struct {
-	Station  city.StationID `json:"station"`
-	Fraction float64        `json:"fraction"`
-	Held     float64        `json:"held"`           // what its group last said that it owns; it trails Fraction during a hand-over
-	Readings int            `json:"readings_per_s"` // that its group last said it was offered
 }

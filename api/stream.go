@@ -5,7 +5,7 @@ const StartHeader = "Gridline-Start"
 
 // IsolatedComment is a line in a stream of answers. It says that the gateway is out of
 // touch with the mergers, and will give gaps for windows that another may have.
-const IsolatedComment = ": deaf"
+const IsolatedComment = ": isolated"
 
 // A WatchRequest is the body of POST /v1/answers, which has room for many queries and a time for each.
 type WatchRequest struct {
@@ -15,5 +15,5 @@ type WatchRequest struct {
 	AfterMSOf      map[string]int64  `json:"after_ms_of,omitempty" doc:"The end of the last window received of each query, so that none is repeated."`
 	GenerationOf   map[string]uint64 `json:"generation_of,omitempty" doc:"The generation of each of those windows. A query that has since been made again then starts with its first window."`
 	KeepAliveMS    int               `json:"keep_alive_ms,omitempty" minimum:"20" maximum:"60000" doc:"Write a comment after so much silence. By default 5000."`
-	UnlessIsolated bool              `json:"unless_deaf,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`
+	UnlessIsolated bool              `json:"unless_isolated,omitempty" doc:"Refuse with 503 if this gateway is out of touch with the mergers."`
 }
