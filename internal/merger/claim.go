@@ -169,7 +169,7 @@ func (e *engine) takeShares(now node.Now, c *claim, f *framecache.Frame) (took b
 	start := 0
 	for i := 0; i <= len(f.Shares); i++ {
 		if i < len(f.Shares) && e.accept(now, c, f, f.Shares[i].Cell, f.Shares[i].Slots) {
-			c.taken.bytes += 6 * len(f.Shares[i].Speeds)
+			c.taken.bytes += f.Shares[i].Size()
 			continue
 		}
 		if start < i {

@@ -7,6 +7,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -59,7 +60,7 @@ func TestALoneQuerysOldSecondsComeAsExtractsAlsoFromBorrowers(t *testing.T) {
 	w.loans[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff_ffff, To: 7}
 	w.run(140.2)
 	w.fetchedFrames = 0
-	r := w.ask(view.Query{Area: rectangle(1.5, 0, 5, 5), Window: 180, Epsilon: 0.02, MinSpeed: 300})
+	r := w.ask(view.Query{Area: rectangle(1.5, 0, 5, 5), Window: 180, Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}})
 	w.run(4)
 	w.wantWhole(r, 0, 203, 2*time.Second)
 	if w.extracts < 300 || w.fetchedFrames > stationCount {

@@ -100,7 +100,7 @@ func (w *world) randomQuery() {
 		ID: fmt.Sprint("q", w.rand.IntN(80)), Area: w.randomArea(),
 		Window: oneOf(w, 1, 2, 5, 13, 40), Refresh: oneOf(w, 1, 1, 1, 2, 7),
 		Epsilon: oneOf(w, 0, 0.01, 0.05, 0.3), Patience: oneOf[int64](w, 1, 1500, 5000),
-		MinSpeed: oneOf[reading.Speed](w, 0, 0, 400), MinCount: oneOf[uint64](w, 0, 0, 20),
+		Filter: reading.Filter{MinSpeed: oneOf[reading.Speed](w, 0, 0, 400)}, MinCount: oneOf[uint64](w, 0, 0, 20),
 	}
 	if w.rand.IntN(8) == 0 {
 		q.Once, q.FirstEnd = true, w.second()+3-reading.Second(w.rand.IntN(40))

@@ -30,7 +30,7 @@ func TestEveryWindowIsAnsweredOnceAndInOrder(t *testing.T) {
 		w.ask(view.Query{Area: everywhere, Window: 20, Epsilon: 0.05}),
 		w.ask(view.Query{Area: southWest, Window: 1}),
 		w.ask(view.Query{Area: everywhere, Window: 2, Refresh: 7, Epsilon: 0.01}),
-		w.ask(view.Query{Area: everywhere, Window: 10, Refresh: 3, MinSpeed: 900}),
+		w.ask(view.Query{Area: everywhere, Window: 10, Refresh: 3, Filter: reading.Filter{MinSpeed: 900}}),
 		w.ask(view.Query{Area: northEast, MinCount: 13}),
 		w.ask(view.Query{Area: rectangle(20, 20, 30, 30)}),
 	}
@@ -218,7 +218,7 @@ func TestThinnedSharesKeepEveryBoundEvenThatOfAStricterNewcomer(t *testing.T) {
 	w := newWorld(t, options{})
 	w.hot, w.loans[hotCell] = 2000, frame.Transfer{Cell: hotCell, Slots: 0xffffffff, To: 7}
 	inner := w.ask(view.Query{Area: southWest, Epsilon: 0.05})
-	cut := w.ask(view.Query{Area: rectangle(1.5, 0, 5, 5), Epsilon: 0.02, MinSpeed: 300})
+	cut := w.ask(view.Query{Area: rectangle(1.5, 0, 5, 5), Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}})
 	w.allow(hotCell, 0.5)
 	w.run(8.49)
 	if w.thinnedDeliveries < 10 || w.fetchedFrames > stationCount {

@@ -3,11 +3,13 @@ package plan
 import (
 	"fmt"
 	"time"
+
+	"github.com/gridline/gridline/internal/model/frame"
 )
 
 const (
-	// A sealed second goes to two mergers at once, at six bytes a reading, and its answers wait for the last byte.
-	deliveredBytes = 12
+	// A sealed second goes to two mergers at once, and its answers wait for the last byte.
+	deliveredBytes = 2 * frame.ReadingSize
 	// Cells are thinned when that takes this long, and until it would take less than soonEnough.
 	tooLate    = 0.100 // seconds
 	soonEnough = 0.050

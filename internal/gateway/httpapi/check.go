@@ -57,7 +57,7 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	request, err := canonical(q)
 	compiled := view.Query{
 		ID: id, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
-		Patience: int64(math.Round(*q.PatienceS * 1000)), MinSpeed: leastSpeed(q.MinSpeedMPS), MinCount: q.MinCount, Request: request,
+		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: leastSpeed(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
 	}
 	compiled.Cost = costOf(&compiled, crossings)
 	return compiled, err

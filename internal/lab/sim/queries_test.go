@@ -90,7 +90,7 @@ func (c *cluster) createAs(id string, asked api.Query, end reading.Second) *quer
 	minSpeed, _ := reading.SpeedOf(asked.MinSpeedMPS)
 	q := &query{asked: asked, row: view.Query{
 		ID: id, Area: shape, Quantiles: asked.Quantiles, Window: asked.WindowS, Refresh: asked.RefreshS, Epsilon: asked.Epsilon,
-		Patience: int64(*asked.PatienceS * 1000), MinSpeed: minSpeed, MinCount: asked.MinCount, Once: end != 0, FirstEnd: end, Request: request,
+		Patience: int64(*asked.PatienceS * 1000), Filter: reading.Filter{MinSpeed: minSpeed}, MinCount: asked.MinCount, Once: end != 0, FirstEnd: end, Request: request,
 	}}
 	c.queries = append(c.queries, q)
 	askedAt := c.Millis()

@@ -11,7 +11,6 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
-	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -30,15 +29,6 @@ type Frame struct {
 	Unobserved bool
 }
 
-// A Share is all the saved readings in some slots of one cell. The three columns are
-// of equal length and in order of speed; X and Y are offsets from the cell's corner.
-type Share struct {
-	Cell   grid.Cell
-	Slots  reading.Slots
-	Speeds []reading.Speed
-	X, Y   []uint16
-}
-
 // A Transfer says that another group accounts for some slots of one of this group's own cells.
 type Transfer struct {
 	Cell  grid.Cell
@@ -48,10 +38,9 @@ type Transfer struct {
 
 // The encoding is a header, a row for each share, a row for each loan, and then each share's columns.
 const (
-	version     = 2
-	headerSize  = 24
-	rowSize     = 16
-	readingSize = 6
+	version    = 2
+	headerSize = 24
+	rowSize    = 16
 
 	unobservedFlag = 1 // in the 16 bits after the version
 )
@@ -62,7 +51,7 @@ var le = binary.LittleEndian
 func (f *Frame) Encode() []byte {
 	size := headerSize + rowSize*(len(f.Shares)+len(f.Transfers))
 	for i := range f.Shares {
-		size += readingSize * len(f.Shares[i].Speeds)
+		size += f.Shares[i].Size()
 	}
 	b := make([]byte, 0, size)
 	var flags uint16
@@ -78,8 +67,8 @@ func (f *Frame) Encode() []byte {
 	for _, l := range f.Transfers {
 		b = appendRow(b, l.Cell, uint32(l.To), l.Slots)
 	}
-	for _, s := range f.Shares {
-		b = append(append(append(b, bytesOf(s.Speeds)...), bytesOf(s.X)...), bytesOf(s.Y)...)
+	for i := range f.Shares {
+		b = f.Shares[i].appendColumns(b)
 	}
 	return b
 }
@@ -125,11 +114,12 @@ func open(b []byte) (Frame, error) {
 	for i := range f.Shares {
 		cell, count, slots := readRow(rows[rowSize*i:])
 		n := int(count)
-		if len(columns)/readingSize < n {
+		if len(columns)/ReadingSize < n {
 			return Frame{}, errCutShort
 		}
-		f.Shares[i] = Share{cell, slots, column[reading.Speed](columns, n), column[uint16](columns[2*n:], n), column[uint16](columns[4*n:], n)}
-		columns = columns[readingSize*n:]
+		f.Shares[i] = Share{Cell: cell, Slots: slots}
+		f.Shares[i].aliasColumns(columns, n)
+		columns = columns[ReadingSize*n:]
 	}
 	for i := range loans {
 		cell, to, slots := readRow(rows[rowSize*(shares+i):])
@@ -171,17 +161,4 @@ func ascending(speeds []reading.Speed) bool {
 		last = s
 	}
 	return last <= reading.MaxSpeed
-}
-
-// Columns are used in place, which takes a little-endian machine that allows unaligned loads.
-
-func bytesOf[T ~uint16](column []T) []byte {
-	return unsafe.Slice((*byte)(unsafe.Pointer(unsafe.SliceData(column))), 2*len(column))
-}
-
-func column[T ~uint16](b []byte, n int) []T {
-	if n == 0 {
-		return nil
-	}
-	return unsafe.Slice((*T)(unsafe.Pointer(&b[0])), n)
 }

@@ -36,7 +36,7 @@ func Select(dst, b []byte, cells []grid.Span) ([]byte, bool) {
 
 	for wanted := spans(cells); len(shareRows) > 0; shareRows = shareRows[rowSize:] {
 		cell, count, _ := readRow(shareRows)
-		size := readingSize * int(count)
+		size := ReadingSize * int(count)
 		if len(columns) < size {
 			return dst[:start], false
 		}

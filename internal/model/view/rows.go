@@ -72,9 +72,9 @@ type Query struct {
 	Window    int // seconds
 	Refresh   int // seconds
 	Epsilon   float64
-	Patience  int64         // milliseconds after a window's end, or after Created if that is later
-	MinSpeed  reading.Speed // slower readings are left out
-	MinCount  uint64        // an answer over fewer readings is withheld
+	Patience  int64  // milliseconds after a window's end, or after Created if that is later
+	MinCount  uint64 // an answer over fewer readings is withheld
+	reading.Filter
 
 	Created  int64          // Unix milliseconds
 	FirstEnd reading.Second // the end of its first window

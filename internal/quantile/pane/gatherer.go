@@ -30,16 +30,19 @@ func GetCollector() *Collector { return gatherers.Get().(*Collector) }
 // Release gives back a gatherer to which nothing was added since its last pane.
 func (g *Collector) Release() { gatherers.Put(g) }
 
-// Add takes those of some ascending speeds that are at least minSpeed.
-func (g *Collector) Add(speeds []reading.Speed, minSpeed reading.Speed) {
+// Add adds the readings of a share that pass a filter.
+func (g *Collector) Add(s *frame.Share, f reading.Filter) { g.addSpeeds(s.Speeds, f.MinSpeed) }
+
+// addSpeeds adds those of some ascending speeds that are at least minSpeed.
+func (g *Collector) addSpeeds(speeds []reading.Speed, minSpeed reading.Speed) {
 	g.whole = append(g.whole, whole{speeds, minSpeed})
 }
 
-// AddClipped takes a share's readings that are within a clip and at least minSpeed.
-func (g *Collector) AddClipped(s *frame.Share, clip area.Clip, minSpeed reading.Speed) {
+// AddClipped adds the readings of a share that are within a clip and pass a filter.
+func (g *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter) {
 	slow := 0
-	if minSpeed > 0 {
-		slow = below(s.Speeds, minSpeed)
+	if f.MinSpeed > 0 {
+		slow = below(s.Speeds, f.MinSpeed)
 	}
 	g.clipped.Add(clip, s.Speeds[slow:], s.X[slow:], s.Y[slow:])
 }

@@ -14,10 +14,10 @@ import (
 
 // A Query is a view.Query laid over a grid. It is immutable, and safe for concurrent use.
 type Query struct {
-	Key      uint64
-	Epsilon  float64
-	MinSpeed reading.Speed
-	Cover    *area.Cover // of the whole area, whatever the territory
+	Key     uint64
+	Epsilon float64
+	Filter  reading.Filter
+	Cover   *area.Cover // of the whole area, whatever the territory
 
 	extent tile     // the cells of the area's box; its number is that of the middle one
 	tiles  []uint32 // that are wholly in the area
@@ -32,7 +32,7 @@ type borderCell struct {
 // Compile prepares a query for shares of a territory's cells only; nil means the whole city.
 // It is safe to compile many queries at once.
 func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
-	c := &Query{Key: q.Key, Epsilon: q.Epsilon, MinSpeed: q.MinSpeed, Cover: area.NewCover(g, q.Area)}
+	c := &Query{Key: q.Key, Epsilon: q.Epsilon, Filter: q.Filter, Cover: area.NewCover(g, q.Area)}
 	root := wholeGrid(g)
 	c.extent = rectangleOf(g, c.Cover.Bounds())
 	c.extent.number = root.leaf(c.extent.col+c.extent.cols/2, c.extent.row+c.extent.rows/2)
@@ -93,9 +93,9 @@ func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane {
 				inner, isInner = q.Cover.InnerSpan(share.Cell)
 			}
 			if isInner {
-				g.Add(share.Speeds, q.MinSpeed)
+				g.Add(share, q.Filter)
 			} else if clip, cut := q.Cover.ClipOf(share.Cell); cut {
-				g.AddClipped(share, clip, q.MinSpeed)
+				g.AddClipped(share, clip, q.Filter)
 			}
 		}
 	}

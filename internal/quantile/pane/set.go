@@ -165,10 +165,10 @@ func (c *call) answer(g *Collector, r *Result) {
 
 func (c *call) gatherInner(g *Collector, q *Query) {
 	for _, number := range q.tiles {
-		if t := &c.tiles[number]; q.MinSpeed > 0 {
-			g.Add(t.Moving(), q.MinSpeed)
-		} else {
+		if t := &c.tiles[number]; q.Filter.KeepsAll() {
 			g.builder.AddRun(t)
+		} else {
+			g.addSpeeds(t.Moving(), q.Filter.MinSpeed)
 		}
 	}
 }
@@ -177,7 +177,7 @@ func (c *call) gatherBorder(g *Collector, q *Query) {
 	for _, b := range q.border {
 		held := c.held[b.tile]
 		for i := held.first; i < held.last; i++ {
-			g.AddClipped(&c.shares[i], q.Cover.Clip(int(b.clip)), q.MinSpeed)
+			g.AddClipped(&c.shares[i], q.Cover.Clip(int(b.clip)), q.Filter)
 		}
 	}
 }

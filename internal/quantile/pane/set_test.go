@@ -52,7 +52,7 @@ func truthOf(q *Query, shares []frame.Share) (speeds []reading.Speed) {
 	for _, s := range shares {
 		if clip, cut := q.Cover.ClipOf(s.Cell); q.Cover.Touches(s.Cell) {
 			for i, speed := range s.Speeds {
-				if speed >= q.MinSpeed && (!cut || clip.Contains(s.X[i], s.Y[i])) {
+				if speed >= q.Filter.MinSpeed && (!cut || clip.Contains(s.X[i], s.Y[i])) {
 					speeds = append(speeds, speed)
 				}
 			}

@@ -30,7 +30,7 @@ func (q *Query) Use(t *Thinned) (sketch.Pane, bool) {
 		return sketch.Pane{}, true
 	}
 	p := t.Whole
-	if _, cut := q.Cover.ClipOf(t.Cell); cut || q.MinSpeed > 0 {
+	if _, cut := q.Cover.ClipOf(t.Cell); cut || !q.Filter.KeepsAll() {
 		i, found := slices.BinarySearchFunc(t.Cuts, q.Key, func(c Cut, key uint64) int { return cmp.Compare(c.Key, key) })
 		if !found {
 			return sketch.Pane{}, false

@@ -21,10 +21,10 @@ type Extract struct {
 
 // A Pushdown tells a station how to make one query's extracts. It is immutable.
 type Pushdown struct {
-	key      uint64
-	epsilon  float64
-	minSpeed reading.Speed
-	clips    map[grid.Cell]area.Clip
+	key     uint64
+	epsilon float64
+	filter  reading.Filter
+	clips   map[grid.Cell]area.Clip
 }
 
 // extractShare is the part of a query's bound that stations spend. The rest rounds the sum of their panes.
@@ -32,7 +32,7 @@ const extractShare = 0.5
 
 // AppendPushdown adds to b a query's recipe for frames of the given cells, all of which it touches.
 func AppendPushdown(b []byte, q *pane.Query, cells []grid.Span) []byte {
-	b = appendNumbers(b, q.Key, math.Float64bits(extractShare*q.Epsilon), uint64(q.MinSpeed))
+	b = appendFilter(appendNumbers(b, q.Key, math.Float64bits(extractShare*q.Epsilon)), q.Filter)
 	for _, span := range cells {
 		for cell := span.First; cell <= span.Last; cell++ {
 			if clip, cut := q.Cover.ClipOf(cell); cut {
@@ -46,7 +46,7 @@ func AppendPushdown(b []byte, q *pane.Query, cells []grid.Span) []byte {
 // ReadPushdown checks and decodes wire.Fetch.Recipe.
 func ReadPushdown(b []byte) (*Pushdown, error) {
 	r := reader{rest: b}
-	recipe := &Pushdown{key: r.number(), epsilon: math.Float64frombits(r.number()), minSpeed: reading.Speed(r.number()), clips: map[grid.Cell]area.Clip{}}
+	recipe := &Pushdown{key: r.number(), epsilon: math.Float64frombits(r.number()), filter: r.filter(), clips: map[grid.Cell]area.Clip{}}
 	for r.more() {
 		if cell := r.cell(); r.err == nil {
 			recipe.clips[cell], r.rest, r.err = area.ReadClip(r.rest)
@@ -69,9 +69,9 @@ func (r *Pushdown) AppendExtract(b, encodedFrame []byte) []byte {
 	for i := range f.Shares {
 		share := &f.Shares[i]
 		if clip, cut := r.clips[share.Cell]; cut {
-			g.AddClipped(share, clip, r.minSpeed)
+			g.AddClipped(share, clip, r.filter)
 		} else {
-			g.Add(share.Speeds, r.minSpeed)
+			g.Add(share, r.filter)
 		}
 		*share = frame.Share{Cell: share.Cell, Slots: share.Slots}
 	}

@@ -21,11 +21,11 @@ type order struct {
 }
 
 type cut struct {
-	key      uint64
-	epsilon  float64
-	minSpeed reading.Speed
-	clipped  bool
-	clip     area.Clip
+	key     uint64
+	epsilon float64
+	filter  reading.Filter
+	clipped bool
+	clip    area.Clip
 }
 
 // loosest is the widest bound that a query can have.
@@ -42,12 +42,12 @@ func AppendOrder(orders []byte, cell grid.Cell, allowance float64, queries []*pa
 	var cuts []byte
 	for _, q := range queries {
 		clip, clipped := q.Cover.ClipOf(cell)
-		if !clipped && q.MinSpeed == 0 {
+		if !clipped && q.Filter.KeepsAll() {
 			strictest = min(strictest, q.Epsilon)
 			continue
 		}
 		count++
-		cuts = appendNumbers(cuts, q.Key, math.Float64bits(allowance*q.Epsilon), uint64(q.MinSpeed))
+		cuts = appendFilter(appendNumbers(cuts, q.Key, math.Float64bits(allowance*q.Epsilon)), q.Filter)
 		if clipped {
 			cuts = clip.Append(append(cuts, 1))
 		} else {
@@ -64,7 +64,7 @@ func ReadOrders(b []byte) (*Orders, error) {
 	for r.more() {
 		cell, o := r.cell(), &order{epsilon: math.Float64frombits(r.number())}
 		for n := r.number(); n > 0 && r.err == nil; n-- {
-			c := cut{key: r.number(), epsilon: math.Float64frombits(r.number()), minSpeed: reading.Speed(r.number()), clipped: r.number() != 0}
+			c := cut{key: r.number(), epsilon: math.Float64frombits(r.number()), filter: r.filter(), clipped: r.number() != 0}
 			if c.clipped && r.err == nil {
 				c.clip, r.rest, r.err = area.ReadClip(r.rest)
 			}
@@ -94,6 +94,10 @@ func appendNumbers(b []byte, numbers ...uint64) []byte {
 	}
 	return b
 }
+
+func appendFilter(b []byte, f reading.Filter) []byte { return appendNumbers(b, uint64(f.MinSpeed)) }
+
+func (r *reader) filter() reading.Filter { return reading.Filter{MinSpeed: reading.Speed(r.number())} }
 
 var errMalformed = errors.New("malformed thinning")
 

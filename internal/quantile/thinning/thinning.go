@@ -15,6 +15,7 @@ package thinning
 
 import (
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
@@ -47,25 +48,22 @@ func (o *Orders) Apply(encodedFrame []byte) (rest, thinned []byte) {
 	return f.Encode(), thinned
 }
 
-const (
-	readingSize  = 6  // in a frame
-	leastCutSize = 16 // when it has any readings
-)
+const leastCutSize = 16 // when it has any readings
 
 // appendThinned adds a share's panes to b, unless they would take as much room as its readings.
 func (o *order) appendThinned(b []byte, g *pane.Collector, share *frame.Share) (_ []byte, done bool) {
-	room := readingSize * len(share.Speeds)
+	room := share.Size()
 	if room <= leastCutSize*(1+len(o.cuts)) {
 		return b, false
 	}
-	g.Add(share.Speeds, 0)
+	g.Add(share, reading.Filter{})
 	t := pane.Thinned{Cell: share.Cell, Slots: share.Slots, Whole: g.Pane(o.epsilon)}
 	size := t.Whole.Size()
 	for _, c := range o.cuts {
 		if c.clipped {
-			g.AddClipped(share, c.clip, c.minSpeed)
+			g.AddClipped(share, c.clip, c.filter)
 		} else {
-			g.Add(share.Speeds, c.minSpeed)
+			g.Add(share, c.filter)
 		}
 		p := g.Pane(c.epsilon)
 		t.Cuts = append(t.Cuts, pane.Cut{Key: c.key, Pane: p})

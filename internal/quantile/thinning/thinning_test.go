@@ -105,14 +105,14 @@ func (s *stadium) checkResult(t *testing.T, r pane.Result, exact *frame.Frame, t
 
 func TestThinnedDeliveryIsSmallerAndKeepsEveryBound(t *testing.T) {
 	s := newStadium(t, 16, 40, 20)
-	s.add(view.Query{Area: s.queries[45].Area, Epsilon: 0.01, MinSpeed: 300})
+	s.add(view.Query{Area: s.queries[45].Area, Epsilon: 0.01, Filter: reading.Filter{MinSpeed: 300}})
 	foreseen := uint64(len(s.queries))
 	exact := s.frame(0.3)
 	everywhere := [][][]grid.Point{{{{X: -1e9, Y: -9e8}, {X: 18e8, Y: -9e8}, {X: 18e8, Y: 9e8}, {X: -18e8, Y: 9e8}, {X: -18e8, Y: -9e8}}}}
 	allOrders := [][]byte{s.orders(0.2), s.orders(1)}
 	loose := s.add(view.Query{Area: everywhere, Epsilon: 0.5})
 	strict := s.add(view.Query{Area: everywhere})
-	moving := s.add(view.Query{Area: everywhere, Epsilon: 0.5, MinSpeed: 1})
+	moving := s.add(view.Query{Area: everywhere, Epsilon: 0.5, Filter: reading.Filter{MinSpeed: 1}})
 
 	for _, orders := range allOrders {
 		rest, encoded := must(ReadOrders(orders)).Apply(exact.Encode())
@@ -181,7 +181,7 @@ func BenchmarkStadium(b *testing.B) {
 			encodedOrders := s.orders(allowance)
 			orders := must(ReadOrders(encodedOrders))
 			rest, thinned := orders.Apply(exact)
-			name := fmt.Sprintf("readings-a-cell=%d/allowance=%v", len(exact)/readingSize/len(s.SurgeCells()), allowance)
+			name := fmt.Sprintf("readings-a-cell=%d/allowance=%v", len(exact)/frame.ReadingSize/len(s.SurgeCells()), allowance)
 			b.Run(name+"/stations", func(b *testing.B) {
 				for b.Loop() {
 					orders.Apply(exact)
