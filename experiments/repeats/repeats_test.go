@@ -13,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/station/ledger"
 )
@@ -73,8 +74,8 @@ func withLedger(c *city.City) keeper {
 
 type unobserved struct{}
 
-func (unobserved) Accepted(ledger.Batch, []reading.Status) {}
-func (unobserved) Missed(ledger.Batch)                     {}
+func (unobserved) Accepted(packed.Batch, []reading.Status) {}
+func (unobserved) Missed(packed.Batch)                     {}
 func (unobserved) Framed(reading.Second, []byte)           {}
 func (unobserved) Moved(grid.Cell)                         {}
 
@@ -94,7 +95,7 @@ func measure(b *testing.B, c *city.City, rate int, newKeeper func(*city.City) ke
 	before, keep := heap(), newKeeper(c)
 	for second := first; b.Loop(); second++ {
 		b.StopTimer()
-		parcel := ledger.NewBatch(nil, second, 0)
+		parcel := packed.NewBatch(nil, second, 0)
 		for i := range readings {
 			r := &readings[i]
 			*r = reading.Reading{
@@ -104,7 +105,7 @@ func measure(b *testing.B, c *city.City, rate int, newKeeper func(*city.City) ke
 			if i%100 == 99 {
 				*r = readings[random.IntN(i)]
 			}
-			_, _, record := ledger.Pack(&c.Grid, r, second)
+			_, _, record := packed.Pack(&c.Grid, r, second)
 			parcel = parcel.Append(record)
 		}
 		entry := append(ledger.BatchesEntry(nil), parcel...)

@@ -3,9 +3,9 @@ package station
 import (
 	"time"
 
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 // admission keeps a station within its CPU and its uplink, by turning work away before it has cost much.
@@ -75,8 +75,8 @@ func (s *Station) strain(now node.Now) strain {
 // bytesPromised is about what the next round will send: readings once to their owner, or from here to two followers.
 func (s *Station) bytesPromised() (bytes int) {
 	for _, l := range s.hearer.lanes {
-		if bytes += l.fresh * ledger.RecordSize; l.leader == s.name {
-			bytes += l.fresh * ledger.RecordSize
+		if bytes += l.fresh * packed.RecordSize; l.leader == s.name {
+			bytes += l.fresh * packed.RecordSize
 		}
 	}
 	for _, m := range s.members {

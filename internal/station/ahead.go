@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/ledger"
@@ -57,7 +58,7 @@ func (l *leader) giveNotice(now node.Now) {
 		a.tardy >= second-1 || l.due > 0 || now.Mono < l.settled {
 		return
 	}
-	if l.propose(now, proposal{entry: ledger.SealIntentEntry(second), oldest: ledger.Forever, then: l.sendDraft}) {
+	if l.propose(now, proposal{entry: ledger.SealIntentEntry(second), oldest: ownership.Forever, then: l.sendDraft}) {
 		a.noticed = second
 	}
 }

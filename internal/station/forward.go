@@ -7,10 +7,11 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -231,7 +232,7 @@ func (h *hearer) expectsVerdicts() bool {
 }
 
 func (h *hearer) takeVerdict(now node.Now, p *parcel, v *wire.Ack) {
-	unheardOf := func(s reading.Status) bool { return s > reading.Expired && s != ledger.NotOwner }
+	unheardOf := func(s reading.Status) bool { return s > reading.Expired && s != ownership.NotOwner }
 	if len(v.Statuses) == 0 || len(v.Statuses) != len(p.positions) || slices.ContainsFunc(v.Statuses, unheardOf) {
 		h.settle(now, p, reading.Unknown, nil)
 		return
@@ -248,9 +249,9 @@ func (h *hearer) takeVerdict(now node.Now, p *parcel, v *wire.Ack) {
 }
 
 // disowned returns the cells of a parcel's readings that are NotMine.
-func disowned(g *grid.Grid, p ledger.Batch, statuses []reading.Status) (cells []grid.Cell) {
+func disowned(g *grid.Grid, p packed.Batch, statuses []reading.Status) (cells []grid.Cell) {
 	for i, status := range statuses {
-		if status == ledger.NotOwner {
+		if status == ownership.NotOwner {
 			cell := p.At(i).Cell(g, p.Block())
 			if at, found := slices.BinarySearch(cells, cell); !found {
 				cells = slices.Insert(cells, at, cell)

@@ -5,9 +5,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -64,7 +65,7 @@ type ticket struct {
 type address struct {
 	second reading.Second
 	group  city.StationID
-	block  ledger.Block
+	block  packed.Block
 }
 
 func (a address) hash() uint8 {
@@ -77,7 +78,7 @@ type parcel struct {
 	address
 	id        uint64
 	lane      *lane
-	contents  ledger.Batch
+	contents  packed.Batch
 	positions []int32 // of each reading in its ticket
 	runs      []run
 
@@ -130,7 +131,7 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, settled func([
 			h.turnAway(now, r)
 		default:
 			second := r.Second()
-			cell, block, record := ledger.Pack(g, r, second)
+			cell, block, record := packed.Pack(g, r, second)
 			h.pack(now, address{second, h.routes.owner(cell, r.Vehicle, second), block}, record, t, int32(i))
 		}
 	}
@@ -152,7 +153,7 @@ func (h *hearer) hasBurst() bool {
 }
 
 // pack adds a reading to the parcel for its address, or calls it unknown if there is no room.
-func (h *hearer) pack(now node.Now, to address, r ledger.Record, t *ticket, position int32) {
+func (h *hearer) pack(now node.Now, to address, r packed.Record, t *ticket, position int32) {
 	p := h.recent[to.hash()]
 	if p == nil || p.address != to {
 		p = h.parcelFor(now, to)
@@ -191,7 +192,7 @@ func (h *hearer) parcelFor(now node.Now, to address) *parcel {
 		p = h.blankParcel()
 		*p = parcel{
 			address: to, id: h.lastID, lane: lane, deadline: now.Mono + untilBegun + patience,
-			contents: ledger.NewBatch(p.contents, to.second, to.block), positions: p.positions[:0], runs: p.runs[:0],
+			contents: packed.NewBatch(p.contents, to.second, to.block), positions: p.positions[:0], runs: p.runs[:0],
 		}
 		h.parcels[p.id], h.filling[to], lane.parcels = p, p, append(lane.parcels, p)
 		if r := &s.rounds; to.second <= r.closing && r.sealTime(to.second) > s.clock(now) {
@@ -247,7 +248,7 @@ func (h *hearer) settle(now node.Now, p *parcel, all reading.Status, statuses []
 			switch position := p.positions[j]; {
 			case statuses == nil:
 				t.statuses[position] = all
-			case statuses[j] == ledger.NotOwner:
+			case statuses[j] == ownership.NotOwner:
 				h.redirect(now, p, j, t)
 			default:
 				t.statuses[position] = statuses[j]

@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -50,7 +52,7 @@ type leader struct {
 	unobserved unobserved
 
 	lending lending
-	offered ledger.CellCounts // since the last report
+	offered packed.CellCounts // since the last report
 	report  wire.GroupLoad    // only its rates
 }
 
@@ -67,7 +69,7 @@ type proposal struct {
 }
 
 func newLeader(now node.Now, m *member) *leader {
-	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: ledger.CellCounts{}, lending: newLending()}
+	l := &leader{member: m, window: newWindow(), settled: now.Mono + settlingIn, offered: packed.CellCounts{}, lending: newLending()}
 	l.sealAt, l.sealing = l.settled, m.ledger.Sealed()
 	l.closed = l.sealing
 	if m.log.MayBePinned(m.noticeIndex) {
@@ -79,7 +81,7 @@ func newLeader(now node.Now, m *member) *leader {
 }
 
 // admit copies a parcel into the backlog, unless it can be answered at once.
-func (l *leader) admit(now node.Now, c claim, p ledger.Batch) {
+func (l *leader) admit(now node.Now, c claim, p packed.Batch) {
 	if p.Check() != nil || p.Second() > l.station.second(now)+maxOpenAhead {
 		l.refuse(c)
 		return
@@ -98,9 +100,9 @@ func (l *leader) admit(now node.Now, c claim, p ledger.Batch) {
 	}
 }
 
-func (l *leader) enqueue(at time.Duration, c claim, p ledger.Batch) {
+func (l *leader) enqueue(at time.Duration, c claim, p packed.Batch) {
 	if l.due == len(l.backlog) {
-		l.backlog = append(l.backlog, proposal{entry: ledger.BatchesEntry(l.spare), oldest: ledger.Forever, at: at})
+		l.backlog = append(l.backlog, proposal{entry: ledger.BatchesEntry(l.spare), oldest: ownership.Forever, at: at})
 		l.spare = nil
 	}
 	last := &l.backlog[len(l.backlog)-1]
@@ -148,8 +150,8 @@ func (l *leader) drain(now node.Now) {
 			if now.Mono-p.at < millis(l.station.rounds.every)+maxBacklogWait {
 				return
 			}
-			l.station.load.shed += p.parcelBytes / ledger.RecordSize
-			l.noteRefusals(now, p, ledger.Forever)
+			l.station.load.shed += p.parcelBytes / packed.RecordSize
+			l.noteRefusals(now, p, ownership.Forever)
 			for _, c := range p.claims {
 				l.refuse(c)
 			}
@@ -210,7 +212,7 @@ func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
 	for _, overtaken := range l.backlog {
 		l.noteRefusals(now, overtaken, through)
 	}
-	if !l.proposeUnobserved(now) || !l.propose(now, proposal{entry: ledger.SealEntry(through), oldest: ledger.Forever, then: l.sealed}) {
+	if !l.proposeUnobserved(now) || !l.propose(now, proposal{entry: ledger.SealEntry(through), oldest: ownership.Forever, then: l.sealed}) {
 		return false
 	}
 	l.sealing, l.closed = through, max(l.closed, through)
@@ -226,7 +228,7 @@ func (l *leader) sift() {
 		l.backlogBytes -= old.parcelBytes
 		parcels := old.entry[len(old.entry)-old.parcelBytes:]
 		for _, c := range old.claims {
-			if p := ledger.Batch(parcels[:c.size]); p.Second() <= l.sealing {
+			if p := packed.Batch(parcels[:c.size]); p.Second() <= l.sealing {
 				l.lookUp(c, p)
 			} else {
 				l.enqueue(old.at, c, p)

@@ -6,9 +6,10 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
@@ -73,7 +74,7 @@ func (s *Station) takeRates(now node.Now, rate func(int) int) {
 }
 
 // count notes a parcel as the group's load, unless its second is long sealed: no loan could take that away.
-func (l *leader) count(p ledger.Batch) {
+func (l *leader) count(p packed.Batch) {
 	if p.Second() >= l.sealing {
 		l.offered.Add(p)
 	}
@@ -90,8 +91,8 @@ func (l *leader) takeRates(rate func(int) int) {
 
 	var cells, plain []wire.CellLoad
 	for cell := range l.ledger.Cells() {
-		load := wire.CellLoad{Cell: cell, Slots: l.ledger.Owned(cell, ledger.Forever-1), Readings: rate(counts[cell])}
-		if slices.ContainsFunc(l.ledger.Transfers(cell), func(loan ledger.Transfer) bool { return loan.Until > l.ledger.Sealed() }) {
+		load := wire.CellLoad{Cell: cell, Slots: l.ledger.Owned(cell, ownership.Forever-1), Readings: rate(counts[cell])}
+		if slices.ContainsFunc(l.ledger.Transfers(cell), func(loan ownership.Transfer) bool { return loan.Until > l.ledger.Sealed() }) {
 			cells = append(cells, load)
 		} else if load.Readings > 0 && load.Slots != 0 {
 			plain = append(plain, load)

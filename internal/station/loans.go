@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -24,8 +25,8 @@ type lending struct {
 	revision int64
 
 	pending map[chore]bool
-	offered map[city.StationID]bool               // the groups that have left an offer unanswered
-	cleared map[city.StationID]ledger.TransferAck // while a new epoch waits to begin
+	offered map[city.StationID]bool                  // the groups that have left an offer unanswered
+	cleared map[city.StationID]ownership.TransferAck // while a new epoch waits to begin
 }
 
 // A chore is a kind of entry and the other group in it. One of each is proposed at a time.
@@ -42,7 +43,7 @@ const (
 )
 
 func newLending() lending {
-	return lending{pending: map[chore]bool{}, offered: map[city.StationID]bool{}, cleared: map[city.StationID]ledger.TransferAck{}}
+	return lending{pending: map[chore]bool{}, offered: map[city.StationID]bool{}, cleared: map[city.StationID]ownership.TransferAck{}}
 }
 
 // reconsider has the loans compared with the plan at once.
@@ -84,7 +85,7 @@ func (l *leader) gifts() map[city.StationID][]ledger.CellSlots {
 		}
 	}
 	for cell, home := range l.ledger.Cells() {
-		plan, held := v.Plan[cell], l.ledger.Owned(cell, ledger.Forever-1)
+		plan, held := v.Plan[cell], l.ledger.Owned(cell, ownership.Forever-1)
 		if !home {
 			give(v.City.Home(cell), cell, held&^wanted(plan, self))
 			continue
@@ -118,7 +119,7 @@ func (l *leader) sendOffers(to city.StationID) {
 }
 
 // send sends an offer to the taker's likeliest leader, and to all its members if that has not helped.
-func (l *leader) send(offer ledger.TransferOffer) {
+func (l *leader) send(offer ownership.TransferOffer) {
 	s, group := l.station, offer.To.Group
 	members := s.view.Groups[group].Members
 	if !l.lending.offered[group] {
@@ -138,16 +139,16 @@ func (l *leader) takeOffer(now node.Now, from string, m *wire.TransferRequest) {
 		}
 	}
 	if _, commit := l.ledger.Consider(m.Offer); commit {
-		l.attempt(now, chore{adopting, m.Offer.From.Group}, m.Offer.Entry(), answer)
+		l.attempt(now, chore{adopting, m.Offer.From.Group}, ledger.OfferEntry(m.Offer), answer)
 	} else {
 		answer(now)
 	}
 }
 
-func (l *leader) takeReceipt(now node.Now, r ledger.TransferAck) {
+func (l *leader) takeReceipt(now node.Now, r ownership.TransferAck) {
 	delete(l.lending.offered, r.From.Group)
 	if l.ledger.Awaits(r) {
-		l.attempt(now, chore{confirming, r.From.Group}, r.Entry(), nil)
+		l.attempt(now, chore{confirming, r.From.Group}, ledger.AckEntry(r), nil)
 	}
 	if !l.ledger.Begun() && r.To.Epoch == l.log.Epoch {
 		l.lending.cleared[r.From.Group] = r
@@ -165,7 +166,7 @@ func (l *leader) seekClearance(now node.Now) {
 			begin.From = max(begin.From, r.Clear)
 		} else if group != l.log.ID {
 			clear = false
-			l.send(ledger.TransferOffer{From: l.ledger.Self, To: party})
+			l.send(ownership.TransferOffer{From: l.ledger.Self, To: party})
 		}
 	}
 	if clear {

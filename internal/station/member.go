@@ -11,6 +11,8 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -56,9 +58,9 @@ func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
 }
 
 // party returns the epoch of a group that is in the view.
-func (s *Station) party(id city.StationID) ledger.GroupEpoch {
+func (s *Station) party(id city.StationID) ownership.GroupEpoch {
 	g := s.view.Groups[id]
-	return ledger.GroupEpoch{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
+	return ownership.GroupEpoch{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
 }
 
 // memberOf returns nil unless the station is in the group.
@@ -171,7 +173,7 @@ type application struct {
 	proposal
 }
 
-func (a *application) Accepted(p ledger.Batch, statuses []reading.Status) {
+func (a *application) Accepted(p packed.Batch, statuses []reading.Status) {
 	if len(a.claims) == 0 {
 		a.member.station.load.followed += p.Len()
 		return
@@ -180,7 +182,7 @@ func (a *application) Accepted(p ledger.Batch, statuses []reading.Status) {
 	a.claims = a.claims[1:]
 }
 
-func (a *application) Missed(p ledger.Batch) {
+func (a *application) Missed(p packed.Batch) {
 	if len(a.claims) > 0 {
 		a.Accepted(p, a.member.ledger.Lookup(p))
 	}

@@ -6,9 +6,9 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 // routes is a hearer's guess at who owns a slot in a second: the cell's home, unless it knows of a loan.
@@ -17,12 +17,12 @@ import (
 // a borrower that says NotMine sends the hearer to the home, and the home tells it all its loans.
 type routes struct {
 	view   *view.View
-	loans  map[grid.Cell][]ledger.Transfer
+	loans  map[grid.Cell][]ownership.Transfer
 	pruned reading.Second
 }
 
 func newRoutes(v *view.View) routes {
-	r := routes{view: v, loans: map[grid.Cell][]ledger.Transfer{}}
+	r := routes{view: v, loans: map[grid.Cell][]ownership.Transfer{}}
 	for cell := range v.Plan {
 		r.expect(cell, 0)
 	}
@@ -53,11 +53,11 @@ func (r *routes) follow(changes view.Changes[grid.Cell, view.CellPlan], from rea
 
 func (r *routes) expect(cell grid.Cell, from reading.Second) {
 	plan := r.view.Plan[cell]
-	var loans []ledger.Transfer
+	var loans []ownership.Transfer
 	var kept reading.Slots
 	for _, loan := range r.loans[cell] {
 		if unwanted := loan.Slots &^ wanted(plan, loan.To); loan.Open() && unwanted != 0 {
-			loans = append(loans, ledger.Transfer{Cell: cell, Slots: unwanted, To: loan.To, From: loan.From, Until: from})
+			loans = append(loans, ownership.Transfer{Cell: cell, Slots: unwanted, To: loan.To, From: loan.From, Until: from})
 			loan.Slots &^= unwanted
 		}
 		if loan.Open() {
@@ -66,7 +66,7 @@ func (r *routes) expect(cell grid.Cell, from reading.Second) {
 		loans = append(loans, loan)
 	}
 	for _, loan := range plan.Transfers {
-		loans = append(loans, ledger.Transfer{Cell: cell, Slots: loan.Slots &^ kept, To: loan.To, From: from, Until: ledger.Forever})
+		loans = append(loans, ownership.Transfer{Cell: cell, Slots: loan.Slots &^ kept, To: loan.To, From: from, Until: ownership.Forever})
 	}
 	r.set(cell, loans)
 }
@@ -82,8 +82,8 @@ func wanted(plan view.CellPlan, group city.StationID) (slots reading.Slots) {
 }
 
 // learn takes a home's word for the loans in one of its cells. Those of other cells are skipped.
-func (r *routes) learn(cell grid.Cell, loans []ledger.Transfer) {
-	r.set(cell, slices.DeleteFunc(slices.Clone(loans), func(loan ledger.Transfer) bool { return loan.Cell != cell }))
+func (r *routes) learn(cell grid.Cell, loans []ownership.Transfer) {
+	r.set(cell, slices.DeleteFunc(slices.Clone(loans), func(loan ownership.Transfer) bool { return loan.Cell != cell }))
 }
 
 // doubt stops sending a cell's readings to a borrower that has disowned some in a second.
@@ -97,8 +97,8 @@ func (r *routes) doubt(cell grid.Cell, borrower city.StationID, second reading.S
 	r.set(cell, loans)
 }
 
-func (r *routes) set(cell grid.Cell, loans []ledger.Transfer) {
-	r.loans[cell] = slices.DeleteFunc(loans, func(loan ledger.Transfer) bool { return loan.Slots == 0 || loan.From >= loan.Until })
+func (r *routes) set(cell grid.Cell, loans []ownership.Transfer) {
+	r.loans[cell] = slices.DeleteFunc(loans, func(loan ownership.Transfer) bool { return loan.Slots == 0 || loan.From >= loan.Until })
 	if len(r.loans[cell]) == 0 {
 		delete(r.loans, cell)
 	}
@@ -113,6 +113,6 @@ func (r *routes) forget(now reading.Second) {
 	r.pruned = now
 	horizon := now - reading.Second(r.view.City.ResendHorizonS)
 	for _, cell := range slices.Collect(maps.Keys(r.loans)) {
-		r.set(cell, slices.DeleteFunc(r.loans[cell], func(loan ledger.Transfer) bool { return loan.Until < horizon }))
+		r.set(cell, slices.DeleteFunc(r.loans[cell], func(loan ownership.Transfer) bool { return loan.Until < horizon }))
 	}
 }

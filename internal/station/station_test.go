@@ -8,10 +8,10 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const ms = time.Millisecond
@@ -136,7 +136,7 @@ func TestResendsCostAtMostOneMoreAnswerForEachForward(t *testing.T) {
 
 // isPastItsGrace reports whether a parcel that is sent now is too late for its second.
 func (w *town) isPastItsGrace(p wire.ForwardedBatch) bool {
-	return (ledger.Batch(p.Batch).Second()+1).Millis()+int64(w.view.City.GraceMS) <= w.Millis()
+	return (packed.Batch(p.Batch).Second()+1).Millis()+int64(w.view.City.GraceMS) <= w.Millis()
 }
 
 func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -69,7 +70,7 @@ func (l *leader) noteRefusal(now node.Now, second reading.Second) {
 func (l *leader) noteRefusals(now node.Now, p proposal, through reading.Second) {
 	parcels := p.entry[len(p.entry)-p.parcelBytes:]
 	for _, c := range p.claims {
-		if second := ledger.Batch(parcels[:c.size]).Second(); second <= through {
+		if second := packed.Batch(parcels[:c.size]).Second(); second <= through {
 			l.noteRefusal(now, second)
 		}
 		parcels = parcels[c.size:]

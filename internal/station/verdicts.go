@@ -3,10 +3,10 @@ package station
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 // A claim is a hearer's right to a verdict.
@@ -19,13 +19,13 @@ type claim struct {
 // A straggler is a parcel whose second is closed, while its seal is not yet applied.
 type straggler struct {
 	claim
-	parcel ledger.Batch
+	parcel packed.Batch
 }
 
 // takeForward gives each parcel to its group, or returns it.
 func (s *Station) takeForward(now node.Now, from string, f *wire.Forward) {
 	for _, p := range f.Batches {
-		switch l, c, parcel := s.leaderOf(p.Group), (claim{from, p.ID, len(p.Batch)}), ledger.Batch(p.Batch); {
+		switch l, c, parcel := s.leaderOf(p.Group), (claim{from, p.ID, len(p.Batch)}), packed.Batch(p.Batch); {
 		case l == nil:
 			s.returnParcel(c)
 		case from != s.name && parcel.Check() == nil && parcel.Second() < s.admitsFrom(now):
@@ -62,7 +62,7 @@ func (s *Station) sendReplies(now node.Now) {
 
 // lookUp answers a parcel that has missed its seal, as soon as that seal is applied.
 // Logging it would change nothing, and would take the room of readings that can still be saved.
-func (l *leader) lookUp(c claim, p ledger.Batch) {
+func (l *leader) lookUp(c claim, p packed.Batch) {
 	if p.Second() <= l.ledger.Sealed() {
 		l.judge(c, p, l.ledger.Lookup(p))
 		return
@@ -81,7 +81,7 @@ func (l *leader) lookUpStragglers() {
 }
 
 // judge gives a hearer the statuses of a parcel. Nil means that all were saved.
-func (l *leader) judge(c claim, p ledger.Batch, statuses []reading.Status) {
+func (l *leader) judge(c claim, p packed.Batch, statuses []reading.Status) {
 	reply := l.station.replies.to(c.hearer)
 	if statuses == nil {
 		reply.Saved = append(reply.Saved, c.id)

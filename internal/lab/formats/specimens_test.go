@@ -17,6 +17,8 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
@@ -124,23 +126,23 @@ func TestThinningOrdersAndThinnedShares(t *testing.T) {
 // frames is a ledger.Observer.
 type frames []frame.Frame
 
-func (*frames) Accepted(ledger.Batch, []reading.Status) {}
-func (*frames) Missed(ledger.Batch)                     {}
+func (*frames) Accepted(packed.Batch, []reading.Status) {}
+func (*frames) Missed(packed.Batch)                     {}
 func (*frames) Moved(grid.Cell)                         {}
 func (f *frames) Framed(_ reading.Second, b []byte)     { *f = append(*f, must(frame.Decode(b))) }
 
-var ledgerConfig = ledger.Config{City: town, ClusterStart: second, Self: ledger.GroupEpoch{Group: 0, First: second}}
+var ledgerConfig = ledger.Config{City: town, ClusterStart: second, Self: ownership.GroupEpoch{Group: 0, First: second}}
 
 // sampleLog has an entry of every kind.
 func sampleLog() wal.Record {
-	self, other := ledgerConfig.Self, ledger.GroupEpoch{Group: 1, First: second}
-	_, block, record := ledger.Pack(&town.Grid, &reading.Reading{Vehicle: 8, Time: second.Millis() + 5, Position: grid.Point{X: 70, Y: 90}, Speed: 1388}, second)
+	self, other := ledgerConfig.Self, ownership.GroupEpoch{Group: 1, First: second}
+	_, block, record := packed.Pack(&town.Grid, &reading.Reading{Vehicle: 8, Time: second.Millis() + 5, Position: grid.Point{X: 70, Y: 90}, Speed: 1388}, second)
 	r := wal.Record{Term: 3, Vote: 1, Commit: 2, Base: &wal.Base{Snapshot: &wire.Snapshot{}}}
 	for _, entry := range [][]byte{
-		append(ledger.BatchesEntry(nil), ledger.NewBatch(nil, second, block).Append(record)...),
+		append(ledger.BatchesEntry(nil), packed.NewBatch(nil, second, block).Append(record)...),
 		ledger.TransferOut{To: other, Parts: []ledger.CellSlots{{Cell: 0, Slots: 0xf0}}}.Entry(),
-		ledger.TransferOffer{From: other, To: self, Releases: []ledger.Release{{Cell: town.Grid.At(town.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}.Entry(),
-		ledger.TransferAck{From: other, To: self, Adopted: 1}.Entry(),
+		ledger.OfferEntry(ownership.TransferOffer{From: other, To: self, Releases: []ownership.Release{{Cell: town.Grid.At(town.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}),
+		ledger.AckEntry(ownership.TransferAck{From: other, To: self, Adopted: 1}),
 		ledger.Begin{From: second}.Entry(),
 		ledger.Unobserved{From: second + 1, Through: second + 2}.Entry(),
 		ledger.SealIntentEntry(second),

@@ -6,10 +6,10 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 // lastOfGrace is the end of the grace that a change of leader may cost: the pin's lead, and the clocks' differences.
@@ -36,7 +36,7 @@ type handing struct {
 // overhearForward notes how much of its grace each parcel has left. Of several copies the last counts, since the verdict may be for that.
 func (c *cluster) overhearForward(from, to string, m *wire.Forward) {
 	for _, p := range m.Batches {
-		second := ledger.Batch(p.Batch).Second()
+		second := packed.Batch(p.Batch).Second()
 		seal := (second + 1).Millis() + int64(c.city.GraceMS)
 		left := time.Duration(seal-c.Millis()) * ms
 		beforeTheLog := second < max(c.foundedAt, c.replacedAt)

@@ -2,8 +2,9 @@ package wire
 
 import (
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 // Between a station and the leader of another group: kinds 40 to 59.
@@ -34,7 +35,7 @@ type ForwardedBatch struct {
 	_     struct{} `cbor:",toarray"`
 	ID    uint64   // never used for another parcel, even after a restart
 	Group city.StationID
-	Batch ledger.Batch
+	Batch packed.Batch
 }
 
 // Acks answers any number of Forwards.
@@ -48,8 +49,8 @@ type Acks struct {
 // A Ack is on a parcel in which not every reading was saved.
 type Ack struct {
 	ID        uint64
-	Statuses  []reading.Status  `cbor:",omitempty"` // one for each reading, perhaps ledger.NotMine; none means all are unknown
-	Transfers []ledger.Transfer `cbor:",omitempty"` // all that the group has made in the cells where it says NotMine
+	Statuses  []reading.Status     `cbor:",omitempty"` // one for each reading, perhaps ledger.NotMine; none means all are unknown
+	Transfers []ownership.Transfer `cbor:",omitempty"` // all that the group has made in the cells where it says NotMine
 }
 
 // Leader says which station is believed to lead a group.
@@ -61,11 +62,11 @@ type Leader struct {
 
 // TransferRequest carries an offer to a member of the group that is to adopt it.
 type TransferRequest struct {
-	Offer    ledger.TransferOffer
+	Offer    ownership.TransferOffer
 	Revision int64 // of the view whose plan the giver follows
 }
 
 // TransferReply answers a HandOver that has been committed.
 type TransferReply struct {
-	Ack ledger.TransferAck
+	Ack ownership.TransferAck
 }

@@ -1,12 +1,15 @@
 package ledger
 
 import (
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"math"
 
 	"github.com/fxamacker/cbor/v2"
 
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -38,11 +41,11 @@ func SealIntentEntry(second reading.Second) []byte {
 // Entry returns the entry that makes the gift.
 func (g TransferOut) Entry() []byte { return encode(kindGive, g) }
 
-// Entry returns the entry that adopts the offer.
-func (o TransferOffer) Entry() []byte { return encode(kindOffer, o) }
+// OfferEntry returns the entry that adopts the offer.
+func OfferEntry(o ownership.TransferOffer) []byte { return encode(kindOffer, o) }
 
-// Entry returns the entry that stops the repeating of what the receipt confirms.
-func (r TransferAck) Entry() []byte { return encode(kindReceipt, r) }
+// AckEntry returns the entry that stops the repeating of what the receipt confirms.
+func AckEntry(r ownership.TransferAck) []byte { return encode(kindReceipt, r) }
 
 // Entry returns the entry that takes up the home cells.
 func (b Begin) Entry() []byte { return encode(kindBegin, b) }
@@ -82,7 +85,7 @@ func (l *Ledger) Apply(entry []byte, o Observer) error {
 
 func (l *Ledger) applyParcels(body []byte, o Observer) error {
 	for len(body) > 0 {
-		p, rest, err := cutParcel(body)
+		p, rest, err := packed.CutBatch(body)
 		if err != nil {
 			return err
 		}
@@ -98,6 +101,8 @@ func (l *Ledger) applyParcels(body []byte, o Observer) error {
 
 // plausible reports whether a second is one with which sums cannot overflow.
 func plausible(s reading.Second) bool { return 0 <= s && s < 1<<40 }
+
+var le = binary.LittleEndian
 
 var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
 

@@ -3,6 +3,7 @@ package ledger
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -21,17 +22,17 @@ type Begin struct {
 }
 
 // Begun reports whether the group has its home cells, or needs a Begin.
-func (l *Ledger) Begun() bool { return l.begun != Forever }
+func (l *Ledger) Begun() bool { return l.begun != ownership.Forever }
 
 func (l *Ledger) begin(b Begin, o Observer) {
 	if l.Begun() || !plausible(b.From) {
 		return
 	}
 	l.begun = max(b.From, l.Self.First)
-	var gained []Release
+	var gained []ownership.Release
 	for _, h := range l.holdings.all {
 		if h.home {
-			gained = append(gained, Release{Cell: h.cell, Slots: reading.AllSlots, From: l.begun})
+			gained = append(gained, ownership.Release{Cell: h.cell, Slots: reading.AllSlots, From: l.begun})
 		}
 	}
 	l.declareEmpty(gained, o)
@@ -39,8 +40,8 @@ func (l *Ledger) begin(b Begin, o Observer) {
 
 // Peers returns the parties that the group has had dealings with, in order.
 // An empty Gift to a newer epoch of one of them settles the loans with the old one.
-func (l *Ledger) Peers() []GroupEpoch {
-	parties := make([]GroupEpoch, len(l.peers))
+func (l *Ledger) Peers() []ownership.GroupEpoch {
+	parties := make([]ownership.GroupEpoch, len(l.peers))
 	for i, p := range l.peers {
 		parties[i] = p.Party
 	}
@@ -49,7 +50,7 @@ func (l *Ledger) Peers() []GroupEpoch {
 
 // meet returns the state of the hand-overs with a party, or nil if it has been replaced.
 // It is the first step of every entry that could start a loan, so all loans are with the epoch last met.
-func (l *Ledger) meet(party GroupEpoch, o Observer) *peer {
+func (l *Ledger) meet(party ownership.GroupEpoch, o Observer) *peer {
 	if party.Group == l.Self.Group || !plausible(party.First) {
 		return nil
 	}
@@ -68,9 +69,9 @@ func (l *Ledger) meet(party GroupEpoch, o Observer) *peer {
 }
 
 // succeed ends all loans to and from a peer's lost epoch, and starts afresh with its successor.
-func (l *Ledger) succeed(p *peer, successor GroupEpoch, o Observer) {
+func (l *Ledger) succeed(p *peer, successor ownership.GroupEpoch, o Observer) {
 	returned := p.Returned
-	var gained []Release
+	var gained []ownership.Release
 	for _, h := range l.holdings.all {
 		switch {
 		case len(h.loans) == 0:

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -19,7 +20,7 @@ import (
 // A TransferOut lends slots of the group's own cells, or gives borrowed slots back to their home.
 // Slots that are not the group's to give to that party are left out when it is applied.
 type TransferOut struct {
-	To    GroupEpoch
+	To    ownership.GroupEpoch
 	Parts []CellSlots
 }
 
@@ -30,40 +31,15 @@ type CellSlots struct {
 	Slots reading.Slots
 }
 
-// A Release says that the giver owns some slots no longer, from a second on.
-type Release struct {
-	_     struct{} `cbor:",toarray"`
-	Cell  grid.Cell
-	Slots reading.Slots
-	From  reading.Second
-}
-
-// An TransferOffer holds the transfers that the giver has no receipt for. Those between two parties are
-// numbered, and adopted once each and in order. An offer with none still introduces the giver's epoch.
-type TransferOffer struct {
-	From, To GroupEpoch
-	Before   uint64 // how many transfers came before the first of these
-	Releases []Release
-}
-
-// A TransferAck says what a taker has committed.
-type TransferAck struct {
-	From, To GroupEpoch
-	Adopted  uint64 // how many transfers
-
-	// Clear is a second from which no epoch of the taker owns anything by leave of an earlier epoch of the giver.
-	Clear reading.Second
-}
-
 // maxUnconfirmed bounds the transfers to one party that wait for a receipt. A gift stops short there.
 const maxUnconfirmed = 1 << 12
 
 // A peer is the state of the hand-overs with the newest known epoch of another group.
 type peer struct {
-	Party       GroupEpoch
-	Confirmed   uint64    // how many transfers to it
-	Unconfirmed []Release // those after them
-	Adopted     uint64    // how many transfers from it
+	Party       ownership.GroupEpoch
+	Confirmed   uint64              // how many transfers to it
+	Unconfirmed []ownership.Release // those after them
+	Adopted     uint64              // how many transfers from it
 
 	Returned reading.Second // the latest end of any loan from any of its epochs
 	Clear    reading.Second // what Returned was once this epoch had been met
@@ -91,7 +67,7 @@ func (l *Ledger) give(g TransferOut, o Observer) {
 			l.lend(h, part.Slots, p)
 		case l.City.Home(h.cell) == p.Party.Group:
 			for _, loan := range h.end(l.Self.Group, part.Slots, l.handOverFrom()) {
-				p.Unconfirmed = append(p.Unconfirmed, Release{Cell: h.cell, Slots: loan.Slots, From: loan.Until})
+				p.Unconfirmed = append(p.Unconfirmed, ownership.Release{Cell: h.cell, Slots: loan.Slots, From: loan.Until})
 				p.Returned = max(p.Returned, loan.Until)
 			}
 		}
@@ -101,7 +77,7 @@ func (l *Ledger) give(g TransferOut, o Observer) {
 
 // lend starts a loan of those slots that are at home, once they are all back from earlier loans.
 func (l *Ledger) lend(h *holding, slots reading.Slots, to *peer) {
-	slots &= l.owned(h, Forever-1)
+	slots &= l.owned(h, ownership.Forever-1)
 	from := max(l.handOverFrom(), l.begun, to.Party.First)
 	for _, loan := range h.loans {
 		if loan.Slots&slots != 0 {
@@ -109,12 +85,12 @@ func (l *Ledger) lend(h *holding, slots reading.Slots, to *peer) {
 		}
 	}
 	if slots != 0 {
-		h.loans = append(h.loans, Transfer{Cell: h.cell, Slots: slots, To: to.Party.Group, From: from, Until: Forever})
-		to.Unconfirmed = append(to.Unconfirmed, Release{Cell: h.cell, Slots: slots, From: from})
+		h.loans = append(h.loans, ownership.Transfer{Cell: h.cell, Slots: slots, To: to.Party.Group, From: from, Until: ownership.Forever})
+		to.Unconfirmed = append(to.Unconfirmed, ownership.Release{Cell: h.cell, Slots: slots, From: from})
 	}
 }
 
-func (l *Ledger) adopt(offer TransferOffer, o Observer) {
+func (l *Ledger) adopt(offer ownership.TransferOffer, o Observer) {
 	if !l.is(offer.To) {
 		return
 	}
@@ -122,7 +98,7 @@ func (l *Ledger) adopt(offer TransferOffer, o Observer) {
 	if p == nil || !p.awaits(offer) {
 		return
 	}
-	var gained []Release
+	var gained []ownership.Release
 	for _, t := range offer.Releases[p.Adopted-offer.Before:] {
 		p.Adopted++
 		if int(t.Cell) >= l.City.Grid.Cells() || !plausible(t.From) {
@@ -131,7 +107,7 @@ func (l *Ledger) adopt(offer TransferOffer, o Observer) {
 		switch l.City.Home(t.Cell) {
 		case p.Party.Group:
 			h := l.holdings.add(t.Cell)
-			h.loans = append(h.loans, Transfer{Cell: t.Cell, Slots: t.Slots, To: l.Self.Group, From: t.From, Until: Forever})
+			h.loans = append(h.loans, ownership.Transfer{Cell: t.Cell, Slots: t.Slots, To: l.Self.Group, From: t.From, Until: ownership.Forever})
 			gained = append(gained, t)
 		case l.Self.Group:
 			gained = append(gained, l.holdings.of(t.Cell).takeBack(p.Party.Group, t.Slots, t.From)...)
@@ -142,15 +118,15 @@ func (l *Ledger) adopt(offer TransferOffer, o Observer) {
 }
 
 // awaits reports whether an offer holds the next transfer.
-func (p *peer) awaits(offer TransferOffer) bool {
+func (p *peer) awaits(offer ownership.TransferOffer) bool {
 	return offer.Before <= p.Adopted && p.Adopted-offer.Before < uint64(len(offer.Releases))
 }
 
 // takeBack ends loans of a home cell, and returns what the home has gained.
-func (h *holding) takeBack(borrower city.StationID, slots reading.Slots, from reading.Second) []Release {
-	var gained []Release
+func (h *holding) takeBack(borrower city.StationID, slots reading.Slots, from reading.Second) []ownership.Release {
+	var gained []ownership.Release
 	for _, loan := range h.end(borrower, slots, from) {
-		gained = append(gained, Release{Cell: h.cell, Slots: loan.Slots, From: loan.Until})
+		gained = append(gained, ownership.Release{Cell: h.cell, Slots: loan.Slots, From: loan.Until})
 	}
 	return gained
 }
@@ -158,9 +134,9 @@ func (h *holding) takeBack(borrower city.StationID, slots reading.Slots, from re
 // declareEmpty makes a further frame for each sealed second in which slots were gained. They are
 // truly empty: the giver saved nothing there, and this group called all that came NotMine.
 // For the same reason they were not observed.
-func (l *Ledger) declareEmpty(gained []Release, o Observer) {
-	slices.SortStableFunc(gained, func(a, b Release) int { return cmp.Compare(a.Cell, b.Cell) })
-	first := Forever
+func (l *Ledger) declareEmpty(gained []ownership.Release, o Observer) {
+	slices.SortStableFunc(gained, func(a, b ownership.Release) int { return cmp.Compare(a.Cell, b.Cell) })
+	first := ownership.Forever
 	for _, t := range gained {
 		first = min(first, t.From)
 	}
@@ -180,7 +156,7 @@ func (l *Ledger) declareEmpty(gained []Release, o Observer) {
 	}
 }
 
-func (l *Ledger) confirm(r TransferAck, _ Observer) {
+func (l *Ledger) confirm(r ownership.TransferAck, _ Observer) {
 	if l.Awaits(r) {
 		at, _ := l.findPeer(r.From.Group)
 		p := l.peers[at]
@@ -190,7 +166,7 @@ func (l *Ledger) confirm(r TransferAck, _ Observer) {
 }
 
 // Awaits reports whether a receipt confirms anything new.
-func (l *Ledger) Awaits(r TransferAck) bool {
+func (l *Ledger) Awaits(r ownership.TransferAck) bool {
 	at, found := l.findPeer(r.From.Group)
 	if !found || !l.is(r.To) {
 		return false
@@ -200,11 +176,11 @@ func (l *Ledger) Awaits(r TransferAck) bool {
 }
 
 // Offers returns one offer for each party that has something to adopt. They are good until the next Apply.
-func (l *Ledger) Offers() []TransferOffer {
-	var offers []TransferOffer
+func (l *Ledger) Offers() []ownership.TransferOffer {
+	var offers []ownership.TransferOffer
 	for _, p := range l.peers {
 		if len(p.Unconfirmed) > 0 {
-			offers = append(offers, TransferOffer{From: l.Self, To: p.Party, Before: p.Confirmed, Releases: p.Unconfirmed})
+			offers = append(offers, ownership.TransferOffer{From: l.Self, To: p.Party, Before: p.Confirmed, Releases: p.Unconfirmed})
 		}
 	}
 	return offers
@@ -212,7 +188,7 @@ func (l *Ledger) Offers() []TransferOffer {
 
 // Consider returns the receipt for an offer, or else says whether committing the offer would lead to one.
 // An offer from or to an epoch that has been replaced gets neither.
-func (l *Ledger) Consider(offer TransferOffer) (receipt *TransferAck, commit bool) {
+func (l *Ledger) Consider(offer ownership.TransferOffer) (receipt *ownership.TransferAck, commit bool) {
 	if !l.is(offer.To) || offer.From.Group == l.Self.Group {
 		return nil, false
 	}
@@ -227,11 +203,13 @@ func (l *Ledger) Consider(offer TransferOffer) (receipt *TransferAck, commit boo
 	if p.Party.Epoch < offer.From.Epoch || p.awaits(offer) {
 		return nil, true
 	}
-	receipt = &TransferAck{From: l.Self, To: p.Party, Adopted: p.Adopted, Clear: p.Clear}
+	receipt = &ownership.TransferAck{From: l.Self, To: p.Party, Adopted: p.Adopted, Clear: p.Clear}
 	if l.Self.Epoch > 0 { // What this group's own lost epochs had borrowed is unknown, but they stopped at First.
 		receipt.Clear = max(p.Clear, l.Self.First)
 	}
 	return receipt, false
 }
 
-func (l *Ledger) is(p GroupEpoch) bool { return p.Group == l.Self.Group && p.Epoch == l.Self.Epoch }
+func (l *Ledger) is(p ownership.GroupEpoch) bool {
+	return p.Group == l.Self.Group && p.Epoch == l.Self.Epoch
+}

@@ -7,32 +7,16 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
-
-// A Transfer puts some slots of a cell with a group other than the cell's home, for the seconds [From, Until).
-// The home and the borrower each keep it, and each may be behind the other in knowing of its start or end.
-type Transfer struct {
-	_           struct{} `cbor:",toarray"`
-	Cell        grid.Cell
-	Slots       reading.Slots
-	To          city.StationID
-	From, Until reading.Second
-}
-
-// Covers reports whether the loan is in force in a second.
-func (loan *Transfer) Covers(second reading.Second) bool {
-	return loan.From <= second && second < loan.Until
-}
-
-// Open reports whether no end has been set.
-func (loan *Transfer) Open() bool { return loan.Until == Forever }
 
 // A holding is a cell that is the group's own, or in which it has borrowed.
 type holding struct {
 	cell  grid.Cell
 	home  bool
-	loans []Transfer
+	loans []ownership.Transfer
 	share int // its position in the frame that is being made
 }
 
@@ -59,7 +43,7 @@ func (l *Ledger) Owned(cell grid.Cell, second reading.Second) reading.Slots {
 }
 
 // Transfers returns the loans in a cell that the group has made or taken. The caller must not keep or change them.
-func (l *Ledger) Transfers(cell grid.Cell) []Transfer {
+func (l *Ledger) Transfers(cell grid.Cell) []ownership.Transfer {
 	if h := l.holdings.of(cell); h != nil {
 		return h.loans
 	}
@@ -79,15 +63,15 @@ func (l *Ledger) Cells() iter.Seq2[grid.Cell, bool] {
 
 // end sets an end, no earlier than their start, to the open loans of some slots to one group.
 // It returns the parts that it ended.
-func (h *holding) end(to city.StationID, slots reading.Slots, until reading.Second) []Transfer {
-	var ended []Transfer
+func (h *holding) end(to city.StationID, slots reading.Slots, until reading.Second) []ownership.Transfer {
+	var ended []ownership.Transfer
 	for i := range h.loans {
 		if loan := &h.loans[i]; loan.Open() && loan.To == to && loan.Slots&slots != 0 {
-			ended = append(ended, Transfer{Cell: h.cell, Slots: loan.Slots & slots, To: to, From: loan.From, Until: max(until, loan.From)})
+			ended = append(ended, ownership.Transfer{Cell: h.cell, Slots: loan.Slots & slots, To: to, From: loan.From, Until: max(until, loan.From)})
 			loan.Slots &^= slots
 		}
 	}
-	h.loans = append(slices.DeleteFunc(h.loans, func(loan Transfer) bool { return loan.Slots == 0 }), ended...)
+	h.loans = append(slices.DeleteFunc(h.loans, func(loan ownership.Transfer) bool { return loan.Slots == 0 }), ended...)
 	return ended
 }
 
@@ -95,32 +79,32 @@ func (h *holding) end(to city.StationID, slots reading.Slots, until reading.Seco
 type holdings struct {
 	grid   *grid.Grid
 	all    []*holding // in order of cell
-	blocks map[Block]*places
+	blocks map[packed.Block]*places
 }
 
-type places [blockCells]*holding
+type places [packed.BlockCells]*holding
 
 // nowhere stands for every block in which the group holds nothing.
 var nowhere places
 
 func newHoldings(g *grid.Grid, homeCells []grid.Cell) holdings {
-	hs := holdings{grid: g, blocks: map[Block]*places{}}
+	hs := holdings{grid: g, blocks: map[packed.Block]*places{}}
 	for _, cell := range homeCells {
 		hs.add(cell).home = true
 	}
 	return hs
 }
 
-func (hs *holdings) in(b Block) *places { return cmp.Or(hs.blocks[b], &nowhere) }
+func (hs *holdings) in(b packed.Block) *places { return cmp.Or(hs.blocks[b], &nowhere) }
 
 func (hs *holdings) of(cell grid.Cell) *holding {
-	block, place := placeOf(hs.grid, cell)
+	block, place := packed.PlaceOf(hs.grid, cell)
 	return hs.in(block)[place]
 }
 
 // add returns a cell's holding, which it makes if there is none.
 func (hs *holdings) add(cell grid.Cell) *holding {
-	block, place := placeOf(hs.grid, cell)
+	block, place := packed.PlaceOf(hs.grid, cell)
 	if hs.blocks[block] == nil {
 		hs.blocks[block] = new(places)
 	}
@@ -136,11 +120,11 @@ func (hs *holdings) add(cell grid.Cell) *holding {
 // forget drops the loans that do not reach the horizon, and the borrowed cells that then have none.
 func (hs *holdings) forget(horizon reading.Second) {
 	hs.all = slices.DeleteFunc(hs.all, func(h *holding) bool {
-		h.loans = slices.DeleteFunc(h.loans, func(loan Transfer) bool { return loan.Until <= horizon })
+		h.loans = slices.DeleteFunc(h.loans, func(loan ownership.Transfer) bool { return loan.Until <= horizon })
 		if h.home || len(h.loans) > 0 {
 			return false
 		}
-		block, place := placeOf(hs.grid, h.cell)
+		block, place := packed.PlaceOf(hs.grid, h.cell)
 		if hs.blocks[block][place] = nil; *hs.blocks[block] == nowhere {
 			delete(hs.blocks, block)
 		}

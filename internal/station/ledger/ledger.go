@@ -37,38 +37,27 @@
 package ledger
 
 import (
-	"math"
-
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
-
-// Forever is later than any second.
-const Forever reading.Second = math.MaxInt64
-
-// A GroupEpoch is one epoch of one group: one log, and one ledger on each of its members.
-type GroupEpoch struct {
-	_     struct{} `cbor:",toarray"`
-	Group city.StationID
-	Epoch uint32
-	First reading.Second // earlier epochs saved nothing from this second on
-}
 
 // Config is, but for its salt, the same for all members of a group.
 type Config struct {
 	City         *city.City
 	ClusterStart reading.Second // the cluster's first second
-	Self         GroupEpoch
+	Self         ownership.GroupEpoch
 	Salt         uint64 // keeps senders from choosing readings that hash alike; it changes no result
 }
 
 // An Observer is told what an entry does, while it is applied.
 type Observer interface {
 	// Accepted is called for each parcel of an open second. Statuses is nil if all were saved.
-	Accepted(p Batch, statuses []reading.Status)
+	Accepted(p packed.Batch, statuses []reading.Status)
 	// Missed is called for each parcel of a sealed second. Lookup knows what became of its readings.
-	Missed(p Batch)
+	Missed(p packed.Batch)
 	// Framed hands over an encoded frame.
 	Framed(second reading.Second, frame []byte)
 	// Moved says that the loans of a cell have changed.
@@ -110,7 +99,7 @@ func New(c Config) *Ledger {
 		sheets:   map[reading.Second][]*sheet{},
 	}
 	if c.Self.Epoch > 0 && len(l.holdings.all) > 0 {
-		l.begun = Forever // see Begin
+		l.begun = ownership.Forever // see Begin
 	}
 	return l
 }

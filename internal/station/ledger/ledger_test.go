@@ -6,6 +6,8 @@ import (
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -41,15 +43,15 @@ func TestNothingIsSavedBeforeTheFirstSecond(t *testing.T) {
 
 func TestAGroupThatWasAddedLaterSendsOlderReadingsToTheirOwner(t *testing.T) {
 	w := newWorld(t)
-	added := w.newGroup(GroupEpoch{Group: 9, First: founded + 3})
-	expect(t, "a reading from before the group", added.offer(w.reading(1, 0, founded+2, 10)), NotOwner)
+	added := w.newGroup(ownership.GroupEpoch{Group: 9, First: founded + 3})
+	expect(t, "a reading from before the group", added.offer(w.reading(1, 0, founded+2, 10)), ownership.NotOwner)
 }
 
 func TestAGroupThatWasAddedLaterDoesNotPutOffANewEpochsBeginning(t *testing.T) {
 	w := newWorld(t)
 	successor := w.replace(0, founded+3)
-	w.groups[3] = w.newGroup(GroupEpoch{Group: 3, First: founded + 9})
-	if r := w.handOver(TransferOffer{From: successor.Self, To: w.groups[3].Self}); r == nil || r.Clear > founded+3 {
+	w.groups[3] = w.newGroup(ownership.GroupEpoch{Group: 3, First: founded + 9})
+	if r := w.handOver(ownership.TransferOffer{From: successor.Self, To: w.groups[3].Self}); r == nil || r.Clear > founded+3 {
 		t.Errorf("the receipt is %+v", r)
 	}
 }
@@ -66,10 +68,10 @@ func TestALoanBeginsAboveAllThatTheHomeHasAccepted(t *testing.T) {
 	before, after := w.reading(1, 0, founded+1, 10), w.reading(1, 0, founded+2, 10)
 	home.offer(before)
 	home.give(borrower, 0, reading.AllSlots)
-	expect(t, "a later reading, at the home", home.offer(after), NotOwner)
-	expect(t, "a later reading, before the adoption", borrower.offer(after), NotOwner)
+	expect(t, "a later reading, at the home", home.offer(after), ownership.NotOwner)
+	expect(t, "a later reading, before the adoption", borrower.offer(after), ownership.NotOwner)
 	w.handOver(home.Offers()[0])
-	expect(t, "a resend, at the borrower", borrower.offer(before), NotOwner)
+	expect(t, "a resend, at the borrower", borrower.offer(before), ownership.NotOwner)
 	expect(t, "a resend, at the home", home.offer(before), reading.Saved)
 	expect(t, "a later reading, at the borrower", borrower.offer(after), reading.Saved)
 	w.mustBeWholeFrom(founded, founded+2)
@@ -103,7 +105,7 @@ func TestAReadingThatCameBeforeASlowAdoptionIsLateAfterIt(t *testing.T) {
 	home.give(borrower, 0, reading.AllSlots)
 	borrower.offer(w.reading(1, 8, founded+1, 10), r)
 	borrower.seal(founded + 2)
-	expect(t, "the reading, while nobody owns it", borrower.offer(r), NotOwner)
+	expect(t, "the reading, while nobody owns it", borrower.offer(r), ownership.NotOwner)
 	w.handOver(home.Offers()[0])
 	expect(t, "the reading", borrower.offer(r), reading.Late)
 	w.mustBeWholeFrom(founded, founded+3)
@@ -116,7 +118,7 @@ func TestANewEpochLeavesToABorrowerTheSecondsThatItHasAlreadyUsed(t *testing.T) 
 	w.settle(founded)
 	successor, r := w.replace(0, founded+1), w.reading(1, 0, founded+4, 10)
 	expect(t, "a reading, at the borrower who has not heard", borrower.offer(r), reading.Saved)
-	expect(t, "the reading, at the successor", successor.offer(r), NotOwner)
+	expect(t, "the reading, at the successor", successor.offer(r), ownership.NotOwner)
 	successor.begin()
 	expect(t, "the reading, once the successor has begun", successor.offer(r), reading.Expired)
 	expect(t, "the next second's", successor.offer(w.reading(1, 0, founded+5, 10)), reading.Saved)
@@ -165,11 +167,11 @@ func TestPackAgreesWithTheGrid(t *testing.T) {
 	for range 10_000 {
 		r := reading.Reading{Position: grid.Point{X: random.Int32N(9e6+1) - 5e6, Y: random.Int32N(5e6+1) - 3e6}}
 		want, x, y := g.Locate(r.Position)
-		cell, block, record := Pack(&g, &r, 0)
-		wantBlock, place := placeOf(&g, want)
-		if cell != want || record.Cell(&g, block) != want || block != wantBlock || record.place() != place ||
-			uint16(record.rest>>xShift) != x || uint16(record.rest>>yShift) != y {
-			t.Fatalf("%+v is packed as cell %d, block %d, %x", r.Position, cell, block, record.rest)
+		cell, block, record := packed.Pack(&g, &r, 0)
+		wantBlock, place := packed.PlaceOf(&g, want)
+		if cell != want || record.Cell(&g, block) != want || block != wantBlock || record.Place() != place ||
+			uint16(record.Fields>>packed.XShift) != x || uint16(record.Fields>>packed.YShift) != y {
+			t.Fatalf("%+v is packed as cell %d, block %d, %x", r.Position, cell, block, record.Fields)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -17,8 +18,8 @@ type history struct {
 	*rand.Rand
 	now      reading.Second
 	sent     []reading.Reading
-	offers   []TransferOffer
-	receipts []TransferAck
+	offers   []ownership.TransferOffer
+	receipts []ownership.TransferAck
 }
 
 func (h *history) anyGroup() *group { return h.groups[h.IntN(len(h.groups))] }
@@ -60,7 +61,7 @@ func (h *history) step() {
 		for range min(3, len(h.offers)) {
 			o := h.offers[len(h.offers)-1-h.IntN(min(len(h.offers), 8))]
 			taker := h.groups[o.To.Group]
-			taker.commit(o.Entry())
+			taker.commit(OfferEntry(o))
 			if receipt, _ := taker.Consider(o); receipt != nil {
 				h.receipts = append(h.receipts, *receipt)
 			}
@@ -68,7 +69,7 @@ func (h *history) step() {
 	case 10:
 		if len(h.receipts) > 0 {
 			r := h.receipts[h.IntN(len(h.receipts))]
-			h.groups[r.To.Group].commit(r.Entry())
+			h.groups[r.To.Group].commit(AckEntry(r))
 		}
 	case 11:
 		// As in a station, a checkpoint is used only once what was open in it is sealed.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -90,14 +91,14 @@ func (p *press) makeRoom(sheets []*sheet) {
 // sortInto gives each share of one block its columns, by a radix sort of the
 // distinct readings: on the low half of the speed, the high half, and then the cell.
 func (p *press) sortInto(shares []frame.Share, places *places) {
-	const digit = speedBits / 2
+	const digit = packed.SpeedBits / 2
 	records := p.distinct.records
 	var low, high [1 << digit]uint32
-	var cells [blockCells]uint32
+	var cells [packed.BlockCells]uint32
 	for _, r := range records {
-		low[r.rest%(1<<digit)]++
-		high[r.rest>>digit%(1<<digit)]++
-		cells[r.place()]++
+		low[r.Fields%(1<<digit)]++
+		high[r.Fields>>digit%(1<<digit)]++
+		cells[r.Place()]++
 	}
 	startsOf(low[:])
 	startsOf(high[:])
@@ -107,8 +108,8 @@ func (p *press) sortInto(shares []frame.Share, places *places) {
 	byLow, bySpeed := slices.Grow(p.words[0][:0], n)[:n], slices.Grow(p.words[1][:0], n)[:n]
 	p.words = [2][]uint64{byLow, bySpeed}
 	for _, r := range records {
-		at := &low[r.rest%(1<<digit)]
-		byLow[*at] = r.rest
+		at := &low[r.Fields%(1<<digit)]
+		byLow[*at] = r.Fields
 		*at++
 	}
 	for _, word := range byLow {
@@ -119,8 +120,8 @@ func (p *press) sortInto(shares []frame.Share, places *places) {
 
 	speeds, x, y := extend(&p.speeds, n), extend(&p.x, n), extend(&p.y, n)
 	for _, word := range bySpeed {
-		at := &cells[word>>placeShift]
-		speeds[*at], x[*at], y[*at] = reading.Speed(word%(1<<speedBits)), uint16(word>>xShift), uint16(word>>yShift)
+		at := &cells[word>>packed.PlaceShift]
+		speeds[*at], x[*at], y[*at] = reading.Speed(word%(1<<packed.SpeedBits)), uint16(word>>packed.XShift), uint16(word>>packed.YShift)
 		*at++
 	}
 	start := uint32(0)

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -11,8 +12,8 @@ import (
 // where to look: two readings are one only if all their identity is equal.
 type recordSet struct {
 	salt    uint64
-	records []Record // the first copy of each, in the order of the log
-	table   []uint32 // open addressing: a position in records plus one, or 0
+	records []packed.Record // the first copy of each, in the order of the log
+	table   []uint32        // open addressing: a position in records plus one, or 0
 }
 
 // fill replaces the contents by a sheet's, and uses the same memory where it can.
@@ -36,15 +37,15 @@ func (set *recordSet) fill(s *sheet, salt uint64) {
 	}
 }
 
-func (set *recordSet) has(r Record) bool { return len(set.table) > 0 && *set.find(r) != 0 }
+func (set *recordSet) has(r packed.Record) bool { return len(set.table) > 0 && *set.find(r) != 0 }
 
 // find returns the table's entry for r, or the free one where it belongs. At least half are free.
-func (set *recordSet) find(r Record) *uint32 {
+func (set *recordSet) find(r packed.Record) *uint32 {
 	const odd = 0x9e3779b97f4a7c15
-	high, low := bits.Mul64(r.Vehicle^set.salt^odd, (r.rest>>speedBits^set.salt)*odd|1)
+	high, low := bits.Mul64(r.Vehicle^set.salt^odd, (r.Fields>>packed.SpeedBits^set.salt)*odd|1)
 	mask := uint64(len(set.table) - 1)
 	for i := (high ^ low) * odd >> 32; ; i++ {
-		if at := &set.table[i&mask]; *at == 0 || set.records[*at-1].same(r) {
+		if at := &set.table[i&mask]; *at == 0 || set.records[*at-1].Same(r) {
 			return at
 		}
 	}

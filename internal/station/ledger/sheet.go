@@ -3,16 +3,14 @@ package ledger
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// NotOwner is the status of a reading whose slot the group does not own in the
-// reading's second. It is for the station that forwarded it, and never for a sender.
-const NotOwner reading.Status = 0x80
-
 // A sheet is the saved readings of one second and one block, repeats included.
 type sheet struct {
-	block Block
+	block packed.Block
 	count int
 	pages []page
 
@@ -22,17 +20,17 @@ type sheet struct {
 
 // A page is a parcel, where it lies in its entry.
 type page struct {
-	parcel   Batch
+	parcel   packed.Batch
 	statuses []reading.Status // nil if all were saved
 }
 
 // accept saves those readings of a parcel whose slots the group owns. Its second is open.
-func (l *Ledger) accept(p Batch) []reading.Status {
+func (l *Ledger) accept(p packed.Batch) []reading.Status {
 	var statuses []reading.Status
 	second, places, saved := p.Second(), l.holdings.in(p.Block()), p.Len()
 	for i := range p.Len() {
 		r := p.At(i)
-		if h := places[r.place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 || r.speed() > reading.MaxSpeed {
+		if h := places[r.Place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 || r.Speed() > reading.MaxSpeed {
 			if statuses == nil {
 				statuses = make([]reading.Status, p.Len())
 			}
@@ -56,17 +54,17 @@ func (l *Ledger) accept(p Batch) []reading.Status {
 }
 
 // refusal says why the group has nothing to do with a reading.
-func (l *Ledger) refusal(h *holding, second reading.Second, r Record) reading.Status {
+func (l *Ledger) refusal(h *holding, second reading.Second, r packed.Record) reading.Status {
 	switch {
-	case r.speed() > reading.MaxSpeed:
+	case r.Speed() > reading.MaxSpeed:
 		return reading.Invalid
-	case h != nil && h.home && second < l.begun && l.begun != Forever:
+	case h != nil && h.home && second < l.begun && l.begun != ownership.Forever:
 		return reading.Expired // it was a lost epoch's, or one of its borrowers'
 	}
-	return NotOwner
+	return ownership.NotOwner
 }
 
-func (l *Ledger) sheet(second reading.Second, b Block) *sheet {
+func (l *Ledger) sheet(second reading.Second, b packed.Block) *sheet {
 	for _, s := range l.sheets[second] {
 		if s.block == b {
 			return s
@@ -79,13 +77,13 @@ func (l *Ledger) sheet(second reading.Second, b Block) *sheet {
 //
 // Late is final: the group owned the slot when it sealed the second, and a
 // slot is only ever handed over from a second that is not yet sealed.
-func (l *Ledger) Lookup(p Batch) []reading.Status {
+func (l *Ledger) Lookup(p packed.Batch) []reading.Status {
 	second := p.Second()
 	switch {
 	case second < l.ClusterStart:
 		return slices.Repeat([]reading.Status{reading.Late}, p.Len())
 	case second < l.Self.First && l.Self.Epoch == 0:
-		return slices.Repeat([]reading.Status{NotOwner}, p.Len()) // the group was added later, so another knows
+		return slices.Repeat([]reading.Status{ownership.NotOwner}, p.Len()) // the group was added later, so another knows
 	case second < max(l.known, l.Horizon()):
 		return slices.Repeat([]reading.Status{reading.Expired}, p.Len())
 	}
@@ -93,7 +91,7 @@ func (l *Ledger) Lookup(p Batch) []reading.Status {
 	places, saved := l.holdings.in(p.Block()), l.indexOf(l.sheet(second, p.Block()))
 	for i := range statuses {
 		r := p.At(i)
-		if h := places[r.place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 {
+		if h := places[r.Place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 {
 			statuses[i] = l.refusal(h, second, r)
 		} else if !saved.has(r) {
 			statuses[i] = reading.Late
@@ -119,7 +117,7 @@ func (l *Ledger) indexOf(s *sheet) *recordSet {
 			indexed += other.count
 		}
 		if indexed > maxIndexed {
-			l.dropIndexes(Forever)
+			l.dropIndexes(ownership.Forever)
 		}
 		s.index = &recordSet{}
 		s.index.fill(s, l.Salt)

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -11,10 +12,10 @@ const snapshotVersion = 2
 
 type snapshot struct {
 	Sealed, Accepted, Begun reading.Second
-	Noticed                 reading.Second `cbor:",omitempty"`
-	Loans                   []Transfer     `cbor:",omitempty"`
-	Peers                   []peer         `cbor:",omitempty"`
-	Unobserved              []Unobserved   `cbor:",omitempty"`
+	Noticed                 reading.Second       `cbor:",omitempty"`
+	Loans                   []ownership.Transfer `cbor:",omitempty"`
+	Peers                   []peer               `cbor:",omitempty"`
+	Unobserved              []Unobserved         `cbor:",omitempty"`
 }
 
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored

@@ -9,6 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -58,18 +60,18 @@ type checkpoint struct {
 func newWorld(t testing.TB) *world {
 	w := &world{t: t, city: testCity(t), saved: map[reading.Reading]reading.Speed{}, late: map[reading.Reading]bool{}}
 	for id := range city.StationID(4) {
-		w.groups = append(w.groups, w.newGroup(GroupEpoch{Group: id}))
+		w.groups = append(w.groups, w.newGroup(ownership.GroupEpoch{Group: id}))
 	}
 	return w
 }
 
-func (w *world) newGroup(p GroupEpoch) *group {
+func (w *world) newGroup(p ownership.GroupEpoch) *group {
 	return &group{world: w, Ledger: New(Config{City: w.city, ClusterStart: founded, Self: p})}
 }
 
 // replace loses a group for good.
 func (w *world) replace(id city.StationID, first reading.Second) *group {
-	w.groups[id] = w.newGroup(GroupEpoch{Group: id, Epoch: w.groups[id].Self.Epoch + 1, First: first})
+	w.groups[id] = w.newGroup(ownership.GroupEpoch{Group: id, Epoch: w.groups[id].Self.Epoch + 1, First: first})
 	return w.groups[id]
 }
 
@@ -77,12 +79,12 @@ func (w *world) reading(vehicle uint64, cell grid.Cell, second reading.Second, s
 	return reading.Reading{Vehicle: vehicle, Time: second.Millis() + 7, Position: w.city.Grid.Bounds(cell).Min, Speed: speed}
 }
 
-func (g *group) Accepted(p Batch, statuses []reading.Status) {
+func (g *group) Accepted(p packed.Batch, statuses []reading.Status) {
 	if g.statuses = statuses; statuses == nil {
 		g.statuses = make([]reading.Status, p.Len())
 	}
 }
-func (g *group) Missed(p Batch)                    { g.statuses = g.Lookup(p) }
+func (g *group) Missed(p packed.Batch)             { g.statuses = g.Lookup(p) }
 func (g *group) Framed(_ reading.Second, b []byte) { g.frames = append(g.frames, b) }
 func (g *group) Moved(grid.Cell)                   {}
 
@@ -103,11 +105,11 @@ func (g *group) give(to *group, cell grid.Cell, slots reading.Slots) {
 	g.commit(TransferOut{To: to.Self, Parts: []CellSlots{{Cell: cell, Slots: slots}}}.Entry())
 }
 
-func parcelOf(g *grid.Grid, readings ...reading.Reading) (p Batch) {
+func parcelOf(g *grid.Grid, readings ...reading.Reading) (p packed.Batch) {
 	for _, r := range readings {
-		_, block, record := Pack(g, &r, r.Second())
+		_, block, record := packed.Pack(g, &r, r.Second())
 		if p == nil {
-			p = NewBatch(nil, r.Second(), block)
+			p = packed.NewBatch(nil, r.Second(), block)
 		}
 		p = p.Append(record)
 	}
@@ -159,14 +161,14 @@ func (g *group) restart(from checkpoint) {
 }
 
 // handOver carries an offer to a group, and its receipt back.
-func (w *world) handOver(o TransferOffer) *TransferAck {
+func (w *world) handOver(o ownership.TransferOffer) *ownership.TransferAck {
 	taker := w.groups[o.To.Group]
 	if _, commit := taker.Consider(o); commit {
-		taker.commit(o.Entry())
+		taker.commit(OfferEntry(o))
 	}
 	receipt, _ := taker.Consider(o)
 	if giver := w.groups[o.From.Group]; receipt != nil && giver.Awaits(*receipt) {
-		giver.commit(receipt.Entry())
+		giver.commit(AckEntry(*receipt))
 	}
 	return receipt
 }
@@ -176,7 +178,7 @@ func (g *group) begin() {
 	var begin Begin
 	for _, other := range g.world.groups {
 		if other != g {
-			begin.From = max(begin.From, g.world.handOver(TransferOffer{From: g.Self, To: other.Self}).Clear)
+			begin.From = max(begin.From, g.world.handOver(ownership.TransferOffer{From: g.Self, To: other.Self}).Clear)
 		}
 	}
 	g.commit(begin.Entry())

@@ -1,4 +1,4 @@
-package ledger
+package packed
 
 import (
 	"iter"
@@ -8,18 +8,18 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// A CellCounts counts readings by cell.
-type CellCounts map[Block]*[blockCells]int32
+// CellCounts counts readings by cell.
+type CellCounts map[Block]*[BlockCells]int32
 
-// Add counts a parcel's readings.
-func (t CellCounts) Add(p Batch) {
-	counts := t[p.Block()]
+// Add counts a batch's readings.
+func (t CellCounts) Add(b Batch) {
+	counts := t[b.Block()]
 	if counts == nil {
-		counts = new([blockCells]int32)
-		t[p.Block()] = counts
+		counts = new([BlockCells]int32)
+		t[b.Block()] = counts
 	}
-	for i := range p.Len() {
-		counts[p.At(i).place()]++
+	for i := range b.Len() {
+		counts[b.At(i).Place()]++
 	}
 }
 

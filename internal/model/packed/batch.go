@@ -1,0 +1,129 @@
+// Package packed is the compact form in which readings travel between stations, and lie in logs and ledgers.
+package packed
+
+import (
+	"encoding/binary"
+	"errors"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Block is a square of 16 by 16 cells, named by the cell in its south-west corner.
+type Block grid.Cell
+
+const (
+	blockSide = 16
+	// BlockCells is the number of cells in a block.
+	BlockCells = blockSide * blockSide
+)
+
+// PlaceOf returns a cell's block, and its number within that block.
+func PlaceOf(g *grid.Grid, cell grid.Cell) (Block, uint8) {
+	col, row := g.ColRow(cell)
+	return Block(g.At(col&^(blockSide-1), row&^(blockSide-1))), uint8(row%blockSide*blockSide + col%blockSide)
+}
+
+func (b Block) cell(g *grid.Grid, place int) grid.Cell {
+	return grid.Cell(b) + g.At(place%blockSide, place/blockSide)
+}
+
+// A Record is a reading without its second and its block, which many readings have in common.
+type Record struct {
+	Vehicle uint64
+	Fields  uint64 // from the top: place 8 bits, x 16, y 16, millisecond 10, speed 14
+}
+
+const (
+	// RecordSize is what a reading takes up in a message, in a log and in memory.
+	RecordSize = 16
+
+	// The layout of Record.Fields.
+	SpeedBits  = 14
+	YShift     = 24
+	XShift     = 40
+	PlaceShift = 56
+)
+
+// Pack takes apart a reading of the given second. It must be in the grid's box, and its speed in range.
+func Pack(g *grid.Grid, r *reading.Reading, second reading.Second) (grid.Cell, Block, Record) {
+	dx, dy := uint32(r.Position.X-g.Box.Min.X), uint32(r.Position.Y-g.Box.Min.Y)
+	width, height, cols := uint32(g.Width), uint32(g.Height), uint32(g.Cols)
+	col, x, row, y := dx/width, dx%width, dy/height, dy%height
+	cell := row*cols + col
+	col, row = col%blockSide, row%blockSide
+	fields := uint64(row*blockSide+col)<<PlaceShift | uint64(x)<<XShift | uint64(y)<<YShift |
+		uint64(r.Time-second.Millis())<<SpeedBits | uint64(r.Speed)
+	return grid.Cell(cell), Block(cell - row*cols - col), Record{r.Vehicle, fields}
+}
+
+// Cell returns the cell of a record in the given block.
+func (r Record) Cell(g *grid.Grid, b Block) grid.Cell { return b.cell(g, int(r.Place())) }
+
+// Place returns the number of the record's cell within its block.
+func (r Record) Place() uint8 { return uint8(r.Fields >> PlaceShift) }
+
+// Speed returns the reading's speed.
+func (r Record) Speed() reading.Speed { return reading.Speed(r.Fields % (1 << SpeedBits)) }
+
+// Same reports whether two records of one second and block are the same reading.
+func (r Record) Same(o Record) bool {
+	return r.Vehicle == o.Vehicle && (r.Fields^o.Fields)>>SpeedBits == 0
+}
+
+// A Batch is readings of one second and one block. The station that receives them packs it,
+// and it goes unchanged through the owner's log and into the ledger, where it is read in place.
+type Batch []byte
+
+// A batch's header is its second, its block, and its number of records.
+const headerSize = 16
+
+var le = binary.LittleEndian
+
+// NewBatch returns an empty batch, in buf if that has room.
+func NewBatch(buf []byte, second reading.Second, b Block) Batch {
+	return le.AppendUint32(le.AppendUint32(le.AppendUint64(buf[:0], uint64(second)), uint32(b)), 0)
+}
+
+// Append adds a record.
+func (b Batch) Append(r Record) Batch {
+	le.PutUint32(b[12:], le.Uint32(b[12:])+1)
+	return le.AppendUint64(le.AppendUint64(b, r.Vehicle), r.Fields)
+}
+
+// Second returns the second of all the batch's readings.
+func (b Batch) Second() reading.Second { return reading.Second(le.Uint64(b)) }
+
+// Block returns the block of all the batch's readings.
+func (b Batch) Block() Block { return Block(le.Uint32(b[8:])) }
+
+// Len returns the number of records.
+func (b Batch) Len() int { return (len(b) - headerSize) / RecordSize }
+
+// At returns one record.
+func (b Batch) At(i int) Record {
+	r := b[headerSize+RecordSize*i:][:RecordSize]
+	return Record{le.Uint64(r), le.Uint64(r[8:])}
+}
+
+var errLength = errors.New("batch is not as long as its header says")
+
+// Check returns an error unless b is exactly one batch. The other methods assume that.
+func (b Batch) Check() error {
+	if _, rest, err := CutBatch(b); err != nil || len(rest) > 0 {
+		return errLength
+	}
+	return nil
+}
+
+// CutBatch splits the first batch off b.
+func CutBatch(b []byte) (Batch, []byte, error) {
+	if len(b) < headerSize {
+		return nil, nil, errLength
+	}
+	size := headerSize + RecordSize*int64(le.Uint32(b[12:]))
+	if size > int64(len(b)) {
+		return nil, nil, errLength
+	}
+	return Batch(b[:size:size]), b[size:], nil
+}
