@@ -1,6 +1,6 @@
 # The baseline
 
-The baseline is commit `f8463f2`, tagged `baseline`. Later versions are measured against it.
+The baseline is commit `f8463f2`. Later versions are measured against it.
 
 It is the first commit at which `gridline bench` ran end to end, with replication, syncs and checked answers. We chose it because speed work began in the
 very next commits: waiting for the last parts of the first version (the demo, the README, some tests) would have folded gains into the baseline.

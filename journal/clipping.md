@@ -45,7 +45,7 @@ All versions give the same bytes, and the tests hold each against the portable o
 | | whole panes, ms | how to run |
 |---|---|---|
 | AVX-512 with VBMI2 | 98 to 155 | `go test ./internal/quantile/pane -run - -bench City/panes -cpu 1` |
-| AVX2, for the point test only | 295 | the same with `GODEBUG=cpu.avx512f=off`, at `baseline` |
+| AVX2, for the point test only | 295 | the same with `GODEBUG=cpu.avx512f=off`, at `f8463f2` |
 | Plain Go | 606 | the same with `-tags purego` |
 
 That first AVX2 version tested points in vectors and did the rest in Go. Of its time, 30% went on copying out the selected speeds one by one, and 19% on

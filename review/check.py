@@ -16,7 +16,7 @@ from wire import VERDICTS
 PROMISES = {
     "R1": "no reading is both saved and late",
     "R2": "a resend within the horizon ends in saved or late",
-    "R3": "every verdict is one that the contract allows",
+    "R3": "every status is one that the API allows",
     "A1": "the count is exactly that of the saved readings",
     "A2": "rank error <= stated error <= epsilon",
     "A3": "the exact percentile lies in the band",

@@ -1,4 +1,4 @@
-"""A cluster on this machine, handled only as the contract allows: `up`, cluster.json, signals and each node's argv."""
+"""A cluster on this machine, handled only as a user can: `up`, cluster.json, signals and each node's argv."""
 
 import json
 import os
@@ -100,7 +100,7 @@ class Local:
 
     def await_health(self):
         for name in self.nodes:
-            wait_for(lambda: self.is_healthy(name), 60, f"the recovery of {name}")
+            wait_for(lambda name=name: self.is_healthy(name), 60, f"the recovery of {name}")
 
     def is_healthy(self, name):
         if not is_running(self.nodes[name]["pid"]):

@@ -1,4 +1,4 @@
-"""What the probes of the contract share: a small city, and short ways to send, ask and listen."""
+"""What the probes of the public API share: a small city, and short ways to send, ask and listen."""
 
 import itertools
 import os

@@ -56,32 +56,32 @@ def repeat_on_resuming(line):
 
 def spoilings(lines):
     end = next(line["at"] for line in lines if line["kind"] == "end")
-    yield "R1", "a saved reading is later called late", edit(lines, saved_batch, lambda l: [l, l | {"verdicts": ["late"]}])
+    yield "R1", "a saved reading is later called late", edit(lines, saved_batch, lambda line: [line, line | {"verdicts": ["late"]}])
     yield "R2", "a reading is never settled", edit(lines, saved_batch, one_more_reading("unknown"))
     yield "R3", "a good reading is called invalid", edit(lines, saved_batch, one_more_reading("invalid"))
     yield "A1", "one saved reading is not counted", edit(lines, saved_batch, one_more_reading("saved"))
-    yield "A1", "one reading is counted twice", edit(lines, census, lambda l: shift(l["answer"], "count", 1))
-    yield "A2", "an exact minimum is 0.01 m/s off", edit(lines, census, lambda l: shift(l["answer"]["values"][0], "speed_mps", 0.01))
-    yield "A2", "the stated error is above epsilon", edit(lines, census, lambda l: shift(l["answer"], "error", 1e-12))
-    yield "A3", "a band is 0.01 m/s short", edit(lines, census, lambda l: shift(l["answer"]["values"][-1], "high_mps", -0.01))
-    yield "A4", "a window is a second too long", edit(lines, census, lambda l: shift(l["answer"], "start_ms", -1000))
-    yield "A5", "an incomplete has a number", edit(lines, census, lambda l: l["answer"].update(status="incomplete", covered=0.5, missing=[1]))
-    yield "A6", "the last count never comes", [l for l in lines if l.get("answer", {}).get("query") != "everything"]
-    yield "S1", "a window is dropped", edit(lines, census, lambda l: [])
-    yield "S1", "a window is repeated", edit(lines, census, lambda l: [l, l])
+    yield "A1", "one reading is counted twice", edit(lines, census, lambda line: shift(line["answer"], "count", 1))
+    yield "A2", "an exact minimum is 0.01 m/s off", edit(lines, census, lambda line: shift(line["answer"]["values"][0], "speed_mps", 0.01))
+    yield "A2", "the stated error is above epsilon", edit(lines, census, lambda line: shift(line["answer"], "error", 1e-12))
+    yield "A3", "a band is 0.01 m/s short", edit(lines, census, lambda line: shift(line["answer"]["values"][-1], "high_mps", -0.01))
+    yield "A4", "a window is a second too long", edit(lines, census, lambda line: shift(line["answer"], "start_ms", -1000))
+    yield "A5", "an incomplete has a number", edit(lines, census, lambda line: line["answer"].update(status="incomplete", covered=0.5, missing=[1]))
+    yield "A6", "the last count never comes", [line for line in lines if line.get("answer", {}).get("query") != "everything"]
+    yield "S1", "a window is dropped", edit(lines, census, lambda line: [])
+    yield "S1", "a window is repeated", edit(lines, census, lambda line: [line, line])
     yield "S1", "two windows change places", swap(lines)
-    yield "S2", "resuming repeats a window", edit(lines, lambda l: l.get("subscriber") == "roaming-census-id" and "answer" in l, repeat_on_resuming)
-    yield "S3", "a stream falls silent", [l for l in lines if l.get("subscriber") != "steady-0" or l["at"] < end - 5000]
-    yield "Q1", "a query begins late", edit(lines, kind("put"), lambda l: shift(l["reply"], "first_end_ms", 21_000))
-    yield "Q2", "a query is lost", edit(lines, kind("list"), lambda l: l["queries"].__delitem__("census"))
-    yield "T1", "answers are 2 s slower", [l | {"at": l["at"] + 2000} if l["kind"] == "answer" else l for l in lines]
+    yield "S2", "resuming repeats a window", edit(lines, lambda line: line.get("subscriber") == "roaming-census-id" and "answer" in line, repeat_on_resuming)
+    yield "S3", "a stream falls silent", [line for line in lines if line.get("subscriber") != "steady-0" or line["at"] < end - 5000]
+    yield "Q1", "a query begins late", edit(lines, kind("put"), lambda line: shift(line["reply"], "first_end_ms", 21_000))
+    yield "Q2", "a query is lost", edit(lines, kind("list"), lambda line: line["queries"].__delitem__("census"))
+    yield "T1", "answers are 2 s slower", [line | {"at": line["at"] + 2000} if line["kind"] == "answer" else line for line in lines]
     yield "T2", "one fault costs every window", [
-        l | {"answer": l["answer"] | {"status": "incomplete"}} if l["kind"] == "answer" else l for l in lines]
-    yield "L1", "an alert fires without cause", edit(lines, firing, lambda l: l["notice"]["labels"].update(rule="never"))
-    yield "L2", "no alert is sent", [l for l in lines if l["kind"] != "notice"]
-    yield "L3", "a rule is lost", edit(lines, kind("rules"), lambda l: l["rules"].remove("never"))
-    yield "K1", "a revoked token works", edit(lines, lambda l: l.get("due") == 401, lambda l: l.update(status=200))
-    yield "X1", "the record is cut short", [l for l in lines if l["kind"] != "end"]
+        line | {"answer": line["answer"] | {"status": "incomplete"}} if line["kind"] == "answer" else line for line in lines]
+    yield "L1", "an alert fires without cause", edit(lines, firing, lambda line: line["notice"]["labels"].update(rule="never"))
+    yield "L2", "no alert is sent", [line for line in lines if line["kind"] != "notice"]
+    yield "L3", "a rule is lost", edit(lines, kind("rules"), lambda line: line["rules"].remove("never"))
+    yield "K1", "a revoked token works", edit(lines, lambda line: line.get("due") == 401, lambda line: line.update(status=200))
+    yield "X1", "the record is cut short", [line for line in lines if line["kind"] != "end"]
 
 
 def main():

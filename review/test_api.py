@@ -1,4 +1,4 @@
-"""The contract's sentences on readings, queries and answers, one by one, against a healthy cluster."""
+"""What the documents say of readings, queries and answers, one by one, against a healthy cluster."""
 
 import json
 import math

@@ -1,4 +1,4 @@
-"""The contract's sentences on commands, settings and outages, one by one. Each test has a cluster of its own."""
+"""What the documents say of commands, settings and outages, one by one. Each test has a cluster of its own."""
 
 import json
 import signal

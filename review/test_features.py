@@ -1,4 +1,4 @@
-"""What docs/api.md and docs/security.md add to the contract, one sentence at a time, against a healthy cluster with TLS."""
+"""What docs/api.md and docs/security.md say of further features, one sentence at a time, against a healthy cluster with TLS."""
 
 import math
 import ssl

@@ -1,4 +1,4 @@
-"""The public contract at its barest: HTTP, server-sent events and the binary stream.
+"""The public API without a client library: HTTP, server-sent events and the binary stream.
 
 Nothing here but `insist` retries, and nothing reorders or drops a repeat, so the record shows what the cluster really did.
 """
@@ -74,7 +74,7 @@ class Cluster:
 
     def insist(self, random, method, path, body=None):
         """Repeats a request at any gateway until there is a definite reply. Returns that, and the number of attempts."""
-        for attempt in range(1, 200):
+        for _ in range(1, 200):
             reply = self.call(method, random.choice(self.gateways) + path, body, timeout=8)
             if reply.status not in (0, 503):
                 break

@@ -55,7 +55,7 @@ groups:
         for: 10m
         labels: {severity: warning}
         annotations:
-          summary: "No station hears any readings."
+          summary: "No station receives any readings."
           runbook: docs/runbook.md#gridlinenoreadings
 
       - alert: GridlineWebhookFailing
@@ -105,7 +105,7 @@ groups:
         for: 30s
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} hears no merger."
+          summary: "{{ $labels.instance }} receives nothing from any merger."
           runbook: docs/runbook.md#gridlinenomerger
 
       - alert: GridlineLogStopped
