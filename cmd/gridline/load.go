@@ -38,7 +38,7 @@ type loadCommand struct {
 
 // A loadSummary is what the load command prints at its end.
 type loadSummary struct {
-	load.Fates
+	load.Outcomes
 	Resent   uint64          `json:"resent"`
 	Ack      latency.Summary `json:"ack_ms"`
 	SendLag  latency.Summary `json:"send_lag_ms"`
@@ -74,7 +74,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 		return err
 	}
 	totals := sendWithProgress(ctx, sender, work)
-	summary.Fates.Merge(totals.Fates)
+	summary.Outcomes.Merge(totals.Outcomes)
 	summary.Resent, summary.Ack, summary.SendLag = totals.Resent, totals.Acks.Summary(), totals.Lag.Summary()
 	return errors.Join(finish(), totals.Audit.Err(), c.say(summary,
 		"%d readings: %d saved, %d late, %d early, %d invalid, %d unknown, %d expired, %d never sent.\nAcknowledged in %v (median) and %v (p99). Times count from %d.",
@@ -97,13 +97,13 @@ func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *
 		work.End = work.First + reading.Second(c.Seconds)
 	}
 	if c.SurgeAfter != nil {
-		stadium.Empty(work.First+reading.Second(*c.SurgeAfter), int(c.SurgeFor))
+		stadium.StartSurge(work.First+reading.Second(*c.SurgeAfter), int(c.SurgeFor))
 	}
 	asked := make(chan os.Signal, 1)
 	signal.Notify(asked, syscall.SIGUSR1)
 	go func() {
 		for range asked {
-			stadium.Empty(soon(), int(c.SurgeFor))
+			stadium.StartSurge(soon(), int(c.SurgeFor))
 		}
 	}()
 	summary.OriginMS = work.First.Millis()
@@ -121,7 +121,7 @@ func (c *loadCommand) replay(ctx context.Context, place *city.City, summary *loa
 		return load.Load{}, err
 	}
 	if recording.Unusable > 0 {
-		fmt.Fprintf(os.Stderr, "%d rows are invalid. In one, %s.\n", recording.Unusable, recording.Why)
+		fmt.Fprintf(os.Stderr, "%d rows are invalid. In one, %s.\n", recording.Unusable, recording.Reason)
 	}
 	origin := cmp.Or(reading.SecondOf(c.OriginMS), soon()-recording.First)
 	summary.Readings, summary.Invalid, summary.OriginMS = uint64(recording.Unusable), uint64(recording.Unusable), origin.Millis()
@@ -140,9 +140,9 @@ func (c *loadCommand) listUnsaved(work *load.Load) (finish func() error, err err
 	}
 	out := bufio.NewWriter(file)
 	fmt.Fprintln(out, "vehicle,time_ms,lon,lat,speed_mps,status")
-	work.Settled = func(lot *load.Lot) {
+	work.Done = func(lot *load.StationSecond) {
 		for i, r := range lot.Readings {
-			if verdict, sent := load.Outcome(lot.Fates[i]); sent && verdict != client.Saved {
+			if verdict, sent := load.Outcome(lot.Statuses[i]); sent && verdict != client.Saved {
 				lon, lat := r.Position.Degrees()
 				fmt.Fprintf(out, "%d,%d,%.7f,%.7f,%.2f,%v\n", r.Vehicle, r.Time, lon, lat, r.Speed.MPS(), verdict)
 			}
@@ -159,7 +159,7 @@ func sendWithProgress(ctx context.Context, sender *load.Sender, work load.Load) 
 		for passed := every; load.SleepUntil(running, time.UnixMilli(work.First.Millis()).Add(passed)); passed += every {
 			t := sender.Totals()
 			fmt.Fprintf(os.Stderr, "%8v   %11d saved %8d not %8d resent   acknowledged in %v (p99)\n",
-				passed, t.Fates.Saved, t.Fates.Readings-t.Fates.Saved, t.Resent, t.Acks.Summary().P99)
+				passed, t.Outcomes.Saved, t.Outcomes.Readings-t.Outcomes.Saved, t.Resent, t.Acks.Summary().P99)
 		}
 	})
 	sender.Run(ctx, work)

@@ -29,7 +29,7 @@ func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
 	var summary loadSummary
 	launch(t, fmt.Sprintf("load --json --dir %s --replay %s --unsaved %s", town.dir, file, unsaved)).lastLine(t, &summary)
 	if summary.Readings != 6 || summary.Saved != 3 || summary.Late != 1 || summary.Invalid != 2 {
-		t.Errorf("%+v", summary.Fates)
+		t.Errorf("%+v", summary.Outcomes)
 	}
 	if listed, _ := os.ReadFile(unsaved); !strings.Contains(string(listed), fmt.Sprintf("90818,%d,-3.0910000,53.3010000,40.00,late", summary.OriginMS-9000)) {
 		t.Errorf("the late reading is not in:\n%s", listed)

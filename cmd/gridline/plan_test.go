@@ -16,12 +16,12 @@ import (
 
 // crowdIn is a source of readings in one cell, all of them heard by the first station.
 func crowdIn(cell grid.Box, rate *atomic.Int32) load.Source {
-	return func(lot *load.Lot) {
+	return func(lot *load.StationSecond) {
 		for i, n := int32(0), rate.Load(); i < n && lot.Station == 0; i++ {
 			ms := i * 1000 / n
 			at := grid.Point{X: cell.Min.X + i*31%(cell.Max.X-cell.Min.X), Y: cell.Min.Y + i*57%(cell.Max.Y-cell.Min.Y)}
 			lot.Readings = append(lot.Readings, client.Reading{Vehicle: uint64(i), Time: lot.Second.Millis() + int64(ms), Position: at, Speed: reading.Speed(i * 7 % 4000)})
-			lot.HeardMS = append(lot.HeardMS, uint16(ms))
+			lot.ReceivedMS = append(lot.ReceivedMS, uint16(ms))
 		}
 	}
 }

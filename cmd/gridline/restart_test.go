@@ -54,10 +54,10 @@ func (w *witness) listen(t *testing.T, c *client.Client, afterMS int64, enough f
 	}
 }
 
-func (w *witness) settled(lot *load.Lot) {
+func (w *witness) settled(lot *load.StationSecond) {
 	for i, r := range lot.Readings {
 		for v := range client.ReadingStatus(8) {
-			if lot.Fates[i].Has(v) {
+			if lot.Statuses[i].Has(v) {
 				w.Verdict(r, v)
 			}
 		}
@@ -82,7 +82,7 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 	var sending sync.WaitGroup
 	defer sending.Wait()
 	sending.Go(func() {
-		sender.Run(t.Context(), load.Load{Source: load.Synthetic(model, new(load.Stadium).Surge), First: first, End: first + 12, Settled: w.settled})
+		sender.Run(t.Context(), load.Load{Source: load.Synthetic(model, new(load.Stadium).Surge), First: first, End: first + 12, Done: w.settled})
 	})
 	w.listen(t, c, 1, func(a api.Answer) bool { return a.EndMS >= (first + 2).Millis() })
 
@@ -102,7 +102,7 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 		return a.EndMS > max(killedMS, (first+12).Millis()) && (a.Status == api.OK || a.Status == api.Empty)
 	})
 	sending.Wait()
-	result, fates := w.Check(t.Context()), sender.Totals().Fates
+	result, fates := w.Check(t.Context()), sender.Totals().Outcomes
 	t.Logf("%+v; %d answers checked", fates, result.Checked)
 	if check(t, result.Err()); result.Undecided > 0 || fates.Saved == 0 {
 		t.Errorf("%d answers could not be checked", result.Undecided)

@@ -105,7 +105,7 @@ func (b *busyTown) send(source load.Source) {
 	var sending sync.WaitGroup
 	sending.Go(func() {
 		defer b.sender.Close()
-		b.sender.Run(ctx, load.Load{Source: source, First: soon(), End: load.Forever, Settled: b.settled})
+		b.sender.Run(ctx, load.Load{Source: source, First: soon(), End: load.Forever, Done: b.settled})
 	})
 	b.quiet = func() { stop(); sending.Wait() }
 	b.t.Cleanup(b.quiet)
@@ -143,7 +143,7 @@ func (b *busyTown) awaitStatus(what string, done func(api.Status) bool) (s api.S
 func (b *busyTown) checkAnswers() {
 	b.awaitAnswers()
 	b.quiet()
-	result, fates := b.Check(b.t.Context()), b.sender.Totals().Fates
+	result, fates := b.Check(b.t.Context()), b.sender.Totals().Outcomes
 	b.t.Logf("%+v; %d answers checked, %d undecided", fates, result.Checked, result.Undecided)
 	if check(b.t, result.Err()); result.Checked <= result.Undecided || fates.Saved == 0 {
 		b.t.Error("too little was checked")

@@ -100,7 +100,7 @@ func unsent() reading.Second { return reading.SecondOf(time.Now().UnixMilli()) +
 
 func (c *controls) surge(seconds int) http.HandlerFunc {
 	return func(w http.ResponseWriter, r *http.Request) {
-		c.stadium.Empty(unsent(), seconds)
+		c.stadium.StartSurge(unsent(), seconds)
 		c.describeState(w, r)
 	}
 }

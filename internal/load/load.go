@@ -36,21 +36,21 @@ type Load struct {
 	Stations   []int          // whose traffic to send, by index in the city file; nil for all
 	First, End reading.Second // the seconds [First, End)
 
-	// Settled, if set, is given each lot once nothing more will be heard of it. Calls come one at a time, and must not keep the lot.
-	Settled func(*Lot)
+	// Done, if set, is given each lot once nothing more will be heard of it. Calls come one at a time, and must not keep the lot.
+	Done func(*StationSecond)
 }
 
 // A Source fills in an empty lot, whose station and second are set. It is called concurrently.
-type Source func(*Lot)
+type Source func(*StationSecond)
 
 // A Sender sends loads to one cluster.
 type Sender struct {
-	// Insistent, if set before Run, resends every second at least, however often stations refuse.
-	Insistent bool
+	// NoBackoff, if set before Run, resends every second at least, however often stations refuse.
+	NoBackoff bool
 
 	target  *Target
 	links   []*link
-	settled func(*Lot)
+	settled func(*StationSecond)
 
 	stopped  context.Context // when it ends, nothing more is dialled or resent
 	stop     context.CancelFunc
@@ -106,7 +106,7 @@ func (s *Sender) orAll(stations []int) []int {
 // Run sends one load, and returns when every reading is settled or given up. If ctx
 // ends first it sends nothing new, and waits a moment for the verdicts that are owed.
 func (s *Sender) Run(ctx context.Context, load Load) {
-	s.settled = load.Settled
+	s.settled = load.Done
 	stations := s.orAll(load.Stations)
 	pacers := make([]pacer, min(len(stations), mostPacers))
 	for i, station := range stations {
@@ -144,7 +144,7 @@ type pacer struct {
 // A feed is the lots that one station is being sent, oldest first.
 type feed struct {
 	link *link
-	lots []*Lot
+	lots []*StationSecond
 }
 
 func (p *pacer) run(ctx context.Context) {
@@ -175,7 +175,7 @@ func (p *pacer) run(ctx context.Context) {
 
 // send sends what a station has heard by a tick, and reports whether there will be more.
 func (f *feed) send(due time.Time) bool {
-	f.lots = slices.DeleteFunc(f.lots, func(lot *Lot) bool { return !lot.release(f.link, due) })
+	f.lots = slices.DeleteFunc(f.lots, func(lot *StationSecond) bool { return !lot.release(f.link, due) })
 	f.link.flush()
 	return len(f.lots) > 0
 }

@@ -102,8 +102,8 @@ func TestEveryReadingIsSentOnceItIsHeardAndAFewToTwoStations(t *testing.T) {
 	for _, stations := range f.savedAt {
 		twice += len(stations) - 1
 	}
-	if totals.Fates != (Fates{Readings: rate, Saved: rate}) || len(f.savedAt) != rate || totals.Acks.Summary().Count != rate {
-		t.Errorf("%+v, of which %d arrived", totals.Fates, len(f.savedAt))
+	if totals.Outcomes != (Outcomes{Readings: rate, Saved: rate}) || len(f.savedAt) != rate || totals.Acks.Summary().Count != rate {
+		t.Errorf("%+v, of which %d arrived", totals.Outcomes, len(f.savedAt))
 	}
 	if twice < rate/300 || twice > rate/50 || f.tooSoon > 0 {
 		t.Errorf("%d went to two stations, and %d were sent before their time", twice, f.tooSoon)
@@ -122,7 +122,7 @@ func TestReadingsGoRoundTheNeighboursUntilTheyAreSettled(t *testing.T) {
 	}}
 	totals := f.run(t, 0)
 	saved := uint64(len(f.savedAt))
-	if totals.Fates != (Fates{Readings: rate, Saved: saved, Late: rate - saved}) || totals.Resent == 0 || totals.Audit.Wrong > 0 {
+	if totals.Outcomes != (Outcomes{Readings: rate, Saved: saved, Late: rate - saved}) || totals.Resent == 0 || totals.Audit.Wrong > 0 {
 		t.Errorf("%+v, but %d were saved", totals, saved)
 	}
 }

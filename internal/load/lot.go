@@ -10,15 +10,15 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Lot is one second of one station's traffic.
-type Lot struct {
+// A StationSecond is one second of one station's traffic.
+type StationSecond struct {
 	Station int
 	Second  reading.Second
 
-	Readings []client.Reading
-	HeardMS  []uint16 // when the station hears each, from the second's start
-	Twice    []int32  // those that its nearest neighbour hears too
-	Fates    []audit.Fate
+	Readings   []client.Reading
+	ReceivedMS []uint16 // when the station hears each, from the second's start
+	Duplicates []int32  // those that its nearest neighbour hears too
+	Statuses   []audit.Fate
 
 	sender *Sender
 	own    timetable
@@ -30,28 +30,28 @@ type Lot struct {
 }
 
 // lots are reused, since making millions of readings a second afresh would keep the collector busy.
-var lots = sync.Pool{New: func() any { return new(Lot) }}
+var lots = sync.Pool{New: func() any { return new(StationSecond) }}
 
-func (s *Sender) newLot(source Source, station int, second reading.Second, phase time.Duration) *Lot {
-	l := lots.Get().(*Lot)
+func (s *Sender) newLot(source Source, station int, second reading.Second, phase time.Duration) *StationSecond {
+	l := lots.Get().(*StationSecond)
 	l.Station, l.Second, l.sender, l.holds = station, second, s, 1
-	l.Readings, l.HeardMS, l.Twice = l.Readings[:0], l.HeardMS[:0], l.Twice[:0]
+	l.Readings, l.ReceivedMS, l.Duplicates = l.Readings[:0], l.ReceivedMS[:0], l.Duplicates[:0]
 	source(l)
-	l.Fates = slices.Grow(l.Fates[:0], len(l.Readings))[:len(l.Readings)]
-	clear(l.Fates)
+	l.Statuses = slices.Grow(l.Statuses[:0], len(l.Readings))[:len(l.Readings)]
+	clear(l.Statuses)
 
 	l.first = time.UnixMilli(second.Millis()).Add(phase)
 	const tickMS = int(tick / time.Millisecond)
 	late := tickMS - 1 - int(phase/time.Millisecond)
-	tickOf := func(i int32) int { return (int(l.HeardMS[i]) + late) / tickMS }
+	tickOf := func(i int32) int { return (int(l.ReceivedMS[i]) + late) / tickMS }
 	l.own.fill(len(l.Readings), func(i int) int32 { return int32(i) }, tickOf)
-	l.echoes.fill(len(l.Twice), func(i int) int32 { return l.Twice[i] }, tickOf)
+	l.echoes.fill(len(l.Duplicates), func(i int) int32 { return l.Duplicates[i] }, tickOf)
 	s.unsolved.Add(1)
 	return l
 }
 
 // release posts the readings that are due at a tick, and reports whether any are left.
-func (l *Lot) release(to *link, due time.Time) bool {
+func (l *StationSecond) release(to *link, due time.Time) bool {
 	if due.Before(l.first) {
 		return true
 	}
@@ -69,7 +69,7 @@ func (l *Lot) release(to *link, due time.Time) bool {
 	return false
 }
 
-func (l *Lot) post(to *link, p parcel) {
+func (l *StationSecond) post(to *link, p parcel) {
 	for p.indexes = range slices.Chunk(p.indexes, client.MaxBatch) {
 		l.mu.Lock()
 		l.holds++
@@ -80,7 +80,7 @@ func (l *Lot) post(to *link, p parcel) {
 }
 
 // letGo ends one hold. The last hands the lot over.
-func (l *Lot) letGo() {
+func (l *StationSecond) letGo() {
 	l.mu.Lock()
 	l.holds--
 	last := l.holds == 0

@@ -17,7 +17,7 @@ const atOnce, afterRefusals = 500 * time.Millisecond, 4 * time.Second
 
 // A parcel is some of a lot's readings that travel together.
 type parcel struct {
-	lot     *Lot
+	lot     *StationSecond
 	indexes []int32
 	due     time.Time
 	tries   int // its place on the route of the lot's station
@@ -31,8 +31,8 @@ func (p parcel) settle(verdicts []client.ReadingStatus) {
 	var open []int32
 	p.lot.mu.Lock()
 	for i, index := range p.indexes {
-		fate := p.lot.Fates[index].With(verdicts[i])
-		p.lot.Fates[index] = fate
+		fate := p.lot.Statuses[index].With(verdicts[i])
+		p.lot.Statuses[index] = fate
 		if fate.Doubtful() && verdicts[i] != client.Expired {
 			open = append(open, index)
 		}
@@ -68,7 +68,7 @@ func (p parcel) sendOn() {
 	switch beyond := p.refused - promptTries - 1; {
 	case p.tries < promptTries:
 		send()
-	case beyond >= 0 && !s.Insistent:
+	case beyond >= 0 && !s.NoBackoff:
 		pause := afterRefusals << min(beyond, 2)
 		time.AfterFunc(pause/2+rand.N(pause/2), send)
 	default:

@@ -40,7 +40,7 @@ type row struct {
 type Recording struct {
 	Rows       int            // in the file
 	Unusable   int            // of those: with a field missing or out of range, and so never sent
-	Why        string         // one of them is unusable
+	Reason     string         // one of them is unusable
 	First, End reading.Second // the offsets at which rows are sent
 
 	city     *city.City
@@ -93,7 +93,7 @@ func readRecording(file *io.SectionReader, c *city.City) (*Recording, error) {
 		return nil, err
 	}
 	if r.Rows == r.Unusable {
-		return nil, errors.Join(errors.New("no row can be sent"), errors.New(r.Why))
+		return nil, errors.Join(errors.New("no row can be sent"), errors.New(r.Reason))
 	}
 	return r, nil
 }
@@ -138,7 +138,7 @@ func (r *Recording) add(rows []row) error {
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.Rows, r.Unusable, r.Why = r.Rows+len(rows), r.Unusable+unusable, max(r.Why, why)
+	r.Rows, r.Unusable, r.Reason = r.Rows+len(rows), r.Unusable+unusable, max(r.Reason, why)
 	for key, lot := range lots {
 		r.lots[key] = append(r.lots[key], *lot)
 		r.First, r.End = min(r.First, key.second), max(r.End, key.second+1)
@@ -181,9 +181,9 @@ func (r *Recording) stationFor(id float64, at grid.Point) (int, error) {
 
 // Replay returns the load that sends the recording with its offset 0 at origin.
 func (r *Recording) Replay(origin reading.Second) Load {
-	return Load{First: origin + r.First, End: origin + r.End, Source: func(lot *Lot) {
+	return Load{First: origin + r.First, End: origin + r.End, Source: func(lot *StationSecond) {
 		for _, part := range r.lots[lotKey{lot.Station, lot.Second - origin}] {
-			lot.Readings, lot.HeardMS = append(lot.Readings, part.readings...), append(lot.HeardMS, part.heardMS...)
+			lot.Readings, lot.ReceivedMS = append(lot.Readings, part.readings...), append(lot.ReceivedMS, part.heardMS...)
 		}
 		for i := range lot.Readings {
 			lot.Readings[i].Time += origin.Millis()

@@ -56,15 +56,15 @@ func TestCSVAndParquetReplayTheSameReadings(t *testing.T) {
 		if r.Rows != 3 || r.Unusable != 1 || replay.First != 99 || replay.End != 103 {
 			t.Errorf("%d rows, %d unusable, sent from %d to %d", r.Rows, r.Unusable, replay.First, replay.End)
 		}
-		for _, want := range []*Lot{
-			{Station: 2, Second: 102, HeardMS: []uint16{300}, Readings: []client.Reading{
+		for _, want := range []*StationSecond{
+			{Station: 2, Second: 102, ReceivedMS: []uint16{300}, Readings: []client.Reading{
 				{Vehicle: reading.VehicleID("bus-7"), Time: 101_250, Position: client.Position{X: -30_950_000, Y: 533_050_000}, Speed: 1388}}},
-			{Station: 0, Second: 99, HeardMS: []uint16{960}, Readings: []client.Reading{
+			{Station: 0, Second: 99, ReceivedMS: []uint16{960}, Readings: []client.Reading{
 				{Vehicle: 90817, Time: 99_960, Position: client.Position{X: -30_999_000, Y: 533_001_000}, Speed: 250}}},
 		} {
-			got := &Lot{Station: want.Station, Second: want.Second}
-			if replay.Source(got); !slices.Equal(got.Readings, want.Readings) || !slices.Equal(got.HeardMS, want.HeardMS) {
-				t.Errorf("got %v at %v, want %v", got.Readings, got.HeardMS, want.Readings)
+			got := &StationSecond{Station: want.Station, Second: want.Second}
+			if replay.Source(got); !slices.Equal(got.Readings, want.Readings) || !slices.Equal(got.ReceivedMS, want.ReceivedMS) {
+				t.Errorf("got %v at %v, want %v", got.Readings, got.ReceivedMS, want.Readings)
 			}
 		}
 	}

@@ -8,19 +8,19 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-var reports = sync.Pool{New: func() any { return new([]traffic.Report) }}
+var reports = sync.Pool{New: func() any { return new([]traffic.Reception) }}
 
 // Synthetic is the source of a model's vehicles. Surge is asked about a second ahead, and may change its mind at any time.
 func Synthetic(m *traffic.Model, surge func() traffic.Surge) Source {
-	return func(lot *Lot) {
-		heard := reports.Get().(*[]traffic.Report)
+	return func(lot *StationSecond) {
+		heard := reports.Get().(*[]traffic.Reception)
 		defer reports.Put(heard)
-		*heard = m.Heard((*heard)[:0], lot.Station, lot.Second, surge().Crowd(lot.Second))
+		*heard = m.Received((*heard)[:0], lot.Station, lot.Second, surge().Crowd(lot.Second))
 		for i, r := range *heard {
 			lot.Readings = append(lot.Readings, r.Reading)
-			lot.HeardMS = append(lot.HeardMS, uint16(r.Time-lot.Second.Millis())+uint16(r.Delay))
-			if r.Twice {
-				lot.Twice = append(lot.Twice, int32(i))
+			lot.ReceivedMS = append(lot.ReceivedMS, uint16(r.Time-lot.Second.Millis())+uint16(r.Delay))
+			if r.Duplicate {
+				lot.Duplicates = append(lot.Duplicates, int32(i))
 			}
 		}
 	}
@@ -29,8 +29,8 @@ func Synthetic(m *traffic.Model, surge func() traffic.Surge) Source {
 // A Stadium is the switch of a surge, for use while a load runs. The zero Stadium is quiet.
 type Stadium struct{ surge atomic.Pointer[traffic.Surge] }
 
-// Empty sends the crowd out from a second on. With 0 seconds it calls a surge off.
-func (s *Stadium) Empty(from reading.Second, seconds int) {
+// StartSurge sends the crowd out from a second on. With 0 seconds it calls a surge off.
+func (s *Stadium) StartSurge(from reading.Second, seconds int) {
 	s.surge.Store(&traffic.Surge{Start: from, End: from + reading.Second(seconds)})
 }
 

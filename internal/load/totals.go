@@ -9,8 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/load/latency"
 )
 
-// Fates counts readings by what became of them in the end. A reading that was sent twice counts once.
-type Fates struct {
+// Outcomes counts readings by what became of them in the end. A reading that was sent twice counts once.
+type Outcomes struct {
 	Readings uint64 `json:"readings"` // all of the following
 	Saved    uint64 `json:"saved"`
 	Late     uint64 `json:"late"`
@@ -22,8 +22,8 @@ type Fates struct {
 }
 
 // Merge adds other counts.
-func (f *Fates) Merge(o Fates) {
-	*f = Fates{f.Readings + o.Readings, f.Saved + o.Saved, f.Late + o.Late, f.Early + o.Early,
+func (f *Outcomes) Merge(o Outcomes) {
+	*f = Outcomes{f.Readings + o.Readings, f.Saved + o.Saved, f.Late + o.Late, f.Early + o.Early,
 		f.Invalid + o.Invalid, f.Unknown + o.Unknown, f.Expired + o.Expired, f.Unsent + o.Unsent}
 }
 
@@ -37,7 +37,7 @@ func Outcome(f audit.Fate) (client.ReadingStatus, bool) {
 	return 0, false
 }
 
-func (f *Fates) add(fate audit.Fate, n uint64) {
+func (f *Outcomes) add(fate audit.Fate, n uint64) {
 	f.Readings += n
 	if v, sent := Outcome(fate); sent {
 		*[...]*uint64{client.Saved: &f.Saved, client.Late: &f.Late, client.Early: &f.Early,
@@ -49,11 +49,11 @@ func (f *Fates) add(fate audit.Fate, n uint64) {
 
 // Totals is what a sender has seen so far.
 type Totals struct {
-	Fates  Fates
-	Resent uint64            // times that a reading was sent again after an unknown
-	Acks   latency.Histogram // from when each reading was due to be sent, until its last verdict
-	Lag    latency.Histogram // by how much the sender itself was behind at each tick
-	Audit  audit.Result      // of verdicts that contradict each other
+	Outcomes Outcomes
+	Resent   uint64            // times that a reading was sent again after an unknown
+	Acks     latency.Histogram // from when each reading was due to be sent, until its last verdict
+	Lag      latency.Histogram // by how much the sender itself was behind at each tick
+	Audit    audit.Result      // of verdicts that contradict each other
 }
 
 // Totals may be called while a load runs. Fates are counted a lot at a time.
@@ -89,10 +89,10 @@ func (s *Sender) noteGivenUp(p parcel) {
 	}
 }
 
-func (s *Sender) account(lot *Lot) {
+func (s *Sender) account(lot *StationSecond) {
 	var counts [1 << 8]uint64
 	var contradictions audit.Result
-	for i, fate := range lot.Fates {
+	for i, fate := range lot.Statuses {
 		if counts[fate]++; fate.Contradictory() {
 			contradictions.Add(audit.Contradicted(lot.Readings[i], fate))
 		}
@@ -101,7 +101,7 @@ func (s *Sender) account(lot *Lot) {
 	defer s.mu.Unlock()
 	for fate, n := range counts {
 		if n > 0 {
-			s.totals.Fates.add(audit.Fate(fate), n)
+			s.totals.Outcomes.add(audit.Fate(fate), n)
 		}
 	}
 	s.totals.Audit.Merge(contradictions)

@@ -93,7 +93,7 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 	p := Profile{Stations: 4, Rate: 200, Queries: 1, Seconds: 4, Surge: true}
 	r, m = &Record{Profile: p, Start: start, Part: Part{0, 1}, Sent: Sent{Saved: make([]uint64, p.Seconds)}}, traffic.New(c, p.Rate, 1)
 	for n := range 4 * p.Seconds {
-		lot := &load.Lot{Station: n % 4, Second: start + reading.Second(n/4)}
+		lot := &load.StationSecond{Station: n % 4, Second: start + reading.Second(n/4)}
 		load.Synthetic(m, func() traffic.Surge { return p.surge(start) })(lot)
 		for i, sent := range lot.Readings {
 			verdict := client.Saved
@@ -105,7 +105,7 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 			default:
 				saved = append(saved, sent)
 			}
-			lot.Fates = append(lot.Fates, audit.Fate(0).With(verdict))
+			lot.Statuses = append(lot.Statuses, audit.Fate(0).With(verdict))
 		}
 		r.Sent.note(lot, start)
 	}

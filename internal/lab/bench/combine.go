@@ -82,7 +82,7 @@ func addUp(records []*Record) (*Record, error) {
 }
 
 func (s *Sent) merge(other *Sent) {
-	s.Fates.Merge(other.Fates)
+	s.Outcomes.Merge(other.Outcomes)
 	s.Resent += other.Resent
 	s.Acks.Merge(other.Acks)
 	s.Lag.Merge(other.Lag)
@@ -125,7 +125,7 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 			s, second := sieves.Get().(*sieve), reading.Second(unix)
 			defer sieves.Put(s)
 			for station := range m.City.Stations {
-				s.heard = m.Heard(s.heard[:0], station, second, r.Profile.surge(r.Start).Crowd(second))
+				s.heard = m.Received(s.heard[:0], station, second, r.Profile.surge(r.Start).Crowd(second))
 				s.sift(exceptions[[2]int{station, int(second - r.Start)}])
 				if len(s.saved) > lotSize || station == len(m.City.Stations)-1 {
 					s.empty(take)
@@ -137,7 +137,7 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 
 // A sieve sorts what stations heard by its fate.
 type sieve struct {
-	heard           []traffic.Report
+	heard           []traffic.Reception
 	saved, doubtful []client.Reading
 }
 

@@ -96,7 +96,7 @@ func (p *Player) send(ctx context.Context, r *Record) {
 		Stations: p.stations,
 		First:    r.Start,
 		End:      r.Start + reading.Second(p.Profile.Seconds),
-		Settled:  func(lot *load.Lot) { r.Sent.note(lot, r.Start) },
+		Done:     func(lot *load.StationSecond) { r.Sent.note(lot, r.Start) },
 	})
 	r.Sent.Totals = p.sender.Totals()
 }
@@ -107,7 +107,7 @@ func (p *Player) showProgress(ctx context.Context, start reading.Second) {
 		if !load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(second)).Millis())) {
 			return
 		}
-		fates := p.sender.Totals().Fates
+		fates := p.sender.Totals().Outcomes
 		windows, wrong := p.audience.score.lately(second-behind-every, second-behind)
 		fmt.Fprintf(p.Progress, "%4d s   %11d saved %8d not   %6d windows: p50 %v, p99 %v   %d faults\n",
 			second, fates.Saved, fates.Readings-fates.Saved, windows.Count, windows.P50, windows.P99, wrong)

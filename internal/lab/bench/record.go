@@ -79,19 +79,19 @@ func (p places) below(limit int) iter.Seq[int] {
 	}
 }
 
-func (s *Sent) note(lot *load.Lot, start reading.Second) {
+func (s *Sent) note(lot *load.StationSecond, start reading.Second) {
 	second, saved := int(lot.Second-start), 0
-	for _, fate := range lot.Fates {
+	for _, fate := range lot.Statuses {
 		if fate.Saved() {
 			saved++
 		}
 	}
 	s.Saved[second] += uint64(saved)
-	if saved < len(lot.Fates) {
+	if saved < len(lot.Statuses) {
 		s.Exceptions = append(s.Exceptions, Exception{
 			Station: lot.Station, Second: second,
-			Unsaved:  placesOf(lot.Fates, func(f audit.Fate) bool { return !f.Saved() }),
-			Doubtful: placesOf(lot.Fates, audit.Fate.Doubtful),
+			Unsaved:  placesOf(lot.Statuses, func(f audit.Fate) bool { return !f.Saved() }),
+			Doubtful: placesOf(lot.Statuses, audit.Fate.Doubtful),
 		})
 	}
 }

@@ -27,7 +27,7 @@ type Report struct {
 	Parts    int     `json:"parts"`
 	StartMS  int64   `json:"start_ms"`
 
-	Fates             load.Fates      `json:"fates"`
+	Fates             load.Outcomes   `json:"fates"`
 	Resent            uint64          `json:"resent"`
 	IncompleteWindows int             `json:"incomplete_windows"`
 	GapWindows        int             `json:"gap_windows"`
@@ -70,12 +70,12 @@ func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Re
 	r := &Report{
 		Series: newSeries(whole, machines), Machines: machines, Relief: whole.Relief,
 		Profile: whole.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: whole.Part.Count, StartMS: whole.Start.Millis(),
-		Fates: sent.Fates, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
+		Fates: sent.Outcomes, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
 		IncompleteWindows: heard.Incomplete, GapWindows: heard.Gaps, GatewayMoves: heard.Moves,
 		Latency: heard.Latency.Summary(), FarLatency: heard.Far.Summary(),
 		FirstAnswer: heard.First.Summary(), BriskFirstAnswer: heard.FirstOfBrisk.Summary(),
-		SavedPerS:       math.Round(float64(sent.Fates.Saved) / float64(whole.Profile.Seconds)),
-		UnsavedFraction: ratio(sent.Fates.Readings-sent.Fates.Saved, sent.Fates.Readings),
+		SavedPerS:       math.Round(float64(sent.Outcomes.Saved) / float64(whole.Profile.Seconds)),
+		UnsavedFraction: ratio(sent.Outcomes.Readings-sent.Outcomes.Saved, sent.Outcomes.Readings),
 		Result:          checked, Notes: whole.Notes, VoidBecause: whole.Void,
 	}
 	r.CompleteFraction = ratio(r.Latency.Count-r.Latency.Endless, r.Latency.Count)

@@ -23,10 +23,10 @@ func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 	for second := range p.Seconds {
 		// A bad run: as much is unsaved as any profile allows, at random, and waits are all over the place.
 		for station := range p.Stations / 1000 {
-			lot := &load.Lot{Station: station, Second: start + reading.Second(second), Fates: make([]audit.Fate, p.Rate/p.Stations)}
-			for i := range lot.Fates {
+			lot := &load.StationSecond{Station: station, Second: start + reading.Second(second), Statuses: make([]audit.Fate, p.Rate/p.Stations)}
+			for i := range lot.Statuses {
 				if random.IntN(100) > 0 {
-					lot.Fates[i] = lot.Fates[i].With(client.Saved)
+					lot.Statuses[i] = lot.Statuses[i].With(client.Saved)
 				}
 			}
 			r.Sent.note(lot, start)

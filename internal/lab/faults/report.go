@@ -49,13 +49,13 @@ type Report struct {
 	Promises []Promise `json:"promises"`
 	audit.Result
 
-	Fates           load.Fates `json:"fates"`
-	Queries         int        `json:"queries"`
-	CoverageChecked int        `json:"coverage_checked"`
-	HistorySeconds  int        `json:"history_seconds"` // that were asked for again after the faults
-	UsualMS         int64      `json:"usual_ms"`        // the median time from a window's end to its answer
-	Episodes        []Episode  `json:"episodes"`
-	Logs            string     `json:"logs,omitempty"`
+	Fates           load.Outcomes `json:"fates"`
+	Queries         int           `json:"queries"`
+	CoverageChecked int           `json:"coverage_checked"`
+	HistorySeconds  int           `json:"history_seconds"` // that were asked for again after the faults
+	UsualMS         int64         `json:"usual_ms"`        // the median time from a window's end to its answer
+	Episodes        []Episode     `json:"episodes"`
+	Logs            string        `json:"logs,omitempty"`
 }
 
 // An Episode is some faults that struck together, and what they cost two subscribers to every standing query.
@@ -120,7 +120,7 @@ func (r *run) judge(ctx context.Context) {
 	report := &r.report
 	report.Merge(r.record.Check(ctx))
 	report.Seconds, report.UsualMS = int(time.Since(r.began).Seconds()), r.usualMS()
-	report.Fates, report.Queries = r.vehicles.sender.Totals().Fates, len(r.standing)+r.newcomers
+	report.Fates, report.Queries = r.vehicles.sender.Totals().Outcomes, len(r.standing)+r.newcomers
 	for _, p := range promises {
 		for _, kind := range p.kinds {
 			p.Broken += report.Kinds[kind]

@@ -44,7 +44,7 @@ func newVehicles(t *town) (v *vehicles, err error) {
 	}
 	options := client.SendOptions{Token: t.run.options.Token, TLS: t.run.options.TLS}
 	v = &vehicles{town: t, sender: load.NewSender(load.NewTarget(t.run.city, urls), options), first: reading.SecondOf(time.Now().UnixMilli()) + 2}
-	v.sender.Insistent = true // the promises must not depend on senders that back off
+	v.sender.NoBackoff = true // the promises must not depend on senders that back off
 	if v.again, err = client.NewSender(urls, options); err != nil {
 		return nil, err
 	}
@@ -53,20 +53,20 @@ func newVehicles(t *town) (v *vehicles, err error) {
 
 func (v *vehicles) drive() {
 	defer v.sender.Close()
-	v.sender.Run(v.leave, load.Load{Source: v.fill, First: v.first, End: load.Forever, Settled: v.note})
+	v.sender.Run(v.leave, load.Load{Source: v.fill, First: v.first, End: load.Forever, Done: v.note})
 }
 
-func (v *vehicles) fill(lot *load.Lot) {
+func (v *vehicles) fill(lot *load.StationSecond) {
 	start := lot.Second - (lot.Second-v.first)%surgeEvery + 2
 	load.Synthetic(v.model, func() traffic.Surge { return traffic.Surge{Start: start, End: start + surgeSeconds} })(lot)
 	seal := 1000 + v.run.city.GraceMS
 	for i := 0; i < len(lot.Readings); i += stragglerOneIn {
-		lot.HeardMS[i] = uint16(seal - 300 + int((lot.Readings[i].Vehicle+uint64(lot.Second))*37%600))
+		lot.ReceivedMS[i] = uint16(seal - 300 + int((lot.Readings[i].Vehicle+uint64(lot.Second))*37%600))
 	}
 }
 
-func (v *vehicles) note(lot *load.Lot) {
-	for i, fate := range lot.Fates {
+func (v *vehicles) note(lot *load.StationSecond) {
+	for i, fate := range lot.Statuses {
 		for verdict := range client.ReadingStatus(8) {
 			if fate.Has(verdict) {
 				v.told(lot.Readings[i], verdict)

@@ -27,7 +27,7 @@ type stretch struct {
 
 // report appends the readings of one second from the given part of the stretch's places.
 // It uses integers only, so that every machine makes the same readings.
-func (s *stretch) report(reports []Report, second reading.Second, salt uint64, part float64) []Report {
+func (s *stretch) report(reports []Reception, second reading.Second, salt uint64, part float64) []Reception {
 	n := int(float64(s.places) * part)
 	if n == 0 {
 		return reports
@@ -59,7 +59,7 @@ func (s *stretch) report(reports []Report, second reading.Second, salt uint64, p
 		r.Position.Y = s.from.Y + int32((int64(s.along.Y)*along+int64(s.across.Y)*across)>>32)
 		r.Speed = reading.Speed(speed)
 		r.Delay = uint8(where >> 32 & 0xffff * (MaxDelay + 1) >> 16)
-		r.Twice = where>>48 < 1<<16/100
+		r.Duplicate = where>>48 < 1<<16/100
 	}
 	return reports
 }

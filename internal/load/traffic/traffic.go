@@ -60,16 +60,16 @@ func NewWithDowntown(c *city.City, rate int, seed uint64, downtown float64) *Mod
 	return m
 }
 
-// A Report is a reading as it comes over the radio.
-type Report struct {
+// A Reception is a reading as it comes over the radio.
+type Reception struct {
 	reading.Reading
-	Delay uint8 // milliseconds from the reading's time until the station hears it
-	Twice bool  // the station's nearest neighbour hears it too
+	Delay     uint8 // milliseconds from the reading's time until the station hears it
+	Duplicate bool  // the station's nearest neighbour hears it too
 }
 
-// Heard appends what a station hears of one second, in no order of time.
+// Received appends what a station hears of one second, in no order of time.
 // Crowd is how full the streets round the stadium are, from 0 to 1: see Surge.
-func (m *Model) Heard(reports []Report, station int, second reading.Second, crowd float64) []Report {
+func (m *Model) Received(reports []Reception, station int, second reading.Second, crowd float64) []Reception {
 	s := &m.stations[station]
 	salt := mix(m.seed ^ mix(uint64(second)))
 	for i := range s.stretches {
@@ -85,9 +85,9 @@ func (m *Model) Heard(reports []Report, station int, second reading.Second, crow
 
 // Readings appends every reading of one second, each once.
 func (m *Model) Readings(readings []reading.Reading, second reading.Second, crowd float64) []reading.Reading {
-	var reports []Report
+	var reports []Reception
 	for station := range m.stations {
-		reports = m.Heard(reports[:0], station, second, crowd)
+		reports = m.Received(reports[:0], station, second, crowd)
 		for i := range reports {
 			readings = append(readings, reports[i].Reading)
 		}

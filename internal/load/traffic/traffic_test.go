@@ -47,7 +47,7 @@ func TestTrafficLooksLikeTraffic(t *testing.T) {
 	for second := someSecond; second < someSecond+300; second += 37 {
 		vehicles := map[uint64]bool{}
 		for station := range m.stations {
-			for _, r := range m.Heard(nil, station, second, 0) {
+			for _, r := range m.Received(nil, station, second, 0) {
 				if !m.City.Grid.Box.Contains(r.Position) || r.Second() != second || r.Delay > MaxDelay || vehicles[r.Vehicle] {
 					t.Fatalf("%+v is out of the city or its second, or is its vehicle's second report", r)
 				}
@@ -55,7 +55,7 @@ func TestTrafficLooksLikeTraffic(t *testing.T) {
 				vehicles[r.Vehicle], speeds[r.Speed], cells[uint32(cell)] = true, true, true
 				all++
 				stopped += count(r.Speed == 0)
-				twice += count(r.Twice)
+				twice += count(r.Duplicate)
 				away += count(m.City.Home(cell) != city.StationID(station))
 			}
 		}
@@ -89,14 +89,14 @@ func TestASurgeBringsThreeStationsToFiftyTimesTheMean(t *testing.T) {
 	_, hot := m.Stadium()
 	for station := range m.stations {
 		want := m.Rate(station)
-		if got := len(m.Heard(nil, station, surge.End, surge.Crowd(surge.End))); got != want {
+		if got := len(m.Received(nil, station, surge.End, surge.Crowd(surge.End))); got != want {
 			t.Errorf("station %d hears %d after the surge, want %d", station, got, want)
 		}
 		if slices.Contains(hot, station) {
 			want = SurgeFactor * 200
 		}
 		peak := surge.Start + SurgeRamp - 1
-		if got := len(m.Heard(nil, station, peak, surge.Crowd(peak))); got != want {
+		if got := len(m.Received(nil, station, peak, surge.Crowd(peak))); got != want {
 			t.Errorf("station %d hears %d at the peak, want %d", station, got, want)
 		}
 	}
@@ -151,10 +151,10 @@ func TestQueriesComeInTheStatedBlend(t *testing.T) {
 
 func BenchmarkHeard(b *testing.B) {
 	m := model(b, 400, 2_000_000, 1)
-	var reports []Report
+	var reports []Reception
 	made := 0
 	for i := 0; b.Loop(); i++ {
-		reports = m.Heard(reports[:0], i%400, someSecond+reading.Second(i/400), 0)
+		reports = m.Received(reports[:0], i%400, someSecond+reading.Second(i/400), 0)
 		made += len(reports)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(made), "ns/reading")
