@@ -4,6 +4,7 @@ import math
 import ssl
 from contextlib import suppress
 from dataclasses import replace
+from functools import partial
 from random import Random
 
 import mqtt
@@ -78,7 +79,7 @@ class Features(Probe):
             holder = self.holder("only-" + held, held)
             for needed, request in requests.items():
                 self.assertIn(holder.call(*request).status, (200, 201) if held == needed else (403,), (held, needed))
-            for way in (holder.stream_readings, lambda *arguments: mqtt.publish(holder, mqtt.V5, *arguments)):
+            for way in (holder.stream_readings, partial(mqtt.publish, holder, mqtt.V5)):
                 self.assertEqual(way(station, [(1, now_ms(), -30600000, 533200000, 0)], 5) == ["saved"], held == "send")
         for request in requests.values():
             self.assertProblem(replace(self.local.cluster, token="").call(*request), status=401)

@@ -74,10 +74,10 @@ class Cluster:
 
     def insist(self, random, method, path, body=None):
         """Repeats a request at any gateway until there is a definite reply. Returns that, and the number of attempts."""
-        for _ in range(1, 200):
+        for attempt in range(1, 200):
             reply = self.call(method, random.choice(self.gateways) + path, body, timeout=8)
             if reply.status not in (0, 503):
-                break
+                return reply, attempt
             time.sleep(0.4)
         return reply, attempt
 
