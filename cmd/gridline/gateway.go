@@ -32,7 +32,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks})
-	server.Control.SetCredentials(p.ToCoordinators())
+	server.Control.SetCredentials(p.CoordinatorCredentials())
 	server.Mount(p.Mux)
 	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {
 		p.Mux.Handle(demo.Path, access.Administer, demo.Relay(c.DemoControls))

@@ -103,7 +103,7 @@ func (c *Cluster) prepare(config Config) (err error) {
 		return err
 	}
 	c.token, c.ca = config.credentials()
-	security, err := trust.ForClient(c.ca)
+	security, err := trust.ClientConfig(c.ca)
 	c.prober = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}
 	return errors.Join(err, config.certify(c.nodes))
 }

@@ -25,7 +25,7 @@ type Manifest struct {
 
 // Options returns what a client needs in order to use the cluster as its root.
 func (m *Manifest) Options() (client.Options, error) {
-	security, err := trust.ForClient(m.CA)
+	security, err := trust.ClientConfig(m.CA)
 	return client.Options{API: m.API, Token: m.Token, TLS: security}, err
 }
 

@@ -25,7 +25,7 @@ const (
 // decide adds to b what the leader wants after a survey.
 func (l *leader) decide(now node.Now, b *batch) {
 	switch {
-	case !l.clock.known(now, &l.roster, l.began):
+	case !l.clock.Known(now, l.roster.clockSamples(now), l.began):
 	case !l.state.founded():
 		l.found(now, b)
 	default:
@@ -69,7 +69,7 @@ func (l *leader) found(now node.Now, b *batch) {
 		put(&b.Layouts, b.Revision, layout)
 	}
 	// The first second is the next to be sealed, or a city with a long grace would have nothing to show for that long.
-	first := l.clock.second(now) - reading.Second(l.config.City.GraceMS/1000)
+	first := l.clock.Second(now) - reading.Second(l.config.City.GraceMS/1000)
 	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first}
 	b.Groups.Put = l.atlas.Place(present, b.Cluster.First)
 	l.config.Log.Info("founding the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
@@ -77,7 +77,7 @@ func (l *leader) found(now node.Now, b *batch) {
 
 func (l *leader) expireQueries(now node.Now, b *batch) {
 	for id, at := range l.once {
-		if at <= l.clock.millis(now) {
+		if at <= l.clock.Millis(now) {
 			drop(&b.Queries, id)
 		}
 	}
@@ -97,7 +97,7 @@ func (l *leader) stationSurvey(now node.Now) plan.ClusterState {
 }
 
 func (l *leader) repairGroups(now node.Now, b *batch) {
-	for _, move := range l.atlas.Repair(l.stationSurvey(now), l.clock.second(now)) {
+	for _, move := range l.atlas.Repair(l.stationSurvey(now), l.clock.Second(now)) {
 		l.config.Log.Info("changing a group", "group", move.Group, "members", move.To.Members, "reason", move.Reason)
 		put(&b.Groups, move.Group, move.To)
 	}
@@ -160,7 +160,7 @@ func (l *leader) arrangeMergers(now node.Now, b *batch) {
 // hearMerger notes in which layouts a merger has caught up. New queries are always
 // being filled, so once is enough for as long as it keeps up.
 func (l *leader) hearMerger(now node.Now, m *member, r *wire.Heartbeat) {
-	recent := l.clock.second(now) - reading.Second(5+l.config.City.GraceMS/1000)
+	recent := l.clock.Second(now) - reading.Second(5+l.config.City.GraceMS/1000)
 	layouts := map[int64]bool{}
 	for _, p := range r.Merger.Layouts {
 		layouts[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || m.layouts[p.Layout] && p.Backfilling*10 <= p.Queries)

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -31,7 +32,7 @@ type leader struct {
 	began time.Duration
 
 	roster  roster
-	clock   clock
+	clock   clustertime.Leader
 	briefer briefer
 	atlas   *plan.Topology
 	planner *plan.Planner
@@ -99,7 +100,7 @@ func (l *leader) accept(request *control.Request, reply func(*control.Reply)) {
 }
 
 func (l *leader) advance(now node.Now) time.Duration {
-	l.clock.watch(now, now.Mono-l.surveyAt > surveyEvery/2)
+	l.clock.DetectPause(now, now.Mono-l.surveyAt > surveyEvery/2)
 	if now.Mono >= l.surveyAt {
 		l.survey(now)
 	}
@@ -118,7 +119,7 @@ func (l *leader) survey(now node.Now) {
 	l.doubting = l.doubting || now.Mono-l.surveyAt > pausedAfter-surveyEvery
 	l.hearSelf(now)
 	l.roster.survey(now)
-	l.clock.set(now, &l.roster)
+	l.clock.Update(l.roster.clockSamples(now))
 	if l.surveyAt, l.surveyed = now.Mono+surveyEvery, true; !l.state.founded() {
 		l.surveyAt = now.Mono + surveyEvery/10
 	}
@@ -133,7 +134,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if l.planner.Due() > now.Mono {
 		wake = min(wake, l.planner.Due())
 	}
-	serving := len(l.calls) > 0 && l.clock.known(now, &l.roster, l.began)
+	serving := len(l.calls) > 0 && l.clock.Known(now, l.roster.clockSamples(now), l.began)
 	joining := len(l.roster.joining) > 0 && now.Mono >= l.joinAt
 	if !serving && !joining && !l.surveyed && !l.doubting && !l.indexes.founding && l.planner.Due() > now.Mono {
 		return wake

@@ -92,13 +92,13 @@ func (l *leader) replaceLostLogs(now node.Now, b *batch) {
 }
 
 func (l *leader) nextEpoch(now node.Now, id city.StationID, g view.Group, members []city.StationID) view.Group {
-	return plan.NewGroup(members, g.Epoch+1, max(l.clock.second(now), g.First, l.newestSeal(id))+epochLead)
+	return plan.NewGroup(members, g.Epoch+1, max(l.clock.Second(now), g.First, l.newestSeal(id))+epochLead)
 }
 
 // lostLogs counts the groups whose log was replaced so lately that a window may still need the old one.
 func (l *leader) lostLogs(now node.Now) (n int) {
 	for _, g := range l.state.view.Groups {
-		if g.Epoch > 0 && g.First > l.clock.second(now)-reading.Second(l.config.City.RetentionS) {
+		if g.Epoch > 0 && g.First > l.clock.Second(now)-reading.Second(l.config.City.RetentionS) {
 			n++
 		}
 	}

@@ -29,7 +29,7 @@ var gauges = []struct {
 	}},
 	{gauge("skewed_nodes", "Nodes whose clocks are over a second from the cluster's."), func(now node.Now, l *leader) (n int) {
 		for _, m := range l.roster.order {
-			if skew := m.offset - l.clock.offset; m.alive(now) && max(skew, -skew) > 1000 {
+			if skew := l.clock.Skew(m.offset); m.alive(now) && max(skew, -skew) > 1000 {
 				n++
 			}
 		}

@@ -85,7 +85,7 @@ func (l *leader) putQuery(now node.Now, b *batch, q view.Query, purse *purse) co
 	purse.spent += q.Cost
 	l.owners.add(&q)
 	b.head.LastKey++
-	q.Key, q.Created = b.head.LastKey, l.clock.millis(now)
+	q.Key, q.Created = b.head.LastKey, l.clock.Millis(now)
 	if !q.Once || q.FirstEnd == 0 {
 		refresh := reading.Second(q.Refresh)
 		q.FirstEnd = (reading.SecondOf(q.Created+firstEndLeadMS)/refresh + 1) * refresh

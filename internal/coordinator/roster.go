@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -18,7 +19,7 @@ import (
 const (
 	maxNodes = 1 << 16
 	// A node is alive while it has reported within this time.
-	silenceLimit = 3500 * time.Millisecond
+	silenceLimit = limits.NodeTimeout
 	// A node is given work only once it has been alive for this long.
 	steadyAfter = 5 * time.Second
 	// Nodes that join are written, and so announced to all, at most this often for each thousand that there are.

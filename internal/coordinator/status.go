@@ -15,7 +15,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	v := &l.state.view
 	s := &api.ClusterStatus{
 		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision,
-		TimeMS: l.clock.millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries),
+		TimeMS: l.clock.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries),
 	}
 	for _, m := range slices.SortedFunc(slices.Values(l.roster.order), func(m, n *member) int {
 		return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(len(m.Name), len(n.Name)), cmp.Compare(m.Name, n.Name))
@@ -44,7 +44,7 @@ func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 	if !s.Alive {
 		return s
 	}
-	s.SkewMS = m.offset - l.clock.offset
+	s.SkewMS = l.clock.Skew(m.offset)
 	if r := m.station; r != nil {
 		s.Load = &api.Load{
 			Station: m.Station, CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
@@ -66,7 +66,7 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 		}
 	}
 	s.SealedMS = max(l.newestSeal(id)+1, g.First).Millis()
-	s.LagMS = l.clock.millis(now) - s.SealedMS
+	s.LagMS = l.clock.Millis(now) - s.SealedMS
 	if leader, said := l.groupLeader(now, id); said != nil {
 		s.Leader, s.Readings = leader.Name(), said.Readings
 		s.LagMS -= min(now.Mono-l.roster.byID[leader].heard, surveyEvery).Milliseconds()

@@ -8,12 +8,13 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
 // tokensEvery is within the time for which a keyring waits for news of a token.
-const tokensEvery = 700 * time.Millisecond
+const tokensEvery = limits.TokenRefreshInterval
 
 // followTokens keeps a coordinator's own keyring up to date. Only the leader has a view, so each reads the store.
 func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Keyring) {

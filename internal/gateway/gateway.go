@@ -25,6 +25,7 @@ import (
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -36,7 +37,7 @@ const tick = 200 * time.Millisecond
 type Gateway struct {
 	env   node.Env
 	view  *view.View
-	clock clock
+	clock clustertime.Gateway
 
 	byID    map[string]*track
 	byKey   map[uint64]*track
@@ -135,9 +136,9 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Answers:
 		g.hear(now, s)
-		g.clock.sealed(now, m.Newest, g.grace())
+		g.clock.Sealed(now, m.Newest, g.grace())
 		g.take(now, s.voice, m.Answers)
-		s.note(now, m, g.clock.millis(now))
+		s.note(now, m, g.clock.Millis(now))
 	case *wire.ReplayReply:
 		for _, b := range slices.Backward(m.Batches) {
 			g.take(now, s.voice, b.Answers)
@@ -201,7 +202,7 @@ func (g *Gateway) put(now node.Now, from voice, a *arrival) {
 		g.orphans.keep(now, from, &a.Answer)
 	case !a.fits || a.repeat || a.End < t.oldest: // an earlier one of the handful may have moved the ring on
 	case a.Status == answer.Incomplete:
-		g.clock.ended(now, a.End)
+		g.clock.WindowEnded(now, a.End)
 		t.hold(now, from, &a.Answer)
 	case t.settle(&a.Answer):
 		g.counts.Complete++
@@ -242,7 +243,7 @@ func (g *Gateway) FillHeartbeat(node.Now, *wire.Heartbeat) {}
 
 // Ready says why the gateway cannot yet tell which windows are current, or returns nil.
 func (g *Gateway) Ready(node.Now) error {
-	if !g.clock.set {
+	if !g.clock.Known() {
 		return errors.New("this gateway has not yet heard the time from a merger or a coordinator")
 	}
 	return nil
@@ -261,10 +262,10 @@ func (g *Gateway) Healthy(now node.Now) error {
 }
 
 // SetClusterTime gives the cluster's time to a gateway that has not heard it from any merger.
-func (g *Gateway) SetClusterTime(now node.Now, millis int64) { g.clock.hint(now, millis) }
+func (g *Gateway) SetClusterTime(now node.Now, millis int64) { g.clock.Hint(now, millis) }
 
 // Millis is a time that the cluster's clock has passed.
-func (g *Gateway) Millis(now node.Now) int64 { return g.clock.millis(now) }
+func (g *Gateway) Millis(now node.Now) int64 { return g.clock.Millis(now) }
 
 // View returns the gateway's view.
 func (g *Gateway) View() *view.View { return g.view }
@@ -310,7 +311,7 @@ type State struct {
 
 // State describes the gateway.
 func (g *Gateway) State(now node.Now) State {
-	state := State{Counts: g.counts, Queries: len(g.tracks), Subscribers: len(g.subscribers), Newest: g.clock.newest, Mergers: []string{}}
+	state := State{Counts: g.counts, Queries: len(g.tracks), Subscribers: len(g.subscribers), Newest: g.clock.Newest(), Mergers: []string{}}
 	for _, s := range g.sources {
 		if s.audible(now) {
 			state.Mergers = append(state.Mergers, s.name)

@@ -70,10 +70,10 @@ type judgement struct {
 
 // settleOverdue passes on the incomplete answers whose patience has ended, and gives gaps where there are none.
 func (g *Gateway) settleOverdue(now node.Now) {
-	if !g.clock.set || now.Mono < g.calmFrom {
+	if !g.clock.Known() || now.Mono < g.calmFrom {
 		return
 	}
-	j := judgement{mono: now.Mono, millis: g.clock.millis(now), gapAfter: gapAfterSilence.Milliseconds(), pair: len(g.view.Layouts) <= 1}
+	j := judgement{mono: now.Mono, millis: g.clock.Millis(now), gapAfter: gapAfterSilence.Milliseconds(), pair: len(g.view.Layouts) <= 1}
 	for _, s := range g.sources {
 		j.owed = max(j.owed, reading.SecondOf(s.owes(now)))
 	}

@@ -6,13 +6,14 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	tailEvery     = time.Second // far inside the lease, because the reply shows that the merger is alive
-	silence       = 2500 * time.Millisecond
+	tailEvery     = limits.AnswerLeaseRenewal // far inside the lease, because the reply shows that the merger is alive
+	silence       = limits.MergerTimeout
 	recallTimeout = time.Second
 	recallStuck   = 10 * time.Second // a recall that gains nothing for this long no longer holds up gaps
 	maxHoles      = 64

@@ -88,7 +88,7 @@ func (g *Gateway) Subscribe(now node.Now, wants Subscription) (*Subscriber, erro
 		}
 		next := s.start(t)
 		if _, placed := wants.AfterOf[t.ID]; wants.Live && !placed {
-			next = max(next, t.current(g.clock.millis(now)))
+			next = max(next, t.current(g.clock.Millis(now)))
 		}
 		s.attach(t, next)
 	}
@@ -215,7 +215,7 @@ func (s *Subscriber) position(now node.Now) Position {
 	if s.gateway.topKey == 0 {
 		return Position{} // no query is known, so nothing has been read of any
 	}
-	p := Position{After: reading.SecondOf(s.gateway.clock.millis(now)), Key: s.gateway.topKey}
+	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Key: s.gateway.topKey}
 	for _, c := range s.cursors {
 		p.After = min(p.After, c.next-1)
 	}

@@ -4,6 +4,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -11,7 +12,7 @@ import (
 )
 
 // keepSeconds is how long a window stays after the last moment at which it can be settled: five minutes and some slack.
-const keepSeconds = 320
+const keepSeconds = limits.GatewayRetentionSeconds
 
 // A track is a query's recent windows, each named by its end.
 type track struct {

@@ -120,7 +120,7 @@ func (e *engine) ask(now node.Now, c *claim) {
 
 // chaseLive has the frames fetched that should have been delivered by now.
 func (e *engine) chaseLive(now node.Now) {
-	overdue := e.clock.newestFor(now, fetchAfter)
+	overdue := e.clock.NewestFor(now, fetchAfter)
 	for ; len(e.unasked) > 0 && e.unasked[0].second <= overdue; e.unasked = e.unasked[1:] {
 		e.ask(now, e.unasked[0])
 		e.unasked[0] = nil

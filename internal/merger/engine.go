@@ -145,7 +145,7 @@ func (e *engine) admit(now node.Now, compiled []*standing) {
 	compiled = slices.CompactFunc(compiled, func(a, b *standing) bool { return a.Key == b.Key })
 	for _, q := range compiled {
 		q.begin(e.view.Cluster.First, q.oldestOwed(e.opened))
-		q.since, q.founding = e.clock.millis(now), !e.founded
+		q.since, q.founding = e.clock.Millis(now), !e.founded
 		e.needHistory(q, q.floor(), e.opened+1)
 		if q.wantsFrom(e.opened + 1) {
 			q.inSet = true
@@ -166,8 +166,8 @@ func (e *engine) admit(now node.Now, compiled []*standing) {
 
 // keepTime opens the live claims of the seconds that should have been sealed by now.
 func (e *engine) keepTime(now node.Now) {
-	newest := e.clock.newest(now)
-	if !e.clock.set || newest <= e.opened {
+	newest := e.clock.Newest(now)
+	if !e.clock.Known() || newest <= e.opened {
 		return
 	}
 	for _, q := range e.queries {
@@ -181,7 +181,7 @@ func (e *engine) keepTime(now node.Now) {
 		for _, q := range e.queries {
 			e.needHistory(q, e.opened+1, newest)
 		}
-		e.opened, e.woke = newest-1, e.clock.millis(now)
+		e.opened, e.woke = newest-1, e.clock.Millis(now)
 	}
 	e.sweep()
 	for e.opened < newest {
@@ -192,7 +192,7 @@ func (e *engine) keepTime(now node.Now) {
 
 // advance does what is due, and returns when it must next be called.
 func (e *engine) advance(now node.Now, ticked bool) time.Duration {
-	if !e.clock.set {
+	if !e.clock.Known() {
 		return math.MaxInt64
 	}
 	e.keepTime(now)
@@ -206,11 +206,11 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 		e.chaseLive(now)
 		e.chasePanes(now)
 	}
-	if e.clock.millis(now) >= e.deadline {
+	if e.clock.Millis(now) >= e.deadline {
 		e.losePatience(now)
 	}
 	e.sendPanes()
-	return min(wake, now.Mono+time.Duration(min(e.deadline-e.clock.millis(now), 1000))*time.Millisecond)
+	return min(wake, now.Mono+time.Duration(min(e.deadline-e.clock.Millis(now), 1000))*time.Millisecond)
 }
 
 // losePatience answers the windows that have waited long enough. It looks at every query, and
@@ -222,7 +222,7 @@ func (e *engine) losePatience(now node.Now) {
 	for _, q := range e.queries {
 		e.deadline = min(e.deadline, e.deadlineOf(q))
 	}
-	e.deadline = max(e.deadline, e.clock.millis(now)+leastGap)
+	e.deadline = max(e.deadline, e.clock.Millis(now)+leastGap)
 }
 
 // deadlineOf returns when, by the clock, a query's next window must be answered even if it is not whole.
@@ -232,7 +232,7 @@ func (e *engine) deadlineOf(q *standing) int64 {
 		return math.MaxInt64
 	}
 	const least = 500 // milliseconds
-	return max(q.next.Millis()+max(q.Wait(e.clock.grace), e.clock.grace+least), e.askingSince(q)+max(q.timeToCatchUp(), least))
+	return max(q.next.Millis()+max(q.Wait(e.clock.Grace), e.clock.Grace+least), e.askingSince(q)+max(q.timeToCatchUp(), least))
 }
 
 // answer gives, for each of some queries, all the answers that are due. It first calls update, if there
@@ -241,7 +241,7 @@ func (e *engine) answer(now node.Now, queries []*standing, update func(i int)) {
 	for len(e.sheets) < chunks(len(queries)) {
 		e.sheets = append(e.sheets, new(sheet))
 	}
-	millis := e.clock.millis(now)
+	millis := e.clock.Millis(now)
 	spreadQueries(e.config.Workers, len(queries), func(c, i int) {
 		if update != nil {
 			update(i)

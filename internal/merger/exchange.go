@@ -202,7 +202,7 @@ func (e *engine) sendMissed(territory int, wanted []wire.QueryRange, peers []str
 // overduePanes returns, for each territory, the seconds that should be whole by now and are not.
 func (e *engine) overduePanes(now node.Now) [][]wire.QueryRange {
 	wanted := make([][]wire.QueryRange, len(e.post))
-	end := min(e.clock.newestFor(now, chaseAfter), e.opened) + 1
+	end := min(e.clock.NewestFor(now, chaseAfter), e.opened) + 1
 	for _, q := range e.queries {
 		for i := 1; i < len(q.parts); i++ {
 			p := &q.parts[i]

@@ -47,7 +47,7 @@ const (
 
 func (e *engine) noteDraft(now node.Now, f *framecache.Frame) {
 	h := &e.headStart
-	if !e.clock.set || f.Second != e.opened+1 || !e.atlas.IsHome(f.Group) {
+	if !e.clock.Known() || f.Second != e.opened+1 || !e.atlas.IsHome(f.Group) {
 		return
 	}
 	if h.second != f.Second {
@@ -58,7 +58,7 @@ func (e *engine) noteDraft(now node.Now, f *framecache.Frame) {
 	case h.homes >= len(e.atlas.Homes()):
 		h.due = now.Mono
 	case 2*h.homes > len(e.atlas.Homes()): // with fewer, it would cost more than it saves
-		h.due = now.Mono + max(draftWait, e.clock.untilSealed(now, h.second)-draftLead)
+		h.due = now.Mono + max(draftWait, e.clock.UntilSealed(now, h.second)-draftLead)
 	}
 }
 

@@ -37,6 +37,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/thinning"
@@ -85,7 +86,7 @@ type Merger struct {
 	view    *view.View
 	metrics *metrics
 
-	clock    clock
+	clock    clustertime.Merger
 	supply   *fetch.Fetcher
 	recent   *framecache.Store
 	drafts   map[city.StationID]draft
@@ -115,7 +116,7 @@ func (m *Merger) Ready(node.Now) error {
 	switch {
 	case m.view == nil || len(m.view.Layouts) == 0:
 		return errors.New("waiting for the coordinators to lay out the territories")
-	case len(m.engines) > 0 && !m.clock.set:
+	case len(m.engines) > 0 && !m.clock.Known():
 		return errors.New("waiting for the first frame from a station")
 	}
 	for _, e := range m.engines {
@@ -130,7 +131,7 @@ func (m *Merger) Ready(node.Now) error {
 func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if m.view == nil {
 		m.view, m.supply = v, fetch.New(m.env, v, m.config.FetchRate)
-		m.clock.grace = int64(v.City.GraceMS)
+		m.clock.Grace = int64(v.City.GraceMS)
 	}
 	m.supply.ApplyView(u)
 	for _, e := range m.engines {
@@ -200,7 +201,7 @@ func (m *Merger) delivered(now node.Now, from string, d *wire.Delivery) {
 }
 
 func (m *Merger) takeLive(now node.Now, f *framecache.Frame) {
-	if _, exists := m.view.Groups[f.Group]; exists && m.clock.sealed(now, f.Group, f.Second, m.supply.Subscriptions()) {
+	if _, exists := m.view.Groups[f.Group]; exists && m.clock.Sealed(now, f.Group, f.Second, m.supply.Subscriptions()) {
 		m.outbox.Sealed(f.Second)
 	}
 	m.supply.Delivered(now, f.Group, len(f.Encoded))
@@ -282,8 +283,8 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 	}
 	m.outbox.Flush(now)
 	m.supply.Fetch(now, ticked, unbuilt < mostUnbuilt)
-	if ticked && m.clock.set {
-		m.recent.Forget(m.horizon(m.clock.newest(now)))
+	if ticked && m.clock.Known() {
+		m.recent.Forget(m.horizon(m.clock.Newest(now)))
 	}
 	return max(wake-now.Mono, 0)
 }
@@ -316,3 +317,6 @@ func (m *Merger) engine(layout int64, territory int) *engine {
 	}
 	return m.engines[i]
 }
+
+// lastSecond is later than any real one, and leaves room for arithmetic in milliseconds.
+const lastSecond = reading.Second(1) << 40

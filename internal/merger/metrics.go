@@ -83,8 +83,8 @@ func (m *Merger) measure(now node.Now, load *wire.MergerLoad) {
 	m.metrics.filling.Set(float64(filling))
 	m.metrics.claims.Set(float64(claims))
 	m.metrics.silent.Set(float64(silent))
-	if oldest, ok := m.recent.Oldest(); ok && m.clock.set {
-		m.metrics.history.Set(float64(m.clock.newest(now) + 1 - oldest))
+	if oldest, ok := m.recent.Oldest(); ok && m.clock.Known() {
+		m.metrics.history.Set(float64(m.clock.Newest(now) + 1 - oldest))
 	}
 	m.metrics.memory.WithLabelValues("frames").Set(float64(m.recent.Size()))
 	m.metrics.memory.WithLabelValues("answers").Set(float64(m.outbox.Size()))

@@ -32,7 +32,7 @@ const (
 )
 
 func (m *Merger) survey(now node.Now, gateway string, id uint64) {
-	if len(m.engines) == 0 || !m.clock.set {
+	if len(m.engines) == 0 || !m.clock.Known() {
 		m.env.Send(gateway, &wire.CellSpeedsReply{ID: id})
 		return
 	}
@@ -40,7 +40,7 @@ func (m *Merger) survey(now node.Now, gateway string, id uint64) {
 	if len(s.waiting) == mostSurveyors {
 		return
 	}
-	end := m.clock.newestFor(now, fetchAfter) + 1
+	end := m.clock.NewestFor(now, fetchAfter) + 1
 	switch s.waiting = append(s.waiting, surveyor{gateway, id}); {
 	case len(s.waiting) > 1:
 	case s.last.End == end:

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -23,7 +24,7 @@ const (
 	// A parcel goes to the same leader again after this much more than a round, in case it was lost.
 	resendAfter = 800 * time.Millisecond
 	// Parcels wait here, where they can expire, while this many bytes are queued for their leader.
-	maxQueued = 1 << 20
+	maxQueued = limits.ForwardQueueBytes
 )
 
 // A lane is the parcels for one group, and the search for its leader.

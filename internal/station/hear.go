@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
@@ -13,9 +14,9 @@ import (
 
 const (
 	// maxAhead is how far ahead a reading may be stamped, and still be held until its second begins.
-	maxAhead = 5000 // ms
+	maxAhead = limits.MaxReadingAheadMS // ms
 	// patience is how long a hearer tries to settle a reading. It outlasts an election.
-	patience = 2500 * time.Millisecond
+	patience = limits.RoutingTimeout
 
 	// A parcel of this many readings does not wait for a round.
 	parcelSize = 1 << 12

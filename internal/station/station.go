@@ -128,9 +128,6 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	s.hearer.routes = newRoutes(v)
 	s.rounds = newRounds(now, v.City)
 	s.nextSecure = now.Mono + time.Duration(s.Run%uint64(s.secureEvery()))
-	for _, neighbour := range v.City.Neighbours(s.ID) {
-		s.Env.Send(neighbour.Name(), &wire.Forward{}) // so that the first readings do not wait for a connection
-	}
 	return nil
 }
 

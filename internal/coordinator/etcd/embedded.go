@@ -131,7 +131,7 @@ func Embed(c Config) (*Embedded, error) {
 func (c *Config) security() (security *tls.Config, _ error) {
 	scheme, why := "http://", "without"
 	if c.Identity != nil {
-		scheme, why, security = "https://", "with", c.Identity.AmongNodes(view.Coordinator)
+		scheme, why, security = "https://", "with", c.Identity.PeerConfig(view.Coordinator)
 	}
 	for _, u := range append(slices.Collect(maps.Values(c.Peers)), c.ClientURL) {
 		if u != "" && !strings.HasPrefix(u, scheme) {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -42,7 +43,7 @@ func (w work) cost(r resource) float64 {
 
 const (
 	// A report says nothing about a station once it is this old.
-	staleAfter = 3 * time.Second
+	staleAfter = limits.LoadStaleAfter
 	// A hand-over shows in the reports only after about this long, so a rising load is planned for as it will be then.
 	lookAhead = 2.5 // seconds
 	// At this part of a limit, use no longer tells demand.

@@ -162,7 +162,7 @@ func (c *cluster) start(m *machine) {
 		}
 		attached := node.Attach(c.role(m, env), env, m.self, m.cluster, coordinators)
 		m.attached = attached
-		attached.Founded = func(id string) error { m.cluster = id; return nil }
+		attached.OnFirstJoin = func(id string) error { m.cluster = id; return nil }
 		m.Knows = func(peer string) bool {
 			return attached.View().Nodes[peer].Address != "" || slices.Contains(coordinators, peer)
 		}

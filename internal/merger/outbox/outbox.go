@@ -8,20 +8,21 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	keepFor     = 330 * time.Second
+	keepFor     = limits.MergerRetention
 	keepBytes   = 2 << 30   // five minutes of over 100,000 queries
 	batchBytes  = 128 << 10 // small enough that gateways start on one while the next is on its way
 	recallBytes = 1 << 20
 	mostTails   = 1024
 	// A batch without answers goes out after this long without one, so that gateways
 	// notice a lost last batch, and learn the time even when no query is due.
-	beat = 1200 * time.Millisecond
+	beat = limits.AnswerKeepAlive
 )
 
 // An Outbox is one run's batches.
@@ -92,7 +93,7 @@ func (o *Outbox) broadcast(now node.Now, a wire.Answers) {
 func (o *Outbox) Subscribe(now node.Now, gateway string) {
 	o.tails = slices.DeleteFunc(o.tails, func(t tail) bool { return t.gateway == gateway })
 	if len(o.tails) < mostTails {
-		o.tails = append(o.tails, tail{gateway, now.Mono + wire.AnswerLeaseSeconds*time.Second})
+		o.tails = append(o.tails, tail{gateway, now.Mono + limits.AnswerLease})
 		mark := o.mark()
 		o.env.Send(gateway, &mark)
 	}

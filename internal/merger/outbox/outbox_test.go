@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -28,7 +29,7 @@ func TestBatchesGoToAGatewayOnlyWhileItsLeaseLasts(t *testing.T) {
 		o.Add(at(s), []byte{byte(s)})
 		o.Flush(at(s))
 	}
-	if len(g.got) != 1+wire.AnswerLeaseSeconds {
+	if len(g.got) != 1+int(limits.AnswerLease/time.Second) {
 		t.Fatalf("%d messages", len(g.got))
 	}
 	for i, m := range g.got {

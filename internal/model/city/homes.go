@@ -1,9 +1,7 @@
 package city
 
 import (
-	"maps"
 	"math"
-	"slices"
 	"sync/atomic"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -83,19 +81,4 @@ func (h *homes) distance(station int, cell grid.Box) int64 {
 	dx := (int64(cell.Min.X) + int64(cell.Max.X) - 2*int64(p.X)) * h.squeeze >> 10
 	dy := (int64(cell.Min.Y) + int64(cell.Max.Y) - 2*int64(p.Y)) >> 2
 	return dx*dx + dy*dy
-}
-
-// Neighbours returns, in order, the other homes of the cells next to a station's own.
-func (c *City) Neighbours(id StationID) []StationID {
-	homes := map[StationID]bool{}
-	for _, cell := range c.CellsOf(id) {
-		col, row := c.Grid.ColRow(cell)
-		for y := max(row-1, 0); y <= min(row+1, c.Grid.Rows-1); y++ {
-			for x := max(col-1, 0); x <= min(col+1, c.Grid.Cols-1); x++ {
-				homes[c.Home(c.Grid.At(x, y))] = true
-			}
-		}
-	}
-	delete(homes, id)
-	return slices.Sorted(maps.Keys(homes))
 }

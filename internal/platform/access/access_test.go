@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/limits"
 )
 
 // recordsOf makes tokens that may read, and whose secrets are their names.
@@ -55,7 +56,7 @@ func TestATokenThatIsOnItsWayIsWaitedForAndNoneIsCalledBadBeforeAnyAreKnown(t *t
 	synctest.Test(t, func(t *testing.T) {
 		k := NewKeyring(DigestOf("root"))
 		early := statusOf(k.Find(t.Context(), "a"))
-		time.AfterFunc(newsDelay/2, func() { k.ApplyView(recordsOf(api.Limits{}, "a")) })
+		time.AfterFunc(limits.UnknownTokenWait/2, func() { k.ApplyView(recordsOf(api.Limits{}, "a")) })
 		if got := [...]int{early, statusOf(k.Find(t.Context(), "a")), statusOf(k.Find(t.Context(), "b"))}; got != [...]int{503, 200, 401} {
 			t.Errorf("got %v", got)
 		}

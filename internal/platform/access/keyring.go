@@ -7,11 +7,9 @@ import (
 	"strings"
 	"sync"
 	"time"
-)
 
-// newsDelay is how long a token that is not known is waited for. It may have been made a moment
-// ago through another node; and if it was not, its sender's next guess has to wait.
-const newsDelay = time.Second
+	"github.com/gridline/gridline/internal/limits"
+)
 
 // A Keyring is the tokens that one node knows. It is safe for concurrent use.
 type Keyring struct {
@@ -72,7 +70,7 @@ func (k *Keyring) Find(ctx context.Context, secret string) (*Principal, error) {
 	if digest == k.root {
 		return k.rootPass, nil
 	}
-	for deadline := time.Now().Add(newsDelay); ; {
+	for deadline := time.Now().Add(limits.UnknownTokenWait); ; {
 		k.mu.Lock()
 		p, informed, changed := k.passes[digest], k.passes != nil, k.changed
 		k.mu.Unlock()

@@ -26,9 +26,8 @@ import (
 )
 
 const (
-	maxQueued   = 16 << 20 // bytes for one peer; the message that passes the mark is the last one taken
-	maxMessage  = 1 << 30  // a whole view of a large cluster is one message
-	keptBuffer  = 1 << 20  // larger buffers are given back after use
+	maxMessage  = 1 << 30 // a whole view of a large cluster is one message
+	keptBuffer  = 1 << 20 // larger buffers are given back after use
 	dialTimeout = 2 * time.Second
 	redialAfter = 100 * time.Millisecond
 	// A connection whose bytes go unacknowledged for this long is given up, because

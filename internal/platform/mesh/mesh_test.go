@@ -7,6 +7,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -95,7 +96,7 @@ func TestTheQueueForASlowPeerIsBounded(t *testing.T) {
 	for range 40 {
 		a.Send("b", b.address, &wire.Delivery{Frame: make([]byte, 1<<20)})
 	}
-	if queued := a.Queued("b"); queued > maxQueued+2<<20 || a.Dropped.Load() == 0 {
+	if queued := a.Queued("b"); queued > limits.PeerQueueBytes+2<<20 || a.Dropped.Load() == 0 {
 		t.Fatalf("%d bytes are queued", queued)
 	}
 }

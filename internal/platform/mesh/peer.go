@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -44,7 +45,7 @@ func (p *peer) queued() int { return p.queue.Len() + p.writing }
 func (p *peer) send(address string, m wire.Message) bool {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if p.queued() >= maxQueued {
+	if p.queued() >= limits.PeerQueueBytes {
 		return false
 	}
 	if len(p.conns) == 0 && !p.dialling {

@@ -6,17 +6,13 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	// A report rides on the first wake-up after reportEvery, and causes one only at reportLatest.
-	reportEvery  = 950 * time.Millisecond
-	reportLatest = 1100 * time.Millisecond
-	// A coordinator that says nothing for this long is passed over.
-	leaderSilence = 3500 * time.Millisecond
-	// The least time between tries of different coordinators, doubled at each try up to reportEvery.
+	// The least time between tries of different coordinators, doubled at each try up to limits.HeartbeatInterval.
 	firstRetry = 50 * time.Millisecond
 )
 
@@ -27,8 +23,8 @@ const (
 // and that is what keeps a member of a replaced group from ever serving again. The role starts only once
 // this process holds the node's name, and the process stops when another has taken that (registration.go).
 type Attached struct {
-	// Founded, if set, is called with the cluster's id before the role's first See.
-	Founded func(cluster string) error
+	// OnFirstJoin, if set, is called with the cluster's id before the role's first See.
+	OnFirstJoin func(cluster string) error
 
 	role         Role
 	env          Env
@@ -87,23 +83,23 @@ func (a *Attached) Lost(now Now, peer string) {
 
 // Advance advances the role, and reports when that is due.
 func (a *Attached) Advance(now Now) time.Duration {
-	sleep := reportLatest
+	sleep := limits.MaxHeartbeatInterval
 	if a.started {
 		sleep = a.role.Advance(now)
 	}
-	if now.Mono-a.heard > leaderSilence {
+	if now.Mono-a.heard > limits.CoordinatorTimeout {
 		a.try(now, a.leader+1)
 	}
-	if now.Mono >= min(a.due, a.lastReport+reportEvery) {
+	if now.Mono >= min(a.due, a.lastReport+limits.HeartbeatInterval) {
 		a.report(now)
 	}
-	return min(sleep, min(a.due, a.lastReport+reportLatest)-now.Mono)
+	return min(sleep, min(a.due, a.lastReport+limits.MaxHeartbeatInterval)-now.Mono)
 }
 
 func (a *Attached) try(now Now, coordinator int) {
 	a.leader, a.heard, a.seeking = coordinator%len(a.coordinators), now.Mono, true
 	a.due = min(a.due, now.Mono+a.retry)
-	a.retry = min(2*a.retry, reportEvery/2)
+	a.retry = min(2*a.retry, limits.HeartbeatInterval/2)
 }
 
 func (a *Attached) report(now Now) {
@@ -186,8 +182,8 @@ func (a *Attached) update(now Now, u *view.Update) error {
 		return nil
 	}
 	if !a.started {
-		if a.cluster == "" && a.Founded != nil {
-			if err := a.Founded(a.view.Cluster.ID); err != nil {
+		if a.cluster == "" && a.OnFirstJoin != nil {
+			if err := a.OnFirstJoin(a.view.Cluster.ID); err != nil {
 				return err
 			}
 		}

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -55,7 +56,7 @@ func TestReportsFollowTheLeaderAndPassOverASilentOne(t *testing.T) {
 	if r.pass(time.Second); r.reported != "c" {
 		t.Fatalf("reported to %s after being sent to c", r.reported)
 	}
-	if r.pass(leaderSilence); r.reported != "a" {
+	if r.pass(limits.CoordinatorTimeout); r.reported != "a" {
 		t.Fatalf("reported to %s after c fell silent", r.reported)
 	}
 }

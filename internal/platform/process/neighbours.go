@@ -14,41 +14,46 @@ import (
 )
 
 const (
-	// A station passes readings to about eight groups, whose homes are nearly always among this many nearest.
+	// A station forwards readings to about eight groups, whose homes are nearly always among this many nearest stations.
 	nearestHomes = 12
-	// The mean pause after a dial. It spreads the handshakes out, and two stations seldom dial each other at once.
+	// dialGap is the mean pause after a dial. It spreads the handshakes out, and two stations seldom dial each other at once.
 	dialGap = 50 * time.Millisecond
-	// A neighbour that was down, or has restarted, is dialled again within this time.
-	meetEvery = 15 * time.Second
+	// A neighbour that was down, or has restarted, is dialled again within reconnectEvery.
+	reconnectEvery = 15 * time.Second
 )
 
-// neighbours keeps a station with TLS connected to every member of the groups that it passes readings to.
+// neighbours keeps a station connected to the groups that it forwards readings to, so that no reading waits for a dial.
 //
-// Their leaders are not enough. When a verdict is late a station asks the group's other members, and verdicts
-// are late everywhere at once when cores are short. Handshakes at that moment would make the next ones later still.
+// Without TLS a dial is cheap, and it connects only to each group's preferred leader. With TLS it connects to every
+// member. When an ack is late a station asks the group's other members, and acks are late everywhere at once
+// when CPU is short. Handshakes at that moment would make the next acks later still.
 type neighbours struct {
-	self    city.StationID
-	groups  []city.StationID // nearest first
-	wanted  atomic.Pointer[[]view.Node]
-	changed chan struct{}
+	self     city.StationID
+	perGroup int              // how many of a group's members to connect to
+	groups   []city.StationID // nearest first
+	wanted   atomic.Pointer[[]view.Node]
+	changed  chan struct{}
 }
 
-func newNeighbours(self city.StationID) *neighbours {
-	n := &neighbours{self: self, changed: make(chan struct{}, 1)}
+func newNeighbours(self city.StationID, withTLS bool) *neighbours {
+	n := &neighbours{self: self, perGroup: 1, changed: make(chan struct{}, 1)}
+	if withTLS {
+		n.perGroup = city.GroupSize
+	}
 	n.wanted.Store(new([]view.Node))
 	return n
 }
 
-// see works out whom to be connected to: those that should lead, and then the others.
-func (n *neighbours) see(v *view.View) {
+// applyView lists the stations to connect to: first the preferred leaders, then the other members.
+func (n *neighbours) applyView(v *view.View) {
 	if n.groups == nil {
 		n.groups = nearest(v.City, n.self)
 	}
 	var wanted []view.Node
-	for seat := range city.GroupSize {
+	for i := range n.perGroup {
 		for _, group := range n.groups {
-			if members := v.Groups[group].Members; seat < len(members) && members[seat] != n.self {
-				if member, joined := v.Nodes[members[seat].Name()]; joined {
+			if members := v.Groups[group].Members; i < len(members) && members[i] != n.self {
+				if member, joined := v.Nodes[members[i].Name()]; joined {
 					wanted = append(wanted, member)
 				}
 			}
@@ -61,15 +66,15 @@ func (n *neighbours) see(v *view.View) {
 	}
 }
 
-// meet calls connect, which reports whether it had to dial, for each of them again and again until ctx ends.
-// There is one handshake at a time, so a busy machine is given fewer.
-func (n *neighbours) meet(ctx context.Context, connect func(name, address string) bool) {
+// keepConnected calls connect for each wanted station, again and again until ctx ends. Connect reports whether it
+// had to dial. There is one handshake at a time, so a busy machine makes fewer.
+func (n *neighbours) keepConnected(ctx context.Context, connect func(name, address string) bool) {
 	for {
 		select {
 		case <-ctx.Done():
 			return
 		case <-n.changed:
-		case <-time.After(meetEvery):
+		case <-time.After(reconnectEvery):
 		}
 		for _, member := range *n.wanted.Load() {
 			if ctx.Err() == nil && connect(member.Name, member.Address) {
@@ -79,7 +84,7 @@ func (n *neighbours) meet(ctx context.Context, connect func(name, address string
 	}
 }
 
-// nearest returns the stations closest to one, without it.
+// nearest returns the other stations that are closest to a station, nearest first.
 func nearest(c *city.City, id city.StationID) (ids []city.StationID) {
 	at := slices.IndexFunc(c.Stations, func(s city.Station) bool { return s.ID == id })
 	if at < 0 {

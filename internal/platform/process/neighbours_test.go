@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-func TestAStationMeetsEveryMemberOfTheGroupsNearItEvenIfTheyJoinLateOrRestart(t *testing.T) {
+func TestAStationWithTLSConnectsToEveryMemberOfTheGroupsNearItEvenIfTheyJoinLateOrRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Stations stand in a row, and a group's other members are 20 and 40 places on.
 		v := &view.View{City: new(city.City), Nodes: map[string]view.Node{}, Groups: map[city.StationID]view.Group{}}
@@ -18,10 +18,10 @@ func TestAStationMeetsEveryMemberOfTheGroupsNearItEvenIfTheyJoinLateOrRestart(t 
 			v.City.Stations = append(v.City.Stations, city.Station{ID: id, Lon: float64(id) / 100})
 			v.Groups[id] = view.Group{Members: []city.StationID{id, (id + 20) % 60, (id + 40) % 60}}
 		}
-		n, dials := newNeighbours(0), make(chan string, 100)
+		n, dials := newNeighbours(0, true), make(chan string, 100)
 		connected := make(chan map[string]bool, 1)
 		connected <- map[string]bool{}
-		go n.meet(t.Context(), func(name, _ string) bool {
+		go n.keepConnected(t.Context(), func(name, _ string) bool {
 			known := <-connected
 			defer func() { known[name] = true; connected <- known }()
 			if !known[name] {
@@ -49,7 +49,7 @@ func TestAStationMeetsEveryMemberOfTheGroupsNearItEvenIfTheyJoinLateOrRestart(t 
 			for id := from; id < until; id++ {
 				v.Nodes[id.Name()] = view.Node{Name: id.Name()}
 			}
-			n.see(v)
+			n.applyView(v)
 		}
 		join(0, 40)
 		expect(5*time.Second, 1, 21)
@@ -57,6 +57,6 @@ func TestAStationMeetsEveryMemberOfTheGroupsNearItEvenIfTheyJoinLateOrRestart(t 
 		expect(5*time.Second, 41)
 		<-connected
 		connected <- map[string]bool{}
-		expect(meetEvery+5*time.Second, 1, 21, 41)
+		expect(reconnectEvery+5*time.Second, 1, 21, 41)
 	})
 }

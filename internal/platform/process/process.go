@@ -114,7 +114,7 @@ func (p *Process) bind() error {
 	p.mesh = mesh.New(p.Self.Name, nodes, o.uplink(), (*arrivals)(p), p.Log)
 	scheme := "http://"
 	if p.Identity != nil {
-		scheme, p.mesh.TLS = "https://", p.Identity.AmongNodes()
+		scheme, p.mesh.TLS = "https://", p.Identity.PeerConfig()
 	}
 	p.Self.Address, p.Self.HTTP = advertised(o.Advertise, nodes), scheme+advertised(o.Advertise, p.clients)
 	return nil
@@ -146,12 +146,12 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
 	logic := &informed{Role: newMetered(role, p), process: p}
-	if p.Identity != nil && p.Self.Role == view.Station {
-		logic.neighbours = newNeighbours(p.Self.Station)
-		go logic.neighbours.meet(ctx, p.mesh.Connect)
+	if p.Self.Role == view.Station {
+		logic.neighbours = newNeighbours(p.Self.Station, p.Identity != nil)
+		go logic.neighbours.keepConnected(ctx, p.mesh.Connect)
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
-	p.attached.Founded = p.folder.join
+	p.attached.OnFirstJoin = p.folder.join
 	return p.Run(ctx, p.attached)
 }
 

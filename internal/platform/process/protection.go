@@ -53,25 +53,25 @@ func (p *Process) secure() error {
 		return fmt.Errorf("--tls-cert: it is %s's, and this is a %s named %s", p.Identity.Name, p.Self.Role, p.Self.Name)
 	case p.Self.Role == view.Coordinator:
 		// Only here are callers asked for a certificate: a browser would put that question to its user.
-		p.toClients, p.Mux.Preauthorized = p.Identity.ToClientsAndNodes(), fromGateway
+		p.toClients, p.Mux.Preauthorized = p.Identity.ServerConfigWithPeers(), fromGateway
 	case o.PublicCert == "":
-		p.toClients = p.Identity.ToClients()
+		p.toClients = p.Identity.ServerConfig()
 	default:
 		public, err := tls.LoadX509KeyPair(o.PublicCert, o.PublicKey)
 		if err != nil {
 			return fmt.Errorf("--public-cert: %w", err)
 		}
-		p.toClients = p.Identity.ToClients(public)
+		p.toClients = p.Identity.ServerConfig(public)
 	}
 	return nil
 }
 
 func fromGateway(r *http.Request) bool { return trust.RoleOf(trust.PeerName(r.TLS)) == view.Gateway }
 
-// ToCoordinators returns what a gateway shows to the coordinators' API: its certificate, or else the root token.
-func (p *Process) ToCoordinators() (token string, security *tls.Config) {
+// CoordinatorCredentials returns what a gateway shows to the coordinators' API: its certificate, or else the root token.
+func (p *Process) CoordinatorCredentials() (token string, security *tls.Config) {
 	if p.Identity != nil {
-		return "", p.Identity.AmongNodes(view.Coordinator)
+		return "", p.Identity.PeerConfig(view.Coordinator)
 	}
 	return p.rootToken, nil
 }
@@ -110,7 +110,7 @@ func (p *Process) ListenForClients(flag, address string) (net.Listener, error) {
 type informed struct {
 	node.Role
 	process    *Process
-	neighbours *neighbours // nil but for a station with TLS
+	neighbours *neighbours // nil except at a station
 	seen       bool
 }
 
@@ -124,7 +124,7 @@ func (i *informed) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		}
 	}
 	if i.neighbours != nil && (!i.seen || len(u.Nodes.Put)+len(u.Nodes.Drop)+len(u.Groups.Put) > 0) {
-		i.neighbours.see(v)
+		i.neighbours.applyView(v)
 	}
 	i.seen = true
 	i.Role.ApplyView(now, v, u)

@@ -73,9 +73,9 @@ func addRoots(roots *x509.CertPool, path string) error {
 	return err
 }
 
-// ForClient returns the settings of a client that trusts the authorities in a file, and
+// ClientConfig returns the settings of a client that trusts the authorities in a file, and
 // the system's too, since a node may show it a public certificate. With no file, it returns nil.
-func ForClient(path string) (*tls.Config, error) {
+func ClientConfig(path string) (*tls.Config, error) {
 	if path == "" {
 		return nil, nil
 	}
@@ -127,8 +127,8 @@ func (id *Identity) verify(chain []*x509.Certificate, roles []view.Role) error {
 	return nil
 }
 
-// AmongNodes returns the settings for either end of a connection with a node that has one of some roles, or with any node.
-func (id *Identity) AmongNodes(roles ...view.Role) *tls.Config {
+// PeerConfig returns the settings for either end of a connection with a node that has one of some roles, or with any node.
+func (id *Identity) PeerConfig(roles ...view.Role) *tls.Config {
 	return &tls.Config{
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{id.own},
@@ -141,9 +141,9 @@ func (id *Identity) AmongNodes(roles ...view.Role) *tls.Config {
 	}
 }
 
-// ToClients returns the settings of a port for clients. One that asks for a host that an
+// ServerConfig returns the settings of a port for clients. One that asks for a host that an
 // extra certificate lists is shown that, and any other is shown the node's own.
-func (id *Identity) ToClients(extra ...tls.Certificate) *tls.Config {
+func (id *Identity) ServerConfig(extra ...tls.Certificate) *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS12,
 		GetCertificate: func(hello *tls.ClientHelloInfo) (*tls.Certificate, error) {
@@ -158,9 +158,9 @@ func (id *Identity) ToClients(extra ...tls.Certificate) *tls.Config {
 	}
 }
 
-// ToClientsAndNodes is ToClients for a port at which a node may also show its certificate.
-func (id *Identity) ToClientsAndNodes() *tls.Config {
-	c := id.ToClients()
+// ServerConfigWithPeers is ToClients for a port at which a node may also show its certificate.
+func (id *Identity) ServerConfigWithPeers() *tls.Config {
+	c := id.ServerConfig()
 	c.ClientAuth, c.ClientCAs = tls.VerifyClientCertIfGiven, id.roots
 	return c
 }

@@ -53,18 +53,18 @@ func dial(t *testing.T, caller, server *tls.Config) (string, error) {
 
 func TestANodeThatCallsACoordinatorTakesNoOtherForIt(t *testing.T) {
 	ours, theirs := newSecrets(t), newSecrets(t)
-	caller := identity(t, ours, "gateway-0").AmongNodes(view.Coordinator)
+	caller := identity(t, ours, "gateway-0").PeerConfig(view.Coordinator)
 	for server, taken := range map[*Identity]bool{
 		identity(t, ours, "coordinator-0"): true, identity(t, ours, "station-0", "127.0.0.1"): false, identity(t, theirs, "coordinator-0", "127.0.0.1"): false,
 	} {
-		if _, err := dial(t, caller, server.ToClients()); (err == nil) != taken {
+		if _, err := dial(t, caller, server.ServerConfig()); (err == nil) != taken {
 			t.Errorf("%s: %v", server.Cert, err)
 		}
 	}
 }
 
 func TestAPublicCertificateIsShownOnlyToThoseWhoAskForItsHost(t *testing.T) {
-	server := identity(t, newSecrets(t), "gateway-0", "127.0.0.1").ToClients(identity(t, newSecrets(t), "gateway-public", "traffic.example").own)
+	server := identity(t, newSecrets(t), "gateway-0", "127.0.0.1").ServerConfig(identity(t, newSecrets(t), "gateway-public", "traffic.example").own)
 	for host, want := range map[string]string{"traffic.example": "gateway-public", "other.example": "gateway-0", "127.0.0.1": "gateway-0"} {
 		if got, err := dial(t, &tls.Config{ServerName: host, InsecureSkipVerify: true}, server); got != want {
 			t.Errorf("%s was shown %q: %v", host, got, err)

@@ -16,12 +16,9 @@ func init() {
 	register[CellSpeedsReply](105)
 }
 
-// SubscribeAnswers asks a merger, for the next TailLeaseSeconds, for each batch of answers as it is made.
+// SubscribeAnswers asks a merger, for the length of limits.AnswerLease, for each batch of answers as it is made.
 // The merger replies at once with a batch that has no answers and the number of its newest one.
 type SubscribeAnswers struct{}
-
-// AnswerLeaseSeconds is how long a Tail lasts unless it is renewed.
-const AnswerLeaseSeconds = 10
 
 // Answers is one batch. A merger numbers its batches from 1 in each run, and keeps them
 // for over five minutes. Within a layout it answers each window of a query once, in order.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/mistake"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -11,7 +12,7 @@ import (
 )
 
 // verdictTimeout only guards against a station that has stopped: a running one answers sooner.
-const verdictTimeout = 15 * time.Second
+const verdictTimeout = limits.AckTimeout
 
 // outsideDetail is the one reason that a station has to refuse a reading whose fields are all in range.
 const outsideDetail = "lon, lat: the position is outside the city"

@@ -14,7 +14,7 @@ func TestFormerFellowsDoNotHoldBackTheClockOfAStationThatWasSuspended(t *testing
 		for _, id := range peers {
 			p := h.peer(id)
 			p.heardAt = now.Mono
-			p.clock.sample(now.Mono, now.Wall)
+			p.clock.Sample(now.Mono, now.Wall)
 		}
 	}
 	hear(node.Now{Wall: 1_000_000}, 1, 2, 3, 4, 5, 6)

@@ -6,13 +6,14 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	silence = 700 * time.Millisecond // of a leader, after which the first follower stands
+	silence = limits.ElectionTimeout // of a leader, after which the first follower stands
 	loyalty = 550 * time.Millisecond // before which the other will not support it
 
 	stagger      = 60 * time.Millisecond  // between members, in order of preference

@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -95,7 +96,7 @@ func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {
 		h.lose(now, p.id)
 	}
 	p.run = run
-	p.number, p.clock = 0, peerClock{}
+	p.number, p.clock = 0, clustertime.Peer{}
 	h.saveRuns(now, func(node.Now) {
 		p.savedRun = run
 		h.answerAgain(p)

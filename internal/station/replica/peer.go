@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -23,7 +24,7 @@ type peer struct {
 	hearsay  bool   // it is known only from what others say
 	number   uint64 // of its newest message
 	heardAt  time.Duration
-	clock    peerClock
+	clock    clustertime.Peer
 
 	out     wire.Raft
 	outSize int
@@ -114,7 +115,7 @@ func (h *Host) admit(now node.Now, p *peer, in *wire.Raft) bool {
 	}
 	p.number, p.heardAt = in.Number, now.Mono
 	p.hearsay = false
-	p.clock.sample(now.Mono, in.Wall)
+	p.clock.Sample(now.Mono, in.Wall)
 	return true
 }
 

@@ -7,14 +7,15 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	maxAppend   = 48 << 10 // bytes of entries in a step, unless one alone is larger
-	maxInFlight = 4 << 20  // bytes sent to a follower and not yet acknowledged
+	maxAppend   = 48 << 10                      // bytes of entries in a step, unless one alone is larger
+	maxInFlight = limits.ReplicationWindowBytes // bytes sent to a follower and not yet acknowledged
 )
 
 // startRaft makes a follower of the copy as it stands. Raft is never ticked: its timeouts

@@ -1,0 +1,72 @@
+package clustertime
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// stalledAfter is how long a gateway must have seen no new seal before it trusts a window's end without its wall clock.
+const stalledAfter = 3 * time.Second
+
+// Gateway is a gateway's estimate: the latest time that is sure to have passed.
+//
+// The machine's wall clock never moves it forward, because a clock that is an hour ahead would cause an hour
+// of gap notices. A second is sealed only once two stations' clocks say that its grace is over, so each new
+// seal sets the estimate. A seal that arrives late moves it back only as far as floor allows.
+type Gateway struct {
+	known  bool
+	offset int64
+
+	newest   reading.Second
+	sealedAt time.Duration
+}
+
+// Known reports whether there is an estimate yet.
+func (c *Gateway) Known() bool { return c.known }
+
+// Newest returns the newest second that is known to be sealed.
+func (c *Gateway) Newest() reading.Second { return c.newest }
+
+// Millis returns the cluster's time, or 0 if it is not known.
+func (c *Gateway) Millis(now node.Now) int64 {
+	if !c.known {
+		return 0
+	}
+	return c.offset + now.Mono.Milliseconds()
+}
+
+// Sealed records the newest second that a merger has seen sealed.
+func (c *Gateway) Sealed(now node.Now, newest reading.Second, grace int64) {
+	if newest > c.newest {
+		c.set(now, max(sealTime(newest, grace), floor(now, c.Millis(now), now.Mono-c.sealedAt)))
+		c.newest = newest
+		c.sealedAt = now.Mono
+	}
+}
+
+// WindowEnded records that a merger has answered a window. When every station is down, or their frames wait in long
+// queues, the newest seal can be far in the past, and a gateway that started meanwhile has no other evidence.
+// While seals still arrive, the window's end counts only as far as the wall clock agrees.
+func (c *Gateway) WindowEnded(now node.Now, end reading.Second) {
+	millis := end.Millis()
+	if now.Mono-c.sealedAt <= stalledAfter {
+		millis = min(millis, now.Wall)
+	}
+	if millis > c.Millis(now) {
+		c.set(now, millis)
+	}
+}
+
+// Hint sets the estimate if there is none yet.
+func (c *Gateway) Hint(now node.Now, millis int64) {
+	if !c.known {
+		c.set(now, millis)
+	}
+}
+
+func (c *Gateway) set(now node.Now, millis int64) {
+	c.known = true
+	c.offset = millis - now.Mono.Milliseconds()
+}

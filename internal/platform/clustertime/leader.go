@@ -1,0 +1,81 @@
+package clustertime
+
+import (
+	"iter"
+	"math"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// backlogTime is how long a leader takes to read the heartbeats that have queued up during a pause.
+const backlogTime = 250 * time.Millisecond
+
+// Leader is the leading coordinator's estimate: the median of the live nodes' wall clocks, its own among them.
+type Leader struct {
+	offset    int64
+	agreed    bool // a majority of at least three clocks agreed with the offset
+	lastTry   time.Duration
+	ownOffset int64         // of the leader's own wall clock
+	validFrom time.Duration // heartbeats that were read before this may have waited through a pause
+}
+
+// Samples yields, for each live node, when its last heartbeat was read and the offset of its wall clock.
+type Samples = iter.Seq2[time.Duration, int64]
+
+// DetectPause discounts the heartbeats that have queued up while the leader was not running. If its two clocks
+// have moved apart, its machine may have been suspended, which stops the monotonic clock and voids the estimate.
+func (c *Leader) DetectPause(now node.Now, paused bool) {
+	own := now.Wall - now.Mono.Milliseconds()
+	jumped := c.ownOffset != 0 && !Agree(own, c.ownOffset)
+	c.ownOffset = own
+	c.agreed = c.agreed && !jumped
+	if paused || jumped {
+		c.validFrom = now.Mono + backlogTime
+	}
+}
+
+// Update takes the median of the samples. Once a majority has agreed on a time, only another majority changes it,
+// so the estimate does not follow the last few nodes that the leader can still hear.
+func (c *Leader) Update(samples Samples) {
+	var offsets []int64
+	for readAt, offset := range samples {
+		if readAt >= c.validFrom {
+			offsets = append(offsets, offset)
+		}
+	}
+	if len(offsets) == 0 {
+		return
+	}
+	median := Median(offsets, math.MaxInt64)
+	agreeing := 0
+	for _, offset := range offsets {
+		if Agree(offset, median) {
+			agreeing++
+		}
+	}
+	if majority := len(offsets) >= 3 && 2*agreeing > len(offsets); majority || !c.agreed {
+		c.offset = median
+		c.agreed = majority
+	}
+}
+
+// Known reports whether the estimate can be used. A new leader waits for a majority of clocks to agree, but not for ever.
+func (c *Leader) Known(now node.Now, samples Samples, elected time.Duration) bool {
+	if !c.agreed && now.Mono >= c.lastTry+20*time.Millisecond {
+		c.lastTry = now.Mono
+		c.Update(samples)
+	}
+	return c.agreed || now.Mono-max(elected, c.validFrom) > 2*limits.NodeTimeout
+}
+
+// Skew returns how far a wall clock with the given offset is ahead of the cluster's time.
+func (c *Leader) Skew(offset int64) int64 { return offset - c.offset }
+
+// Millis returns the cluster's time.
+func (c *Leader) Millis(now node.Now) int64 { return now.Mono.Milliseconds() + c.offset }
+
+// Second returns the current second.
+func (c *Leader) Second(now node.Now) reading.Second { return reading.SecondOf(c.Millis(now)) }

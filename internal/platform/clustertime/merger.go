@@ -1,0 +1,105 @@
+package clustertime
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// offsetPeriod is how often a Merger drops old offsets, so that a monotonic clock that runs fast cannot drift ahead.
+	offsetPeriod = 30 * time.Second
+	// maxJump is how many milliseconds one group alone can move the estimate forward at a time.
+	maxJump = 2000
+	// Every healthy group delivers a frame within frameInterval.
+	frameInterval = 1200 * time.Millisecond
+)
+
+// Merger is a merger's estimate.
+//
+// A frame proves that its second and the grace have passed, by two stations' clocks. The recent frame that
+// arrived fastest therefore gives a lower bound on the time. Being behind is safe, but makes queries wait
+// longer than their patience, so frames that have waited in a queue must not pull the estimate back (see floor).
+//
+// Being ahead is not safe, because a window that has been given up cannot be answered again. One group with two
+// wrong clocks must not do that to every query, so the estimate jumps forward only when most groups have.
+type Merger struct {
+	Grace int64 // the city's, in milliseconds
+
+	known            bool
+	offset, previous int64 // the greatest offset in this period, and in the one before
+	periodEnd        time.Duration
+
+	seals             map[city.StationID]seal // each group's latest
+	firstAt, latestAt time.Duration           // when the first and the latest seal arrived, since all groups were last silent
+}
+
+// A seal is the offset that a frame proves, and when the frame arrived.
+type seal struct {
+	offset int64
+	at     time.Duration
+}
+
+// Sealed records a live frame from one of a number of groups. It reports false if it ignores the frame as too far ahead.
+func (c *Merger) Sealed(now node.Now, group city.StationID, s reading.Second, groups int) bool {
+	mono := now.Mono.Milliseconds()
+	offset := sealTime(s, c.Grace) - mono
+	if c.seals == nil || now.Mono-c.latestAt > frameInterval {
+		c.seals = map[city.StationID]seal{}
+		c.firstAt = now.Mono
+	}
+	c.seals[group] = seal{offset, now.Mono}
+	c.latestAt = now.Mono
+	switch {
+	case (!c.known || offset > max(c.offset, c.previous)+maxJump) && !c.majorityReached(now, offset, groups):
+		return false
+	case !c.known:
+		c.known = true
+		c.offset, c.previous = offset, offset
+		c.periodEnd = now.Mono + offsetPeriod
+	case now.Mono >= c.periodEnd:
+		lowest := floor(now, c.offset+mono, now.Mono-c.periodEnd+offsetPeriod) - mono
+		c.offset, c.previous = max(offset, lowest), c.offset
+		c.periodEnd = now.Mono + offsetPeriod
+	default:
+		c.offset = max(c.offset, offset)
+	}
+	return true
+}
+
+// majorityReached reports whether most groups have come about as far as an offset.
+// Silent groups count against it only until they have had time to deliver a frame.
+func (c *Merger) majorityReached(now node.Now, offset int64, groups int) bool {
+	live, agreeing := 0, 0
+	for _, s := range c.seals {
+		if now.Mono-s.at < frameInterval {
+			if live++; s.offset >= offset-maxJump {
+				agreeing++
+			}
+		}
+	}
+	return 2*agreeing > groups || 2*agreeing > live && now.Mono-c.firstAt >= frameInterval
+}
+
+// Known reports whether there is an estimate yet.
+func (c *Merger) Known() bool { return c.known }
+
+// Millis returns the cluster's time.
+func (c *Merger) Millis(now node.Now) int64 {
+	return now.Mono.Milliseconds() + max(c.offset, c.previous)
+}
+
+// UntilSealed returns how long it is until a second should be sealed.
+func (c *Merger) UntilSealed(now node.Now, s reading.Second) time.Duration {
+	return time.Duration(sealTime(s, c.Grace)-c.Millis(now)) * time.Millisecond
+}
+
+// Newest returns the newest second that should have been sealed.
+func (c *Merger) Newest(now node.Now) reading.Second { return c.NewestFor(now, 0) }
+
+// NewestFor returns the newest second that should have been sealed at least the given time ago.
+func (c *Merger) NewestFor(now node.Now, ago time.Duration) reading.Second {
+	return reading.SecondOf(c.Millis(now)-c.Grace-ago.Milliseconds()) - 1
+}

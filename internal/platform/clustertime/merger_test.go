@@ -1,0 +1,34 @@
+package clustertime
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const epoch = reading.Second(1_800_000_000)
+
+func TestAMergersEstimateJumpsWithMostGroupsAndNotWithTheFirstAfterASilence(t *testing.T) {
+	var c Merger
+	seal := func(at int, ahead reading.Second, groups ...city.StationID) reading.Second {
+		now := node.Now{Mono: time.Duration(at) * time.Second}
+		for _, group := range groups {
+			c.Sealed(now, group, epoch+reading.Second(at)+ahead, 5)
+		}
+		return c.Newest(now) - epoch - reading.Second(at)
+	}
+	seal(0, 0, 0, 1, 2, 3, 4)
+	if ahead := seal(10, 3600, 0, 1); ahead != 0 {
+		t.Errorf("two groups of five put the clock %d s ahead", ahead)
+	}
+	if ahead := seal(10, 3600, 2); ahead != 3600 {
+		t.Errorf("three groups of five put the clock %d s ahead, want 3600", ahead)
+	}
+	seal(11, 7200, 0)
+	if ahead := seal(12, 7200, 0); ahead != 7200 {
+		t.Errorf("the only group that is left put the clock %d s ahead, want 7200", ahead)
+	}
+}
