@@ -54,7 +54,7 @@ func newMetered(role node.Role, p *Process) *metered {
 	return &metered{Role: role, process: p, cpu: cpuTime()}
 }
 
-func (m *metered) Report(now node.Now, r *wire.Heartbeat) {
+func (m *metered) FillHeartbeat(now node.Now, r *wire.Heartbeat) {
 	m.Role.FillHeartbeat(now, r)
 	if r.Station == nil {
 		return

@@ -10,7 +10,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/mesh"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
@@ -59,5 +61,19 @@ func TestABacklogIsHandedOverBeforeAnythingIsJudgedOverdue(t *testing.T) {
 	})
 	if callers.Wait(); logic.count != 1 {
 		t.Fatalf("the logic advanced %d times", logic.count)
+	}
+}
+
+// idleStation is a role whose heartbeats have a station's load, with nothing filled in.
+type idleStation struct{ node.Role }
+
+func (idleStation) FillHeartbeat(_ node.Now, h *wire.Heartbeat) { h.Station = new(wire.StationLoad) }
+
+func TestAStationsHeartbeatCarriesTheLimitsOfItsProcess(t *testing.T) {
+	p := &Process{options: Options{UplinkMbit: 8}, mesh: new(mesh.Mesh)}
+	var h wire.Heartbeat
+	newMetered(idleStation{}, p).FillHeartbeat(node.Now{}, &h)
+	if h.Station.CPULimit <= 0 || h.Station.UplinkLimit != 1e6 {
+		t.Errorf("the heartbeat has %+v", h.Station)
 	}
 }
