@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Runs ClickHouse under the load of `gridline bench`, and prints a report as one line of JSON.
+# Runs ClickHouse under the load of `gridline-lab bench`, and prints a report as one line of JSON.
 #
 #   peers/clickhouse.sh [the referee's flags, such as --scale 0.1 --seconds 30 --snapped]
 #   peers/clickhouse.sh install

@@ -1,16 +1,16 @@
 #!/usr/bin/env bash
 # Runs Gridline under the city's load, and prints the figures that the peers' reports have, as one line of JSON.
 #
-#   peers/gridline.sh [flags of `gridline bench`, such as --seconds 30]
+#   peers/gridline.sh [flags of `gridline-lab bench`, such as --seconds 30]
 #   peers/gridline.sh install
 set -euo pipefail
 cd "$(dirname "$0")"
 
-go -C .. build -o peers/.cache/gridline ./cmd/gridline
+go -C .. build -o peers/.cache/ ./cmd/...
 [[ ${1:-} == install ]] && exit
 
 # The two mergers do the same work, so half of their cost is that of one.
-.cache/gridline bench --profile city --seed 1 --checks 20000 --json "$@" | tail -1 | python3 -c '
+.cache/gridline-lab bench --profile city --seed 1 --checks 20000 --json "$@" | tail -1 | python3 -c '
 import json, sys
 r = json.load(sys.stdin)
 print(json.dumps({

@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 )
@@ -35,7 +36,7 @@ var allRights = []string{api.RightSend, api.RightRead, api.RightManage, api.Righ
 
 // A visitor tries a cluster's doors.
 type visitor struct {
-	*running
+	*harness.Launcher
 	client.Options
 	web     *http.Client
 	root    *client.Client
@@ -44,8 +45,8 @@ type visitor struct {
 }
 
 func knock(t *testing.T, flags string) *visitor {
-	v := &visitor{running: startHamletWith(t, "--mqtt "+flags), only: map[string]string{}, without: map[string]string{}}
-	v.Options, v.root = v.options(), v.connect(t)
+	v := &visitor{Launcher: harness.Up(t, "--mqtt "+flags), only: map[string]string{}, without: map[string]string{}}
+	v.Options, v.root = v.ClientOptions(), v.Connect(t)
 	v.web = &http.Client{Transport: &http.Transport{TLSClientConfig: v.TLS, DisableKeepAlives: true}}
 	for i, right := range allRights {
 		v.only[right] = v.newToken(t, "only-"+right, right)
@@ -55,10 +56,10 @@ func knock(t *testing.T, flags string) *visitor {
 }
 
 func (v *visitor) newToken(t *testing.T, name string, rights ...string) string {
-	return strings.TrimSpace(string(launch(t, "token create --dir "+v.dir+" "+name+" --rights "+strings.Join(rights, ",")).output(t)))
+	return strings.TrimSpace(string(harness.Launch(t, "token create --dir "+v.Dir+" "+name+" --rights "+strings.Join(rights, ",")).MustSucceed(t)))
 }
 
-func (r *running) each(role view.Role) (nodes []cluster.Node) {
+func nodesOf(r *harness.Launcher, role view.Role) (nodes []cluster.Node) {
 	return slices.DeleteFunc(slices.Clone(r.Nodes), func(n cluster.Node) bool { return n.Role != role })
 }
 
@@ -106,7 +107,7 @@ func (v *visitor) tryTokens(t *testing.T) {
 func (v *visitor) tryEveryRoute(t *testing.T) {
 	var tries sync.WaitGroup
 	defer tries.Wait()
-	for _, n := range slices.Concat(v.each(view.Coordinator), v.each(view.Gateway)[:1], v.each(view.Merger)[:1], v.each(view.Station)[:1]) {
+	for _, n := range slices.Concat(nodesOf(v.Launcher, view.Coordinator), nodesOf(v.Launcher, view.Gateway)[:1], nodesOf(v.Launcher, view.Merger)[:1], nodesOf(v.Launcher, view.Station)[:1]) {
 		var routes []access.Route
 		_, text := request(t, v.web, "GET", n.HTTP+access.RoutesPath, v.only[api.RightAdminister], "")
 		if err := json.Unmarshal(text, &routes); err != nil {
@@ -157,7 +158,7 @@ func (v *visitor) tryRoute(t *testing.T, n cluster.Node, route access.Route) {
 
 // dialMQTT returns a connection, and the code with which it was greeted.
 func (v *visitor) dialMQTT(t *testing.T, token string) (net.Conn, byte) {
-	conn, err := net.Dial("tcp", v.each(view.Station)[0].MQTT)
+	conn, err := net.Dial("tcp", nodesOf(v.Launcher, view.Station)[0].MQTT)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
 	if v.TLS != nil {
@@ -186,7 +187,7 @@ func (v *visitor) tryMQTT(t *testing.T) {
 }
 
 func (v *visitor) tryRevoking(t *testing.T) {
-	ctx, cancel := context.WithTimeout(t.Context(), hangs)
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	options := v.Options
 	options.Token = v.newToken(t, "doomed", allRights...)
@@ -195,7 +196,7 @@ func (v *visitor) tryRevoking(t *testing.T) {
 	answers, err := doomed.Watch(ctx, client.WatchOptions{})
 	check(t, err)
 	defer answers.Close()
-	stream, err := client.DialStream(ctx, v.each(view.Station)[1].HTTP, client.SendOptions{Token: options.Token, TLS: v.TLS})
+	stream, err := client.DialStream(ctx, nodesOf(v.Launcher, view.Station)[1].HTTP, client.SendOptions{Token: options.Token, TLS: v.TLS})
 	check(t, err)
 	device, _ := v.dialMQTT(t, options.Token)
 	defer context.AfterFunc(ctx, func() { device.Close() })()
@@ -207,7 +208,7 @@ func (v *visitor) tryRevoking(t *testing.T) {
 	if _, err := io.Copy(io.Discard, device); errors.Is(err, net.ErrClosed) {
 		t.Error("the MQTT connection stayed open")
 	}
-	await(t, "the stream of readings has ended", func() bool { return stream.Err() != nil })
+	harness.Await(t, "the stream of readings has ended", func() bool { return stream.Err() != nil })
 	var asking sync.WaitGroup
 	for _, n := range v.Nodes {
 		asking.Go(func() {
@@ -219,7 +220,7 @@ func (v *visitor) tryRevoking(t *testing.T) {
 	if asking.Wait(); ctx.Err() != nil {
 		t.Error("some node still takes the token")
 	}
-	if listed := launch(t, "token list --json --dir "+v.dir).output(t); bytes.Contains(listed, []byte("doomed")) || !bytes.Contains(listed, []byte("only-read")) {
+	if listed := harness.Launch(t, "token list --json --dir "+v.Dir).MustSucceed(t); bytes.Contains(listed, []byte("doomed")) || !bytes.Contains(listed, []byte("only-read")) {
 		t.Errorf("the tokens are %s", listed)
 	}
 }
@@ -232,7 +233,7 @@ func (v *visitor) searchForSecrets(t *testing.T) {
 			}
 		}
 	}
-	if info, err := os.Stat(v.dir + "/" + cluster.ManifestFile); err != nil || info.Mode()&0o077 != 0 {
+	if info, err := os.Stat(v.Dir + "/" + cluster.ManifestFile); err != nil || info.Mode()&0o077 != 0 {
 		t.Errorf("others can read the manifest: %v, %v", info, err)
 	}
 }
@@ -240,7 +241,7 @@ func (v *visitor) searchForSecrets(t *testing.T) {
 func (v *visitor) tryPlainHTTP(t *testing.T) {
 	for _, n := range v.Nodes {
 		for path, want := range map[string]int{"/healthz": 200, "/metrics": 200, access.RoutesPath: 400} {
-			await(t, n.Name+" answers "+path+" as it should", func() bool {
+			harness.Await(t, n.Name+" answers "+path+" as it should", func() bool {
 				status, _ := request(t, v.web, "GET", strings.Replace(n.HTTP, "https", "http", 1)+path, v.Options.Token, "")
 				return status == want
 			})

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
 type drainCommand struct {
@@ -17,11 +18,11 @@ type drainCommand struct {
 	Undo bool   `xor:"undo" help:"Give the node work again."`
 	Wait bool   `xor:"undo" help:"Wait until the node has no work left."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *drainCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -64,11 +65,11 @@ func (c *drainCommand) awaitDrained(ctx context.Context, apiClient *client.Clien
 type forgetCommand struct {
 	Node string `arg:"" help:"The name of a node that is drained and stopped."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *forgetCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err == nil {
 		c.awaitSilence(ctx, apiClient)
 		err = apiClient.Forget(ctx, c.Node)
@@ -94,7 +95,7 @@ type replaceGroupCommand struct {
 	Station int  `arg:"" help:"The id of the station whose log is lost."`
 	Yes     bool `help:"Really do it. This cannot be undone."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (*replaceGroupCommand) Help() string {
@@ -104,7 +105,7 @@ func (*replaceGroupCommand) Help() string {
 }
 
 func (c *replaceGroupCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}

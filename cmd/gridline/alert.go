@@ -6,6 +6,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
 type alertCommand struct {
@@ -20,12 +21,12 @@ type alertAddCommand struct {
 	Percentile percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
 	Below      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is surely below this."`
 	Above      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is surely above this."`
-	Hold       span              `default:"60s" help:"How long that, or a lack of data, must last."`
+	Hold       flags.Span        `default:"60s" help:"How long that, or a lack of data, must last."`
 	Webhook    string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
 	Label      map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
 	unitFlag
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (*alertAddCommand) Help() string {
@@ -35,7 +36,7 @@ func (*alertAddCommand) Help() string {
 }
 
 func (c *alertAddCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -63,11 +64,11 @@ func (f unitFlag) condition(r api.Rule) string {
 type alertListCommand struct {
 	unitFlag
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *alertListCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -95,11 +96,11 @@ func (c *alertListCommand) Run(ctx context.Context) error {
 type alertRemoveCommand struct {
 	IDs []string `arg:"" name:"id" help:"The rules' ids."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *alertRemoveCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	for i := 0; err == nil && i < len(c.IDs); i++ {
 		if err = apiClient.DeleteRule(ctx, c.IDs[i]); err == nil {
 			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])

@@ -7,13 +7,14 @@ import (
 	"io"
 	"os"
 
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/backup"
 )
 
 type backupCommand struct {
 	File string `arg:"" help:"Where to write the backup, or - for standard output."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (*backupCommand) Help() string {
@@ -21,7 +22,7 @@ func (*backupCommand) Help() string {
 }
 
 func (c *backupCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -43,7 +44,7 @@ type restoreCommand struct {
 	File    string `arg:"" help:"What \"gridline backup\" wrote, or - for standard input."`
 	Replace bool   `help:"Where an id is taken by another query or rule, delete that one. Its subscribers' streams end."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (*restoreCommand) Help() string {
@@ -55,7 +56,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}

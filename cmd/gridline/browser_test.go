@@ -9,6 +9,8 @@ import (
 
 	"github.com/chromedp/cdproto/runtime"
 	"github.com/chromedp/chromedp"
+
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 // A browser is one tab of a real Chromium. An uncaught error in its page fails the test.
@@ -61,7 +63,7 @@ func (b browser) sees(selector, pattern string) {
 			b.t.Logf("%s shows: %s", selector, b.run(shown, selector))
 		}
 	}()
-	await(b.t, selector+" shows "+pattern, func() bool {
+	harness.Await(b.t, selector+" shows "+pattern, func() bool {
 		return b.run(shown+`.some((text) => new RegExp(%q, "s").test(text))`, selector, pattern) == "true"
 	})
 }
@@ -81,7 +83,7 @@ func (b browser) fill(selector, value string) {
 // paints waits until some canvas within an element has a pixel of a colour, or of any for "".
 func (b browser) paints(selector, colour string) {
 	b.t.Helper()
-	await(b.t, selector+" is painted "+colour, func() bool {
+	harness.Await(b.t, selector+" is painted "+colour, func() bool {
 		return b.run(`[...document.querySelectorAll(%q + " canvas")].some((c) =>
 			new Uint32Array(c.getContext("2d").getImageData(0, 0, c.width, c.height).data.buffer).some((abgr) =>
 				abgr && ("#" + abgr.toString(16).padStart(8, 0).match(/../g).reverse().join("")).startsWith(%q)))`, selector, colour) == "true"

@@ -13,6 +13,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -33,7 +34,7 @@ func (v *visitor) secrets() trust.Secrets { return trust.Secrets(filepath.Dir(v.
 // foreign makes certificates with the right names, from another authority.
 func foreign(t *testing.T) trust.Secrets {
 	dir := t.TempDir()
-	launch(t, "certs node coordinator-1 gateway-0 --host 127.0.0.1 --authority "+dir).output(t)
+	harness.Launch(t, "certs node coordinator-1 gateway-0 --host 127.0.0.1 --authority "+dir).MustSucceed(t)
 	return trust.Secrets(filepath.Join(dir, "127.0.0.1"))
 }
 
@@ -42,7 +43,7 @@ func greet(t *testing.T, n cluster.Node, security *tls.Config, name string) {
 	conn, err := net.Dial("tcp", flagOf(n, "--listen"))
 	check(t, err)
 	defer conn.Close()
-	if conn.SetDeadline(time.Now().Add(hangs)); security != nil {
+	if conn.SetDeadline(time.Now().Add(harness.Timeout)); security != nil {
 		conn = tls.Client(conn, security)
 	}
 	greeting := append(binary.LittleEndian.AppendUint64(append([]byte("gridline"), wire.Version, byte(len(name))), 1), name...)
@@ -52,9 +53,9 @@ func greet(t *testing.T, n cluster.Node, security *tls.Config, name string) {
 }
 
 func (v *visitor) tryToJoin(t *testing.T) {
-	n := v.each(view.Merger)[0]
+	n := nodesOf(v.Launcher, view.Merger)[0]
 	spare := t.TempDir()
-	launch(t, "certs node station-99 --host 127.0.0.1 --authority "+string(v.secrets())+" --out "+spare).output(t)
+	harness.Launch(t, "certs node station-99 --host 127.0.0.1 --authority "+string(v.secrets())+" --out "+spare).MustSucceed(t)
 	counts := func() (refused string, badMessages int) {
 		_, text := request(t, v.web, "GET", n.HTTP+"/metrics", "", "")
 		_, refused, _ = strings.Cut(string(text), "\ngridline_refused_nodes_total ")
@@ -72,7 +73,7 @@ func (v *visitor) tryToJoin(t *testing.T) {
 	} {
 		before, _ := counts()
 		greet(t, n, c.security, c.name)
-		await(t, c.who+" is refused", func() bool { now, _ := counts(); return now != before })
+		harness.Await(t, c.who+" is refused", func() bool { now, _ := counts(); return now != before })
 		if _, heard := counts(); heard > 0 {
 			t.Fatalf("%s was heard with %s", c.name, c.who)
 		}
@@ -84,7 +85,7 @@ func (v *visitor) tryToJoin(t *testing.T) {
 }
 
 func (v *visitor) tryCoordinators(t *testing.T) {
-	n := v.each(view.Coordinator)[0]
+	n := nodesOf(v.Launcher, view.Coordinator)[0]
 	etcd, others := flagOf(n, "--etcd-listen"), foreign(t)
 	for _, c := range []struct {
 		who           string
@@ -113,8 +114,8 @@ func (v *visitor) tryCoordinators(t *testing.T) {
 
 func TestNothingListensBeyondLoopbackUnprotectedUnlessToldTo(t *testing.T) {
 	dir := t.TempDir()
-	launch(t, "certs node station-0 --host 127.0.0.1 --authority "+dir+" --out "+dir).output(t)
-	secrets, city := trust.Secrets(dir), writeCity(t)
+	harness.Launch(t, "certs node station-0 --host 127.0.0.1 --authority "+dir+" --out "+dir).MustSucceed(t)
+	secrets, city := trust.Secrets(dir), harness.WriteCity(t, harness.SmallCity())
 	own := secrets.Of("station-0")
 	node := " --dir " + t.TempDir() + " --coordinators coordinator-0=127.0.0.1:1 "
 	station, coordinator := "station --id 0"+node, "coordinator --name coordinator-0 --city "+city+node
@@ -129,32 +130,32 @@ func TestNothingListensBeyondLoopbackUnprotectedUnlessToldTo(t *testing.T) {
 		coordinator + "--etcd http://192.0.2.1:2379",
 		"machine --coordinators 192.0.2.1 --mergers 1 --city " + city + " --dir " + t.TempDir(),
 	} {
-		p := launch(t, commandLine)
+		p := harness.Launch(t, commandLine)
 		select {
-		case <-p.ended:
-		case <-time.After(hangs):
+		case <-p.Ended:
+		case <-time.After(harness.Timeout):
 			t.Fatalf("%s runs", commandLine)
 		}
-		if p.ProcessState.Success() || !strings.Contains(p.stderr.String(), "--insecure-network") {
-			t.Errorf("%s: %s", commandLine, &p.stderr)
+		if p.ProcessState.Success() || !strings.Contains(p.Errors.String(), "--insecure-network") {
+			t.Errorf("%s: %s", commandLine, &p.Errors)
 		}
 	}
 }
 
 func TestACoordinatorLeadsThroughAnOutsideEtcdOverMutualTLS(t *testing.T) {
 	t.Parallel()
-	city, etcd, clients := writeCity(t), "https://"+freeAddress(t), freeAddress(t)
+	city, etcd, clients := harness.WriteCity(t, harness.SmallCity()), "https://"+harness.FreeAddress(t), harness.FreeAddress(t)
 	coordinator := func(secrets trust.Secrets, flags string) {
 		own := secrets.Of("coordinator-1")
-		launch(t, "coordinator --name coordinator-1 --coordinators coordinator-1=127.0.0.1:1 --city "+city+" --dir "+t.TempDir()+
+		harness.Launch(t, "coordinator --name coordinator-1 --coordinators coordinator-1=127.0.0.1:1 --city "+city+" --dir "+t.TempDir()+
 			" --tls-ca "+own.CA+" --tls-cert "+own.Cert+" --tls-key "+own.Key+flags)
 	}
 	// Another cluster's embedded etcd, under another authority, stands in for the outside one.
 	theirs := foreign(t)
-	coordinator(theirs, " --etcd-peers coordinator-1=https://"+freeAddress(t)+" --etcd-client "+etcd)
+	coordinator(theirs, " --etcd-peers coordinator-1=https://"+harness.FreeAddress(t)+" --etcd-client "+etcd)
 	shown := theirs.Of("coordinator-1")
 	coordinator(foreign(t), " --http "+clients+" --etcd-prefix other/ --etcd "+etcd+" --etcd-ca "+shown.CA+" --etcd-cert "+shown.Cert+" --etcd-key "+shown.Key)
-	await(t, "the coordinator leads", func() bool {
+	harness.Await(t, "the coordinator leads", func() bool {
 		_, text := request(t, http.DefaultClient, "GET", "http://"+clients+"/healthz", "", "")
 		return strings.Contains(string(text), "waiting to found")
 	})

@@ -11,6 +11,7 @@ import (
 	"strings"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/load"
@@ -77,7 +78,7 @@ func unlessInterrupted(ctx context.Context, err error) error {
 
 // drive registers the town's queries, and sends its traffic until ctx ends.
 func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.Stadium, running *cluster.Cluster) error {
-	options, err := (&clusterFlags{Dir: running.Dir()}).options()
+	options, err := (&flags.Cluster{Dir: running.Dir()}).Options()
 	if err != nil {
 		return err
 	}

@@ -13,21 +13,22 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 // startDemo returns once the demo that was asked to use dir is serving in wantDir, and its stations are being heard.
-func startDemo(t *testing.T, dir, wantDir string) *running {
+func startDemo(t *testing.T, dir, wantDir string) *harness.Launcher {
 	t.Helper()
 	if testing.Short() {
 		t.Skip("the demo is too many processes for a short run")
 	}
-	r := &running{dir: wantDir, program: launch(t, "demo --json --dir "+dir)}
-	await(t, "the demo answers", func() bool {
+	r := &harness.Launcher{Dir: wantDir, Program: harness.Launch(t, "demo --json --dir "+dir)}
+	harness.Await(t, "the demo answers", func() bool {
 		var err error
 		if r.Manifest, err = cluster.ReadManifest(wantDir); err != nil {
 			return false
 		}
-		apiClient, err := client.New(r.options())
+		apiClient, err := client.New(r.ClientOptions())
 		check(t, err)
 		defer apiClient.Close()
 		ctx, cancel := context.WithTimeout(t.Context(), time.Second) // the manifest may be a killed demo's
@@ -47,12 +48,12 @@ func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {
 	killed := startDemo(t, dir, dir)
 	beside := startDemo(t, dir, dir+"-2")
 	killed.Process.Kill()
-	<-killed.ended
-	for _, demo := range []*running{beside, startDemo(t, dir, dir)} {
+	<-killed.Ended
+	for _, demo := range []*harness.Launcher{beside, startDemo(t, dir, dir)} {
 		demo.Process.Signal(syscall.SIGINT)
 		var told serving
-		if demo.lastLine(t, &told); !demo.ProcessState.Success() || told.Dir != demo.dir || !strings.HasPrefix(told.Page, demo.API[0]) {
-			t.Errorf("the demo in %s ended with %v, having said %+v", demo.dir, demo.ProcessState, told)
+		if demo.LastLine(t, &told); !demo.ProcessState.Success() || told.Dir != demo.Dir || !strings.HasPrefix(told.Page, demo.API[0]) {
+			t.Errorf("the demo in %s ended with %v, having said %+v", demo.Dir, demo.ProcessState, told)
 		}
 		for _, n := range demo.Nodes {
 			if syscall.Kill(n.PID, 0) == nil {
@@ -67,7 +68,7 @@ func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {
 
 func TestAnOrdinaryClusterHasThePageButNoControls(t *testing.T) {
 	t.Parallel()
-	r := startHamlet(t)
+	r := harness.Up(t, "")
 	for _, gateway := range r.API {
 		for route, want := range map[string]int{"GET /": 200, "GET /page/main.js": 200, "GET /v1/demo/state": 404, "PUT /v1/demo/stopped/station-0": 404} {
 			method, path, _ := strings.Cut(route, " ")

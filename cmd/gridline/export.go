@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gateway/export"
 )
 
@@ -35,7 +36,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	}
 	if file.FirstEndMS != 0 {
 		// A query that has no row yet starts where the file does. A later --after would leave a hole.
-		c.After = moment(file.FirstEndMS - 1)
+		c.After = flags.Moment(file.FirstEndMS - 1)
 	}
 	written := 0
 	shownAt := time.Now()

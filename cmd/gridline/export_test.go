@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"github.com/parquet-go/parquet-go"
+
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 // windowEnds reads an exported file as another program would. It returns nothing if the file is unreadable.
@@ -34,40 +36,42 @@ func windowEnds(path string) (ends []time.Time) {
 	return ends
 }
 
-// refusal waits for a program that must fail, and returns what it said.
-func (p *program) refusal(t *testing.T) string {
+// mustFail waits for a program that must fail, and returns what it said.
+func mustFail(t *testing.T, p *harness.Program) string {
 	t.Helper()
-	if <-p.ended; p.ProcessState.Success() {
+	if <-p.Ended; p.ProcessState.Success() {
 		t.Fatalf("%v was not refused", p.Args[1:])
 	}
-	return p.stderr.String()
+	return p.Errors.String()
 }
 
 func TestAnExportOutlivesAKillAndIsNeverOverwrittenUnasked(t *testing.T) {
 	t.Parallel()
-	r := startHamlet(t)
-	launch(t, "query add all -p 50 -w 1 --dir "+r.dir).output(t)
+	r := harness.Up(t, "")
+	harness.Launch(t, "query add all -p 50 -w 1 --dir "+r.Dir).MustSucceed(t)
 	for _, name := range []string{"answers.csv", "answers.parquet"} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			path := filepath.Join(t.TempDir(), name)
-			export := func(arguments string) *program { return launch(t, "export -o "+path+" --dir "+r.dir+" "+arguments) }
+			export := func(arguments string) *harness.Program {
+				return harness.Launch(t, "export -o "+path+" --dir "+r.Dir+" "+arguments)
+			}
 
 			first := export("all")
-			await(t, "the file has rows while the export runs", func() bool { return len(windowEnds(path)) >= 2 })
-			if said := export("all -n 1 --resume").refusal(t); !strings.Contains(said, "another export") {
+			harness.Await(t, "the file has rows while the export runs", func() bool { return len(windowEnds(path)) >= 2 })
+			if said := mustFail(t, export("all -n 1 --resume")); !strings.Contains(said, "another export") {
 				t.Errorf("beside a running export: %s", said)
 			}
 			check(t, first.Process.Kill())
-			<-first.ended
+			<-first.Ended
 			kept := windowEnds(path)
 
-			if said := export("all -n 1").refusal(t); !strings.Contains(said, "--resume") {
+			if said := mustFail(t, export("all -n 1")); !strings.Contains(said, "--resume") {
 				t.Errorf("a second run: %s", said)
 			}
-			export("misspelt --overwrite").refusal(t)
-			export("all -n 3 --resume").output(t)
-			export("all -n 1 --resume").output(t)
+			mustFail(t, export("misspelt --overwrite"))
+			export("all -n 3 --resume").MustSucceed(t)
+			export("all -n 1 --resume").MustSucceed(t)
 			ends := windowEnds(path)
 			if len(kept) < 2 || len(ends) < len(kept)+4 {
 				t.Fatalf("the kill left %v, and four more answers made %v", kept, ends)
@@ -78,7 +82,7 @@ func TestAnExportOutlivesAKillAndIsNeverOverwrittenUnasked(t *testing.T) {
 				}
 			}
 
-			export("all -n 1 --overwrite").output(t)
+			export("all -n 1 --overwrite").MustSucceed(t)
 			if files, _ := os.ReadDir(filepath.Dir(path)); len(windowEnds(path)) != 1 || len(files) != 1 {
 				t.Errorf("overwriting left %v in %v", windowEnds(path), files)
 			}

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -23,9 +24,9 @@ func TestAStationThatWasGivenUpStopsWhenItComesBackAndNoReadingIsLost(t *testing
 // replaced process meet the third. All three logs are on these stations, so it is a leader as well as a follower.
 func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 	const keeper, replaced, laggard = "station-0", "station-1", "station-2"
-	town := startQuietTown(t, " --stations 3 --grace-ms 1500 ", nil)
+	town := harness.Start(t, harness.City(3), nil)
 	town.Signal(replaced, syscall.SIGSTOP)
-	folder, address := t.TempDir(), freeAddress(t)
+	folder, address := t.TempDir(), harness.FreeAddress(t)
 	if copyFolder {
 		check(t, os.CopyFS(folder, os.DirFS(town.Node(replaced).DataDir)))
 	}
@@ -36,35 +37,35 @@ func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 
 	town.Signal(laggard, syscall.SIGSTOP)
 	var saved []client.Reading
-	town.await("readings to be saved", func() bool {
-		saved = town.savedBy(keeper, town.readingsAtEveryStation(1000))
+	town.Await("readings to be saved", func() bool {
+		saved = savedBy(t, town, keeper, readingsAtEveryStation(t, town, 1000))
 		return len(saved) > 0
 	})
 
 	// Only its peers can tell the old process that it was replaced.
-	town.signalAll(view.Coordinator, syscall.SIGSTOP)
+	signalAll(town, view.Coordinator, syscall.SIGSTOP)
 	town.Kill(keeper)
 	replacement.Kill(replaced)
 	town.Signal(replaced, syscall.SIGCONT)
 	town.Signal(laggard, syscall.SIGCONT)
 	resent := make(chan int, 1)
-	go func() { resent <- len(town.savedBy(laggard, saved)) }()
-	town.await("the old process to stop", func() bool { return !town.Running(replaced) || len(resent) > 0 })
+	go func() { resent <- len(savedBy(t, town, laggard, saved)) }()
+	town.Await("the old process to stop", func() bool { return !town.Running(replaced) || len(resent) > 0 })
 	if town.Running(replaced) || !strings.Contains(town.ExitReason(replaced), "superseded") {
 		t.Error("the old process did not stop and say why")
 	}
 
-	town.signalAll(view.Coordinator, syscall.SIGCONT)
+	signalAll(town, view.Coordinator, syscall.SIGCONT)
 	check(t, town.Restart(keeper))
 	check(t, replacement.Restart(replaced))
 	if again := <-resent; again != len(saved) {
 		t.Fatalf("of %d saved readings, %d are still saved when they are sent again", len(saved), again)
 	}
-	box := town.target.City.BBox
+	box := town.Target.City.BBox
 	question := api.Question{Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1, EndMS: (saved[0].Second() + 1).Millis()}
 	var a api.Answer
-	town.await("a whole answer", func() bool {
-		a, _ = town.apiClient.Ask(t.Context(), question)
+	town.Await("a whole answer", func() bool {
+		a, _ = town.Gateways.Ask(t.Context(), question)
 		return a.Status == api.OK || a.Status == api.Empty
 	})
 	if int(a.Count) != len(saved) {
@@ -72,7 +73,7 @@ func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 	}
 }
 
-func (b *busyTown) signalAll(role view.Role, signal syscall.Signal) {
+func signalAll(b *harness.Cluster, role view.Role, signal syscall.Signal) {
 	for _, n := range b.Nodes() {
 		if n.Role == role {
 			b.Signal(n.Name, signal)
@@ -81,25 +82,25 @@ func (b *busyTown) signalAll(role view.Role, signal syscall.Signal) {
 }
 
 // readingsAtEveryStation are all of one second, which is a little ahead so that they outlast an election.
-func (b *busyTown) readingsAtEveryStation(n int) (readings []client.Reading) {
-	at, stations := time.Now().Add(time.Second), b.target.City.Stations
+func readingsAtEveryStation(t *testing.T, b *harness.Cluster, n int) (readings []client.Reading) {
+	at, stations := time.Now().Add(time.Second), b.Target.City.Stations
 	for i := range n {
 		near := stations[i%len(stations)]
 		r, err := client.NewReading(fmt.Sprint("bus-", i), at, near.Lon, near.Lat, 10)
-		check(b.t, err)
+		check(t, err)
 		readings = append(readings, r)
 	}
 	return readings
 }
 
 // savedBy sends readings to one station until each has a verdict, and returns those that are saved.
-func (b *busyTown) savedBy(station string, readings []client.Reading) (saved []client.Reading) {
-	sender, err := client.NewSender([]string{b.Node(station).HTTP}, client.SendOptions{Token: b.options().Token})
+func savedBy(t *testing.T, b *harness.Cluster, station string, readings []client.Reading) (saved []client.Reading) {
+	sender, err := client.NewSender([]string{b.Node(station).HTTP}, client.SendOptions{Token: b.ClientOptions().Token})
 	if err != nil {
 		return nil
 	}
 	defer sender.Close()
-	verdicts, _ := sender.Send(b.t.Context(), readings)
+	verdicts, _ := sender.Send(t.Context(), readings)
 	for i, v := range verdicts {
 		if v == client.Saved {
 			saved = append(saved, readings[i])

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gtfs"
 	"github.com/gridline/gridline/internal/load"
 )
@@ -26,9 +27,9 @@ type gtfsCommand struct {
 	DeriveSpeed bool              `help:"Where the feed has no speed, use the straight-line mean since the vehicle's last report."`
 	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
 
-	Station      []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default any of the cluster's."`
-	clusterFlags `embed:""`
-	jsonFlag     `embed:""`
+	Station       []string `placeholder:"URL" group:"Finding the cluster" help:"Stations to send to. By default any of the cluster's."`
+	flags.Cluster `embed:""`
+	jsonFlag      `embed:""`
 }
 
 func (c *gtfsCommand) Validate() error {
@@ -78,7 +79,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 }
 
 func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
-	options, err := c.options()
+	options, err := c.Options()
 	stations := c.Station
 	if len(stations) == 0 { // only then are the gateways needed
 		if err != nil {

@@ -14,6 +14,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/load/traffic"
@@ -22,18 +23,18 @@ import (
 )
 
 type loadCommand struct {
-	Rate       int    `group:"Made-up vehicles" help:"Readings a second. By default 1,000 for each station."`
-	Seconds    span   `group:"Made-up vehicles" placeholder:"SPAN" help:"How long to send for. By default until interrupted."`
-	Seed       uint64 `group:"Made-up vehicles" help:"Seed of the streets and the traffic. By default a new one."`
-	SurgeAfter *span  `group:"Made-up vehicles" placeholder:"SPAN" help:"Empty the stadium after so long. SIGUSR1 does so at any time."`
-	SurgeFor   span   `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
+	Rate       int         `group:"Made-up vehicles" help:"Readings a second. By default 1,000 for each station."`
+	Seconds    flags.Span  `group:"Made-up vehicles" placeholder:"SPAN" help:"How long to send for. By default until interrupted."`
+	Seed       uint64      `group:"Made-up vehicles" help:"Seed of the streets and the traffic. By default a new one."`
+	SurgeAfter *flags.Span `group:"Made-up vehicles" placeholder:"SPAN" help:"Empty the stadium after so long. SIGUSR1 does so at any time."`
+	SurgeFor   flags.Span  `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
 
 	Replay   string `group:"Replay" type:"existingfile" placeholder:"FILE" help:"Send a CSV or Parquet file in real time. Its columns: vehicle, t_ms, lon, lat, speed_mps, and perhaps station and send_ms. Times are offsets."`
 	OriginMS int64  `group:"Replay" help:"The Unix time of offset 0, a whole second. By default such that sending begins at once."`
 
 	Unsaved string `type:"path" placeholder:"FILE" help:"Write the readings that were sent and not saved there as CSV, each with its status."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 // A loadSummary is what the load command prints at its end.
@@ -47,7 +48,7 @@ type loadSummary struct {
 }
 
 func (c *loadCommand) Run(ctx context.Context) error {
-	options, err := c.options()
+	options, err := c.Options()
 	if err != nil {
 		return err
 	}
@@ -76,7 +77,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	totals := sendWithProgress(ctx, sender, work)
 	summary.Outcomes.Merge(totals.Outcomes)
 	summary.Resent, summary.Ack, summary.SendLag = totals.Resent, totals.Acks.Summary(), totals.Lag.Summary()
-	return errors.Join(finish(), totals.Audit.Err(), c.say(summary,
+	return errors.Join(finish(), totals.Err(), c.say(summary,
 		"%d readings: %d saved, %d late, %d early, %d invalid, %d unknown, %d expired, %d never sent.\nAcknowledged in %v (median) and %v (p99). Times count from %d.",
 		summary.Readings, summary.Saved, summary.Late, summary.Early, summary.Invalid, summary.Unknown, summary.Expired, summary.Unsent,
 		summary.Ack.P50, summary.Ack.P99, summary.OriginMS))

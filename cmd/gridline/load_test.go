@@ -8,13 +8,14 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
 	t.Parallel()
-	town, w := startHamlet(t), &witness{}
-	c := town.connect(t)
-	w.ask(t, c, "all", api.Query{Area: api.Box(-4, 53, -3, 54), Quantiles: []float64{1}, WindowS: 600, RefreshS: 1})
+	town, w := harness.Up(t, ""), &harness.Recorder{}
+	c := town.Connect(t)
+	w.Register(t, c, "all", api.Query{Area: api.Box(-4, 53, -3, 54), Quantiles: []float64{1}, WindowS: 600, RefreshS: 1})
 	file, unsaved := filepath.Join(t.TempDir(), "trips.csv"), filepath.Join(t.TempDir(), "unsaved.csv")
 	check(t, os.WriteFile(file, []byte(strings.Join([]string{
 		"vehicle,t_ms,lon,lat,speed_mps,station,send_ms",
@@ -27,14 +28,14 @@ func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
 	}, "\n")), 0o600))
 
 	var summary loadSummary
-	launch(t, fmt.Sprintf("load --json --dir %s --replay %s --unsaved %s", town.dir, file, unsaved)).lastLine(t, &summary)
+	harness.Launch(t, fmt.Sprintf("load --json --dir %s --replay %s --unsaved %s", town.Dir, file, unsaved)).LastLine(t, &summary)
 	if summary.Readings != 6 || summary.Saved != 3 || summary.Late != 1 || summary.Invalid != 2 {
 		t.Errorf("%+v", summary.Outcomes)
 	}
 	if listed, _ := os.ReadFile(unsaved); !strings.Contains(string(listed), fmt.Sprintf("90818,%d,-3.0910000,53.3010000,40.00,late", summary.OriginMS-9000)) {
 		t.Errorf("the late reading is not in:\n%s", listed)
 	}
-	w.listen(t, c, summary.OriginMS+3000, func(a api.Answer) bool {
+	w.Listen(t, c, summary.OriginMS+3000, func(a api.Answer) bool {
 		if a.Status == api.OK && (a.Count != 2 || a.Values[0].SpeedMPS != 13.88) {
 			t.Errorf("%+v", a)
 		}

@@ -13,26 +13,28 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/city"
 )
 
 // A lossDrill is a town in which all the members of one group are about to lose data.
 type lossDrill struct {
-	*busyTown
+	*harness.Cluster
+	t        *testing.T
 	members  []string
 	home     city.Station
 	vehicles *client.Sender
 }
 
 func startLossDrill(t *testing.T) *lossDrill {
-	d := &lossDrill{busyTown: startQuietTown(t, hamlet, nil)}
-	d.home = d.target.City.Stations[0]
-	status := d.awaitStatus("the groups", func(s api.Status) bool { return len(s.Groups) > 0 })
+	d := &lossDrill{t: t, Cluster: harness.Start(t, harness.SmallCity(), nil)}
+	d.home = d.Target.City.Stations[0]
+	status := d.AwaitStatus("the groups", func(s api.Status) bool { return len(s.Groups) > 0 })
 	for _, id := range status.Groups[0].Members {
 		d.members = append(d.members, id.Name())
 	}
 	var err error
-	d.vehicles, err = client.NewSender([]string{d.Node(d.members[0]).HTTP}, client.SendOptions{Token: d.options().Token})
+	d.vehicles, err = client.NewSender([]string{d.Node(d.members[0]).HTTP}, client.SendOptions{Token: d.ClientOptions().Token})
 	check(t, err)
 	t.Cleanup(func() { d.vehicles.Close() })
 	return d
@@ -46,7 +48,7 @@ func (d *lossDrill) offer(r client.Reading) client.ReadingStatus {
 
 // save sends fresh readings until one is saved.
 func (d *lossDrill) save() (r client.Reading) {
-	d.await("a reading to be saved", func() bool {
+	d.Await("a reading to be saved", func() bool {
 		r, _ = client.NewReading("bus", time.Now(), d.home.Lon, d.home.Lat, 10)
 		return d.offer(r) == client.Saved
 	})
@@ -55,7 +57,7 @@ func (d *lossDrill) save() (r client.Reading) {
 
 func (d *lossDrill) askAbout(r client.Reading, patience time.Duration) api.Answer {
 	area := api.Box(d.home.Lon-1e-4, d.home.Lat-1e-4, d.home.Lon+1e-4, d.home.Lat+1e-4)
-	a, err := d.apiClient.Ask(d.t.Context(), api.Question{
+	a, err := d.Gateways.Ask(d.t.Context(), api.Question{
 		Area: area, Quantiles: []float64{0.5}, WindowS: 1, EndMS: (r.Second() + 1).Millis(), PatienceS: new(patience.Seconds()),
 	})
 	check(d.t, err)
@@ -79,7 +81,7 @@ func (d *lossDrill) restart(names []string, harm func(i int, dir string)) {
 func (d *lossDrill) reportsLoss() bool {
 	return slices.ContainsFunc(d.Nodes(), func(n cluster.Node) bool {
 		request, _ := http.NewRequest(http.MethodGet, n.HTTP+"/metrics", nil)
-		request.Header.Set("Authorization", "Bearer "+d.options().Token)
+		request.Header.Set("Authorization", "Bearer "+d.ClientOptions().Token)
 		response, err := http.DefaultClient.Do(request)
 		check(d.t, err)
 		defer response.Body.Close()
@@ -99,7 +101,7 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 				check(t, os.CopyFS(filepath.Join(copies, name), os.DirFS(d.Node(name).DataDir)))
 			}
 			lost := d.save()
-			d.awaitStatus("the coordinators to hear of the seal", func(s api.Status) bool {
+			d.AwaitStatus("the coordinators to hear of the seal", func(s api.Status) bool {
 				return s.Groups[0].SealedMS > lost.Time
 			})
 
@@ -111,7 +113,7 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 			fresh := d.save()
 			d.restart([]string{"merger-0", "merger-1"}, func(int, string) {})
 
-			if a := d.askAbout(fresh, hangs); a.Status != api.OK {
+			if a := d.askAbout(fresh, harness.Timeout); a.Status != api.OK {
 				t.Errorf("a new second is %s, with count %d", a.Status, a.Count)
 			}
 			if a := d.askAbout(lost, 2*time.Second); a.Status != api.Incomplete {
@@ -131,7 +133,7 @@ func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 	t.Parallel()
 	d, found := startLossDrill(t), filepath.Join(t.TempDir(), "found")
 	lost := d.save()
-	d.await("the frame to be on disk", func() bool {
+	d.Await("the frame to be on disk", func() bool {
 		files, _ := filepath.Glob(filepath.Join(d.Node(d.members[0]).DataDir, "frames", "*"))
 		return slices.ContainsFunc(files, func(name string) bool {
 			info, err := os.Stat(name)
@@ -149,7 +151,7 @@ func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 		check(t, os.Rename(found, dir))
 	})
 	d.restart([]string{"merger-0", "merger-1"}, func(int, string) {})
-	if a := d.askAbout(lost, hangs); a.Status != api.OK {
+	if a := d.askAbout(lost, harness.Timeout); a.Status != api.OK {
 		t.Errorf("the second that was found again is %s", a.Status)
 	}
 }
@@ -166,7 +168,7 @@ func TestStationsStopRatherThanJoinCoordinatorsWhoseDisksWereAllEmptied(t *testi
 		check(t, d.Restart(name))
 	}
 	for _, name := range d.members {
-		d.await(name+" to stop", func() bool { return !d.Running(name) })
+		d.Await(name+" to stop", func() bool { return !d.Running(name) })
 		if words := d.ExitReason(name); !strings.Contains(words, "belongs to cluster") {
 			t.Errorf("%s does not say why it stops: %s", name, words)
 		}

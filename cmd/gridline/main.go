@@ -40,10 +40,8 @@ type commands struct {
 	ReplaceGroup replaceGroupCommand `cmd:"" group:"Looking after one" help:"Give up a station's log as lost for good, and start a new one."`
 	GTFS         gtfsCommand         `cmd:"" name:"gtfs" group:"Using one" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
 
-	// Measuring and testing.
-	Load   loadCommand   `cmd:"" group:"Measuring and testing" help:"Send made-up vehicles, or replay a file, to a running cluster."`
-	Bench  benchCommand  `cmd:"" group:"Measuring and testing" help:"Measure latency and cost under a standard load, and check the answers."`
-	Faults faultsCommand `cmd:"" group:"Measuring and testing" help:"Break a cluster under load in every way, and check that it keeps its promises."`
+	// Testing.
+	Load loadCommand `cmd:"" group:"Testing" help:"Send made-up vehicles, or replay a file, to a running cluster."`
 
 	// Single nodes.
 	Merger      mergerCommand      `cmd:"" group:"Single nodes" help:"Run one merger, which answers the queries of a territory."`

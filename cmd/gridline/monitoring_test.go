@@ -13,6 +13,8 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 const rulesFile, dashboardFile = "../../deploy/prometheus/rules.yml", "../../deploy/grafana/gridline.json"
@@ -44,7 +46,7 @@ type prometheus struct {
 	url string
 }
 
-func startPrometheus(t *testing.T, r *running) prometheus {
+func startPrometheus(t *testing.T, r *harness.Launcher) prometheus {
 	dir := t.TempDir()
 	for name, text := range map[string]string{
 		"token":     r.Token,
@@ -54,7 +56,7 @@ func startPrometheus(t *testing.T, r *running) prometheus {
 	} {
 		check(t, os.WriteFile(filepath.Join(dir, name), []byte(text), 0o600))
 	}
-	address := freeAddress(t)
+	address := harness.FreeAddress(t)
 	server := exec.Command("prometheus", "--config.file=prometheus.yml", "--storage.tsdb.path=data", "--web.listen-address="+address)
 	server.Dir = dir
 	check(t, server.Start())
@@ -65,7 +67,7 @@ func startPrometheus(t *testing.T, r *running) prometheus {
 // finds waits until an expression has a value that is a number.
 func (p prometheus) finds(expression string) {
 	p.t.Helper()
-	await(p.t, "Prometheus finds "+expression, func() bool {
+	harness.Await(p.t, "Prometheus finds "+expression, func() bool {
 		response, err := http.PostForm(p.url+"/api/v1/query", url.Values{"query": {"(" + expression + ") >= 0"}})
 		if err != nil {
 			return false
@@ -107,10 +109,10 @@ func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
 		}
 	}
 
-	long, err := demo.connect(t).Query(t.Context(), "stadium")
+	long, err := demo.Connect(t).Query(t.Context(), "stadium")
 	check(t, err)
 	long.WindowS = 900 // which reaches back to before the cluster began
-	_, err = demo.connect(t).PutQuery(t.Context(), "long", long.Query)
+	_, err = demo.Connect(t).PutQuery(t.Context(), "long", long.Query)
 	check(t, err)
 	p.fires("RoadsUnobserved")
 
@@ -121,7 +123,7 @@ func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
 			}
 		}
 	}
-	status, err := demo.connect(t).Status(t.Context())
+	status, err := demo.Connect(t).Status(t.Context())
 	check(t, err)
 	p.finds(`absent(ALERTS{alertname=~"Gridline(NodeDown|NoLeader|NoMerger|LogStopped|LogShortOfCopies|Unwatched)"})`)
 	kill(status.Groups[0].Members[0].Name() + ".")

@@ -5,16 +5,17 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) {
-	b := startQuietTown(t, " --stations 3 --grace-ms 1500 ", nil) // so every group has the same members
-	box := b.target.City.File.BBox
+	b := harness.Start(t, harness.City(3), nil) // so every group has the same members
+	box := b.Target.City.File.BBox
 	observed := func(fromMS, endMS int64) float64 {
 		t.Helper()
-		a, err := b.apiClient.Ask(t.Context(), api.Question{
+		a, err := b.Gateways.Ask(t.Context(), api.Question{
 			Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5},
-			WindowS: int(endMS-fromMS) / 1000, EndMS: endMS, PatienceS: new(hangs.Seconds()),
+			WindowS: int(endMS-fromMS) / 1000, EndMS: endMS, PatienceS: new(harness.Timeout.Seconds()),
 		})
 		if check(t, err); a.Status != api.Empty {
 			t.Fatalf("got %+v", a)
@@ -24,14 +25,14 @@ func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) 
 	nextSecond := func() int64 { return time.Now().UnixMilli()/1000*1000 + 1000 }
 	// A machine that is busy enough can stall the stations, so not every second need be observed.
 	awaitObserved := func() (fromMS int64) {
-		b.await("a second that is observed", func() bool {
+		b.Await("a second that is observed", func() bool {
 			fromMS = nextSecond()
 			return observed(fromMS, fromMS+1000) == 1
 		})
 		return fromMS
 	}
 
-	firstMS := b.awaitStatus("the founding", func(api.Status) bool { return true }).FirstMS
+	firstMS := b.AwaitStatus("the founding", func(api.Status) bool { return true }).FirstMS
 	if got := observed(firstMS-60_000, firstMS); got != 0 {
 		t.Errorf("of the minute before the cluster began, %v is observed", got)
 	}

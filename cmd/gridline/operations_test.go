@@ -13,66 +13,67 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/city"
 )
 
 func TestARollingRestartOfEveryNodeMissesNoWindow(t *testing.T) {
 	t.Parallel()
-	town := startBusyTown(t)
+	town := harness.StartUnderLoad(t)
 	for _, n := range town.Nodes() {
 		town.Terminate(n.Name)
-		town.awaitAnswers()
+		town.AwaitAnswers()
 		check(t, town.Restart(n.Name))
 		check(t, town.AwaitHealthy(t.Context(), n.Name))
 	}
-	town.checkAnswers()
+	town.CheckAnswers()
 }
 
 func TestNodesAreAddedAndDrainedWithoutMissingAWindow(t *testing.T) {
 	t.Parallel()
-	town := startBusyTown(t)
-	town.add("merger-0", "--name", "merger-2")
-	town.add("merger-0", "--name", "merger-3")
-	town.add("gateway-0", "--name", "gateway-2")
-	spare := town.add("station-0", "--id", "9")
-	status := town.awaitStatus("two territories and a fifth group", func(s api.Status) bool {
+	town := harness.StartUnderLoad(t)
+	town.AddNode("merger-0", "--name", "merger-2")
+	town.AddNode("merger-0", "--name", "merger-3")
+	town.AddNode("gateway-0", "--name", "gateway-2")
+	spare := town.AddNode("station-0", "--id", "9")
+	status := town.AwaitStatus("two territories and a fifth group", func(s api.Status) bool {
 		return len(s.Layouts) == 1 && len(s.Layouts[0].Territories) == 2 && len(s.Groups) == 5 && len(s.Groups[4].Voting) == city.GroupSize
 	})
-	town.awaitAnswers()
+	town.AwaitAnswers()
 
 	leaving := []string{"merger-0", "merger-1", "gateway-0", "station-1"}
-	var drains []*program
+	var drains []*harness.Program
 	for _, name := range leaving {
-		drains = append(drains, town.command("drain --wait "+name))
+		drains = append(drains, town.Command("drain --wait "+name))
 	}
 	for i, name := range leaving {
-		drains[i].output(t)
+		drains[i].MustSucceed(t)
 		town.Terminate(name)
 	}
 	// The drained station is in no group, so the cluster can still lose any other.
 	spare.Process.Signal(syscall.SIGKILL)
-	town.awaitAnswers()
+	town.AwaitAnswers()
 	for _, name := range leaving {
-		town.command("forget " + name).output(t)
+		town.Command("forget " + name).MustSucceed(t)
 	}
-	town.awaitStatus("the nodes to be forgotten", func(s api.Status) bool {
+	town.AwaitStatus("the nodes to be forgotten", func(s api.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return slices.Contains(leaving, n.Name) })
 	})
 
 	// The new gateway has every answer too, with those of the mergers that are gone.
 	added := status.Nodes[slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == "gateway-2" })]
-	newcomer, err := client.New(client.Options{API: []string{added.HTTP}, Token: town.options().Token})
+	newcomer, err := client.New(client.Options{API: []string{added.HTTP}, Token: town.ClientOptions().Token})
 	check(t, err)
 	defer newcomer.Close()
 	now := time.Now().UnixMilli()
-	town.listen(t, newcomer, 1, func(a api.Answer) bool { town.mustBeComplete(a); return a.EndMS >= now })
-	town.checkAnswers()
+	town.Listen(t, newcomer, 1, func(a api.Answer) bool { town.MustBeComplete(a); return a.EndMS >= now })
+	town.CheckAnswers()
 }
 
 func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {
 	t.Parallel()
-	from, file, slow := startHamlet(t), filepath.Join(t.TempDir(), "backup.json"), 3.0
-	c := from.connect(t)
+	from, file, slow := harness.Up(t, ""), filepath.Join(t.TempDir(), "backup.json"), 3.0
+	c := from.Connect(t)
 	place, err := c.City(t.Context())
 	check(t, err)
 	w, s, e, n := place.BBox[0], place.BBox[1], place.BBox[2], place.BBox[3]
@@ -86,23 +87,23 @@ func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {
 	put("ring/road", road)
 	_, err = c.PutRule(t.Context(), "jam", api.Rule{Query: "ring/road", Quantile: 0.85, BelowMPS: &slow, Labels: map[string]string{"team": "roads"}})
 	check(t, err)
-	launch(t, "backup "+file+" --dir "+from.dir).output(t)
+	harness.Launch(t, "backup "+file+" --dir "+from.Dir).MustSucceed(t)
 	from.Process.Signal(syscall.SIGTERM)
 
-	to := startHamlet(t)
-	c = to.connect(t)
+	to := harness.Up(t, "")
+	c = to.Connect(t)
 	put("whole", road)
-	refused := launch(t, "restore "+file+" --dir "+to.dir)
-	if <-refused.ended; refused.ProcessState.Success() || !strings.Contains(refused.stderr.String(), `query "whole"`) {
-		t.Errorf("a taken id was not reported: %s", &refused.stderr)
+	refused := harness.Launch(t, "restore "+file+" --dir "+to.Dir)
+	if <-refused.Ended; refused.ProcessState.Success() || !strings.Contains(refused.Errors.String(), `query "whole"`) {
+		t.Errorf("a taken id was not reported: %s", &refused.Errors)
 	}
-	launch(t, "restore --replace "+file+" --dir "+to.dir).output(t)
+	harness.Launch(t, "restore --replace "+file+" --dir "+to.Dir).MustSucceed(t)
 
 	var saved, restored struct{ Queries, Rules map[string]any }
 	text, err := os.ReadFile(file)
 	check(t, err)
 	check(t, json.Unmarshal(text, &saved))
-	launch(t, "backup - --dir "+to.dir).lastLine(t, &restored)
+	harness.Launch(t, "backup - --dir "+to.Dir).LastLine(t, &restored)
 	if len(saved.Queries) != 2 || len(saved.Rules) != 1 || !reflect.DeepEqual(saved, restored) {
 		t.Errorf("saved %v\nrestored %v", saved, restored)
 	}

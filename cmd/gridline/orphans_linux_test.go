@@ -3,17 +3,18 @@ package main
 import (
 	"fmt"
 	"os"
-	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
+
+	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/load/traffic"
 )
 
 func TestNoNodeOutlivesAKilledLauncher(t *testing.T) {
 	t.Parallel()
-	town := &running{dir: t.TempDir(), cityFile: filepath.Join(t.TempDir(), "city.json")}
-	check(t, os.WriteFile(town.cityFile, launch(t, "bench city-file --seed 1 --stations 16").output(t), 0o600))
-	town.up(t)
+	town := &harness.Launcher{Dir: t.TempDir(), CityFile: harness.WriteCity(t, traffic.NewCity(16, 1))}
+	town.Up(t)
 	check(t, town.Process.Kill())
 	t.Cleanup(func() {
 		for _, n := range town.Nodes {
@@ -23,7 +24,7 @@ func TestNoNodeOutlivesAKilledLauncher(t *testing.T) {
 		}
 	})
 	for _, n := range town.Nodes {
-		await(t, n.Name+" has ended", func() bool { return !alive(n.PID) })
+		harness.Await(t, n.Name+" has ended", func() bool { return !alive(n.PID) })
 	}
 }
 

@@ -13,19 +13,20 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 // A visit is somebody at the demo's page.
 type visit struct {
 	browser
-	demo      *running
+	demo      *harness.Launcher
 	apiClient *client.Client
 }
 
 func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	b, dir := openBrowser(t), filepath.Join(t.TempDir(), "data")
 	v := visit{browser: b, demo: startDemo(t, dir, dir)}
-	v.apiClient = v.demo.connect(t)
+	v.apiClient = v.demo.Connect(t)
 	v.arrive()
 	v.drawAnArea()
 	v.drawARoadInMPH()

@@ -5,11 +5,13 @@ import (
 	"fmt"
 	"strings"
 	"text/tabwriter"
+
+	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
 type planCommand struct {
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (*planCommand) Help() string {
@@ -18,7 +20,7 @@ func (*planCommand) Help() string {
 }
 
 func (c *planCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -33,35 +34,35 @@ func TestOneHotCellIsThinnedThenSplitAndComesHomeWithEveryBoundKept(t *testing.T
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	town := startQuietTown(t, " --stations 6 --grace-ms 1500", func(n cluster.Node) []string {
+	town := harness.Start(t, harness.City(6), func(n cluster.Node) []string {
 		return map[view.Role][]string{view.Station: {"--uplink-mbit", "2"}}[n.Role]
 	})
-	place := town.target.City
+	place := town.Target.City
 	home, _ := grid.PointAt(place.Stations[0].Lon, place.Stations[0].Lat)
 	cell, _, _ := place.Grid.Locate(home)
 	box := place.Grid.Bounds(cell).Degrees()
 	whole := api.Query{Area: api.Box(place.BBox[0], place.BBox[1], place.BBox[2], place.BBox[3]), Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: 2, Epsilon: 0.1}
 	half := whole
 	half.Area = api.Box(box[0], box[1], (box[0]+box[2])/2, box[3])
-	town.stand("whole", whole)
-	town.stand("half", half)
+	town.AddQuery("whole", whole)
+	town.AddQuery("half", half)
 	var rate atomic.Int32
-	town.follow()
-	town.send(crowdIn(place.Grid.Bounds(cell), &rate))
+	town.SubscribeToAll()
+	town.Send(crowdIn(place.Grid.Bounds(cell), &rate))
 	at := func(readings int32, what string, planned func([]api.CellPlan) bool) {
 		rate.Store(readings)
-		town.await(what, func() bool { p, err := town.apiClient.Plan(t.Context()); return err == nil && planned(p.Cells) })
-		town.awaitAnswers()
+		town.Await(what, func() bool { p, err := town.Gateways.Plan(t.Context()); return err == nil && planned(p.Cells) })
+		town.AwaitAnswers()
 	}
 
 	at(2500, "an allowance", func(cells []api.CellPlan) bool { return len(cells) == 1 && cells[0].ErrorBudget > 0 })
 	half.Epsilon, whole.Epsilon = 0, 0.001
-	town.stand("exact", half)
-	town.stand("strict", whole)
-	town.awaitAnswers()
+	town.AddQuery("exact", half)
+	town.AddQuery("strict", whole)
+	town.AwaitAnswers()
 	at(6000, "a split", func(cells []api.CellPlan) bool {
 		return len(cells) == 1 && slices.ContainsFunc(cells[0].Fractions[1:], func(f api.Fraction) bool { return f.Readings > 0 && f.Held < 1 })
 	})
 	at(100, "the cell to come home", func(cells []api.CellPlan) bool { return len(cells) == 0 })
-	town.checkAnswers()
+	town.CheckAnswers()
 }

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -47,22 +48,22 @@ func spellings(vehicle string) [][]byte {
 
 func TestAVehicleIsNamedNowhereButInTheLogsOfStationsAndLeavesThose(t *testing.T) {
 	t.Parallel() // it mostly waits
-	town := &running{dir: t.TempDir(), cityFile: filepath.Join(t.TempDir(), "city.json")}
-	check(t, os.WriteFile(town.cityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
+	town := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "city.json")}
+	check(t, os.WriteFile(town.CityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
 		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`), 0o600))
-	town.up(t)
-	_, err := town.connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
+	town.Up(t)
+	_, err := town.Connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
 	check(t, err)
 
-	t.Run("idle", func(t *testing.T) { town.trail(t, "WVWZZZ1KZ6W123456") })
-	launch(t, "load --rate 2000 --dir "+town.dir)
-	t.Run("busy", func(t *testing.T) { town.trail(t, "14627333968358193854") })
+	t.Run("idle", func(t *testing.T) { traceVehicle(t, town, "WVWZZZ1KZ6W123456") })
+	harness.Launch(t, "load --rate 2000 --dir "+town.Dir)
+	t.Run("busy", func(t *testing.T) { traceVehicle(t, town, "14627333968358193854") })
 }
 
-// trail sends readings of every fate from one vehicle, and looks for it until it is gone.
-func (r *running) trail(t *testing.T, vehicle string) {
+// traceVehicle sends readings of every fate from one vehicle, and looks for it until it is gone.
+func traceVehicle(t *testing.T, r *harness.Launcher, vehicle string) {
 	var shown []byte
-	await(t, "a reading is saved", func() bool {
+	harness.Await(t, "a reading is saved", func() bool {
 		now := time.Now().UnixMilli()
 		one := func(ms int64, lon, speed float64) string {
 			return fmt.Sprintf(`{"vehicle": %q, "time_ms": %d, "lon": %v, "lat": 0.001, "speed_mps": %v}`, vehicle, ms, lon, speed)
@@ -71,18 +72,18 @@ func (r *running) trail(t *testing.T, vehicle string) {
 			one(now-3000, 0.001, 9), one(now-99_000, 0.001, 9), one(now+99_000, 0.001, 9), one(now, 5, 9), one(now, 0.001, 999), one(-1, 0.001, 9))
 		var reply []byte
 		for _, text := range []string{body[:len(body)-9], body} {
-			_, reply = request(t, http.DefaultClient, "POST", r.each(view.Station)[3].HTTP+"/v1/readings", r.Token, text)
+			_, reply = request(t, http.DefaultClient, "POST", nodesOf(r, view.Station)[3].HTTP+"/v1/readings", r.Token, text)
 			shown = append(shown, reply...)
 		}
 		return bytes.HasPrefix(reply, []byte(`{"saved":`)) && !bytes.HasPrefix(reply, []byte(`{"saved":0`))
 	})
 	saved, needles := time.Now(), spellings(vehicle)
-	if found := filesWith(r.dir, needles...); len(found) < 2 {
+	if found := filesWith(r.Dir, needles...); len(found) < 2 {
 		t.Fatalf("the search is blind: a saved reading is on two disks, but was found in %v", found)
 	}
-	await(t, "the vehicle has left the disk", func() bool {
+	harness.Await(t, "the vehicle has left the disk", func() bool {
 		time.Sleep(time.Second)
-		return len(filesWith(r.dir, needles...)) == 0
+		return len(filesWith(r.Dir, needles...)) == 0
 	})
 	t.Logf("gone %.0f s after it was saved", time.Since(saved).Seconds())
 
@@ -91,7 +92,7 @@ func (r *running) trail(t *testing.T, vehicle string) {
 		urls = append(urls, n.HTTP+"/metrics")
 	}
 	for _, url := range urls {
-		await(t, url+" answers", func() bool {
+		harness.Await(t, url+" answers", func() bool {
 			status, text := request(t, http.DefaultClient, "GET", url, r.Token, "")
 			shown = append(shown, text...)
 			return status == http.StatusOK

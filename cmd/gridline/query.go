@@ -13,6 +13,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
 type queryCommand struct {
@@ -29,9 +30,9 @@ type questionFlags struct {
 	Box         *box         `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
 	Width       float64      `placeholder:"METRES" help:"Width of the corridor along a LineString."`
 	Percentiles []percentile `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
-	Window      span         `short:"w" default:"60s" help:"Length of the window."`
+	Window      flags.Span   `short:"w" default:"60s" help:"Length of the window."`
 	Epsilon     float64      `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
-	Patience    *span        `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
+	Patience    *flags.Span  `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
 	MinSpeed    float64      `placeholder:"SPEED" help:"Leave out slower readings, such as those of standing vehicles."`
 	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
 	unitFlag
@@ -95,10 +96,10 @@ func readArea(path string) (api.Geometry, []api.Feature, error) {
 type queryAddCommand struct {
 	ID string `arg:"" optional:"" help:"The query's id. For a collection of several features, what goes before each one's name."`
 	questionFlags
-	Refresh span   `short:"r" default:"1s" help:"Time between answers."`
-	NameBy  string `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
+	Refresh flags.Span `short:"r" default:"1s" help:"Time between answers."`
+	NameBy  string     `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (*queryAddCommand) Help() string {
@@ -110,7 +111,7 @@ func (*queryAddCommand) Help() string {
 }
 
 func (c *queryAddCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -165,11 +166,11 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 
 type queryListCommand struct {
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *queryListCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -187,11 +188,11 @@ type queryShowCommand struct {
 	ID string `arg:"" help:"The query's id."`
 	unitFlag
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *queryShowCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -224,11 +225,11 @@ func (c *queryShowCommand) Run(ctx context.Context) error {
 type queryRemoveCommand struct {
 	IDs []string `arg:"" name:"id" help:"The queries' ids."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *queryRemoveCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	for i := 0; err == nil && i < len(c.IDs); i++ {
 		if err = apiClient.DeleteQuery(ctx, c.IDs[i]); err == nil {
 			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
@@ -239,13 +240,13 @@ func (c *queryRemoveCommand) Run(ctx context.Context) error {
 
 type queryAskCommand struct {
 	questionFlags
-	End moment `placeholder:"TIME" help:"End of the window: how long ago (10m), a time today (17:30:00), or RFC 3339. By default now."`
+	End flags.Moment `placeholder:"TIME" help:"End of the window: how long ago (10m), a time today (17:30:00), or RFC 3339. By default now."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *queryAskCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}

@@ -6,12 +6,14 @@ import (
 	"path/filepath"
 	"strings"
 	"testing"
+
+	"github.com/gridline/gridline/internal/lab/harness"
 )
 
 func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 	t.Parallel()
-	r := startHamlet(t)
-	city, err := r.connect(t).City(t.Context())
+	r := harness.Up(t, "")
+	city, err := r.Connect(t).City(t.Context())
 	check(t, err)
 	files := t.TempDir()
 	west, south, east, north := city.BBox[0], city.BBox[1], city.BBox[2], city.BBox[3]
@@ -19,9 +21,9 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 		{"type": "Feature", "properties": {"name": "rising"}, "geometry": {"type": "LineString", "coordinates": [[%[1]v, %[2]v], [%[3]v, %[4]v]]}},
 		{"type": "Feature", "id": 7, "properties": null, "geometry": {"type": "LineString", "coordinates": [[%[1]v, %[4]v], [%[3]v, %[2]v]]}}]}`,
 		west, south, east, north), 0o600))
-	launch(t, "load --rate 2000 --dir "+r.dir)
-	await(t, "readings are counted", func() bool {
-		return strings.Contains(string(launch(t, "query ask -w 2 --dir "+r.dir).output(t)), "km/h")
+	harness.Launch(t, "load --rate 2000 --dir "+r.Dir)
+	harness.Await(t, "readings are counted", func() bool {
+		return strings.Contains(string(harness.Launch(t, "query ask -w 2 --dir "+r.Dir).MustSucceed(t)), "km/h")
 	})
 
 	for _, step := range [][2]string{
@@ -45,7 +47,7 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 		{"alert rm moving", "Deleted moving"},
 		{"query rm all road/7", "Deleted road/7"},
 	} {
-		if got := string(launch(t, step[0]+" --dir "+r.dir).output(t)); !strings.Contains(got, step[1]) {
+		if got := string(harness.Launch(t, step[0]+" --dir "+r.Dir).MustSucceed(t)); !strings.Contains(got, step[1]) {
 			t.Errorf("gridline %s printed no %q:\n%s", step[0], step[1], got)
 		}
 	}

@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -19,11 +20,11 @@ const listed = 10
 type statusCommand struct {
 	All bool `short:"a" help:"List every station, not only the busiest and those in trouble."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *statusCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
 type tokenCommand struct {
@@ -24,7 +25,7 @@ type tokenCreateCommand struct {
 	Rights []string       `required:"" enum:"send,read,manage,administer" placeholder:"RIGHT" help:"Any of send, read, manage and administer."`
 	Limit  map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the usual, such as connections=5000. docs/security.md lists them."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *tokenCreateCommand) Run(ctx context.Context) error {
@@ -34,7 +35,7 @@ func (c *tokenCreateCommand) Run(ctx context.Context) error {
 	if limits.DisallowUnknownFields(); limits.Decode(&grant.Limits) != nil {
 		return fmt.Errorf("--limit: not all of %s are limits; \"gridline token list --json\" shows their names", text)
 	}
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -48,11 +49,11 @@ func (c *tokenCreateCommand) Run(ctx context.Context) error {
 
 type tokenListCommand struct {
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *tokenListCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err != nil {
 		return err
 	}
@@ -71,11 +72,11 @@ func (c *tokenListCommand) Run(ctx context.Context) error {
 type tokenRevokeCommand struct {
 	Name string `arg:"" help:"The token's name."`
 	jsonFlag
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *tokenRevokeCommand) Run(ctx context.Context) error {
-	apiClient, err := c.connect()
+	apiClient, err := c.Connect()
 	if err == nil {
 		err = apiClient.RevokeToken(ctx, c.Name)
 	}

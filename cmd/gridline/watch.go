@@ -12,20 +12,21 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
 // streamFlags choose a stream of answers, and when to stop reading it.
 type streamFlags struct {
-	IDs   []string `arg:"" name:"id" optional:"" help:"The queries' ids. By default all of them, later ones too."`
-	After moment   `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
-	For   span     `placeholder:"10m" help:"Stop after so long."`
-	Count int      `short:"n" help:"Stop after so many answers."`
-	clusterFlags
+	IDs   []string     `arg:"" name:"id" optional:"" help:"The queries' ids. By default all of them, later ones too."`
+	After flags.Moment `placeholder:"TIME" help:"Start with the windows that end after this: how long ago (2m), a time today, or RFC 3339. Five minutes are kept."`
+	For   flags.Span   `placeholder:"10m" help:"Stop after so long."`
+	Count int          `short:"n" help:"Stop after so many answers."`
+	flags.Cluster
 }
 
 // subscribe opens the stream. A query in lastEndMS starts after that window.
 func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64) (*client.Subscription, error) {
-	apiClient, err := s.connect()
+	apiClient, err := s.Connect()
 	if err != nil {
 		return nil, err
 	}

@@ -1,7 +1,7 @@
 // Command hostile does the worst that we could think of to a running cluster, with one token, and
-// counts what it was told. Run it beside "gridline bench", whose report then shows what others noticed.
+// counts what it was told. Run it beside "gridline-lab bench", whose report then shows what others noticed.
 //
-//	gridline bench --stations 64 --queries 800 --seconds 40 --dir /var/tmp/run &
+//	gridline-lab bench --stations 64 --queries 800 --seconds 40 --dir /var/tmp/run &
 //	go run ./hostile -dir /var/tmp/run/gridline-bench-*
 package main
 

@@ -10,7 +10,7 @@ gridline=$1 out=$2 started=0
 mkdir -p "$out"
 while read -r name flags; do
   report=$(mktemp "$out/$name.XXXX.json")
-  "$gridline" bench --profile stadium --stations 48 --queries 600 --seconds 28 --dir "${SCRATCH:-/dev/shm}" --json $flags \
+  "$gridline-lab" bench --profile stadium --stations 48 --queries 600 --seconds 28 --dir "${SCRATCH:-/dev/shm}" --json $flags \
     </dev/null >"$report" 2>"${report%json}log" &
   # Runs go in step, because checking one takes every core.
   ((++started % ${AT_ONCE:-1})) || wait

@@ -21,7 +21,7 @@ machine() {
     --dir "$work/$space" "$@" >"$work/$space.log" 2>&1 &
 }
 
-"$gridline" bench city-file --stations $stations --seed $seed >"$work/city.json"
+"$gridline-lab" bench city-file --stations $stations --seed $seed >"$work/city.json"
 ip netns add $net-centre
 ip -n $net-centre link add name hub up type bridge
 ip -n $net-centre address add $centre/24 dev hub
@@ -38,6 +38,6 @@ for i in centre $(seq 0 $((stations - 1))); do
   timeout 90 sh -c "until [ -e '$work/$i/cluster.json' ]; do sleep 0.2; done"
 done
 
-ip netns exec $net-centre "$gridline" bench part --profile stadium --queries 600 --seconds 28 --seed $seed \
+ip netns exec $net-centre "$gridline-lab" bench part --profile stadium --queries 600 --seconds 28 --seed $seed \
   --part 0/1 --dir "$work/centre" --out "$work/record" >&2
-"$gridline" bench combine --city "$work/city.json" --json "$work/record"
+"$gridline-lab" bench combine --city "$work/city.json" --json "$work/record"

@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/city"
@@ -122,7 +121,7 @@ func TestReadingsGoRoundTheNeighboursUntilTheyAreSettled(t *testing.T) {
 	}}
 	totals := f.run(t, 0)
 	saved := uint64(len(f.savedAt))
-	if totals.Outcomes != (Outcomes{Readings: rate, Saved: saved, Late: rate - saved}) || totals.Resent == 0 || totals.Audit.Wrong > 0 {
+	if totals.Outcomes != (Outcomes{Readings: rate, Saved: saved, Late: rate - saved}) || totals.Resent == 0 || len(totals.Contradictions) > 0 {
 		t.Errorf("%+v, but %d were saved", totals, saved)
 	}
 }
@@ -131,7 +130,7 @@ func TestTwoStationsThatDisagreeAreReported(t *testing.T) {
 	f := &fake{verdict: func(station int, _ client.Reading) client.ReadingStatus {
 		return []client.ReadingStatus{client.Saved, client.Late, client.Late, client.Saved}[station]
 	}}
-	if totals := f.run(t); totals.Audit.Kinds[audit.Contradiction] == 0 {
+	if totals := f.run(t); len(totals.Contradictions) == 0 {
 		t.Error("no reading was found to be both saved and late")
 	}
 }

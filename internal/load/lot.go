@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -18,7 +18,7 @@ type StationSecond struct {
 	Readings   []client.Reading
 	ReceivedMS []uint16 // when the station hears each, from the second's start
 	Duplicates []int32  // those that its nearest neighbour hears too
-	Statuses   []audit.Fate
+	Statuses   []acks.Set
 
 	sender *Sender
 	own    timetable

@@ -1,11 +1,13 @@
 package load
 
 import (
+	"fmt"
 	"maps"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/client"
-	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/load/latency"
 )
 
@@ -28,7 +30,7 @@ func (f *Outcomes) Merge(o Outcomes) {
 }
 
 // Outcome returns the verdict that says most about a reading, or false if it was never sent.
-func Outcome(f audit.Fate) (client.ReadingStatus, bool) {
+func Outcome(f acks.Set) (client.ReadingStatus, bool) {
 	for _, v := range [...]client.ReadingStatus{client.Saved, client.Late, client.Invalid, client.Expired, client.Unknown, client.Early} {
 		if f.Has(v) {
 			return v, true
@@ -37,7 +39,7 @@ func Outcome(f audit.Fate) (client.ReadingStatus, bool) {
 	return 0, false
 }
 
-func (f *Outcomes) add(fate audit.Fate, n uint64) {
+func (f *Outcomes) add(fate acks.Set, n uint64) {
 	f.Readings += n
 	if v, sent := Outcome(fate); sent {
 		*[...]*uint64{client.Saved: &f.Saved, client.Late: &f.Late, client.Early: &f.Early,
@@ -53,7 +55,16 @@ type Totals struct {
 	Resent   uint64            // times that a reading was sent again after an unknown
 	Acks     latency.Histogram // from when each reading was due to be sent, until its last verdict
 	Lag      latency.Histogram // by how much the sender itself was behind at each tick
-	Audit    audit.Result      // of verdicts that contradict each other
+
+	Contradictions []acks.Contradiction
+}
+
+// Err describes the contradictions, or is nil if there are none.
+func (t Totals) Err() error {
+	if len(t.Contradictions) == 0 {
+		return nil
+	}
+	return fmt.Errorf("%d readings got contradictory statuses; for one, %w", len(t.Contradictions), t.Contradictions[0])
 }
 
 // Totals may be called while a load runs. Fates are counted a lot at a time.
@@ -61,8 +72,9 @@ func (s *Sender) Totals() Totals {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.totals
-	t.Acks, t.Lag, t.Audit = maps.Clone(t.Acks), maps.Clone(t.Lag), audit.Result{}
-	t.Audit.Merge(s.totals.Audit)
+	t.Acks = maps.Clone(t.Acks)
+	t.Lag = maps.Clone(t.Lag)
+	t.Contradictions = slices.Clone(t.Contradictions)
 	return t
 }
 
@@ -91,20 +103,20 @@ func (s *Sender) noteGivenUp(p parcel) {
 
 func (s *Sender) account(lot *StationSecond) {
 	var counts [1 << 8]uint64
-	var contradictions audit.Result
+	var contradictions []acks.Contradiction
 	for i, fate := range lot.Statuses {
 		if counts[fate]++; fate.Contradictory() {
-			contradictions.Add(audit.Contradicted(lot.Readings[i], fate))
+			contradictions = append(contradictions, acks.Contradiction{Reading: lot.Readings[i], Statuses: fate})
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for fate, n := range counts {
 		if n > 0 {
-			s.totals.Outcomes.add(audit.Fate(fate), n)
+			s.totals.Outcomes.add(acks.Set(fate), n)
 		}
 	}
-	s.totals.Audit.Merge(contradictions)
+	s.totals.Contradictions = append(s.totals.Contradictions, contradictions...)
 	if s.settled != nil {
 		s.settled(lot)
 	}

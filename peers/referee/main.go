@@ -1,4 +1,4 @@
-// Referee puts the load of `gridline bench` on another system, and judges its answers.
+// Referee puts the load of `gridline-lab bench` on another system, and judges its answers.
 //
 // It makes the same city, traffic and queries from the same seed, and writes the queries and a
 // ready-made cell index to a folder. It starts the peer, sends it the readings in real time, notes

@@ -5,7 +5,7 @@
 //
 // There are three checks, which can be used apart:
 //
-//   - A Fate gathers the verdicts on one reading, and says whether it counts.
+//   - An acks.Set gathers the statuses on one reading, and says whether it counts.
 //   - A Follower takes a query's answers as a subscriber got them, and checks all that needs no
 //     readings: order, presence, and that each answer is well formed and about what was asked.
 //   - Verify counts the saved readings in the window and area of each answer, and checks its

@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load/acks"
 )
 
 // A Record is a whole run written down: every verdict that senders got, and every answer
@@ -29,7 +30,7 @@ type identity struct {
 
 type entry struct {
 	speed  client.Speed
-	fate   Fate
+	fate   acks.Set
 	rivals bool // copies differed in speed, and a sender cannot know which was saved first
 }
 
@@ -142,7 +143,7 @@ func (r *Record) Check(ctx context.Context) Result {
 }
 
 // Contradicted is the fault of a reading with a contradictory fate.
-func Contradicted(r client.Reading, f Fate) *Fault {
+func Contradicted(r client.Reading, f acks.Set) *Fault {
 	return &Fault{Kind: Contradiction, Detail: fmt.Sprintf("the reading at %d from %d, %d was called %s", r.Time, r.Position.X, r.Position.Y, f)}
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
@@ -105,7 +106,7 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 			default:
 				saved = append(saved, sent)
 			}
-			lot.Statuses = append(lot.Statuses, audit.Fate(0).With(verdict))
+			lot.Statuses = append(lot.Statuses, acks.Set(0).With(verdict))
 		}
 		r.Sent.note(lot, start)
 	}

@@ -35,7 +35,9 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 		return nil, err
 	}
 	checked := audit.Verify(ctx, claims, whole.truth(model))
-	checked.Merge(whole.Sent.Audit)
+	for _, c := range whole.Sent.Contradictions {
+		checked.Add(audit.Contradicted(c.Reading, c.Statuses))
+	}
 	checked.Merge(whole.Heard.Audit)
 
 	var machines []Machine
@@ -86,7 +88,7 @@ func (s *Sent) merge(other *Sent) {
 	s.Resent += other.Resent
 	s.Acks.Merge(other.Acks)
 	s.Lag.Merge(other.Lag)
-	s.Audit.Merge(other.Audit)
+	s.Contradictions = append(s.Contradictions, other.Contradictions...)
 	for second, n := range other.Saved {
 		s.Saved[second] += n
 	}

@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -54,7 +55,7 @@ type Exception struct {
 // places is rising numbers, each written as its distance from the one before.
 type places []byte
 
-func placesOf(fates []audit.Fate, wanted func(audit.Fate) bool) (p places) {
+func placesOf(fates []acks.Set, wanted func(acks.Set) bool) (p places) {
 	last := 0
 	for i, fate := range fates {
 		if wanted(fate) {
@@ -90,8 +91,8 @@ func (s *Sent) note(lot *load.StationSecond, start reading.Second) {
 	if saved < len(lot.Statuses) {
 		s.Exceptions = append(s.Exceptions, Exception{
 			Station: lot.Station, Second: second,
-			Unsaved:  placesOf(lot.Statuses, func(f audit.Fate) bool { return !f.Saved() }),
-			Doubtful: placesOf(lot.Statuses, audit.Fate.Doubtful),
+			Unsaved:  placesOf(lot.Statuses, func(f acks.Set) bool { return !f.Saved() }),
+			Doubtful: placesOf(lot.Statuses, acks.Set.Doubtful),
 		})
 	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
@@ -23,7 +24,7 @@ func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 	for second := range p.Seconds {
 		// A bad run: as much is unsaved as any profile allows, at random, and waits are all over the place.
 		for station := range p.Stations / 1000 {
-			lot := &load.StationSecond{Station: station, Second: start + reading.Second(second), Statuses: make([]audit.Fate, p.Rate/p.Stations)}
+			lot := &load.StationSecond{Station: station, Second: start + reading.Second(second), Statuses: make([]acks.Set, p.Rate/p.Stations)}
 			for i := range lot.Statuses {
 				if random.IntN(100) > 0 {
 					lot.Statuses[i] = lot.Statuses[i].With(client.Saved)

@@ -7,7 +7,6 @@ import (
 	"context"
 	"fmt"
 	"math"
-	"os"
 	"os/exec"
 	"strings"
 	"time"
@@ -19,8 +18,7 @@ import (
 // operate runs one of the program's own commands, as an operator would, until it succeeds.
 func (s *scene) operate(args ...string) bool {
 	return s.need(s.await(s.ctx, func(ctx context.Context) error {
-		self, _ := os.Executable()
-		output, err := exec.CommandContext(ctx, self, append(args, "--dir", s.Dir)...).CombinedOutput()
+		output, err := exec.CommandContext(ctx, s.Binary, append(args, "--dir", s.Dir)...).CombinedOutput()
 		lines := bytes.Split(bytes.TrimSpace(output), []byte("\n"))
 		if err != nil {
 			sleep(ctx, time.Second)

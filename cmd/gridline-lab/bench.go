@@ -13,6 +13,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/bench"
 	"github.com/gridline/gridline/internal/load/traffic"
@@ -29,12 +30,12 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile   string `default:"town" enum:"town,city,stadium,crash,region" help:"The load: town, city, stadium, crash or region."`
-	Stations  int    `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
-	Seed      uint64 `help:"Seed of the city, the traffic and the queries. By default a new one."`
-	CommitMS  int    `help:"Time between a station's commits."`
-	GraceMS   int    `help:"Time from a second's end to its seal."`
-	Retention span   `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
+	Profile   string     `default:"town" enum:"town,city,stadium,crash,region" help:"The load: town, city, stadium, crash or region."`
+	Stations  int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
+	Seed      uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
+	CommitMS  int        `help:"Time between a station's commits."`
+	GraceMS   int        `help:"Time from a second's end to its seal."`
+	Retention flags.Span `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
 }
 
 func (f *cityFlags) city() (*city.City, error) {
@@ -50,14 +51,14 @@ func (f *cityFlags) city() (*city.City, error) {
 
 // loadFlags change a profile's load.
 type loadFlags struct {
-	Rate      int      `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
-	Queries   int      `group:"Changing the load" help:"Number of standing queries."`
-	Seconds   int      `group:"Changing the load" default:"120" help:"Length of the run."`
-	Churn     int      `group:"Changing the load" default:"2" help:"Queries that come, and that go, each second."`
-	AreaCells float64  `group:"Changing the load" help:"Give every query an area of this many cells."`
-	Window    span     `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
-	Epsilon   *float64 `group:"Changing the load" help:"Give every query this bound."`
-	Checks    *int     `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
+	Rate      int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
+	Queries   int        `group:"Changing the load" help:"Number of standing queries."`
+	Seconds   int        `group:"Changing the load" default:"120" help:"Length of the run."`
+	Churn     int        `group:"Changing the load" default:"2" help:"Queries that come, and that go, each second."`
+	AreaCells float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
+	Window    flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
+	Epsilon   *float64   `group:"Changing the load" help:"Give every query this bound."`
+	Checks    *int       `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
 }
 
 func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profile, error) {
@@ -87,13 +88,12 @@ func (f reportFlags) give(r *bench.Report) error {
 	}
 	r.Print(os.Stderr)
 	if r.Void {
-		fmt.Fprintln(os.Stderr, "gridline:", r.Err())
+		fmt.Fprintln(os.Stderr, "gridline-lab:", r.Err())
 	}
 	if err := json.NewEncoder(os.Stdout).Encode(r); err != nil || !r.Void {
 		return err
 	}
-	os.Exit(1) // an error message would follow the report, where both streams go to one place
-	return nil
+	return errReported
 }
 
 func (f reportFlags) progress() io.Writer {
@@ -119,8 +119,8 @@ type benchRunCommand struct {
 	TLS            bool              `group:"Changing the cluster" help:"Use TLS on every connection."`
 	NoTokens       bool              `group:"Changing the cluster" help:"Ask for no tokens, which an older --node-binary may not know of."`
 	NodeFlags      map[string]string `group:"Changing the cluster" mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role or for one node, such as station='--uplink-mbit 50'."`
-	NodeBinary     string            `group:"Changing the cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes of another build of gridline."`
-	CPUProfiles    string            `group:"Changing the cluster" type:"path" placeholder:"DIR" help:"Write each node's CPU and heap profile there."`
+	nodeBinaryFlag
+	CPUProfiles string `group:"Changing the cluster" type:"path" placeholder:"DIR" help:"Write each node's CPU and heap profile there."`
 }
 
 func (c *benchRunCommand) Run(ctx context.Context) error {
@@ -132,6 +132,11 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	cleanUp, err := c.findNodeBinary(ctx)
+	if err != nil {
+		return err
+	}
+	defer cleanUp()
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
 		Roadside: bench.Roadside{Cores: c.StationCores, Mbit: c.StationMbit}, Roll: c.RollingRestart,
@@ -171,7 +176,7 @@ type benchPartCommand struct {
 	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`
 	Used    bool   `help:"The cluster has older readings, so check only windows that lie within the run."`
 	loadFlags
-	clusterFlags
+	flags.Cluster
 }
 
 func (c *benchPartCommand) Run(ctx context.Context) (err error) {
@@ -205,7 +210,7 @@ func (c *benchPartCommand) cast(ctx context.Context, player *bench.Player) (err 
 		return fmt.Errorf("finding the nodes to watch: %w", err)
 	}
 	stations := city.GroupSize
-	if player.Cluster, err = c.options(); err != nil {
+	if player.Cluster, err = c.Options(); err != nil {
 		return err
 	}
 	if part := &player.Part; c.Part != "" {

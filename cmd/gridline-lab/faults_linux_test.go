@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/faults"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/mutants"
 )
 
@@ -18,8 +19,8 @@ func injectFaults(t *testing.T, flags string) (report faults.Report, succeeded b
 	if err := faults.Possible(); err != nil {
 		t.Skip(err)
 	}
-	run := launch(t, "faults --json --seed 1 --stations 6 --rate 600 --dir "+t.TempDir()+" "+flags)
-	run.lastLine(t, &report)
+	run := harness.Launch(t, "faults --json --seed 1 --stations 6 --rate 600 --dir "+t.TempDir()+" "+flags)
+	run.LastLine(t, &report)
 	return report, run.ProcessState.Success()
 }
 
@@ -67,7 +68,7 @@ var bugsUnderFaults = []struct {
 
 func TestFaultsBringOutPlantedBugs(t *testing.T) {
 	if !*planted {
-		t.Skip("go test ./cmd/gridline -run FaultsBringOut -planted -v")
+		t.Skip("go test ./cmd/gridline-lab -run FaultsBringOut -planted -v")
 	}
 	var bugs []mutants.Bug
 	for _, b := range bugsUnderFaults {

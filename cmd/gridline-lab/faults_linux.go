@@ -17,10 +17,16 @@ func (c *faultsCommand) Run(ctx context.Context) error {
 		fmt.Println(strings.Join(faults.Names(), "\n"))
 		return nil
 	}
+	cleanUp, err := c.findNodeBinary(ctx)
+	if err != nil {
+		return err
+	}
+	defer cleanUp()
 	if !faults.Isolated() {
+		os.Setenv(nodeBinaryVariable, c.NodeBinary)
 		code, err := faults.Isolate(ctx)
 		if code != 0 {
-			os.Exit(1) // it has said why
+			return errReported
 		}
 		return err
 	}
@@ -42,7 +48,7 @@ func (c *faultsCommand) Run(ctx context.Context) error {
 		err = json.NewEncoder(os.Stdout).Encode(report)
 	}
 	if report.Wrong > 0 {
-		os.Exit(1) // the report has said why
+		return errReported
 	}
 	return err
 }

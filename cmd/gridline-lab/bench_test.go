@@ -10,8 +10,12 @@ import (
 
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/bench"
+	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/lab/mutants"
 )
+
+// smallCity is the flags for the same city as harness.SmallCity.
+const smallCity = " --stations 4 --grace-ms 1500 "
 
 const briefLoad = " --rate 4000 --queries 30 --seconds 5 --seed 1 "
 
@@ -30,8 +34,8 @@ func sound(t *testing.T, r *bench.Report) {
 func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 	t.Parallel()
 	var report bench.Report
-	run := launch(t, "bench --json --dir "+t.TempDir()+hamlet+briefLoad)
-	run.lastLine(t, &report)
+	run := harness.Launch(t, "bench --json --dir "+t.TempDir()+smallCity+briefLoad)
+	run.LastLine(t, &report)
 	if sound(t, &report); report.Fates.Readings != 20_000 || report.Void == run.ProcessState.Success() {
 		t.Errorf("%d readings; void is %v, with %v", report.Fates.Readings, report.Void, run.ProcessState)
 	}
@@ -39,22 +43,22 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 
 func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 	t.Parallel()
-	town, records := startHamlet(t), t.TempDir()
+	town, records := harness.Up(t, ""), t.TempDir()
 	part := fmt.Sprintf("bench part --profile stadium --checks 0 %s --rate 400", briefLoad)
-	var parts []*program
+	var parts []*harness.Program
 	for i := range 2 {
-		parts = append(parts, launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(town.API, ","), town.Token, records, i)))
+		parts = append(parts, harness.Launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(town.API, ","), town.Token, records, i)))
 	}
-	for _, p := range append(parts, launch(t, fmt.Sprintf("%s --dir %s --out %s/nodes", part, town.dir, records))) {
-		p.output(t)
+	for _, p := range append(parts, harness.Launch(t, fmt.Sprintf("%s --dir %s --out %s/nodes", part, town.Dir, records))) {
+		p.MustSucceed(t)
 	}
 	var report bench.Report
-	launch(t, fmt.Sprintf("bench combine --json --city %s %s/0 %[2]s/1 %[2]s/nodes", town.cityFile, records)).lastLine(t, &report)
+	harness.Launch(t, fmt.Sprintf("bench combine --json --city %s %s/0 %[2]s/1 %[2]s/nodes", town.CityFile, records)).LastLine(t, &report)
 	if sound(t, &report); report.Parts != 2 || report.Fates.Readings <= 2000 {
 		t.Errorf("%d parts sent %d readings, with a surge", report.Parts, report.Fates.Readings)
 	}
-	short := launch(t, fmt.Sprintf("bench combine --city %s %s/0", town.cityFile, records))
-	if <-short.ended; short.ProcessState.Success() || !strings.Contains(short.stderr.String(), "missing") {
+	short := harness.Launch(t, fmt.Sprintf("bench combine --city %s %s/0", town.CityFile, records))
+	if <-short.Ended; short.ProcessState.Success() || !strings.Contains(short.Errors.String(), "missing") {
 		t.Error("a report was made without one part's record")
 	}
 }
@@ -113,8 +117,8 @@ func TestBenchCatchesPlantedBugs(t *testing.T) {
 			t.Run(bug.Name, func(t *testing.T) {
 				t.Parallel()
 				var report bench.Report
-				run := launch(t, "bench --json --dir "+t.TempDir()+" --node-binary "+filepath.Join(programs, bug.Name)+hamlet+briefLoad)
-				run.lastLine(t, &report)
+				run := harness.Launch(t, "bench --json --dir "+t.TempDir()+" --node-binary "+filepath.Join(programs, bug.Name)+smallCity+briefLoad)
+				run.LastLine(t, &report)
 				if report.Kinds[kind] == 0 || !report.Void || run.ProcessState.Success() {
 					t.Fatalf("no fault of kind %s made the run void: %v, %v", kind, report.Kinds, run.ProcessState)
 				}

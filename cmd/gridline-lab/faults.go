@@ -11,13 +11,13 @@ type faultsCommand struct {
 	Timed    bool     `help:"Inject faults one at a time, and check the promises of speed too. The machine needs cores to spare."`
 	JSON     bool     `help:"Print the report as one line of JSON, and the story to standard error."`
 
-	Stations   int    `group:"Changing the cluster" default:"9" help:"Number of stations."`
-	Mergers    int    `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
-	Rate       int    `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
-	TLS        bool   `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
-	NodeBinary string `group:"Changing the cluster" type:"existingfile" placeholder:"FILE" help:"Run the nodes of another build of gridline."`
-	Dir        string `group:"Changing the cluster" type:"existingdir" help:"Where to make the folder for the nodes' logs. By default among temporary files."`
-	Keep       bool   `group:"Changing the cluster" help:"Keep the logs even if no promise is broken."`
+	Stations int  `group:"Changing the cluster" default:"9" help:"Number of stations."`
+	Mergers  int  `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
+	Rate     int  `group:"Changing the cluster" default:"1800" help:"Readings a second. A surge multiplies those of three stations by 50."`
+	TLS      bool `name:"tls" group:"Changing the cluster" help:"Use TLS between nodes and with clients."`
+	nodeBinaryFlag
+	Dir  string `group:"Changing the cluster" type:"existingdir" help:"Where to make the folder for the nodes' logs. By default among temporary files."`
+	Keep bool   `group:"Changing the cluster" help:"Keep the logs even if no promise is broken."`
 }
 
 func (*faultsCommand) Help() string {

@@ -1,4 +1,5 @@
-package main
+// Package flags has the command-line flags and value types that gridline and gridline-lab share.
+package flags
 
 import (
 	"cmp"
@@ -11,8 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/cluster"
 )
 
-// clusterFlags say how a command finds a running cluster.
-type clusterFlags struct {
+// Cluster is the flags that say how a command finds a running cluster.
+type Cluster struct {
 	API       []string `env:"GRIDLINE_API" placeholder:"URL" group:"Finding the cluster" help:"Gateways' URLs. By default those in the cluster.json of --dir."`
 	Token     string   `env:"GRIDLINE_TOKEN" group:"Finding the cluster" help:"Your token. By default the root token in the cluster.json of --dir. Others on this machine can read a flag, so prefer the variable or a file."`
 	TokenFile []byte   `env:"GRIDLINE_TOKEN_FILE" type:"filecontent" placeholder:"FILE" group:"Finding the cluster" help:"A file that holds your token."`
@@ -20,7 +21,8 @@ type clusterFlags struct {
 	Dir       string   `env:"GRIDLINE_DIR" default:"gridline-data" type:"path" group:"Finding the cluster" help:"Folder of a cluster that runs on this machine."`
 }
 
-func (f *clusterFlags) options() (client.Options, error) {
+// Options returns what a client needs to reach the cluster.
+func (f *Cluster) Options() (client.Options, error) {
 	m := &cluster.Manifest{API: f.API}
 	if len(f.API) == 0 {
 		var err error
@@ -31,12 +33,14 @@ func (f *clusterFlags) options() (client.Options, error) {
 			return client.Options{}, err
 		}
 	}
-	m.Token, m.CA = cmp.Or(f.Token, strings.TrimSpace(string(f.TokenFile)), m.Token), cmp.Or(f.CA, m.CA)
+	m.Token = cmp.Or(f.Token, strings.TrimSpace(string(f.TokenFile)), m.Token)
+	m.CA = cmp.Or(f.CA, m.CA)
 	return m.Options()
 }
 
-func (f *clusterFlags) connect() (*client.Client, error) {
-	o, err := f.options()
+// Connect returns a client of the cluster.
+func (f *Cluster) Connect() (*client.Client, error) {
+	o, err := f.Options()
 	if err != nil {
 		return nil, err
 	}

@@ -1,14 +1,15 @@
-package main
+package flags
 
 import (
 	"fmt"
 	"time"
 )
 
-// A span is a whole number of seconds, typed as 90, 90s or 1m30s.
-type span int
+// A Span is a whole number of seconds, typed as 90, 90s or 1m30s.
+type Span int
 
-func (s *span) UnmarshalText(text []byte) error {
+// UnmarshalText parses a Span from the command line.
+func (s *Span) UnmarshalText(text []byte) error {
 	d, err := time.ParseDuration(string(text))
 	if err != nil {
 		d, err = time.ParseDuration(string(text) + "s")
@@ -16,14 +17,15 @@ func (s *span) UnmarshalText(text []byte) error {
 	if err != nil || d < 0 || d%time.Second != 0 {
 		return fmt.Errorf("%q is not a whole number of seconds, such as 90s or 15m", text)
 	}
-	*s = span(d / time.Second)
+	*s = Span(d / time.Second)
 	return nil
 }
 
-// A moment is a time in Unix milliseconds, typed as a span before now, a time of day, or RFC 3339. Zero is none.
-type moment int64
+// A Moment is a time in Unix milliseconds, typed as a span before now, a time of day, or RFC 3339. Zero is none.
+type Moment int64
 
-func (m *moment) UnmarshalText(text []byte) error {
+// UnmarshalText parses a Moment from the command line.
+func (m *Moment) UnmarshalText(text []byte) error {
 	now := time.Now()
 	at, err := time.Parse(time.RFC3339, string(text))
 	if ago, notSpan := time.ParseDuration(string(text)); notSpan == nil {
@@ -34,6 +36,6 @@ func (m *moment) UnmarshalText(text []byte) error {
 	if err != nil {
 		return fmt.Errorf("%q is not a time: say how long ago (10m), a time today (17:30:00), or 2027-03-01T17:30:00Z", text)
 	}
-	*m = moment(at.Unix() * 1000)
+	*m = Moment(at.Unix() * 1000)
 	return nil
 }

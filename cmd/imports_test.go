@@ -1,0 +1,73 @@
+// Package cmd_test checks the direction of imports in the whole module.
+package cmd_test
+
+import (
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+)
+
+const module = "github.com/gridline/gridline/"
+
+// layers lists the folders from the bottom up, as docs/architecture.md describes them. Outside tests, a package
+// may import only from its own folder and from lower layers. So folders of one layer are independent of each other.
+var layers = [][]string{
+	{"internal/model", "internal/limits"},
+	{"api"},
+	{"internal/model/control"},
+	{"client", "internal/quantile", "internal/platform"},
+	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},
+	{"internal/cluster", "internal/load"},
+	{"internal/demo", "internal/backup", "internal/gtfs"},
+	{"internal/lab", "cmd/internal"},
+	{"cmd/gridline", "cmd/gridline-lab"},
+}
+
+func within(pkg, folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }
+
+// layerOf returns a package's layer and its folder in that layer, or -1. It searches from the top,
+// so a folder can be listed above its parent.
+func layerOf(pkg string) (int, string) {
+	for layer, folders := range slices.Backward(layers) {
+		if i := slices.IndexFunc(folders, func(folder string) bool { return within(pkg, folder) }); i >= 0 {
+			return layer, folders[i]
+		}
+	}
+	return -1, ""
+}
+
+func goList(t *testing.T, args ...string) string {
+	t.Helper()
+	output, err := exec.CommandContext(t.Context(), "go", append([]string{"list"}, args...)...).Output()
+	if err != nil {
+		t.Fatalf("go list: %v", err)
+	}
+	return string(output)
+}
+
+func TestPackagesImportOnlyFromLowerLayers(t *testing.T) {
+	for line := range strings.Lines(goList(t, "-f", `{{if .GoFiles}}{{.ImportPath}} {{join .Imports " "}}{{end}}`, module+"...")) {
+		paths := strings.Fields(line)
+		pkg := strings.TrimPrefix(paths[0], module)
+		layer, folder := layerOf(pkg)
+		if layer < 0 {
+			t.Errorf("%s is in no layer: add it here and in docs/architecture.md", pkg)
+			continue
+		}
+		for _, path := range paths[1:] {
+			imported, ours := strings.CutPrefix(path, module)
+			if other, _ := layerOf(imported); ours && other >= layer && !within(imported, folder) {
+				t.Errorf("%s imports %s, which is not in a lower layer", pkg, imported)
+			}
+		}
+	}
+}
+
+func TestTheProductLinksNothingFromTheLab(t *testing.T) {
+	for pkg := range strings.FieldsSeq(goList(t, "-deps", module+"cmd/gridline")) {
+		if within(pkg, module+"internal/lab") || within(pkg, "github.com/hanwen/go-fuse") {
+			t.Errorf("gridline links %s", pkg)
+		}
+	}
+}
