@@ -39,7 +39,7 @@ func (l *leader) hearCommitIndex(g *wire.GroupLoad) {
 	c, ref := &l.indexes, control.GroupRef{Group: g.Group, Epoch: g.Epoch}
 	if row, exists := l.state.view.Groups[g.Group]; exists && row.Epoch == g.Epoch && g.Committed > c.heard[ref] {
 		c.heard[ref] = g.Committed
-		c.founding = c.founding || row.Founding
+		c.founding = c.founding || row.Bootstrapping
 	}
 }
 
@@ -58,9 +58,9 @@ func (l *leader) recordCommitIndexes(now node.Now, b *batch) {
 	for id := range groups {
 		row, _ := lookUp(groups, &b.Groups, id)
 		index := c.heard[control.GroupRef{Group: id, Epoch: row.Epoch}]
-		if index > row.Committed && (all || row.Founding || slices.ContainsFunc(row.Members, registers)) {
+		if index > row.Committed && (all || row.Bootstrapping || slices.ContainsFunc(row.Members, registers)) {
 			row.Committed = index
-			row.Founding = false
+			row.Bootstrapping = false
 			put(&b.Groups, id, row)
 		}
 	}

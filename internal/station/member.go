@@ -157,7 +157,7 @@ func (m *member) Lead(now node.Now, leading bool) {
 
 // awaitsRecord reports whether the coordinators have yet to record that the log exists. An entry proves that they have.
 func (m *member) awaitsRecord() bool {
-	return m.checkpoints.applied == 0 && m.station.view.Groups[m.log.ID].Founding
+	return m.checkpoints.applied == 0 && m.station.view.Groups[m.log.ID].Bootstrapping
 }
 
 // Close implements replica.Machine.

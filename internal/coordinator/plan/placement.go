@@ -47,7 +47,7 @@ func (a *Topology) Place(present []city.StationID, first reading.Second) map[cit
 
 // NewGroup is a group at the start of an epoch.
 func NewGroup(members []city.StationID, epoch uint32, first reading.Second) view.Group {
-	return view.Group{Members: members, InitialMembers: slices.Clone(members), Epoch: epoch, First: first, Founding: true}
+	return view.Group{Members: members, InitialMembers: slices.Clone(members), Epoch: epoch, First: first, Bootstrapping: true}
 }
 
 // rings deals the stations of each territory into rings from distant parts of it, and then improves on that.

@@ -44,8 +44,8 @@ type Group struct {
 
 	// Committed is an index that this epoch's log has reached. Members that have less between them have lost data.
 	Committed uint64 `cbor:",omitempty"`
-	// Founding holds until Committed is first recorded. The log saves nothing till then, since its loss would leave no trace.
-	Founding bool `cbor:",omitempty"`
+	// Bootstrapping holds until Committed is first recorded. The log saves nothing till then, since its loss would leave no trace.
+	Bootstrapping bool `cbor:",omitempty"`
 }
 
 // A Layout divides the city among pairs of mergers. Each layout can answer every query by
