@@ -4,6 +4,7 @@ import (
 	"context"
 	"encoding/json"
 	"errors"
+	"log/slog"
 	"maps"
 	"net/http"
 	"reflect"
@@ -25,25 +26,34 @@ const (
 	maxRuleBytes = 16 << 10
 )
 
-func (s *Server) registerAlerts() {
-	register(s, operation{
+// alertHandlers save, show and delete alert rules, and run a monitor for each.
+type alertHandlers struct {
+	backend  *backend
+	ctx      context.Context // stops the monitors
+	log      *slog.Logger
+	webhooks alert.Allowlist
+	monitors map[string]*monitor // by rule id; guarded by the node's lock
+}
+
+func (h *alertHandlers) register(rs *routes) {
+	register(rs, operation{
 		route: "PUT /v1/alerts/{id}", right: Read | Manage, id: "put-rule", summary: "Make an alert rule",
 		details:  "The same body again is harmless; another body under the same id is a conflict.",
 		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxRuleBytes,
-		replies: map[string]*huma.Response{"201": content[api.Alert](s, "The rule is new.", "application/json")},
-	}, s.putRule)
-	register(s, operation{
+		replies: map[string]*huma.Response{"201": content[api.Alert](rs, "The rule is new.", "application/json")},
+	}, h.putRule)
+	register(rs, operation{
 		route: "GET /v1/alerts/{id}", right: Read, id: "get-alert", summary: "Show a rule and its state", refusals: []int{http.StatusNotFound},
-	}, s.getAlert)
-	register(s, operation{
+	}, h.getAlert)
+	register(rs, operation{
 		route: "DELETE /v1/alerts/{id}", right: Manage, id: "delete-rule", summary: "Remove a rule, and resolve its alerts", refusals: []int{http.StatusNotFound},
-	}, s.deleteRule)
-	register(s, operation{route: "GET /v1/alerts", right: Read, id: "list-alerts", summary: "List the rules and their states"}, s.listAlerts)
+	}, h.deleteRule)
+	register(rs, operation{route: "GET /v1/alerts", right: Read, id: "list-alerts", summary: "List the rules and their states"}, h.listAlerts)
 }
 
 var labelName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]*$`)
 
-func (s *Server) checkRule(ctx context.Context, id string, r *api.Rule) error {
+func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) error {
 	if (r.BelowMPS == nil) == (r.AboveMPS == nil) {
 		return invalid("body.below_mps", "give either below_mps or above_mps")
 	}
@@ -52,29 +62,29 @@ func (s *Server) checkRule(ctx context.Context, id string, r *api.Rule) error {
 			return invalid("body.labels", "%q is not a name that Prometheus allows, or is one that Gridline sets", name)
 		}
 	}
-	if err := s.options.Webhooks.Check(r.Webhook); err != nil && r.Webhook != "" {
+	if err := h.webhooks.Check(r.Webhook); err != nil && r.Webhook != "" {
 		return invalid("body.webhook", "%v", err)
 	}
-	if err := s.know(ctx, "body.query", r.Query); err != nil {
+	if err := h.backend.know(ctx, "body.query", r.Query); err != nil {
 		return err
 	}
-	return s.do(func(now node.Now) error {
-		if q := s.standing(r.Query); q != nil && !slices.Contains(q.Quantiles, r.Quantile) {
+	return h.backend.do(func(now node.Now) error {
+		if q := h.backend.standing(r.Query); q != nil && !slices.Contains(q.Quantiles, r.Quantile) {
 			return invalid("body.quantile", "query %q answers for the quantiles %v only", r.Query, q.Quantiles)
 		}
-		if len(s.monitors) >= maxRules && s.monitors[id] == nil {
+		if len(h.monitors) >= maxRules && h.monitors[id] == nil {
 			return huma.Error429TooManyRequests("there are as many rules as gateways can judge; delete some first")
 		}
-		if pass := access.PrincipalOf(ctx); pass.Limited() && s.monitors[id] == nil && s.rulesOf(pass.Name) >= pass.Limits.Rules {
+		if pass := access.PrincipalOf(ctx); pass.Limited() && h.monitors[id] == nil && h.rulesOf(pass.Name) >= pass.Limits.Rules {
 			return pass.Exceeds("rules", pass.Limits.Rules)
 		}
-		return s.Ready(now)
+		return h.backend.Ready(now)
 	})
 }
 
 // rulesOf is called within the logic.
-func (s *Server) rulesOf(owner string) (n int) {
-	for _, m := range s.monitors {
+func (h *alertHandlers) rulesOf(owner string) (n int) {
+	for _, m := range h.monitors {
 		if m.rule.Owner == owner {
 			n++
 		}
@@ -92,40 +102,40 @@ func shownTo(ctx context.Context, a api.Alert) api.Alert {
 	return a
 }
 
-func (s *Server) putRule(ctx context.Context, in *struct {
+func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	Named
 	Body api.Rule
 }) (*putReply[api.Alert], error) {
 	if len(in.Body.Labels) == 0 {
 		in.Body.Labels = nil
 	}
-	if err := s.checkRule(ctx, in.ID, &in.Body); err != nil {
+	if err := h.checkRule(ctx, in.ID, &in.Body); err != nil {
 		return nil, err
 	}
-	created, err := inspect(s, s.Millis)
+	created, err := inspect(h.backend, h.backend.Millis)
 	if err != nil {
 		return nil, err
 	}
 	rule := alert.Rule{ID: in.ID, CreatedMS: created, Owner: access.PrincipalOf(ctx).Name, Rule: in.Body}
 	record, _ := json.Marshal(rule)
-	err = s.Control.SwapRecord(ctx, ruleRecord+in.ID, nil, record)
+	err = h.backend.control.SwapRecord(ctx, ruleRecord+in.ID, nil, record)
 	fresh := err == nil
 	if errors.Is(err, control.ErrConflict) {
-		rule, err = s.sameRule(ctx, rule)
+		rule, err = h.sameRule(ctx, rule)
 	}
 	if err != nil {
 		return nil, err
 	}
 	shown := api.Alert{ID: rule.ID, CreatedMS: rule.CreatedMS, Owner: rule.Owner, Rule: rule.Rule, State: api.Normal}
-	if m, _ := s.monitor(in.ID); m != nil && m.rule.CreatedMS == rule.CreatedMS {
+	if m, _ := h.monitor(in.ID); m != nil && m.rule.CreatedMS == rule.CreatedMS {
 		shown = m.describe()
 	}
 	return &putReply[api.Alert]{putStatus(fresh), shown}, nil
 }
 
 // sameRule returns the rule that is saved under wanted's id, if it asks the same.
-func (s *Server) sameRule(ctx context.Context, wanted alert.Rule) (saved alert.Rule, err error) {
-	record, err := s.Control.GetRecord(ctx, ruleRecord+wanted.ID)
+func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule) (saved alert.Rule, err error) {
+	record, err := h.backend.control.GetRecord(ctx, ruleRecord+wanted.ID)
 	if err != nil {
 		return saved, err
 	}
@@ -135,17 +145,17 @@ func (s *Server) sameRule(ctx context.Context, wanted alert.Rule) (saved alert.R
 	return saved, nil
 }
 
-func (s *Server) monitor(id string) (*monitor, error) {
-	return inspect(s, func(node.Now) *monitor { return s.monitors[id] })
+func (h *alertHandlers) monitor(id string) (*monitor, error) {
+	return inspect(h.backend, func(node.Now) *monitor { return h.monitors[id] })
 }
 
 func unknownRule(id string) error {
 	return refuse(http.StatusNotFound, "path.id", "there is no rule %q", id)
 }
 
-func (s *Server) getAlert(ctx context.Context, in *Named) (*reply[api.Alert], error) {
-	stale := s.catchUp(ctx)
-	m, err := s.monitor(in.ID)
+func (h *alertHandlers) getAlert(ctx context.Context, in *Named) (*reply[api.Alert], error) {
+	stale := h.backend.catchUp(ctx)
+	m, err := h.monitor(in.ID)
 	switch {
 	case err != nil:
 		return nil, err
@@ -157,8 +167,8 @@ func (s *Server) getAlert(ctx context.Context, in *Named) (*reply[api.Alert], er
 	return &reply[api.Alert]{shownTo(ctx, m.describe())}, nil
 }
 
-func (s *Server) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
-	record, err := s.Control.GetRecord(ctx, ruleRecord+in.ID)
+func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
+	record, err := h.backend.control.GetRecord(ctx, ruleRecord+in.ID)
 	if errors.Is(err, control.ErrNotFound) {
 		return nil, unknownRule(in.ID)
 	} else if err != nil {
@@ -169,23 +179,23 @@ func (s *Server) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
 		return nil, anothers(in.ID)
 	}
 	// A conflict means that the rule is gone already, and that a newer one has its id.
-	if err = s.Control.SwapRecord(ctx, ruleRecord+in.ID, record, nil); errors.Is(err, control.ErrConflict) {
+	if err = h.backend.control.SwapRecord(ctx, ruleRecord+in.ID, record, nil); errors.Is(err, control.ErrConflict) {
 		err = nil
 	}
 	return nil, err
 }
 
-func (s *Server) listAlerts(ctx context.Context, _ *struct{}) (*reply[api.AlertList], error) {
-	_ = s.catchUp(ctx) // without a leader the rules that are known are still judged
-	alerts, err := s.alerts()
+func (h *alertHandlers) listAlerts(ctx context.Context, _ *struct{}) (*reply[api.AlertList], error) {
+	_ = h.backend.catchUp(ctx) // without a leader the rules that are known are still judged
+	alerts, err := h.list()
 	for i, a := range alerts {
 		alerts[i] = shownTo(ctx, a)
 	}
 	return &reply[api.AlertList]{api.AlertList{Alerts: alerts}}, err
 }
 
-func (s *Server) alerts() ([]api.Alert, error) {
-	monitors, err := inspect(s, func(node.Now) []*monitor { return slices.Collect(maps.Values(s.monitors)) })
+func (h *alertHandlers) list() ([]api.Alert, error) {
+	monitors, err := inspect(h.backend, func(node.Now) []*monitor { return slices.Collect(maps.Values(h.monitors)) })
 	alerts := make([]api.Alert, len(monitors))
 	for i, m := range monitors {
 		alerts[i] = m.describe()

@@ -26,7 +26,7 @@ func TestEachStatusHasItsOwnFieldsAndNoOthers(t *testing.T) {
 	r := newRig(t, 1)
 	r.request("PUT", "/v1/queries/q", goodBody)
 	r.request("GET", "/v1/queries/q", "")
-	q, _ := inspect(r.gateways[0].Server, func(node.Now) *gateway.Query { return r.gateways[0].Query("q") })
+	q, _ := inspect(r.gateways[0].backend, func(node.Now) *gateway.Query { return r.gateways[0].Query("q") })
 	for want, e := range map[string]gateway.Event{
 		`"observed":1,"error":0,"count":3,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":163.05}]`: {Answer: answer.Answer{Observed: 1, Count: 3, Values: []answer.Value{{High: 16305}}}},
 

@@ -25,29 +25,42 @@ const (
 	lateAnswer = 15 * time.Second
 )
 
+// questionHandlers answer one-off questions.
+type questionHandlers struct {
+	backend *backend
+	asking  chan struct{} // a semaphore, with an element for each question in progress
+}
+
+func (h *questionHandlers) register(rs *routes) {
+	register(rs, operation{
+		route: "POST /v1/ask", right: Read | Manage, lasting: true, id: "ask", summary: "Ask once about a window within retention",
+		maxBody: maxQueryBytes,
+	}, h.ask)
+}
+
 // ask makes a query with a single window, waits for its answer, and deletes it.
-func (s *Server) ask(ctx context.Context, in *struct{ Body api.Question }) (*reply[api.Answer], error) {
-	c, err := s.city()
+func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Question }) (*reply[api.Answer], error) {
+	c, err := h.backend.city()
 	if err != nil {
 		return nil, err
 	}
-	q, err := s.compileQuestion(ctx, in.Body, c)
+	q, err := h.compileQuestion(ctx, in.Body, c)
 	if err == nil {
-		err = s.makeRoomToAsk(ctx)
+		err = h.makeRoomToAsk(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	defer func() { go s.withdraw(context.WithoutCancel(ctx), q.ID) }()
-	if err := s.chargeHistory(ctx, q); err != nil {
+	defer func() { go h.withdraw(context.WithoutCancel(ctx), q.ID) }()
+	if err := h.backend.chargeHistory(ctx, q); err != nil {
 		return nil, err
 	}
-	f, err := s.follow(gateway.Subscription{Queries: []string{q.ID}})
+	f, err := h.backend.follow(gateway.Subscription{Queries: []string{q.ID}})
 	if err != nil {
 		return nil, err
 	}
 	defer f.close()
-	if _, err := s.Control.PutQuery(ctx, &q); err != nil {
+	if _, err := h.backend.control.PutQuery(ctx, &q); err != nil {
 		return nil, err
 	}
 	timeout := time.After(time.Duration(q.Wait(int64(c.GraceMS)))*time.Millisecond + lateAnswer)
@@ -68,13 +81,13 @@ func (s *Server) ask(ctx context.Context, in *struct{ Body api.Question }) (*rep
 }
 
 // makeRoomToAsk takes one of the token's places and one of the gateway's, which withdraw gives back.
-func (s *Server) makeRoomToAsk(ctx context.Context) error {
+func (h *questionHandlers) makeRoomToAsk(ctx context.Context) error {
 	pass := access.PrincipalOf(ctx)
 	if err := pass.Acquire(access.Questions, 1); err != nil {
 		return err
 	}
 	select {
-	case s.asking <- struct{}{}:
+	case h.asking <- struct{}{}:
 		return nil
 	default:
 		pass.Release(access.Questions, 1)
@@ -83,13 +96,13 @@ func (s *Server) makeRoomToAsk(ctx context.Context) error {
 }
 
 // withdraw deletes a question. If it cannot, the leader does so in time.
-func (s *Server) withdraw(ctx context.Context, id string) {
-	_ = s.Control.DeleteQuery(ctx, id)
-	<-s.asking
+func (h *questionHandlers) withdraw(ctx context.Context, id string) {
+	_ = h.backend.control.DeleteQuery(ctx, id)
+	<-h.asking
 	access.PrincipalOf(ctx).Release(access.Questions, 1)
 }
 
-func (s *Server) compileQuestion(ctx context.Context, question api.Question, c *city.City) (q view.Query, err error) {
+func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Question, c *city.City) (q view.Query, err error) {
 	if err := checkMillis("body.end_ms", question.EndMS); err != nil {
 		return q, err
 	}
@@ -104,7 +117,7 @@ func (s *Server) compileQuestion(ctx context.Context, question api.Question, c *
 		return q, err
 	}
 	var millis int64
-	if err := s.do(func(now node.Now) error { millis = s.Millis(now); return s.Ready(now) }); err != nil {
+	if err := h.backend.do(func(now node.Now) error { millis = h.backend.Millis(now); return h.backend.Ready(now) }); err != nil {
 		return q, err
 	}
 	q.Once, q.FirstEnd = true, reading.SecondOf(question.EndMS)

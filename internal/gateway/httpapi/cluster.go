@@ -18,31 +18,37 @@ import (
 // statusTimeout is short, because the status is wanted most when no coordinator leads.
 const statusTimeout = 1500 * time.Millisecond
 
-func (s *Server) registerCluster() {
-	register(s, operation{
+// clusterHandlers describe the cluster, and pass an operator's commands to the leading coordinator.
+type clusterHandlers struct {
+	backend *backend
+	name    string // of this gateway
+}
+
+func (h *clusterHandlers) register(rs *routes) {
+	register(rs, operation{
 		route: "GET /v1/status", right: Read, id: "status", summary: "Show the state of the cluster",
 		details: "While no coordinator leads, leader is empty and the rest is only what this gateway remembers.",
-	}, s.status)
-	register(s, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split or thinned, and why"}, s.plan)
-	register(s, operation{route: "GET /v1/city", right: Read, id: "city", summary: "Show the city's box, stations, grid and settings"}, s.describeCity)
-	register(s, operation{route: "GET /v1/cells", right: Read, id: "cells", summary: "Show each cell's current median speed, for a map"}, s.cells)
-	register(s, operation{route: "GET /v1/targets", right: Read, id: "targets", summary: "List the nodes, for Prometheus's service discovery"}, s.targets)
+	}, h.status)
+	register(rs, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split or thinned, and why"}, h.plan)
+	register(rs, operation{route: "GET /v1/city", right: Read, id: "city", summary: "Show the city's box, stations, grid and settings"}, h.describeCity)
+	register(rs, operation{route: "GET /v1/cells", right: Read, id: "cells", summary: "Show each cell's current median speed, for a map"}, h.cells)
+	register(rs, operation{route: "GET /v1/targets", right: Read, id: "targets", summary: "List the nodes, for Prometheus's service discovery"}, h.targets)
 
 	refusals := func() []int { return []int{http.StatusNotFound, http.StatusConflict} }
-	register(s, operation{
+	register(rs, operation{
 		route: "PUT /v1/nodes/{name}/drain", right: Administer, id: "drain", summary: "Move a node's work to others", refusals: refusals(),
-	}, onNode(s.Control.Drain))
-	register(s, operation{
+	}, onNode(h.backend.control.Drain))
+	register(rs, operation{
 		route: "DELETE /v1/nodes/{name}/drain", right: Administer, id: "undrain", summary: "Give a node work again", refusals: refusals(),
-	}, onNode(s.Control.Undrain))
-	register(s, operation{
+	}, onNode(h.backend.control.Undrain))
+	register(rs, operation{
 		route: "DELETE /v1/nodes/{name}", right: Administer, id: "forget", summary: "Remove a node that is drained and stopped", refusals: refusals(),
-	}, onNode(s.Control.Forget))
-	register(s, operation{
+	}, onNode(h.backend.control.Forget))
+	register(rs, operation{
 		route: "POST /v1/groups/{group}/replace", right: Administer, id: "replace-group", summary: "Give up a station's log as lost for good",
 		details:  "A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group reports.",
 		refusals: refusals(), maxBody: 1 << 10,
-	}, s.replaceGroup)
+	}, h.replaceGroup)
 }
 
 type nodeRequest struct {
@@ -58,45 +64,39 @@ func onNode(act func(context.Context, string) error) func(context.Context, *node
 	}
 }
 
-func (s *Server) replaceGroup(ctx context.Context, in *struct {
+func (h *clusterHandlers) replaceGroup(ctx context.Context, in *struct {
 	Group int32 `path:"group" minimum:"0" maximum:"2147483647" doc:"The id of the group's station."`
 	Body  struct {
 		Epoch uint32 `json:"epoch" maximum:"4294967295" doc:"The epoch to give up, as the status shows it, so that a repeated request replaces only once."`
 	}
 }) (*reply[api.Group], error) {
-	g, err := s.Control.ReplaceGroup(ctx, city.StationID(in.Group), in.Body.Epoch)
+	g, err := h.backend.control.ReplaceGroup(ctx, city.StationID(in.Group), in.Body.Epoch)
 	if err != nil {
 		return nil, err
 	}
 	return &reply[api.Group]{api.Group{Epoch: g.Epoch, Members: ints(g.Members), FirstMS: g.First.Millis()}}, nil
 }
 
-func (s *Server) leaderStatus(ctx context.Context) (*api.ClusterStatus, error) {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	return s.Control.Status(ctx)
-}
-
 // ClusterReport is api.Status under a name of its own in the OpenAPI document.
 type ClusterReport api.Status
 
-func (s *Server) status(ctx context.Context, _ *struct{}) (*reply[ClusterReport], error) {
-	led, leaderless := s.leaderStatus(ctx)
-	status, err := inspect(s, func(now node.Now) ClusterReport {
+func (h *clusterHandlers) status(ctx context.Context, _ *struct{}) (*reply[ClusterReport], error) {
+	led, leaderless := h.backend.leaderStatus(ctx)
+	status, err := inspect(h.backend, func(now node.Now) ClusterReport {
 		if leaderless != nil {
-			led = s.rememberedStatus(now)
+			led = h.rememberedStatus(now)
 		}
-		state := s.State(now)
+		state := h.backend.State(now)
 		return ClusterReport{ClusterStatus: *led, Gateway: api.GatewayStatus{
-			Name: s.options.Name, Subscribers: state.Subscribers, Mergers: state.Mergers, NewestMS: (state.Newest + 1).Millis(), Replaying: state.Replaying,
+			Name: h.name, Subscribers: state.Subscribers, Mergers: state.Mergers, NewestMS: (state.Newest + 1).Millis(), Replaying: state.Replaying,
 		}}
 	})
 	return &reply[ClusterReport]{status}, err
 }
 
-func (s *Server) rememberedStatus(now node.Now) *api.ClusterStatus {
-	v := s.View()
-	status := &api.ClusterStatus{Cluster: v.Cluster.ID, Revision: v.Revision, TimeMS: s.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries)}
+func (h *clusterHandlers) rememberedStatus(now node.Now) *api.ClusterStatus {
+	v := h.backend.View()
+	status := &api.ClusterStatus{Cluster: v.Cluster.ID, Revision: v.Revision, TimeMS: h.backend.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries)}
 	for _, n := range v.Nodes {
 		status.Nodes = append(status.Nodes, api.NodeStatus{Name: n.Name, Role: n.Role, HTTP: n.HTTP, Machine: n.Machine, Zone: n.Zone, Draining: n.Draining})
 	}
@@ -104,16 +104,16 @@ func (s *Server) rememberedStatus(now node.Now) *api.ClusterStatus {
 	return status
 }
 
-func (s *Server) plan(ctx context.Context, _ *struct{}) (*reply[*api.Plan], error) {
+func (h *clusterHandlers) plan(ctx context.Context, _ *struct{}) (*reply[*api.Plan], error) {
 	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
 	defer cancel()
-	plan, err := s.Control.Plan(ctx)
+	plan, err := h.backend.control.Plan(ctx)
 	return &reply[*api.Plan]{plan}, err
 }
 
-func (s *Server) describeCity(context.Context, *struct{}) (*reply[api.City], error) {
-	described, err := inspect(s, func(node.Now) api.City {
-		v := s.View()
+func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.City], error) {
+	described, err := inspect(h.backend, func(node.Now) api.City {
+		v := h.backend.View()
 		c, g := v.City, &v.City.Grid
 		described := api.City{
 			BBox: g.Box.Degrees(), FirstMS: v.Cluster.First.Millis(),
@@ -130,9 +130,12 @@ func (s *Server) describeCity(context.Context, *struct{}) (*reply[api.City], err
 	return &reply[api.City]{described}, err
 }
 
-func (s *Server) cells(ctx context.Context, _ *struct{}) (*reply[api.Cells], error) {
+func (h *clusterHandlers) cells(ctx context.Context, _ *struct{}) (*reply[api.Cells], error) {
 	done := make(chan *wire.CellSpeedsReply, 1)
-	if err := s.do(func(now node.Now) error { s.CellSpeeds(now, func(r *wire.CellSpeedsReply) { done <- r }); return nil }); err != nil {
+	if err := h.backend.do(func(now node.Now) error {
+		h.backend.CellSpeeds(now, func(r *wire.CellSpeedsReply) { done <- r })
+		return nil
+	}); err != nil {
 		return nil, err
 	}
 	select {

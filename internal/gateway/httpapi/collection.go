@@ -16,18 +16,18 @@ import (
 
 func featureField(i int) string { return fmt.Sprintf("body.areas.features[%d]", i) }
 
-func (s *Server) putCollection(ctx context.Context, in *struct{ Body api.Collection }) (*reply[api.QueryList], error) {
-	queries, err := s.compileCollection(ctx, &in.Body)
+func (h *queryHandlers) putCollection(ctx context.Context, in *struct{ Body api.Collection }) (*reply[api.QueryList], error) {
+	queries, err := h.compileCollection(ctx, &in.Body)
 	if err == nil {
-		err = s.checkFree(ctx, queries)
+		err = h.checkFree(ctx, queries)
 	}
 	if err == nil {
-		err = s.chargeHistory(ctx, queries...)
+		err = h.backend.chargeHistory(ctx, queries...)
 	}
 	if err != nil {
 		return nil, err
 	}
-	puts, err := s.Control.PutQueries(ctx, queries)
+	puts, err := h.backend.control.PutQueries(ctx, queries)
 	if err != nil {
 		return nil, err
 	}
@@ -47,8 +47,8 @@ func (s *Server) putCollection(ctx context.Context, in *struct{ Body api.Collect
 	return &reply[api.QueryList]{list}, nil
 }
 
-func (s *Server) compileCollection(ctx context.Context, c *api.Collection) ([]view.Query, error) {
-	city, err := s.city()
+func (h *queryHandlers) compileCollection(ctx context.Context, c *api.Collection) ([]view.Query, error) {
+	city, err := h.backend.city()
 	if err != nil {
 		return nil, err
 	}
@@ -105,13 +105,13 @@ func featureQuery(f api.Feature, c *api.Collection) api.Query {
 }
 
 // checkFree finds a conflict before anything is registered. Only one made at the same moment can get past it.
-func (s *Server) checkFree(ctx context.Context, queries []view.Query) error {
-	if err := s.catchUp(ctx); err != nil {
+func (h *queryHandlers) checkFree(ctx context.Context, queries []view.Query) error {
+	if err := h.backend.catchUp(ctx); err != nil {
 		return err
 	}
-	return s.do(func(node.Now) error {
+	return h.backend.do(func(node.Now) error {
 		for i, q := range queries {
-			if other := s.Query(q.ID); other != nil && !bytes.Equal(other.Request, q.Request) {
+			if other := h.backend.Query(q.ID); other != nil && !bytes.Equal(other.Request, q.Request) {
 				return taken(featureField(i), q.ID)
 			}
 		}

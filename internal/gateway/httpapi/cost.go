@@ -59,7 +59,7 @@ func positionsIn(coordinates []byte) (n int) {
 
 // chargeHistory counts what mergers will read for those of some queries that are new. Many
 // that come together are filled in one sweep, which is never more than the whole city's.
-func (s *Server) chargeHistory(ctx context.Context, queries ...view.Query) error {
+func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) error {
 	pass := access.PrincipalOf(ctx)
 	if !pass.Limited() {
 		return nil
@@ -68,10 +68,10 @@ func (s *Server) chargeHistory(ctx context.Context, queries ...view.Query) error
 	for i := range queries {
 		boxes[i] = area.Bounds(queries[i].Area)
 	}
-	return s.do(func(node.Now) error {
-		g, each, longest := &s.View().City.Grid, 0, 0
+	return b.do(func(node.Now) error {
+		g, each, longest := &b.View().City.Grid, 0, 0
 		for i, q := range queries {
-			if s.Query(q.ID) == nil {
+			if b.Query(q.ID) == nil {
 				each, longest = each+cellsUnder(g, boxes[i])*q.Window, max(longest, q.Window)
 			}
 		}
@@ -80,9 +80,9 @@ func (s *Server) chargeHistory(ctx context.Context, queries ...view.Query) error
 }
 
 // cellsUnder is about how many of the city's cells a box touches.
-func cellsUnder(g *grid.Grid, b grid.Box) int {
+func cellsUnder(g *grid.Grid, box grid.Box) int {
 	across := func(least, most, cityLeast, cityMost int32, size int64) int {
 		return int(max(0, int64(min(most, cityMost))-int64(max(least, cityLeast)))/size) + 1
 	}
-	return across(b.Min.X, b.Max.X, g.Box.Min.X, g.Box.Max.X, int64(g.Width)) * across(b.Min.Y, b.Max.Y, g.Box.Min.Y, g.Box.Max.Y, int64(g.Height))
+	return across(box.Min.X, box.Max.X, g.Box.Min.X, g.Box.Max.X, int64(g.Width)) * across(box.Min.Y, box.Max.Y, g.Box.Min.Y, g.Box.Max.Y, int64(g.Height))
 }

@@ -25,32 +25,38 @@ const exportLimit = 10 * time.Minute
 // exportedBytes is what an answer counts against a token's rate, besides its real bytes. Those may be few, but are no less work to make.
 const exportedBytes = 300
 
-func (s *Server) registerExports() {
-	register(s, operation{
+// exportHandlers serve recent answers as tables and as Prometheus metrics.
+type exportHandlers struct {
+	backend *backend
+	alerts  *alertHandlers
+}
+
+func (h *exportHandlers) register(rs *routes) {
+	register(rs, operation{
 		route: "GET /v1/export", right: Read, lasting: true, id: "export", summary: "Download the answers that are kept, as a table",
 		details:  "By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.",
 		refusals: []int{http.StatusNotFound},
-		replies:  map[string]*huma.Response{"200": content[string](s, "The table.", export.Formats["csv"].MediaType, export.Formats["parquet"].MediaType)},
-	}, s.export)
-	register(s, operation{
+		replies:  map[string]*huma.Response{"200": content[string](rs, "The table.", export.Formats["csv"].MediaType, export.Formats["parquet"].MediaType)},
+	}, h.export)
+	register(rs, operation{
 		route: "GET /v1/metrics", right: Read, id: "answer-metrics", summary: "Show the newest answers and the alerts' states as Prometheus metrics",
-		refusals: []int{http.StatusNotFound}, replies: map[string]*huma.Response{"200": content[string](s, "The metrics.", "text/plain")},
-	}, s.answerMetrics)
+		refusals: []int{http.StatusNotFound}, replies: map[string]*huma.Response{"200": content[string](rs, "The metrics.", "text/plain")},
+	}, h.answerMetrics)
 }
 
-func (s *Server) export(ctx context.Context, in *struct {
+func (h *exportHandlers) export(ctx context.Context, in *struct {
 	Selection
 	Format string `query:"format" enum:"csv,parquet" default:"csv"`
 }) (*huma.StreamResponse, error) {
-	if err := s.know(ctx, "query.query", in.Queries...); err != nil {
+	if err := h.backend.know(ctx, "query.query", in.Queries...); err != nil {
 		return nil, err
 	}
 	var millis int64
-	err := s.do(func(now node.Now) error {
-		if millis = s.Millis(now); s.State(now).Replaying {
+	err := h.backend.do(func(now node.Now) error {
+		if millis = h.backend.Millis(now); h.backend.State(now).Replaying {
 			return huma.Error503ServiceUnavailable("this gateway is still fetching the recent answers; ask again shortly, or ask another")
 		}
-		return s.Ready(now)
+		return h.backend.Ready(now)
 	})
 	if err != nil {
 		return nil, err
@@ -58,7 +64,7 @@ func (s *Server) export(ctx context.Context, in *struct {
 	if in.after == nil {
 		in.AfterMS = millis - (5 * time.Minute).Milliseconds()
 	}
-	f, err := s.followFor(ctx, gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
+	f, err := h.backend.followFor(ctx, gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
 	if err != nil {
 		return nil, err
 	}
@@ -94,16 +100,16 @@ func (f *feed) copyTo(table export.Writer, last reading.Second, pass *access.Pri
 }
 
 // answerMetrics is apart from /metrics, which is about the node: here there are several series for each query.
-func (s *Server) answerMetrics(ctx context.Context, in *struct{ Chosen }) (*huma.StreamResponse, error) {
-	if err := s.know(ctx, "query.query", in.Queries...); err != nil {
+func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ Chosen }) (*huma.StreamResponse, error) {
+	if err := h.backend.know(ctx, "query.query", in.Queries...); err != nil {
 		return nil, err
 	}
 	var found snapshot
 	var err error
-	if found.answers, err = s.newestAnswers(slices.Compact(slices.Sorted(slices.Values(in.Queries)))); err != nil {
+	if found.answers, err = h.newestAnswers(slices.Compact(slices.Sorted(slices.Values(in.Queries)))); err != nil {
 		return nil, err
 	}
-	if found.alerts, err = s.alerts(); err != nil {
+	if found.alerts, err = h.alerts.list(); err != nil {
 		return nil, err
 	}
 	found.alerts = slices.DeleteFunc(found.alerts, func(a api.Alert) bool { return len(in.Queries) > 0 && !slices.Contains(in.Queries, a.Query) })
@@ -116,17 +122,17 @@ func (s *Server) answerMetrics(ctx context.Context, in *struct{ Chosen }) (*huma
 }
 
 // newestAnswers enters the logic for a few queries at a time, so that a scrape makes no stream late.
-func (s *Server) newestAnswers(ids []string) (answers []api.Answer, err error) {
+func (h *exportHandlers) newestAnswers(ids []string) (answers []api.Answer, err error) {
 	if len(ids) == 0 {
-		queries, _ := inspect(s, func(node.Now) []*gateway.Query { return s.Queries() })
+		queries, _ := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
 		for _, q := range queries {
 			ids = append(ids, q.ID)
 		}
 	}
 	for some := range slices.Chunk(ids, maxRead) {
-		err = s.do(func(node.Now) error {
+		err = h.backend.do(func(node.Now) error {
 			for _, id := range some {
-				if e, ok := s.Latest(id); ok {
+				if e, ok := h.backend.Latest(id); ok {
 					answers = append(answers, answerOf(&e))
 				}
 			}

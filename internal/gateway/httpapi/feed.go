@@ -16,7 +16,7 @@ const maxRead = 256
 
 // A feed is a subscriber as a goroutine outside the logic uses it.
 type feed struct {
-	server     *Server
+	backend    *backend
 	subscriber *gateway.Subscriber
 	wake       chan struct{}
 	events     []gateway.Event
@@ -27,8 +27,8 @@ type feed struct {
 	release func() // what it holds of a token's limits, if anything
 }
 
-func (s *Server) follow(wants gateway.Subscription) (*feed, error) {
-	f := &feed{server: s, wake: make(chan struct{}, 1), events: make([]gateway.Event, maxRead)}
+func (b *backend) follow(wants gateway.Subscription) (*feed, error) {
+	f := &feed{backend: b, wake: make(chan struct{}, 1), events: make([]gateway.Event, maxRead)}
 	if n := len(wants.Queries); n > 0 {
 		f.events = make([]gateway.Event, min(16*n, maxRead))
 	}
@@ -38,11 +38,11 @@ func (s *Server) follow(wants gateway.Subscription) (*feed, error) {
 		default:
 		}
 	}
-	return f, s.do(func(now node.Now) (err error) {
-		if err = s.Ready(now); err != nil && wants.Live {
+	return f, b.do(func(now node.Now) (err error) {
+		if err = b.Ready(now); err != nil && wants.Live {
 			return err
 		}
-		if f.subscriber, err = s.Subscribe(now, wants); err == nil {
+		if f.subscriber, err = b.Subscribe(now, wants); err == nil {
 			f.mark, f.ended = f.subscriber.Offset(now), f.subscriber.Ended()
 		}
 		return err
@@ -50,10 +50,10 @@ func (s *Server) follow(wants gateway.Subscription) (*feed, error) {
 }
 
 // followFor is follow within the limits of the caller's token.
-func (s *Server) followFor(ctx context.Context, wants gateway.Subscription) (*feed, error) {
+func (b *backend) followFor(ctx context.Context, wants gateway.Subscription) (*feed, error) {
 	pass, followed := access.PrincipalOf(ctx), len(wants.Queries)
 	if followed == 0 {
-		followed, _ = inspect(s, func(node.Now) int { return len(s.View().Queries) })
+		followed, _ = inspect(b, func(node.Now) int { return len(b.View().Queries) })
 	}
 	followed = max(followed, len(wants.AfterOf)) // whose ids take memory even if they are no queries'
 	if err := pass.Acquire(access.Subscribers, 1); err != nil {
@@ -67,7 +67,7 @@ func (s *Server) followFor(ctx context.Context, wants gateway.Subscription) (*fe
 		pass.Release(access.Subscribers, 1)
 		pass.Release(access.Followed, followed)
 	}
-	f, err := s.follow(wants)
+	f, err := b.follow(wants)
 	if f.release = release; err != nil {
 		release()
 	}
@@ -76,7 +76,7 @@ func (s *Server) followFor(ctx context.Context, wants gateway.Subscription) (*fe
 
 // read returns events that are valid until the next call. Unless they fill the feed, there are no more until it wakes.
 func (f *feed) read() (events []gateway.Event, err error) {
-	err = f.server.do(func(now node.Now) error {
+	err = f.backend.do(func(now node.Now) error {
 		f.mark = f.subscriber.Offset(now)
 		events = f.events[:f.subscriber.Read(f.events)]
 		f.ended = f.subscriber.Ended()
@@ -88,7 +88,7 @@ func (f *feed) read() (events []gateway.Event, err error) {
 func (f *feed) full(events []gateway.Event) bool { return len(events) == len(f.events) }
 
 func (f *feed) close() {
-	f.server.host.Do(func(node.Now) { f.subscriber.Close() })
+	f.backend.host.Do(func(node.Now) { f.subscriber.Close() })
 	if f.release != nil {
 		f.release()
 	}

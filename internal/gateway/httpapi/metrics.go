@@ -25,15 +25,18 @@ func describe(name, help string, labels ...string) *prometheus.Desc {
 }
 
 // Collector reports the gateway's own health.
-func (s *Server) Collector() prometheus.Collector { return health{s} }
+func (s *Server) Collector() prometheus.Collector { return health{s.backend, s.alerts} }
 
-type health struct{ *Server }
+type health struct {
+	backend *backend
+	alerts  *alertHandlers
+}
 
 // Describe describes nothing, which leaves the registry free to start before the logic does.
 func (health) Describe(chan<- *prometheus.Desc) {}
 
 func (h health) Collect(to chan<- prometheus.Metric) {
-	state, err := inspect[gateway.State](h.Server, h.State)
+	state, err := inspect[gateway.State](h.backend, h.backend.State)
 	if err != nil {
 		return
 	}
@@ -59,7 +62,7 @@ func (h health) Collect(to chan<- prometheus.Metric) {
 }
 
 func (h health) failingWebhooks() (n int) {
-	alerts, _ := h.alerts()
+	alerts, _ := h.alerts.list()
 	for _, a := range alerts {
 		if a.DeliveryError != "" {
 			n++

@@ -30,7 +30,7 @@ const (
 
 // A monitor is a subscriber that judges one rule.
 type monitor struct {
-	server  *Server
+	backend *backend
 	record  string // the rule as it is saved
 	rule    alert.Rule
 	courier *alert.Notifier
@@ -40,30 +40,30 @@ type monitor struct {
 	state alert.State
 }
 
-// seeRules starts and stops monitors. It is called within the logic.
-func (s *Server) seeRules(v *view.View, u *view.Update) {
+// updateMonitors starts and stops monitors. It is called within the logic.
+func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 	if len(u.Records.Put) == 0 && len(u.Records.Drop) == 0 {
 		return
 	}
-	for id, m := range s.monitors {
+	for id, m := range h.monitors {
 		if m.record != string(v.Records[ruleRecord+id]) {
 			close(m.deleted)
-			delete(s.monitors, id)
+			delete(h.monitors, id)
 		}
 	}
 	for key, record := range u.Records.Put {
 		id, isRule := strings.CutPrefix(key, ruleRecord)
-		if !isRule || s.monitors[id] != nil {
+		if !isRule || h.monitors[id] != nil {
 			continue
 		}
-		m := &monitor{server: s, record: string(record), deleted: make(chan struct{})}
+		m := &monitor{backend: h.backend, record: string(record), deleted: make(chan struct{})}
 		if err := json.Unmarshal(record, &m.rule); err != nil {
-			s.options.Log.Error("cannot read an alert rule", "rule", id, "error", err)
+			h.log.Error("cannot read an alert rule", "rule", id, "error", err)
 			continue
 		}
-		m.courier, m.state = alert.NewNotifier(m.rule.Webhook, s.options.Webhooks), m.saved(v.Records[stateRecord+id])
-		s.monitors[id] = m
-		go m.run(s.life)
+		m.courier, m.state = alert.NewNotifier(m.rule.Webhook, h.webhooks), m.saved(v.Records[stateRecord+id])
+		h.monitors[id] = m
+		go m.run(h.ctx)
 	}
 }
 
@@ -120,7 +120,7 @@ func (m *monitor) sleep(ctx context.Context, d time.Duration) bool {
 
 // watch judges answers until the rule is deleted or the gateway stops.
 func (m *monitor) watch(ctx context.Context) error {
-	f, err := m.server.follow(gateway.Subscription{Queries: []string{m.rule.Query}, After: reading.SecondOf(m.current().EndMS)})
+	f, err := m.backend.follow(gateway.Subscription{Queries: []string{m.rule.Query}, After: reading.SecondOf(m.current().EndMS)})
 	if err != nil {
 		return err
 	}
@@ -163,11 +163,11 @@ func (m *monitor) judge(e *gateway.Event) {
 
 // missQuery counts the time for which a rule's query does not exist as a gap.
 func (m *monitor) missQuery() {
-	millis, _ := inspect(m.server, func(now node.Now) int64 {
-		if m.server.standing(m.rule.Query) != nil {
+	millis, _ := inspect(m.backend, func(now node.Now) int64 {
+		if m.backend.standing(m.rule.Query) != nil {
 			return 0
 		}
-		return m.server.Millis(now)
+		return m.backend.Millis(now)
 	})
 	// The gap starts from the last window, which every gateway agrees on, so the alert's id is the same at each.
 	m.moveTo(m.rule.Step(m.current(), &api.Answer{Status: api.Gap, EndMS: millis}))
@@ -177,15 +177,15 @@ func (m *monitor) missQuery() {
 func (m *monitor) keepSaved(ctx context.Context) {
 	key := stateRecord + m.rule.ID
 	for m.sleep(ctx, checkEvery) {
-		old, _ := inspect(m.server, func(node.Now) []byte { return m.server.View().Records[key] })
+		old, _ := inspect(m.backend, func(node.Now) []byte { return m.backend.View().Records[key] })
 		if state := m.current(); state.Supersedes(m.saved(old)) {
 			record, _ := json.Marshal(state)
-			_ = m.server.Control.SwapRecord(ctx, key, old, record) // another gateway was first, or the next round tries again
+			_ = m.backend.control.SwapRecord(ctx, key, old, record) // another gateway was first, or the next round tries again
 		}
 	}
 	// Each gateway does this after its own last write, so no state outlives its rule.
-	if old, err := m.server.Control.GetRecord(ctx, key); err == nil && m.saved(old) != m.rule.Start() {
-		_ = m.server.Control.SwapRecord(ctx, key, old, nil)
+	if old, err := m.backend.control.GetRecord(ctx, key); err == nil && m.saved(old) != m.rule.Start() {
+		_ = m.backend.control.SwapRecord(ctx, key, old, nil)
 	}
 }
 

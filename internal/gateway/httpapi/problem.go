@@ -46,14 +46,14 @@ func asProblem(err error) error {
 }
 
 // explainUnknownKeys says what was probably meant by each key that a request's body may not have.
-func (s *Server) explainUnknownKeys(ctx huma.Context, _ string, body any) (any, error) {
+func (rs *routes) explainUnknownKeys(ctx huma.Context, _ string, body any) (any, error) {
 	problem, ok := body.(*huma.ErrorModel)
 	if !ok {
 		return body, nil
 	}
 	for _, e := range problem.Errors[:min(len(problem.Errors), maxFaults)] {
 		if e != nil && e.Message == validation.MsgUnexpectedProperty {
-			known, key := s.keysBeside(ctx.Operation().RequestBody.Content["application/json"].Schema, strings.TrimPrefix(e.Location, "body."))
+			known, key := rs.keysBeside(ctx.Operation().RequestBody.Content["application/json"].Schema, strings.TrimPrefix(e.Location, "body."))
 			e.Message = "unknown key; " + mistake.Name(key, known)
 		}
 	}
@@ -61,12 +61,12 @@ func (s *Server) explainUnknownKeys(ctx huma.Context, _ string, body any) (any, 
 }
 
 // keysBeside follows a path such as "limits.rules" as far as a schema knows it. It returns the keys that are allowed there, and the rest of the path.
-func (s *Server) keysBeside(schema *huma.Schema, path string) (known []string, rest string) {
+func (rs *routes) keysBeside(schema *huma.Schema, path string) (known []string, rest string) {
 	if schema.Ref != "" {
-		schema = s.OpenAPI().Components.Schemas.SchemaFromRef(schema.Ref)
+		schema = rs.huma.OpenAPI().Components.Schemas.SchemaFromRef(schema.Ref)
 	}
 	if key, inner, nested := strings.Cut(path, "."); nested && schema.Properties[key] != nil {
-		return s.keysBeside(schema.Properties[key], inner)
+		return rs.keysBeside(schema.Properties[key], inner)
 	}
 	return slices.Sorted(maps.Keys(schema.Properties)), path
 }
@@ -96,9 +96,9 @@ func tidyProblem(_ huma.Context, _ string, body any) (any, error) {
 }
 
 // refusals answers unknown paths and methods with problems too.
-func (s *Server) refusals() http.Handler {
+func (rs *routes) refusals() http.Handler {
 	mux := http.NewServeMux()
-	for path, methods := range s.methods {
+	for path, methods := range rs.methods {
 		allowed := strings.Join(methods, ", ")
 		mux.HandleFunc(path, func(w http.ResponseWriter, _ *http.Request) {
 			w.Header().Set("Allow", allowed)

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"reflect"
 	"slices"
 	"strings"
 
@@ -12,7 +11,6 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -24,38 +22,28 @@ const (
 	maxCollectionBytes = 32 << 20
 )
 
-func (s *Server) registerQueries() {
-	register(s, operation{
+// queryHandlers register, show and delete standing queries.
+type queryHandlers struct{ backend *backend }
+
+func (h *queryHandlers) register(rs *routes) {
+	register(rs, operation{
 		route: "PUT /v1/queries/{id}", right: Manage, id: "put-query", summary: "Register a standing query",
 		details:  "The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.",
 		refusals: []int{http.StatusConflict}, maxBody: maxQueryBytes,
-		replies: map[string]*huma.Response{"201": content[api.Registered](s, "The query is new.", "application/json")},
-	}, s.putQuery)
-	register(s, operation{
+		replies: map[string]*huma.Response{"201": content[api.Registered](rs, "The query is new.", "application/json")},
+	}, h.putQuery)
+	register(rs, operation{
 		route: "GET /v1/queries/{id}", right: Read, id: "get-query", summary: "Show a query", refusals: []int{http.StatusNotFound},
-	}, s.getQuery)
-	register(s, operation{
+	}, h.getQuery)
+	register(rs, operation{
 		route: "DELETE /v1/queries/{id}", right: Manage, id: "delete-query", summary: "End a query", refusals: []int{http.StatusNotFound},
-	}, s.deleteQuery)
-	register(s, operation{route: "GET /v1/queries", right: Read, id: "list-queries", summary: "List the queries"}, s.listQueries)
-	register(s, operation{
+	}, h.deleteQuery)
+	register(rs, operation{route: "GET /v1/queries", right: Read, id: "list-queries", summary: "List the queries"}, h.listQueries)
+	register(rs, operation{
 		route: "POST /v1/queries", right: Manage, id: "put-collection", summary: "Register a query for each feature of a FeatureCollection",
 		details:  "Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.",
 		refusals: []int{http.StatusConflict}, maxBody: maxCollectionBytes,
-	}, s.putCollection)
-	register(s, operation{
-		route: "POST /v1/ask", right: Read | Manage, lasting: true, id: "ask", summary: "Ask once about a window within retention",
-		maxBody: maxQueryBytes,
-	}, s.ask)
-}
-
-// content describes a reply whose body is a T.
-func content[T any](s *Server, description string, mediaTypes ...string) *huma.Response {
-	r := &huma.Response{Description: description, Content: map[string]*huma.MediaType{}}
-	for _, mediaType := range mediaTypes {
-		r.Content[mediaType] = &huma.MediaType{Schema: s.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[T](), true, "")}
-	}
-	return r
+	}, h.putCollection)
 }
 
 // Named is a request for the query or the rule whose id is in the path.
@@ -84,26 +72,22 @@ func putStatus(fresh bool) int {
 	return http.StatusOK
 }
 
-func (s *Server) city() (*city.City, error) {
-	return inspect(s, func(node.Now) *city.City { return s.View().City })
-}
-
-func (s *Server) putQuery(ctx context.Context, in *struct {
+func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 	Named
 	Body api.Query
 }) (*putReply[api.Registered], error) {
-	c, err := s.city()
+	c, err := h.backend.city()
 	if err != nil {
 		return nil, err
 	}
 	q, err := compileFor(ctx, in.ID, in.Body, "body.area", c)
 	if err == nil {
-		err = s.chargeHistory(ctx, q)
+		err = h.backend.chargeHistory(ctx, q)
 	}
 	if err != nil {
 		return nil, err
 	}
-	fresh, err := s.Control.PutQuery(ctx, &q)
+	fresh, err := h.backend.control.PutQuery(ctx, &q)
 	if errors.Is(err, control.ErrConflict) {
 		return nil, taken("path.id", in.ID)
 	} else if err != nil {
@@ -125,36 +109,9 @@ func unknownQuery(field, id string) error {
 	return refuse(http.StatusNotFound, field, "there is no query %q", id)
 }
 
-// standing returns a standing query from the view, or nil.
-func (s *Server) standing(id string) *gateway.Query {
-	if q := s.Query(id); q != nil && !q.Once {
-		return q
-	}
-	return nil
-}
-
-// know makes sure that the view shows the queries. It asks the leader only if one is missing.
-func (s *Server) know(ctx context.Context, field string, ids ...string) error {
-	check := func(node.Now) error {
-		for _, id := range ids {
-			if s.standing(id) == nil {
-				return unknownQuery(field, id)
-			}
-		}
-		return nil
-	}
-	if s.do(check) == nil {
-		return nil
-	}
-	if err := s.catchUp(ctx); err != nil {
-		return err
-	}
-	return s.do(check)
-}
-
-func (s *Server) getQuery(ctx context.Context, in *Named) (*reply[api.Registered], error) {
-	stale := s.catchUp(ctx)
-	q, err := inspect(s, func(node.Now) *gateway.Query { return s.standing(in.ID) })
+func (h *queryHandlers) getQuery(ctx context.Context, in *Named) (*reply[api.Registered], error) {
+	stale := h.backend.catchUp(ctx)
+	q, err := inspect(h.backend, func(node.Now) *gateway.Query { return h.backend.standing(in.ID) })
 	switch {
 	case err != nil:
 		return nil, err
@@ -168,25 +125,25 @@ func (s *Server) getQuery(ctx context.Context, in *Named) (*reply[api.Registered
 	return &reply[api.Registered]{r}, err
 }
 
-func (s *Server) deleteQuery(ctx context.Context, in *Named) (*struct{}, error) {
-	q, err := s.Control.GetQuery(ctx, in.ID)
+func (h *queryHandlers) deleteQuery(ctx context.Context, in *Named) (*struct{}, error) {
+	q, err := h.backend.control.GetQuery(ctx, in.ID)
 	if err == nil && !access.PrincipalOf(ctx).Owns(q.Owner) {
 		return nil, anothers(in.ID)
 	} else if err == nil {
-		_, err = s.Control.Call(ctx, &control.Request{DeleteQuery: &control.QueryRef{ID: q.ID, Key: q.Key}})
+		_, err = h.backend.control.Call(ctx, &control.Request{DeleteQuery: &control.QueryRef{ID: q.ID, Key: q.Key}})
 	}
 	if errors.Is(err, control.ErrNotFound) {
 		return nil, unknownQuery("path.id", in.ID)
 	} else if err != nil {
 		return nil, err
 	}
-	_ = s.catchUp(ctx) // so that its answers end here before the reply; it is deleted either way
+	_ = h.backend.catchUp(ctx) // so that its answers end here before the reply; it is deleted either way
 	return nil, nil
 }
 
-func (s *Server) listQueries(ctx context.Context, _ *struct{}) (*reply[api.QueryList], error) {
-	stale := s.catchUp(ctx)
-	queries, err := inspect(s, func(node.Now) []*gateway.Query { return s.Queries() })
+func (h *queryHandlers) listQueries(ctx context.Context, _ *struct{}) (*reply[api.QueryList], error) {
+	stale := h.backend.catchUp(ctx)
+	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
 	if err != nil {
 		return nil, err
 	}

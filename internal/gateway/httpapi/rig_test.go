@@ -116,7 +116,7 @@ func (h *host) see(u *view.Update) {
 	h.Do(func(now node.Now) {
 		own := *u
 		h.view.Apply(&own)
-		h.keyring.ApplyView(h.view.Records)
+		h.tokens.keyring.ApplyView(h.view.Records)
 		h.ApplyView(now, &h.view, &own)
 	})
 }

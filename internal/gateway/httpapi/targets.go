@@ -16,10 +16,10 @@ type Target struct {
 }
 
 // targets needs no leader, because monitoring matters most when there is none.
-func (s *Server) targets(context.Context, *struct{}) (*reply[[]Target], error) {
-	targets, err := inspect(s, func(node.Now) []Target {
+func (h *clusterHandlers) targets(context.Context, *struct{}) (*reply[[]Target], error) {
+	targets, err := inspect(h.backend, func(node.Now) []Target {
 		targets := []Target{}
-		for _, n := range s.View().Nodes {
+		for _, n := range h.backend.View().Nodes {
 			if address, err := url.Parse(n.HTTP); err == nil && address.Host != "" {
 				targets = append(targets, Target{[]string{address.Host}, map[string]string{
 					"__scheme__": address.Scheme, "instance": n.Name, "role": string(n.Role), "machine": n.Machine, "zone": n.Zone,

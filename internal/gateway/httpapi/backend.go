@@ -1,0 +1,143 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// catchUpTimeout is long enough for a change of leader.
+const catchUpTimeout = 4 * time.Second
+
+// A backend is how request goroutines reach the gateway and the leading coordinator.
+//
+// The gateway is not safe for concurrent use. Except for Isolated, its methods may be called
+// only while the node's lock is held, that is, inside a function passed to do or inspect.
+type backend struct {
+	*gateway.Gateway
+	host    Host
+	control *control.Client
+	changed chan struct{} // closed and replaced when the view changes; guarded by the node's lock
+}
+
+func newBackend(host Host) *backend {
+	return &backend{Gateway: gateway.New(host), host: host, control: control.NewClient(), changed: make(chan struct{})}
+}
+
+// ApplyView passes a view update on, and wakes the requests that wait in catchUp.
+func (b *backend) ApplyView(now node.Now, v *view.View, u *view.Update) {
+	b.Gateway.ApplyView(now, v, u)
+	b.control.ApplyView(v, u)
+	close(b.changed)
+	b.changed = make(chan struct{})
+}
+
+var errStopping = errors.New("this gateway is stopping")
+
+// do calls f within the logic, and returns its error.
+func (b *backend) do(f func(node.Now) error) error {
+	err := errStopping
+	b.host.Do(func(now node.Now) { err = f(now) })
+	return err
+}
+
+// inspect returns what f finds within the logic.
+func inspect[T any](b *backend, f func(node.Now) T) (found T, err error) {
+	err = b.do(func(now node.Now) error { found = f(now); return nil })
+	return found, err
+}
+
+// catchUp waits until the view shows every change that has been acknowledged, through any gateway.
+func (b *backend) catchUp(ctx context.Context) error {
+	ctx, cancel := context.WithTimeout(ctx, catchUpTimeout)
+	defer cancel()
+	revision, err := b.control.Revision(ctx)
+	for err == nil {
+		var changed chan struct{}
+		changed, err = inspect(b, func(node.Now) chan struct{} {
+			if b.View().Revision >= revision {
+				return nil
+			}
+			return b.changed
+		})
+		if changed == nil {
+			break
+		}
+		select {
+		case <-changed:
+		case <-ctx.Done():
+			err = errors.New("this gateway has not heard the newest changes from the coordinators")
+		}
+	}
+	return err
+}
+
+// learnTime runs until the gateway knows the cluster's time. One that starts while
+// every merger is down can learn it only from the leader, and needs it to give gaps.
+func (b *backend) learnTime(ctx context.Context) {
+	for {
+		select {
+		case <-time.After(time.Second):
+		case <-ctx.Done():
+			return
+		}
+		if b.do(b.Ready) == nil {
+			return
+		}
+		if status, err := b.leaderStatus(ctx); err == nil {
+			b.host.Do(func(now node.Now) { b.SetClusterTime(now, status.TimeMS) })
+		}
+	}
+}
+
+func (b *backend) leaderStatus(ctx context.Context) (*api.ClusterStatus, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	return b.control.Status(ctx)
+}
+
+func (b *backend) city() (*city.City, error) {
+	return inspect(b, func(node.Now) *city.City { return b.View().City })
+}
+
+// standing returns a standing query from the view, or nil.
+func (b *backend) standing(id string) *gateway.Query {
+	if q := b.Query(id); q != nil && !q.Once {
+		return q
+	}
+	return nil
+}
+
+// know makes sure that the view shows the queries. It asks the leader only if one is missing.
+func (b *backend) know(ctx context.Context, field string, ids ...string) error {
+	check := func(node.Now) error {
+		for _, id := range ids {
+			if b.standing(id) == nil {
+				return unknownQuery(field, id)
+			}
+		}
+		return nil
+	}
+	if b.do(check) == nil {
+		return nil
+	}
+	if err := b.catchUp(ctx); err != nil {
+		return err
+	}
+	return b.do(check)
+}
+
+func (b *backend) knowsAny(ids []string) bool {
+	known, _ := inspect(b, func(node.Now) bool {
+		return slices.ContainsFunc(ids, func(id string) bool { return b.standing(id) != nil })
+	})
+	return known
+}

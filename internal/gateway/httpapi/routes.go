@@ -1,0 +1,126 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"reflect"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+	"github.com/danielgtaylor/huma/v2/adapters/humago"
+
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+// encoding/json fills a field from a member of any casing, so "Refresh_S": 0 after a valid
+// "refresh_s" would get past a validator that is lenient about casing too.
+func init() { huma.ValidateStrictCasing = true }
+
+// routes holds the API's operations, and the OpenAPI document that is generated from them.
+type routes struct {
+	mux        *http.ServeMux
+	huma       huma.API
+	methods    map[string][]string // by path
+	operations []operation
+}
+
+func newRoutes() *routes {
+	rs := &routes{mux: http.NewServeMux(), methods: map[string][]string{}}
+	config := huma.DefaultConfig("Gridline", "1")
+	config.Info.Description = "Standing percentile queries over live vehicle speeds, with guaranteed bounds."
+	config.DocsPath = ""
+	config.SchemasPath = ""
+	config.CreateHooks = nil
+	config.Transformers = []huma.Transformer{rs.explainUnknownKeys, tidyProblem}
+	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshal}
+	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
+	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
+	rs.huma = humago.New(rs.mux, config)
+	return rs
+}
+
+func (rs *routes) mount(mux *access.Router) {
+	for _, o := range rs.operations {
+		mux.HandleFunc(o.route, o.right, func(w http.ResponseWriter, r *http.Request) {
+			if o.lasting {
+				rs.serve(w, r)
+			} else {
+				access.PrincipalOf(r.Context()).LimitConcurrency(r.Context(), func() { rs.serve(w, r) })
+			}
+		}, o.parameters...)
+	}
+	mux.Handle("/v1/", access.AnyToken, rs.refusals(), access.AnyParameter)
+	mux.HandleFunc("GET /openapi.json", access.Public, rs.serve)
+	mux.HandleFunc("GET /openapi.yaml", access.Public, rs.serve)
+}
+
+func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
+	// curl calls every body a form unless told otherwise. A page of another site can
+	// POST a form, but cannot PUT one, so only a PUT is given the benefit of the doubt.
+	if r.Method == http.MethodPut {
+		r.Header.Set("Content-Type", "application/json")
+	}
+	rs.mux.ServeHTTP(w, r)
+}
+
+// The rights that operations need. One that shows what an answer says needs Read, whatever else it needs.
+const Read, Manage, Administer = access.Read, access.Manage, access.Administer
+
+// An operation is one method on one path.
+type operation struct {
+	route    string // such as "GET /v1/queries"
+	right    access.Rights
+	lasting  bool // it may wait for long, so it has a limit of its own and takes none of its token's turns
+	status   int  // of success, if not the usual
+	id       string
+	summary  string
+	details  string
+	refusals []int // besides those that any operation can give
+	maxBody  int64
+	replies  map[string]*huma.Response // those that the handler's type does not show
+
+	parameters []string // of its URL, which register finds in the handler's type
+}
+
+// register is the only way by which an operation is served.
+func register[I, O any](rs *routes, o operation, handler func(context.Context, *I) (*O, error)) {
+	method, path, _ := strings.Cut(o.route, " ")
+	rs.methods[path] = append(rs.methods[path], method)
+	refusals := append(o.refusals, http.StatusUnauthorized, http.StatusForbidden, http.StatusTooManyRequests, http.StatusServiceUnavailable)
+	if o.maxBody > 0 {
+		refusals = append(refusals, http.StatusBadRequest, http.StatusRequestTimeout, http.StatusRequestEntityTooLarge, http.StatusUnsupportedMediaType)
+	}
+	huma.Register(rs.huma, huma.Operation{
+		Method: method, Path: path, OperationID: o.id, Summary: o.summary, Description: o.details,
+		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
+		DefaultStatus: o.status, Security: []map[string][]string{{"token": o.right.Names()}},
+	}, func(ctx context.Context, in *I) (*O, error) {
+		out, err := handler(ctx, in)
+		return out, asProblem(err)
+	})
+	o.parameters = urlParameters(reflect.TypeFor[I]())
+	rs.operations = append(rs.operations, o)
+}
+
+// urlParameters lists the parameters that huma fills a request's fields from.
+func urlParameters(request reflect.Type) (names []string) {
+	for _, field := range reflect.VisibleFields(request) {
+		if name, _, _ := strings.Cut(field.Tag.Get("query"), ","); name != "" {
+			names = append(names, name)
+		}
+	}
+	return names
+}
+
+// A reply has only a body.
+type reply[T any] struct{ Body T }
+
+// content describes a reply whose body is a T.
+func content[T any](rs *routes, description string, mediaTypes ...string) *huma.Response {
+	r := &huma.Response{Description: description, Content: map[string]*huma.MediaType{}}
+	for _, mediaType := range mediaTypes {
+		r.Content[mediaType] = &huma.MediaType{Schema: rs.huma.OpenAPI().Components.Schemas.Schema(reflect.TypeFor[T](), true, "")}
+	}
+	return r
+}

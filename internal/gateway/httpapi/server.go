@@ -1,0 +1,85 @@
+// Package httpapi is the public HTTP API, which every gateway serves.
+//
+// It is a shell around two things. Answers come from the gateway's logic, and need no coordinator:
+// streams go on when all of them are down. Whatever must be durable goes to the leading
+// coordinator, and is acknowledged only when the leader has acknowledged it.
+//
+// A gateway's view trails the leader by some milliseconds. So before it says that a query does not
+// exist, or lists them all, it asks the leader for its revision and waits for the view to reach
+// it. A client therefore reads its own writes, whichever gateways it uses.
+//
+// The types of requests and replies are those of package client. The OpenAPI document is made from them.
+package httpapi
+
+import (
+	"context"
+	"log/slog"
+
+	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A Host is the process that a gateway runs in.
+type Host interface {
+	node.Env
+	// Do calls f as it would a method of the logic, unless the node has stopped.
+	Do(f func(node.Now))
+}
+
+// Options are a gateway's own settings.
+type Options struct {
+	Name     string
+	Log      *slog.Logger
+	Webhooks alert.Allowlist
+}
+
+// A Server is a gateway together with its API. It is a node.Role.
+type Server struct {
+	*backend
+	Control *control.Client
+
+	routes *routes
+	alerts *alertHandlers
+	tokens *tokenHandlers
+}
+
+// New makes a gateway and its API. What they do in the background ends with ctx.
+func New(ctx context.Context, host Host, o Options) *Server {
+	b := newBackend(host)
+	s := &Server{
+		backend: b,
+		Control: b.control,
+		routes:  newRoutes(),
+		alerts:  &alertHandlers{backend: b, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}},
+		tokens:  &tokenHandlers{backend: b},
+	}
+	for _, handlers := range []interface{ register(*routes) }{
+		&queryHandlers{backend: b},
+		&questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions)},
+		&answerHandlers{backend: b},
+		&exportHandlers{backend: b, alerts: s.alerts},
+		s.alerts,
+		&clusterHandlers{backend: b, name: o.Name},
+		s.tokens,
+	} {
+		handlers.register(s.routes)
+	}
+	allowNulls(s.routes.huma.OpenAPI())
+	go b.learnTime(ctx)
+	return s
+}
+
+// Mount serves the API and its OpenAPI document on mux.
+func (s *Server) Mount(mux *access.Router) {
+	s.tokens.keyring = mux.Keyring()
+	s.routes.mount(mux)
+}
+
+// ApplyView passes a view update to the gateway, and starts and stops the monitors of alert rules.
+func (s *Server) ApplyView(now node.Now, v *view.View, u *view.Update) {
+	s.backend.ApplyView(now, v, u)
+	s.alerts.updateMonitors(v, u)
+}

@@ -1,0 +1,110 @@
+package httpapi
+
+import (
+	"context"
+	"net/http"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+)
+
+// stallLimit is how long a subscriber may read nothing. It is well beyond the answers kept, so that it can see its gap.
+const stallLimit = 20 * time.Minute
+
+// A stream writes a feed as server-sent events.
+type stream struct {
+	*feed
+	w       http.ResponseWriter
+	control *http.ResponseController
+	single  bool // it follows one query, so each event's id can be exact
+	text    []byte
+}
+
+func (s *stream) begin() error {
+	h := s.w.Header()
+	h.Set("Content-Type", "text/event-stream")
+	h.Set("Cache-Control", "no-store")
+	h.Set("X-Accel-Buffering", "no") // or nginx holds events back
+	h.Set(api.StartHeader, string(s.mark.Append(nil)))
+	s.w.WriteHeader(http.StatusOK)
+	return s.control.Flush()
+}
+
+func (s *stream) run(ctx context.Context, keepAlive time.Duration) {
+	quiet := time.NewTimer(keepAlive)
+	defer quiet.Stop()
+	for checked := false; ; {
+		events, err := s.read()
+		if err != nil || len(events) > 0 && s.write(s.format(events), !s.full(events)) != nil {
+			return
+		}
+		if len(events) > 0 {
+			quiet.Reset(keepAlive)
+			checked = false
+		}
+		switch {
+		case s.full(events):
+			continue
+		case s.ended && (checked || s.backend.catchUp(ctx) != nil):
+			return
+		case s.ended: // the view may have been between a query's deletion and its return
+			checked = true
+			continue
+		case len(events) == 0 && s.control.Flush() != nil:
+			return
+		}
+		if !s.idle(ctx, quiet, keepAlive) {
+			return
+		}
+	}
+}
+
+// idle waits for more to read, and meanwhile shows the subscriber and any proxy that the stream is alive.
+func (s *stream) idle(ctx context.Context, quiet *time.Timer, keepAlive time.Duration) bool {
+	for {
+		select {
+		case <-s.wake:
+			return true
+		case <-ctx.Done():
+			return false
+		case <-quiet.C:
+			if quiet.Reset(keepAlive); s.write(s.comment(nil), true) != nil {
+				return false
+			}
+		}
+	}
+}
+
+// comment adds a line that is no event. It warns the subscriber if another gateway may do better.
+func (s *stream) comment(text []byte) []byte {
+	if s.backend.Isolated() {
+		return append(text, api.IsolatedComment+"\n\n"...)
+	}
+	return append(text, ":\n\n"...)
+}
+
+func (s *stream) format(events []gateway.Event) []byte {
+	var room [96]byte
+	id, text := s.mark.Append(room[:0]), s.text[:0]
+	if s.backend.Isolated() {
+		text = s.comment(text)
+	}
+	for i := range events {
+		if s.single {
+			id = gateway.Offset{Position: events[i].Position()}.Append(room[:0])
+		}
+		text = append(append(append(text, "id: "...), id...), "\ndata: "...)
+		text = append(events[i].AppendJSON(text), "\n\n"...)
+	}
+	s.text = text
+	return text
+}
+
+func (s *stream) write(text []byte, flush bool) error {
+	_ = s.control.SetWriteDeadline(time.Now().Add(stallLimit)) // a writer without deadlines just has none
+	if _, err := s.w.Write(text); err != nil || !flush {
+		return err
+	}
+	return s.control.Flush()
+}
