@@ -133,7 +133,7 @@ groups:
           runbook: docs/runbook.md#gridlinelogshortofcopies
 
       - alert: GridlineNoCapacity
-        expr: max(gridline_coordinator_unrelieved_stations) > 0
+        expr: max(gridline_coordinator_overloaded_stations) > 0
         for: 1m
         labels: {severity: warning}
         annotations:

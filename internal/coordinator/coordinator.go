@@ -1,14 +1,23 @@
-// Package coordinator keeps the cluster's durable facts, tells every node those that concern it, and decides where work goes.
+// Package coordinator stores the cluster's metadata, sends each node the part that it needs, and decides where work goes.
 //
-// Coordinators are on the path of no reading and no answer. One of them leads, and the rest only say who does.
-// The leader holds the whole view in memory, and has at most one commit under way. Whatever comes up
-// meanwhile (callers' requests, nodes that join, its own decisions) is worked out against the committed
-// view when the next commit starts, and is shown to nobody until that has succeeded. So a busy
-// leader batches by itself, and a revision means the same under every leader. A commit that fails, for
-// whatever reason, ends the term: the next leader reads the store and so learns what became of it.
+// No reading or answer passes through a coordinator. One coordinator leads, and the others redirect nodes to it. The leader
+// holds the view in memory and has at most one commit in flight. Requests, joining nodes and its own decisions wait for the
+// next commit, are evaluated against the committed view, and become visible only when that commit succeeds. So a busy leader
+// batches naturally, and a revision means the same under every leader. Any failed commit ends the term, and the next leader
+// learns its outcome by reading the store.
 //
-// Nodes report once a second. Reports stay in the leader's memory, and give it the nodes' health
-// (roster.go), their load (package plan) and the time (clock.go), for its own clock may be wrong.
+// Nodes send a heartbeat every second. Heartbeats stay in the leader's memory. They give it the nodes' health and load, and
+// the time, since its own clock may be wrong.
+//
+// The leader (leader.go) is made of these parts:
+//
+//   - registry: which nodes exist, who holds each name, and what they last reported;
+//   - writeQueue: requests that wait for a commit;
+//   - catalog: queries, records and quotas;
+//   - groupManager and commitIndexes: repair of groups, and detection of lost logs;
+//   - layoutManager: changes of the mergers' layout;
+//   - plan.Planner: slot transfers and thinning;
+//   - publisher: sending view updates to nodes.
 //
 // The Coordinator is a node.Logic over a Store, with no clock or socket of its own. Run
 // joins it to a real process and to etcd.
@@ -35,7 +44,7 @@ import (
 // A Store is one term's right to write. *etcd.Term is the real one.
 type Store interface {
 	// Commit blocks until rows are durable, or with no rows until the term is confirmed.
-	// After an error, any first part of the rows may have been written.
+	// After an error, any prefix of the rows may have been written.
 	Commit(rows []etcd.Row) error
 	// Resign gives up the term. It does not block.
 	Resign()
@@ -47,12 +56,12 @@ type Store interface {
 type Config struct {
 	Self      view.Node
 	City      *city.City
-	ClusterID string // for the cluster, should this coordinator found it; unique for all time
+	ClusterID string // used if this coordinator bootstraps the cluster; must never be reused
 	Log       *slog.Logger
 
 	Plan         plan.Settings
 	ReplaceAfter time.Duration // silence after which a node's work goes to others
-	FoundAfter   time.Duration // time without a newcomer after which the cluster is founded without the missing stations
+	FoundAfter   time.Duration // time without a new node after which the cluster is bootstrapped without the missing stations
 }
 
 // A Coordinator is the logic of one coordinator.
@@ -65,10 +74,10 @@ type Coordinator struct {
 
 	leader *leader // nil unless this coordinator leads
 
-	following string // the leader's name, if another is known to lead
-	reportAt  time.Duration
-	heardAt   time.Duration
-	heard     bool
+	following     string // the leader's name, if another is known to lead
+	nextHeartbeat time.Duration
+	lastReply     time.Duration
+	replied       bool // the leader has replied to a heartbeat
 }
 
 // New returns a coordinator that knows of no leader.
@@ -76,7 +85,7 @@ func New(config Config, env node.Env) *Coordinator {
 	return &Coordinator{config: config, env: env, city: digest(config.City), registration: node.Registration{Self: config.Self}}
 }
 
-// digest tells city files apart by their meaning, not their spacing.
+// digest hashes a city file's contents, ignoring its formatting.
 func digest(c *city.City) uint64 {
 	text, _ := json.Marshal(c.File)
 	return xxhash.Sum64(text)
@@ -85,20 +94,20 @@ func digest(c *city.City) uint64 {
 // Lead begins a term, given all that the store held at its start.
 func (c *Coordinator) Lead(now node.Now, store Store, state *State) {
 	c.Follow(now, "")
-	if state.founded() && digest(state.view.City) != c.city {
+	if state.bootstrapped() && digest(state.view.City) != c.city {
 		store.Resign()
-		c.env.Fail(errors.New(otherCity))
+		c.env.Fail(errors.New(cityMismatch))
 		return
 	}
-	if holder, listed := state.view.Nodes[c.config.Self.Name]; listed && !c.seeHolder(now, holder) {
+	if holder, listed := state.view.Nodes[c.config.Self.Name]; listed && !c.applyHolder(now, holder) {
 		store.Resign()
 		return
 	}
-	c.leader = newLeader(now, c, store, state)
+	c.leader = newLeader(now, &c.config, c.env, c, store, state)
 	c.config.Log.Info("leading", "revision", state.view.Revision, "queries", len(state.view.Queries))
 }
 
-const otherCity = "--city: this is not the city file with which the cluster was founded; a new city needs new data folders"
+const cityMismatch = "--city: this is not the city file with which the cluster was created; a new city needs new data folders"
 
 // Follow ends this coordinator's term, if it has one, and notes who leads. The name is empty if that is not known.
 func (c *Coordinator) Follow(now node.Now, leader string) {
@@ -107,10 +116,12 @@ func (c *Coordinator) Follow(now node.Now, leader string) {
 		c.leader = nil
 	}
 	if leader == c.config.Self.Name {
-		leader = "" // a term of its own that is over
+		leader = "" // this is its own term, which has ended
 	}
 	if leader != c.following {
-		c.following, c.reportAt, c.heard = leader, now.Mono, false
+		c.following = leader
+		c.nextHeartbeat = now.Mono
+		c.replied = false
 	}
 }
 
@@ -120,17 +131,17 @@ func (c *Coordinator) Handle(request *control.Request, reply func(*control.Reply
 		reply(nil)
 		return
 	}
-	c.leader.accept(request, reply)
+	c.leader.queue.add(request, reply)
 }
 
-// Ready says why the coordinator is of no use yet, if so.
+// Ready says why the coordinator is not ready, or returns nil.
 func (c *Coordinator) Ready(now node.Now) error {
 	switch {
-	case c.leader != nil && !c.leader.state.founded():
-		return fmt.Errorf("waiting to found the cluster: %d of %d stations have reported",
-			len(c.leader.roster.present(now, view.Station)), len(c.config.City.Stations))
-	case c.leader == nil && (!c.heard || now.Mono-c.heardAt > silenceLimit):
-		return errors.New("no leader is in touch")
+	case c.leader != nil && !c.leader.state.bootstrapped():
+		return fmt.Errorf("waiting to bootstrap the cluster: %d of %d stations have reported",
+			len(c.leader.registry.present(now, view.Station)), len(c.config.City.Stations))
+	case c.leader == nil && (!c.replied || now.Mono-c.lastReply > silenceLimit):
+		return errors.New("no contact with a leader")
 	}
 	return nil
 }
@@ -140,18 +151,19 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 	switch m := m.(type) {
 	case *wire.Heartbeat:
 		if c.leader != nil {
-			c.leader.report(now, from, m)
+			c.leader.handleHeartbeat(now, from, m)
 		} else {
 			c.env.Send(from, &wire.ViewUpdate{Leader: c.following})
 		}
 	case *wire.ViewUpdate:
-		if m.Holder != nil && !c.seeHolder(now, *m.Holder) {
+		if m.Holder != nil && !c.applyHolder(now, *m.Holder) {
 			return
 		}
 		if m.Refusal != "" {
 			c.env.Fail(errors.New("refused by the leader: " + m.Refusal))
 		} else if m.Leading && from == c.following {
-			c.heard, c.heardAt = true, now.Mono
+			c.replied = true
+			c.lastReply = now.Mono
 		}
 	}
 }
@@ -159,7 +171,7 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 // Lost implements node.Logic.
 func (c *Coordinator) Lost(_ node.Now, peer string) {
 	if c.leader != nil {
-		c.leader.roster.disconnect(peer)
+		c.leader.registry.disconnect(peer)
 	}
 }
 
@@ -171,14 +183,31 @@ func (c *Coordinator) Advance(now node.Now) time.Duration {
 	if c.following == "" {
 		return time.Minute
 	}
-	if now.Mono >= c.reportAt {
-		report := c.registration.FillHeartbeat(now)
-		report.Node = &c.registration.Self
-		report.City = c.city
-		c.env.Send(c.following, report)
-		if c.reportAt = now.Mono + time.Second; !c.heard {
-			c.reportAt = now.Mono + 200*time.Millisecond
+	if now.Mono >= c.nextHeartbeat {
+		c.env.Send(c.following, c.ownHeartbeat(now))
+		c.nextHeartbeat = now.Mono + time.Second
+		if !c.replied {
+			c.nextHeartbeat = now.Mono + 200*time.Millisecond
 		}
 	}
-	return c.reportAt - now.Mono
+	return c.nextHeartbeat - now.Mono
+}
+
+func (c *Coordinator) ownHeartbeat(now node.Now) *wire.Heartbeat {
+	h := c.registration.FillHeartbeat(now)
+	h.Node = &c.registration.Self
+	h.City = c.city
+	return h
+}
+
+// applyHolder notes which process holds this coordinator's name. It returns false if this process must stop.
+func (c *Coordinator) applyHolder(now node.Now, holder view.Node) bool {
+	changed, err := c.registration.ApplyView(holder)
+	if err != nil {
+		c.env.Fail(err)
+	}
+	if changed {
+		c.nextHeartbeat = now.Mono
+	}
+	return err == nil
 }

@@ -1,177 +1,202 @@
 package coordinator
 
 import (
+	"log/slog"
 	"maps"
 	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	maxWaitingCalls = 16_384
-	maxWaitingBytes = 256 << 20
-	batchBytes      = 4 << 20 // a commit takes no further request once it holds this much
-	batchCalls      = 2048
-
-	surveyEvery = time.Second
+	// tickInterval is how often the leader checks the nodes' health and makes its decisions.
+	tickInterval = time.Second
 	// A leader that has not run for this long was paused, and may have been deposed.
-	pausedAfter = 3 * surveyEvery
+	pausedAfter = 3 * tickInterval
 )
 
-// A leader is one term of one coordinator.
+// A leader is one term of one coordinator. It routes heartbeats and requests to its parts, and commits the changes
+// that they add to a batch.
 type leader struct {
-	*Coordinator
-	store Store
-	state *State
-	began time.Duration
+	config *Config
+	env    node.Env
+	owner  termOwner
+	store  Store
+	state  *State
 
-	roster  roster
-	clock   clustertime.Leader
-	briefer briefer
-	atlas   *plan.Topology
-	planner *plan.Planner
-	once    map[string]int64 // when each query that is asked only once is to be removed
-	owners  owners
-	indexes commitIndexes
+	registry  *registry
+	clock     *clustertime.Leader
+	topology  *plan.Topology
+	queue     writeQueue
+	publisher publisher
+	catalog   catalog
+	groups    groupManager
+	indexes   commitIndexes
+	layouts   layoutManager
+	planner   *plan.Planner
 
-	calls      []call // waiting for a commit
-	callBytes  int
-	committing []call
-	busy       bool          // a commit is under way
-	doubting   bool          // it must confirm its term before it briefs anybody
-	confirmed  time.Duration // when the last commit to succeed was started
-	over       bool
+	committing  bool          // a commit is in flight
+	mustConfirm bool          // the term may be over, so no view is published until a commit has succeeded
+	confirmedAt time.Duration // when the last successful commit was started
+	ended       bool
 
-	surveyAt time.Duration
-	surveyed bool          // the decisions that follow a survey are yet to be made
-	joinAt   time.Duration // before which no further nodes are written
-	caughtUp time.Duration // since when the newest layout could do without the older; 0 if it cannot
-	outrun   int64         // a revision that a node has and the store has not
+	nextTick     time.Duration
+	decisionsDue bool  // the last tick's decisions are not yet in a batch
+	nodeRevision int64 // the highest revision that a node has reported above the store's
 }
 
-// A call is a request and its way back.
-type call struct {
-	request *control.Request
-	bytes   int
-	reply   func(*control.Reply)
-	result  *control.Reply
+// A termOwner is what a leader needs from its Coordinator.
+type termOwner interface {
+	Follow(now node.Now, leader string)
+	ownHeartbeat(now node.Now) *wire.Heartbeat
+	applyHolder(now node.Now, holder view.Node) bool
 }
 
-func newLeader(now node.Now, c *Coordinator, store Store, state *State) *leader {
-	l := &leader{
-		Coordinator: c, store: store, state: state, began: now.Mono, surveyAt: now.Mono,
-		roster: newRoster(now), atlas: plan.NewTopology(c.config.City), once: map[string]int64{}, owners: owners{},
+// clusterInfo is the shared input of the parts that make decisions.
+type clusterInfo struct {
+	city     *city.City
+	view     *view.View // as committed
+	registry *registry
+	clock    *clustertime.Leader
+	topology *plan.Topology
+	log      *slog.Logger
+}
+
+func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, store Store, state *State) *leader {
+	info := clusterInfo{
+		city: config.City, view: &state.view, log: config.Log, clock: &clustertime.Leader{},
+		registry: newRegistry(now, config, &state.view), topology: plan.NewTopology(config.City),
 	}
-	l.indexes.heard = map[control.GroupRef]uint64{}
-	l.briefer = briefer{env: c.env, state: state, parcels: map[parcelKey]*parcel{}}
-	l.planner = plan.NewPlanner(c.config.Plan, c.config.City, l.atlas, &state.view)
-	l.see(now, state.view.Snapshot())
+	l := &leader{
+		config: config, env: env, owner: owner, store: store, state: state, nextTick: now.Mono,
+		registry: info.registry, clock: info.clock, topology: info.topology,
+
+		publisher: publisher{env: env, state: state, cache: map[cacheKey]*encodedUpdate{}},
+		catalog:   catalog{clusterInfo: info, maxRowBytes: min(store.MaxRowBytes(), control.MaxRowBytes), expiry: map[string]int64{}, owners: owners{}},
+		groups:    groupManager{info},
+		indexes:   commitIndexes{view: info.view, highest: map[control.GroupRef]uint64{}},
+		layouts:   layoutManager{clusterInfo: info},
+		planner:   plan.NewPlanner(config.Plan, config.City, info.topology, info.view),
+	}
+	l.applyView(now, state.view.Snapshot())
 	return l
 }
 
-// end turns away everybody who waits. They will ask the next leader.
+// end gives up the term.
 func (l *leader) end() {
-	l.over = true
+	l.ended = true
 	l.store.Resign()
-	for _, c := range append(l.committing, l.calls...) {
-		c.reply(nil)
-	}
+	l.queue.abort()
 }
 
-func (l *leader) accept(request *control.Request, reply func(*control.Reply)) {
-	c := call{request: request, reply: reply}
-	for i := range request.PutQueries {
-		c.bytes += control.Size(&request.PutQueries[i])
-	}
-	if w := request.WriteRecord; w != nil {
-		c.bytes += len(w.Key) + len(w.Value) + len(w.Old)
-	}
-	if len(l.calls) >= maxWaitingCalls || l.callBytes >= maxWaitingBytes {
-		reply(&control.Reply{Failure: control.ErrUnavailable.WithDetail("too many requests are waiting for the leader")})
-		return
-	}
-	l.calls, l.callBytes = append(l.calls, c), l.callBytes+c.bytes
-}
-
+// advance does the work that is due, and returns how long the leader may sleep.
 func (l *leader) advance(now node.Now) time.Duration {
-	l.clock.DetectPause(now, now.Mono-l.surveyAt > surveyEvery/2)
-	if now.Mono >= l.surveyAt {
-		l.survey(now)
+	l.clock.DetectPause(now, now.Mono-l.nextTick > tickInterval/2)
+	if now.Mono >= l.nextTick {
+		l.tick(now)
 	}
-	wake := l.surveyAt
-	if !l.busy {
+	wake := l.nextTick
+	if !l.committing {
 		wake = min(wake, l.startCommit(now))
 	}
-	if !l.doubting && l.state.founded() {
-		wake = min(wake, l.briefer.advance(now, &l.roster))
+	if !l.mustConfirm && l.state.bootstrapped() {
+		wake = min(wake, l.publisher.advance(now, l.registry))
 	}
 	return wake - now.Mono
 }
 
-// survey takes stock of the nodes.
-func (l *leader) survey(now node.Now) {
-	l.doubting = l.doubting || now.Mono-l.surveyAt > pausedAfter-surveyEvery
-	l.hearSelf(now)
-	l.roster.survey(now)
-	l.clock.Update(l.roster.clockSamples(now))
-	if l.surveyAt, l.surveyed = now.Mono+surveyEvery, true; !l.state.founded() {
-		l.surveyAt = now.Mono + surveyEvery/10
+// tick updates the nodes' health and the cluster's time.
+func (l *leader) tick(now node.Now) {
+	if now.Mono-l.nextTick > pausedAfter-tickInterval {
+		l.mustConfirm = true
+	}
+	own := l.owner.ownHeartbeat(now)
+	l.registry.requestJoin(now, joinRequest{*own.Node, own.Replaces})
+	l.registry.markAlive(now, l.registry.members[l.config.Self.Name], now.Wall)
+	l.registry.tick(now)
+	l.clock.Update(l.registry.clockSamples(now))
+	l.decisionsDue = true
+	l.nextTick = now.Mono + tickInterval
+	if !l.state.bootstrapped() {
+		l.nextTick = now.Mono + tickInterval/10
 	}
 }
 
-// startCommit gathers whatever there is to write or to confirm. It returns when to look again, unless something happens.
+// startCommit collects whatever there is to write or to confirm. It returns when it should next be called.
 func (l *leader) startCommit(now node.Now) (wake time.Duration) {
-	wake = l.surveyAt
-	if len(l.roster.joining) > 0 && now.Mono < l.joinAt {
-		wake = l.joinAt
+	wake = l.nextTick
+	if len(l.registry.joining) > 0 && now.Mono < l.registry.nextAdmit {
+		wake = l.registry.nextAdmit
 	}
 	if l.planner.Due() > now.Mono {
 		wake = min(wake, l.planner.Due())
 	}
-	serving := len(l.calls) > 0 && l.clock.Known(now, l.roster.clockSamples(now), l.began)
-	joining := len(l.roster.joining) > 0 && now.Mono >= l.joinAt
-	if !serving && !joining && !l.surveyed && !l.doubting && !l.indexes.founding && l.planner.Due() > now.Mono {
+	serving := len(l.queue.waiting) > 0 && l.clockKnown(now)
+	joining := len(l.registry.joining) > 0 && now.Mono >= l.registry.nextAdmit
+	if !serving && !joining && !l.decisionsDue && !l.mustConfirm && !l.indexes.newLogWaiting && l.planner.Due() > now.Mono {
 		return wake
 	}
 
 	b := l.state.newBatch()
-	l.overtake(b)
+	l.skipPastNodes(b)
 	if joining {
-		l.admit(now, b)
+		l.registry.admit(now, b)
 	}
-	if l.surveyed {
-		l.surveyed = false
+	if l.decisionsDue {
+		l.decisionsDue = false
 		l.decide(now, b)
 	}
-	l.recordCommitIndexes(now, b)
+	l.indexes.write(now, b)
 	if l.planner.Due() <= now.Mono {
 		b.Plan = l.planner.Replan(now.Mono)
 	}
-	for serving && len(l.calls) > 0 && b.bytes < batchBytes && len(l.committing) < batchCalls {
-		c := l.calls[0]
-		l.calls[0], l.calls, l.callBytes, b.bytes = call{}, l.calls[1:], l.callBytes-c.bytes, b.bytes+c.bytes
-		c.result = l.serve(now, b, c.request)
-		l.committing = append(l.committing, c)
+	if serving {
+		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
 	l.commit(now.Mono, b)
 	return min(wake, max(l.planner.Due(), now.Mono+time.Millisecond))
 }
 
+func (l *leader) clockKnown(now node.Now) bool {
+	return l.clock.Known(now, l.registry.clockSamples(now), l.registry.started)
+}
+
+// decide adds the leader's periodic decisions to b.
+func (l *leader) decide(now node.Now, b *batch) {
+	switch {
+	case !l.clockKnown(now):
+	case !l.state.bootstrapped():
+		l.bootstrap(now, b)
+	default:
+		l.catalog.expireQueries(now, b)
+		l.groups.replaceLostLogs(now, b)
+		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.
+		if now.Mono-l.registry.started > silenceLimit && l.registry.mostAlive {
+			l.groups.repair(now, b)
+			l.layouts.reconcile(now, b)
+		}
+	}
+}
+
+// commit writes b in the background, and then applies it and replies to its requests. Any error ends the term.
 func (l *leader) commit(started time.Duration, b *batch) {
-	writes, confirms := l.state.changes(b), l.doubting
-	if !writes && !confirms && len(l.committing) == 0 {
+	writes := l.state.changes(b)
+	confirms := l.mustConfirm
+	if !writes && !confirms && len(l.queue.committing) == 0 {
 		return
 	}
 	if writes {
-		l.state.forgetRemovals(b)
+		l.state.expireTombstones(b)
 	}
-	l.busy = true
+	l.committing = true
 	var err error
 	l.env.Background(func() {
 		var rows []etcd.Row
@@ -180,70 +205,57 @@ func (l *leader) commit(started time.Duration, b *batch) {
 		}
 		err = l.store.Commit(rows)
 	}, func(now node.Now) {
-		if l.over {
+		if l.ended {
 			return
 		}
 		if err == nil && writes {
 			err = l.state.apply(b)
 		}
 		if err != nil {
-			l.config.Log.Warn("giving up the lead", "error", err)
-			l.Follow(now, "")
+			l.config.Log.Warn("stepping down as leader", "error", err)
+			l.owner.Follow(now, "")
 			return
 		}
 		if writes {
-			l.see(now, &b.Update)
+			l.applyView(now, &b.Update)
 		}
-		l.busy, l.doubting, l.confirmed = false, l.doubting && !confirms, started
-		for _, c := range l.committing {
-			c.result.Revision = l.state.view.Revision
-			c.reply(c.result)
-		}
-		l.committing = nil
+		l.committing = false
+		l.mustConfirm = l.mustConfirm && !confirms
+		l.confirmedAt = started
+		l.queue.acknowledge(l.state.view.Revision)
 	})
 }
 
-// see brings all that is derived from the view into line with a change of it.
-func (l *leader) see(now node.Now, u *view.Update) {
+// applyView tells every part of a committed change to the view.
+func (l *leader) applyView(now node.Now, u *view.Update) {
 	for _, name := range slices.Sorted(maps.Keys(u.Nodes.Put)) {
-		if m := l.roster.members[name]; m != nil && m.Run != u.Nodes.Put[name].Run {
-			l.handOver(m, u.Nodes.Put[name])
+		if m := l.registry.members[name]; m != nil && m.Run != u.Nodes.Put[name].Run {
+			l.announceHolder(m, u.Nodes.Put[name])
 		}
 	}
 	if holder, changed := u.Nodes.Put[l.config.Self.Name]; changed {
-		l.seeHolder(now, holder)
+		l.owner.applyHolder(now, holder)
 	}
-	l.roster.see(now, &l.state.view, u)
+	l.registry.applyView(now, u)
 	for _, n := range u.Nodes.Put {
-		l.atlas.UpdateNode(n)
+		l.topology.UpdateNode(n)
 	}
-	if touched(u.Layouts) {
-		_, newest := l.newestLayout()
-		l.atlas.UpdateLayout(newest)
-		l.caughtUp = 0
-	}
-	for _, id := range u.Queries.Drop {
-		delete(l.once, id)
-	}
-	for id, q := range u.Queries.Put {
-		if l.owners.add(&q); q.Once {
-			l.once[id] = max(q.Created, q.FirstEnd.Millis()) + q.Wait(int64(l.config.City.GraceMS)) + keepOnce.Milliseconds()
-		}
-	}
+	l.layouts.applyView(u)
+	l.catalog.applyView(u)
 	l.planner.ApplyView(u)
 }
 
-// overtake deals with a store that has gone back in time, as one restored from a backup has. Nodes
-// heed only revisions above their own, so it leaps past theirs, and past any key that a query may
-// have had, and sends whole views. If the truth is that this leader is deposed, the commit fails.
-func (l *leader) overtake(b *batch) {
-	if l.outrun <= l.state.view.Revision {
+// skipPastNodes handles a store that is older than the nodes' views, as after a restore from backup. Nodes accept only
+// revisions above their own, so the batch jumps past their revisions and past any query key that may have been issued, and
+// every node is sent a full view. If the real cause is that this leader is deposed, the commit fails.
+func (l *leader) skipPastNodes(b *batch) {
+	if l.nodeRevision <= l.state.view.Revision {
 		return
 	}
-	const leap = 1 << 32
-	l.config.Log.Warn("a node has a newer view than the store", "store", l.state.view.Revision, "node", l.outrun)
-	b.Revision = l.outrun + leap
-	b.head.LastKey = max(b.head.LastKey, uint64(b.Revision)) + leap
+	const jump = 1 << 32
+	l.config.Log.Warn("a node has a newer view than the store", "store", l.state.view.Revision, "node", l.nodeRevision)
+	b.Revision = l.nodeRevision + jump
+	b.head.LastKey = max(b.head.LastKey, uint64(b.Revision)) + jump
 	for t := range topics {
 		b.head.Horizons[t] = b.Revision
 	}

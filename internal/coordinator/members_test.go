@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-func (w *world) seats(id city.StationID) (n int) {
+func (w *simCluster) memberships(id city.StationID) (n int) {
 	for _, g := range w.view().Groups {
 		if slices.Contains(g.Members, id) {
 			n++
@@ -24,7 +24,7 @@ func (w *world) seats(id city.StationID) (n int) {
 	return n
 }
 
-func (w *world) expectGroups(want map[city.StationID]view.Group) {
+func (w *simCluster) expectGroups(want map[city.StationID]view.Group) {
 	w.Helper()
 	for id, g := range w.view().Groups {
 		if !slices.Equal(slices.Sorted(slices.Values(g.Members)), slices.Sorted(slices.Values(want[id].Members))) || g.Members[0] != id {
@@ -33,19 +33,19 @@ func (w *world) expectGroups(want map[city.StationID]view.Group) {
 	}
 }
 
-func (w *world) drained(name string) bool {
+func (w *simCluster) drained(name string) bool {
 	nodes := w.expect(nil, control.Request{Status: true}).Status.Nodes
 	return slices.ContainsFunc(nodes, func(n api.NodeStatus) bool { return n.Name == name && n.Drained })
 }
 
-func TestTheClusterIsFoundedWithoutAStationThatIsLate(t *testing.T) {
-	w := newWorld(t, 7)
+func TestTheClusterIsBootstrappedWithoutAStationThatIsLate(t *testing.T) {
+	w := newSimCluster(t, 7)
 	w.startAll()
 	w.kill("station-3")
 	if w.Run(50 * time.Second); w.view().City != nil {
-		t.Fatal("founded too soon")
+		t.Fatal("bootstrapped too soon")
 	}
-	if w.Run(15 * time.Second); len(w.view().Groups) != 7 || w.seats(3) != 0 {
+	if w.Run(15 * time.Second); len(w.view().Groups) != 7 || w.memberships(3) != 0 {
 		t.Fatal(w.view().Groups)
 	}
 	w.startStation(3)
@@ -54,8 +54,8 @@ func TestTheClusterIsFoundedWithoutAStationThatIsLate(t *testing.T) {
 	}
 }
 
-func TestAFoundingThatIsCutShortIsDoneAgain(t *testing.T) {
-	w := newWorld(t, 9)
+func TestAnInterruptedBootstrapIsRepeated(t *testing.T) {
+	w := newSimCluster(t, 9)
 	w.startAll()
 	for len(w.view().Nodes) < 15 {
 		w.Run(time.Millisecond)
@@ -63,29 +63,29 @@ func TestAFoundingThatIsCutShortIsDoneAgain(t *testing.T) {
 	w.term.Tear(11)
 	w.Run(3 * time.Second)
 	w.elect("coordinator-1")
-	w.expectInformed()
-	if v := w.view(); v.Cluster.ID != "founded by coordinator-1" || len(v.Layouts) != 1 || v.Groups[0].First != v.Cluster.First {
+	w.expectViewsInSync()
+	if v := w.view(); v.Cluster.ID != "bootstrapped by coordinator-1" || len(v.Layouts) != 1 || v.Groups[0].First != v.Cluster.First {
 		t.Fatalf("%+v", v)
 	}
 }
 
-func TestStrangersAreRefused(t *testing.T) {
-	w := foundedWorld(t, 6)
-	stranger := w.start(view.Node{Name: "merger-9", Role: view.Merger}, "another cluster")
+func TestNodesOfAnotherClusterOrCityAreRefused(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	foreign := w.start(view.Node{Name: "merger-9", Role: view.Merger}, "another cluster")
 	w.startCoordinator("coordinator-2", testCity(t, 7))
 	w.elect("coordinator-0")
 	w.Run(3 * time.Second)
 	w.startCoordinator("coordinator-1", testCity(t, 7))
 	w.elect("coordinator-1")
-	for h, want := range map[*host]string{stranger: "another cluster", w.hosts["coordinator-1"]: "--city", w.hosts["coordinator-2"]: "--city"} {
+	for h, want := range map[*host]string{foreign: "another cluster", w.hosts["coordinator-1"]: "--city", w.hosts["coordinator-2"]: "--city"} {
 		if !strings.Contains(fmt.Sprint(h.failure), want) {
 			t.Errorf("%s: %v", h.Name, h.failure)
 		}
 	}
 }
 
-func TestCoordinatorsThatHaveLostEverythingDoNotFoundAClusterOnOldDisks(t *testing.T) {
-	w := newWorld(t, 3)
+func TestCoordinatorsThatHaveLostEverythingDoNotBootstrapAClusterOnOldDisks(t *testing.T) {
+	w := newSimCluster(t, 3)
 	w.Run(10 * time.Second)
 	old := w.start(view.Node{Name: "station-0", Role: view.Station}, "an older cluster")
 	if w.Run(5 * time.Second); old.failure == nil || len(w.view().Nodes) != 3 {
@@ -93,47 +93,47 @@ func TestCoordinatorsThatHaveLostEverythingDoNotFoundAClusterOnOldDisks(t *testi
 	}
 }
 
-func TestAStationThatStaysAwayLosesItsSeatsAndGetsThemBack(t *testing.T) {
-	w := foundedWorld(t, 13)
-	founded := maps.Clone(w.view().Groups)
+func TestAStationThatStaysDownLeavesItsGroupsAndRejoinsThem(t *testing.T) {
+	w := bootstrappedCluster(t, 13)
+	initial := maps.Clone(w.view().Groups)
 	w.kill("station-4")
 	w.Run(25 * time.Second)
-	w.expectGroups(founded)
-	if w.Run(10 * time.Second); w.seats(4) != 0 {
+	w.expectGroups(initial)
+	if w.Run(10 * time.Second); w.memberships(4) != 0 {
 		t.Fatal(w.view().Groups)
 	}
 	w.startStation(4)
 	w.Run(30 * time.Second)
-	w.expectGroups(founded)
+	w.expectGroups(initial)
 }
 
-func TestALeaderThatHearsFewReplacesNobody(t *testing.T) {
-	w := foundedWorld(t, 13)
-	founded := maps.Clone(w.view().Groups)
-	heard := founded[0].Members[:2]
+func TestALeaderWithFewHeartbeatsReplacesNobody(t *testing.T) {
+	w := bootstrappedCluster(t, 13)
+	initial := maps.Clone(w.view().Groups)
+	heard := initial[0].Members[:2]
 	heal := w.cut(func(from, _ string) bool {
 		return strings.HasPrefix(from, "station") && from != heard[0].Name() && from != heard[1].Name()
 	})
 	w.Run(5 * time.Minute)
 	heal()
 	w.Run(time.Minute)
-	if !reflect.DeepEqual(w.view().Groups, founded) {
+	if !reflect.DeepEqual(w.view().Groups, initial) {
 		t.Fatal(w.view().Groups)
 	}
 }
 
 func TestALostGroupWaitsForTheOperator(t *testing.T) {
-	w := foundedWorld(t, 12)
-	founded := maps.Clone(w.view().Groups)
+	w := bootstrappedCluster(t, 12)
+	initial := maps.Clone(w.view().Groups)
 	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 5}}
-	w.kill(founded[5].Members[0].Name())
+	w.kill(initial[5].Members[0].Name())
 	w.Run(15 * time.Second)
 	w.expect(control.ErrConflict, replace)
-	w.kill(founded[5].Members[1].Name())
+	w.kill(initial[5].Members[1].Name())
 	w.Run(5 * time.Second)
 	w.expect(control.ErrConflict, replace)
 	w.Run(time.Minute)
-	w.expectGroups(founded)
+	w.expectGroups(initial)
 
 	w.elect("coordinator-1")
 	w.expect(control.ErrConflict, replace)
@@ -148,7 +148,7 @@ func TestALostGroupWaitsForTheOperator(t *testing.T) {
 }
 
 func TestAGroupWhoseMembersReportButElectNobodyCanBeReplacedInTheEnd(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	for _, id := range w.view().Groups[5].Members {
 		w.hosts[id.Name()].role.stuck = true
 	}
@@ -160,18 +160,18 @@ func TestAGroupWhoseMembersReportButElectNobodyCanBeReplacedInTheEnd(t *testing.
 }
 
 func TestAStationIsNotDrainedWhileOthersMayLackItsFrames(t *testing.T) {
-	w := foundedWorld(t, 7)
-	w.hosts["station-2"].role.unbequeathed = 1
+	w := bootstrappedCluster(t, 7)
+	w.hosts["station-2"].role.pendingHandoffs = 1
 	w.expect(nil, control.Request{Drain: new("station-2")})
-	if w.Run(time.Minute); w.seats(2) > 0 || w.drained("station-2") {
+	if w.Run(time.Minute); w.memberships(2) > 0 || w.drained("station-2") {
 		t.Fatal(w.view().Groups)
 	}
 }
 
 func TestADrainedStationCanBeForgotten(t *testing.T) {
-	w := foundedWorld(t, 7)
+	w := bootstrappedCluster(t, 7)
 	w.expect(nil, control.Request{Drain: new("station-2")})
-	for w.seats(2) > 0 {
+	for w.memberships(2) > 0 {
 		if w.drained("station-2") || w.Elapsed() > time.Minute {
 			t.Fatal(w.view().Groups)
 		}
@@ -186,21 +186,21 @@ func TestADrainedStationCanBeForgotten(t *testing.T) {
 	w.kill("station-2")
 	w.Run(5 * time.Second)
 	w.expect(nil, control.Request{Forget: new("station-2")})
-	w.expectInformed()
+	w.expectViewsInSync()
 	if _, listed := w.view().Nodes["station-2"]; listed || len(w.view().Groups) != 7 {
 		t.Fatal(w.view())
 	}
 }
 
 func TestTheLastStationsAndMergerCannotBeDrained(t *testing.T) {
-	w := foundedWorld(t, 3)
+	w := bootstrappedCluster(t, 3)
 	w.expect(control.ErrConflict, control.Request{Drain: new("station-0")})
 	w.expect(nil, control.Request{Drain: new("merger-0")})
 	w.expect(control.ErrConflict, control.Request{Drain: new("merger-1")})
 }
 
 func TestAnAddedStationGetsAGroup(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	w.startStation(77)
 	if w.Run(10 * time.Second); !slices.Contains(w.view().Groups[77].Members, 77) {
 		t.Fatal(w.view().Groups)
@@ -208,7 +208,7 @@ func TestAnAddedStationGetsAGroup(t *testing.T) {
 }
 
 func TestAnOldLayoutStaysUntilTheNewHasCaughtUp(t *testing.T) {
-	w := foundedWorld(t, 8)
+	w := bootstrappedCluster(t, 8)
 	territories := func() (n []int) {
 		for _, id := range slices.Sorted(maps.Keys(w.view().Layouts)) {
 			n = append(n, len(w.view().Layouts[id].Territories))
@@ -237,8 +237,8 @@ func TestAnOldLayoutStaysUntilTheNewHasCaughtUp(t *testing.T) {
 	}
 }
 
-func TestALayoutIsCalledOffWhenItsReasonHasGone(t *testing.T) {
-	w := foundedWorld(t, 6)
+func TestALayoutIsCancelledWhenItsReasonHasGone(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
 	before := maps.Clone(w.view().Layouts)
 	w.expect(nil, control.Request{Drain: new("merger-1")})
 	w.Run(6 * time.Second)
@@ -248,8 +248,8 @@ func TestALayoutIsCalledOffWhenItsReasonHasGone(t *testing.T) {
 	}
 }
 
-func TestTheOnlyPairIsNotRearrangedWhenOneOfItIsAway(t *testing.T) {
-	w := foundedWorld(t, 6)
+func TestTheOnlyPairIsNotRearrangedWhenOneMergerIsDown(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
 	before := maps.Clone(w.view().Layouts)
 	w.kill("merger-1")
 	if w.Run(2 * time.Minute); !reflect.DeepEqual(w.view().Layouts, before) {

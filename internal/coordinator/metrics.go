@@ -16,19 +16,19 @@ var gauges = []struct {
 	{gauge("revision", "Revision of the view."), func(_ node.Now, l *leader) int { return int(l.state.view.Revision) }},
 	{gauge("queries", "Registered queries."), func(_ node.Now, l *leader) int { return len(l.state.view.Queries) }},
 	{gauge("layouts", "Layouts of mergers; 2 during a change."), func(_ node.Now, l *leader) int { return len(l.state.view.Layouts) }},
-	{gauge("waiting_requests", "Requests that wait for a commit."), func(_ node.Now, l *leader) int { return len(l.calls) }},
-	{gauge("planned_cells", "Cells that are lent or thinned."), func(_ node.Now, l *leader) int { return len(l.state.view.Plan) }},
-	{gauge("unrelieved_stations", "Overloaded stations for which no capacity was found."), func(_ node.Now, l *leader) int { return l.planner.StillOverloaded() }},
-	{gauge("silent_nodes", "Nodes that do not report."), func(now node.Now, l *leader) (n int) {
-		for _, m := range l.roster.order {
-			if now.Mono-m.heard > silenceLimit {
+	{gauge("waiting_requests", "Requests that wait for a commit."), func(_ node.Now, l *leader) int { return len(l.queue.waiting) }},
+	{gauge("planned_cells", "Cells that have slot transfers or are thinned."), func(_ node.Now, l *leader) int { return len(l.state.view.Plan) }},
+	{gauge("overloaded_stations", "Overloaded stations for which no capacity was found."), func(_ node.Now, l *leader) int { return l.planner.StillOverloaded() }},
+	{gauge("silent_nodes", "Nodes that send no heartbeats."), func(now node.Now, l *leader) (n int) {
+		for _, m := range l.registry.order {
+			if now.Mono-m.lastSeen > silenceLimit {
 				n++
 			}
 		}
 		return n
 	}},
 	{gauge("skewed_nodes", "Nodes whose clocks are over a second from the cluster's."), func(now node.Now, l *leader) (n int) {
-		for _, m := range l.roster.order {
+		for _, m := range l.registry.order {
 			if skew := l.clock.Skew(m.offset); m.alive(now) && max(skew, -skew) > 1000 {
 				n++
 			}
@@ -37,16 +37,16 @@ var gauges = []struct {
 	}},
 	{gauge("short_groups", "Groups with a member missing or behind."), func(now node.Now, l *leader) (n int) {
 		for id, g := range l.state.view.Groups {
-			if len(l.voters(now, id)) < len(g.Members) {
+			if len(l.registry.voters(now, id)) < len(g.Members) {
 				n++
 			}
 		}
 		return n
 	}},
-	{gauge("lost_logs", "Groups whose log was lost or given up within the retention."), func(now node.Now, l *leader) int { return l.lostLogs(now) }},
+	{gauge("lost_logs", "Groups whose log was lost or given up within the retention."), func(now node.Now, l *leader) int { return l.groups.lostLogs(now) }},
 	{gauge("leaderless_groups", "Groups that no member says it leads."), func(now node.Now, l *leader) (n int) {
 		for id := range l.state.view.Groups {
-			if _, said := l.groupLeader(now, id); said == nil {
+			if _, reported := l.registry.groupLeader(now, id); reported == nil {
 				n++
 			}
 		}

@@ -13,7 +13,7 @@ import (
 )
 
 func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	first := w.put(testQuery("a"))[0]
 	w.kill("coordinator-0")
 	w.elect("coordinator-1")
@@ -34,7 +34,7 @@ func TestPuttingAQueryAgainIsHarmlessUnderAnyLeader(t *testing.T) {
 }
 
 func TestARepeatedDeleteSparesANewerQuery(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	remove := control.Request{DeleteQuery: &control.QueryRef{ID: "a", Key: w.put(testQuery("a"))[0].Key}}
 	w.expect(nil, remove)
 	w.expect(control.ErrNotFound, control.Request{GetQuery: new("a")})
@@ -45,7 +45,7 @@ func TestARepeatedDeleteSparesANewerQuery(t *testing.T) {
 
 func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
-		w := newWorld(t, 6)
+		w := newSimCluster(t, 6)
 		w.hosts["coordinator-0"].Skew, w.hosts["coordinator-1"].Skew = skew, skew
 		w.startAll()
 		w.Run(3 * time.Second)
@@ -67,18 +67,18 @@ func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 
 func TestALeaderThatWakesDoesNotTakeTheTimeFromBeforeItsSleep(t *testing.T) {
 	for _, sleep := range []func(*sim.Host){(*sim.Host).Pause, (*sim.Host).Suspend} {
-		for _, inOffice := range []time.Duration{0, 2 * time.Second} {
-			w := foundedWorld(t, 6)
+		for _, leadingFor := range []time.Duration{0, 2 * time.Second} {
+			w := bootstrappedCluster(t, 6)
 			w.elect("coordinator-0")
-			w.Run(inOffice)
+			w.Run(leadingFor)
 			sleep(w.leader.Host)
 			w.Run(2 * time.Second)
-			heal := w.cut(sim.To("coordinator-0")) // so the reports that wait for it are all old
+			heal := w.cut(sim.To("coordinator-0")) // so the heartbeats that wait for it are all old
 			w.Run(7 * time.Second)
 			heal()
 			w.leader.Resume()
 			if created := w.put(testQuery("a"))[0].Created; created < w.Millis()-100 {
-				t.Errorf("after %v in office, the query was created %d ms ago", inOffice, w.Millis()-created)
+				t.Errorf("after %v as leader, the query was created %d ms ago", leadingFor, w.Millis()-created)
 			}
 		}
 	}
@@ -86,7 +86,7 @@ func TestALeaderThatWakesDoesNotTakeTheTimeFromBeforeItsSleep(t *testing.T) {
 
 func TestADeposedLeaderAcknowledgesNothing(t *testing.T) {
 	for _, request := range []control.Request{{PutQueries: testQueries("a", 1)}, {GetQuery: new("a")}} {
-		w := foundedWorld(t, 6)
+		w := bootstrappedCluster(t, 6)
 		old := w.leader
 		w.elect("coordinator-1", old.Name)
 		if reply := old.ask(request); reply != nil || old.coordinator.leader != nil || w.store.Rows["query/a0"] != nil {
@@ -96,7 +96,7 @@ func TestADeposedLeaderAcknowledgesNothing(t *testing.T) {
 }
 
 func TestACommitThatIsCutShortLeavesNoKeyToBeUsedTwice(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	w.term.Tear(5)
 	if reply := w.leader.ask(control.Request{PutQueries: testQueries("a", 10)}); reply != nil {
 		t.Fatalf("acknowledged: %+v", reply)
@@ -109,11 +109,11 @@ func TestACommitThatIsCutShortLeavesNoKeyToBeUsedTwice(t *testing.T) {
 	if len(keys) != 20 {
 		t.Errorf("20 queries have %d keys", len(keys))
 	}
-	w.expectInformed()
+	w.expectViewsInSync()
 }
 
 func TestRequestsThatArriveTogetherShareACommit(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	before, answered := w.store.Commits, 0
 	for _, q := range testQueries("a", 1000) {
 		w.leader.Do(func(node.Now) {
@@ -125,8 +125,8 @@ func TestRequestsThatArriveTogetherShareACommit(t *testing.T) {
 	}
 }
 
-func TestAOneOffQuestionKeepsItsWindowAndIsRemoved(t *testing.T) {
-	w := foundedWorld(t, 6)
+func TestAOneOffQueryKeepsItsWindowAndIsRemoved(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
 	q := testQuery("once")
 	q.Once, q.FirstEnd = true, w.view().Cluster.First+1
 	if end := w.put(q, testQuery("standing"))[0].FirstEnd; end != q.FirstEnd {
@@ -140,8 +140,8 @@ func TestAOneOffQuestionKeepsItsWindowAndIsRemoved(t *testing.T) {
 	w.expect(nil, control.Request{GetQuery: new("standing")})
 }
 
-func TestOnlyOneRivalSwapsARecord(t *testing.T) {
-	w := foundedWorld(t, 6)
+func TestOnlyOneOfTwoWritersSwapsARecord(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
 	swap := func(old, value string) control.Request {
 		return control.Request{WriteRecord: &control.RecordWrite{Key: "lease/a", Swap: true, Old: []byte(old), Value: []byte(value)}}
 	}
@@ -153,7 +153,7 @@ func TestOnlyOneRivalSwapsARecord(t *testing.T) {
 }
 
 func TestNodesFollowAStoreThatWasRestoredFromABackup(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	backup := maps.Clone(w.store.Rows)
 	lost := w.put(testQuery("lost"))[0]
 	w.Run(time.Second)
@@ -163,5 +163,5 @@ func TestNodesFollowAStoreThatWasRestoredFromABackup(t *testing.T) {
 	if key := w.put(testQuery("new"))[0].Key; key <= lost.Key {
 		t.Errorf("key %d is used again", key)
 	}
-	w.expectInformed()
+	w.expectViewsInSync()
 }

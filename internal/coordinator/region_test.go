@@ -15,24 +15,24 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// An extra is a station that reports over a real connection and keeps nothing of its view, so that thousands fit in a process.
-type extra struct {
-	*rig
+// A fakeStation sends heartbeats over a real connection and keeps nothing of its view, so that thousands fit in a process.
+type fakeStation struct {
+	*realCluster
 	revision, leader atomic.Int64
-	wholes           *atomic.Int64
+	snapshots        *atomic.Int64
 }
 
-func (e *extra) Lost(string) { e.leader.Store(rand.Int64N(3)) }
+func (e *fakeStation) Lost(string) { e.leader.Store(rand.Int64N(3)) }
 
-func (e *extra) Receive(_ string, messages []wire.Message) {
+func (e *fakeStation) Receive(_ string, messages []wire.Message) {
 	for _, m := range messages {
 		switch b := m.(*wire.ViewUpdate); {
 		case b.Update != nil:
 			if b.Update.Since == 0 {
-				e.wholes.Add(1)
+				e.snapshots.Add(1)
 			}
 			if e.revision.Swap(b.Update.Revision) == 0 {
-				e.briefed.Add(1)
+				e.withView.Add(1)
 			}
 		case b.Leader != "":
 			e.leader.Store(int64(slices.Index(coordinatorNames, b.Leader)))
@@ -40,7 +40,7 @@ func (e *extra) Receive(_ string, messages []wire.Message) {
 	}
 }
 
-func (e *extra) play(id city.StationID, unused net.Listener) {
+func (e *fakeStation) run(id city.StationID, unused net.Listener) {
 	m := mesh.New(id.Name(), unused, 0, e, slog.New(slog.DiscardHandler))
 	defer m.Close()
 	self := &view.Node{Name: id.Name(), Role: view.Station, Station: id, Address: "192.0.2.1:40000", HTTP: "http://192.0.2.1:40001", Machine: "machine-123"}
@@ -56,7 +56,7 @@ func (e *extra) play(id city.StationID, unused net.Listener) {
 }
 
 // BenchmarkRegion has 4,000 stations start at once, registers 100,000 queries of 32 vertices, and stops the leader.
-// All nodes share this process, so most of the founding's time is their decoding of 4,000 views.
+// All nodes share this process, so most of the bootstrap's time is their decoding of 4,000 views.
 func BenchmarkRegion(b *testing.B) {
 	queries := testQueries("q", 100_000)
 	for i := range queries {
@@ -69,17 +69,17 @@ func BenchmarkRegion(b *testing.B) {
 		b.ReportMetric(time.Since(start).Seconds(), unit)
 	}
 	for b.Loop() {
-		r := newRig(b, 4000)
+		r := newRealCluster(b, 4000)
 		merger := r.startListener(view.Node{Name: "merger-0", Role: view.Merger})
 		r.startListener(view.Node{Name: "merger-1", Role: view.Merger})
 		unused, err := net.Listen("tcp", "127.0.0.1:0")
 		must(b, err)
-		var wholes atomic.Int64
-		timed("founding-s", func() {
+		var snapshots atomic.Int64
+		timed("bootstrap-s", func() {
 			for _, s := range r.city.Stations {
-				go (&extra{rig: r, wholes: &wholes}).play(s.ID, unused)
+				go (&fakeStation{realCluster: r, snapshots: &snapshots}).run(s.ID, unused)
 			}
-			r.await("the founding", func() bool { return int(r.briefed.Load()) == len(r.city.Stations)+2 })
+			r.await("the bootstrap", func() bool { return int(r.withView.Load()) == len(r.city.Stations)+2 })
 		})
 		timed("registering-s", func() {
 			_, err := r.client.PutQueries(b.Context(), queries)
@@ -95,11 +95,11 @@ func BenchmarkRegion(b *testing.B) {
 			gateway := r.startListener(view.Node{Name: "gateway-0", Role: view.Gateway})
 			r.await("the gateway", func() bool { return gateway.queries.Load() > 0 })
 		})
-		timed("hand-over-s", func() {
+		timed("failover-s", func() {
 			r.stops[r.leader()]()
 			r.leader()
 		})
 		time.Sleep(3 * time.Second)
-		b.ReportMetric(float64(wholes.Load()), "whole-views")
+		b.ReportMetric(float64(snapshots.Load()), "full-views")
 	}
 }

@@ -18,11 +18,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// Each row of a view is one row of the store. Its key is "topic/id", and its value is the revision
-// that wrote it and then its CBOR. A removed row stays for a while as a revision alone, so that
-// a new leader can tell any node what it has missed without sending it the whole view.
+// Each row of the view is one row of the store. Its key is "topic/id", and its value is the revision that wrote it, followed
+// by CBOR. A removed row stays for a while as a tombstone, which has only the revision. So a new leader can tell a node what
+// it has missed without sending a full view.
 
-// A topic is a table of the view, or the part of one that has its own audience.
+// A topic is a table of the view, or the part of one that is sent to a different set of nodes.
 type topic uint8
 
 const (
@@ -31,7 +31,7 @@ const (
 	planTopic
 	tokenTopic
 	layoutTopic
-	clusterTopic // a founding is written in this order, and counts only once its last row is
+	clusterTopic // after the rows above, so that a bootstrap takes effect only when all of it is written
 	queryTopic
 	recordTopic
 	topics
@@ -169,7 +169,8 @@ func drop[K comparable, V any](c *view.Changes[K, V], k K) {
 
 // lookUp finds a row as it will be once the changes are applied.
 func lookUp[K comparable, V any](rows map[K]V, c *view.Changes[K, V], k K) (row V, exists bool) {
-	if row, exists = c.Put[k]; exists || slices.Contains(c.Drop, k) {
+	row, exists = c.Put[k]
+	if exists || slices.Contains(c.Drop, k) {
 		return row, exists
 	}
 	row, exists = rows[k]

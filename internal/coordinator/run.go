@@ -24,7 +24,7 @@ func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Ba
 	p.Metrics.MustRegister(metrics{p, c})
 
 	ctx, stop := context.WithCancel(ctx)
-	logic := &announced{Logic: c, started: make(chan struct{})}
+	logic := &startSignal{Logic: c, started: make(chan struct{})}
 	campaigned := make(chan struct{})
 	go func() {
 		defer close(campaigned)
@@ -43,14 +43,14 @@ func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Ba
 	return err
 }
 
-// announced says when the process has begun to run its logic, before which Do does nothing.
-type announced struct {
+// startSignal closes a channel once the process is running its logic. Until then Process.Do does nothing.
+type startSignal struct {
 	node.Logic
 	started chan struct{}
 	running bool
 }
 
-func (a *announced) Advance(now node.Now) time.Duration {
+func (a *startSignal) Advance(now node.Now) time.Duration {
 	if !a.running {
 		a.running = true
 		close(a.started)
@@ -72,7 +72,7 @@ func campaign(ctx context.Context, p *process.Process, c *Coordinator, backend e
 			term.Resign()
 			follow("")
 		}
-		// An embedded member that starts again takes a sound copy from its peers.
+		// These errors end the process. On restart, an embedded member copies good data from its peers.
 		if ctx.Err() != nil || errors.Is(err, etcd.ErrStopped) || errors.Is(err, etcd.ErrSuperseded) ||
 			errors.Is(err, etcd.ErrDamaged) || errors.Is(err, errUnreadable) {
 			return err
@@ -98,7 +98,7 @@ func serveTerm(p *process.Process, c *Coordinator, term *etcd.Term) error {
 	return term.Err()
 }
 
-// api serves package control's requests.
+// controlHandler serves package control's requests.
 type controlHandler struct {
 	process     *process.Process
 	coordinator *Coordinator

@@ -24,15 +24,15 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A rig is three coordinators with real sockets, disks and etcd, and nodes that only listen to them.
-type rig struct {
+// A realCluster is three coordinators with real sockets, disks and etcd, and nodes that only listen to them.
+type realCluster struct {
 	testing.TB
 	city                *city.City
 	dir                 string
 	nodes, peers, hosts map[string]string
 	stops               map[string]func()
 	client              *control.Client
-	briefed             atomic.Int64 // nodes that have a view
+	withView            atomic.Int64 // nodes that have a view
 }
 
 func freeAddress(t testing.TB) string {
@@ -49,8 +49,8 @@ func must(t testing.TB, err error) {
 	}
 }
 
-func newRig(t testing.TB, stations int) *rig {
-	r := &rig{
+func newRealCluster(t testing.TB, stations int) *realCluster {
+	r := &realCluster{
 		TB: t, city: testCity(t, stations), dir: t.TempDir(), stops: map[string]func(){},
 		nodes: map[string]string{}, peers: map[string]string{}, hosts: map[string]string{},
 	}
@@ -66,14 +66,14 @@ func newRig(t testing.TB, stations int) *rig {
 	return r
 }
 
-func (r *rig) open(self view.Node, listen, clients string) *process.Process {
+func (r *realCluster) open(self view.Node, listen, clients string) *process.Process {
 	p, err := process.Open(process.Options{Dir: filepath.Join(r.dir, self.Name), Listen: listen, HTTP: clients, Coordinators: r.nodes}, self)
 	must(r, err)
 	p.Log = slog.New(slog.DiscardHandler)
 	return p
 }
 
-func (r *rig) launch(name string, run func(context.Context) error) {
+func (r *realCluster) launch(name string, run func(context.Context) error) {
 	ctx, cancel := context.WithCancel(r.Context())
 	done := make(chan error)
 	go func() { done <- run(ctx) }()
@@ -86,7 +86,7 @@ func (r *rig) launch(name string, run func(context.Context) error) {
 	r.Cleanup(r.stops[name])
 }
 
-func (r *rig) startCoordinator(name string) {
+func (r *realCluster) startCoordinator(name string) {
 	p := r.open(view.Node{Name: name, Role: view.Coordinator}, r.nodes[name], r.hosts[name])
 	backend, err := etcd.Embed(etcd.Config{Name: name, Dir: filepath.Join(r.dir, name, "etcd"), Peers: r.peers, Election: 500 * time.Millisecond, Log: p.Log})
 	must(r, err)
@@ -99,9 +99,9 @@ func (r *rig) startCoordinator(name string) {
 
 // A listener is a role that does nothing but count its queries.
 type listener struct {
-	briefed *atomic.Int64
-	seen    bool
-	queries atomic.Int64
+	withView *atomic.Int64
+	seen     bool
+	queries  atomic.Int64
 }
 
 func (*listener) Receive(node.Now, string, wire.Message)  {}
@@ -111,28 +111,28 @@ func (*listener) FillHeartbeat(node.Now, *wire.Heartbeat) {}
 func (l *listener) ApplyView(_ node.Now, v *view.View, _ *view.Update) {
 	if l.queries.Store(int64(len(v.Queries))); !l.seen {
 		l.seen = true
-		l.briefed.Add(1)
+		l.withView.Add(1)
 	}
 }
 
-func (r *rig) startListener(self view.Node) *listener {
-	p, l := r.open(self, "127.0.0.1:0", "127.0.0.1:0"), &listener{briefed: &r.briefed}
+func (r *realCluster) startListener(self view.Node) *listener {
+	p, l := r.open(self, "127.0.0.1:0", "127.0.0.1:0"), &listener{withView: &r.withView}
 	r.launch(self.Name, func(ctx context.Context) error { return p.Serve(ctx, l) })
 	return l
 }
 
-// found starts the stations and a pair of mergers, and returns one of those when all have their views.
-func (r *rig) found() *listener {
+// bootstrap starts the stations and a pair of mergers, and returns one of those when all have their views.
+func (r *realCluster) bootstrap() *listener {
 	merger := r.startListener(view.Node{Name: "merger-0", Role: view.Merger})
 	r.startListener(view.Node{Name: "merger-1", Role: view.Merger})
 	for _, s := range r.city.Stations {
 		r.startListener(view.Node{Name: s.ID.Name(), Role: view.Station, Station: s.ID})
 	}
-	r.await("the founding", func() bool { return int(r.briefed.Load()) == len(r.city.Stations)+2 })
+	r.await("the bootstrap", func() bool { return int(r.withView.Load()) == len(r.city.Stations)+2 })
 	return merger
 }
 
-func (r *rig) await(what string, done func() bool) {
+func (r *realCluster) await(what string, done func() bool) {
 	r.Helper()
 	for deadline := time.Now().Add(2 * time.Minute); !done(); time.Sleep(time.Millisecond) {
 		if time.Now().After(deadline) {
@@ -141,15 +141,15 @@ func (r *rig) await(what string, done func() bool) {
 	}
 }
 
-func (r *rig) leader() string {
+func (r *realCluster) leader() string {
 	status, err := r.client.Status(r.Context())
 	must(r, err)
 	return status.Leader
 }
 
 func TestAcknowledgedQueriesSurviveFailoversAndEmptiedDisks(t *testing.T) {
-	r := newRig(t, 3)
-	merger := r.found()
+	r := newRealCluster(t, 3)
+	merger := r.bootstrap()
 
 	var acknowledged []view.Query
 	var count atomic.Int64

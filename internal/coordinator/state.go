@@ -15,15 +15,16 @@ const (
 	// format is the version of the stored rows.
 	format  = 2
 	headKey = "head"
-	// keptRemovals is how many removed rows of a topic are remembered. A node that has missed more gets the whole view.
-	keptRemovals = 4096
+	// keptTombstones is how many removed rows of a topic are remembered. A node that has missed more gets a full view.
+	keptTombstones = 4096
 )
 
-// The head is the first row of every commit, so that no later row can outlive a counter that it drew from.
+// The head is the first row of every commit. So even a partly written commit never stores a row without the counter that
+// numbered it.
 type head struct {
 	Format   int
-	LastKey  uint64        // the newest query's
-	Horizons [topics]int64 // what changed in a topic up to this revision is no longer all known
+	LastKey  uint64        // the key of the newest query
+	Horizons [topics]int64 // by topic: tombstones up to this revision have been deleted
 }
 
 // A State is everything in the store: the view, and the revision at which each of its rows last changed.
@@ -35,9 +36,9 @@ type State struct {
 
 // A history is one topic's changes.
 type history struct {
-	newest   map[string]change
-	changes  []change // in order of revision; those that are no longer the newest of their row are swept out at times
-	removals int      // among the newest
+	newest     map[string]change
+	changes    []change // in order of revision; superseded changes are removed from time to time
+	tombstones int      // how many of newest are removals
 }
 
 type change struct {
@@ -46,13 +47,13 @@ type change struct {
 	removed  bool
 }
 
-// Load decodes the rows of a store. It is slow for a large one, and touches nothing else.
+// Load decodes the rows of a store. It is slow for a large one, so it runs outside the event loop.
 func Load(rows []etcd.Row) (*State, error) {
 	s := &State{head: head{Format: format}}
-	var whole view.Update
+	var snapshot view.Update
 	var unreadable error
 	for _, row := range rows {
-		if err := s.load(&whole, row); err != nil && unreadable == nil {
+		if err := s.load(&snapshot, row); err != nil && unreadable == nil {
 			unreadable = fmt.Errorf("stored row %q: %w", row.Key, err)
 		}
 	}
@@ -65,43 +66,44 @@ func Load(rows []etcd.Row) (*State, error) {
 	for t := range s.history {
 		slices.SortStableFunc(s.history[t].changes, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })
 	}
-	return s, s.view.Apply(&whole)
+	return s, s.view.Apply(&snapshot)
 }
 
-func (s *State) load(whole *view.Update, row etcd.Row) error {
+func (s *State) load(snapshot *view.Update, row etcd.Row) error {
 	revision, value, err := splitRow(row)
 	if err != nil {
 		return err
 	}
-	whole.Revision = max(whole.Revision, revision)
+	snapshot.Revision = max(snapshot.Revision, revision)
 	if row.Key == headKey {
 		return decoding.Unmarshal(value, &s.head)
 	}
 	name, id, _ := strings.Cut(row.Key, "/")
 	t := slices.Index(topicNames[:], name)
 	if t < 0 {
-		return nil // a newer version's
+		return nil // a topic that a newer version added
 	}
-	s.history[t].note(change{id, revision, len(value) == 0})
+	s.history[t].record(change{id, revision, len(value) == 0})
 	if len(value) == 0 {
 		return nil
 	}
-	return tables[t].decode(whole, id, value)
+	return tables[t].decode(snapshot, id, value)
 }
 
-func (s *State) founded() bool { return s.view.City != nil }
+func (s *State) bootstrapped() bool { return s.view.City != nil }
 
-func (h *history) note(c change) {
+func (h *history) record(c change) {
 	if h.newest == nil {
 		h.newest = map[string]change{}
 	}
 	if h.newest[c.id].removed {
-		h.removals--
+		h.tombstones--
 	}
 	if c.removed {
-		h.removals++
+		h.tombstones++
 	}
-	h.newest[c.id], h.changes = c, append(h.changes, c)
+	h.newest[c.id] = c
+	h.changes = append(h.changes, c)
 	if len(h.changes) > 2*len(h.newest)+64 {
 		h.changes = slices.DeleteFunc(h.changes, func(c change) bool { return h.newest[c.id] != c })
 	}
@@ -115,27 +117,26 @@ func (h *history) after(revision int64) []change {
 // A batch is the changes of one commit.
 type batch struct {
 	view.Update
-	head      head
-	forgotten [topics][]string // removed rows that are no longer remembered
-	bytes     int
+	head    head
+	expired [topics][]string // the ids of tombstones to delete
 }
 
 func (s *State) newBatch() *batch {
 	return &batch{Update: view.Update{Since: -1, Revision: s.view.Revision + 1}, head: s.head}
 }
 
-// forgetRemovals adds the oldest removals to a batch that is about to be written.
-func (s *State) forgetRemovals(b *batch) {
+// expireTombstones makes a batch delete the oldest tombstones of any topic that has too many.
+func (s *State) expireTombstones(b *batch) {
 	for t := range topics {
 		h := &s.history[t]
-		if h.removals < keptRemovals*5/4 {
+		if h.tombstones < keptTombstones*5/4 {
 			continue
 		}
 		rewritten := map[string]bool{}
 		tables[t].each(&b.Update, func(id string, _ any) { rewritten[id] = true })
 		for _, c := range h.changes {
-			if c.removed && h.newest[c.id] == c && !rewritten[c.id] && h.removals-len(b.forgotten[t]) > keptRemovals {
-				b.forgotten[t] = append(b.forgotten[t], c.id)
+			if c.removed && h.newest[c.id] == c && !rewritten[c.id] && h.tombstones-len(b.expired[t]) > keptTombstones {
+				b.expired[t] = append(b.expired[t], c.id)
 				b.head.Horizons[t] = max(b.head.Horizons[t], c.revision)
 			}
 		}
@@ -153,7 +154,7 @@ func touched[K comparable, V any](c view.Changes[K, V]) bool { return len(c.Put)
 func (b *batch) rows() []etcd.Row {
 	rows := []etcd.Row{encodeRow(headKey, b.Revision, b.head)}
 	for t := range topics {
-		for _, id := range b.forgotten[t] {
+		for _, id := range b.expired[t] {
 			rows = append(rows, etcd.Row{Key: rowKey(t, id)})
 		}
 		tables[t].each(&b.Update, func(id string, value any) { rows = append(rows, encodeRow(rowKey(t, id), b.Revision, value)) })
@@ -161,16 +162,16 @@ func (b *batch) rows() []etcd.Row {
 	return rows
 }
 
-// apply takes in a batch that has been written.
+// apply updates the state with a batch that has been committed.
 func (s *State) apply(b *batch) error {
 	s.head = b.head
 	for t := range topics {
 		h := &s.history[t]
-		for _, id := range b.forgotten[t] {
+		for _, id := range b.expired[t] {
 			delete(h.newest, id)
-			h.removals--
+			h.tombstones--
 		}
-		tables[t].each(&b.Update, func(id string, value any) { h.note(change{id, b.Revision, value == nil}) })
+		tables[t].each(&b.Update, func(id string, value any) { h.record(change{id, b.Revision, value == nil}) })
 	}
 	return s.view.Apply(&b.Update)
 }
@@ -189,14 +190,14 @@ func (a audience) sees(t topic) bool {
 	return a != stations || t != layoutTopic && t != queryTopic && t != recordTopic
 }
 
-// horizon is the oldest revision from which an audience can be brought up to date with changes alone.
-func (s *State) horizon(a audience) (horizon int64) {
+// oldestBase is the oldest revision from which an audience can be brought up to date with changes alone.
+func (s *State) oldestBase(a audience) (oldestBase int64) {
 	for t := range topics {
 		if a.sees(t) {
-			horizon = max(horizon, s.head.Horizons[t])
+			oldestBase = max(oldestBase, s.head.Horizons[t])
 		}
 	}
-	return horizon
+	return oldestBase
 }
 
 // newest is the revision that an audience's views should have: for stations, that of the last change that they see.
@@ -204,7 +205,7 @@ func (s *State) newest(a audience) int64 {
 	if a != stations {
 		return s.view.Revision
 	}
-	newest := s.horizon(a)
+	newest := s.oldestBase(a)
 	for t := range topics {
 		if changes := s.history[t].changes; a.sees(t) && len(changes) > 0 {
 			newest = max(newest, changes[len(changes)-1].revision)
@@ -213,8 +214,8 @@ func (s *State) newest(a audience) int64 {
 	return newest
 }
 
-// update brings a view of the audience from a revision, which is 0 or not before the horizon, to the newest.
-// It shares nothing with the state that will ever change.
+// update returns the changes that an audience needs after revision since, which must be 0 (a full view) or at least
+// oldestBase. The result shares no mutable memory with the state.
 func (s *State) update(a audience, since int64) (u *view.Update, rows int) {
 	u = &view.Update{Since: since, Revision: s.newest(a)}
 	for t := range topics {

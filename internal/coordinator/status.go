@@ -17,7 +17,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision,
 		TimeMS: l.clock.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries),
 	}
-	for _, m := range slices.SortedFunc(slices.Values(l.roster.order), func(m, n *member) int {
+	for _, m := range slices.SortedFunc(slices.Values(l.registry.order), func(m, n *member) int {
 		return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(len(m.Name), len(n.Name)), cmp.Compare(m.Name, n.Name))
 	}) {
 		s.Nodes = append(s.Nodes, l.nodeStatus(now, m))
@@ -26,7 +26,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 		s.Groups = append(s.Groups, l.groupStatus(now, id))
 	}
 	for _, id := range slices.Sorted(maps.Keys(v.Layouts)) {
-		layout := api.LayoutStatus{Layout: id, CaughtUp: l.layoutCaughtUp(now, id)}
+		layout := api.LayoutStatus{Layout: id, CaughtUp: l.layouts.caughtUp(now, id)}
 		for _, t := range v.Layouts[id].Territories {
 			layout.Territories = append(layout.Territories, api.TerritoryStatus{Mergers: t.Mergers, Homes: len(t.Homes)})
 		}
@@ -38,8 +38,8 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 	s := api.NodeStatus{
 		Name: m.Name, Role: m.Role, HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
-		Alive: m.alive(now), SilentMS: (now.Mono - m.heard).Milliseconds(),
-		Draining: m.Draining, Drained: m.Draining && !l.hasWork(now, m),
+		Alive: m.alive(now), SilentMS: (now.Mono - m.lastSeen).Milliseconds(),
+		Draining: m.Draining, Drained: m.Draining && !l.registry.hasWork(now, m),
 	}
 	if !s.Alive {
 		return s
@@ -61,15 +61,16 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 	g := l.state.view.Groups[id]
 	s := api.GroupStatus{Group: id, Epoch: g.Epoch, Members: g.Members, Voting: []city.StationID{}}
 	for _, m := range g.Members {
-		if said := l.progress(now, m, id); said != nil && said.Voting {
+		if reported := l.registry.progress(now, m, id); reported != nil && reported.Voting {
 			s.Voting = append(s.Voting, m)
 		}
 	}
-	s.SealedMS = max(l.newestSeal(id)+1, g.First).Millis()
+	s.SealedMS = max(l.registry.newestSeal(id)+1, g.First).Millis()
 	s.LagMS = l.clock.Millis(now) - s.SealedMS
-	if leader, said := l.groupLeader(now, id); said != nil {
-		s.Leader, s.Readings = leader.Name(), said.Readings
-		s.LagMS -= min(now.Mono-l.roster.byID[leader].heard, surveyEvery).Milliseconds()
+	if leader, reported := l.registry.groupLeader(now, id); reported != nil {
+		s.Leader = leader.Name()
+		s.Readings = reported.Readings
+		s.LagMS -= min(now.Mono-l.registry.byID[leader].lastSeen, tickInterval).Milliseconds()
 	}
 	s.LagMS = max(s.LagMS, 0)
 	return s
@@ -90,12 +91,12 @@ func (l *leader) plan() *api.Plan {
 			c.Fractions = append(c.Fractions, api.Fraction{Station: station, Fraction: slots.Fraction(), Held: held.Slots.Fraction(), Readings: held.Readings})
 		}
 		atHome := reading.AllSlots
-		for _, loan := range row.Transfers {
-			atHome &^= loan.Slots
+		for _, transfer := range row.Transfers {
+			atHome &^= transfer.Slots
 		}
 		add(c.Home, atHome)
-		for _, loan := range row.Transfers {
-			add(loan.To, loan.Slots)
+		for _, transfer := range row.Transfers {
+			add(transfer.To, transfer.Slots)
 		}
 		p.Cells = append(p.Cells, c)
 	}

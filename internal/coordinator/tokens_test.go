@@ -10,7 +10,7 @@ import (
 )
 
 func TestATokensQueriesNeverCostMoreThanItsLimitUnderAnyLeader(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: "token/t", Value: []byte(`{"name": "t", "limits": {"query_cost": 10}}`)}})
 	put := func(owner string, cost int, ids ...string) (made int) {
 		var queries []view.Query
@@ -42,7 +42,7 @@ func TestATokensQueriesNeverCostMoreThanItsLimitUnderAnyLeader(t *testing.T) {
 }
 
 func TestANodeCannotTakeAnotherRoleThanItsNameSays(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	w.start(view.Node{Name: "station-99", Role: view.Merger}, "")
 	w.Run(3 * time.Second)
 	if n, joined := w.view().Nodes["station-99"]; joined {

@@ -12,8 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// reportAs hands the leader a report from a process that the world does not run.
-func (w *world) reportAs(n view.Node, replaces int64) {
+// heartbeatFrom hands the leader a heartbeat from a process that the simulation does not run.
+func (w *simCluster) heartbeatFrom(n view.Node, replaces int64) {
 	w.leader.Do(func(now node.Now) {
 		w.leader.coordinator.Receive(now, n.Name, &wire.Heartbeat{Node: &n, Run: n.Run, Incarnation: n.Incarnation, Replaces: replaces, Clock: now.Wall})
 	})
@@ -22,11 +22,11 @@ func (w *world) reportAs(n view.Node, replaces int64) {
 
 func TestAProcessStopsWhenAnotherIsGivenItsName(t *testing.T) {
 	for _, name := range []string{"station-2", "merger-1", "gateway-0", "coordinator-2"} {
-		w := foundedWorld(t, 4)
+		w := bootstrappedCluster(t, 4)
 		old := w.view().Nodes[name]
 		successor := view.Node{Name: name, Role: old.Role, Station: old.Station, Address: "elsewhere", Run: 99}
 		w.hosts[name].Pause()
-		w.reportAs(successor, old.Incarnation)
+		w.heartbeatFrom(successor, old.Incarnation)
 		w.elect("coordinator-1")
 		w.hosts[name].Resume()
 		w.Run(5 * time.Second)
@@ -37,40 +37,40 @@ func TestAProcessStopsWhenAnotherIsGivenItsName(t *testing.T) {
 }
 
 func TestASupersededCoordinatorThatIsElectedDoesNotLead(t *testing.T) {
-	w := foundedWorld(t, 4)
+	w := bootstrappedCluster(t, 4)
 	old := w.hosts["coordinator-1"]
 	w.cut(func(from, to string) bool { return to == old.Name })
-	w.reportAs(view.Node{Name: old.Name, Role: view.Coordinator, Run: 99}, w.view().Nodes[old.Name].Incarnation)
+	w.heartbeatFrom(view.Node{Name: old.Name, Role: view.Coordinator, Run: 99}, w.view().Nodes[old.Name].Incarnation)
 	if w.elect(old.Name); old.failure == nil || old.coordinator.leader != nil {
 		t.Fatal("it leads")
 	}
 }
 
-func TestNoReportOfAnEarlierProcessTakesTheNameBack(t *testing.T) {
-	w := foundedWorld(t, 4)
+func TestNoHeartbeatOfAnEarlierProcessTakesTheNameBack(t *testing.T) {
+	w := bootstrappedCluster(t, 4)
 	first := w.view().Nodes["merger-0"]
 	restarted := w.start(view.Node{Name: "merger-0", Role: view.Merger}, "")
 	w.Run(2 * time.Second)
 	holder := w.view().Nodes["merger-0"]
 
 	neverAdmitted := view.Node{Name: "merger-0", Role: view.Merger, Run: 99}
-	w.reportAs(first, 0)
-	w.reportAs(neverAdmitted, 0)
-	w.reportAs(neverAdmitted, first.Incarnation)
+	w.heartbeatFrom(first, 0)
+	w.heartbeatFrom(neverAdmitted, 0)
+	w.heartbeatFrom(neverAdmitted, first.Incarnation)
 	if holder.Incarnation <= first.Incarnation || w.view().Nodes["merger-0"] != holder || restarted.failure != nil || restarted.role.seen == nil {
 		t.Fatalf("%+v became %+v and then %+v: %v", first, holder, w.view().Nodes["merger-0"], restarted.failure)
 	}
 }
 
 func TestAForgottenProcessCannotDisplaceOneThatJoinedSince(t *testing.T) {
-	w := foundedWorld(t, 4)
+	w := bootstrappedCluster(t, 4)
 	first := w.view().Nodes["gateway-0"]
 	w.kill("gateway-0")
 	w.Run(5 * time.Second)
 	w.expect(nil, control.Request{Forget: new("gateway-0")})
 	second := w.start(view.Node{Name: "gateway-0", Role: view.Gateway}, "")
 	w.Run(2 * time.Second)
-	if w.reportAs(first, 0); w.view().Nodes["gateway-0"].Run == first.Run || second.failure != nil {
+	if w.heartbeatFrom(first, 0); w.view().Nodes["gateway-0"].Run == first.Run || second.failure != nil {
 		t.Fatal(w.view().Nodes["gateway-0"], second.failure)
 	}
 }

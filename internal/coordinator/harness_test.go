@@ -23,8 +23,8 @@ import (
 
 var coordinatorNames = []string{"coordinator-0", "coordinator-1", "coordinator-2"}
 
-// A world runs real coordinators, and real attachments of simple roles, in simulated time over a store in memory.
-type world struct {
+// A simCluster runs real coordinators and fake stations, mergers and gateways in simulated time, over an in-memory store.
+type simCluster struct {
 	testing.TB
 	*sim.World
 	city   *city.City
@@ -47,13 +47,13 @@ func testCity(t testing.TB, stations int) *city.City {
 	return c
 }
 
-// newWorld has coordinators, of which the first leads, and nothing else.
-func newWorld(t testing.TB, stations int) *world {
-	w := &world{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}}
+// newSimCluster has coordinators, of which the first leads, and nothing else.
+func newSimCluster(t testing.TB, stations int) *simCluster {
+	w := &simCluster{TB: t, World: sim.New(2), city: testCity(t, stations), hosts: map[string]*host{}}
 	w.Tap = func(_, to string, m wire.Message) {
 		if b, ok := m.(*wire.ViewUpdate); ok && b.Update != nil {
 			if w.hosts[to].updates++; b.Update.Since == 0 {
-				w.hosts[to].wholes++
+				w.hosts[to].snapshots++
 			}
 		}
 	}
@@ -64,15 +64,15 @@ func newWorld(t testing.TB, stations int) *world {
 	return w
 }
 
-// foundedWorld also has all the stations, a pair of mergers and a gateway.
-func foundedWorld(t testing.TB, stations int) *world {
-	w := newWorld(t, stations)
+// bootstrappedCluster also has all the stations, a pair of mergers and a gateway.
+func bootstrappedCluster(t testing.TB, stations int) *simCluster {
+	w := newSimCluster(t, stations)
 	w.startAll()
 	w.Run(8 * time.Second)
 	return w
 }
 
-func (w *world) startAll() {
+func (w *simCluster) startAll() {
 	for _, s := range w.city.Stations {
 		w.startStation(s.ID)
 	}
@@ -84,37 +84,38 @@ func (w *world) startAll() {
 // A host is one run of one node.
 type host struct {
 	*sim.Host
-	world       *world
+	simCluster  *simCluster
 	role        *role
 	coordinator *Coordinator
 	failure     error
 
-	updates, wholes int
+	updates, snapshots int
 }
 
-func (w *world) newHost(name string) *host {
-	h := &host{Host: w.Host(name), world: w}
-	h.WorkTime, h.Failed = 5*time.Millisecond, func(err error) { h.failure = err }
+func (w *simCluster) newHost(name string) *host {
+	h := &host{Host: w.Host(name), simCluster: w}
+	h.WorkTime = 5 * time.Millisecond
+	h.Failed = func(err error) { h.failure = err }
 	w.hosts[name] = h
 	return h
 }
 
-func (w *world) startCoordinator(name string, c *city.City) {
+func (w *simCluster) startCoordinator(name string, c *city.City) {
 	h := w.newHost(name)
 	h.Start(func(env node.Env) node.Logic {
 		h.coordinator = New(Config{
-			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Run: uint64(h.Starts())}, City: c, ClusterID: "founded by " + name,
+			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
 			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, FoundAfter: time.Minute,
 		}, env)
 		return h.coordinator
 	})
 }
 
-func (w *world) startStation(id city.StationID) *host {
+func (w *simCluster) startStation(id city.StationID) *host {
 	return w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id}, "")
 }
 
-func (w *world) start(self view.Node, cluster string) *host {
+func (w *simCluster) start(self view.Node, cluster string) *host {
 	h := w.newHost(self.Name)
 	self.Run = uint64(h.Starts() + 1)
 	h.role = &role{host: h, self: self, joined: map[city.StationID]time.Duration{}}
@@ -122,19 +123,22 @@ func (w *world) start(self view.Node, cluster string) *host {
 	return h
 }
 
-func (w *world) kill(name string) { w.Host(name).Kill() }
+func (w *simCluster) kill(name string) { w.Host(name).Kill() }
 
-// cut silently loses all that is sent some ways.
-func (w *world) cut(ways sim.Ways) (heal func()) { return w.Impair(ways, sim.Conditions{Loses: 1}) }
+// cut silently drops all messages on the given links.
+func (w *simCluster) cut(ways sim.Ways) (heal func()) {
+	return w.Impair(ways, sim.Conditions{Loses: 1})
+}
 
 // elect begins a term, and tells the other coordinators, except for those that are to go on believing in their own.
-func (w *world) elect(name string, unaware ...string) {
+func (w *simCluster) elect(name string, unaware ...string) {
 	term, rows := w.store.Elect()
 	state, err := Load(rows)
 	if err != nil {
 		w.Fatal(err)
 	}
-	w.leader, w.term = w.hosts[name], term
+	w.leader = w.hosts[name]
+	w.term = term
 	for _, other := range coordinatorNames {
 		h := w.hosts[other]
 		h.Do(func(now node.Now) {
@@ -147,22 +151,22 @@ func (w *world) elect(name string, unaware ...string) {
 	}
 }
 
-// view is the leader's.
-func (w *world) view() *view.View { return &w.leader.coordinator.leader.state.view }
+// view returns the leader's view.
+func (w *simCluster) view() *view.View { return &w.leader.coordinator.leader.state.view }
 
 // ask returns a coordinator's reply, or nil if it gives none.
 func (h *host) ask(r control.Request) *control.Reply {
 	var reply *control.Reply
 	answered := false
 	h.Do(func(node.Now) { h.coordinator.Handle(&r, func(r *control.Reply) { reply, answered = r, true }) })
-	for end := h.world.Elapsed() + time.Minute; !answered && h.world.Elapsed() < end; {
-		h.world.Run(time.Millisecond)
+	for end := h.simCluster.Elapsed() + time.Minute; !answered && h.simCluster.Elapsed() < end; {
+		h.simCluster.Run(time.Millisecond)
 	}
 	return reply
 }
 
-// expect asks the leader, and insists on a failure of the given kind, or on none.
-func (w *world) expect(kind *control.Failure, r control.Request) *control.Reply {
+// expect asks the leader, and requires a failure of the given kind, or on none.
+func (w *simCluster) expect(kind *control.Failure, r control.Request) *control.Reply {
 	w.Helper()
 	reply := w.leader.ask(r)
 	if reply == nil || (kind == nil) != (reply.Failure == nil) || kind != nil && !errors.Is(reply.Failure, kind) {
@@ -185,12 +189,12 @@ func testQueries(prefix string, n int) (queries []view.Query) {
 	return queries
 }
 
-func (w *world) put(queries ...view.Query) []control.PutResult {
+func (w *simCluster) put(queries ...view.Query) []control.PutResult {
 	w.Helper()
 	return w.expect(nil, control.Request{PutQueries: queries}).Puts
 }
 
-func (w *world) remove(id string) {
+func (w *simCluster) remove(id string) {
 	w.expect(nil, control.Request{DeleteQuery: &control.QueryRef{ID: id, Key: w.view().Queries[id].Key}})
 }
 
@@ -206,7 +210,7 @@ type role struct {
 	layouts map[int64]time.Duration
 	stuck   bool // it never catches up with a layout, or leads a group
 
-	unbequeathed int
+	pendingHandoffs int
 }
 
 func (*role) Receive(node.Now, string, wire.Message) {}
@@ -219,7 +223,7 @@ func (r *role) ApplyView(_ node.Now, v *view.View, u *view.Update) {
 		if _, was := r.joined[id]; r.self.Role != view.Station || !slices.Contains(g.Members, r.self.Station) {
 			delete(r.joined, id)
 		} else if !was {
-			r.joined[id] = r.world.Elapsed()
+			r.joined[id] = r.simCluster.Elapsed()
 		}
 	}
 	for id, layout := range u.Layouts.Put {
@@ -227,40 +231,40 @@ func (r *role) ApplyView(_ node.Now, v *view.View, u *view.Update) {
 			r.layouts = map[int64]time.Duration{}
 		}
 		if _, was := r.layouts[id]; !was && inLayout(layout, r.Name) {
-			r.layouts[id] = r.world.Elapsed()
+			r.layouts[id] = r.simCluster.Elapsed()
 		}
 	}
 }
 
-func (r *role) FillHeartbeat(_ node.Now, report *wire.Heartbeat) {
-	sealed := r.world.Second() - 1
+func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
+	sealed := r.simCluster.Second() - 1
 	switch r.self.Role {
 	case view.Merger:
-		report.Merger = &wire.MergerLoad{}
+		heartbeat.Merger = &wire.MergerLoad{}
 		for id, since := range r.layouts {
 			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed}
-			if r.stuck || r.world.Elapsed()-since < catchUpTime {
+			if r.stuck || r.simCluster.Elapsed()-since < catchUpTime {
 				p.Backfilling = 1
 			}
-			report.Merger.Layouts = append(report.Merger.Layouts, p)
+			heartbeat.Merger.Layouts = append(heartbeat.Merger.Layouts, p)
 		}
 	case view.Station:
-		report.Station = &wire.StationLoad{CPULimit: 1, PendingHandoffs: r.unbequeathed}
+		heartbeat.Station = &wire.StationLoad{CPULimit: 1, PendingHandoffs: r.pendingHandoffs}
 		for _, id := range slices.Sorted(maps.Keys(r.joined)) {
 			g, voters := r.seen.Groups[id], r.voters(id)
 			load := wire.GroupLoad{Group: id, Epoch: g.Epoch, Voting: slices.Contains(voters, r.self.Station), Sealed: sealed}
 			if len(voters) >= 2 && voters[0] == r.self.Station && !r.stuck {
 				load.Leading, load.Members = true, voters
 			}
-			report.Station.Groups = append(report.Station.Groups, load)
+			heartbeat.Station.Groups = append(heartbeat.Station.Groups, load)
 		}
 	}
 }
 
 func (r *role) voters(group city.StationID) (voters []city.StationID) {
 	for _, id := range r.seen.Groups[group].Members {
-		if h := r.world.hosts[id.Name()]; h != nil && h.Running() {
-			if since, joined := h.role.joined[group]; joined && r.world.Elapsed()-since >= catchUpTime {
+		if h := r.simCluster.hosts[id.Name()]; h != nil && h.Running() {
+			if since, joined := h.role.joined[group]; joined && r.simCluster.Elapsed()-since >= catchUpTime {
 				voters = append(voters, id)
 			}
 		}

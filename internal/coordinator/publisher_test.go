@@ -14,8 +14,8 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// expectInformed checks that every node soon has exactly its part of the leader's view.
-func (w *world) expectInformed() {
+// expectViewsInSync checks that every node soon has exactly its part of the leader's view.
+func (w *simCluster) expectViewsInSync() {
 	w.Helper()
 	w.Run(10 * time.Second)
 	for _, h := range w.hosts {
@@ -44,7 +44,7 @@ func (w *world) expectInformed() {
 }
 
 func TestEveryNodeEndsUpWithItsViewThroughLossesAndFailovers(t *testing.T) {
-	w := foundedWorld(t, 7)
+	w := bootstrappedCluster(t, 7)
 	heal := w.Impair(sim.Everywhere, sim.Conditions{Loses: 0.2})
 	for step := range 600 {
 		id := fmt.Sprint(w.Random.IntN(20))
@@ -67,17 +67,17 @@ func TestEveryNodeEndsUpWithItsViewThroughLossesAndFailovers(t *testing.T) {
 		}
 	}
 	heal()
-	w.expectInformed()
+	w.expectViewsInSync()
 }
 
 func TestQueriesReachMergersAtOnceAndWakeNoStation(t *testing.T) {
-	w := foundedWorld(t, 6)
+	w := bootstrappedCluster(t, 6)
 	station, merger := w.hosts["station-0"], w.hosts["merger-0"]
 	before := station.updates
 	for _, q := range testQueries("a", 20) {
 		w.put(q)
 		if w.Run(10 * time.Millisecond); merger.role.seen.Queries[q.ID].Key == 0 {
-			t.Fatalf("the merger has not heard of %s", q.ID)
+			t.Fatalf("the merger has not received %s", q.ID)
 		}
 		w.Run(time.Second)
 		w.remove(q.ID)
@@ -87,25 +87,25 @@ func TestQueriesReachMergersAtOnceAndWakeNoStation(t *testing.T) {
 	}
 }
 
-func TestANewLeaderSendsNobodyTheWholeView(t *testing.T) {
-	w := foundedWorld(t, 6)
+func TestANewLeaderSendsNobodyAFullView(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
 	w.put(testQueries("a", 3)...)
 	heal := w.cut(sim.To("merger-0"))
 	w.remove("a1")
 	w.kill("coordinator-0")
 	w.elect("coordinator-1")
 	heal()
-	w.expectInformed()
+	w.expectViewsInSync()
 	for _, h := range w.hosts {
-		if h.wholes > 1 {
-			t.Errorf("%s got %d whole views", h.Name, h.wholes)
+		if h.snapshots > 1 {
+			t.Errorf("%s got %d full views", h.Name, h.snapshots)
 		}
 	}
 }
 
-func TestANodeThatMissedForgottenRemovalsGetsTheWholeView(t *testing.T) {
-	w := foundedWorld(t, 6)
-	const n = 2 * keptRemovals
+func TestANodeThatMissedExpiredTombstonesGetsAFullView(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	const n = 2 * keptTombstones
 	once := testQueries("a", n)
 	for i := range once {
 		once[i].Once = true
@@ -117,14 +117,14 @@ func TestANodeThatMissedForgottenRemovalsGetsTheWholeView(t *testing.T) {
 	w.put(testQuery("b"))
 	w.elect("coordinator-1")
 	heal()
-	w.expectInformed()
-	if len(w.store.Rows) > keptRemovals+100 || w.hosts["merger-0"].wholes < 2 || w.hosts["station-0"].wholes != 1 {
-		t.Errorf("%d rows; %d and %d whole views", len(w.store.Rows), w.hosts["merger-0"].wholes, w.hosts["station-0"].wholes)
+	w.expectViewsInSync()
+	if len(w.store.Rows) > keptTombstones+100 || w.hosts["merger-0"].snapshots < 2 || w.hosts["station-0"].snapshots != 1 {
+		t.Errorf("%d rows; %d and %d full views", len(w.store.Rows), w.hosts["merger-0"].snapshots, w.hosts["station-0"].snapshots)
 	}
 }
 
-func TestACrowdOfStationsJoinsInFewCommitsAndGetsOneViewEach(t *testing.T) {
-	w := foundedWorld(t, 150)
+func TestManyStationsJoinInFewCommitsAndGetOneViewEach(t *testing.T) {
+	w := bootstrappedCluster(t, 150)
 	for _, h := range w.hosts {
 		if h.role != nil && h.updates != 1 {
 			t.Fatalf("%s got %d updates", h.Name, h.updates)
@@ -136,7 +136,7 @@ func TestACrowdOfStationsJoinsInFewCommitsAndGetsOneViewEach(t *testing.T) {
 }
 
 func FuzzLoad(f *testing.F) {
-	w := foundedWorld(f, 3)
+	w := bootstrappedCluster(f, 3)
 	w.put(testQuery("a"))
 	for key, value := range w.store.Rows {
 		f.Add(key, value)

@@ -1,0 +1,51 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// bootstrap creates the cluster once the city file's stations and a pair of mergers are alive, or new nodes have stopped
+// arriving.
+func (l *leader) bootstrap(now node.Now, b *batch) {
+	var present []city.StationID
+	mapped := 0
+	for _, m := range l.registry.present(now, view.Station) {
+		present = append(present, m.Station)
+		if l.topology.Mapped(m.Station) {
+			mapped++
+		}
+	}
+	mergers := l.layouts.usableMergers(now)
+	wait := l.config.FoundAfter
+	switch {
+	case len(present) < city.GroupSize || len(l.registry.joining) > 0 || touched(b.Nodes):
+		return
+	case mapped == len(l.config.City.Stations) && len(mergers) > 0 && len(mergers)%2 == 0:
+		wait = 200 * time.Millisecond
+	case mapped == len(l.config.City.Stations):
+		wait = min(wait, mergersSettle)
+	}
+	if now.Mono-l.registry.lastArrival < wait {
+		return
+	}
+	// An interrupted bootstrap may have left rows behind.
+	b.Groups.Drop = slices.Sorted(maps.Keys(l.state.view.Groups))
+	b.Layouts.Drop = slices.Sorted(maps.Keys(l.state.view.Layouts))
+	if len(mergers) > 0 {
+		layout := l.topology.Layout(mergers)
+		l.topology.UpdateLayout(layout)
+		put(&b.Layouts, b.Revision, layout)
+	}
+	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
+	first := l.clock.Second(now) - reading.Second(l.config.City.GraceMS/1000)
+	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first}
+	b.Groups.Put = l.topology.Place(present, b.Cluster.First)
+	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
+}

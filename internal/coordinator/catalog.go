@@ -1,0 +1,113 @@
+package coordinator
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	maxQueries = 1 << 20
+	maxRecords = 1 << 18
+	maxIDBytes = 1024
+	// A query's first window ends at least this long after its commit starts. Together with the grace, that gives mergers time to receive it.
+	firstEndLeadMS = 100
+	// keepOnce is how long the answer to a one-off query can be fetched.
+	keepOnce = time.Minute
+)
+
+// A catalog validates and makes clients' changes to queries and records (tokens, alert rules and leases).
+type catalog struct {
+	clusterInfo
+	maxRowBytes int
+	expiry      map[string]int64 // when each one-off query is to be removed, in milliseconds
+	owners      owners
+}
+
+// applyView updates the catalog's indexes after a commit.
+func (c *catalog) applyView(u *view.Update) {
+	for _, id := range u.Queries.Drop {
+		delete(c.expiry, id)
+	}
+	for id, q := range u.Queries.Put {
+		c.owners.add(&q)
+		if q.Once {
+			c.expiry[id] = max(q.Created, q.FirstEnd.Millis()) + q.Wait(int64(c.city.GraceMS)) + keepOnce.Milliseconds()
+		}
+	}
+}
+
+func (c *catalog) getQuery(b *batch, id string) (*view.Query, *control.Failure) {
+	if q, exists := lookUp(c.view.Queries, &b.Queries, id); exists {
+		return &q, nil
+	}
+	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
+}
+
+// putQuery registers a query. Repeating an identical request returns the first result.
+func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) control.PutResult {
+	old, exists := lookUp(c.view.Queries, &b.Queries, q.ID)
+	limit := c.maxRowBytes
+	switch {
+	case exists && bytes.Equal(old.Request, q.Request):
+		return control.PutResult{Key: old.Key, Created: old.Created, FirstEnd: old.FirstEnd}
+	case exists:
+		return control.PutResult{Failure: control.ErrConflict.WithDetail("a different query has the id %q; delete it first", q.ID)}
+	case q.ID == "" || len(q.ID) > maxIDBytes || q.Refresh < 1 || q.Window < 1:
+		return control.PutResult{Failure: control.ErrInvalid.WithDetail("a query needs an id, a window and a refresh")}
+	case control.Size(&q) > limit:
+		return control.PutResult{Failure: control.ErrInvalid.WithDetail("area: the query takes more than the %d bytes that can be stored", limit)}
+	case len(c.view.Queries)+len(b.Queries.Put) >= maxQueries:
+		return control.PutResult{Failure: control.ErrInvalid.WithDetail("the cluster has %d queries already", maxQueries)}
+	case q.Cost > quota.limit-quota.spent:
+		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
+			q.Owner, quota.limit, quota.spent, q.Cost)}
+	}
+	quota.spent += q.Cost
+	c.owners.add(&q)
+	b.head.LastKey++
+	q.Key = b.head.LastKey
+	q.Created = c.clock.Millis(now)
+	if !q.Once || q.FirstEnd == 0 {
+		refresh := reading.Second(q.Refresh)
+		q.FirstEnd = (reading.SecondOf(q.Created+firstEndLeadMS)/refresh + 1) * refresh
+	}
+	put(&b.Queries, q.ID, q)
+	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
+}
+
+func (c *catalog) expireQueries(now node.Now, b *batch) {
+	for id, at := range c.expiry {
+		if at <= c.clock.Millis(now) {
+			drop(&b.Queries, id)
+		}
+	}
+	slices.Sort(b.Queries.Drop)
+}
+
+func (c *catalog) writeRecord(b *batch, w *control.RecordWrite) *control.Failure {
+	old, exists := lookUp(c.view.Records, &b.Records, w.Key)
+	limit := c.maxRowBytes - 2*maxIDBytes
+	switch {
+	case !strings.Contains(w.Key, "/") || len(w.Key) > maxIDBytes:
+		return control.ErrInvalid.WithDetail("a record's key is \"kind/id\", in at most %d bytes", maxIDBytes)
+	case len(w.Value) > limit:
+		return control.ErrInvalid.WithDetail("a record holds at most %d bytes", limit)
+	case bytes.Equal(old, w.Value):
+	case w.Swap && !bytes.Equal(old, w.Old):
+		return control.ErrConflict.WithDetail("the record %q has changed", w.Key)
+	case len(w.Value) == 0:
+		drop(&b.Records, w.Key)
+	case !exists && len(c.view.Records)+len(b.Records.Put) >= maxRecords:
+		return control.ErrInvalid.WithDetail("the cluster has %d records already", maxRecords)
+	default:
+		put(&b.Records, w.Key, w.Value)
+	}
+	return nil
+}

@@ -1,0 +1,48 @@
+package coordinator
+
+import (
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// drain starts or stops moving a node's work to others. It refuses to drain a node if too few would be left.
+func (r *registry) drain(now node.Now, b *batch, name string, draining bool) *control.Failure {
+	n, exists := lookUp(r.view.Nodes, &b.Nodes, name)
+	if !exists {
+		return control.ErrNotFound.WithDetail("there is no node %q", name)
+	}
+	if n.Draining == draining {
+		return nil
+	}
+	others := 0
+	for _, m := range r.order {
+		if other, _ := lookUp(r.view.Nodes, &b.Nodes, m.Name); other.Role == n.Role && !other.Draining && m.Name != name && r.health(now, m) != plan.Dead {
+			others++
+		}
+	}
+	needed := map[view.Role]int{view.Station: city.GroupSize, view.Merger: 1}[n.Role]
+	if draining && others < needed {
+		return control.ErrConflict.WithDetail("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
+	}
+	n.Draining = draining
+	put(&b.Nodes, name, n)
+	return nil
+}
+
+// forget removes a stopped node that has no work from the view.
+func (r *registry) forget(now node.Now, b *batch, name string) *control.Failure {
+	m := r.members[name]
+	switch {
+	case m == nil || !m.listed && !m.alive(now):
+		return nil
+	case now.Mono-m.lastSeen <= silenceLimit:
+		return control.ErrConflict.WithDetail("%s may still be running: stop it, and wait a few seconds", name)
+	case r.hasWork(now, m):
+		return control.ErrConflict.WithDetail("%s still has work: drain it first", name)
+	}
+	drop(&b.Nodes, name)
+	return nil
+}

@@ -1,0 +1,59 @@
+package coordinator
+
+import (
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// handleHeartbeat checks a node's heartbeat, passes it to the parts that need it, and replies.
+func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
+	// A refused node exits. So before refusing one from an unknown cluster, the leader confirms its term: a newer leader may
+	// have bootstrapped that cluster.
+	if h.Cluster != "" && !l.state.bootstrapped() && now.Mono-l.confirmedAt > tickInterval*3/2 {
+		l.mustConfirm = true
+		return
+	}
+	if refusal := l.registry.refusal(from, h); refusal != "" {
+		l.config.Log.Warn("refused a node", "name", from, "reason", refusal)
+		l.env.Send(from, &wire.ViewUpdate{Refusal: refusal})
+		return
+	}
+	if h.Node != nil {
+		l.registry.requestJoin(now, joinRequest{*h.Node, h.Replaces})
+	}
+	m := l.registry.members[from]
+	if m == nil {
+		l.env.Send(from, &wire.ViewUpdate{Leader: l.config.Self.Name}) // prompts the node to send its description
+		return
+	}
+	if m.listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
+		l.env.Send(from, &wire.ViewUpdate{Leading: true, Holder: new(m.Node)})
+	}
+	if h.Revision > l.state.view.Revision && l.state.bootstrapped() && h.Revision < 1<<62 {
+		l.nodeRevision = max(l.nodeRevision, h.Revision)
+	}
+	if m.listed && h.Run != m.Run {
+		return // heartbeats count only from the process that holds the name
+	}
+	l.registry.markAlive(now, m, h.Clock)
+	if h.Station != nil && m.Role == view.Station {
+		l.registry.recordStation(now, m, h.Station)
+		l.indexes.record(h.Station)
+		l.planner.RecordLoad(now.Mono, m.Station, h.Station)
+	}
+	if h.Merger != nil {
+		l.layouts.recordProgress(now, m, h.Merger)
+	}
+	l.publisher.reply(now, m, h)
+}
+
+// announceHolder tells a process that it now holds a name that another held. What was sent to the old process no longer
+// counts.
+func (l *leader) announceHolder(m *member, to view.Node) {
+	l.config.Log.Info("a new process holds a name", "name", to.Name, "address", to.Address, "before", m.Address)
+	m.delivery.connected = false
+	if to.Name != l.config.Self.Name {
+		l.env.Send(to.Name, &wire.ViewUpdate{Leading: true, Holder: &to})
+	}
+}

@@ -1,0 +1,119 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	// Mergers that start together should share one layout, so the leader waits this long after the last one appears.
+	mergersSettle = 3 * time.Second
+	// An old layout is kept this long after the new one has caught up, for answers that are still in flight.
+	layoutOverlap = 10 * time.Second
+)
+
+// A layoutManager decides when to start, cancel and retire layouts of mergers.
+type layoutManager struct {
+	clusterInfo
+	caughtUpSince time.Duration // since when the newest layout has been caught up; 0 if it is not
+}
+
+// applyView restarts the overlap whenever the layouts change.
+func (lm *layoutManager) applyView(u *view.Update) {
+	if touched(u.Layouts) {
+		_, newest := lm.latest()
+		lm.topology.UpdateLayout(newest)
+		lm.caughtUpSince = 0
+	}
+}
+
+// latest returns the newest layout and its id, which is the revision that wrote it. The id is 0 if there is no layout.
+func (lm *layoutManager) latest() (id int64, _ view.Layout) {
+	for other := range lm.view.Layouts {
+		id = max(id, other)
+	}
+	return id, lm.view.Layouts[id]
+}
+
+// usableMergers are those that are alive, or have a territory and may soon be back.
+func (lm *layoutManager) usableMergers(now node.Now) (usable []view.Node) {
+	_, newest := lm.latest()
+	for _, m := range lm.registry.order {
+		if m.Role == view.Merger && m.listed && lm.registry.health(now, m) > plan.Draining && (m.alive(now) || inLayout(newest, m.Name)) {
+			usable = append(usable, m.Node)
+		}
+	}
+	return usable
+}
+
+func inLayout(layout view.Layout, merger string) bool {
+	return slices.ContainsFunc(layout.Territories, func(t view.Territory) bool { return slices.Contains(t.Mergers, merger) })
+}
+
+// reconcile starts a new layout when the mergers have changed, and retires the old one when
+// it is no longer needed. There are never more than two: the one that answers, and the one that is wanted.
+func (lm *layoutManager) reconcile(now node.Now, b *batch) {
+	id, newest := lm.latest()
+	all := slices.Sorted(maps.Keys(lm.view.Layouts))
+	if !lm.caughtUp(now, id) {
+		lm.caughtUpSince = 0
+	} else if lm.caughtUpSince == 0 {
+		lm.caughtUpSince = now.Mono
+	}
+	usable := lm.usableMergers(now)
+	leaving := func(name string) bool { return lm.registry.members[name] == nil || lm.registry.members[name].Draining }
+	switch {
+	case len(all) > 1 && lm.topology.Outdated(newest, usable, leaving) && lm.caughtUp(now, all[0]) &&
+		!lm.topology.Outdated(lm.view.Layouts[all[0]], usable, leaving):
+		// The reason for the change has gone, and going through with it could leave a merger without a replica.
+		lm.log.Info("cancelling a layout", "layout", id)
+		b.Layouts.Drop = all[1:]
+	case len(all) > 1 && lm.caughtUpSince > 0:
+		if now.Mono-lm.caughtUpSince >= layoutOverlap {
+			lm.log.Info("retiring a layout", "layout", all[0])
+			b.Layouts.Drop = all[:len(all)-1]
+		}
+	case now.Mono-lm.registry.lastMergerArrival < mergersSettle:
+	case len(usable) > 0 && (id == 0 || lm.topology.Outdated(newest, usable, leaving)):
+		lm.log.Info("starting a layout", "layout", b.Revision, "mergers", len(usable))
+		b.Layouts.Drop = all[min(1, len(all)):]
+		put(&b.Layouts, b.Revision, lm.topology.Layout(usable))
+	}
+}
+
+// recordProgress notes in which layouts a merger has caught up. New queries always need some backfill, so a merger that has
+// caught up once stays so while its answers are current and at most a tenth of its queries are backfilling.
+func (lm *layoutManager) recordProgress(now node.Now, m *member, load *wire.MergerLoad) {
+	recent := lm.clock.Second(now) - reading.Second(5+lm.city.GraceMS/1000)
+	layouts := map[int64]bool{}
+	for _, p := range load.Layouts {
+		layouts[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || m.layouts[p.Layout] && p.Backfilling*10 <= p.Queries)
+	}
+	m.layouts = layouts
+}
+
+// caughtUp reports whether each territory has a merger that has caught up, and none that is still trying.
+func (lm *layoutManager) caughtUp(now node.Now, id int64) bool {
+	for _, t := range lm.view.Layouts[id].Territories {
+		ready := false
+		for _, name := range t.Mergers {
+			if m := lm.registry.members[name]; m != nil && m.alive(now) {
+				ready = m.layouts[id]
+				if !ready {
+					return false
+				}
+			}
+		}
+		if !ready {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// If all members of a group lose their disks, they look like a new group. If all are restored from old copies, they look
+// like survivors of a power cut. Either way they would seal the lost seconds as empty, and only an outside record can reveal
+// it. So the coordinators store each log's commit index in the view. A member that cannot find the log up to that index
+// stays in recovery and reports the log as lost, and the group gets a new epoch.
+//
+// The index is recorded before a log may save anything, whenever a member
+// starts, and periodically, for the case that the coordinators go down with the members.
+
+// All commit indexes are recorded this often. Every node is sent them, so a large city takes longer.
+const (
+	recordEvery    = 10 * time.Second
+	recordPerGroup = 150 * time.Millisecond
+)
+
+// commitIndexes tracks the highest commit index reported for each log, and writes it to the view.
+type commitIndexes struct {
+	view          *view.View
+	highest       map[control.GroupRef]uint64
+	newLogWaiting bool // a new log cannot save readings until its index is written
+	nextFullWrite time.Duration
+}
+
+// record takes the commit indexes from a station's heartbeat.
+func (c *commitIndexes) record(load *wire.StationLoad) {
+	for _, g := range load.Groups {
+		ref := control.GroupRef{Group: g.Group, Epoch: g.Epoch}
+		if row, exists := c.view.Groups[g.Group]; exists && row.Epoch == g.Epoch && g.Committed > c.highest[ref] {
+			c.highest[ref] = g.Committed
+			c.newLogWaiting = c.newLogWaiting || row.Bootstrapping
+		}
+	}
+}
+
+// write adds the indexes that are due to b. A group's index is written together with the registration of any of its members.
+// A station cannot start before it sees its registration, so it always sees that index too.
+func (c *commitIndexes) write(now node.Now, b *batch) {
+	groups := c.view.Groups
+	all := now.Mono >= c.nextFullWrite
+	if !all && !c.newLogWaiting && len(b.Nodes.Put) == 0 {
+		return
+	}
+	registers := func(station city.StationID) bool {
+		_, put := b.Nodes.Put[station.Name()]
+		return put
+	}
+	for id := range groups {
+		row, _ := lookUp(groups, &b.Groups, id)
+		index := c.highest[control.GroupRef{Group: id, Epoch: row.Epoch}]
+		if index > row.Committed && (all || row.Bootstrapping || slices.ContainsFunc(row.Members, registers)) {
+			row.Committed = index
+			row.Bootstrapping = false
+			put(&b.Groups, id, row)
+		}
+	}
+	c.newLogWaiting = false
+	if all {
+		c.nextFullWrite = now.Mono + max(recordEvery, recordPerGroup*time.Duration(len(groups)))
+	}
+}
+
+// replaceLostLogs starts a new epoch for each group whose log most members report as lost. Those members stay in recovery
+// and do not vote, so the old epoch can commit nothing more.
+func (gm *groupManager) replaceLostLogs(now node.Now, b *batch) {
+	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
+		g := gm.view.Groups[id]
+		lost := 0
+		for _, station := range g.Members {
+			if reported := gm.registry.progress(now, station, id); reported != nil && reported.Lost {
+				lost++
+			}
+		}
+		if 2*lost <= len(g.Members) {
+			continue
+		}
+		if _, reported := gm.registry.groupLeader(now, id); reported == nil {
+			next := gm.nextEpoch(now, id, g, g.Members)
+			gm.log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", next.Epoch, "first", next.First)
+			put(&b.Groups, id, next)
+		}
+	}
+}
+
+// lostLogs counts the groups whose log was replaced so recently that a window may still need the old one.
+func (gm *groupManager) lostLogs(now node.Now) (n int) {
+	for _, g := range gm.view.Groups {
+		if g.Epoch > 0 && g.First > gm.clock.Second(now)-reading.Second(gm.city.RetentionS) {
+			n++
+		}
+	}
+	return n
+}

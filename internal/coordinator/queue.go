@@ -1,0 +1,74 @@
+package coordinator
+
+import (
+	"github.com/gridline/gridline/internal/model/control"
+)
+
+const (
+	maxWaitingCalls = 16_384
+	maxWaitingBytes = 256 << 20
+	batchBytes      = 4 << 20 // a commit takes no further request once it holds this much
+	batchCalls      = 2048
+)
+
+// A writeQueue holds clients' requests until a commit has made their results durable.
+// Reads wait in it too, because the commit proves that this coordinator still leads.
+type writeQueue struct {
+	waiting      []call // for the next commit
+	waitingBytes int
+	committing   []call // in the commit that is in flight
+}
+
+// A call is a request and the function that replies to it.
+type call struct {
+	request *control.Request
+	bytes   int
+	reply   func(*control.Reply)
+	result  *control.Reply
+}
+
+// add queues a request, or refuses it if the queue is full.
+func (q *writeQueue) add(request *control.Request, reply func(*control.Reply)) {
+	if len(q.waiting) >= maxWaitingCalls || q.waitingBytes >= maxWaitingBytes {
+		reply(&control.Reply{Failure: control.ErrUnavailable.WithDetail("too many requests are waiting for the leader")})
+		return
+	}
+	c := call{request: request, reply: reply}
+	for i := range request.PutQueries {
+		c.bytes += control.Size(&request.PutQueries[i])
+	}
+	if w := request.WriteRecord; w != nil {
+		c.bytes += len(w.Key) + len(w.Value) + len(w.Old)
+	}
+	q.waiting = append(q.waiting, c)
+	q.waitingBytes += c.bytes
+}
+
+// takeBatch serves as many waiting requests as fit in one commit, and holds back their results.
+func (q *writeQueue) takeBatch(serve func(*control.Request) *control.Reply) {
+	for size := 0; len(q.waiting) > 0 && size < batchBytes && len(q.committing) < batchCalls; {
+		c := q.waiting[0]
+		q.waiting[0] = call{}
+		q.waiting = q.waiting[1:]
+		q.waitingBytes -= c.bytes
+		size += c.bytes
+		c.result = serve(c.request)
+		q.committing = append(q.committing, c)
+	}
+}
+
+// acknowledge sends the results of a commit that has succeeded.
+func (q *writeQueue) acknowledge(revision int64) {
+	for _, c := range q.committing {
+		c.result.Revision = revision
+		c.reply(c.result)
+	}
+	q.committing = nil
+}
+
+// abort replies nil to every request, which makes its client try the next leader.
+func (q *writeQueue) abort() {
+	for _, c := range append(q.committing, q.waiting...) {
+		c.reply(nil)
+	}
+}
