@@ -201,7 +201,7 @@ type metered struct {
 	sent int
 }
 
-func (m *metered) Report(now node.Now, r *wire.Heartbeat) {
+func (m *metered) FillHeartbeat(now node.Now, r *wire.Heartbeat) {
 	m.Role.FillHeartbeat(now, r)
 	if load := r.Station; load != nil {
 		work := load.Received + load.Replicated
