@@ -95,11 +95,11 @@ func (c *gtfsCommand) sender(ctx context.Context) (*client.Sender, error) {
 }
 
 func describePoll(p gtfs.Poll) string {
-	if len(p.Verdicts)+len(p.Skipped) == 0 {
+	if len(p.Statuses)+len(p.Skipped) == 0 {
 		return "nothing new"
 	}
 	parts := []string{fmt.Sprintf("%d vehicles", p.Vehicles)}
-	for _, counts := range []map[string]int{p.Verdicts, p.Skipped} {
+	for _, counts := range []map[string]int{p.Statuses, p.Skipped} {
 		for _, name := range slices.Sorted(maps.Keys(counts)) {
 			parts = append(parts, fmt.Sprintf("%d %s", counts[name], strings.ReplaceAll(name, "_", " ")))
 		}
@@ -107,7 +107,7 @@ func describePoll(p gtfs.Poll) string {
 	line := strings.Join(parts, ", ")
 	if p.MaxAgeMS > 0 {
 		line += fmt.Sprintf("; %.1f s old, %.1f s at most", float64(p.MedianAgeMS)/1000, float64(p.MaxAgeMS)/1000)
-		if p.Verdicts[client.Late.String()]+p.Verdicts[client.Expired.String()] > 0 {
+		if p.Statuses[client.Late.String()]+p.Statuses[client.Expired.String()] > 0 {
 			line += fmt.Sprintf(" (saving them all takes a grace_ms of %d)", (p.MaxAgeMS/1000+1)*1000)
 		}
 	}

@@ -1,8 +1,8 @@
 // Package backup copies a cluster's standing queries and alert rules to a file, and back.
 //
-// They are the only things in a cluster that people made and that nothing can make again. A backup
-// goes through the public API and holds the API's own JSON. So it can be read and edited, and
-// restored into any cluster: one of a later version, or for another city file.
+// They are the only data in a cluster that users wrote and that cannot be recomputed. A backup goes through the public API
+// and holds the API's own JSON. So it can be read and edited, and restored into any cluster, even one of a later version or
+// with another city file.
 package backup
 
 import (
@@ -36,7 +36,7 @@ type Backup struct {
 	Rules   map[string]api.Rule  `json:"rules"`
 }
 
-// Take returns all that had been acknowledged when it was called. It fails if no coordinator can vouch for that.
+// Take returns all that had been acknowledged when it was called. It fails if no coordinator leads, since it could then miss some.
 func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 	status, err := apiClient.Status(ctx)
 	if err != nil {
@@ -69,7 +69,7 @@ func Take(ctx context.Context, apiClient *client.Client) (*Backup, error) {
 // Write encodes a backup.
 func (b *Backup) Write(w io.Writer) error { return json.NewEncoder(w).Encode(b) }
 
-// Save replaces a file in one step, so that a failure leaves the last backup whole.
+// Save replaces a file in one step, so that a failure leaves the last backup intact.
 // Only its owner can read it, for a webhook's URL may hold a secret.
 func (b *Backup) Save(path string) error {
 	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
@@ -91,7 +91,7 @@ func Parse(text []byte) (*Backup, error) {
 	case b.Format > format:
 		return nil, fmt.Errorf("the backup has format %d, and this program reads %d: restore it with a newer one", b.Format, format)
 	case err != nil:
-		return nil, fmt.Errorf("not a whole backup: %w", err)
+		return nil, fmt.Errorf("not a complete backup: %w", err)
 	case b.Format < 1:
 		return nil, errors.New("not a Gridline backup")
 	}
@@ -108,36 +108,36 @@ type Result struct {
 // Restore registers the queries and then the rules, which become the caller's.
 // One that is refused does not stop the others; any other failure does.
 func (b *Backup) Restore(ctx context.Context, apiClient *client.Client, replace bool) (r Result, err error) {
-	queries := shelf[api.Query, api.Registered]{"query", apiClient.PutQuery, apiClient.DeleteQuery, replace}
-	rules := shelf[api.Rule, api.Alert]{"rule", apiClient.PutRule, apiClient.DeleteRule, replace}
-	if r.Queries, err = queries.fill(ctx, b.Queries, &r.Refused); err == nil {
-		r.Rules, err = rules.fill(ctx, b.Rules, &r.Refused)
+	queries := restorer[api.Query, api.Registered]{"query", apiClient.PutQuery, apiClient.DeleteQuery, replace}
+	rules := restorer[api.Rule, api.Alert]{"rule", apiClient.PutRule, apiClient.DeleteRule, replace}
+	if r.Queries, err = queries.restoreAll(ctx, b.Queries, &r.Refused); err == nil {
+		r.Rules, err = rules.restoreAll(ctx, b.Rules, &r.Refused)
 	}
 	slices.Sort(r.Refused)
 	return r, err
 }
 
-// A shelf is the API's calls for one kind of thing.
-type shelf[T, Reply any] struct {
+// A restorer holds the API calls that restore either queries or rules.
+type restorer[T, Reply any] struct {
 	kind    string
 	put     func(context.Context, string, T) (Reply, error)
 	remove  func(context.Context, string) error
 	replace bool
 }
 
-func (s shelf[T, Reply]) fill(ctx context.Context, all map[string]T, refused *[]string) (placed int, err error) {
+func (s restorer[T, Reply]) restoreAll(ctx context.Context, all map[string]T, refused *[]string) (restored int, err error) {
 	const callsAtOnce = 32 // which the leader commits together
 	var mu sync.Mutex
 	calls, ctx := errgroup.WithContext(ctx)
 	calls.SetLimit(callsAtOnce)
-	for id, thing := range all {
+	for id, item := range all {
 		calls.Go(func() error {
-			err := s.place(ctx, id, thing)
+			err := s.restoreOne(ctx, id, item)
 			mu.Lock()
 			defer mu.Unlock()
 			switch status := statusOf(err); {
 			case err == nil:
-				placed++
+				restored++
 			case status/100 == 4 && status != http.StatusUnauthorized && status != http.StatusForbidden:
 				*refused = append(*refused, fmt.Sprintf("%s %q: %v", s.kind, id, err))
 			default:
@@ -147,14 +147,14 @@ func (s shelf[T, Reply]) fill(ctx context.Context, all map[string]T, refused *[]
 		})
 	}
 	err = calls.Wait()
-	return placed, err
+	return restored, err
 }
 
-func (s shelf[T, Reply]) place(ctx context.Context, id string, thing T) error {
-	_, err := s.put(ctx, id, thing)
+func (s restorer[T, Reply]) restoreOne(ctx context.Context, id string, item T) error {
+	_, err := s.put(ctx, id, item)
 	if s.replace && statusOf(err) == http.StatusConflict {
 		if err = s.remove(ctx, id); err == nil || statusOf(err) == http.StatusNotFound {
-			_, err = s.put(ctx, id, thing)
+			_, err = s.put(ctx, id, item)
 		}
 	}
 	return err

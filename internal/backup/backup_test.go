@@ -16,10 +16,10 @@ func TestTheFirstFormatStaysReadable(t *testing.T) {
 	}
 }
 
-func TestWhatIsNotAWholeBackupOfAKnownFormatIsRefused(t *testing.T) {
+func TestWhatIsNotACompleteBackupOfAKnownFormatIsRefused(t *testing.T) {
 	for text, want := range map[string]string{
 		`{"queries":[],"gridline_backup":2}`: "format 2",
-		firstFormat[:100]:                    "not a whole backup",
+		firstFormat[:100]:                    "not a complete backup",
 		`{"bbox":[0,0,1,1]}`:                 "not a Gridline backup",
 	} {
 		if _, err := Parse([]byte(text)); err == nil || !strings.Contains(err.Error(), want) {

@@ -29,7 +29,8 @@ func (c *Cluster) Restart(name string) error {
 		return fmt.Errorf("starting %s: %w", name, err)
 	}
 	c.mu.Lock()
-	c.children[name], c.node(name).PID = started, started.process.Pid
+	c.children[name] = started
+	c.node(name).PID = started.process.Pid
 	c.mu.Unlock()
 	if c.started == nil {
 		return nil
@@ -44,11 +45,14 @@ func spawn(n Node, enter func(name string) error) (*child, error) {
 	}
 	defer log.Close()
 	command := exec.Command(n.Argv[0], n.Argv[1:]...)
-	command.Stdout, command.Stderr, command.SysProcAttr = log, log, dieWithParent()
-	started, ch := make(chan error), &child{ended: make(chan struct{})}
+	command.Stdout = log
+	command.Stderr = log
+	command.SysProcAttr = dieWithParent()
+	started := make(chan error)
+	ch := &child{ended: make(chan struct{})}
 	go func() {
 		defer close(ch.ended)
-		// The "parent" that a child dies with is the thread that started it. The thread is never used again.
+		// The parent-death signal fires when the starting thread exits, so this goroutine keeps its thread until the child ends.
 		runtime.LockOSThread()
 		var err error
 		if enter != nil {
@@ -118,11 +122,11 @@ func (c *Cluster) Terminate(name string) {
 
 // ExitReason says why a node that is not running stopped.
 func (c *Cluster) ExitReason(name string) string {
-	return fmt.Sprintf("%s (%v)", lastWords(c.Node(name).Log), cmp.Or(c.child(name).exit, errors.New("exit status 0")))
+	return fmt.Sprintf("%s (%v)", exitLine(c.Node(name).Log), cmp.Or(c.child(name).exit, errors.New("exit status 0")))
 }
 
-// lastWords is the line of a log that best says why its node stopped.
-func lastWords(log string) string {
+// exitLine is the line of a log that best says why its node stopped.
+func exitLine(log string) string {
 	text, _ := os.ReadFile(log)
 	lines := strings.Split(strings.TrimSpace(string(text)), "\n")
 	for i := len(lines) - 1; i >= 0; i-- {

@@ -29,21 +29,21 @@ const (
 	portsFile = "ports.json"
 	logDir    = "logs"
 
-	startTimeout = 5 * time.Minute
-	stopTimeout  = 10 * time.Second
-	tellEvery    = 3 * time.Second
+	startTimeout     = 5 * time.Minute
+	stopTimeout      = 10 * time.Second
+	progressInterval = 3 * time.Second
 )
 
 // A Cluster is the processes that were started from one folder. It is safe for concurrent use.
 type Cluster struct {
-	dir       string
-	lock      *os.File
-	ports     *ports
-	token, ca string
-	prober    *http.Client
-	started   func(Node) error
-	waiting   func(node string, why error)
-	enter     func(name string) error
+	dir          string
+	lock         *os.File
+	ports        *ports
+	token, ca    string
+	healthClient *http.Client
+	started      func(Node) error
+	waiting      func(node string, why error)
+	enter        func(name string) error
 
 	mu       sync.Mutex
 	nodes    []Node
@@ -71,7 +71,10 @@ func Launch(config Config) (*Cluster, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.Dir, c.started, c.waiting, c.enter = c.dir, config.Started, config.Waiting, config.Enter
+	config.Dir = c.dir
+	c.started = config.Started
+	c.waiting = config.Waiting
+	c.enter = config.Enter
 	err = c.prepare(config)
 	for _, n := range c.Nodes() {
 		if err == nil {
@@ -87,13 +90,13 @@ func Launch(config Config) (*Cluster, error) {
 
 // prepare writes all that the nodes need, and works out their command lines.
 func (c *Cluster) prepare(config Config) (err error) {
-	if err := c.keepCity(config.City); err != nil {
+	if err := c.saveCity(config.City); err != nil {
 		return err
 	}
 	if err := config.prepareSecrets(); err != nil {
 		return err
 	}
-	if err := c.awaitVacancy(); err != nil {
+	if err := c.awaitOldNodesGone(); err != nil {
 		return err
 	}
 	if c.ports, err = openPorts(filepath.Join(c.dir, portsFile), config.Part != nil); err != nil {
@@ -104,8 +107,8 @@ func (c *Cluster) prepare(config Config) (err error) {
 	}
 	c.token, c.ca = config.credentials()
 	security, err := trust.ClientConfig(c.ca)
-	c.prober = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}
-	return errors.Join(err, config.certify(c.nodes))
+	c.healthClient = &http.Client{Timeout: 5 * time.Second, Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}
+	return errors.Join(err, config.issueCertificates(c.nodes))
 }
 
 func open(dir string) (*Cluster, error) {
@@ -128,12 +131,12 @@ func open(dir string) (*Cluster, error) {
 	return &Cluster{dir: dir, lock: lock, children: map[string]*child{}}, nil
 }
 
-// awaitVacancy fails if a node from before still runs, as one that somebody restarted by hand may.
-// Each holds a lock on its folder. After this, whoever has one of the cluster's ports is a stranger.
-func (c *Cluster) awaitVacancy() error {
+// awaitOldNodesGone fails if an earlier node still runs, such as one that was restarted by hand. Each node holds a lock on
+// its folder. After this check, any of the cluster's ports that is in use belongs to an unrelated process.
+func (c *Cluster) awaitOldNodesGone() error {
 	entries, err := os.ReadDir(c.dir)
 	for _, entry := range entries {
-		if entry.IsDir() && !soon(func() bool { return !locked(filepath.Join(c.dir, entry.Name())) }) {
+		if entry.IsDir() && !eventually(func() bool { return !locked(filepath.Join(c.dir, entry.Name())) }) {
 			return fmt.Errorf("%s is still running in %s: stop it first", entry.Name(), c.dir)
 		}
 	}
@@ -150,8 +153,8 @@ func locked(path string) bool {
 	return errors.Is(syscall.Flock(int(folder.Fd()), syscall.LOCK_EX|syscall.LOCK_NB), syscall.EWOULDBLOCK)
 }
 
-// keepCity copies the city into the folder, or checks that it is the one already there.
-func (c *Cluster) keepCity(wanted *city.City) error {
+// saveCity copies the city into the folder, or checks that it is the one already there.
+func (c *Cluster) saveCity(wanted *city.City) error {
 	path := filepath.Join(c.dir, cityFile)
 	kept, err := city.Load(path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -180,18 +183,18 @@ func (c *Cluster) AwaitHealthy(ctx context.Context, name string) error {
 }
 
 func (c *Cluster) await(ctx context.Context, n Node, needed []Node) error {
-	for told := time.Now(); ; {
+	for lastProgress := time.Now(); ; {
 		why := c.health(ctx, n)
 		if why == nil {
 			return nil
 		}
-		if c.waiting != nil && time.Since(told) > tellEvery {
+		if c.waiting != nil && time.Since(lastProgress) > progressInterval {
 			c.waiting(n.Name, why)
-			told = time.Now()
+			lastProgress = time.Now()
 		}
 		for _, other := range needed {
 			if !c.Running(other.Name) {
-				return fmt.Errorf("%s stopped: %s (see %s)", other.Name, lastWords(other.Log), other.Log)
+				return fmt.Errorf("%s stopped: %s (see %s)", other.Name, exitLine(other.Log), other.Log)
 			}
 		}
 		select {
@@ -210,7 +213,7 @@ func (c *Cluster) health(ctx context.Context, n Node) error {
 	if err != nil {
 		return err
 	}
-	response, err := c.prober.Do(request)
+	response, err := c.healthClient.Do(request)
 	if err != nil {
 		return err
 	}
@@ -254,7 +257,7 @@ func (c *Cluster) Manifest() *Manifest {
 	return m
 }
 
-// Stop ends the nodes that were started here: politely first, then by force.
+// Stop ends the nodes that were started here: with SIGTERM, and then with SIGKILL.
 func (c *Cluster) Stop() {
 	var stopping sync.WaitGroup
 	for _, n := range c.Nodes() {

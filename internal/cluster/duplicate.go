@@ -6,9 +6,9 @@ import (
 	"strings"
 )
 
-// Duplicate starts a second process under a node's name, as an operator who has given the first one up would.
-// It has the node's command line, but for the given values of flags. The result is a cluster of that
-// one process, which is ended with Kill or Terminate and not with Stop.
+// Duplicate starts a second process under a node's name, as an operator would who believes the first is dead. It uses the
+// node's command line, with the given flag values replaced. The result is a cluster of that one process. End it with Kill or
+// Terminate, not Stop.
 func (c *Cluster) Duplicate(name string, flags map[string]string) (*Cluster, error) {
 	n := c.Node(name)
 	n.Argv = slices.Clone(n.Argv)
@@ -21,6 +21,6 @@ func (c *Cluster) Duplicate(name string, flags map[string]string) (*Cluster, err
 	}
 	n.DataDir = n.Argv[slices.Index(n.Argv, "--dir")+1]
 	n.Log = filepath.Join(c.dir, logDir, name+"-duplicate.log")
-	d := &Cluster{dir: c.dir, prober: c.prober, enter: c.enter, nodes: []Node{n}, children: map[string]*child{}}
+	d := &Cluster{dir: c.dir, healthClient: c.healthClient, enter: c.enter, nodes: []Node{n}, children: map[string]*child{}}
 	return d, d.Restart(name)
 }

@@ -16,7 +16,7 @@ const firstPort, portCount = 10_000, 22_000
 
 const loopback = "127.0.0.1"
 
-// ports gives each use a free port, and the same one when the cluster resumes.
+// ports assigns a free port to each purpose, and the same one when the cluster resumes.
 type ports struct {
 	path  string
 	byUse map[string]int
@@ -24,14 +24,14 @@ type ports struct {
 	next  int
 	err   error // the first failure
 
-	movable bool              // nobody else has been told the ports, so one that is in use can be given up
-	claims  map[int]io.Closer // by the first port of a block
+	movable      bool              // no other machine knows the ports, so one that is in use can be replaced
+	reservations map[int]io.Closer // by the first port of a block
 }
 
 // newPorts gives ports in order: for one machine's part from the first, which suits a
 // firewall, and otherwise from anywhere, so that clusters that start together do not collide.
 func newPorts(part bool) *ports {
-	p := &ports{byUse: map[string]int{}, taken: map[int]bool{}, movable: !part, claims: map[int]io.Closer{}}
+	p := &ports{byUse: map[string]int{}, taken: map[int]bool{}, movable: !part, reservations: map[int]io.Closer{}}
 	if !part {
 		p.next = rand.IntN(portCount)
 	}
@@ -59,61 +59,62 @@ func ReserveAddress() (reserved string, release func(), err error) {
 	return address(loopback, port), p.release, p.err
 }
 
-// port returns the port for a use. If it has none yet, a wish other than 0 is tried first.
-func (p *ports) port(use string, wish int) int {
+// port returns the port for a use. If it has none yet, a preferred port other than 0 is tried first.
+func (p *ports) port(use string, preferred int) int {
 	port, known := p.byUse[use]
 	if !known || !p.movable {
-		return p.fixed(use, wish)
+		return p.fixed(use, preferred)
 	}
-	if p.claim(port) && free(port) {
+	if p.reserve(port) && free(port) {
 		return port
 	}
 	delete(p.byUse, use)
-	return p.fixed(use, wish)
+	return p.fixed(use, preferred)
 }
 
-// fixed is port for a use that can never have another, as etcd knows its members by theirs.
-func (p *ports) fixed(use string, wish int) int {
+// fixed is like port, but never changes a port once assigned. etcd needs that, since it identifies members by address.
+func (p *ports) fixed(use string, preferred int) int {
 	port, known := p.byUse[use]
 	if !known {
-		port = p.pick(wish)
-		p.byUse[use], p.taken[port] = port, true
-	} else if p.claim(port); p.err == nil && !soon(func() bool { return free(port) }) {
+		port = p.pick(preferred)
+		p.byUse[use] = port
+		p.taken[port] = true
+	} else if p.reserve(port); p.err == nil && !eventually(func() bool { return free(port) }) {
 		p.err = fmt.Errorf("port %d, which is for %s, is in use: is part of this cluster still running?", port, use)
 	}
 	return port
 }
 
-// claim keeps other launchers off a port that is free only because its node has not started yet, or has died.
-// The token is a UDP port, and stands for a block, so that thousands of nodes need few of them.
-func (p *ports) claim(port int) bool {
+// reserve keeps other launchers from taking a port whose node has not started yet, or has died. A reservation is a bound UDP
+// port. It covers a block of ports, so that thousands of nodes need few sockets.
+func (p *ports) reserve(port int) bool {
 	const block = 16
 	if port >= firstPort {
 		port -= port % block
 	}
-	if p.claims[port] == nil {
-		token, err := net.ListenPacket("udp", address(loopback, port))
+	if p.reservations[port] == nil {
+		socket, err := net.ListenPacket("udp", address(loopback, port))
 		if err != nil {
 			return false
 		}
-		p.claims[port] = token
+		p.reservations[port] = socket
 	}
 	return true
 }
 
 func (p *ports) release() {
-	for _, token := range p.claims {
-		token.Close()
+	for _, socket := range p.reservations {
+		socket.Close()
 	}
 }
 
-func (p *ports) pick(wish int) int {
-	if wish != 0 && !p.taken[wish] && p.claim(wish) && free(wish) {
-		return wish
+func (p *ports) pick(preferred int) int {
+	if preferred != 0 && !p.taken[preferred] && p.reserve(preferred) && free(preferred) {
+		return preferred
 	}
 	for range portCount {
 		p.next++
-		if port := firstPort + p.next%portCount; !p.taken[port] && p.claim(port) && free(port) {
+		if port := firstPort + p.next%portCount; !p.taken[port] && p.reserve(port) && free(port) {
 			return port
 		}
 	}
@@ -136,10 +137,10 @@ func free(port int) bool {
 	return err == nil
 }
 
-// soon allows for a process that was killed a moment ago.
-func soon(gone func() bool) bool {
+// eventually polls for five seconds, which gives a process that was just killed time to exit.
+func eventually(done func() bool) bool {
 	for range 50 {
-		if gone() {
+		if done() {
 			return true
 		}
 		time.Sleep(100 * time.Millisecond)

@@ -15,15 +15,15 @@ func mustOpenPorts(t *testing.T, dir string) *ports {
 	return p
 }
 
-func TestAResumedClusterKeepsItsPortsButForThoseThatAStrangerHas(t *testing.T) {
+func TestAResumedClusterKeepsItsPortsUnlessAnotherProcessHasThem(t *testing.T) {
 	dir := t.TempDir()
 	first := mustOpenPorts(t, dir)
 	kept, lost := first.port("kept", 0), first.port("lost", 0)
-	stranger, err := net.Listen("tcp", address(loopback, lost))
+	other, err := net.Listen("tcp", address(loopback, lost))
 	if err != nil || first.save() != nil {
 		t.Fatal(err, first.save())
 	}
-	defer stranger.Close()
+	defer other.Close()
 	first.release()
 	second := mustOpenPorts(t, dir)
 	if second.port("kept", 0) != kept || second.port("lost", 0) == lost || second.save() != nil {

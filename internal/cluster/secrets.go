@@ -14,20 +14,21 @@ import (
 // secretsDir is beside the nodes' folders, so that a node whose own has been emptied can still start.
 const secretsDir = "secrets"
 
-// Security says how the nodes keep strangers out. A whole cluster
+// Security says how the nodes authenticate clients and each other. A single-machine cluster
 // makes its own secrets, and keeps them. A Part has only those that it is given.
 type Security struct {
-	TLS      bool // for a whole cluster; one that was made with it keeps it
-	NoTokens bool // for a whole cluster: let everybody do everything
+	TLS      bool // for a single-machine cluster; one that was made with it keeps it
+	NoTokens bool // for a single-machine cluster: let everybody do everything
 
 	Secrets  trust.Secrets // for a Part: a folder that "gridline certs" made, or one with just a root-token
 	Insecure bool          // let nodes listen beyond loopback without TLS or tokens
 }
 
-// prepareSecrets makes a whole cluster's secrets, or looks at those that a Part was given.
+// prepareSecrets makes a single-machine cluster's secrets, or looks at those that a Part was given.
 func (c *Config) prepareSecrets() error {
 	if c.Part != nil {
-		if c.TLS = c.Secrets != "" && c.Secrets.HasCA(); !c.TLS && !c.Insecure {
+		c.TLS = c.Secrets != "" && c.Secrets.HasCA()
+		if !c.TLS && !c.Insecure {
 			return errors.New("nodes will not listen beyond loopback unprotected: " +
 				"give --secrets a folder from \"gridline certs machine\", or give --insecure-network")
 		}
@@ -41,14 +42,15 @@ func (c *Config) prepareSecrets() error {
 	if err := c.Secrets.MakeRootToken(); err != nil {
 		return err
 	}
-	if c.TLS = c.TLS || c.Secrets.HasCA(); c.TLS {
+	c.TLS = c.TLS || c.Secrets.HasCA()
+	if c.TLS {
 		return c.Secrets.MakeAuthority()
 	}
 	return nil
 }
 
-// certify gives a whole cluster's nodes new certificates, as it does at every start.
-func (c *Config) certify(nodes []Node) error {
+// issueCertificates gives a single-machine cluster's nodes new certificates, as it does at every start.
+func (c *Config) issueCertificates(nodes []Node) error {
 	if !c.TLS || c.Part != nil {
 		return nil
 	}
@@ -70,9 +72,9 @@ func names(nodes []Node) (names []string) {
 
 // PartNames returns the names of the nodes that a Part will have.
 func (c Config) PartNames() []string {
-	d := draft{Config: c, listen: map[string]int{}}
-	d.listPart()
-	return names(d.nodes)
+	b := nodeBuilder{Config: c, listen: map[string]int{}}
+	b.listPart()
+	return names(b.nodes)
 }
 
 func (c *Config) scheme() string {
@@ -82,8 +84,8 @@ func (c *Config) scheme() string {
 	return "http://"
 }
 
-// protectionFlags name files, and never hold a secret: anybody on the machine can read a command line.
-func (c *Config) protectionFlags(n *Node) (flags []string) {
+// securityFlags name files, and never hold a secret: anybody on the machine can read a command line.
+func (c *Config) securityFlags(n *Node) (flags []string) {
 	if !c.NoTokens {
 		file := c.Secrets.RootDigest()
 		if _, err := os.Stat(file); err != nil || n.Role == view.Gateway && !c.TLS {

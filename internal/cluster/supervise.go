@@ -9,7 +9,7 @@ import (
 	"time"
 )
 
-const firstRestartAfter, slowestRestartAfter = 250 * time.Millisecond, 30 * time.Second
+const minRestartDelay, maxRestartDelay = 250 * time.Millisecond, 30 * time.Second
 
 // ExitSuperseded is the exit status of a node whose name another process has taken. It must
 // not be started again without an operator, or the two would take the name from each other for ever.
@@ -31,7 +31,7 @@ func (c *Cluster) Supervise(ctx context.Context, log *slog.Logger) {
 }
 
 func (c *Cluster) supervise(ctx context.Context, n Node, log *slog.Logger) {
-	for pause := firstRestartAfter; ; pause = min(2*pause, slowestRestartAfter) {
+	for pause := minRestartDelay; ; pause = min(2*pause, maxRestartDelay) {
 		started := time.Now()
 		select {
 		case <-c.child(n.Name).ended:
@@ -39,18 +39,18 @@ func (c *Cluster) supervise(ctx context.Context, n Node, log *slog.Logger) {
 			return
 		}
 		if c.Superseded(n.Name) {
-			log.Error("not restarting a node whose name another process has taken", "node", n.Name, "said", lastWords(n.Log))
+			log.Error("not restarting a node whose name another process has taken", "node", n.Name, "last_output", exitLine(n.Log))
 			return
 		}
-		if time.Since(started) > slowestRestartAfter {
-			pause = firstRestartAfter
+		if time.Since(started) > maxRestartDelay {
+			pause = minRestartDelay
 		}
 		select {
 		case <-time.After(pause):
 		case <-ctx.Done():
 			return
 		}
-		log.Warn("restarting a node that stopped", "node", n.Name, "said", lastWords(n.Log))
+		log.Warn("restarting a node that stopped", "node", n.Name, "last_output", exitLine(n.Log))
 		if err := c.Restart(n.Name); err != nil {
 			log.Error("cannot restart a node", "error", err)
 		}

@@ -110,9 +110,9 @@ func TestAStationThatStaysDownLeavesItsGroupsAndRejoinsThem(t *testing.T) {
 func TestALeaderWithFewHeartbeatsReplacesNobody(t *testing.T) {
 	w := bootstrappedCluster(t, 13)
 	initial := maps.Clone(w.view().Groups)
-	heard := initial[0].Members[:2]
+	reachable := initial[0].Members[:2]
 	heal := w.cut(func(from, _ string) bool {
-		return strings.HasPrefix(from, "station") && from != heard[0].Name() && from != heard[1].Name()
+		return strings.HasPrefix(from, "station") && from != reachable[0].Name() && from != reachable[1].Name()
 	})
 	w.Run(5 * time.Minute)
 	heal()

@@ -32,7 +32,7 @@ type controls struct {
 	town    Town
 	stadium *load.Stadium
 	nodes   Nodes
-	acting  sync.Mutex // so that two clicks cannot start a station twice
+	mu      sync.Mutex // so that two clicks cannot start a station twice
 }
 
 // Controls serves the buttons of the web page. Each replies with the state that it leaves.
@@ -48,8 +48,8 @@ func Controls(town Town, stadium *load.Stadium, nodes Nodes) http.Handler {
 	return fromThisSite(mux)
 }
 
-// fromThisSite keeps other sites' pages out. A browser says where a request comes from, unless the
-// other site has pointed its own name at this machine, and then the request bears that name.
+// fromThisSite rejects requests from other sites' pages. The origin check stops cross-site requests. The host check stops
+// DNS rebinding, where another site points its own name at this machine.
 func fromThisSite(next http.Handler) http.Handler {
 	next = http.NewCrossOriginProtection().Handler(next)
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
@@ -62,7 +62,7 @@ func fromThisSite(next http.Handler) http.Handler {
 	})
 }
 
-// Relay is a gateway's way to the controls at a socket. It passes on the host and origin that they judge by.
+// Relay proxies a gateway's requests to the controls' socket. It keeps the Host and Origin headers for fromThisSite.
 func Relay(socket string) http.Handler {
 	return &httputil.ReverseProxy{
 		Rewrite: func(r *httputil.ProxyRequest) { r.Out.URL.Scheme, r.Out.URL.Host = "http", "demo" },
@@ -112,8 +112,8 @@ func (c *controls) switchStation(on bool) http.HandlerFunc {
 			http.Error(w, "there is no such station", http.StatusNotFound)
 			return
 		}
-		c.acting.Lock()
-		defer c.acting.Unlock()
+		c.mu.Lock()
+		defer c.mu.Unlock()
 		if !on {
 			c.nodes.Kill(name)
 		} else if !c.nodes.Running(name) {

@@ -54,7 +54,7 @@ func TestOnlyThisSiteCanKillAndOnlyStations(t *testing.T) {
 }
 
 func TestAFolderOfSomebodyElsesIsLeftAlone(t *testing.T) {
-	for _, name := range []string{"city.json", markFile} {
+	for _, name := range []string{"city.json", markerFile} {
 		dir := filepath.Join(t.TempDir(), "data")
 		check(t, os.Mkdir(dir, 0o700))
 		check(t, os.WriteFile(filepath.Join(dir, name), []byte("precious"), 0o600))

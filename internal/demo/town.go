@@ -23,7 +23,7 @@ import (
 const (
 	// Rate is the readings a second when there is no surge.
 	Rate = 600 * stations
-	// UplinkMbit is each station's uplink. It is ample on a usual day, and less than
+	// UplinkMbit is each station's uplink. It is ample without a surge, and less than
 	// the stadium's stations would need to deal with the crowd alone.
 	UplinkMbit = 10
 
@@ -86,7 +86,7 @@ func (t Town) queries() map[string]api.Query {
 	}
 }
 
-// downtown is the place of the station that hears most.
+// downtown is the place of the station that receives the most readings.
 func (t Town) downtown() grid.Point {
 	busiest := 0
 	for i := range t.City.Stations {
@@ -100,13 +100,13 @@ func (t Town) downtown() grid.Point {
 
 // district is an uneven heptagon round a place.
 func (t Town) district(middle grid.Point, metres float64) api.Geometry {
-	reaches := []float64{1, 0.85, 1.05, 0.9, 1.1, 0.8, 0.95}
+	radii := []float64{1, 0.85, 1.05, 0.9, 1.1, 0.8, 0.95}
 	north := metres / grid.MetresPerDegree * grid.UnitsPerDegree
 	var ring []grid.Point
-	for i, reach := range reaches {
-		sin, cos := math.Sincos(2 * math.Pi * float64(i) / float64(len(reaches)))
+	for i, radius := range radii {
+		sin, cos := math.Sincos(2 * math.Pi * float64(i) / float64(len(radii)))
 		ring = append(ring, grid.Point{
-			X: middle.X + int32(reach*cos*north/t.City.Grid.Box.LonScale()), Y: middle.Y + int32(reach*sin*north),
+			X: middle.X + int32(radius*cos*north/t.City.Grid.Box.LonScale()), Y: middle.Y + int32(radius*sin*north),
 		})
 	}
 	return api.Polygon(degrees(append(ring, ring[0])))

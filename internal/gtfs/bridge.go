@@ -8,7 +8,7 @@
 // therefore cover the reports' age, and the bridge measures that age in order to say so.
 //
 // A reading counts once however often it is sent. So a bridge keeps nothing on disk, and can
-// be restarted, or run twice over for safety.
+// be restarted, or run in two copies for redundancy.
 package gtfs
 
 import (
@@ -41,19 +41,19 @@ type Bridge struct {
 	Fleet string
 	// DeriveSpeed gives a report that has no speed the mean speed in a straight line since the vehicle's last one.
 	DeriveSpeed bool
-	// Send settles readings, as a client.Sender does.
+	// Send sends readings and returns their statuses, as a client.Sender does.
 	Send func(context.Context, []reading.Reading) ([]reading.Status, error)
 
-	etag string         // of the last feed
-	last map[uint64]fix // by vehicle: its report in the last feed
-	owed []reading.Reading
+	etag    string         // of the last feed
+	last    map[uint64]fix // by vehicle: its report in the last feed
+	unacked []reading.Reading
 }
 
-// A Poll is what came of fetching the feed once.
+// A Poll is the result of fetching the feed once.
 type Poll struct {
 	Vehicles int            `json:"vehicles"` // 0 if the feed has not changed
-	Verdicts map[string]int `json:"verdicts"` // on the new reports, by status
-	Skipped  map[string]int `json:"skipped"`  // new reports that are no readings, by reason
+	Statuses map[string]int `json:"statuses"` // the new reports, counted by status
+	Skipped  map[string]int `json:"skipped"`  // new reports that could not become readings, by reason
 
 	// The age of the new reports when they were sent: a grace above it would have saved them all. The
 	// first poll has none, because a feed also holds the last reports of vehicles that stopped long ago.
@@ -62,9 +62,9 @@ type Poll struct {
 }
 
 // Poll fetches the feed, and sends the reports that it has not seen before.
-// After an error the bridge can go on, and sends again what was not settled.
+// After an error the bridge can go on, and sends again the readings whose status is unknown.
 func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
-	poll := Poll{Verdicts: map[string]int{}, Skipped: map[string]int{}}
+	poll := Poll{Statuses: map[string]int{}, Skipped: map[string]int{}}
 	feed, err := b.fetch(ctx)
 	if err != nil {
 		return poll, err
@@ -80,19 +80,19 @@ func (b *Bridge) Poll(ctx context.Context) (Poll, error) {
 	return poll, b.send(ctx, readings, &poll)
 }
 
-// maxOwed bounds what is kept through an outage. The oldest go first, being the likeliest to be late by now.
-const maxOwed = 1 << 18
+// maxUnacked bounds what is kept through an outage. The oldest go first, being the likeliest to be late by now.
+const maxUnacked = 1 << 18
 
 func (b *Bridge) send(ctx context.Context, readings []reading.Reading, poll *Poll) error {
-	readings = append(b.owed[max(0, len(b.owed)-maxOwed):], readings...)
-	b.owed = nil
+	readings = append(b.unacked[max(0, len(b.unacked)-maxUnacked):], readings...)
+	b.unacked = nil
 	ctx, cancel := context.WithTimeout(ctx, sendTimeout)
 	defer cancel()
 	statuses, err := b.Send(ctx, readings)
 	for i, status := range statuses {
-		poll.Verdicts[status.String()]++
+		poll.Statuses[status.String()]++
 		if status == reading.Unknown {
-			b.owed = append(b.owed, readings[i])
+			b.unacked = append(b.unacked, readings[i])
 		}
 	}
 	if err != nil {

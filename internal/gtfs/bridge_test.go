@@ -35,16 +35,16 @@ func feedOf(entities ...*realtime.FeedEntity) []byte {
 	return b
 }
 
-// A rig is a bridge between a feed that the test writes and a cluster that saves all, unless it is down.
-type rig struct {
+// A harness is a bridge between a feed that the test writes and a cluster that saves all, unless it is down.
+type harness struct {
 	Bridge
 	feeds chan []byte
 	down  bool
 	saved []reading.Reading
 }
 
-func newRig(t *testing.T) *rig {
-	r := &rig{feeds: make(chan []byte, 1)}
+func newHarness(t *testing.T) *harness {
+	r := &harness{feeds: make(chan []byte, 1)}
 	server := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
 		feed := <-r.feeds
 		etag := fmt.Sprintf(`"%x"`, feed)
@@ -65,7 +65,7 @@ func newRig(t *testing.T) *rig {
 	return r
 }
 
-func (r *rig) poll(feed []byte) (Poll, error) {
+func (r *harness) poll(feed []byte) (Poll, error) {
 	r.feeds <- feed
 	return r.Poll(context.Background())
 }
@@ -73,7 +73,7 @@ func (r *rig) poll(feed []byte) (Poll, error) {
 var ten = new(float32(10))
 
 func TestEachReportIsSentOnceWithItsOwnTime(t *testing.T) {
-	r := newRig(t)
+	r := newHarness(t)
 	r.poll(feedOf(bus("a", noon, 53.5, ten), bus("b", 0, 53.25, ten)))
 	second := feedOf(bus("a", noon+1, 53.5, ten), bus("b", 0, 53.25, ten), bus("a", noon+1, 53.5, ten))
 	r.poll(second)
@@ -92,15 +92,15 @@ func TestEachReportIsSentOnceWithItsOwnTime(t *testing.T) {
 func TestBadReportsAreCountedAndTheRestAreSent(t *testing.T) {
 	lost := bus("d", noon, 0, ten)
 	lost.Vehicle.Position = nil
-	poll, err := newRig(t).poll(feedOf(bus("a", noon, 53, nil), bus("b", noon, 53, new(float32(math.NaN()))),
+	poll, err := newHarness(t).poll(feedOf(bus("a", noon, 53, nil), bus("b", noon, 53, new(float32(math.NaN()))),
 		bus("c", noon*1000, 53, ten), lost, &realtime.FeedEntity{}, bus("e", noon, 53, ten)))
-	if err != nil || poll.Verdicts["saved"] != 1 || !maps.Equal(poll.Skipped, map[string]int{NoSpeed: 1, BadSpeed: 1, NoTime: 1, NoPosition: 1}) {
+	if err != nil || poll.Statuses["saved"] != 1 || !maps.Equal(poll.Skipped, map[string]int{NoSpeed: 1, BadSpeed: 1, NoTime: 1, NoPosition: 1}) {
 		t.Errorf("%+v, %v", poll, err)
 	}
 }
 
 func TestAMissingSpeedIsDerivedOnRequest(t *testing.T) {
-	r := newRig(t)
+	r := newHarness(t)
 	r.DeriveSpeed = true
 	r.poll(feedOf(bus("a", noon, 53, nil)))
 	r.poll(feedOf(bus("a", noon+10, 53+1.0/1024, nil))) // 108.7 m
@@ -110,8 +110,8 @@ func TestAMissingSpeedIsDerivedOnRequest(t *testing.T) {
 	}
 }
 
-func TestWhatAnOutageLeftUnsettledIsSentAgain(t *testing.T) {
-	r := newRig(t)
+func TestReadingsUnacknowledgedInAnOutageAreSentAgain(t *testing.T) {
+	r := newHarness(t)
 	r.down = true
 	if _, err := r.poll(feedOf(bus("a", noon, 53, ten))); err == nil {
 		t.Error("no error")
@@ -123,7 +123,7 @@ func TestWhatAnOutageLeftUnsettledIsSentAgain(t *testing.T) {
 }
 
 func TestAPageThatIsNoFeedIsNamed(t *testing.T) {
-	if _, err := newRig(t).poll([]byte("<html>Please log in</html>")); err == nil || !strings.Contains(err.Error(), "<html>") {
+	if _, err := newHarness(t).poll([]byte("<html>Please log in</html>")); err == nil || !strings.Contains(err.Error(), "<html>") {
 		t.Error(err)
 	}
 }

@@ -23,7 +23,7 @@ import (
 	"google.golang.org/protobuf/proto"
 )
 
-// checkDatabase finds the damage that etcd would miss or die of, for its database has no checksums.
+// checkDatabase detects corruption that etcd would miss or crash on, because its database has no checksums.
 func checkDatabase(path string, log *raftLog, members *membership.RaftCluster) error {
 	applied, err := appliedIndex(path)
 	if err != nil {
@@ -71,7 +71,7 @@ func rebuildDatabase(from, to string) error {
 	return errors.Join(rebuilt.Sync(), rebuilt.Close())
 }
 
-// checkSettings checks the few values that etcd keeps about itself, and dies of if it cannot read them.
+// checkSettings checks the few values that etcd keeps about itself, and crashes on if they are unreadable.
 func checkSettings(tx *bbolt.Tx) error {
 	meta := tx.Bucket(schema.Meta.Name())
 	for _, text := range [][]byte{meta.Get(schema.MetaStorageVersionName), tx.Bucket(schema.Cluster.Name()).Get(schema.ClusterClusterVersionKeyName)} {
@@ -110,7 +110,7 @@ func appliedIndex(path string) (applied uint64, err error) {
 
 func readDatabase(path string, read func(*bbolt.Tx) error) (err error) {
 	defer debug.SetPanicOnFault(debug.SetPanicOnFault(true))
-	defer survive(&err)
+	defer recoverAsError(&err)
 	db, err := bbolt.Open(path, 0o600, &bbolt.Options{ReadOnly: true, Timeout: time.Second})
 	if err == nil {
 		defer db.Close()
@@ -138,8 +138,8 @@ func checkPages(tx *bbolt.Tx) error {
 	return p.check(uint64(tx.Cursor().Bucket().Root()), 0)
 }
 
-// survive turns the panics with which etcd's readers meet a damaged file into an error.
-func survive(err *error) {
+// recoverAsError turns a panic into an error. etcd's readers panic on damaged files.
+func recoverAsError(err *error) {
 	if p := recover(); p != nil {
 		*err = fmt.Errorf("unreadable: %v", p)
 	}
@@ -147,7 +147,8 @@ func survive(err *error) {
 
 // checkMembers checks the list of members, which the log's first entries make.
 func checkMembers(tx *bbolt.Tx, applied uint64, members *membership.RaftCluster) error {
-	found, want := 0, len(members.Members())
+	found := 0
+	want := len(members.Members())
 	err := tx.Bucket(schema.Members.Name()).ForEach(func(id, text []byte) error {
 		var m membership.Member
 		if json.Unmarshal(text, &m) != nil || m.ID.String() != string(id) {
@@ -167,13 +168,15 @@ func checkMembers(tx *bbolt.Tx, applied uint64, members *membership.RaftCluster)
 
 // checkRows replays the revisions that the database holds, and compares the rows with their digest.
 func checkRows(tx *bbolt.Tx) error {
-	hashes, written := map[string]uint64{}, encodeDigest(0)
+	hashes := map[string]uint64{}
+	written := encodeDigest(0)
 	err := tx.Bucket(schema.Key.Name()).ForEach(func(revision, text []byte) error {
 		var kv mvccpb.KeyValue
 		if err := proto.Unmarshal(text, &kv); err != nil {
 			return err
 		}
-		main, deleted := mvcc.BytesToRev(revision).Main, mvcc.IsTombstone(revision)
+		main := mvcc.BytesToRev(revision).Main
+		deleted := mvcc.IsTombstone(revision)
 		key, isRow := strings.CutPrefix(string(kv.Key), Prefix+rowsKey)
 		switch {
 		case deleted:

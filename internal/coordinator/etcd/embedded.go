@@ -35,17 +35,17 @@ import (
 )
 
 const (
-	// Prefix starts every key in an embedded etcd, and by default in an outside one.
+	// Prefix starts every key in an embedded etcd, and by default in an external one.
 	Prefix = "gridline/"
 
 	token = "gridline"
 	// etcd's leader sends no heartbeat while it waits for a sync, and may share its disk with hundreds of stations.
-	usualElection = 1500 * time.Millisecond
+	defaultElection = 1500 * time.Millisecond
 )
 
 var embeddedLimits = limits{rows: 2000, bytes: 4<<20 + 64<<10}
 
-// A member sets aside two segments when it starts, and by default each has 64 MB.
+// A member preallocates two log segments when it starts, and by default each has 64 MB.
 func init() { wal.SegmentSizeBytes = 8 << 20 }
 
 // Config describes one member of an embedded etcd.
@@ -55,7 +55,7 @@ type Config struct {
 	Peers     map[string]string // every member's URL, by name: one or three
 	Listen    string            // host:port for peers, if not that of the member's own URL
 	ClientURL string            // for etcdctl; none if empty
-	Election  time.Duration     // silence after which a member stands for election; 0 for the usual
+	Election  time.Duration     // silence after which a member stands for election; 0 for the default
 	Log       *slog.Logger
 
 	// Identity, if set, makes the member talk to coordinators only. All URLs must then be https.
@@ -69,7 +69,7 @@ type Embedded struct {
 	peers  *membership.RaftCluster
 	server *http.Server
 	http   *http.Client
-	run    uint64 // tells this process from others of the same member
+	run    uint64 // a random id that distinguishes this process from others with the same name
 	fence  fence
 
 	disk    sync.RWMutex // held to replace the member's files, or to start on them
@@ -84,7 +84,7 @@ type running struct {
 	superseded atomic.Bool
 }
 
-// Embed binds the member's port, at which it tells its peers what its disk holds. It takes no part in Raft before Start.
+// Embed opens the member's port, where it tells its peers the status of its log. It takes no part in Raft before Start.
 func Embed(c Config) (*Embedded, error) {
 	if n := len(c.Peers); n != 1 && n != 3 {
 		return nil, fmt.Errorf("--etcd-peers: %d given; an embedded etcd has one member or three", n)
@@ -118,11 +118,11 @@ func Embed(c Config) (*Embedded, error) {
 		listener = tls.NewListener(listener, security)
 	}
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET "+standingPath, e.serveStanding)
+	mux.HandleFunc("GET "+statusPath, e.serveStatus)
 	mux.HandleFunc("GET "+imagePath, e.serveImage)
 	mux.HandleFunc("GET "+registerPath, e.serveRegister)
 	mux.HandleFunc("/", e.serveRaft)
-	e.server = &http.Server{Handler: mux, ConnContext: noteConn, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
+	e.server = &http.Server{Handler: mux, ConnContext: withConn, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
 	go e.server.Serve(listener)
 	return e, nil
 }
@@ -131,7 +131,9 @@ func Embed(c Config) (*Embedded, error) {
 func (c *Config) security() (security *tls.Config, _ error) {
 	scheme, why := "http://", "without"
 	if c.Identity != nil {
-		scheme, why, security = "https://", "with", c.Identity.PeerConfig(view.Coordinator)
+		scheme = "https://"
+		why = "with"
+		security = c.Identity.PeerConfig(view.Coordinator)
 	}
 	for _, u := range append(slices.Collect(maps.Values(c.Peers)), c.ClientURL) {
 		if u != "" && !strings.HasPrefix(u, scheme) {
@@ -141,7 +143,7 @@ func (c *Config) security() (security *tls.Config, _ error) {
 	return security, nil
 }
 
-// Start returns once the member has a log that it can trust, and runs.
+// Start recovers a log that is safe to use (recover.go), and then starts etcd.
 func (e *Embedded) Start(ctx context.Context) error {
 	config, err := e.settings()
 	if err != nil {
@@ -178,8 +180,8 @@ func (e *Embedded) Start(ctx context.Context) error {
 	return nil
 }
 
-// bootstrap has etcd write the first entries of a new log, which list the members. Until it has
-// a log, etcd insists on advertising the member's bare URL, and with that the peers do not listen to it.
+// bootstrap makes etcd write the first entries of a new log, which list the members. This needs a separate short run:
+// without a log, etcd must advertise the member's URL with no run parameter, and the peers' fences reject such requests.
 func (e *Embedded) bootstrap(f folder) error {
 	if !f.empty() {
 		return nil
@@ -206,16 +208,21 @@ func (e *Embedded) bootstrap(f folder) error {
 
 func (e *Embedded) settings() (*embed.Config, error) {
 	c := embed.NewConfig()
-	c.Name, c.Dir, c.InitialClusterToken = e.config.Name, e.config.Dir, token
+	c.Name = e.config.Name
+	c.Dir = e.config.Dir
+	c.InitialClusterToken = token
 	urls, _ := types.NewURLsMapFromStringMap(e.config.Peers, ",")
-	c.InitialCluster, c.AdvertisePeerUrls = urls.String(), urls[c.Name]
+	c.InitialCluster = urls.String()
+	c.AdvertisePeerUrls = urls[c.Name]
 	c.ListenPeerUrls, c.ListenClientUrls, c.AdvertiseClientUrls = nil, nil, nil
 	if e.config.ClientURL != "" {
 		u, err := url.Parse(e.config.ClientURL)
 		if err != nil {
 			return nil, fmt.Errorf("--etcd-client: %w", err)
 		}
-		c.ListenClientUrls, c.AdvertiseClientUrls, c.EnableGRPCGateway = []url.URL{*u}, []url.URL{*u}, false
+		c.ListenClientUrls = []url.URL{*u}
+		c.AdvertiseClientUrls = []url.URL{*u}
+		c.EnableGRPCGateway = false
 	}
 	if id := e.config.Identity; id != nil {
 		c.PeerTLSInfo = transport.TLSInfo{
@@ -225,39 +232,43 @@ func (e *Embedded) settings() (*embed.Config, error) {
 	}
 	election := e.config.Election
 	if election == 0 {
-		election = usualElection
+		election = defaultElection
 	}
-	c.ElectionMs, c.TickMs = uint(election.Milliseconds()), uint(election.Milliseconds()/10)
+	c.ElectionMs = uint(election.Milliseconds())
+	c.TickMs = uint(election.Milliseconds() / 10)
 
-	c.MaxTxnOps, c.MaxRequestBytes = uint(2*embeddedLimits.rows), uint(2*embeddedLimits.bytes)
+	c.MaxTxnOps = uint(2 * embeddedLimits.rows)
+	c.MaxRequestBytes = uint(2 * embeddedLimits.bytes)
 	c.QuotaBackendBytes = 8 << 30
-	c.AutoCompactionMode, c.AutoCompactionRetention = embed.CompactorModePeriodic, "1m"
-	c.SnapshotCount, c.SnapshotCatchUpEntries = 1000, 500 // entries are large, and stay in memory until then
-	c.BackendBatchInterval = time.Second                  // the log is what makes a write durable
+	c.AutoCompactionMode = embed.CompactorModePeriodic
+	c.AutoCompactionRetention = "1m"
+	c.SnapshotCount = 1000 // entries are large, and stay in memory until then
+	c.SnapshotCatchUpEntries = 500
+	c.BackendBatchInterval = time.Second // the log is what makes a write durable
 
 	output := zapcore.NewCore(zapcore.NewConsoleEncoder(zap.NewDevelopmentEncoderConfig()), os.Stderr, zap.DPanicLevel)
 	c.ZapLoggerBuilder = embed.NewZapLoggerBuilder(zap.New(output))
 	return c, nil
 }
 
-// Close implements Backend. A member that leads first hands etcd's lead to another.
+// Close implements Backend. A member that leads first transfers etcd's leadership to another.
 func (e *Embedded) Close() {
 	if member := e.running.Load(); member != nil {
 		member.client.Close()
 		// When the others are stopping too, etcd would wait seven seconds for one to take over.
-		impatience := time.AfterFunc(time.Second, member.Server.HardStop)
+		forceStop := time.AfterFunc(time.Second, member.Server.HardStop)
 		member.Close()
-		impatience.Stop()
+		forceStop.Stop()
 	}
 	e.server.Close()
 }
 
 // ReadLocal implements Backend. It must follow Start.
 func (e *Embedded) ReadLocal(ctx context.Context, prefix string) ([]Row, error) {
-	return glance(ctx, e.running.Load().client, Prefix+rowsKey, prefix)
+	return readLocal(ctx, e.running.Load().client, Prefix+rowsKey, prefix)
 }
 
-// ErrStopped means that the embedded member has given up.
+// ErrStopped means that the embedded member has stopped.
 var ErrStopped = errors.New("the embedded etcd has stopped")
 
 // Campaign implements Backend. It must follow Start.

@@ -20,7 +20,7 @@ import (
 )
 
 func TestEachMemberInTurnCanDieAndComeBackEmpty(t *testing.T) {
-	c := newTrio(t)
+	c := newTestCluster(t)
 	for range 3 {
 		c.write(5)
 		leader := c.lead().member
@@ -34,7 +34,7 @@ func TestEachMemberInTurnCanDieAndComeBackEmpty(t *testing.T) {
 }
 
 func TestALongLogIsCopiedFromItsSnapshot(t *testing.T) {
-	c := newTrio(t)
+	c := newTestCluster(t)
 	c.write(1100)
 	a, b := c.others()
 	c.stop(a)
@@ -51,8 +51,8 @@ func TestALongLogIsCopiedFromItsSnapshot(t *testing.T) {
 // In each case the last rows are on two disks alone, and one of those goes bad. Plain Raft
 // would let the bad one elect the member that never had them.
 func TestABadDiskNeverOutvotesTheOnlyGoodCopy(t *testing.T) {
-	flip := func(pattern string) func(*trio, int, func()) {
-		return func(c *trio, member int, _ func()) {
+	flip := func(pattern string) func(*testCluster, int, func()) {
+		return func(c *testCluster, member int, _ func()) {
 			for _, path := range c.files(member, pattern) {
 				text, err := os.ReadFile(path)
 				must(c.T, err)
@@ -60,15 +60,15 @@ func TestABadDiskNeverOutvotesTheOnlyGoodCopy(t *testing.T) {
 			}
 		}
 	}
-	truncate := func(pattern string, size int64) func(*trio, int, func()) {
-		return func(c *trio, member int, _ func()) { must(c.T, os.Truncate(c.files(member, pattern)[0], size)) }
+	truncate := func(pattern string, size int64) func(*testCluster, int, func()) {
+		return func(c *testCluster, member int, _ func()) { must(c.T, os.Truncate(c.files(member, pattern)[0], size)) }
 	}
-	remove := func(pattern string) func(*trio, int, func()) {
-		return func(c *trio, member int, _ func()) { must(c.T, os.Remove(c.files(member, pattern)[0])) }
+	remove := func(pattern string) func(*testCluster, int, func()) {
+		return func(c *testCluster, member int, _ func()) { must(c.T, os.Remove(c.files(member, pattern)[0])) }
 	}
-	for name, harm := range map[string]func(c *trio, member int, restore func()){
-		"emptied":                 func(c *trio, member int, _ func()) { c.wipe(member) },
-		"rolled back":             func(_ *trio, _ int, restore func()) { restore() },
+	for name, damage := range map[string]func(c *testCluster, member int, restore func()){
+		"emptied":                 func(c *testCluster, member int, _ func()) { c.wipe(member) },
+		"rolled back":             func(_ *testCluster, _ int, restore func()) { restore() },
 		"bit flipped in log":      flip("wal/*.wal"),
 		"bit flipped in database": flip("snap/db"),
 		"log cut short":           truncate("wal/*.wal", 1000),
@@ -77,7 +77,7 @@ func TestABadDiskNeverOutvotesTheOnlyGoodCopy(t *testing.T) {
 		"database missing":        remove("snap/db"),
 	} {
 		t.Run(name, func(t *testing.T) {
-			c := newTrio(t)
+			c := newTestCluster(t)
 			c.write(3)
 			bad, behind := c.others()
 			good := 3 - bad - behind
@@ -89,7 +89,7 @@ func TestABadDiskNeverOutvotesTheOnlyGoodCopy(t *testing.T) {
 			c.write(10)
 			c.stop(good, bad)
 
-			harm(c, bad, restore)
+			damage(c, bad, restore)
 			c.start(bad, behind)
 			c.expectNoLeader()
 			c.start(good)
@@ -101,7 +101,7 @@ func TestABadDiskNeverOutvotesTheOnlyGoodCopy(t *testing.T) {
 }
 
 func TestTwoMembersRejoinOneThatKeptRunning(t *testing.T) {
-	c := newTrio(t)
+	c := newTestCluster(t)
 	c.write(5)
 	a, b := c.others()
 	c.stop(a, b)
@@ -112,7 +112,7 @@ func TestTwoMembersRejoinOneThatKeptRunning(t *testing.T) {
 }
 
 func TestADamagedClusterDoesNotStartAfresh(t *testing.T) {
-	c := newTrio(t)
+	c := newTestCluster(t)
 	c.write(1)
 	c.awaitRunning(0, 1, 2)
 	c.stop(0, 1, 2)
@@ -167,8 +167,8 @@ func TestAFlippedBitInTheDatabaseIsNoticedOrHarmless(t *testing.T) {
 	}
 	_, want := campaign(t, e)
 	e.Close()
-	sound := config.Dir
-	database, err := os.ReadFile(memberFolder(sound).path("snap", "db"))
+	intact := config.Dir
+	database, err := os.ReadFile(memberFolder(intact).path("snap", "db"))
 	must(t, err)
 
 	random, noticed := rand.New(rand.NewPCG(1, 1)), 0
@@ -177,8 +177,8 @@ func TestAFlippedBitInTheDatabaseIsNoticedOrHarmless(t *testing.T) {
 		for bytes.Count(database[at:at+16], []byte{0}) == 16 {
 			at = random.IntN(len(database) - 16)
 		}
-		config.Dir = filepath.Join(sound, "..", "flipped")
-		must(t, os.CopyFS(config.Dir, os.DirFS(sound)))
+		config.Dir = filepath.Join(intact, "..", "flipped")
+		must(t, os.CopyFS(config.Dir, os.DirFS(intact)))
 		flipped := bytes.Clone(database)
 		flipped[at] ^= 1 << random.IntN(8)
 		must(t, os.WriteFile(memberFolder(config.Dir).path("snap", "db"), flipped, 0o600))
@@ -219,12 +219,12 @@ func TestADeposedLeaderCanNeitherWriteNorConfirm(t *testing.T) {
 	}
 }
 
-func TestAnOutsideEtcdPassesTheLeadOnWhenALeaseRunsOut(t *testing.T) {
+func TestAnExternalEtcdElectsANewLeaderWhenALeaseExpires(t *testing.T) {
 	t.Parallel()
 	config := testConfig(t, "outside", map[string]string{})
 	config.ClientURL = freeURL(t)
 	defer startAlone(t, config).Close()
-	dial := func(name string) *Outside {
+	dial := func(name string) *External {
 		o, err := Dial([]string{config.ClientURL}, "elsewhere/", name, nil)
 		must(t, err)
 		return o
@@ -246,7 +246,7 @@ func TestAnOutsideEtcdPassesTheLeadOnWhenALeaseRunsOut(t *testing.T) {
 	}
 }
 
-func (c *trio) files(member int, pattern string) []string {
+func (c *testCluster) files(member int, pattern string) []string {
 	paths, err := filepath.Glob(memberFolder(c.configs[member].Dir).path(pattern))
 	must(c.T, err)
 	return paths

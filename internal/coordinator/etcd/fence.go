@@ -21,16 +21,16 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// etcd knows a member by its URL, and so takes any process that was started with that URL for the member. One that
-// was paused while another took its place would come back with an old log and a full vote. So a member that starts
-// first registers with both peers, which from then on send nothing to any earlier process of its name. Every
-// majority has one of the two in it, and so the earlier process can no longer win a vote, cast one, or acknowledge an entry.
+// etcd identifies a member by its URL, so it accepts any process that was started with that URL. A process that was paused
+// while another replaced it would return with an old log and still vote. To prevent that, a starting member first registers
+// with both peers, which then send nothing to any earlier process with its name. Every majority includes one of those peers,
+// so the earlier process can no longer win an election, vote, or acknowledge an entry.
 //
-// Registrations are on no disk. A member that starts learns them again, and needs both peers to agree on them.
+// Registrations are kept only in memory. A starting member learns them again, and both peers must agree on them.
 
 const (
 	registerPath = "/gridline/register"
-	// runParameter is added to the URL that a member advertises, which is the only text of ours that etcd puts in its requests.
+	// runParameter is added to the URL that a member advertises, the only field of etcd's requests that we control.
 	runParameter = "run"
 	checkEvery   = time.Second
 )
@@ -46,10 +46,10 @@ type incarnation struct{ Number, Run uint64 }
 type fence struct {
 	mu      sync.Mutex
 	holders map[string]incarnation
-	conns   map[net.Conn]string // with a request under way, and whose
+	conns   map[net.Conn]string // the connections with a request in flight, and the member at the other end
 }
 
-// register makes a process the holder of a name, if it is later than the present one, and cuts that one off.
+// register gives a name to a process if its number is higher than the holder's, and closes the old holder's connections.
 func (f *fence) register(name string, process incarnation) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -84,13 +84,13 @@ func (f *fence) leave(conn net.Conn) {
 	delete(f.conns, conn)
 }
 
-// A registry is what a peer says of who holds each name.
-type registry struct {
+// registrations is a peer's list of which process holds each name.
+type registrations struct {
 	Holders map[string]incarnation
 	Running bool // it has checked them with the other peer
 }
 
-// serveRegister registers the caller, unless it gives no number and so only asks.
+// serveRegister registers the caller, and replies with the registrations. With number 0 it only replies.
 func (e *Embedded) serveRegister(w http.ResponseWriter, r *http.Request) {
 	name := r.FormValue("name")
 	number, _ := strconv.ParseUint(r.FormValue("number"), 10, 63)
@@ -99,10 +99,10 @@ func (e *Embedded) serveRegister(w http.ResponseWriter, r *http.Request) {
 		e.fence.register(name, incarnation{number, run})
 	}
 	running := e.running.Load() != nil
-	json.NewEncoder(w).Encode(registry{Holders: e.fence.list(), Running: running})
+	json.NewEncoder(w).Encode(registrations{Holders: e.fence.list(), Running: running})
 }
 
-func (e *Embedded) callRegister(ctx context.Context, peer string, number uint64) (r registry, _ error) {
+func (e *Embedded) callRegister(ctx context.Context, peer string, number uint64) (r registrations, _ error) {
 	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
 	defer cancel()
 	form := url.Values{"name": {e.config.Name}, "number": {fmt.Sprint(number)}, runParameter: {fmt.Sprint(e.run)}}
@@ -125,8 +125,8 @@ func (e *Embedded) otherNames() (names []string) {
 	return names
 }
 
-// register has both peers take this process for the member, and learns which processes they are.
-// It displaces nobody until both have answered, since it could not start without them.
+// register registers this process with both peers, and learns which processes they are. It replaces no earlier process until
+// both peers have answered, since it could not start without them.
 func (e *Embedded) register(ctx context.Context) error {
 	name := e.config.Name
 	self := incarnation{max(1, e.fence.list()[name].Number), e.run}
@@ -141,17 +141,17 @@ func (e *Embedded) register(ctx context.Context) error {
 	}
 	e.fence.register(name, self)
 
-	said := map[string]registry{}
+	replies := map[string]registrations{}
 	for _, peer := range e.otherNames() {
 		r, err := e.callRegister(ctx, peer, self.Number)
 		if err != nil {
 			return err
 		}
 		e.fence.register(peer, r.Holders[peer])
-		said[peer] = r
+		replies[peer] = r
 	}
 	known := e.fence.list()
-	for peer, r := range said {
+	for peer, r := range replies {
 		if len(known) < len(e.config.Peers) || !maps.Equal(r.Holders, known) {
 			return fmt.Errorf("%s does not yet know the same three processes as this one", peer)
 		}
@@ -171,7 +171,7 @@ func (e *Embedded) confirm(ctx context.Context, peer string) error {
 	return fmt.Errorf("%s is still starting", peer)
 }
 
-// stopIfSuperseded is for the operator's sake. Safety does not wait for it.
+// stopIfSuperseded stops a member that was replaced, so that the operator notices. Safety does not depend on it.
 func (e *Embedded) stopIfSuperseded(member *running, peer string) {
 	for {
 		select {
@@ -189,7 +189,7 @@ func (e *Embedded) stopIfSuperseded(member *running, peer string) {
 // connKey finds a request's connection, under any TLS, in its context.
 type connKey struct{}
 
-func noteConn(ctx context.Context, conn net.Conn) context.Context {
+func withConn(ctx context.Context, conn net.Conn) context.Context {
 	if secured, ok := conn.(*tls.Conn); ok {
 		conn = secured.NetConn()
 	}

@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// A route stands for a member's address, which can be moved to another process. It also cuts what leads to it.
+// A route is a proxy at a member's address. Moving it to another process closes its connections.
 type route struct {
 	mu    sync.Mutex
 	to    string
@@ -56,7 +56,7 @@ func (r *route) move(to string) {
 // The last rows are on the disks of the leader and the new process alone. Plain etcd
 // would let the old process elect the member that never had them.
 func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
-	c := newStoppedTrio(t)
+	c := newStoppedTestCluster(t)
 	var routes [3]*route
 	listenAnew := func(i int) {
 		c.configs[i].Listen = strings.TrimPrefix(freeURL(t), "http://")
@@ -90,7 +90,7 @@ func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
 	c.expectNoLeader()
 	select {
 	case <-old.running.Load().Server.StoppingNotify():
-	case <-time.After(patience):
+	case <-time.After(waitLimit):
 		t.Fatal("the old process runs on")
 	}
 	if _, err := old.Campaign(t.Context(), func(string) {}); !errors.Is(err, ErrSuperseded) {
@@ -102,7 +102,7 @@ func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
 }
 
 // isolate drops, or stops dropping, all Raft messages to and from a member.
-func (c *trio) isolate(member int, isolated bool) {
+func (c *testCluster) isolate(member int, isolated bool) {
 	e := c.members[member]
 	for _, id := range e.peers.MemberIDs() {
 		if isolated {

@@ -14,22 +14,22 @@ import (
 	"github.com/gridline/gridline/internal/cluster"
 )
 
-const patience = 60 * time.Second
+const waitLimit = 60 * time.Second
 
-// A trio is three embedded members, each of which campaigns for as long as it runs.
-type trio struct {
+// A testCluster is three embedded members, each of which campaigns for as long as it runs.
+type testCluster struct {
 	*testing.T
 	configs [3]Config
 	stops   [3]func()
 	members [3]*Embedded
-	terms   chan held
+	terms   chan heldTerm
 	failed  chan error
 
-	leader held
+	leader heldTerm
 	saved  map[string]string // what has been acknowledged
 }
 
-type held struct {
+type heldTerm struct {
 	*Term
 	member int
 }
@@ -53,15 +53,15 @@ func testConfig(t *testing.T, name string, peers map[string]string) Config {
 	return Config{Name: name, Dir: t.TempDir(), Peers: peers, Election: 300 * time.Millisecond, Log: slog.New(slog.DiscardHandler)}
 }
 
-func newTrio(t *testing.T) *trio {
-	c := newStoppedTrio(t)
+func newTestCluster(t *testing.T) *testCluster {
+	c := newStoppedTestCluster(t)
 	c.start(0, 1, 2)
 	return c
 }
 
-func newStoppedTrio(t *testing.T) *trio {
+func newStoppedTestCluster(t *testing.T) *testCluster {
 	t.Parallel()
-	c := &trio{T: t, terms: make(chan held, 1000), failed: make(chan error, 100), saved: map[string]string{}}
+	c := &testCluster{T: t, terms: make(chan heldTerm, 1000), failed: make(chan error, 100), saved: map[string]string{}}
 	peers := map[string]string{}
 	for i := range c.configs {
 		c.configs[i] = testConfig(t, fmt.Sprint("member-", i), peers)
@@ -70,7 +70,7 @@ func newStoppedTrio(t *testing.T) *trio {
 	return c
 }
 
-func (c *trio) start(members ...int) {
+func (c *testCluster) start(members ...int) {
 	for _, i := range members {
 		e, err := Embed(c.configs[i])
 		must(c.T, err)
@@ -93,7 +93,7 @@ func (c *trio) start(members ...int) {
 			}
 			for ctx.Err() == nil {
 				if term, err := e.Campaign(ctx, func(string) {}); err == nil {
-					c.terms <- held{term, i}
+					c.terms <- heldTerm{term, i}
 					<-term.Done()
 				} else if errors.Is(err, ErrSuperseded) {
 					return
@@ -103,7 +103,7 @@ func (c *trio) start(members ...int) {
 	}
 }
 
-func (c *trio) stop(members ...int) {
+func (c *testCluster) stop(members ...int) {
 	for _, i := range members {
 		if c.stops[i] != nil {
 			c.stops[i]()
@@ -113,14 +113,14 @@ func (c *trio) stop(members ...int) {
 }
 
 // lead waits for a term that holds, and checks that it has all that was ever acknowledged.
-func (c *trio) lead() held {
+func (c *testCluster) lead() heldTerm {
 	c.Helper()
 	for c.leader.Term == nil || c.leader.Commit(nil) != nil {
 		select {
 		case c.leader = <-c.terms:
 		case err := <-c.failed:
 			c.Fatal(err)
-		case <-time.After(patience):
+		case <-time.After(waitLimit):
 			c.Fatal("nobody leads")
 		}
 		rows, err := c.leader.Load()
@@ -141,7 +141,7 @@ func (c *trio) lead() held {
 }
 
 // write commits n new rows, one at a time.
-func (c *trio) write(n int) {
+func (c *testCluster) write(n int) {
 	c.Helper()
 	for n > 0 {
 		key := fmt.Sprint("row-", len(c.saved))
@@ -153,9 +153,9 @@ func (c *trio) write(n int) {
 }
 
 // awaitRunning waits until each of the members has started, and has a leader.
-func (c *trio) awaitRunning(members ...int) {
+func (c *testCluster) awaitRunning(members ...int) {
 	c.Helper()
-	deadline := time.Now().Add(patience)
+	deadline := time.Now().Add(waitLimit)
 	for _, i := range members {
 		for r := c.members[i].running.Load(); r == nil || r.Server.Leader() == 0; r = c.members[i].running.Load() {
 			if time.Sleep(10 * time.Millisecond); time.Now().After(deadline) {
@@ -166,13 +166,13 @@ func (c *trio) awaitRunning(members ...int) {
 }
 
 // others returns the members that do not lead.
-func (c *trio) others() (int, int) {
+func (c *testCluster) others() (int, int) {
 	leader := c.lead().member
 	return (leader + 1) % 3, (leader + 2) % 3
 }
 
 // backUp copies a stopped member's folder, and returns a function that puts the copy back.
-func (c *trio) backUp(member int) (restore func()) {
+func (c *testCluster) backUp(member int) (restore func()) {
 	backup := filepath.Join(c.TempDir(), "backup")
 	must(c.T, os.CopyFS(backup, os.DirFS(c.configs[member].Dir)))
 	return func() {
@@ -181,10 +181,10 @@ func (c *trio) backUp(member int) (restore func()) {
 	}
 }
 
-func (c *trio) wipe(member int) { must(c.T, os.RemoveAll(c.configs[member].Dir)) }
+func (c *testCluster) wipe(member int) { must(c.T, os.RemoveAll(c.configs[member].Dir)) }
 
 // expectNoLeader watches for several elections' time.
-func (c *trio) expectNoLeader() {
+func (c *testCluster) expectNoLeader() {
 	c.Helper()
 	for timeout := time.After(5 * c.configs[0].Election); ; {
 		select {

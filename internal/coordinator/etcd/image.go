@@ -20,8 +20,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// An image is all that one member needs to take another's place in the log: the
-// number of entries, the size of the database, the parts of a raftLog, and the database.
+// An image is a copy of a member's state from which another member can start. It holds, in order: the number of entries, the
+// size of the database, the parts of a raftLog, and the database.
 
 // A raftLog is a member's write-ahead log from its newest snapshot on.
 type raftLog struct {
@@ -79,8 +79,8 @@ func readImage(r io.Reader, database io.Writer) (*raftLog, error) {
 	return log, err
 }
 
-// stage writes an image out as this member's next folder.
-func (e *Embedded) stage(image io.Reader, source standing) error {
+// stage checks an image and writes it to a temporary folder, which finishInstall then puts in place.
+func (e *Embedded) stage(image io.Reader, source logStatus) error {
 	staged := folder(filepath.Join(e.config.Dir, "staged"))
 	if err := errors.Join(os.RemoveAll(string(staged)), os.MkdirAll(staged.path("snap"), 0o700)); err != nil {
 		return err
@@ -94,7 +94,7 @@ func (e *Embedded) stage(image io.Reader, source standing) error {
 		return err
 	}
 	if log.last().before(source.Last) {
-		return errors.New("the log is shorter than was said")
+		return errors.New("the log is shorter than the peer reported")
 	}
 	if err := checkDatabase(database.Name(), log, e.peers); err != nil {
 		return err
@@ -103,14 +103,15 @@ func (e *Embedded) stage(image io.Reader, source standing) error {
 		return err
 	}
 	log.owner.NodeID = new(uint64(e.id))
-	log.state.Term, log.state.Vote = new(max(log.state.GetTerm(), source.Term, log.last().Term)), new(uint64(e.id))
+	log.state.Term = new(max(log.state.GetTerm(), source.Term, log.last().Term))
+	log.state.Vote = new(uint64(e.id))
 	if err := errors.Join(staged.writeLog(log), staged.sync()); err != nil {
 		return err
 	}
 	return rename(string(staged), filepath.Join(e.config.Dir, "ready"))
 }
 
-// finishInstall puts a staged folder, if there is one, in the member's place. It can be cut short and repeated.
+// finishInstall puts a staged folder, if there is one, in the member's place. It is safe to repeat after a crash.
 func finishInstall(dir string) error {
 	if _, err := disk.OS(dir); err != nil {
 		return err
@@ -150,7 +151,7 @@ func (f folder) path(names ...string) string {
 	return filepath.Join(string(f), filepath.Join(names...))
 }
 
-// sync makes the names of the member's files durable. When etcd makes them, it syncs only what is in them.
+// sync makes the directory entries of the member's files durable. etcd syncs only their contents.
 func (f folder) sync() error {
 	return errors.Join(syncFolder(f.path("snap")), syncFolder(f.path("wal")), syncFolder(string(f)))
 }
@@ -175,7 +176,7 @@ func (f folder) database(log *raftLog) string {
 
 // readLog reads up to a torn tail, and fails on any other damage.
 func (f folder) readLog() (log *raftLog, err error) {
-	defer survive(&err)
+	defer recoverAsError(&err)
 	snapshots, err := wal.ValidSnapshotEntries(zap.NewNop(), f.path("wal"))
 	if err != nil {
 		return nil, fmt.Errorf("write-ahead log: %w", err)

@@ -6,8 +6,8 @@ import (
 	"io"
 )
 
-// bbolt believes every page number and length in its file: one flipped bit can send it round
-// a cycle until memory runs out, and its own check is no safer. So the pages are walked here first.
+// bbolt trusts every page number and length in its file. One flipped bit can make it loop until memory runs out, and its own
+// consistency check has the same weakness. So the pages are validated here first.
 
 const (
 	headerBytes  = 16 // of a page, an element and a bucket alike
@@ -53,7 +53,8 @@ func (p *pages) checkElements(page []byte, level int) error {
 	if len(page) < headerBytes || level > deepestLevel {
 		return errPages
 	}
-	kind, count := order.Uint16(page[8:]), int(order.Uint16(page[10:]))
+	kind := order.Uint16(page[8:])
+	count := int(order.Uint16(page[10:]))
 	if len(page) < headerBytes*(1+count) || kind != leafPage && (kind != branchPage || count == 0) {
 		return errPages
 	}

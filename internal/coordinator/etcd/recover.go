@@ -11,32 +11,32 @@ import (
 	"time"
 )
 
-// A member that starts cannot tell whether its disk was rolled back. It may have acknowledged entries
-// and cast votes that it no longer remembers, and Raft is unsafe if it acts on less. So it has its peers
-// shut out any earlier process of its own (fence.go), and stays out of Raft until one of two things gives it
-// a log that covers its past:
+// A starting member cannot tell whether its disk was rolled back. It may have acknowledged entries and cast votes that it no
+// longer remembers, and Raft is unsafe if it forgets either. So it has its peers fence any earlier process with its name
+// (fence.go), and stays out of Raft until it has a log that covers its past. There are two ways to get one:
 //
 //   - A peer commits a write now, which takes both peers. That peer's log holds every committed
 //     entry, and all that this member ever acknowledged to the present leader. Neither peer has stood
 //     for a later term, so this member has voted in none.
-//   - Both peers say how far their logs reach, and neither leads. A committed entry was on two disks,
+//   - Both peers report their last entries, and neither leads. A committed entry was on two disks,
 //     of which at most one is bad, so the most advanced of the three logs holds it. A candidate saves
 //     its term before it asks for votes, so this member has voted in no term beyond the highest.
 //
-// It takes that log as its own, with its vote in the highest term spent. It keeps its identity,
-// so etcd's membership never changes and no interrupted recovery can leave a member too few.
+// The member adopts that log, and records a vote for itself in the highest term, so that it cannot vote twice in it. It
+// keeps its identity, so etcd's membership never changes and an interrupted recovery cannot leave the cluster a member
+// short.
 
 const (
-	standingPath = "/gridline/standing"
-	imagePath    = "/gridline/image"
+	statusPath = "/gridline/log-status"
+	imagePath  = "/gridline/image"
 
-	askTimeout   = 15 * time.Second // a peer reads its whole database before it answers
-	probeTimeout = 2 * time.Second
-	copyTimeout  = 5 * time.Minute
+	statusTimeout = 15 * time.Second // a peer reads its whole database before it answers
+	probeTimeout  = 2 * time.Second
+	copyTimeout   = 5 * time.Minute
 )
 
-// A standing is what a member says of its disk.
-type standing struct {
+// A logStatus is a member's description of the log on its disk.
+type logStatus struct {
 	Current bool     // it has just committed a write; nothing else is filled in
 	Damage  string   // why its files cannot be used
 	Last    position // zero for an empty or damaged disk
@@ -55,7 +55,7 @@ func (p position) before(q position) bool {
 
 var errAllDamaged = errors.New("no coordinator has an undamaged copy of etcd's data")
 
-// recover leaves the member's folder fit to start from.
+// recover makes the member's folder safe to start from.
 func (e *Embedded) recover(ctx context.Context) error {
 	e.disk.Lock()
 	err := finishInstall(e.config.Dir)
@@ -70,7 +70,7 @@ func (e *Embedded) recover(ctx context.Context) error {
 	if own.Damage != "" {
 		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", own.Damage)
 	}
-	complain := time.Now().Add(3 * time.Second)
+	nextWarning := time.Now().Add(3 * time.Second)
 	for wait := 20 * time.Millisecond; ; wait = min(2*wait, 500*time.Millisecond) {
 		err := e.register(ctx)
 		if err == nil {
@@ -79,9 +79,9 @@ func (e *Embedded) recover(ctx context.Context) error {
 		if err == nil || errors.Is(err, errAllDamaged) {
 			return err
 		}
-		if time.Now().After(complain) {
+		if time.Now().After(nextWarning) {
 			e.config.Log.Warn("waiting for both other coordinators, to compare logs", "error", err)
-			complain = time.Now().Add(30 * time.Second)
+			nextWarning = time.Now().Add(30 * time.Second)
 		}
 		select {
 		case <-time.After(wait):
@@ -91,16 +91,16 @@ func (e *Embedded) recover(ctx context.Context) error {
 	}
 }
 
-func (e *Embedded) catchUp(ctx context.Context, own standing) error {
+func (e *Embedded) catchUp(ctx context.Context, own logStatus) error {
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
-	answers := make(chan standing, len(e.config.Peers))
+	answers := make(chan logStatus, len(e.config.Peers))
 	for name := range e.config.Peers {
 		if name != e.config.Name {
-			go func() { answers <- e.ask(ctx, name) }()
+			go func() { answers <- e.fetchStatus(ctx, name) }()
 		}
 	}
-	all := []standing{own}
+	all := []logStatus{own}
 	for len(all) < len(e.config.Peers) {
 		s := <-answers
 		if s.Current {
@@ -115,9 +115,11 @@ func (e *Embedded) catchUp(ctx context.Context, own standing) error {
 	return e.adopt(ctx, best)
 }
 
-// mostAdvanced returns the first of the best logs, with the highest term of them all.
-func mostAdvanced(all []standing) (standing, error) {
-	best, term, damage := all[0], uint64(0), ""
+// mostAdvanced returns the first of the most up-to-date logs, with Term set to the highest term of all.
+func mostAdvanced(all []logStatus) (logStatus, error) {
+	best := all[0]
+	term := uint64(0)
+	damage := ""
 	for _, s := range all {
 		if s.err != nil {
 			return s, s.err
@@ -125,7 +127,8 @@ func mostAdvanced(all []standing) (standing, error) {
 		if best.Last.before(s.Last) {
 			best = s
 		}
-		term, damage = max(term, s.Term), max(damage, s.Damage)
+		term = max(term, s.Term)
+		damage = max(damage, s.Damage)
 	}
 	if best.Last == (position{}) && damage != "" {
 		return best, fmt.Errorf("%w: %s", errAllDamaged, damage)
@@ -135,7 +138,7 @@ func mostAdvanced(all []standing) (standing, error) {
 }
 
 // adopt makes the source's log this member's own.
-func (e *Embedded) adopt(ctx context.Context, source standing) error {
+func (e *Embedded) adopt(ctx context.Context, source logStatus) error {
 	var stream io.ReadCloser
 	var err error
 	if source.peer == "" {
@@ -155,11 +158,11 @@ func (e *Embedded) adopt(ctx context.Context, source standing) error {
 	return finishInstall(e.config.Dir)
 }
 
-func (e *Embedded) ask(ctx context.Context, peer string) standing {
-	ctx, cancel := context.WithTimeout(ctx, askTimeout)
+func (e *Embedded) fetchStatus(ctx context.Context, peer string) logStatus {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
-	s := standing{peer: peer}
-	body, err := e.get(ctx, peer, standingPath)
+	s := logStatus{peer: peer}
+	body, err := e.get(ctx, peer, statusPath)
 	if err == nil {
 		defer body.Close()
 		err = json.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&s)
@@ -185,8 +188,8 @@ func (e *Embedded) get(ctx context.Context, peer, path string) (io.ReadCloser, e
 	return response.Body, nil
 }
 
-func (e *Embedded) serveStanding(w http.ResponseWriter, r *http.Request) {
-	s, err := e.standing(r.Context())
+func (e *Embedded) serveStatus(w http.ResponseWriter, r *http.Request) {
+	s, err := e.logStatus(r.Context())
 	if err != nil {
 		http.Error(w, err.Error(), http.StatusServiceUnavailable)
 		return
@@ -194,7 +197,7 @@ func (e *Embedded) serveStanding(w http.ResponseWriter, r *http.Request) {
 	json.NewEncoder(w).Encode(s)
 }
 
-func (e *Embedded) standing(ctx context.Context) (standing, error) {
+func (e *Embedded) logStatus(ctx context.Context) (logStatus, error) {
 	member := e.running.Load()
 	if member == nil {
 		return e.inspect(), nil
@@ -211,28 +214,28 @@ func (e *Embedded) standing(ctx context.Context) (standing, error) {
 	// A member may apply an entry while it is still saving it, but it has saved the first write when it applies the second.
 	for range 2 {
 		if _, err := member.client.Put(ctx, Prefix+probeKey, e.config.Name); err != nil {
-			return standing{}, fmt.Errorf("has a leader, but cannot commit: %w", err)
+			return logStatus{}, fmt.Errorf("has a leader, but cannot commit: %w", err)
 		}
 	}
-	return standing{Current: true}, nil
+	return logStatus{Current: true}, nil
 }
 
 // inspect reads and checks the member's own files.
-func (e *Embedded) inspect() standing {
+func (e *Embedded) inspect() logStatus {
 	e.disk.RLock()
 	defer e.disk.RUnlock()
 	folder := memberFolder(e.config.Dir)
 	if folder.empty() {
-		return standing{}
+		return logStatus{}
 	}
 	log, err := folder.readLog()
 	if err == nil && e.running.Load() == nil {
 		err = checkDatabase(folder.database(log), log, e.peers)
 	}
 	if err != nil {
-		return standing{Damage: err.Error()}
+		return logStatus{Damage: err.Error()}
 	}
-	return standing{Last: log.last(), Term: log.state.GetTerm()}
+	return logStatus{Last: log.last(), Term: log.state.GetTerm()}
 }
 
 func (e *Embedded) serveImage(w http.ResponseWriter, _ *http.Request) {
@@ -242,7 +245,7 @@ func (e *Embedded) serveImage(w http.ResponseWriter, _ *http.Request) {
 	}
 }
 
-// writeImage writes the member's database and then its log, which therefore reaches at least as far.
+// writeImage writes the member's database and then its log, so the log is at least as new as the database.
 func (e *Embedded) writeImage(w io.Writer) error {
 	if member := e.running.Load(); member != nil {
 		database := member.Server.Backend().Snapshot()

@@ -1,13 +1,13 @@
-// Package etcd keeps the coordinators' rows in etcd, embedded or outside, and says who may write them.
+// Package etcd keeps the coordinators' rows in etcd, embedded or external, and says who may write them.
 //
 // The coordinator that last wrote the leader key holds the Term. Each of its transactions compares
 // that key's revision, so a deposed leader, however long it was paused, can neither write nor
 // confirm a read. With an embedded etcd the term follows etcd's own Raft leader, and a failover
-// costs one election. With an outside one it follows a lease.
+// costs one election. With an external one it follows a lease.
 //
-// Raft assumes that a disk never forgets. An embedded member does not assume it: before every start
-// it takes a log that is known to hold all that it ever acknowledged (recover.go). Every transaction
-// also writes a digest of all rows, so a damaged database is noticed before it is believed.
+// Raft assumes that a disk never loses writes. An embedded member does not: before every start it obtains a log that is
+// known to hold everything it ever acknowledged (recover.go). Every transaction also writes a digest of all rows, so a
+// damaged database is detected before it is used.
 package etcd
 
 import (
@@ -37,7 +37,7 @@ const (
 
 var (
 	// ErrDeposed means that another coordinator has begun a term.
-	ErrDeposed = errors.New("another coordinator has taken the lead")
+	ErrDeposed = errors.New("another coordinator has become the leader")
 	// ErrDamaged means that the rows are not those that were written.
 	ErrDamaged = errors.New("etcd's rows do not match their digest")
 )
@@ -48,7 +48,7 @@ type Row struct {
 	Value []byte
 }
 
-// A Backend is an etcd in which coordinators compete for the lead.
+// A Backend is an etcd in which coordinators elect a leader.
 type Backend interface {
 	// Start returns when the backend can be used.
 	Start(ctx context.Context) error
@@ -59,7 +59,7 @@ type Backend interface {
 	Close()
 }
 
-func glance(ctx context.Context, client *clientv3.Client, start, prefix string) (rows []Row, err error) {
+func readLocal(ctx context.Context, client *clientv3.Client, start, prefix string) (rows []Row, err error) {
 	ctx, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	found, err := client.Get(ctx, start+prefix, clientv3.WithPrefix(), clientv3.WithSerializable())
@@ -135,8 +135,9 @@ func (t *Term) Load() ([]Row, error) {
 		found := r.Responses[0].GetResponseRange()
 		for _, kv := range found.Kvs {
 			row := Row{strings.TrimPrefix(string(kv.Key), start), kv.Value}
-			t.note(row)
-			rows, from = append(rows, row), string(kv.Key)+"\x00"
+			t.updateDigest(row)
+			rows = append(rows, row)
+			from = string(kv.Key) + "\x00"
 		}
 		more = found.More
 	}
@@ -155,7 +156,7 @@ func (t *Term) Load() ([]Row, error) {
 }
 
 // Commit makes rows with distinct keys durable, in order. Without rows it only confirms that
-// the term still holds. After an error the term is over, and any first part of the rows may be written.
+// the term still holds. After an error the term is over, and any prefix of the rows may be written.
 func (t *Term) Commit(rows []Row) error {
 	if len(rows) == 0 {
 		_, err := t.fenced()
@@ -165,10 +166,11 @@ func (t *Term) Commit(rows []Row) error {
 		var ops []clientv3.Op
 		for size := 0; len(rows) > 0 && len(ops) < t.limits.rows; rows = rows[1:] {
 			row := rows[0]
-			if size += len(row.Key) + len(row.Value); size > t.limits.bytes && len(ops) > 0 {
+			size += len(row.Key) + len(row.Value)
+			if size > t.limits.bytes && len(ops) > 0 {
 				break
 			}
-			t.note(row)
+			t.updateDigest(row)
 			if key := t.prefix + rowsKey + row.Key; len(row.Value) == 0 {
 				ops = append(ops, clientv3.OpDelete(key))
 			} else {
@@ -204,7 +206,7 @@ func (t *Term) fenced(ops ...clientv3.Op) (*clientv3.TxnResponse, error) {
 	return nil, t.Err()
 }
 
-func (t *Term) note(row Row) {
+func (t *Term) updateDigest(row Row) {
 	t.digest -= t.hashes[row.Key]
 	delete(t.hashes, row.Key)
 	if len(row.Value) > 0 {

@@ -8,28 +8,28 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-// bounds finds the queries whose boxes hold a cell. Each query is filed once, under the tile that
-// holds its south-west corner, among tiles just large enough that it reaches no further than the next.
-// So adding a query costs the same whatever its size, and a cell has four tiles of each size to look in.
+// bounds is a spatial index of the queries' bounding boxes, used to find the error bounds that apply to a cell. Each query
+// is stored once, in the block that holds its south-west corner, at the smallest block size at which it extends no further
+// than the next block. So adding a query takes constant time, and a lookup checks four blocks of each size.
 type bounds struct {
 	grid   *grid.Grid
-	tiles  map[tile][]*box
+	blocks map[block][]*box
 	byID   map[string]*box
 	levels int
 }
 
-type tile struct{ level, col, row int }
+type block struct{ level, col, row int }
 
-// A box is the cells around one query.
+// A box is one query's bounding box, in cells.
 type box struct {
 	west, south, east, north int
 	epsilon                  float64
-	tile                     tile
-	at                       int // in its tile's list
+	block                    block
+	at                       int // in its block's list
 }
 
 func newBounds(g *grid.Grid) bounds {
-	return bounds{grid: g, tiles: map[tile][]*box{}, byID: map[string]*box{}}
+	return bounds{grid: g, blocks: map[block][]*box{}, byID: map[string]*box{}}
 }
 
 func (b *bounds) add(id string, q *view.Query) {
@@ -48,9 +48,11 @@ func (b *bounds) add(id string, q *view.Query) {
 	x.west, x.south = colRow(low)
 	x.east, x.north = colRow(high)
 	level := bits.Len(uint(max(x.east-x.west, x.north-x.south)))
-	x.tile = tile{level, x.west >> level, x.south >> level}
-	x.at = len(b.tiles[x.tile])
-	b.tiles[x.tile], b.byID[id], b.levels = append(b.tiles[x.tile], x), x, max(b.levels, level+1)
+	x.block = block{level, x.west >> level, x.south >> level}
+	x.at = len(b.blocks[x.block])
+	b.blocks[x.block] = append(b.blocks[x.block], x)
+	b.byID[id] = x
+	b.levels = max(b.levels, level+1)
 }
 
 func (b *bounds) remove(id string) {
@@ -59,11 +61,13 @@ func (b *bounds) remove(id string) {
 		return
 	}
 	delete(b.byID, id)
-	list := b.tiles[x.tile]
+	list := b.blocks[x.block]
 	last := list[len(list)-1]
-	list[x.at], last.at = last, x.at
-	if b.tiles[x.tile] = list[:len(list)-1]; len(list) == 1 {
-		delete(b.tiles, x.tile)
+	list[x.at] = last
+	last.at = x.at
+	b.blocks[x.block] = list[:len(list)-1]
+	if len(list) == 1 {
+		delete(b.blocks, x.block)
 	}
 }
 
@@ -73,9 +77,10 @@ func (b *bounds) strictest(cell grid.Cell) (epsilon float64, queries int) {
 	epsilon = 0.5
 	for level := range b.levels {
 		for corner := range 4 {
-			for _, x := range b.tiles[tile{level, col>>level - corner%2, row>>level - corner/2}] {
+			for _, x := range b.blocks[block{level, col>>level - corner%2, row>>level - corner/2}] {
 				if x.west <= col && col <= x.east && x.south <= row && row <= x.north {
-					epsilon, queries = min(epsilon, x.epsilon), queries+1
+					epsilon = min(epsilon, x.epsilon)
+					queries = queries + 1
 				}
 			}
 		}

@@ -10,11 +10,11 @@ import (
 
 // Layout gives each pair of the mergers a compact territory with an equal number of stations.
 // A single merger works alone, and the last of an odd number is kept as a spare.
-func (a *Topology) Layout(mergers []view.Node) view.Layout {
+func (top *Topology) Layout(mergers []view.Node) view.Layout {
 	var layout view.Layout
 	pairs := pair(mergers)
-	pairs = pairs[:min(len(pairs), len(a.mapped))]
-	for i, part := range divide(slices.Clone(a.mapped), len(pairs)) {
+	pairs = pairs[:min(len(pairs), len(top.mapped))]
+	for i, part := range divide(slices.Clone(top.mapped), len(pairs)) {
 		t := view.Territory{Mergers: pairs[i]}
 		for _, s := range part {
 			t.Homes = append(t.Homes, s.id)
@@ -26,8 +26,8 @@ func (a *Topology) Layout(mergers []view.Node) view.Layout {
 }
 
 // Outdated reports whether a new layout of the usable mergers would do better than l.
-// A merger is leaving when it is drained or forgotten. One that is neither is away, and may return.
-func (a *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(merger string) bool) bool {
+// A merger is leaving when it is drained or forgotten. One that is neither is down, and may return.
+func (top *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(merger string) bool) bool {
 	if len(usable) == 0 {
 		return false
 	}
@@ -35,7 +35,8 @@ func (a *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(merg
 	for _, n := range usable {
 		isUsable[n.Name] = true
 	}
-	spares, short := len(usable), false
+	spares := len(usable)
+	short := false
 	for _, t := range l.Territories {
 		working := 0
 		for _, name := range t.Mergers {
@@ -49,9 +50,10 @@ func (a *Topology) Outdated(l view.Layout, usable []view.Node, leaving func(merg
 		if working == 0 {
 			return true
 		}
-		spares, short = spares-working, short || working < 2
+		spares = spares - working
+		short = short || working < 2
 	}
-	return short && spares > 0 || min(len(usable)/2, len(a.mapped)) > len(l.Territories)
+	return short && spares > 0 || min(len(usable)/2, len(top.mapped)) > len(l.Territories)
 }
 
 // pair puts mergers of different zones together, or failing that of different machines.
@@ -59,7 +61,7 @@ func pair(mergers []view.Node) (pairs [][]string) {
 	if len(mergers) == 1 {
 		return [][]string{{mergers[0].Name}}
 	}
-	// In this order, those half the list apart differ in every way that at most half of them share.
+	// After this sort, mergers half the list apart differ in zone and machine, unless more than half of all mergers share one.
 	mergers = slices.SortedFunc(slices.Values(mergers), func(m, n view.Node) int {
 		return cmp.Or(cmp.Compare(m.Zone, n.Zone), cmp.Compare(m.Machine, n.Machine), cmp.Compare(m.Name, n.Name))
 	})

@@ -23,33 +23,33 @@ const (
 func (r resource) String() string { return [...]string{"CPU", "uplink"}[r] }
 
 // work is readings a second, by what a station does with them.
-type work struct{ heard, forwarded, owned, followed float64 }
+type work struct{ received, forwarded, owned, replicated float64 }
 
 func (w work) plus(v work, times float64) work {
-	return work{w.heard + times*v.heard, w.forwarded + times*v.forwarded, w.owned + times*v.owned, w.followed + times*v.followed}
+	return work{w.received + times*v.received, w.forwarded + times*v.forwarded, w.owned + times*v.owned, w.replicated + times*v.replicated}
 }
 
-// prices are what a reading costs: of the uplink in bytes, and of the CPU in proportion. They only predict the
-// effect of a move. What a station uses is measured, so a wrong price is put right by its next reports.
-var prices = [resources]work{
-	cpu:    {heard: 1, forwarded: 0.3, owned: 1.6, followed: 1.2},
+// unitCosts are what one reading costs: uplink in bytes, and CPU in relative units. They only predict the effect of a move.
+// Actual use is measured, so later heartbeats correct any error.
+var unitCosts = [resources]work{
+	cpu:    {received: 1, forwarded: 0.3, owned: 1.6, replicated: 1.2},
 	uplink: {forwarded: 16, owned: 45},
 }
 
 func (w work) cost(r resource) float64 {
-	p := prices[r]
-	return w.heard*p.heard + w.forwarded*p.forwarded + w.owned*p.owned + w.followed*p.followed
+	p := unitCosts[r]
+	return w.received*p.received + w.forwarded*p.forwarded + w.owned*p.owned + w.replicated*p.replicated
 }
 
 const (
-	// A report says nothing about a station once it is this old.
+	// A heartbeat says nothing about a station once it is this old.
 	staleAfter = limits.LoadStaleAfter
-	// A hand-over shows in the reports only after about this long, so a rising load is planned for as it will be then.
+	// A slot transfer takes about this long to have an effect, so a rising load is extrapolated this far.
 	lookAhead = 2.5 // seconds
-	// At this part of a limit, use no longer tells demand.
+	// Above this fraction of a limit, measured use understates demand.
 	saturated = 0.9
-	// A limit that was learnt from refusals is believed for this long.
-	learntFor = time.Minute
+	// A limit that was inferred from refused readings is used for this long.
+	inferredLimitTTL = time.Minute // the cores it was using when it refused readings, if below its stated limit
 )
 
 // A station is what the planner knows of one.
@@ -57,120 +57,130 @@ type station struct {
 	*site
 	groups []*group // of which it is a member
 
-	at       time.Duration // of its last report
-	reported bool
-	work     work
-	use      [resources]float64 // as measured, or as it would be with no limit
-	limit    [resources]float64
-	learnt   float64 // cores at which it refused readings, if below its limit
-	learntAt time.Duration
-	pace     float64 // cores for a unit of work's cost
+	at            time.Duration // of its last heartbeat
+	reported      bool
+	work          work
+	use           [resources]float64 // as measured, or as it would be with no limit
+	limit         [resources]float64
+	inferredLimit float64 // cores at which it refused readings, if below its limit
+	inferredAt    time.Duration
+	coresPerCost  float64 // converts work.cost to cores
 
-	busy   int     // reports in a row in which it heard anything
+	busy   int     // consecutive heartbeats in which it had received readings
 	growth float64 // the factor by which its cells' load is expected to grow
 
-	shift work // how its work will differ from its report, once the plan is in force
+	delta work // how its work will differ from its heartbeat once the plan takes effect
 
-	relieved   time.Duration // when load was last moved off it
-	unrelieved bool
-	marked     bool
+	relievedAt time.Duration // when load was last moved off it
+	overloaded bool          // above the high mark although nothing more can be moved
+	queued     bool          // in Planner.queued
 }
 
 func (s *station) fresh(now time.Duration) bool { return s.reported && now-s.at <= staleAfter }
 
-// strain is the part of a limit that some work takes.
-func (s *station) strain(r resource, w work) float64 {
+// utilization is the fraction of a limit that some work uses.
+func (s *station) utilization(r resource, w work) float64 {
 	if r == cpu {
-		return w.cost(r) * s.pace / s.limit[r]
+		return w.cost(r) * s.coresPerCost / s.limit[r]
 	}
 	return w.cost(r) / s.limit[r]
 }
 
-// pressure is the part of a limit that the station will use under the plan.
-func (s *station) pressure(r resource) float64 { return s.use[r]/s.limit[r] + s.strain(r, s.shift) }
-
-// worst returns the resource that is under most pressure.
-func (s *station) worst() (resource, float64) {
-	if s.pressure(uplink) > s.pressure(cpu) {
-		return uplink, s.pressure(uplink)
-	}
-	return cpu, s.pressure(cpu)
+// projected is the fraction of a limit that the station will use under the plan.
+func (s *station) projected(r resource) float64 {
+	return s.use[r]/s.limit[r] + s.utilization(r, s.delta)
 }
 
-// room is how many times it can take on some work before it reaches a part of any limit.
+// worst returns the resource with the highest projected use.
+func (s *station) worst() (resource, float64) {
+	if s.projected(uplink) > s.projected(cpu) {
+		return uplink, s.projected(uplink)
+	}
+	return cpu, s.projected(cpu)
+}
+
+// room is how many times w the station can add before any resource reaches the ceiling, a fraction of its limit.
 func (s *station) room(w work, ceiling float64) float64 {
 	room := math.Inf(1)
 	for r := range resources {
-		if strain := s.strain(r, w); strain > 0 {
-			room = min(room, (ceiling-s.pressure(r))/strain)
+		if utilization := s.utilization(r, w); utilization > 0 {
+			room = min(room, (ceiling-s.projected(r))/utilization)
 		}
 	}
 	return max(room, 0)
 }
 
-// take notes a report. Best is the pace of the busiest station, in which the cost of merely running counts least.
-func (s *station) take(now time.Duration, load *wire.StationLoad, best float64) {
-	// What it refused unheard comes again and again, and would pass for a steep rise in very cheap readings.
-	w := work{heard: float64(load.Received - load.RefusedUnread), followed: float64(load.Replicated)}
+// record takes a heartbeat. best is the busiest station's coresPerCost, which fixed overhead distorts least.
+func (s *station) record(now time.Duration, load *wire.StationLoad, best float64) {
+	// Readings that were refused unread are resent repeatedly, and would look like a steep rise in very cheap readings.
+	w := work{received: float64(load.Received - load.RefusedUnread), replicated: float64(load.Replicated)}
 	for _, g := range load.Groups {
 		w.owned += float64(g.Readings)
 	}
-	w.forwarded = max(0, w.heard-w.owned)
-	s.takeRise(now, w.heard)
-	s.at, s.reported, s.work = now, true, w
-	s.use, s.limit = [...]float64{load.CPU, load.Uplink}, [...]float64{load.CPULimit, load.UplinkLimit}
+	w.forwarded = max(0, w.received-w.owned)
+	s.predictGrowth(now, w.received)
+	s.at = now
+	s.reported = true
+	s.work = w
+	s.use = [...]float64{load.CPU, load.Uplink}
+	s.limit = [...]float64{load.CPULimit, load.UplinkLimit}
 	for r := range resources {
 		if !(s.limit[r] > 0) {
 			s.limit[r] = math.Inf(1)
 		}
 	}
-	if s.pace = load.CPU / max(w.cost(cpu), 1); load.CPU < s.limit[cpu]/3 && best > 0 {
-		s.pace = min(s.pace, best)
+	s.coresPerCost = load.CPU / max(w.cost(cpu), 1)
+	if load.CPU < s.limit[cpu]/3 && best > 0 {
+		s.coresPerCost = min(s.coresPerCost, best)
 	}
-	s.takeDemand(now, min(1, float64(load.Refused)/max(float64(load.Received), w.owned, 1)))
+	s.estimateDemand(now, min(1, float64(load.Refused)/max(float64(load.Received), w.owned, 1)))
 }
 
-// takeRise expects a steep rise to go on, for by the time that a second report confirms it the hand-over
-// comes too late. A load that rises from nothing has only been switched on.
-func (s *station) takeRise(now time.Duration, heard float64) {
+// predictGrowth assumes that a steep rise will continue, because waiting for a second heartbeat to confirm it would make the
+// transfer too late. A rise from zero is only a start-up, and is ignored.
+func (s *station) predictGrowth(now time.Duration, received float64) {
 	if now-s.at < 400*time.Millisecond {
-		return // a report out of turn repeats the last rates
+		return // an extra heartbeat repeats the last rates
 	}
-	if s.busy++; !s.fresh(now) || heard == 0 {
+	s.busy++
+	if !s.fresh(now) || received == 0 {
 		s.busy = 0
 	}
-	rise := (heard - s.work.heard) / (now - s.at).Seconds()
-	if s.growth = 1; s.busy > 2 && rise > heard/8 {
-		s.growth += lookAhead * min(1, rise/heard)
+	rise := (received - s.work.received) / (now - s.at).Seconds()
+	s.growth = 1
+	if s.busy > 2 && rise > received/8 {
+		s.growth += lookAhead * min(1, rise/received)
 	}
 }
 
-// takeDemand corrects the measures of a station that cannot keep up.
-func (s *station) takeDemand(now time.Duration, refused float64) {
+// estimateDemand corrects the measured use of a station that cannot keep up.
+func (s *station) estimateDemand(now time.Duration, refused float64) {
 	full := false
 	for r := range resources {
 		if s.use[r] >= saturated*s.limit[r] || refused > 0.01 && s.use[r] >= targetMark*s.limit[r] {
-			full, s.use[r] = true, max(s.use[r], s.limit[r])*(1.1+refused)
+			full = true
+			s.use[r] = max(s.use[r], s.limit[r]) * (1.1 + refused)
 		}
 	}
-	s.use[uplink] = max(s.use[uplink], s.work.cost(uplink)) // what is offered is sent a round later, if at all
+	s.use[uplink] = max(s.use[uplink], s.work.cost(uplink)) // measured sending lags demand by at least a round
 	// It refuses readings within its limits, so it has one that it does not know of, such as a slow disk or a shared core.
-	if !full && refused > 0.01 && s.use[cpu] > 0 && now-s.relieved > staleAfter {
-		s.learnt, s.learntAt = s.use[cpu]/(1+refused), now
+	if !full && refused > 0.01 && s.use[cpu] > 0 && now-s.relievedAt > staleAfter {
+		s.inferredLimit = s.use[cpu] / (1 + refused)
+		s.inferredAt = now
 	}
-	if s.learnt > 0 && now-s.learntAt < learntFor {
-		s.limit[cpu] = min(s.limit[cpu], s.learnt)
+	if s.inferredLimit > 0 && now-s.inferredAt < inferredLimitTTL {
+		s.limit[cpu] = min(s.limit[cpu], s.inferredLimit)
 	}
 }
 
 // A group is what the planner knows of one.
 type group struct {
 	id      city.StationID
-	own     *station // which hears its cells
+	own     *station // the home station, which receives the readings of its cells
 	members []*station
 
 	leader   *station
-	at       time.Duration // of its leader's last report
+	at       time.Duration // of its leader's last heartbeat
 	readings float64
 	cells    []wire.CellLoad
 	voters   int
@@ -179,22 +189,27 @@ type group struct {
 	held  map[grid.Cell]wire.CellLoad // cells, indexed when first needed
 	rates map[grid.Cell]float64       // of its own cells, whoever owns them; worked out when first needed
 
-	lends, borrows []grid.Cell
+	cellsOut, cellsIn []grid.Cell // the cells with slots transferred from this group, and to it
 
-	calm     time.Duration // since when all its members have had room to spare
-	returned time.Duration // when it last took loans back
-	hold     time.Duration // for how long it must be calm first
+	idleSince  time.Duration // since when all its members have had spare capacity
+	returnedAt time.Duration // when slots last came back to it
+	hold       time.Duration // how long it must have spare capacity before slots come back
 }
 
-func (g *group) take(now time.Duration, leader *station, load *wire.GroupLoad) {
-	g.leader, g.at, g.readings, g.cells, g.voters = leader, now, float64(load.Readings), load.Cells, len(load.Members)
-	g.held, g.rates = nil, nil
+func (g *group) record(now time.Duration, leader *station, load *wire.GroupLoad) {
+	g.leader = leader
+	g.at = now
+	g.readings = float64(load.Readings)
+	g.cells = load.Cells
+	g.voters = len(load.Members)
+	g.held = nil
+	g.rates = nil
 }
 
 func (g *group) fresh(now time.Duration) bool { return g.leader != nil && now-g.at <= staleAfter }
 
-// holds returns what the group last said of a cell.
-func (g *group) holds(cell grid.Cell) wire.CellLoad {
+// cellLoad returns the load that the group last reported for a cell.
+func (g *group) cellLoad(cell grid.Cell) wire.CellLoad {
 	if g.held == nil {
 		g.held = make(map[grid.Cell]wire.CellLoad, len(g.cells))
 		for _, c := range g.cells {
@@ -204,25 +219,25 @@ func (g *group) holds(cell grid.Cell) wire.CellLoad {
 	return g.held[cell]
 }
 
-// role is what a member does with each of the group's readings.
-func (g *group) role(member *station) work {
+// workOf is what a member does with each of the group's readings.
+func (g *group) workOf(member *station) work {
 	if member == g.leader {
 		return work{owned: 1}
 	}
-	return work{followed: 1}
+	return work{replicated: 1}
 }
 
-// room is how many more readings a second all its members can take before any reaches a part of a limit.
+// room is how many more readings a second all its members can take before any reaches the ceiling.
 func (g *group) room(ceiling float64) float64 {
 	room := math.Inf(1)
 	for _, m := range g.members {
-		room = min(room, m.room(g.role(m), ceiling))
+		room = min(room, m.room(g.workOf(m), ceiling))
 	}
 	return room
 }
 
-// sound reports whether a group can be trusted with more.
-func (g *group) sound(now time.Duration) bool {
+// healthy reports whether a group may be given more slots.
+func (g *group) healthy(now time.Duration) bool {
 	return g.fresh(now) && g.voters >= len(g.members) && !g.draining &&
 		!slices.ContainsFunc(g.members, func(m *station) bool { return !m.fresh(now) })
 }

@@ -11,9 +11,9 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A ring is stations each of which is followed by the next two. Nearly all rings are triples, whose
-// three logs have the same members, so that one message and one sync serve all three. What is left
-// over makes rings of four, or one of five.
+// A ring is a cycle of stations in which each one's log is replicated to the next two. Nearly all rings have three stations.
+// Their three logs then have the same members, so one message and one sync serve all three. Leftover stations make rings of
+// four, or one of five.
 type ring []*site
 
 func (r ring) cost() (cost int) {
@@ -27,19 +27,19 @@ func (r ring) cost() (cost int) {
 
 // Place makes the first groups: one for each station that is present, of which there must
 // be three, and one for each absent station of the city file, so that its cells are served.
-func (a *Topology) Place(present []city.StationID, first reading.Second) map[city.StationID]view.Group {
+func (top *Topology) Place(present []city.StationID, first reading.Second) map[city.StationID]view.Group {
 	groups := map[city.StationID]view.Group{}
-	seats := map[city.StationID]int{}
-	for _, r := range a.rings(present) {
+	memberships := map[city.StationID]int{}
+	for _, r := range top.rings(present) {
 		for i, s := range r {
 			groups[s.id] = NewGroup([]city.StationID{s.id, r[(i+1)%len(r)].id, r[(i+2)%len(r)].id}, 0, first)
-			seats[s.id] = city.GroupSize
+			memberships[s.id] = city.GroupSize
 		}
 	}
-	candidates := slices.Sorted(maps.Keys(seats))
-	for _, s := range a.mapped {
-		if seats[s.id] == 0 {
-			groups[s.id] = NewGroup(a.fill(nil, candidates, seats), 0, first)
+	candidates := slices.Sorted(maps.Keys(memberships))
+	for _, s := range top.mapped {
+		if memberships[s.id] == 0 {
+			groups[s.id] = NewGroup(top.fill(nil, candidates, memberships), 0, first)
 		}
 	}
 	return groups
@@ -50,11 +50,11 @@ func NewGroup(members []city.StationID, epoch uint32, first reading.Second) view
 	return view.Group{Members: members, InitialMembers: slices.Clone(members), Epoch: epoch, First: first, Bootstrapping: true}
 }
 
-// rings deals the stations of each territory into rings from distant parts of it, and then improves on that.
-func (a *Topology) rings(present []city.StationID) []ring {
+// rings builds rings from stations that are far apart in the same territory, and then improves them by swaps.
+func (top *Topology) rings(present []city.StationID) []ring {
 	var sites []*site
 	for _, id := range present {
-		sites = append(sites, a.site(id))
+		sites = append(sites, top.site(id))
 	}
 	divide(sites, len(sites)) // puts neighbours next to each other
 	slices.SortStableFunc(sites, func(s, t *site) int { return cmp.Compare(s.territory, t.territory) })
@@ -107,40 +107,42 @@ func trySwap(r ring, i int, s ring, j int) {
 	}
 }
 
-// fill adds the best of the candidates to members until they make a group, and counts their new seats.
+// fill adds the best of the candidates to members until they make a group, and counts their new memberships.
 // It returns nil if there are too few.
-func (a *Topology) fill(members, candidates []city.StationID, seats map[city.StationID]int) []city.StationID {
+func (top *Topology) fill(members, candidates []city.StationID, memberships map[city.StationID]int) []city.StationID {
 	for len(members) < city.GroupSize {
-		best, found := a.bestPartner(members, members, candidates, seats)
+		best, found := top.bestPartner(members, members, candidates, memberships)
 		if !found {
 			return nil
 		}
 		members = append(members, best)
-		seats[best]++
+		memberships[best]++
 	}
 	return members
 }
 
-// seatCost makes a station with two more seats worse than one in another territory.
-const seatCost = 6
+// membershipCost makes a station with two more memberships worse than one in another territory.
+const membershipCost = 6
 
 // bestPartner returns the candidate, not among taken, that suits the given members best.
-func (a *Topology) bestPartner(members, taken, candidates []city.StationID, seats map[city.StationID]int) (best city.StationID, found bool) {
+func (top *Topology) bestPartner(members, taken, candidates []city.StationID, memberships map[city.StationID]int) (best city.StationID, found bool) {
 	least := 0
 	for _, id := range candidates {
 		if slices.Contains(taken, id) {
 			continue
 		}
-		if cost := a.suitability(id, members) + seatCost*seats[id]; !found || cost < least {
-			best, least, found = id, cost, true
+		if cost := top.placementCost(id, members) + membershipCost*memberships[id]; !found || cost < least {
+			best = id
+			least = cost
+			found = true
 		}
 	}
 	return best, found
 }
 
-func (a *Topology) suitability(id city.StationID, members []city.StationID) (cost int) {
+func (top *Topology) placementCost(id city.StationID, members []city.StationID) (cost int) {
 	for _, m := range members {
-		cost += a.site(id).cost(a.site(m))
+		cost += top.site(id).cost(top.site(m))
 	}
 	return cost
 }

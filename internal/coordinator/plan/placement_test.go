@@ -20,9 +20,9 @@ func testMergers(n, machines int) (mergers []view.Node) {
 func TestEveryStationLeadsOneLogAndFollowsTwo(t *testing.T) {
 	for n := 3; n < 30; n++ {
 		c, ids := testCity(t, n)
-		a := NewTopology(c)
-		a.UpdateLayout(a.Layout(testMergers(n%8+1, 1)))
-		groups, seats, alike := a.Place(ids, 0), map[city.StationID]int{}, 0
+		top := NewTopology(c)
+		top.UpdateLayout(top.Layout(testMergers(n%8+1, 1)))
+		groups, memberships, alike := top.Place(ids, 0), map[city.StationID]int{}, 0
 		sorted := func(id city.StationID) []city.StationID { return slices.Sorted(slices.Values(groups[id].Members)) }
 		for _, id := range ids {
 			members := groups[id].Members
@@ -30,32 +30,32 @@ func TestEveryStationLeadsOneLogAndFollowsTwo(t *testing.T) {
 				t.Fatalf("%d stations: group %d is %v", n, id, members)
 			}
 			for _, m := range members {
-				seats[m]++
+				memberships[m]++
 			}
 			alike += btoi(slices.Equal(sorted(id), sorted(members[1])))
 		}
-		if slices.Max(slices.Collect(maps.Values(seats))) != 3 || alike < n-8 {
-			t.Fatalf("%d stations: %d are in triples, and the seats are %v", n, alike, seats)
+		if slices.Max(slices.Collect(maps.Values(memberships))) != 3 || alike < n-8 {
+			t.Fatalf("%d stations: %d are in triples, and the memberships are %v", n, alike, memberships)
 		}
 	}
 }
 
 func TestCopiesAreKeptApart(t *testing.T) {
 	c, ids := testCity(t, 400)
-	a := NewTopology(c)
+	top := NewTopology(c)
 	for _, id := range ids {
-		a.UpdateNode(view.Node{Role: view.Station, Station: id, Machine: fmt.Sprint(id / 10), Zone: fmt.Sprint(id / 10 % 4)})
+		top.UpdateNode(view.Node{Role: view.Station, Station: id, Machine: fmt.Sprint(id / 10), Zone: fmt.Sprint(id / 10 % 4)})
 	}
-	a.UpdateLayout(a.Layout(testMergers(8, 8)))
-	abroad := 0
-	for id, g := range a.Place(ids, 0) {
-		cost := ring{a.site(g.Members[0]), a.site(g.Members[1]), a.site(g.Members[2])}.cost()
-		if abroad += btoi(cost > 0); cost >= sameZone {
+	top.UpdateLayout(top.Layout(testMergers(8, 8)))
+	crossTerritory := 0
+	for id, g := range top.Place(ids, 0) {
+		cost := ring{top.site(g.Members[0]), top.site(g.Members[1]), top.site(g.Members[2])}.cost()
+		if crossTerritory += btoi(cost > 0); cost >= sameZone {
 			t.Errorf("group %d, %v, costs %d", id, g.Members, cost)
 		}
 	}
-	if abroad > len(ids)/10 {
-		t.Errorf("%d groups span territories", abroad)
+	if crossTerritory > len(ids)/10 {
+		t.Errorf("%d groups span territories", crossTerritory)
 	}
 }
 
@@ -79,7 +79,7 @@ func TestALayoutNamesEveryStationOnceAndSplitsEachPair(t *testing.T) {
 	}
 }
 
-func TestAFormerMemberThatStillHoldsTheLogTakesTheSeatOfOneThatIsAway(t *testing.T) {
+func TestAFormerMemberThatStillHoldsTheLogReplacesOneThatIsDown(t *testing.T) {
 	c, _ := testCity(t, 6)
 	moves := NewTopology(c).Repair(ClusterState{
 		Groups: map[city.StationID]view.Group{1: {Members: []city.StationID{1, 3, 0}, InitialMembers: []city.StationID{1, 3, 5}}},
@@ -91,11 +91,11 @@ func TestAFormerMemberThatStillHoldsTheLogTakesTheSeatOfOneThatIsAway(t *testing
 	}
 }
 
-func BenchmarkFounding(b *testing.B) {
+func BenchmarkBootstrap(b *testing.B) {
 	c, ids := testCity(b, 4000)
 	for b.Loop() {
-		a := NewTopology(c)
-		a.UpdateLayout(a.Layout(testMergers(20, 20)))
-		a.Place(ids, 0)
+		top := NewTopology(c)
+		top.UpdateLayout(top.Layout(testMergers(20, 20)))
+		top.Place(ids, 0)
 	}
 }

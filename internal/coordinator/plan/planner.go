@@ -17,7 +17,7 @@ type Mode string
 const (
 	Off       Mode = "off"
 	Fractions Mode = "fractions"
-	Full      Mode = "full" // fractions and allowances
+	Full      Mode = "full" // fractions and thinning
 )
 
 // Settings are the operator's choices.
@@ -26,13 +26,13 @@ type Settings struct {
 	ErrorBudget float64 // the part of each query's bound that a thinned cell may spend
 }
 
-// Marks, as parts of a station's limit. The gaps between them are what keeps the plan from flapping.
+// Watermarks, as fractions of a station's limit. The gaps between them keep the plan from flapping.
 const (
-	highMark   = 0.8  // above it, load is moved off
-	targetMark = 0.6  // down to here, and onto others up to here
-	gentleMark = 0.25 // but first only up to here, for a taker's own frames queue behind those that it borrows
-	lastResort = 0.7
-	lowMark    = 0.45 // up to here, loans are taken back
+	highMark       = 0.8  // load is moved off a station above this
+	targetMark     = 0.6  // until it is down to this; destinations are filled up to this
+	preferredMark  = 0.25 // destinations are first filled only to this, because transferred slots delay their own frames
+	lastResortMark = 0.7  // the last Replan
+	lowMark        = 0.45 // slots return as long as their home stays below this
 )
 
 const (
@@ -42,16 +42,15 @@ const (
 
 // A Planner decides what fraction of each cell each station processes, and which cells may be thinned.
 //
-// It works from changes. A report costs it a few sums, and marks the station if it is near a
-// limit. A re-plan looks at the marked stations and at the cells that already have a plan,
-// and never at the rest of the cells or at the queries that are elsewhere.
+// It is incremental. A heartbeat costs a few additions, and queues the station if it is near a limit. Replan looks only at
+// queued stations and at cells that already have a plan.
 //
-// Reports trail the plan by a second or two. So the planner judges a station by its measured use
-// plus the shift that the plan has yet to bring, and does not shed the same load twice.
+// Heartbeats lag the plan by a second or two. So a station's load is its measured use plus the change that the plan has yet
+// to cause. This keeps the planner from moving the same load twice.
 type Planner struct {
 	settings Settings
 	city     *city.City
-	atlas    *Topology
+	topology *Topology
 	view     *view.View
 	bounds   bounds
 
@@ -59,21 +58,21 @@ type Planner struct {
 	groups   map[city.StationID]*group
 	ordered  []*group // by id
 
-	busiest *station // whose pace is the best guess at an idle station's
-	marked  []*station
-	began   time.Duration // at the first report
+	busiest *station // its coresPerCost is the best estimate for an idle station
+	queued  []*station
+	started time.Duration // at the first heartbeat
 	last    time.Duration // re-plan
 
-	moving map[grid.Cell]*motion
-	wanted map[grid.Cell]time.Duration // when each allowance was last called for
+	moving           map[grid.Cell]*pendingMove
+	thinningNeededAt map[grid.Cell]time.Duration // when a station last needed each cell thinned
 }
 
-// NewPlanner returns a planner that follows v, and must be shown each change of it, starting with the whole.
-func NewPlanner(settings Settings, c *city.City, atlas *Topology, v *view.View) *Planner {
+// NewPlanner returns a planner that reads v. Call ApplyView with a snapshot of v, and then with every change.
+func NewPlanner(settings Settings, c *city.City, topology *Topology, v *view.View) *Planner {
 	return &Planner{
-		settings: settings, city: c, atlas: atlas, view: v, bounds: newBounds(&c.Grid), began: never,
+		settings: settings, city: c, topology: topology, view: v, bounds: newBounds(&c.Grid), started: never,
 		stations: map[city.StationID]*station{}, groups: map[city.StationID]*group{},
-		moving: map[grid.Cell]*motion{}, wanted: map[grid.Cell]time.Duration{},
+		moving: map[grid.Cell]*pendingMove{}, thinningNeededAt: map[grid.Cell]time.Duration{},
 	}
 }
 
@@ -97,10 +96,12 @@ func (p *Planner) linkGroups() {
 	p.ordered = p.ordered[:0]
 	for _, id := range slices.Sorted(maps.Keys(p.view.Groups)) {
 		g := p.group(id)
-		g.members, g.draining = g.members[:0], false
+		g.members = g.members[:0]
+		g.draining = false
 		for _, m := range p.view.Groups[id].Members {
 			s := p.station(m)
-			g.members, s.groups = append(g.members, s), append(s.groups, g)
+			g.members = append(g.members, s)
+			s.groups = append(s.groups, g)
 			g.draining = g.draining || p.view.Nodes[m.Name()].Draining
 		}
 		p.ordered = append(p.ordered, g)
@@ -110,7 +111,7 @@ func (p *Planner) linkGroups() {
 func (p *Planner) station(id city.StationID) *station {
 	s := p.stations[id]
 	if s == nil {
-		s = &station{site: p.atlas.site(id), at: -never, relieved: -never, growth: 1, limit: [...]float64{1, 1}}
+		s = &station{site: p.topology.site(id), at: -never, relievedAt: -never, growth: 1, limit: [...]float64{1, 1}}
 		p.stations[id] = s
 	}
 	return s
@@ -119,7 +120,7 @@ func (p *Planner) station(id city.StationID) *station {
 func (p *Planner) group(id city.StationID) *group {
 	g := p.groups[id]
 	if g == nil {
-		g = &group{id: id, own: p.station(id), calm: never, returned: -never, hold: leastHold}
+		g = &group{id: id, own: p.station(id), idleSince: never, returnedAt: -never, hold: minHold}
 		p.groups[id] = g
 	}
 	return g
@@ -127,31 +128,33 @@ func (p *Planner) group(id city.StationID) *group {
 
 // RecordLoad takes a station's load, and keeps it.
 func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.StationLoad) {
-	p.began = min(p.began, now)
-	s, best := p.station(id), 0.0
+	p.started = min(p.started, now)
+	s := p.station(id)
+	best := 0.0
 	if p.busiest != nil && p.busiest != s {
-		best = p.busiest.pace
+		best = p.busiest.coresPerCost
 	}
-	s.take(now, load, best)
+	s.record(now, load, best)
 	if b := p.busiest; b == nil || !b.fresh(now) || s.work.cost(cpu) > b.work.cost(cpu) {
 		p.busiest = s
 	}
 	for i := range load.Groups {
-		said := &load.Groups[i]
-		if row, exists := p.view.Groups[said.Group]; exists && said.Leading && said.Epoch == row.Epoch {
-			p.group(said.Group).take(now, s, said)
+		reported := &load.Groups[i]
+		if row, exists := p.view.Groups[reported.Group]; exists && reported.Leading && reported.Epoch == row.Epoch {
+			p.group(reported.Group).record(now, s, reported)
 		}
 	}
-	pressed := max(s.use[cpu]/s.limit[cpu], s.use[uplink]/s.limit[uplink]) * s.growth
-	if !s.marked && p.settings.Mode != Off && (pressed > targetMark || s.unrelieved || p.slowToDeliver(s, soonEnough)) {
-		s.marked, p.marked = true, append(p.marked, s)
+	expected := max(s.use[cpu]/s.limit[cpu], s.use[uplink]/s.limit[uplink]) * s.growth
+	if !s.queued && p.settings.Mode != Off && (expected > targetMark || s.overloaded || p.slowToDeliver(s, stopThinningAt)) {
+		s.queued = true
+		p.queued = append(p.queued, s)
 	}
 }
 
 // Due is when Replan should next be called.
 func (p *Planner) Due() time.Duration {
 	switch {
-	case len(p.marked) > 0:
+	case len(p.queued) > 0:
 		return p.last + replanGap
 	case len(p.view.Plan) > 0:
 		return p.last + time.Second
@@ -162,40 +165,41 @@ func (p *Planner) Due() time.Duration {
 // Replan returns changes to the view's plan. They must be in the view before it is called again.
 func (p *Planner) Replan(now time.Duration) view.Changes[grid.Cell, view.CellPlan] {
 	p.last = now
-	d := p.newDraft(now)
+	pr := p.newProposal(now)
 	if p.settings.Mode == Off {
-		return view.Changes[grid.Cell, view.CellPlan]{Drop: d.planned}
+		return view.Changes[grid.Cell, view.CellPlan]{Drop: pr.planned}
 	}
 	// One re-plan takes a bounded time. The stations that are left over come first in the next.
 	const searches = 16
-	for len(p.marked) > 0 && d.searches < searches {
-		s := p.marked[0]
-		p.marked, s.marked = p.marked[1:], false
-		d.relieve(s)
-		d.allow(s)
+	for len(p.queued) > 0 && pr.searches < searches {
+		s := p.queued[0]
+		p.queued = p.queued[1:]
+		s.queued = false
+		pr.relieve(s)
+		pr.thin(s)
 	}
-	if now-p.began > staleAfter { // by then, whoever has not reported is missing
-		d.recall()
-		d.giveBack()
-		d.withdrawAllowances()
+	if now-p.started > staleAfter { // by then, a station that has sent no heartbeat is down
+		pr.cancelSilent()
+		pr.transferBack()
+		pr.expireThinning()
 	}
-	return d.changes()
+	return pr.changes()
 }
 
 // StillOverloaded is the number of stations that are above the high mark although all that could be moved has been.
 func (p *Planner) StillOverloaded() (n int) {
 	for _, s := range p.stations {
-		if s.unrelieved && s.fresh(p.last) {
+		if s.overloaded && s.fresh(p.last) {
 			n++
 		}
 	}
 	return n
 }
 
-// Held returns what a group last said of a cell.
+// Held returns the load that a group last reported for a cell.
 func (p *Planner) Held(group city.StationID, cell grid.Cell) wire.CellLoad {
 	if g := p.groups[group]; g != nil {
-		return g.holds(cell)
+		return g.cellLoad(cell)
 	}
 	return wire.CellLoad{}
 }

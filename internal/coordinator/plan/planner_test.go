@@ -22,7 +22,7 @@ const (
 )
 
 func TestASurgeThatTheStationsCanTakeMovesNothing(t *testing.T) {
-	f := newFleet(t, 30, Full, 1, 0)
+	f := newSimCluster(t, 30, Full, 1, 0)
 	f.run(3 * time.Second)
 	f.surge(0, 1, 2)
 	if f.run(20 * time.Second); f.edits != 0 {
@@ -30,16 +30,16 @@ func TestASurgeThatTheStationsCanTakeMovesNothing(t *testing.T) {
 	}
 }
 
-func TestASurgeIsSpreadHeldStillAndTakenBack(t *testing.T) {
+func TestASurgeIsSpreadKeptStableAndTakenBack(t *testing.T) {
 	for name, limits := range map[string][2]float64{"uplink": {1, roadsideUplink}, "CPU": {roadsideCores, 0}} {
 		t.Run(name, func(t *testing.T) {
-			f := newFleet(t, 60, Fractions, limits[0], limits[1])
+			f := newSimCluster(t, 60, Fractions, limits[0], limits[1])
 			f.run(3 * time.Second)
 			rising := max(f.surge(0, 1, 2), f.run(2*time.Second))
 			held := f.run(4 * time.Second)
 			edits := f.edits
 			held = max(held, f.run(time.Minute))
-			t.Logf("strain %.2f while rising and %.2f after; %d edits; %d takers of %d cells", rising, held, edits, len(f.borrowed()), len(f.view.Plan))
+			t.Logf("utilization %.2f while rising and %.2f after; %d edits; %d destinations of %d cells", rising, held, edits, len(f.transferredIn()), len(f.view.Plan))
 			if rising > 1.2 || held > 0.85 || f.edits > edits+3 {
 				t.Errorf("%d further edits", f.edits-edits)
 			}
@@ -50,23 +50,23 @@ func TestASurgeIsSpreadHeldStillAndTakenBack(t *testing.T) {
 			}
 			clear(f.hot)
 			if f.run(30 * time.Second); len(f.view.Plan) != 0 {
-				t.Errorf("%d cells are still lent", len(f.view.Plan))
+				t.Errorf("%d cells are still transferred", len(f.view.Plan))
 			}
 		})
 	}
 }
 
-func TestASuddenOverloadIsAnsweredWithinTwoReports(t *testing.T) {
-	f := newFleet(t, 30, Fractions, 1, roadsideUplink)
+func TestASuddenOverloadIsAnsweredWithinTwoHeartbeats(t *testing.T) {
+	f := newSimCluster(t, 30, Fractions, 1, roadsideUplink)
 	f.run(3 * time.Second)
 	f.heat(0, 20, 250_000)
 	if f.run(2 * time.Second); len(f.view.Plan) == 0 {
-		t.Fatal("nothing is lent")
+		t.Fatal("nothing is transferred")
 	}
 }
 
-func TestOneCellIsSplitInProportionToTheTakersRoom(t *testing.T) {
-	f := newFleet(t, 9, Fractions, 1, 3e6)
+func TestOneCellIsSplitInProportionToTheDestinationsRoom(t *testing.T) {
+	f := newSimCluster(t, 9, Fractions, 1, 3e6)
 	f.uplinkLimit[0] = roadsideUplink
 	var large city.StationID
 	for slices.Contains(f.view.Groups[0].Members, large) {
@@ -75,28 +75,28 @@ func TestOneCellIsSplitInProportionToTheTakersRoom(t *testing.T) {
 	f.uplinkLimit[large] = 9e6
 	f.heat(0, 1, 200_000)
 	f.run(10 * time.Second)
-	borrowed := f.borrowed()
-	if len(borrowed) < 2 || f.strain() > highMark {
-		t.Fatalf("strain %.2f with %v", f.strain(), borrowed)
+	transferredIn := f.transferredIn()
+	if len(transferredIn) < 2 || f.utilization() > highMark {
+		t.Fatalf("utilization %.2f with %v", f.utilization(), transferredIn)
 	}
-	for id, readings := range borrowed {
-		if slices.Contains(f.view.Groups[0].Members, id) || id != large && readings*2.5 > borrowed[large] {
-			t.Errorf("station %d has three times the uplink: %v", large, borrowed)
+	for id, readings := range transferredIn {
+		if slices.Contains(f.view.Groups[0].Members, id) || id != large && readings*2.5 > transferredIn[large] {
+			t.Errorf("station %d has three times the uplink: %v", large, transferredIn)
 		}
 	}
 }
 
 func TestAWeakFollowerIsRelievedToo(t *testing.T) {
-	f := newFleet(t, 30, Fractions, 1, 0)
+	f := newSimCluster(t, 30, Fractions, 1, 0)
 	f.cpuLimit[f.view.Groups[0].Members[1]] = 0.03
 	f.surge(0)
-	if f.run(10 * time.Second); f.strain() > highMark+0.05 {
-		t.Fatalf("strain %.2f", f.strain())
+	if f.run(10 * time.Second); f.utilization() > highMark+0.05 {
+		t.Fatalf("utilization %.2f", f.utilization())
 	}
 }
 
 func TestRefusalsRevealALimitThatIsNotReported(t *testing.T) {
-	f := newFleet(t, 30, Fractions, 1, 0)
+	f := newSimCluster(t, 30, Fractions, 1, 0)
 	f.hidden[0] = 0.06
 	f.surge(0)
 	if f.run(10 * time.Second); f.load(0).Refused > 0 {
@@ -105,35 +105,35 @@ func TestRefusalsRevealALimitThatIsNotReported(t *testing.T) {
 }
 
 func TestWithNoRoomAnywhereNothingIsPassedAround(t *testing.T) {
-	f := newFleet(t, 9, Fractions, 1, 1e6)
+	f := newSimCluster(t, 9, Fractions, 1, 1e6)
 	f.surge(0)
 	f.run(10 * time.Second)
 	edits := f.edits
 	if f.run(time.Minute); f.edits > edits+2 || f.StillOverloaded() != 1 {
-		t.Fatalf("%d further edits, %d stations unrelieved", f.edits-edits, f.StillOverloaded())
+		t.Fatalf("%d further edits, %d stations overloaded", f.edits-edits, f.StillOverloaded())
 	}
 }
 
-func TestATakerThatSurgesOrDiesLosesItsLoans(t *testing.T) {
-	for _, fate := range []string{"surges", "dies"} {
-		f := newFleet(t, 60, Fractions, 1, roadsideUplink)
+func TestADestinationThatSurgesOrDiesLosesItsSlots(t *testing.T) {
+	for _, event := range []string{"surges", "dies"} {
+		f := newSimCluster(t, 60, Fractions, 1, roadsideUplink)
 		f.surge(0)
 		f.run(5 * time.Second)
-		var taker city.StationID
-		for f.borrowed()[taker] == 0 {
-			taker++
+		var destination city.StationID
+		for f.transferredIn()[destination] == 0 {
+			destination++
 		}
-		if f.dead[taker] = fate == "dies"; fate == "surges" {
-			f.surge(taker)
+		if f.dead[destination] = event == "dies"; event == "surges" {
+			f.surge(destination)
 		}
-		if f.run(12 * time.Second); f.borrowed()[taker] > 0 || f.strain() > highMark+0.05 {
-			t.Errorf("station %d %s: strain %.2f with %v", taker, fate, f.strain(), f.borrowed())
+		if f.run(12 * time.Second); f.transferredIn()[destination] > 0 || f.utilization() > highMark+0.05 {
+			t.Errorf("station %d %s: utilization %.2f with %v", destination, event, f.utilization(), f.transferredIn())
 		}
 	}
 }
 
 func TestANewLeaderKeepsThePlanThatItFinds(t *testing.T) {
-	f := newFleet(t, 30, Full, 1, roadsideUplink)
+	f := newSimCluster(t, 30, Full, 1, roadsideUplink)
 	f.surge(0)
 	f.run(40 * time.Second)
 	edits := f.edits
@@ -148,7 +148,7 @@ func TestANewLeaderKeepsThePlanThatItFinds(t *testing.T) {
 }
 
 func TestALoadThatComesAndGoesIsTakenBackEverMoreSlowly(t *testing.T) {
-	f := newFleet(t, 12, Fractions, 1, roadsideUplink)
+	f := newSimCluster(t, 12, Fractions, 1, roadsideUplink)
 	overloads := 0
 	for range 8 {
 		f.heat(0, 20, 200_000)
@@ -162,10 +162,10 @@ func TestALoadThatComesAndGoesIsTakenBackEverMoreSlowly(t *testing.T) {
 }
 
 func TestOnlyCellsWhoseQueriesAllowItAreThinned(t *testing.T) {
-	f := newFleet(t, 30, Full, 1, 25e6)
+	f := newSimCluster(t, 30, Full, 1, 25e6)
 	loose, exact := f.cells[0][0], f.cells[0][1]
-	f.ask("loose", loose, 0.01)
-	f.ask("exact", exact, 0)
+	f.addQuery("loose", loose, 0.01)
+	f.addQuery("exact", exact, 0)
 	f.heat(0, 2, 250_000)
 	f.run(5 * time.Second)
 	if row := f.view.Plan[loose]; row.ErrorBudget != 0.5 || len(row.Transfers) > 0 || !strings.Contains(row.Reason, "0.01") || len(f.view.Plan) != 1 {
@@ -174,16 +174,16 @@ func TestOnlyCellsWhoseQueriesAllowItAreThinned(t *testing.T) {
 	if f.run(time.Minute); f.edits != 1 {
 		t.Errorf("%d edits", f.edits)
 	}
-	f.ask("later", loose, 0)
+	f.addQuery("later", loose, 0)
 	if f.run(12 * time.Second); len(f.view.Plan) != 0 {
 		t.Fatal(f.view.Plan)
 	}
 }
 
-func TestTheSameReportsGiveTheSamePlan(t *testing.T) {
+func TestTheSameHeartbeatsGiveTheSamePlan(t *testing.T) {
 	var plans [2]map[grid.Cell]view.CellPlan
 	for i := range plans {
-		f := newFleet(t, 30, Full, roadsideCores, roadsideUplink)
+		f := newSimCluster(t, 30, Full, roadsideCores, roadsideUplink)
 		f.surge(0, 1)
 		plans[i] = f.view.Plan
 	}
@@ -226,10 +226,10 @@ func TestTheIndexOfBoundsAgreesWithAScan(t *testing.T) {
 }
 
 // BenchmarkReplan times the costliest re-plan: three stations in every 400 are found overloaded at
-// once, and need both loans and allowances. Further re-plans that finish the job are counted in.
+// once, and need both transfers and thinning. Further re-plans that finish the job are counted in.
 func BenchmarkReplan(b *testing.B) {
 	for _, size := range [][2]int{{400, 5000}, {4000, 100_000}} {
-		f := newFleet(b, size[0], Off, 1, roadsideUplink)
+		f := newSimCluster(b, size[0], Off, 1, roadsideUplink)
 		f.view.Queries = map[string]view.Query{}
 		for i := range size[1] {
 			f.view.Queries[fmt.Sprint(i)] = randomQuery(&f.view.City.Grid, f.random)
@@ -244,7 +244,7 @@ func BenchmarkReplan(b *testing.B) {
 		for _, id := range f.ids {
 			loads = append(loads, f.load(id))
 		}
-		report := func() {
+		sendHeartbeats := func() {
 			for id, load := range loads {
 				f.RecordLoad(f.now, city.StationID(id), load)
 			}
@@ -254,17 +254,17 @@ func BenchmarkReplan(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()
 				clear(f.view.Plan)
-				report()
+				sendHeartbeats()
 				b.StartTimer()
-				for len(f.marked) > 0 {
+				for len(f.queued) > 0 {
 					f.view.Apply(&view.Update{Since: 1, Plan: f.Replan(f.now)})
 				}
 			}
 			b.ReportMetric(float64(len(f.view.Plan)), "planned-cells")
 		})
-		b.Run(name+"/all-reports", func(b *testing.B) {
+		b.Run(name+"/all-heartbeats", func(b *testing.B) {
 			for b.Loop() {
-				report()
+				sendHeartbeats()
 			}
 		})
 	}

@@ -10,12 +10,12 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Health is what the leader makes of a node's reports.
+// Health is the leader's assessment of a node, from its heartbeats.
 type Health uint8
 
 const (
 	Dead     Health = iota // silent for so long that its work should go to others, or forgotten
-	Draining               // it reports, but is to have no work
+	Draining               // running, but its work is to go to others
 	Suspect                // silent for a while, or only just back
 	Alive
 )
@@ -24,7 +24,7 @@ const (
 type ClusterState struct {
 	Groups map[city.StationID]view.Group
 	Health map[city.StationID]Health
-	// Voters returns the stations that keep a group's log, have caught up and report, if the group has a leader.
+	// Voters returns the stations that keep a group's log, have caught up and are alive, if the group has a leader.
 	Voters func(group city.StationID) []city.StationID
 }
 
@@ -39,31 +39,31 @@ type Move struct {
 type repair struct {
 	*Topology
 	ClusterState
-	steady []city.StationID
-	seats  map[city.StationID]int
-	moves  []Move
+	alive       []city.StationID
+	memberships map[city.StationID]int
+	moves       []Move
 }
 
-func (a *Topology) newRepair(s ClusterState) *repair {
-	r := &repair{Topology: a, ClusterState: s, seats: map[city.StationID]int{}}
+func (top *Topology) newRepair(s ClusterState) *repair {
+	r := &repair{Topology: top, ClusterState: s, memberships: map[city.StationID]int{}}
 	for _, id := range slices.Sorted(maps.Keys(s.Health)) {
 		if s.Health[id] == Alive {
-			r.steady = append(r.steady, id)
+			r.alive = append(r.alive, id)
 		}
 	}
 	for _, g := range s.Groups {
 		for _, m := range g.Members {
-			r.seats[m]++
+			r.memberships[m]++
 		}
 	}
 	return r
 }
 
-// Repair replaces members that are away or draining, and then brings groups back towards their
-// founders. A move changes one member, and never takes away one that the log depends on. A station that
-// has no group yet gets one that begins at the given second.
-func (a *Topology) Repair(s ClusterState, first reading.Second) []Move {
-	r := a.newRepair(s)
+// Repair replaces members that are dead or draining, and then moves groups back towards their initial members. A move
+// changes one member, and never removes one that the log depends on. A station without a group gets one that starts at
+// first.
+func (top *Topology) Repair(s ClusterState, first reading.Second) []Move {
+	r := top.newRepair(s)
 	groups := slices.Sorted(maps.Keys(s.Groups))
 	// Each move copies a log, so only some are under way at a time.
 	budget := 16 + len(groups)/20
@@ -82,9 +82,9 @@ func (a *Topology) Repair(s ClusterState, first reading.Second) []Move {
 			r.rebalance(id)
 		}
 	}
-	for _, id := range r.steady {
+	for _, id := range r.alive {
 		if _, has := s.Groups[id]; !has {
-			if members := a.fill([]city.StationID{id}, r.steady, r.seats); members != nil {
+			if members := top.fill([]city.StationID{id}, r.alive, r.memberships); members != nil {
 				r.moves = append(r.moves, Move{id, NewGroup(members, 0, first), "the station is new"})
 			}
 		}
@@ -93,13 +93,13 @@ func (a *Topology) Repair(s ClusterState, first reading.Second) []Move {
 }
 
 // PlaceNextEpoch chooses the members of a lost group's next epoch. It returns nil if there are too few stations.
-func (a *Topology) PlaceNextEpoch(s ClusterState, group city.StationID) []city.StationID {
-	r := a.newRepair(s)
+func (top *Topology) PlaceNextEpoch(s ClusterState, group city.StationID) []city.StationID {
+	r := top.newRepair(s)
 	var members []city.StationID
 	if s.Health[group] == Alive {
 		members = append(members, group)
 	}
-	return a.fill(members, r.steady, r.seats)
+	return top.fill(members, r.alive, r.memberships)
 }
 
 func (r *repair) catchingUp(group city.StationID) bool {
@@ -116,18 +116,18 @@ func (r *repair) replace(group city.StationID) {
 			continue
 		}
 		if next, found := r.successor(group, m); found {
-			r.move(group, m, next, [...]string{Dead: "is away", Draining: "is being drained"}[r.Health[m]])
+			r.move(group, m, next, [...]string{Dead: "is down", Draining: "is being drained"}[r.Health[m]])
 			return
 		}
 	}
 }
 
-// successor chooses who takes a member's seat. If the others do not hold the log, only a station that already does
-// can help: a former member, still in the roster because the one that was to relieve it never caught up.
+// successor chooses a member's replacement. If the other members do not all have the log, only a station that already has it
+// can help: a former member that is still in the Raft membership because its own replacement never caught up.
 func (r *repair) successor(group, member city.StationID) (city.StationID, bool) {
 	members, voters := r.Groups[group].Members, r.Voters(group)
-	if r.holdWithout(group, member) {
-		return r.bestPartner(without(members, member), members, r.steady, r.seats)
+	if r.othersHoldLog(group, member) {
+		return r.bestPartner(without(members, member), members, r.alive, r.memberships)
 	}
 	at := slices.IndexFunc(voters, func(v city.StationID) bool { return r.Health[v] == Alive && !slices.Contains(members, v) })
 	if at < 0 || slices.Contains(voters, member) {
@@ -136,68 +136,69 @@ func (r *repair) successor(group, member city.StationID) (city.StationID, bool) 
 	return voters[at], true
 }
 
-// holdWithout reports whether the other members hold the group's log.
-func (r *repair) holdWithout(group, member city.StationID) bool {
+// othersHoldLog reports whether the other members hold the group's log.
+func (r *repair) othersHoldLog(group, member city.StationID) bool {
 	voters := r.Voters(group)
 	return !slices.ContainsFunc(r.Groups[group].Members, func(m city.StationID) bool {
 		return m != member && !slices.Contains(voters, m)
 	})
 }
 
-// rebalance gives a seat back to the group's own station or a founder, or else moves a stand-in's seat to an idler station.
+// rebalance replaces a substitute member with the group's own station, an initial member, or a station with fewer logs.
 func (r *repair) rebalance(group city.StationID) {
 	g := r.Groups[group]
-	rightful := func(m city.StationID) bool { return m == group || slices.Contains(g.InitialMembers, m) }
+	original := func(m city.StationID) bool { return m == group || slices.Contains(g.InitialMembers, m) }
 	spare := g.Members[len(g.Members)-1]
 	for _, m := range g.Members {
 		if r.Health[m] != Alive {
 			return
 		}
-		if !rightful(m) {
+		if !original(m) {
 			spare = m
 		}
 	}
 	switch {
 	case r.Health[group] == Alive && !slices.Contains(g.Members, group):
-		if r.whole(group) {
+		if r.fullyReplicated(group) {
 			r.move(group, spare, group, "makes way for the group's own station")
 		}
-	case !rightful(spare) && r.whole(group):
-		r.relieve(group, spare)
+	case !original(spare) && r.fullyReplicated(group):
+		r.replaceSubstitute(group, spare)
 	}
 }
 
-// whole reports whether all three members hold the group's log.
-func (r *repair) whole(group city.StationID) bool { return r.holdWithout(group, -1) }
+// fullyReplicated reports whether all three members hold the group's log.
+func (r *repair) fullyReplicated(group city.StationID) bool { return r.othersHoldLog(group, -1) }
 
-func (r *repair) relieve(group, standIn city.StationID) {
+func (r *repair) replaceSubstitute(group, substitute city.StationID) {
 	g := r.Groups[group]
-	for _, founder := range g.InitialMembers {
-		if r.Health[founder] == Alive && !slices.Contains(g.Members, founder) {
-			r.move(group, standIn, founder, "stood in for a founder that is back")
+	for _, initial := range g.InitialMembers {
+		if r.Health[initial] == Alive && !slices.Contains(g.Members, initial) {
+			r.move(group, substitute, initial, "was substituting for an initial member that is back")
 			return
 		}
 	}
-	if r.seats[standIn] <= city.GroupSize {
+	if r.memberships[substitute] <= city.GroupSize {
 		return
 	}
-	others := without(g.Members, standIn)
-	next, found := r.bestPartner(others, g.Members, r.steady, r.seats)
-	if found && r.seats[next]+2 <= r.seats[standIn] && r.suitability(next, others) <= r.suitability(standIn, others) {
-		r.move(group, standIn, next, "keeps more logs than others")
+	others := without(g.Members, substitute)
+	next, found := r.bestPartner(others, g.Members, r.alive, r.memberships)
+	if found && r.memberships[next]+2 <= r.memberships[substitute] && r.placementCost(next, others) <= r.placementCost(substitute, others) {
+		r.move(group, substitute, next, "keeps more logs than others")
 	}
 }
 
 func (r *repair) move(group, from, to city.StationID, why string) {
 	g := r.Groups[group]
-	if g.Members = without(g.Members, from); to == group {
+	g.Members = without(g.Members, from)
+	if to == group {
 		g.Members = slices.Insert(g.Members, 0, to)
 	} else {
 		g.Members = append(g.Members, to)
 	}
-	r.seats[from]--
-	r.seats[to]++
-	r.moves = append(r.moves, Move{group, g, fmt.Sprintf("%s takes the seat of %s, which %s", to.Name(), from.Name(), why)})
+	r.memberships[from]--
+	r.memberships[to]++
+	r.moves = append(r.moves, Move{group, g, fmt.Sprintf("%s replaces %s, which %s", to.Name(), from.Name(), why)})
 }
 
 func without(members []city.StationID, m city.StationID) []city.StationID {

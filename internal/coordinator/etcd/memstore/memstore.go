@@ -20,13 +20,13 @@ type Store struct {
 // A Term is a coordinator.Store.
 type Term struct {
 	store *Store
-	tear  int // negative for never
+	tear  int // the number of rows after which the next commit fails; negative for never
 }
 
 // ErrTorn is the error of a commit that was cut short.
 var ErrTorn = errors.New("the store did not reply")
 
-// Elect ends the present term, without its holder's knowledge. It returns the next, and the rows as that finds them.
+// Elect ends the current term without telling its holder. It returns a new term and the stored rows.
 func (s *Store) Elect() (*Term, []etcd.Row) {
 	if s.Rows == nil {
 		s.Rows = map[string][]byte{}
@@ -55,7 +55,9 @@ func (t *Term) Commit(rows []etcd.Row) error {
 	}
 	var err error
 	if t.tear >= 0 {
-		rows, err, t.tear = rows[:min(t.tear, len(rows))], ErrTorn, -1
+		rows = rows[:min(t.tear, len(rows))]
+		err = ErrTorn
+		t.tear = -1
 	}
 	for _, row := range rows {
 		if t.store.Rows[row.Key] = row.Value; len(row.Value) == 0 {

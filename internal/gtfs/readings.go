@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Why a report is no reading.
+// Reasons why a report cannot become a reading.
 const (
 	NoID       = "no_id"
 	NoTime     = "no_time"
@@ -45,7 +45,8 @@ func (b *Bridge) newReadings(feed *realtime.FeedMessage, poll *Poll) []reading.R
 			if !known {
 				last = b.last[r.Vehicle]
 			}
-			if fixes[r.Vehicle] = (fix{r.Time, r.Position}); fixes[r.Vehicle] == last {
+			fixes[r.Vehicle] = (fix{r.Time, r.Position})
+			if fixes[r.Vehicle] == last {
 				continue
 			}
 			r.Speed, why = b.speed(entity.Vehicle.Position, last, fixes[r.Vehicle])
@@ -96,11 +97,11 @@ func (b *Bridge) speed(p *realtime.Position, last, now fix) (_ reading.Speed, wh
 }
 
 func metres(p, q grid.Point) float64 {
-	squeeze := grid.Box{Min: p, Max: q}.LonScale()
-	return math.Hypot((float64(q.X)-float64(p.X))*squeeze, float64(q.Y)-float64(p.Y)) / grid.UnitsPerDegree * grid.MetresPerDegree
+	lonScale := grid.Box{Min: p, Max: q}.LonScale()
+	return math.Hypot((float64(q.X)-float64(p.X))*lonScale, float64(q.Y)-float64(p.Y)) / grid.UnitsPerDegree * grid.MetresPerDegree
 }
 
-func ages(readings []reading.Reading, now time.Time) (median, most int64) {
+func ages(readings []reading.Reading, now time.Time) (median, oldest int64) {
 	if len(readings) == 0 {
 		return 0, 0
 	}

@@ -15,16 +15,16 @@ import (
 const leaseSeconds = 3
 
 // An etcd with its default settings takes 128 operations and 1.5 MiB in a transaction.
-var outsideLimits = limits{rows: 120, bytes: 5 << 18}
+var externalLimits = limits{rows: 120, bytes: 5 << 18}
 
-// Outside is an etcd that somebody else runs.
-type Outside struct {
+// External is an etcd cluster that is run separately from Gridline.
+type External struct {
 	client       *clientv3.Client
 	name, prefix string
 }
 
 // Dial returns the etcd at the given URLs, as used by the coordinator of that name. All keys start with prefix.
-func Dial(urls []string, prefix, name string, security *tls.Config) (*Outside, error) {
+func Dial(urls []string, prefix, name string, security *tls.Config) (*External, error) {
 	client, err := clientv3.New(clientv3.Config{
 		Endpoints: urls, TLS: security, Logger: zap.NewNop(),
 		DialKeepAliveTime: 10 * time.Second, DialKeepAliveTimeout: 3 * time.Second,
@@ -32,22 +32,22 @@ func Dial(urls []string, prefix, name string, security *tls.Config) (*Outside, e
 	if err != nil {
 		return nil, fmt.Errorf("--etcd: %w", err)
 	}
-	return &Outside{client, name, prefix}, nil
+	return &External{client, name, prefix}, nil
 }
 
 // Start implements Backend.
-func (o *Outside) Start(context.Context) error { return nil }
+func (o *External) Start(context.Context) error { return nil }
 
 // Close implements Backend.
-func (o *Outside) Close() { o.client.Close() }
+func (o *External) Close() { o.client.Close() }
 
 // ReadLocal implements Backend.
-func (o *Outside) ReadLocal(ctx context.Context, prefix string) ([]Row, error) {
-	return glance(ctx, o.client, o.prefix+rowsKey, prefix)
+func (o *External) ReadLocal(ctx context.Context, prefix string) ([]Row, error) {
+	return readLocal(ctx, o.client, o.prefix+rowsKey, prefix)
 }
 
 // Campaign implements Backend.
-func (o *Outside) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
+func (o *External) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
 	key := o.prefix + leaderKey
 	for {
 		try, cancel := context.WithTimeout(ctx, requestTimeout)
@@ -59,14 +59,14 @@ func (o *Outside) Campaign(ctx context.Context, follow func(leader string)) (*Te
 		if len(r.Kvs) > 0 {
 			follow(string(r.Kvs[0].Value))
 			awaitChange(ctx, o.client, key, r.Header.Revision)
-		} else if term, err := o.claim(ctx, key); !errors.Is(err, ErrDeposed) {
+		} else if term, err := o.acquire(ctx, key); !errors.Is(err, ErrDeposed) {
 			return term, err
 		}
 	}
 }
 
-// claim writes the leader key, unless another coordinator was quicker, and keeps it alive for the term.
-func (o *Outside) claim(ctx context.Context, key string) (*Term, error) {
+// acquire writes the leader key, unless another coordinator was quicker, and keeps it alive for the term.
+func (o *External) acquire(ctx context.Context, key string) (*Term, error) {
 	try, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
 	lease, err := o.client.Grant(try, leaseSeconds)
@@ -81,12 +81,12 @@ func (o *Outside) claim(ctx context.Context, key string) (*Term, error) {
 	if !r.Succeeded {
 		return nil, ErrDeposed
 	}
-	term := newTerm(ctx, o.client, o.prefix, outsideLimits, r.Header.Revision)
+	term := newTerm(ctx, o.client, o.prefix, externalLimits, r.Header.Revision)
 	go o.keepAlive(term, lease.ID)
 	return term, nil
 }
 
-func (o *Outside) keepAlive(term *Term, lease clientv3.LeaseID) {
+func (o *External) keepAlive(term *Term, lease clientv3.LeaseID) {
 	if renewals, err := o.client.KeepAlive(term.ctx, lease); err == nil {
 		for range renewals {
 		}
@@ -94,5 +94,5 @@ func (o *Outside) keepAlive(term *Term, lease clientv3.LeaseID) {
 	term.cancel(errors.New("the leader's lease ran out"))
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
-	o.client.Revoke(ctx, lease) // only to spare the next leader the wait
+	o.client.Revoke(ctx, lease) // so that the next leader need not wait for it to expire
 }

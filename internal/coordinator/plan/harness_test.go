@@ -22,7 +22,8 @@ func testCity(t testing.TB, stations int) (*city.City, []city.StationID) {
 	random := rand.New(rand.NewPCG(1, 1))
 	var ids []city.StationID
 	for i := range city.StationID(stations) {
-		f.Stations, ids = append(f.Stations, city.Station{ID: i, Lon: side * random.Float64(), Lat: side * random.Float64()}), append(ids, i)
+		f.Stations = append(f.Stations, city.Station{ID: i, Lon: side * random.Float64(), Lat: side * random.Float64()})
+		ids = append(ids, i)
 	}
 	c, err := city.New(f)
 	if err != nil {
@@ -32,15 +33,15 @@ func testCity(t testing.TB, stations int) (*city.City, []city.StationID) {
 }
 
 const (
-	tick     = 100 * time.Millisecond
-	handOver = time.Second // from a plan to its being in force
-	// usualRate is the readings a second in a cell that is not hot.
-	usualRate = 100
+	tick          = 100 * time.Millisecond
+	transferDelay = time.Second // from a plan to its being in force
+	// baseRate is the readings a second in a cell that is not hot.
+	baseRate = 100
 )
 
-// A fleet is a model of stations under a planner. Their costs are not the planner's prices, they report at
-// different times and of the whole last second, what they measure is noisy, and they obey a plan only after a delay.
-type fleet struct {
+// A simCluster models stations under a planner. To keep the planner honest, their costs differ from unitCosts, their
+// heartbeats are staggered, averaged over a second and noisy, and a plan takes effect only after a delay.
+type simCluster struct {
 	testing.TB
 	*Planner
 	view   *view.View
@@ -66,9 +67,9 @@ type demand struct {
 	cells []map[grid.Cell]float64 // by group, for cells that are hot or have a plan
 }
 
-func newFleet(t testing.TB, stations int, mode Mode, cores, uplink float64) *fleet {
+func newSimCluster(t testing.TB, stations int, mode Mode, cores, uplink float64) *simCluster {
 	c, ids := testCity(t, stations)
-	f := &fleet{
+	f := &simCluster{
 		TB: t, view: &view.View{City: c, Plan: map[grid.Cell]view.CellPlan{}}, ids: ids, cells: make([][]grid.Cell, stations),
 		random: rand.New(rand.NewPCG(3, 3)), hot: map[grid.Cell]float64{}, hidden: map[city.StationID]float64{}, dead: map[city.StationID]bool{},
 	}
@@ -76,27 +77,28 @@ func newFleet(t testing.TB, stations int, mode Mode, cores, uplink float64) *fle
 		f.cells[c.Home(cell)] = append(f.cells[c.Home(cell)], cell)
 	}
 	for range ids {
-		f.cpuLimit, f.uplinkLimit = append(f.cpuLimit, cores), append(f.uplinkLimit, uplink)
+		f.cpuLimit = append(f.cpuLimit, cores)
+		f.uplinkLimit = append(f.uplinkLimit, uplink)
 	}
 	f.view.Groups = NewTopology(c).Place(ids, 0)
 	f.newLeader(mode)
 	return f
 }
 
-func (f *fleet) newLeader(mode Mode) {
+func (f *simCluster) newLeader(mode Mode) {
 	f.Planner = NewPlanner(Settings{mode, 0.5}, f.view.City, NewTopology(f.view.City), f.view)
 	f.ApplyView(f.view.Snapshot())
 }
 
 // heat gives some cells of a station the given readings a second between them.
-func (f *fleet) heat(id city.StationID, cells int, readings float64) {
+func (f *simCluster) heat(id city.StationID, cells int, readings float64) {
 	cells = min(cells, len(f.cells[id]))
 	for _, cell := range f.cells[id][:cells] {
-		f.hot[cell] = max(usualRate, readings/float64(cells))
+		f.hot[cell] = max(baseRate, readings/float64(cells))
 	}
 }
 
-func (f *fleet) ask(id string, cell grid.Cell, epsilon float64) {
+func (f *simCluster) addQuery(id string, cell grid.Cell, epsilon float64) {
 	b := f.view.City.Grid.Bounds(cell)
 	u := &view.Update{Since: 1}
 	u.Queries.Put = map[string]view.Query{id: {Area: [][][]grid.Point{{{b.Min, {X: b.Max.X, Y: b.Min.Y}, b.Max}}}, Epsilon: epsilon}}
@@ -104,34 +106,36 @@ func (f *fleet) ask(id string, cell grid.Cell, epsilon float64) {
 	f.ApplyView(u)
 }
 
-func (f *fleet) inForce() map[grid.Cell]view.CellPlan {
-	return f.plans[max(0, len(f.plans)-1-int(handOver/tick))]
+func (f *simCluster) inForce() map[grid.Cell]view.CellPlan {
+	return f.plans[max(0, len(f.plans)-1-int(transferDelay/tick))]
 }
 
-func (f *fleet) owners(cell grid.Cell) map[city.StationID]reading.Slots {
+func (f *simCluster) owners(cell grid.Cell) map[city.StationID]reading.Slots {
 	home := f.view.City.Home(cell)
 	owners := map[city.StationID]reading.Slots{home: reading.AllSlots}
-	for _, loan := range f.inForce()[cell].Transfers {
-		if owners[home]&loan.Slots != loan.Slots || owners[loan.To] != 0 {
-			f.Fatalf("cell %d is lent twice: %+v", cell, f.inForce()[cell])
+	for _, transfer := range f.inForce()[cell].Transfers {
+		if owners[home]&transfer.Slots != transfer.Slots || owners[transfer.To] != 0 {
+			f.Fatalf("cell %d is transferred twice: %+v", cell, f.inForce()[cell])
 		}
-		owners[home], owners[loan.To] = owners[home]&^loan.Slots, loan.Slots
+		owners[home] = owners[home] &^ transfer.Slots
+		owners[transfer.To] = transfer.Slots
 	}
 	return owners
 }
 
-func (f *fleet) demand() demand {
+func (f *simCluster) demand() demand {
 	d := demand{make([]work, len(f.ids)), make([]map[grid.Cell]float64, len(f.ids))}
 	for id, cells := range f.cells {
-		d.work[id] = work{heard: usualRate * float64(len(cells)), owned: usualRate * float64(len(cells))}
+		d.work[id] = work{received: baseRate * float64(len(cells)), owned: baseRate * float64(len(cells))}
 	}
 	special := maps.Clone(f.hot)
 	for cell := range f.inForce() {
-		special[cell] = max(special[cell], usualRate)
+		special[cell] = max(special[cell], baseRate)
 	}
 	for cell, rate := range special {
 		home := &d.work[f.view.City.Home(cell)]
-		home.heard, home.owned = home.heard+rate-usualRate, home.owned-usualRate
+		home.received = home.received + rate - baseRate
+		home.owned -= baseRate
 		for id, slots := range f.owners(cell) {
 			if d.work[id].owned += rate * slots.Fraction(); &d.work[id] != home {
 				home.forwarded += rate * slots.Fraction()
@@ -144,20 +148,20 @@ func (f *fleet) demand() demand {
 	}
 	for _, id := range f.ids {
 		for _, m := range f.view.Groups[id].Members[1:] {
-			d.work[m].followed += d.work[id].owned
+			d.work[m].replicated += d.work[id].owned
 		}
 	}
 	return d
 }
 
 func cores(w work) float64 {
-	return 0.01 + 1e-7*(0.8*w.heard+0.5*w.forwarded+2*w.owned+w.followed)
+	return 0.01 + 1e-7*(0.8*w.received+0.5*w.forwarded+2*w.owned+w.replicated)
 }
 
 func uplinkBytes(w work) float64 { return 2000 + 18*w.forwarded + 50*w.owned }
 
-// strain is the largest part of a limit that any station now needs.
-func (f *fleet) strain() (worst float64) {
+// utilization is the largest part of a limit that any station now needs.
+func (f *simCluster) utilization() (worst float64) {
 	for id, w := range f.history[len(f.history)-1].work {
 		if worst = max(worst, cores(w)/f.cpuLimit[id]); f.uplinkLimit[id] > 0 {
 			worst = max(worst, uplinkBytes(w)/f.uplinkLimit[id])
@@ -166,7 +170,7 @@ func (f *fleet) strain() (worst float64) {
 	return worst
 }
 
-func (f *fleet) load(id city.StationID) *wire.StationLoad {
+func (f *simCluster) load(id city.StationID) *wire.StationLoad {
 	var w work
 	cells := map[grid.Cell]float64{}
 	second := f.history[max(0, len(f.history)-int(time.Second/tick)):]
@@ -179,7 +183,7 @@ func (f *fleet) load(id city.StationID) *wire.StationLoad {
 	g := wire.GroupLoad{Group: id, Leading: true, Voting: true, Members: f.view.Groups[id].Members, Readings: int(w.owned)}
 	for _, cell := range f.cells[id][:min(32, len(f.cells[id]))] {
 		if _, special := cells[cell]; !special {
-			cells[cell] = usualRate
+			cells[cell] = baseRate
 		}
 	}
 	for cell, rate := range cells {
@@ -188,23 +192,24 @@ func (f *fleet) load(id city.StationID) *wire.StationLoad {
 	load := &wire.StationLoad{
 		CPU: min(cores(w)*(0.93+0.14*f.random.Float64()), f.cpuLimit[id]), CPULimit: f.cpuLimit[id],
 		Uplink: uplinkBytes(w), UplinkLimit: f.uplinkLimit[id],
-		Received: int(w.heard), Replicated: int(w.followed), Groups: []wire.GroupLoad{g},
+		Received: int(w.received), Replicated: int(w.replicated), Groups: []wire.GroupLoad{g},
 	}
 	if load.UplinkLimit > 0 {
 		load.Uplink = min(load.Uplink, load.UplinkLimit)
 	}
 	if most := f.hidden[id]; most > 0 && load.CPU > most {
-		load.CPU, load.Refused = most, int(w.heard*(1-most/load.CPU))
+		load.Refused = int(w.received * (1 - most/load.CPU))
+		load.CPU = most
 	}
 	return load
 }
 
-// run returns the worst strain that it saw.
-func (f *fleet) run(d time.Duration) (worst float64) {
+// run returns the worst utilization that it saw.
+func (f *simCluster) run(d time.Duration) (worst float64) {
 	for end := f.now + d; f.now < end; f.now += tick {
 		f.plans = append(f.plans, maps.Clone(f.view.Plan))
 		f.history = append(f.history, f.demand())
-		worst = max(worst, f.strain())
+		worst = max(worst, f.utilization())
 		for _, id := range f.ids {
 			if int(id)%10 == int(f.now/tick)%10 && !f.dead[id] {
 				f.RecordLoad(f.now, id, f.load(id))
@@ -222,8 +227,8 @@ func (f *fleet) run(d time.Duration) (worst float64) {
 	return worst
 }
 
-// surge takes stations to 250,000 readings a second each within 5 s, and returns the worst strain meanwhile.
-func (f *fleet) surge(ids ...city.StationID) (worst float64) {
+// surge takes stations to 250,000 readings a second each within 5 s, and returns the worst utilization meanwhile.
+func (f *simCluster) surge(ids ...city.StationID) (worst float64) {
 	for step := range 50 {
 		for _, id := range ids {
 			f.heat(id, 20, 5000*float64(step+1))
@@ -233,13 +238,13 @@ func (f *fleet) surge(ids ...city.StationID) (worst float64) {
 	return worst
 }
 
-// borrowed is the readings a second that the plan gives each taker.
-func (f *fleet) borrowed() map[city.StationID]float64 {
-	borrowed := map[city.StationID]float64{}
+// transferredIn is the readings a second that the plan gives each destination.
+func (f *simCluster) transferredIn() map[city.StationID]float64 {
+	transferredIn := map[city.StationID]float64{}
 	for cell, row := range f.view.Plan {
-		for _, loan := range row.Transfers {
-			borrowed[loan.To] += max(f.hot[cell], usualRate) * loan.Slots.Fraction()
+		for _, transfer := range row.Transfers {
+			transferredIn[transfer.To] += max(f.hot[cell], baseRate) * transfer.Slots.Fraction()
 		}
 	}
-	return borrowed
+	return transferredIn
 }

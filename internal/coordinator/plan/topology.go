@@ -1,13 +1,13 @@
-// Package plan decides where work goes. It is pure: it is told the facts and the time, and returns rows for the view.
+// Package plan decides where work goes. It is pure: it is given the cluster's state and the time, and returns rows for the view.
 //
 // It makes four kinds of decision, from the rarest to the most frequent:
 //
 //   - which pair of mergers answers for which part of the city (layout.go);
-//   - which three stations keep each log, at the founding (placement.go);
-//   - which station takes the seat of one that stays away or is drained (repair.go);
+//   - which three stations keep each log, at bootstrap (placement.go);
+//   - which station replaces a member that is dead or draining (repair.go);
 //   - what fraction of a hot cell each station processes, and how much error it may spend (planner.go).
 //
-// Every decision is advice. A wrong or stale one costs time, and never a count.
+// Correctness depends on none of these. A wrong or stale decision can delay an answer, but cannot change a count.
 package plan
 
 import (
@@ -19,10 +19,10 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// radioNeighbours is how many of a station's nearest others are taken to share its surges.
+// radioNeighbours is how many nearby stations are assumed to see the same surges as a station.
 const radioNeighbours = 8
 
-// What it costs to keep two copies of one log at a pair of stations. Each outweighs all that follow it.
+// Penalties for keeping two replicas of a log on a pair of stations. Each outweighs all those below it.
 const (
 	sameMachine    = 10_000
 	neighbours     = 1000
@@ -34,7 +34,7 @@ const (
 type site struct {
 	id            city.StationID
 	x, y          float64 // metres
-	reach         float64 // the square of the distance to its farthest radio neighbour; negative if it is not on the map
+	radiusSquared float64 // of the distance to its farthest radio neighbour; negative if it is not in the city file
 	machine, zone string
 	territory     int
 }
@@ -43,7 +43,7 @@ func (s *site) distance(t *site) float64 { return (s.x-t.x)*(s.x-t.x) + (s.y-t.y
 
 // near reports whether two stations are radio neighbours.
 func (s *site) near(t *site) bool {
-	return s.reach >= 0 && t.reach >= 0 && s.distance(t) <= max(s.reach, t.reach)
+	return s.radiusSquared >= 0 && t.radiusSquared >= 0 && s.distance(t) <= max(s.radiusSquared, t.radiusSquared)
 }
 
 // cost is how bad it is for two stations to keep the same log.
@@ -63,7 +63,7 @@ func (s *site) cost(t *site) (cost int) {
 	return cost
 }
 
-// An Topology knows where the stations are.
+// A Topology knows the stations' positions, machines, zones and territories.
 type Topology struct {
 	mapped []*site // those of the city file, in its order
 	sites  map[city.StationID]*site
@@ -71,56 +71,57 @@ type Topology struct {
 
 // NewTopology places the stations of the city file.
 func NewTopology(c *city.City) *Topology {
-	a := &Topology{sites: map[city.StationID]*site{}}
+	top := &Topology{sites: map[city.StationID]*site{}}
 	for _, s := range c.Stations {
 		at := &site{id: s.ID, x: s.Lon * c.Grid.Box.LonScale() * grid.MetresPerDegree, y: s.Lat * grid.MetresPerDegree}
-		a.mapped, a.sites[s.ID] = append(a.mapped, at), at
+		top.mapped = append(top.mapped, at)
+		top.sites[s.ID] = at
 	}
 	// In a small city most stations are near each other, and only the nearest can be avoided.
-	nearest := make([]float64, 1+min(radioNeighbours, len(a.mapped)/4))
-	for _, s := range a.mapped {
+	nearest := make([]float64, 1+min(radioNeighbours, len(top.mapped)/4))
+	for _, s := range top.mapped {
 		for i := range nearest {
 			nearest[i] = math.Inf(1)
 		}
-		for _, t := range a.mapped {
+		for _, t := range top.mapped {
 			if d := s.distance(t); d < nearest[len(nearest)-1] {
 				nearest[len(nearest)-1] = d
 				slices.Sort(nearest)
 			}
 		}
-		s.reach = nearest[len(nearest)-1]
+		s.radiusSquared = nearest[len(nearest)-1]
 	}
-	return a
+	return top
 }
 
 // site returns a station's site. One that is not in the city file is nobody's neighbour.
-func (a *Topology) site(id city.StationID) *site {
-	s := a.sites[id]
+func (top *Topology) site(id city.StationID) *site {
+	s := top.sites[id]
 	if s == nil {
-		s = &site{id: id, reach: -1}
-		a.sites[id] = s
+		s = &site{id: id, radiusSquared: -1}
+		top.sites[id] = s
 	}
 	return s
 }
 
 // Mapped reports whether a station is in the city file.
-func (a *Topology) Mapped(id city.StationID) bool {
-	return a.sites[id] != nil && a.sites[id].reach >= 0
+func (top *Topology) Mapped(id city.StationID) bool {
+	return top.sites[id] != nil && top.sites[id].radiusSquared >= 0
 }
 
 // UpdateNode notes a station's machine and zone.
-func (a *Topology) UpdateNode(n view.Node) {
+func (top *Topology) UpdateNode(n view.Node) {
 	if n.Role == view.Station {
-		s := a.site(n.Station)
+		s := top.site(n.Station)
 		s.machine, s.zone = n.Machine, n.Zone
 	}
 }
 
 // UpdateLayout notes the stations' territories.
-func (a *Topology) UpdateLayout(l view.Layout) {
+func (top *Topology) UpdateLayout(l view.Layout) {
 	for i, t := range l.Territories {
 		for _, id := range t.Homes {
-			a.site(id).territory = i
+			top.site(id).territory = i
 		}
 	}
 }
