@@ -184,7 +184,7 @@ groups:
           runbook: docs/runbook.md#gridlineclockwrong
 
       - alert: GridlineStrangersRefused
-        expr: rate(gridline_refused_strangers_total[5m]) + rate(gridline_refused_nodes_total[5m]) > 0.1
+        expr: rate(gridline_refused_unauthenticated_total[5m]) + rate(gridline_refused_nodes_total[5m]) > 0.1
         for: 10m
         labels: {severity: warning}
         annotations:

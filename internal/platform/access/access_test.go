@@ -52,7 +52,7 @@ func statusOf(_ *Principal, err error) int {
 	return http.StatusOK
 }
 
-func TestATokenThatIsOnItsWayIsWaitedForAndNoneIsCalledBadBeforeAnyAreKnown(t *testing.T) {
+func TestANewTokenIsWaitedForAndNoneIsRejectedBeforeTheFirstView(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		k := NewKeyring(DigestOf("root"))
 		early := statusOf(k.Find(t.Context(), "a"))
@@ -78,7 +78,7 @@ func TestRevokingATokenClosesItsConnectionsAndNoOthers(t *testing.T) {
 			}
 		}
 		k.ApplyView(recordsOf(api.Limits{}, "b"))
-		time.Sleep(2 * lastWords)
+		time.Sleep(2 * revokeDelay)
 		if got := [...]bool{conns[0].closed.Load(), conns[1].closed.Load(), conns[2].closed.Load()}; got != [...]bool{true, false, false} {
 			t.Errorf("closed: %v", got)
 		}
@@ -111,7 +111,7 @@ func TestAFloodGetsItsRateAndEvenItsRefusalsAreSlow(t *testing.T) {
 	})
 }
 
-func TestBytesArePacedEachWayButNotForTheRoot(t *testing.T) {
+func TestBytesAreThrottledEachWayButNotForTheRoot(t *testing.T) {
 	for _, limits := range []api.Limits{{BytesInPerS: 100_000}, {BytesOutPerS: 100_000}} {
 		synctest.Test(t, func(t *testing.T) {
 			for token, want := range map[string]time.Duration{"a": 9 * time.Second, "root": 0} {
@@ -155,11 +155,11 @@ func TestIdleConnectionsCountAgainstTheirTokenUntilTheyClose(t *testing.T) {
 	}
 }
 
-func TestAFullLobbyClosesTheConnectionThatHasWaitedLongest(t *testing.T) {
-	var lobby Unauthenticated
-	conns := make([]closer, maxStrangers+2)
+func TestTheOldestOfTooManyUnauthenticatedConnectionsIsClosed(t *testing.T) {
+	var unauthenticated Unauthenticated
+	conns := make([]closer, maxUnauthenticated+2)
 	for i := range conns {
-		if leave := lobby.Add(&conns[i]); i == 0 {
+		if leave := unauthenticated.Add(&conns[i]); i == 0 {
 			leave()
 		}
 	}
@@ -185,8 +185,8 @@ func FuzzNoRecordMakesATokenTheRoot(f *testing.F) {
 	f.Fuzz(func(t *testing.T, record []byte) {
 		k := NewKeyring(DigestOf("root"))
 		k.ApplyView(map[string][]byte{RecordPrefix + "a": record})
-		for _, p := range k.passes {
-			if !p.Limited() || p.rights&^everything != 0 {
+		for _, p := range k.principals {
+			if !p.Limited() || p.rights&^allRights != 0 {
 				t.Errorf("%s gives %v", record, p.rights.Names())
 			}
 		}

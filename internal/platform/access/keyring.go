@@ -13,41 +13,41 @@ import (
 
 // A Keyring is the tokens that one node knows. It is safe for concurrent use.
 type Keyring struct {
-	root     Digest // empty in an open cluster
-	rootPass *Principal
+	rootDigest Digest // empty in an open cluster
+	root       *Principal
 
-	mu      sync.Mutex
-	passes  map[Digest]*Principal // nil until the first See
-	changed chan struct{}         // closed and replaced by See
+	mu         sync.Mutex
+	principals map[Digest]*Principal // nil until the first ApplyView
+	changed    chan struct{}         // closed and replaced by ApplyView
 }
 
 // NewKeyring returns a keyring that knows only the root token. Without one, everybody is root.
 func NewKeyring(root Digest) *Keyring {
-	return &Keyring{root: root, rootPass: rootPass(), changed: make(chan struct{})}
+	return &Keyring{rootDigest: root, root: newRoot(), changed: make(chan struct{})}
 }
 
 // Disabled reports whether the node asks for no tokens.
-func (k *Keyring) Disabled() bool { return k.root == "" }
+func (k *Keyring) Disabled() bool { return k.rootDigest == "" }
 
-// ApplyView takes the tokens from among all the records there are, and revokes the passes of those that have gone.
+// ApplyView takes the tokens from among all the records there are, and revokes those that have gone.
 func (k *Keyring) ApplyView(records map[string][]byte) {
 	k.mu.Lock()
 	defer k.mu.Unlock()
 	old := map[string]*Principal{}
-	for _, p := range k.passes {
+	for _, p := range k.principals {
 		old[p.record] = p
 	}
-	k.passes = map[Digest]*Principal{}
+	k.principals = map[Digest]*Principal{}
 	for key, record := range records {
 		if !strings.HasPrefix(key, RecordPrefix) {
 			continue
 		}
 		var r Record
 		if p := old[string(record)]; p != nil {
-			k.passes[p.digest] = p
+			k.principals[p.digest] = p
 			delete(old, p.record)
 		} else if json.Unmarshal(record, &r) == nil {
-			k.passes[r.Digest] = newPass(r, string(record))
+			k.principals[r.Digest] = newPrincipal(r, string(record))
 		}
 	}
 	for _, p := range old {
@@ -57,22 +57,24 @@ func (k *Keyring) ApplyView(records map[string][]byte) {
 	k.changed = make(chan struct{})
 }
 
-// Find returns the pass of a token.
+// Find returns the principal of a token.
 func (k *Keyring) Find(ctx context.Context, secret string) (*Principal, error) {
 	if k.Disabled() {
-		return k.rootPass, nil
+		return k.root, nil
 	}
 	if secret == "" {
 		return nil, refuse(http.StatusUnauthorized, "this needs a token: send \"Authorization: Bearer TOKEN\", or in MQTT give it as the password")
 	}
 	// The time that a comparison of digests takes tells nothing about a secret.
 	digest := DigestOf(secret)
-	if digest == k.root {
-		return k.rootPass, nil
+	if digest == k.rootDigest {
+		return k.root, nil
 	}
 	for deadline := time.Now().Add(limits.UnknownTokenWait); ; {
 		k.mu.Lock()
-		p, informed, changed := k.passes[digest], k.passes != nil, k.changed
+		p := k.principals[digest]
+		loaded := k.principals != nil
+		changed := k.changed
 		k.mu.Unlock()
 		if p != nil {
 			return p, nil
@@ -83,8 +85,8 @@ func (k *Keyring) Find(ctx context.Context, secret string) (*Principal, error) {
 		case <-time.After(time.Until(deadline)):
 		case <-ctx.Done():
 		}
-		if !informed {
-			return nil, refuse(http.StatusServiceUnavailable, "this node has not been told the cluster's tokens yet")
+		if !loaded {
+			return nil, refuse(http.StatusServiceUnavailable, "this node has not received the cluster's tokens yet")
 		}
 		return nil, refuse(http.StatusUnauthorized, "the token is not known, or has been revoked")
 	}

@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// WithDefaults gives each limit that is 0 its usual value.
+// WithDefaults gives each limit that is 0 its default.
 func WithDefaults(l api.Limits) api.Limits {
 	return api.Limits{
 		Connections:  cmp.Or(l.Connections, 256),
@@ -35,46 +35,46 @@ const (
 	Followed
 	Questions
 	BodyBytes // bytes of a station's memory, for bodies that are being handled
-	stocks
+	numQuotas
 )
 
-var stockNames = [stocks]string{"connections", "subscribers", "followed", "questions", "body_bytes"}
+var quotaNames = [numQuotas]string{"connections", "subscribers", "followed", "questions", "body_bytes"}
 
-// bodiesAtOnce is how many of its largest bodies a token may have under way at a station.
-const bodiesAtOnce = 8
+// maxConcurrentBodies is how many of its largest bodies a token may have in progress at a station.
+const maxConcurrentBodies = 8
 
-func stocksOf(l api.Limits) [stocks]int {
-	return [stocks]int{l.Connections, l.Subscribers, l.Followed, l.Questions, bodiesAtOnce * l.BodyBytes}
+func quotasOf(l api.Limits) [numQuotas]int {
+	return [numQuotas]int{l.Connections, l.Subscribers, l.Followed, l.Questions, maxConcurrentBodies * l.BodyBytes}
 }
 
-// A meter limits a rate. Unlike a bucket it can be overdrawn, so it
-// takes an amount of any size, and one that is known only afterwards.
+// A meter limits a rate. Unlike a token bucket it may go below zero, so it accepts
+// an amount of any size, or one that is known only afterwards. The caller then has to wait.
 type meter struct {
 	perSecond float64
-	credit    time.Duration // how much unused time can be saved up
+	burst     time.Duration // how much unused time can be saved up
 
 	mu     sync.Mutex
-	paidAt time.Time // when all that has been spent will have been earned
+	freeAt time.Time // when the rate will have caught up with all that has been spent
 }
 
-// longestDebt keeps a huge amount at a tiny rate from overflowing.
-const longestDebt = 24 * time.Hour
+// maxPenalty keeps a huge amount at a tiny rate from overflowing.
+const maxPenalty = 24 * time.Hour
 
-// spend takes an amount, unless the meter is in debt for longer than tolerated. It returns the debt before and after.
+// spend takes an amount, unless the wait is already longer than tolerated. It returns the wait before and after.
 func (m *meter) spend(now time.Time, amount int, tolerated time.Duration) (before, after time.Duration) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	if earliest := now.Add(-m.credit); m.paidAt.Before(earliest) {
-		m.paidAt = earliest
+	if earliest := now.Add(-m.burst); m.freeAt.Before(earliest) {
+		m.freeAt = earliest
 	}
-	if before = m.paidAt.Sub(now); before <= tolerated {
-		m.paidAt = m.paidAt.Add(time.Duration(min(float64(amount)/m.perSecond, longestDebt.Seconds()) * float64(time.Second)))
+	if before = m.freeAt.Sub(now); before <= tolerated {
+		m.freeAt = m.freeAt.Add(time.Duration(min(float64(amount)/m.perSecond, maxPenalty.Seconds()) * float64(time.Second)))
 	}
-	return before, m.paidAt.Sub(now)
+	return before, m.freeAt.Sub(now)
 }
 
-// charge takes an amount in any case, and returns the debt.
+// charge takes an amount in any case, and returns the wait.
 func (m *meter) charge(amount int) time.Duration {
-	_, debt := m.spend(time.Now(), amount, 1<<63-1)
-	return debt
+	_, wait := m.spend(time.Now(), amount, 1<<63-1)
+	return wait
 }

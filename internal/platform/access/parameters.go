@@ -33,8 +33,8 @@ func checkParameters(u *url.URL, known []string) *Refusal {
 	return nil
 }
 
-// takingOnly lets a request reach h only if its URL has no parameters but the known ones.
-func takingOnly(known []string, h http.Handler) http.Handler {
+// withParameterCheck lets a request reach h only if its URL has no parameters but the known ones.
+func withParameterCheck(known []string, h http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if refusal := checkParameters(r.URL, known); refusal != nil {
 			refusal.Write(w)

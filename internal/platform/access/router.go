@@ -48,7 +48,7 @@ func (r *Router) Keyring() *Keyring { return r.keyring }
 
 // Handle adds a route, whose URLs may have only the parameters named. It must not be called once the router serves.
 func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters ...string) {
-	h = takingOnly(parameters, h)
+	h = withParameterCheck(parameters, h)
 	r.routes = append(r.routes, Route{pattern, needs.Names()})
 	r.mux.HandleFunc(pattern, func(w http.ResponseWriter, request *http.Request) {
 		if needs&Public != 0 || needs&Local != 0 && FromThisMachine(request) {
@@ -57,27 +57,29 @@ func (r *Router) Handle(pattern string, needs Rights, h http.Handler, parameters
 		}
 		p, err := r.admit(request, needs)
 		if refusal, refused := errors.AsType[*Refusal](err); refused {
-			r.turnAway(w, refusal)
+			r.reject(w, refusal)
 			return
 		}
-		request = request.WithContext(context.WithValue(request.Context(), passKey{}, p))
+		request = request.WithContext(context.WithValue(request.Context(), principalKey{}, p))
 		if p.Limited() {
-			request.Body, w = pacedBody{http.MaxBytesReader(w, request.Body, int64(p.Limits.BodyBytes)), p}, pacedReply{w, p}
+			request.Body = throttledBody{http.MaxBytesReader(w, request.Body, int64(p.Limits.BodyBytes)), p}
+			w = throttledWriter{w, p}
 		}
 		if request.ContentLength != 0 && request.Header.Get("Expect") == "" {
-			defer hearOut(w, request.Body)
+			defer drainBody(w, request.Body)
 			request.Body = io.NopCloser(request.Body)
 		}
 		h.ServeHTTP(w, request)
 	})
 }
 
-// hearOut reads what a handler has left of a body. Many clients write all of theirs before they read,
+// drainBody reads what a handler has left of a body. Many clients write all of theirs before they read,
 // and would get a reset connection in place of the refusal that says what is wrong.
-func hearOut(w http.ResponseWriter, body io.Reader) {
-	const most, longest = 256 << 20, 5 * time.Second
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(longest))
-	_, _ = io.CopyN(io.Discard, body, most)
+func drainBody(w http.ResponseWriter, body io.Reader) {
+	const maxBytes = 256 << 20
+	const timeout = 5 * time.Second
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(timeout))
+	_, _ = io.CopyN(io.Discard, body, maxBytes)
 }
 
 // HandleFunc is Handle for a function.
@@ -89,12 +91,12 @@ func (r *Router) ServeHTTP(w http.ResponseWriter, request *http.Request) { r.mux
 
 func (r *Router) admit(request *http.Request, needs Rights) (p *Principal, err error) {
 	if r.Preauthorized != nil && r.Preauthorized(request) {
-		p = r.keyring.rootPass
+		p = r.keyring.root
 	} else if p, err = r.keyring.Find(request.Context(), bearer(request)); err != nil {
 		return nil, err
 	}
-	if err := visitOf(request).claim(p); err != nil {
-		p.sleep(longestWait)
+	if err := connStateOf(request).assign(p); err != nil {
+		p.sleep(maxWait)
 		return nil, err
 	}
 	if err := p.Admit(needs); err != nil {
@@ -106,7 +108,7 @@ func (r *Router) admit(request *http.Request, needs Rights) (p *Principal, err e
 	return p, nil
 }
 
-func (r *Router) turnAway(w http.ResponseWriter, refusal *Refusal) {
+func (r *Router) reject(w http.ResponseWriter, refusal *Refusal) {
 	switch refusal.Status {
 	case http.StatusUnauthorized:
 		r.Refused.Unauthenticated.Add(1)
@@ -116,7 +118,7 @@ func (r *Router) turnAway(w http.ResponseWriter, refusal *Refusal) {
 		r.Refused.Limited.Add(1)
 	}
 	// The server reads a short body to its end before it replies, which must not take for ever.
-	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(longestWait))
+	_ = http.NewResponseController(w).SetReadDeadline(time.Now().Add(maxWait))
 	refusal.Write(w)
 }
 
@@ -134,28 +136,28 @@ func FromThisMachine(r *http.Request) bool {
 	return err == nil && from.Addr().IsLoopback()
 }
 
-type pacedBody struct {
+type throttledBody struct {
 	io.ReadCloser
-	pass *Principal
+	principal *Principal
 }
 
-// pacedRead is the most that is read before waiting, so that many connections at once gain little.
-const pacedRead = 32 << 10
+// maxThrottledRead is the most that is read before waiting, so that many connections at once gain little.
+const maxThrottledRead = 32 << 10
 
-func (b pacedBody) Read(to []byte) (int, error) {
-	n, err := b.ReadCloser.Read(to[:min(len(to), pacedRead)])
-	b.pass.ThrottleInput(n)
+func (b throttledBody) Read(to []byte) (int, error) {
+	n, err := b.ReadCloser.Read(to[:min(len(to), maxThrottledRead)])
+	b.principal.ThrottleInput(n)
 	return n, err
 }
 
-type pacedReply struct {
+type throttledWriter struct {
 	http.ResponseWriter
-	pass *Principal
+	principal *Principal
 }
 
-func (w pacedReply) Write(b []byte) (int, error) {
-	w.pass.ThrottleOutput(len(b))
+func (w throttledWriter) Write(b []byte) (int, error) {
+	w.principal.ThrottleOutput(len(b))
 	return w.ResponseWriter.Write(b)
 }
 
-func (w pacedReply) Unwrap() http.ResponseWriter { return w.ResponseWriter }
+func (w throttledWriter) Unwrap() http.ResponseWriter { return w.ResponseWriter }

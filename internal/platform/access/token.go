@@ -1,14 +1,14 @@
 // Package access decides who may do what at a node, and how much of it.
 //
-// A client shows a token. The cluster keeps only each token's digest, as a record that the
+// A client presents a token. The cluster keeps only each token's digest, as a record that the
 // coordinators send to every node, so a node checks a token by itself and goes on doing so while
 // they are down. The root token is not a record: each node reads its digest from a file, which is
 // what lets an operator into a cluster that has no tokens yet.
 //
-// A Keyring turns a token into a Pass, which holds the token's rights and counts what it uses at
-// this node. The root's pass counts nothing. A Router is the only way to serve HTTP, and takes no
-// route without the rights that it needs. The Door in front of it knows whose each connection is,
-// so that a revoked token loses its connections, and strangers cannot use up a node's sockets.
+// A Keyring turns a token into a Principal, which holds the token's rights and counts what it uses at
+// this node. The root is not counted. A Router is the only way to serve HTTP, and every route must state
+// the rights that it needs. The Authenticator in front of it knows which token each connection belongs to, so
+// that a revoked token loses its connections, and unauthenticated clients cannot use up a node's sockets.
 //
 // A limit on a rate slows a client down before it refuses anything, since a refusal that comes at
 // once only invites the next request. docs/security.md has the reasons for each limit.
@@ -38,10 +38,10 @@ const (
 	Public
 	Local
 
-	// AnyToken is for a route that only refuses, and should tell nothing to strangers.
+	// AnyToken is for a route that only refuses, and should tell nothing to unauthenticated clients.
 	AnyToken Rights = 0
 
-	everything = Send | Read | Manage | Administer
+	allRights = Send | Read | Manage | Administer
 )
 
 var rightNames = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister, "public", "local"}
@@ -66,7 +66,7 @@ func RightsOf(names []string) (r Rights) {
 			}
 		}
 	}
-	return r & everything
+	return r & allRights
 }
 
 // RecordPrefix and a token's name are the key of its record.
@@ -92,8 +92,8 @@ func DigestOf(secret string) Digest {
 	return Digest(digestPrefix + hex.EncodeToString(sum[:]))
 }
 
-// leastSecret is the length below which a root token could be guessed from its digest.
-const leastSecret = 20
+// minSecretLength is the length below which a root token could be guessed from its digest.
+const minSecretLength = 20
 
 // ReadRoot reads a file that holds the root token, or only its digest. The secret is then empty.
 func ReadRoot(path string) (secret string, digest Digest, err error) {
@@ -104,8 +104,8 @@ func ReadRoot(path string) (secret string, digest Digest, err error) {
 		return "", "", err
 	case strings.HasPrefix(text, digestPrefix) && len(text) == len(DigestOf("")):
 		return "", Digest(strings.ToLower(text)), nil
-	case strings.HasPrefix(text, digestPrefix) || len(text) < leastSecret || strings.ContainsAny(text, " \t\r\n"):
-		return "", "", fmt.Errorf("%s holds neither a token of at least %d characters nor its digest", path, leastSecret)
+	case strings.HasPrefix(text, digestPrefix) || len(text) < minSecretLength || strings.ContainsAny(text, " \t\r\n"):
+		return "", "", fmt.Errorf("%s holds neither a token of at least %d characters nor its digest", path, minSecretLength)
 	}
 	return text, DigestOf(text), nil
 }

@@ -1,8 +1,8 @@
 // Package cgroup reads and sets the CPU quotas of Linux's control groups, of version 1 or 2.
 //
 // A station reads its quota, so that the planner knows what it can carry when systemd or a
-// container runtime has given it part of a core. The benchmark sets quotas, to make roadside
-// stations out of a server's cores. On a system without control groups there are no quotas.
+// container runtime has given it part of a core. The benchmark sets quotas, to imitate small
+// roadside computers on a server. On a system without control groups there are no quotas.
 package cgroup
 
 import (
@@ -20,7 +20,7 @@ const mount = "sys/fs/cgroup"
 // Cores returns how many cores this process may use by its quota, which is infinite if it has none.
 func Cores() float64 { return cores(os.DirFS("/")) }
 
-// cores looks at every group above the process's own too: a slice's quota binds all its services, and
+// cores looks at every group above the process's own too: a slice's quota applies to all its services, and
 // a container may see its own group as the root.
 func cores(root fs.FS) float64 {
 	least := math.Inf(1)

@@ -8,7 +8,7 @@ import (
 	"testing/fstest"
 )
 
-func TestTheLeastQuotaAboveAProcessIsItsLimit(t *testing.T) {
+func TestTheLowestQuotaAboveAProcessIsItsLimit(t *testing.T) {
 	const self, top = "proc/self/cgroup", mount + "/"
 	for name, c := range map[string]struct {
 		files map[string]string
@@ -33,7 +33,7 @@ func TestTheLeastQuotaAboveAProcessIsItsLimit(t *testing.T) {
 	}
 }
 
-func TestAHeldProcessReadsTheQuotaThatItWasGiven(t *testing.T) {
+func TestALimitedProcessReadsTheQuotaThatItWasGiven(t *testing.T) {
 	for _, version := range []struct{ controller, folder, marker string }{{"1:cpu:", "cpu", "tasks"}, {"0::", "", "cgroup.controllers"}} {
 		root := t.TempDir()
 		write := func(name, text string) {
@@ -42,14 +42,14 @@ func TestAHeldProcessReadsTheQuotaThatItWasGiven(t *testing.T) {
 		}
 		write(filepath.Join(mount, version.folder, version.marker), "")
 		write("proc/self/cgroup", version.controller+"/")
-		pen, err := newPen(root)
+		limiter, err := newLimiter(root)
 		if err == nil {
-			err = pen.Limit("station-1", 42, 0.125)
+			err = limiter.Limit("station-1", 42, 0.125)
 		}
 		if err != nil {
 			t.Fatal(err)
 		}
-		write("proc/self/cgroup", version.controller+"/"+filepath.Base(pen.dir)+"/station-1")
+		write("proc/self/cgroup", version.controller+"/"+filepath.Base(limiter.dir)+"/station-1")
 		if got := cores(os.DirFS(root)); got != 0.125 {
 			t.Errorf("%s has %v cores, want 0.125", version.controller, got)
 		}

@@ -1,9 +1,9 @@
-// Package disk is the seam between a node's logic and its files.
+// Package disk is the interface between a node's logic and its files.
 //
 // It is as small as the logs and archives above it allow, and it makes durability explicit:
 // what is written to a file survives a power loss only after the file's Sync, and a file's
-// creation, renaming or removal only after the folder's. Package memdisk holds callers to
-// exactly that, and adds the other ways in which disks fail.
+// creation, renaming or removal only after the folder's. Package memdisk guarantees
+// no more than that, and adds the other ways in which disks fail.
 //
 // Folders and files may be used from several goroutines at once. Errors match fs.ErrNotExist
 // and ErrFull where those apply.
@@ -26,7 +26,7 @@ type Folder interface {
 	Create(name string) (File, error)
 	// Open opens a file that exists, for reading and writing.
 	Open(name string) (File, error)
-	// Rename replaces any file that is called to.
+	// Rename replaces any file that already has the new name.
 	Rename(from, to string) error
 	Remove(name string) error
 	// List returns the names of the files, but not of the folders, in order.

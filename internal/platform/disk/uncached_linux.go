@@ -18,7 +18,7 @@ func Uncached(f File) File {
 
 type uncachedFile struct{ osFile }
 
-// WriteAt goes back to the cache for good when the device's rules of alignment refuse a write.
+// WriteAt returns to the page cache permanently if the device rejects a write's alignment.
 func (f uncachedFile) WriteAt(b []byte, at int64) (int, error) {
 	n, err := f.osFile.WriteAt(b, at)
 	if errors.Is(err, syscall.EINVAL) && f.setFlags(0) == nil {

@@ -64,7 +64,7 @@ type conn struct {
 	since   time.Time
 }
 
-// Close does not take leave as TLS would, which could wait for the other side.
+// Close skips TLS's closing alert, because sending it could block on the other side.
 func (c *conn) Close() error { return c.socket.Close() }
 
 // greet exchanges greetings, and closes the socket if that fails.
@@ -86,7 +86,7 @@ func (m *Mesh) greet(socket net.Conn, dialled bool) (*conn, error) {
 	}
 	if secured, ok := c.Conn.(*tls.Conn); ok && err == nil {
 		if proved := trust.PeerName(new(secured.ConnectionState())); proved != c.remote.Name {
-			err = fmt.Errorf("%s poses as %q", proved, c.remote.Name)
+			err = fmt.Errorf("%s claims to be %q", proved, c.remote.Name)
 		}
 	}
 	if err == nil && m.superseded(c) {
@@ -122,7 +122,7 @@ func (m *Mesh) write(c *conn, b []byte) error {
 	return nil
 }
 
-// read hands over, in one call, all the messages that each read from the socket completes.
+// read delivers, in one call, all the messages that each read from the socket completes.
 func (m *Mesh) read(c *conn) error {
 	defer context.AfterFunc(m.ctx, func() { c.Close() })()
 	var messages []wire.Message
@@ -146,11 +146,11 @@ func (m *Mesh) read(c *conn) error {
 			m.handler.Receive(c.remote.Name, messages)
 			clear(messages)
 		}
-		buf = keep(buf, rest)
+		buf = nextBuffer(buf, rest)
 	}
 }
 
-// split decodes the whole messages at the start of b.
+// split decodes the complete messages at the start of b.
 func split(messages []wire.Message, b []byte) (_ []wire.Message, rest []byte, _ error) {
 	for len(b) >= lengthSize {
 		size := int(binary.LittleEndian.Uint32(b))
@@ -171,14 +171,14 @@ func split(messages []wire.Message, b []byte) (_ []wire.Message, rest []byte, _ 
 	return messages, b, nil
 }
 
-// keep returns a buffer that starts with rest, the tail of buf, and has room to read more.
+// nextBuffer returns a buffer that starts with rest, the tail of buf, and has room to read more.
 // It grows with the bytes that arrive, not with the length that a message claims.
-func keep(buf, rest []byte) []byte {
+func nextBuffer(buf, rest []byte) []byte {
 	switch {
-	case len(buf) == cap(buf) && (len(rest) == len(buf) || cap(buf) < keptBuffer/4):
+	case len(buf) == cap(buf) && (len(rest) == len(buf) || cap(buf) < maxKeptBuffer/4):
 		return append(make([]byte, 0, 2*cap(buf)), rest...)
-	case cap(buf) > 2*keptBuffer && len(rest) < keptBuffer/2:
-		return append(make([]byte, 0, keptBuffer), rest...)
+	case cap(buf) > 2*maxKeptBuffer && len(rest) < maxKeptBuffer/2:
+		return append(make([]byte, 0, maxKeptBuffer), rest...)
 	case len(rest) == len(buf):
 		return buf
 	}

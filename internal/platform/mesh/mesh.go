@@ -4,7 +4,7 @@
 // can answer a peer whose address it does not know. Nothing is retried here: when a connection
 // breaks, what was queued for that peer is dropped, and both sides are told.
 //
-// With TLS, both sides show a certificate, and each must greet by the name in its own.
+// With TLS, both sides present a certificate, and the name in each side's greeting must match its certificate.
 package mesh
 
 import (
@@ -26,12 +26,12 @@ import (
 )
 
 const (
-	maxMessage  = 1 << 30 // a whole view of a large cluster is one message
-	keptBuffer  = 1 << 20 // larger buffers are given back after use
-	dialTimeout = 2 * time.Second
-	redialAfter = 100 * time.Millisecond
+	maxMessage    = 1 << 30 // a whole view of a large cluster is one message
+	maxKeptBuffer = 1 << 20 // larger buffers are given back after use
+	dialTimeout   = 2 * time.Second
+	redialAfter   = 100 * time.Millisecond
 	// A connection whose bytes go unacknowledged for this long is given up, because
-	// TCP's own backoff would leave it silent long after a cut has healed.
+	// TCP's own backoff would leave it silent long after a partition has healed.
 	stallTimeout = 4 * time.Second
 )
 
@@ -46,12 +46,12 @@ type Mesh struct {
 	// TLS, if set before the mesh is used, secures every connection. It must demand and check a certificate at both ends.
 	TLS *tls.Config
 
-	lobby    access.Unauthenticated
-	self     greeting
-	listener net.Listener
-	handler  Handler
-	log      *slog.Logger
-	uplink   *rate.Limiter // nil without a limit
+	unauthenticated access.Unauthenticated
+	self            greeting
+	listener        net.Listener
+	handler         Handler
+	log             *slog.Logger
+	uplink          *rate.Limiter // nil without a limit
 
 	versionWarning rate.Sometimes
 
@@ -61,9 +61,10 @@ type Mesh struct {
 	mu    sync.Mutex
 	peers map[string]*peer
 
-	Sent, Received, Dropped atomic.Uint64 // bytes, bytes and messages
-	Refused                 atomic.Uint64 // connections
-	Taken                   atomic.Uint64 // bytes that were queued, whether or not they have been sent
+	Sent, Received atomic.Uint64 // bytes
+	Dropped        atomic.Uint64 // messages
+	Refused        atomic.Uint64 // connections
+	Taken          atomic.Uint64 // bytes that were queued, whether or not they have been sent
 }
 
 // New returns the mesh of the node with that name. Uplink is in bytes a second, and 0 is no limit.
@@ -97,7 +98,7 @@ func (m *Mesh) Accept() {
 			continue
 		}
 		go func() {
-			leave := m.lobby.Add(socket)
+			leave := m.unauthenticated.Add(socket)
 			c, err := m.greet(socket, false)
 			if leave(); err != nil {
 				m.Refused.Add(1)

@@ -16,8 +16,8 @@ import (
 
 // Only a peer with something to send holds a buffer: a coordinator has thousands of idle ones.
 var (
-	buffers = sync.Pool{New: func() any { return new(bytes.Buffer) }}
-	none    bytes.Buffer // the queue of an idle peer; never written to
+	buffers    = sync.Pool{New: func() any { return new(bytes.Buffer) }}
+	emptyQueue bytes.Buffer // the queue of an idle peer; never written to
 )
 
 // A peer is the queue and the connections for one other node.
@@ -27,17 +27,17 @@ type peer struct {
 
 	incarnation atomic.Int64 // of the process that holds the name; 0 if that is not known
 
-	mu          sync.Mutex
-	conns       []*conn // two when both sides dialled at once; the last one is written to
-	queue       *bytes.Buffer
-	hasWriter   bool
-	writing     int // bytes that the writer has taken from the queue
-	dialling    bool
-	unreachable time.Time // until when
+	mu        sync.Mutex
+	conns     []*conn // two when both sides dialled at once; the last one is written to
+	queue     *bytes.Buffer
+	hasWriter bool
+	writing   int // bytes that the writer has taken from the queue
+	dialling  bool
+	redialAt  time.Time // after a failed dial, messages are dropped until then
 }
 
 func newPeer(m *Mesh, name string) *peer {
-	return &peer{mesh: m, name: name, queue: &none}
+	return &peer{mesh: m, name: name, queue: &emptyQueue}
 }
 
 func (p *peer) queued() int { return p.queue.Len() + p.writing }
@@ -49,13 +49,13 @@ func (p *peer) send(address string, m wire.Message) bool {
 		return false
 	}
 	if len(p.conns) == 0 && !p.dialling {
-		if address == "" || time.Now().Before(p.unreachable) {
+		if address == "" || time.Now().Before(p.redialAt) {
 			return false
 		}
 		p.dialling = true
 		go p.dial(address)
 	}
-	if p.queue == &none {
+	if p.queue == &emptyQueue {
 		p.queue = buffers.Get().(*bytes.Buffer)
 	}
 	start := p.queue.Len()
@@ -79,18 +79,21 @@ func (p *peer) write() {
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	for p.queue.Len() > 0 && len(p.conns) > 0 {
-		c, out := p.conns[len(p.conns)-1], p.queue
-		p.queue, p.writing = &none, out.Len()
+		c := p.conns[len(p.conns)-1]
+		out := p.queue
+		p.queue = &emptyQueue
+		p.writing = out.Len()
 		p.mu.Unlock()
 		if err := p.mesh.write(c, out.Bytes()); err != nil {
 			p.drop(c)
 		}
-		if out.Reset(); out.Cap() <= keptBuffer {
+		if out.Reset(); out.Cap() <= maxKeptBuffer {
 			buffers.Put(out)
 		}
 		p.mu.Lock()
 	}
-	p.hasWriter, p.writing = false, 0
+	p.hasWriter = false
+	p.writing = 0
 }
 
 func (p *peer) dial(address string) {
@@ -104,8 +107,8 @@ func (p *peer) dial(address string) {
 	p.dialling = false
 	lost := len(p.conns) == 0
 	if lost {
-		p.queue = &none
-		p.unreachable = time.Now().Add(redialAfter)
+		p.queue = &emptyQueue
+		p.redialAt = time.Now().Add(redialAfter)
 	}
 	p.mu.Unlock()
 	if lost {
@@ -122,12 +125,12 @@ func (p *peer) connect(address string) (*conn, error) {
 	c, err := p.mesh.greet(socket, true)
 	if err == nil && c.remote.Name != p.name {
 		c.Close()
-		return nil, fmt.Errorf("%s answers at %s", c.remote.Name, address)
+		return nil, fmt.Errorf("the node at %s is %s", address, c.remote.Name)
 	}
 	return c, err
 }
 
-// serve takes c into use and reads from it until it breaks.
+// serve starts to use c, and reads from it until it breaks.
 func (p *peer) serve(c *conn) {
 	p.mu.Lock()
 	others := slices.Clone(p.conns)
@@ -147,7 +150,7 @@ func (p *peer) serve(c *conn) {
 func (p *peer) add(c *conn) {
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	// Both sides prefer the same connection, so that TCP's acknowledgements ride on replies.
+	// Both sides prefer the same connection, so that TCP's acknowledgements are sent together with replies.
 	if c.dialled == (p.mesh.self.Name < p.name) {
 		p.conns = append(p.conns, c)
 	} else {
@@ -165,7 +168,8 @@ func (p *peer) drop(broken *conn) {
 		for _, c := range p.conns {
 			c.Close()
 		}
-		p.conns, p.queue = nil, &none
+		p.conns = nil
+		p.queue = &emptyQueue
 	}
 	p.mu.Unlock()
 	if current {

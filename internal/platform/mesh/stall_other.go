@@ -7,5 +7,5 @@ import (
 	"time"
 )
 
-// Elsewhere than on Linux, a cut connection is left to TCP's own timers.
+// On systems other than Linux, a stalled connection is left to TCP's own timers.
 func giveUpWhenStalled(net.Conn, time.Duration) {}

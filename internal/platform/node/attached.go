@@ -12,18 +12,18 @@ import (
 )
 
 const (
-	// The least time between tries of different coordinators, doubled at each try up to limits.HeartbeatInterval.
+	// The least time between tries of different coordinators. It doubles at each try, up to half a heartbeat interval.
 	firstRetry = 50 * time.Millisecond
 )
 
-// Attached is a Role together with its dealings with the coordinators: it reports to
+// Attached is a Role together with its link to the coordinators: it sends heartbeats to
 // the leader, and keeps the role's view up to date.
 //
 // A view is never kept on disk. A node that starts therefore needs the coordinators once,
 // and that is what keeps a member of a replaced group from ever serving again. The role starts only once
 // this process holds the node's name, and the process stops when another has taken that (registration.go).
 type Attached struct {
-	// OnFirstJoin, if set, is called with the cluster's id before the role's first See.
+	// OnFirstJoin, if set, is called with the cluster's id before the role's first ApplyView.
 	OnFirstJoin func(cluster string) error
 
 	role         Role
@@ -34,12 +34,12 @@ type Attached struct {
 	view         view.View
 	started      bool
 
-	leader     int           // index of the coordinator to report to
-	heard      time.Duration // when it last spoke, or was first tried
-	seeking    bool          // it has not said that it leads
-	retry      time.Duration
-	lastReport time.Duration
-	due        time.Duration // of a report out of turn; never if there is none
+	leader        int           // index of the coordinator that gets the heartbeats
+	lastContact   time.Duration // when its last message arrived, or was first tried
+	seeking       bool          // it has not said that it leads
+	retry         time.Duration
+	lastHeartbeat time.Duration
+	due           time.Duration // of an extra heartbeat; never if there is none
 }
 
 const never = time.Duration(1 << 62)
@@ -56,16 +56,16 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 // View is the role's view.
 func (a *Attached) View() *view.View { return &a.view }
 
-// Started reports whether the role has seen a founded cluster.
+// Started reports whether the role has seen a bootstrapped cluster.
 func (a *Attached) Started() bool { return a.started }
 
-// HeartbeatNow has the next report made at once. It is for the role to call.
+// HeartbeatNow causes a heartbeat to be sent at once. It is for the role to call.
 func (a *Attached) HeartbeatNow() { a.due = 0 }
 
-// Receive takes briefings, and gives the role everything else.
+// Receive handles view updates, and gives the role everything else.
 func (a *Attached) Receive(now Now, from string, m wire.Message) {
-	if b, ok := m.(*wire.ViewUpdate); ok {
-		a.brief(now, from, b)
+	if update, ok := m.(*wire.ViewUpdate); ok {
+		a.receiveViewUpdate(now, from, update)
 	} else if a.started {
 		a.role.Receive(now, from, m)
 	}
@@ -74,83 +74,88 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 // Lost tells the role, and looks for another leader if need be.
 func (a *Attached) Lost(now Now, peer string) {
 	if peer == a.coordinators[a.leader] {
-		a.try(now, a.leader+1)
+		a.tryCoordinator(now, a.leader+1)
 	}
 	if a.started {
 		a.role.Lost(now, peer)
 	}
 }
 
-// Advance advances the role, and reports when that is due.
+// Advance advances the role, and sends a heartbeat when one is due.
 func (a *Attached) Advance(now Now) time.Duration {
 	sleep := limits.MaxHeartbeatInterval
 	if a.started {
 		sleep = a.role.Advance(now)
 	}
-	if now.Mono-a.heard > limits.CoordinatorTimeout {
-		a.try(now, a.leader+1)
+	if now.Mono-a.lastContact > limits.CoordinatorTimeout {
+		a.tryCoordinator(now, a.leader+1)
 	}
-	if now.Mono >= min(a.due, a.lastReport+limits.HeartbeatInterval) {
-		a.report(now)
+	if now.Mono >= min(a.due, a.lastHeartbeat+limits.HeartbeatInterval) {
+		a.sendHeartbeat(now)
 	}
-	return min(sleep, min(a.due, a.lastReport+limits.MaxHeartbeatInterval)-now.Mono)
+	return min(sleep, min(a.due, a.lastHeartbeat+limits.MaxHeartbeatInterval)-now.Mono)
 }
 
-func (a *Attached) try(now Now, coordinator int) {
-	a.leader, a.heard, a.seeking = coordinator%len(a.coordinators), now.Mono, true
+func (a *Attached) tryCoordinator(now Now, coordinator int) {
+	a.leader = coordinator % len(a.coordinators)
+	a.lastContact = now.Mono
+	a.seeking = true
 	a.due = min(a.due, now.Mono+a.retry)
 	a.retry = min(2*a.retry, limits.HeartbeatInterval/2)
 }
 
-func (a *Attached) report(now Now) {
-	r := a.registration.FillHeartbeat(now)
-	r.Cluster = a.cluster
-	r.Revision = a.view.Revision
+func (a *Attached) sendHeartbeat(now Now) {
+	h := a.registration.FillHeartbeat(now)
+	h.Cluster = a.cluster
+	h.Revision = a.view.Revision
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining = false
 	if listed != *self || a.seeking {
-		r.Node = self
+		h.Node = self
 	}
 	if a.started {
-		a.role.FillHeartbeat(now, r)
+		a.role.FillHeartbeat(now, h)
 	}
-	a.lastReport, a.due = now.Mono, never
-	a.env.Send(a.coordinators[a.leader], r)
+	a.lastHeartbeat = now.Mono
+	a.due = never
+	a.env.Send(a.coordinators[a.leader], h)
 }
 
-func (a *Attached) brief(now Now, from string, b *wire.ViewUpdate) {
+func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	sender := slices.Index(a.coordinators, from)
 	switch {
 	case sender < 0:
 		return
-	case b.Refusal != "":
-		a.env.Fail(errors.New("refused by the coordinators: " + b.Refusal))
+	case m.Refusal != "":
+		a.env.Fail(errors.New("refused by the coordinators: " + m.Refusal))
 		return
 	case sender != a.leader:
-		// An update is true whoever sends it, but a deposed leader must not win the node back.
-	case b.Leading || b.Update != nil:
-		a.heard, a.seeking, a.retry = now.Mono, false, firstRetry
+		// An update is true whoever sends it, but a deposed leader must not get the node's heartbeats again.
+	case m.Leading || m.Update != nil:
+		a.lastContact = now.Mono
+		a.seeking = false
+		a.retry = firstRetry
 	default:
-		next := slices.Index(a.coordinators, b.Leader)
+		next := slices.Index(a.coordinators, m.Leader)
 		if next < 0 {
 			next = a.leader + 1
 		}
-		a.try(now, next)
+		a.tryCoordinator(now, next)
 	}
 	var err error
-	if b.Holder != nil {
-		err = a.seeHolder(now, *b.Holder)
+	if m.Holder != nil {
+		err = a.applyHolder(now, *m.Holder)
 	}
-	if err == nil && b.Update != nil {
-		err = a.update(now, b.Update)
+	if err == nil && m.Update != nil {
+		err = a.update(now, m.Update)
 	}
 	if err != nil {
 		a.env.Fail(err)
 	}
 }
 
-func (a *Attached) seeHolder(now Now, holder view.Node) error {
+func (a *Attached) applyHolder(now Now, holder view.Node) error {
 	changed, err := a.registration.ApplyView(holder)
 	if changed && !a.started {
 		a.due = min(a.due, now.Mono)
@@ -163,7 +168,7 @@ func (a *Attached) update(now Now, u *view.Update) error {
 		return fmt.Errorf("this node belongs to cluster %s, and the coordinators to %s", a.cluster, u.Cluster.ID)
 	}
 	if u.Since > a.view.Revision {
-		a.due = min(a.due, now.Mono+firstRetry) // an update was lost: tell the leader where we stand
+		a.due = min(a.due, now.Mono+firstRetry) // an update was lost: tell the leader our revision
 		return nil
 	}
 	if u.Revision <= a.view.Revision {
@@ -174,7 +179,7 @@ func (a *Attached) update(now Now, u *view.Update) error {
 	}
 	holder, listed := a.view.Nodes[a.registration.Self.Name]
 	if listed {
-		if err := a.seeHolder(now, holder); err != nil {
+		if err := a.applyHolder(now, holder); err != nil {
 			return err
 		}
 	}
@@ -187,7 +192,9 @@ func (a *Attached) update(now Now, u *view.Update) error {
 				return err
 			}
 		}
-		a.cluster, a.started, u = a.view.Cluster.ID, true, a.view.Snapshot()
+		a.cluster = a.view.Cluster.ID
+		a.started = true
+		u = a.view.Snapshot()
 	}
 	a.role.ApplyView(now, &a.view, u)
 	return nil

@@ -10,59 +10,59 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// rig is both the role and the world of an Attached.
-type rig struct {
+// harness is both the role and the environment of an Attached.
+type harness struct {
 	Role
 	Env
 	*testing.T
 	attached *Attached
 	now      Now
-	reported string
+	sentTo   string
 	seen     []int64
 	failure  error
 	holder   view.Node // of its name, in updates
 }
 
-func newRig(t *testing.T, cluster string) *rig {
-	r := &rig{T: t, holder: view.Node{Name: "merger-0", Run: 1, Incarnation: 3}}
+func newHarness(t *testing.T, cluster string) *harness {
+	r := &harness{T: t, holder: view.Node{Name: "merger-0", Run: 1, Incarnation: 3}}
 	r.attached = Attach(r, r, view.Node{Name: "merger-0", Run: 1}, cluster, []string{"a", "b", "c"})
-	r.pass(0)
+	r.runFor(0)
 	return r
 }
 
-func (r *rig) Send(to string, _ wire.Message) bool           { r.reported = to; return true }
-func (r *rig) Fail(err error)                                { r.failure = err }
-func (r *rig) ApplyView(_ Now, _ *view.View, u *view.Update) { r.seen = append(r.seen, u.Revision) }
-func (r *rig) Advance(Now) time.Duration                     { return time.Hour }
-func (r *rig) FillHeartbeat(Now, *wire.Heartbeat)            {}
+func (r *harness) Send(to string, _ wire.Message) bool           { r.sentTo = to; return true }
+func (r *harness) Fail(err error)                                { r.failure = err }
+func (r *harness) ApplyView(_ Now, _ *view.View, u *view.Update) { r.seen = append(r.seen, u.Revision) }
+func (r *harness) Advance(Now) time.Duration                     { return time.Hour }
+func (r *harness) FillHeartbeat(Now, *wire.Heartbeat)            {}
 
-func (r *rig) pass(d time.Duration) {
+func (r *harness) runFor(d time.Duration) {
 	end := r.now.Mono + d
 	for r.now.Mono <= end {
 		r.now.Mono += min(r.attached.Advance(r.now), 10*time.Millisecond)
 	}
 }
 
-func (r *rig) update(from string, since, revision int64) {
+func (r *harness) update(from string, since, revision int64) {
 	file := city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}}
 	u := &view.Update{Since: since, Revision: revision, Cluster: &view.Cluster{ID: "ours", City: file}}
 	u.Nodes.Put = map[string]view.Node{"merger-0": r.holder}
 	r.attached.Receive(r.now, from, &wire.ViewUpdate{Leading: true, Update: u})
 }
 
-func TestReportsFollowTheLeaderAndPassOverASilentOne(t *testing.T) {
-	r := newRig(t, "")
+func TestHeartbeatsFollowTheLeaderAndSkipASilentOne(t *testing.T) {
+	r := newHarness(t, "")
 	r.attached.Receive(r.now, "a", &wire.ViewUpdate{Leader: "c"})
-	if r.pass(time.Second); r.reported != "c" {
-		t.Fatalf("reported to %s after being sent to c", r.reported)
+	if r.runFor(time.Second); r.sentTo != "c" {
+		t.Fatalf("sent a heartbeat to %s after being sent to c", r.sentTo)
 	}
-	if r.pass(limits.CoordinatorTimeout); r.reported != "a" {
-		t.Fatalf("reported to %s after c fell silent", r.reported)
+	if r.runFor(limits.CoordinatorTimeout); r.sentTo != "a" {
+		t.Fatalf("sent a heartbeat to %s after c fell silent", r.sentTo)
 	}
 }
 
 func TestAViewNeverGoesBackOrSkipsAnUpdate(t *testing.T) {
-	r := newRig(t, "")
+	r := newHarness(t, "")
 	r.update("a", 0, 5)
 	r.update("b", 0, 4)
 	r.update("a", 6, 7)
@@ -73,7 +73,7 @@ func TestAViewNeverGoesBackOrSkipsAnUpdate(t *testing.T) {
 }
 
 func TestARoleRunsOnlyWhileItsProcessHoldsTheName(t *testing.T) {
-	r := newRig(t, "")
+	r := newHarness(t, "")
 	for revision, run := range []uint64{7, 1, 8} {
 		r.holder.Run = run
 		r.holder.Incarnation = int64(revision + 1)
@@ -85,7 +85,7 @@ func TestARoleRunsOnlyWhileItsProcessHoldsTheName(t *testing.T) {
 }
 
 func TestANodeStopsRatherThanJoinAnotherCluster(t *testing.T) {
-	r := newRig(t, "theirs")
+	r := newHarness(t, "theirs")
 	if r.update("a", 0, 5); r.failure == nil || len(r.seen) > 0 {
 		t.Fatalf("the role saw %v, and the failure is %v", r.seen, r.failure)
 	}

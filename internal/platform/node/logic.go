@@ -1,4 +1,4 @@
-// Package node is the seam between a role's logic and the world.
+// Package node is the interface between a role's logic and the machine that it runs on.
 //
 // The logic of a station, merger or gateway is a state machine. It owns no socket, starts
 // no goroutine that outlives a call, and reads no clock: it is handed the time and its
@@ -27,26 +27,26 @@ type Usage struct {
 
 // Logic is a state machine that talks to other nodes.
 type Logic interface {
-	// Receive hands over a message, which the logic may keep.
+	// Receive delivers a message, which the logic may keep.
 	Receive(now Now, from string, m wire.Message)
-	// Lost says that a connection broke or could not be made. It is a hint: a cut gives none.
+	// Lost says that a connection broke or could not be made. It is only a hint: a network partition causes no call.
 	Lost(now Now, peer string)
 	// Advance does what is due, and returns how long the logic can sleep. It is called
 	// after a run of other calls, which may be of any length, and must be cheap when nothing is due.
 	Advance(now Now) time.Duration
 }
 
-// A Role is Logic that is briefed by the coordinators. Nothing else is called before the first See.
+// A Role is Logic that gets its view from the coordinators. Nothing else is called before the first ApplyView.
 type Role interface {
 	Logic
-	// ApplyView says that the view has changed by u. It is always the same View, of a founded cluster,
+	// ApplyView says that the view has changed by u. It is always the same View, of a bootstrapped cluster,
 	// and it changes only between calls. The first update is the whole view.
 	ApplyView(now Now, v *view.View, u *view.Update)
-	// FillHeartbeat adds the role's load to the report that goes to the leader once a second.
-	FillHeartbeat(now Now, r *wire.Heartbeat)
+	// FillHeartbeat adds the role's load to the heartbeat that goes to the leader once a second.
+	FillHeartbeat(now Now, h *wire.Heartbeat)
 }
 
-// Env is all that Logic can do to the world, apart from its disk.
+// Env is every side effect that Logic can have, apart from its disk.
 type Env interface {
 	// Send queues a message without blocking, and does not keep m. It drops the message,
 	// and reports false, when the peer's queue is full or the peer is known to be unreachable.

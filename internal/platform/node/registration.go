@@ -11,7 +11,7 @@ import (
 // ErrSuperseded is why a process stops when a later one has been given its name.
 var ErrSuperseded = errors.New("superseded")
 
-// A Registration is one process's hold on its name.
+// A Registration tracks whether this process holds its node's name.
 //
 // A process that starts asks the leader for its name, and says which incarnation it replaces. That is a
 // compare-and-swap, so a request that outlives its process displaces nobody. Once it has been given
@@ -21,12 +21,12 @@ type Registration struct {
 	replaces int64
 }
 
-// FillHeartbeat begins a report to the leader.
+// FillHeartbeat returns a heartbeat with the process's identity and clock filled in.
 func (r *Registration) FillHeartbeat(now Now) *wire.Heartbeat {
 	return &wire.Heartbeat{Run: r.Self.Run, Incarnation: r.Self.Incarnation, Replaces: r.replaces, Clock: now.Wall}
 }
 
-// ApplyView takes note of the process that holds the name, or once did. It reports whether the leader
+// ApplyView records the process that holds the name, or once did. It reports whether the leader
 // should hear from this one at once, and returns an error if this one is superseded.
 func (r *Registration) ApplyView(holder view.Node) (changed bool, _ error) {
 	before := *r

@@ -6,7 +6,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 )
 
-// publishCapacity gives operators the limits that a node's use is to be held against.
+// publishCapacity exports the node's limits as metrics, to compare its usage with.
 func (p *Process) publishCapacity() {
 	gauge := func(name, help string, read func() float64) {
 		p.Metrics.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read))

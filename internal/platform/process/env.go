@@ -11,7 +11,7 @@ import (
 )
 
 // Do calls f as it would a method of the logic, and returns when f has. It is how HTTP handlers
-// reach the logic; they are not served before a role's first See. Once the node has stopped, f is not called.
+// reach the logic; they are not served before a role's first ApplyView. Once the node has stopped, f is not called.
 func (p *Process) Do(f func(node.Now)) {
 	p.waiting.Add(1)
 	p.mu.Lock()
@@ -25,40 +25,42 @@ func (p *Process) Do(f func(node.Now)) {
 	}
 }
 
-// advance lets the logic judge what is overdue, but only once it has been handed what has arrived.
-// A node that is behind would otherwise blame its peers, ask them again, and fall further behind.
+// advance lets the logic check its timeouts, but only once it has received the messages that are waiting.
+// A node that is behind would otherwise think that its peers are slow, ask them again, and fall further behind.
 func (p *Process) advance(now node.Now) {
-	if now.Mono < p.listenUntil {
-		p.wakeAt(now, p.listenUntil)
+	if now.Mono < p.noAdvanceBefore {
+		p.wakeAt(now, p.noAdvanceBefore)
 		return
 	}
-	if p.waiting.Load() > 0 && now.Mono-p.advanced < longestBacklog {
+	if p.waiting.Load() > 0 && now.Mono-p.advanced < maxAdvanceDelay {
 		return // the last of them will advance
 	}
 	wake := now.Mono + max(0, p.logic.Advance(now))
-	p.advanced = time.Since(p.born)
-	if busy := p.advanced - now.Mono; busy > longCall {
-		p.listenUntil = p.advanced + min(busy/16, longCall) // the connections' readers may not have had a core yet
+	p.advanced = time.Since(p.startedAt)
+	if busy := p.advanced - now.Mono; busy > slowAdvance {
+		p.noAdvanceBefore = p.advanced + min(busy/16, slowAdvance) // the connections' readers may not have had a core yet
 	}
 	p.wakeAt(now, wake)
 }
 
 const (
-	longCall       = 20 * time.Millisecond
-	longestBacklog = 200 * time.Millisecond
+	// After an Advance that took longer than slowAdvance, the next waits a little so that messages can be read.
+	slowAdvance = 20 * time.Millisecond
+	// Waiting callers put off an Advance for at most maxAdvanceDelay.
+	maxAdvanceDelay = 200 * time.Millisecond
 )
 
 func (p *Process) wakeAt(now node.Now, wake time.Duration) {
 	// A logic that sleeps until a time on the wall clock, which has whole milliseconds, asks for nearly the same time again and again.
 	if p.wake <= now.Mono || (wake-p.wake).Abs() > time.Millisecond {
 		p.wake = wake
-		p.timer.Reset(wake - time.Since(p.born))
+		p.timer.Reset(wake - time.Since(p.startedAt))
 	}
 }
 
 func (p *Process) now() node.Now {
 	t := time.Now()
-	return node.Now{Wall: t.UnixMilli(), Mono: t.Sub(p.born)}
+	return node.Now{Wall: t.UnixMilli(), Mono: t.Sub(p.startedAt)}
 }
 
 // Send implements node.Env.
@@ -95,23 +97,23 @@ func (p *Process) Fail(err error) {
 	}
 }
 
-// arrivals is a Process as the mesh sees it.
-type arrivals Process
+// meshHandler is a Process as the mesh sees it.
+type meshHandler Process
 
-func (a *arrivals) Receive(from string, messages []wire.Message) {
+func (a *meshHandler) Receive(from string, messages []wire.Message) {
 	(*Process)(a).Do(func(now node.Now) {
 		for _, m := range messages {
-			if a.Identity == nil || mayCome(trust.RoleOf(from), m) {
+			if a.Identity == nil || maySend(trust.RoleOf(from), m) {
 				a.logic.Receive(now, from, m)
 			} else {
-				a.complain.Do(func() {
-					a.Log.Error("dropping a message that is not for its sender's role", "peer", from, "kind", fmt.Sprintf("%T", m))
+				a.roleWarning.Do(func() {
+					a.Log.Error("dropping a message that its sender's role may not send", "peer", from, "kind", fmt.Sprintf("%T", m))
 				})
 			}
 		}
 	})
 }
 
-func (a *arrivals) Lost(peer string) {
+func (a *meshHandler) Lost(peer string) {
 	(*Process)(a).Do(func(now node.Now) { a.logic.Lost(now, peer) })
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// A folder is a node's data folder, locked against a second process and marked with whose it is.
+// A folder is a node's data folder, locked against a second process. Its owner file names its node and cluster.
 type folder struct {
 	Node    string `json:"node"`
 	Cluster string `json:"cluster"`
@@ -23,8 +23,8 @@ type folder struct {
 
 const (
 	ownerFile = "owner.json"
-	// A version that writes anything which this one would misread first makes an empty file "format-3" in the
-	// folder. A name cannot be damaged into it, and it covers what has no version of ours, such as etcd's files.
+	// A later version first creates an empty file "format-3" before it writes anything that this one would misread.
+	// Corrupt contents cannot forge a file name, and it also covers files without a version of ours, such as etcd's.
 	folderFormat = 2
 )
 
@@ -37,14 +37,14 @@ func openFolder(path, name string) (*folder, error) {
 		return nil, fmt.Errorf("--dir: %w", err)
 	}
 	f := &folder{dir: dir}
-	if err := f.claim(name); err != nil {
+	if err := f.lockAndCheck(name); err != nil {
 		f.close()
 		return nil, fmt.Errorf("--dir %s: %w", path, err)
 	}
 	return f, nil
 }
 
-func (f *folder) claim(name string) error {
+func (f *folder) lockAndCheck(name string) error {
 	if err := syscall.Flock(int(f.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
 		return fmt.Errorf("another process is using it: %w", err)
 	}
@@ -59,13 +59,13 @@ func (f *folder) claim(name string) error {
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
 	}
-	// The mark guards against an operator's slip. A damaged one must not keep the node down.
+	// The owner file guards against an operator's mistake. A damaged one must not keep the node down.
 	readable := json.Unmarshal(text, f) == nil
-	if readable && string(text) == string(f.firstFormatMark()) {
+	if readable && string(text) == string(f.format1OwnerText()) {
 		return fmt.Errorf("an older version wrote it in format 1, and this one reads only format %d: "+
 			"save the queries with that version's `gridline backup`, start on empty folders, and use `gridline restore`", folderFormat)
 	}
-	if !readable || string(text) != string(f.mark()) {
+	if !readable || string(text) != string(f.ownerText()) {
 		f.Node, f.Cluster = name, ""
 	}
 	if f.Node != name {
@@ -74,22 +74,22 @@ func (f *folder) claim(name string) error {
 	return nil
 }
 
-// join marks the folder as a cluster's.
+// join records which cluster the folder belongs to.
 func (f *folder) join(cluster string) error {
 	f.Cluster = cluster
 	if err := os.WriteFile(filepath.Join(f.dir.Name(), fmt.Sprint("format-", folderFormat)), nil, 0o600); err != nil {
 		return err
 	}
-	return os.WriteFile(filepath.Join(f.dir.Name(), ownerFile), f.mark(), 0o600)
+	return os.WriteFile(filepath.Join(f.dir.Name(), ownerFile), f.ownerText(), 0o600)
 }
 
-func (f *folder) mark() []byte {
+func (f *folder) ownerText() []byte {
 	sum := crc32.ChecksumIEEE(fmt.Appendf(nil, "%s %s %d", f.Node, f.Cluster, folderFormat))
 	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "format": %d, "checksum": %d}`+"\n", f.Node, f.Cluster, folderFormat, sum)
 }
 
-// firstFormatMark is what tells a folder of format 1. The lack of a file "format-2" would not, since a disk can lose one.
-func (f *folder) firstFormatMark() []byte {
+// format1OwnerText is the owner file of format 1. A missing file "format-2" would not identify that format, since a disk can lose one.
+func (f *folder) format1OwnerText() []byte {
 	sum := crc32.ChecksumIEEE([]byte(f.Node + " " + f.Cluster))
 	return fmt.Appendf(nil, `{"node": %q, "cluster": %q, "checksum": %d}`+"\n", f.Node, f.Cluster, sum)
 }

@@ -15,22 +15,25 @@ type meter struct {
 	cores       float64 // that the process may use
 	coresExpiry time.Duration
 
-	cpu, cpuSpent time.Duration // at the last look: as the system counts it, and as time at the limit
+	cpu, cpuSpent time.Duration // at the last call of Usage: the CPU time, and that divided by the cores allowed
 	history       uint64        // bytes that were queued in replies to fetches
 }
 
 func (m *meter) limit(now node.Now) float64 {
 	if now.Mono >= m.coresExpiry {
-		m.cores, m.coresExpiry = cpuLimit(), now.Mono+10*time.Second
+		m.cores = cpuLimit()
+		m.coresExpiry = now.Mono + 10*time.Second
 	}
 	return m.cores
 }
 
 // Usage returns how much of its limits the node has used. It is called as a method of the logic.
-// History and repair are left out: they take only what is spare of the uplink, and must not cost a sender its reading.
+// History and repair are left out: they use only spare bandwidth, and must not cause a reading to be refused.
 func (p *Process) Usage(now node.Now) (spent node.Usage) {
-	m, cpu := &p.meter, cpuTime()
-	m.cpu, m.cpuSpent = cpu, m.cpuSpent+time.Duration(float64(cpu-m.cpu)/m.limit(now))
+	m := &p.meter
+	cpu := cpuTime()
+	m.cpuSpent += time.Duration(float64(cpu-m.cpu) / m.limit(now))
+	m.cpu = cpu
 	if spent.UplinkLimit = p.options.uplink(); spent.UplinkLimit > 0 {
 		spent.Uplink = time.Duration(float64(p.mesh.Taken.Load()-m.history) / spent.UplinkLimit * float64(time.Second))
 	}
@@ -38,15 +41,15 @@ func (p *Process) Usage(now node.Now) (spent node.Usage) {
 	return spent
 }
 
-// HeartbeatNow has the next report made at once. It is called as a method of the logic.
+// HeartbeatNow causes a heartbeat to be sent at once. It is called as a method of the logic.
 func (p *Process) HeartbeatNow() { p.attached.HeartbeatNow() }
 
-// metered adds the meter's figures to a station's reports.
+// metered adds the meter's figures to a station's heartbeats.
 type metered struct {
 	node.Role
 	process *Process
 
-	at, cpu time.Duration // at the last report
+	at, cpu time.Duration // at the last heartbeat
 	sent    uint64
 }
 
@@ -54,16 +57,21 @@ func newMetered(role node.Role, p *Process) *metered {
 	return &metered{Role: role, process: p, cpu: cpuTime()}
 }
 
-func (m *metered) FillHeartbeat(now node.Now, r *wire.Heartbeat) {
-	m.Role.FillHeartbeat(now, r)
-	if r.Station == nil {
+func (m *metered) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
+	m.Role.FillHeartbeat(now, h)
+	if h.Station == nil {
 		return
 	}
-	cpu, sent := cpuTime(), m.process.mesh.Sent.Load()
-	elapsed := max(now.Mono-m.at, 250*time.Millisecond).Seconds() // a shorter time may hold a whole round
-	r.Station.CPU, r.Station.CPULimit = (cpu-m.cpu).Seconds()/elapsed, m.process.meter.limit(now)
-	r.Station.Uplink, r.Station.UplinkLimit = float64(sent-m.sent)/elapsed, m.process.options.uplink()
-	m.at, m.cpu, m.sent = now.Mono, cpu, sent
+	cpu := cpuTime()
+	sent := m.process.mesh.Sent.Load()
+	elapsed := max(now.Mono-m.at, 250*time.Millisecond).Seconds() // over a shorter time, one round's work would look like a high rate
+	h.Station.CPU = (cpu - m.cpu).Seconds() / elapsed
+	h.Station.CPULimit = m.process.meter.limit(now)
+	h.Station.Uplink = float64(sent-m.sent) / elapsed
+	h.Station.UplinkLimit = m.process.options.uplink()
+	m.at = now.Mono
+	m.cpu = cpu
+	m.sent = sent
 }
 
 // cpuLimit is the cores that this process may use.

@@ -16,10 +16,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-var errNotStarted = errors.New("waiting to be briefed by the coordinators")
+var errNotStarted = errors.New("waiting for the first view from the coordinators")
 
-// serveOperators mounts what every node serves.
-func (p *Process) serveOperators() {
+// addOperatorRoutes adds the routes that every node has: metrics, health and profiles.
+func (p *Process) addOperatorRoutes() {
 	counter := func(name, help string, n *atomic.Uint64) prometheus.Collector {
 		return prometheus.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(n.Load()) })
 	}
@@ -29,12 +29,12 @@ func (p *Process) serveOperators() {
 		counter("gridline_sent_bytes_total", "Bytes sent to other nodes.", &p.mesh.Sent),
 		counter("gridline_received_bytes_total", "Bytes received from other nodes.", &p.mesh.Received),
 		counter("gridline_dropped_messages_total", "Messages not sent because the peer was unreachable or its queue was full.", &p.mesh.Dropped),
-		counter("gridline_refused_nodes_total", "Connections to the nodes' port that showed no good certificate or greeting.", &p.mesh.Refused),
-		counter("gridline_refused_strangers_total", "Requests without a good token.", &p.Mux.Refused.Unauthenticated),
+		counter("gridline_refused_nodes_total", "Connections to the nodes' port without a valid certificate or greeting.", &p.mesh.Refused),
+		counter("gridline_refused_unauthenticated_total", "Requests without a valid token.", &p.Mux.Refused.Unauthenticated),
 		counter("gridline_refused_forbidden_total", "Requests whose token lacks a right.", &p.Mux.Refused.Forbidden),
 		counter("gridline_refused_limited_total", "Requests over their token's limit on connections, rate or size.", &p.Mux.Refused.Limited))
 	if p.Identity != nil {
-		expiry := prometheus.NewGauge(prometheus.GaugeOpts{Name: "gridline_certificate_expiry_seconds", Help: "Unix time at which this node's certificate ends."})
+		expiry := prometheus.NewGauge(prometheus.GaugeOpts{Name: "gridline_certificate_expiry_seconds", Help: "Unix time at which this node's certificate expires."})
 		expiry.Set(float64(p.Identity.Expiry().Unix()))
 		p.Metrics.MustRegister(expiry)
 	}

@@ -7,12 +7,12 @@ type Options struct {
 	HTTP         string            `default:"127.0.0.1:0" help:"Address on which to listen for clients, /metrics and /healthz."`
 	Advertise    string            `help:"Host name by which others reach this node, if not that of --listen."`
 	Coordinators map[string]string `required:"" mapsep:"," placeholder:"NAME=HOST:PORT,..." help:"Each coordinator's name and --listen address."`
-	Machine      string            `help:"Name of this machine, to keep copies apart. By default the host name."`
-	Zone         string            `help:"Name of this machine's zone, to keep copies apart."`
+	Machine      string            `help:"Name of this machine, so that replicas are placed on different machines. By default the host name."`
+	Zone         string            `help:"Name of this machine's zone, so that replicas are placed in different zones."`
 	UplinkMbit   float64           `help:"Limit on what this node sends to other nodes, in Mbit/s."`
 	Verbose      bool              `help:"Log more."`
 
-	Security `group:"Keeping strangers out"`
+	Security `group:"Security"`
 }
 
 // uplink is the limit in bytes a second.

@@ -10,13 +10,13 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// A twoWayListener speaks TLS, but lets a probe on this machine do without.
-type twoWayListener struct {
+// A optionalTLSListener speaks TLS, but lets a health check or metrics scraper on this machine use plain HTTP.
+type optionalTLSListener struct {
 	net.Listener
-	security *tls.Config
-	lobby    access.Unauthenticated
-	accepted chan accepted
-	closed   chan struct{}
+	security        *tls.Config
+	unauthenticated access.Unauthenticated
+	accepted        chan accepted
+	closed          chan struct{}
 }
 
 type accepted struct {
@@ -24,13 +24,13 @@ type accepted struct {
 	err  error
 }
 
-func listenTwoWays(l net.Listener, security *tls.Config) net.Listener {
-	t := &twoWayListener{Listener: l, security: security, accepted: make(chan accepted), closed: make(chan struct{})}
-	go t.sort()
+func newOptionalTLSListener(l net.Listener, security *tls.Config) net.Listener {
+	t := &optionalTLSListener{Listener: l, security: security, accepted: make(chan accepted), closed: make(chan struct{})}
+	go t.acceptLoop()
 	return t
 }
 
-func (t *twoWayListener) Accept() (net.Conn, error) {
+func (t *optionalTLSListener) Accept() (net.Conn, error) {
 	select {
 	case a := <-t.accepted:
 		return a.conn, a.err
@@ -40,23 +40,23 @@ func (t *twoWayListener) Accept() (net.Conn, error) {
 }
 
 // Close is called once, as http.Server does.
-func (t *twoWayListener) Close() error {
+func (t *optionalTLSListener) Close() error {
 	close(t.closed)
 	return t.Listener.Close()
 }
 
-func (t *twoWayListener) sort() {
+func (t *optionalTLSListener) acceptLoop() {
 	for {
 		conn, err := t.Listener.Accept()
 		if err == nil {
-			go func() { t.pass(accepted{conn: t.choose(conn.(*net.TCPConn))}) }()
-		} else if !t.pass(accepted{err: err}) {
+			go func() { t.deliver(accepted{conn: t.detectTLS(conn.(*net.TCPConn))}) }()
+		} else if !t.deliver(accepted{err: err}) {
 			return
 		}
 	}
 }
 
-func (t *twoWayListener) pass(a accepted) bool {
+func (t *optionalTLSListener) deliver(a accepted) bool {
 	select {
 	case t.accepted <- a:
 		return true
@@ -68,11 +68,11 @@ func (t *twoWayListener) pass(a accepted) bool {
 	}
 }
 
-// choose looks at the first byte without taking it. Every HTTP method begins with a capital letter, and no TLS record does.
-func (t *twoWayListener) choose(conn *net.TCPConn) net.Conn {
+// detectTLS peeks at the first byte. Every HTTP method begins with a capital letter, and no TLS record does.
+func (t *optionalTLSListener) detectTLS(conn *net.TCPConn) net.Conn {
 	var first [1]byte
 	if raw, err := conn.SyscallConn(); err == nil && conn.RemoteAddr().(*net.TCPAddr).IP.IsLoopback() {
-		defer t.lobby.Add(conn)()
+		defer t.unauthenticated.Add(conn)()
 		_ = conn.SetReadDeadline(time.Now().Add(headerTimeout))
 		_ = raw.Read(func(fd uintptr) bool {
 			_, _, err := syscall.Recvfrom(int(fd), first[:], syscall.MSG_PEEK)
@@ -85,8 +85,8 @@ func (t *twoWayListener) choose(conn *net.TCPConn) net.Conn {
 	return tls.Server(&access.UnderTLS{Conn: conn}, t.security)
 }
 
-// onlyProbesInPlain keeps a client that has forgotten the s of https from seeming to work.
-func onlyProbesInPlain(next http.Handler) http.Handler {
+// requireTLSExceptProbes refuses all other plain HTTP, so that a client that uses http:// by mistake fails at once.
+func requireTLSExceptProbes(next http.Handler) http.Handler {
 	return http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
 		if r.TLS == nil && r.URL.Path != "/healthz" && r.URL.Path != "/metrics" {
 			(&access.Refusal{Status: http.StatusBadRequest, Detail: "this node speaks https"}).Write(w)

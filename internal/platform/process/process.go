@@ -1,7 +1,7 @@
 // Package process runs a node's logic on a real machine: its sockets, clocks and HTTP server.
 //
 // There is no event loop. Whichever goroutine has something for the logic (a connection's
-// reader, an HTTP handler, the timer) takes one lock and calls it, so an event costs no hand-over.
+// reader, an HTTP handler, the timer) takes one lock and calls it, so an event costs no goroutine switch.
 package process
 
 import (
@@ -37,30 +37,30 @@ type Process struct {
 	Mux     *access.Router       // already serves /metrics and /healthz
 	Metrics *prometheus.Registry // served at /metrics
 
-	Identity  *trust.Identity // nil without TLS
-	toClients *tls.Config
-	complain  rate.Sometimes
-	rootToken string // empty if the node knows only its digest
+	Identity    *trust.Identity // nil without TLS
+	clientTLS   *tls.Config
+	roleWarning rate.Sometimes
+	rootToken   string // empty if the node knows only its digest
 
-	options  Options
-	folder   *folder
-	clients  net.Listener
-	mesh     *mesh.Mesh
-	born     time.Time
-	failure  chan error
-	failed   atomic.Bool
-	attached *node.Attached // nil for a coordinator
-	ready    func(node.Now) error
+	options   Options
+	folder    *folder
+	clients   net.Listener
+	mesh      *mesh.Mesh
+	startedAt time.Time
+	failure   chan error
+	failed    atomic.Bool
+	attached  *node.Attached // nil for a coordinator
+	ready     func(node.Now) error
 
 	mu    sync.Mutex // held while the logic runs
 	logic node.Logic // nil before Run and after it
 	meter meter
 	timer *time.Timer
-	wake  time.Duration // for when the timer is set
+	wake  time.Duration // when the timer fires
 
-	waiting     atomic.Int32  // callers of Do, for the lock
-	advanced    time.Duration // when the last Advance ended
-	listenUntil time.Duration // there is no Advance before this
+	waiting         atomic.Int32  // callers of Do that wait for the lock
+	advanced        time.Duration // when the last Advance ended
+	noAdvanceBefore time.Duration // there is no Advance before this
 }
 
 // headerTimeout is how long a client may take over a handshake, and over a request's header.
@@ -76,11 +76,11 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 		Self:    self,
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
 		Metrics: prometheus.NewRegistry(),
-		options: o, complain: rate.Sometimes{Interval: time.Minute},
-		born:    time.Now(),
-		failure: make(chan error, 1),
+		options: o, roleWarning: rate.Sometimes{Interval: time.Minute},
+		startedAt: time.Now(),
+		failure:   make(chan error, 1),
 	}
-	if err := p.protect(); err != nil {
+	if err := p.loadSecrets(); err != nil {
 		return nil, err
 	}
 	if p.folder, err = openFolder(o.Dir, self.Name); err != nil {
@@ -95,7 +95,7 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 	if o.Machine == "" {
 		p.Self.Machine, _ = os.Hostname()
 	}
-	p.serveOperators()
+	p.addOperatorRoutes()
 	p.publishCapacity()
 	return p, nil
 }
@@ -111,12 +111,14 @@ func (p *Process) bind() error {
 		nodes.Close()
 		return err
 	}
-	p.mesh = mesh.New(p.Self.Name, nodes, o.uplink(), (*arrivals)(p), p.Log)
+	p.mesh = mesh.New(p.Self.Name, nodes, o.uplink(), (*meshHandler)(p), p.Log)
 	scheme := "http://"
 	if p.Identity != nil {
-		scheme, p.mesh.TLS = "https://", p.Identity.PeerConfig()
+		scheme = "https://"
+		p.mesh.TLS = p.Identity.PeerConfig()
 	}
-	p.Self.Address, p.Self.HTTP = advertised(o.Advertise, nodes), scheme+advertised(o.Advertise, p.clients)
+	p.Self.Address = advertised(o.Advertise, nodes)
+	p.Self.HTTP = scheme + advertised(o.Advertise, p.clients)
 	return nil
 }
 
@@ -137,7 +139,7 @@ func advertised(host string, l net.Listener) string {
 func (p *Process) Ready(test func(node.Now) error) { p.ready = test }
 
 // Serve attaches role to the coordinators, and runs it until ctx ends or it fails.
-// It fills in the CPU and uplink figures of a station's reports.
+// It fills in the CPU and uplink figures of a station's heartbeats.
 func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	coordinators := slices.Collect(maps.Keys(p.options.Coordinators))
 	if len(coordinators) == 0 {
@@ -145,7 +147,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	}
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	logic := &informed{Role: newMetered(role, p), process: p}
+	logic := &viewWatcher{Role: newMetered(role, p), process: p}
 	if p.Self.Role == view.Station {
 		logic.neighbours = newNeighbours(p.Self.Station, p.Identity != nil)
 		go logic.neighbours.keepConnected(ctx, p.mesh.Connect)
@@ -155,7 +157,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	return p.Run(ctx, p.attached)
 }
 
-// Run runs logic that needs no briefing: a coordinator's. It can send to the other coordinators,
+// Run runs logic that needs no view from the coordinators: a coordinator's. It can send to the other coordinators,
 // and to any node that is connected to it.
 func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 	p.mu.Lock()
@@ -169,8 +171,9 @@ func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 		IdleTimeout:       2 * time.Minute,
 		ErrorLog:          slog.NewLogLogger(p.Log.Handler(), slog.LevelDebug),
 	}
-	if p.toClients != nil {
-		server.Handler, p.clients = onlyProbesInPlain(server.Handler), listenTwoWays(p.clients, p.toClients)
+	if p.clientTLS != nil {
+		server.Handler = requireTLSExceptProbes(server.Handler)
+		p.clients = newOptionalTLSListener(p.clients, p.clientTLS)
 	}
 	access.NewAuthenticator(server)
 	go p.mesh.Accept()

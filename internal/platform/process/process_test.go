@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
+func TestAFolderOrPortThatCannotBeUsedIsRefusedWithTheReason(t *testing.T) {
 	options := Options{Dir: t.TempDir(), Listen: "127.0.0.1:0", HTTP: "127.0.0.1:0"}
 	first, err := Open(options, view.Node{Name: "merger-0"})
 	if err != nil {
@@ -24,7 +24,7 @@ func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
 	refused := func(o Options, name, fault string) {
 		t.Helper()
 		if _, err := Open(o, view.Node{Name: name}); err == nil || !strings.Contains(err.Error(), fault) {
-			t.Errorf("got %v, want a word on %q", err, fault)
+			t.Errorf("got %v, want it to mention %q", err, fault)
 		}
 	}
 	refused(options, "merger-0", "another process")
@@ -32,7 +32,7 @@ func TestAFolderOrPortThatIsNotOursIsRefusedByName(t *testing.T) {
 	first.folder.join("ours")
 	first.folder.close()
 	refused(options, "merger-1", "holds the data of merger-0")
-	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.firstFormatMark(), 0o600)
+	os.WriteFile(filepath.Join(options.Dir, ownerFile), first.folder.format1OwnerText(), 0o600)
 	refused(options, "merger-0", "an older version wrote it in format 1")
 	os.WriteFile(filepath.Join(options.Dir, "format-3"), nil, 0o600)
 	refused(options, "merger-0", "format 3")
@@ -46,10 +46,10 @@ type advances struct {
 
 func (a *advances) Advance(node.Now) time.Duration { a.count++; return time.Hour }
 
-func TestABacklogIsHandedOverBeforeAnythingIsJudgedOverdue(t *testing.T) {
+func TestWaitingCallsRunBeforeTimeoutsAreChecked(t *testing.T) {
 	const backlog = 10
 	logic := &advances{}
-	p := &Process{logic: logic, born: time.Now(), advanced: time.Hour, timer: time.NewTimer(time.Hour)}
+	p := &Process{logic: logic, startedAt: time.Now(), advanced: time.Hour, timer: time.NewTimer(time.Hour)}
 	var callers sync.WaitGroup
 	p.Do(func(node.Now) {
 		for range backlog {

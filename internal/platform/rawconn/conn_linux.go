@@ -8,7 +8,7 @@ import (
 	"unsafe"
 )
 
-// Conn returns a quiet form of a plain TCP connection, and any other as it is. TLS goes on top of it.
+// Conn wraps a plain TCP connection so that it uses raw system calls, and returns any other as it is. TLS goes on top of it.
 func Conn(c net.Conn) net.Conn {
 	if tcp, ok := c.(*net.TCPConn); ok {
 		if raw, err := tcp.SyscallConn(); err == nil {

@@ -4,5 +4,5 @@ package rawconn
 
 import "net"
 
-// Conn returns c: only on Linux is there a quieter way.
+// Conn returns c: raw system calls are used only on Linux.
 func Conn(c net.Conn) net.Conn { return c }

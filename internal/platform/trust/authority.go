@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	authorityLife = 10 * 365 * 24 * time.Hour
-	// DefaultValidity is how long a node's certificate is good for. Some browsers take none over 825 days.
+	authorityValidity = 10 * 365 * 24 * time.Hour
+	// DefaultValidity is how long a node's certificate is valid. Some browsers accept none over 825 days.
 	DefaultValidity = 2 * 365 * 24 * time.Hour
-	// A certificate is good from this long before it was made, for a node whose clock is behind.
+	// A certificate is valid from this long before it was made, for a node whose clock is behind.
 	backdating = 48 * time.Hour
 )
 
@@ -28,11 +28,11 @@ func newAuthority() (pair, error) {
 	return sign(&x509.Certificate{
 		Subject:  pkix.Name{CommonName: "Gridline authority " + rand.Text()[:8]},
 		KeyUsage: x509.KeyUsageCertSign, IsCA: true, MaxPathLenZero: true,
-	}, authorityLife, nil)
+	}, authorityValidity, nil)
 }
 
 // issue makes the certificate of a node that clients reach at some hosts.
-func issue(authority *tls.Certificate, name string, hosts []string, life time.Duration) (pair, error) {
+func issue(authority *tls.Certificate, name string, hosts []string, validity time.Duration) (pair, error) {
 	if RoleOf(name) == "" {
 		return pair{}, fmt.Errorf("%q must begin with its role, as station-7, merger-north, coordinator-0 and gateway-1 do", name)
 	}
@@ -48,16 +48,17 @@ func issue(authority *tls.Certificate, name string, hosts []string, life time.Du
 			c.DNSNames = append(c.DNSNames, host)
 		}
 	}
-	return sign(c, life, authority)
+	return sign(c, validity, authority)
 }
 
 // sign gives a certificate a new key. Without a signer, it signs itself.
-func sign(c *x509.Certificate, life time.Duration, signer *tls.Certificate) (pair, error) {
+func sign(c *x509.Certificate, validity time.Duration, signer *tls.Certificate) (pair, error) {
 	key, err := ecdsa.GenerateKey(elliptic.P256(), rand.Reader)
 	if err != nil {
 		return pair{}, err
 	}
-	c.NotBefore, c.NotAfter, c.BasicConstraintsValid = time.Now().Add(-backdating), time.Now().Add(life), true
+	c.NotBefore, c.NotAfter = time.Now().Add(-backdating), time.Now().Add(validity)
+	c.BasicConstraintsValid = true
 	if signer == nil {
 		signer = &tls.Certificate{Leaf: c, PrivateKey: key}
 	}

@@ -1,8 +1,8 @@
 // Package trust makes a cluster's certificates, and the TLS settings with which they are used.
 //
-// A cluster has one authority, whose key no node needs. Each node has a certificate whose common
+// A cluster has one certificate authority, whose key no node needs. Each node has a certificate whose common
 // name is the node's name, and a name begins with its role, as in station-7. So a certificate says
-// both who a node is and what it may do, and one that is stolen from a station is good for that
+// both who a node is and what it may do, and one that is stolen from a station is valid for that
 // station alone. Nodes check each other by these names and never by address. Clients check a
 // node's host, as any browser does, so certificates list hosts too.
 package trust
@@ -27,7 +27,7 @@ type Files struct {
 	Key  string `type:"path" placeholder:"FILE" and:"tls" help:"That certificate's key."`
 }
 
-// An Identity is a node's certificate, and the authority by which it judges others'.
+// An Identity is a node's certificate, and the authority against which it verifies other nodes' certificates.
 type Identity struct {
 	Files
 	Name string
@@ -61,7 +61,7 @@ func Load(f Files) (*Identity, error) {
 	return id, nil
 }
 
-// Expiry is when the certificate ends.
+// Expiry is when the certificate expires.
 func (id *Identity) Expiry() time.Time { return id.own.Leaf.NotAfter }
 
 // addRoots reads a file of authorities' certificates.
@@ -109,12 +109,12 @@ func (id *Identity) verify(chain []*x509.Certificate, roles []view.Role) error {
 	if len(chain) == 0 {
 		return errors.New("there is no certificate")
 	}
-	between := x509.NewCertPool()
+	intermediates := x509.NewCertPool()
 	for _, c := range chain[1:] {
-		between.AddCert(c)
+		intermediates.AddCert(c)
 	}
-	// Asking for client use keeps out mere servers' certificates, where an authority has other work too.
-	options := x509.VerifyOptions{Roots: id.roots, Intermediates: between, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
+	// Asking for client use rejects server-only certificates that the same authority has issued for other purposes.
+	options := x509.VerifyOptions{Roots: id.roots, Intermediates: intermediates, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}
 	if _, err := chain[0].Verify(options); err != nil {
 		return err
 	}
@@ -133,7 +133,7 @@ func (id *Identity) PeerConfig(roles ...view.Role) *tls.Config {
 		MinVersion:   tls.VersionTLS13,
 		Certificates: []tls.Certificate{id.own},
 		ClientAuth:   tls.RequireAnyClientCert,
-		// The usual check is of a host's name. This one replaces it, at both ends.
+		// The default check is of the host name. VerifyConnection replaces it, at both ends.
 		InsecureSkipVerify: true,
 		VerifyConnection:   func(s tls.ConnectionState) error { return id.verify(s.PeerCertificates, roles) },
 
@@ -158,9 +158,10 @@ func (id *Identity) ServerConfig(extra ...tls.Certificate) *tls.Config {
 	}
 }
 
-// ServerConfigWithPeers is ToClients for a port at which a node may also show its certificate.
+// ServerConfigWithPeers is ServerConfig for a port at which a node may also show its certificate.
 func (id *Identity) ServerConfigWithPeers() *tls.Config {
 	c := id.ServerConfig()
-	c.ClientAuth, c.ClientCAs = tls.VerifyClientCertIfGiven, id.roots
+	c.ClientAuth = tls.VerifyClientCertIfGiven
+	c.ClientCAs = id.roots
 	return c
 }

@@ -68,13 +68,13 @@ func (s Secrets) MakeAuthority() error {
 
 // Issue gives nodes new certificates from this folder's authority. It puts them
 // in a folder, which may be this one, with all else that the nodes need.
-func (s Secrets) Issue(to Secrets, nodes, hosts []string, life time.Duration) error {
+func (s Secrets) Issue(to Secrets, nodes, hosts []string, validity time.Duration) error {
 	authority, err := tls.LoadX509KeyPair(s.CA(), s.caKey())
 	if err != nil {
 		return err
 	}
 	for _, name := range nodes {
-		p, err := issue(&authority, name, hosts, life)
+		p, err := issue(&authority, name, hosts, validity)
 		if err == nil {
 			err = p.write(to.Of(name).Cert, to.Of(name).Key)
 		}

@@ -32,7 +32,7 @@ func identity(t *testing.T, s Secrets, name string, hosts ...string) *Identity {
 	return id
 }
 
-// dial returns the name that a server shows, or why the caller will not have it.
+// dial returns the name that a server shows, or why the caller rejects it.
 func dial(t *testing.T, caller, server *tls.Config) (string, error) {
 	l, err := tls.Listen("tcp", "127.0.0.1:0", server)
 	must(t, err)
@@ -51,13 +51,13 @@ func dial(t *testing.T, caller, server *tls.Config) (string, error) {
 	return PeerName(new(conn.ConnectionState())), nil
 }
 
-func TestANodeThatCallsACoordinatorTakesNoOtherForIt(t *testing.T) {
+func TestANodeThatCallsACoordinatorAcceptsOnlyACoordinatorsCertificate(t *testing.T) {
 	ours, theirs := newSecrets(t), newSecrets(t)
 	caller := identity(t, ours, "gateway-0").PeerConfig(view.Coordinator)
-	for server, taken := range map[*Identity]bool{
+	for server, accepted := range map[*Identity]bool{
 		identity(t, ours, "coordinator-0"): true, identity(t, ours, "station-0", "127.0.0.1"): false, identity(t, theirs, "coordinator-0", "127.0.0.1"): false,
 	} {
-		if _, err := dial(t, caller, server.ServerConfig()); (err == nil) != taken {
+		if _, err := dial(t, caller, server.ServerConfig()); (err == nil) != accepted {
 			t.Errorf("%s: %v", server.Cert, err)
 		}
 	}

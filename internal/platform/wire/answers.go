@@ -25,8 +25,8 @@ type SubscribeAnswers struct{}
 type Answers struct {
 	Run     uint64 // differs after a restart
 	Number  uint64
-	Oldest  uint64         // the number of the oldest batch that can still be recalled
-	Newest  reading.Second // the newest second that any group has sealed: a clock that two stations vouch for
+	Oldest  uint64         // the number of the oldest batch that can still be replayed
+	Newest  reading.Second // the newest second that any group has sealed, which two stations' clocks say has passed
 	Answers []byte         // in the encoding of package answer
 }
 
@@ -46,7 +46,7 @@ type CellSpeedsRequest struct {
 	ID uint64
 }
 
-// CellSpeedsReply covers the merger's own territory over the few whole seconds before End.
+// CellSpeedsReply covers the merger's own territory over the few complete seconds before End.
 type CellSpeedsReply struct {
 	ID      uint64
 	End     reading.Second

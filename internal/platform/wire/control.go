@@ -29,8 +29,8 @@ type Heartbeat struct {
 	Merger  *MergerLoad  `cbor:",omitempty"`
 }
 
-// A ViewUpdate answers a Report, and is also sent unasked when the view changes. The leader answers
-// every report that has a Node or an old revision, and at least one in two of the others.
+// A ViewUpdate answers a Heartbeat, and is also sent unasked when the view changes. The leader answers
+// every heartbeat that has a Node or an old revision, and at least one in two of the others.
 type ViewUpdate struct {
 	Leader  string       `cbor:",omitempty"` // from a coordinator that does not lead: the one that does, if known
 	Leading bool         `cbor:",omitempty"`
@@ -44,8 +44,8 @@ type StationLoad struct {
 	CPU, CPULimit       float64 // cores; the limit is what the station may use
 	Uplink, UplinkLimit float64 // bytes sent to other nodes; a limit of 0 means none
 	Received            int     // readings from senders
-	Refused             int     // of those, turned away for lack of capacity
-	RefusedUnread       int     `cbor:",omitempty"` // of those, before they had cost anything
+	Refused             int     // of those, refused for lack of capacity
+	RefusedUnread       int     `cbor:",omitempty"` // of those, before they were decoded
 	Replicated          int     // readings logged for groups that others lead
 	Groups              []GroupLoad
 	PendingHandoffs     int `cbor:",omitempty"` // groups that it has left, and whose members may lack some of its frames
@@ -65,7 +65,7 @@ type GroupLoad struct {
 	// From the leader only.
 	Members  []city.StationID `cbor:",omitempty"` // the voters that are caught up
 	Readings int              `cbor:",omitempty"` // offered to the group, whether saved or refused
-	Cells    []CellLoad       `cbor:",omitempty"` // the busiest cells and all that are lent or borrowed
+	Cells    []CellLoad       `cbor:",omitempty"` // the busiest cells and all that are part of a slot transfer
 }
 
 // CellLoad is the readings offered to one group in one cell, and the slots that it owns there.
@@ -84,7 +84,7 @@ type MergerLoad struct {
 // LayoutProgress says whether a merger could take over from older layouts.
 type LayoutProgress struct {
 	Layout      int64
-	Queries     int // whose home it is
+	Queries     int // that it answers
 	Backfilling int // of those, still waiting for history
 	Newest      reading.Second
 }

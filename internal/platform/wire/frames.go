@@ -19,7 +19,7 @@ func init() {
 	register[UpdateThinning](66)
 }
 
-// FrameLeaseSeconds is how long a Follow lasts unless it is renewed.
+// FrameLeaseSeconds is how long a SubscribeFrames lasts unless it is renewed.
 const FrameLeaseSeconds = 30
 
 // SubscribeFrames asks a member for the frames that it makes from now on, while it leads one of the
@@ -30,13 +30,14 @@ type SubscribeFrames struct {
 	Groups []GroupSubscription
 }
 
-// GroupSubscription is one group of a Follow.
+// GroupSubscription is one group of a SubscribeFrames.
 type GroupSubscription struct {
 	Group    city.StationID
-	Thinning []byte `cbor:",omitempty"` // orders, in the encoding of package thinning
+	Thinning []byte `cbor:",omitempty"` // the thinning settings, in the encoding of package thinning
 }
 
-// UpdateThinning replaces the orders for some cells of a group that the sender follows. If it is lost, the next Follow does.
+// UpdateThinning replaces the thinning settings for some cells of a group that the sender subscribes to.
+// If it is lost, the next SubscribeFrames has the same effect.
 type UpdateThinning GroupSubscription
 
 // A Delivery is one live frame. With thinning, Frame lacks the shares that are in Thinned.
@@ -45,13 +46,13 @@ type Delivery struct {
 	Thinned []byte `cbor:",omitempty"`
 }
 
-// A SpeculativeFrame is what a frame will be, unless more is saved before its seal. It counts for nothing by itself.
+// A SpeculativeFrame is what a frame will be, unless more is saved before its seal. No answer uses it until it is confirmed.
 type SpeculativeFrame struct {
 	Frame   []byte
 	Thinned []byte `cbor:",omitempty"` // as in a Delivery
 }
 
-// Sum tells drafts apart.
+// Sum is a hash that identifies the speculative frame.
 func (d *SpeculativeFrame) Sum() uint64 {
 	h := xxhash.New()
 	h.Write(d.Frame)
@@ -59,12 +60,12 @@ func (d *SpeculativeFrame) Sum() uint64 {
 	return h.Sum64()
 }
 
-// A ConfirmFrame stands for the Delivery of a frame that was sent as a Draft, and has not changed.
+// A ConfirmFrame replaces the Delivery of a frame that was sent as a SpeculativeFrame, and has not changed.
 type ConfirmFrame struct {
 	_      struct{} `cbor:",toarray"`
 	Group  city.StationID
 	Second reading.Second
-	Sum    uint64 // the draft's
+	Sum    uint64 // of the SpeculativeFrame
 }
 
 // FetchRequest asks any member for a group's exact frames of the seconds From to To inclusive.
@@ -72,18 +73,18 @@ type FetchRequest struct {
 	ID       uint64
 	Group    city.StationID
 	From, To reading.Second
-	Cells    []grid.Span `cbor:",omitempty"` // in order; only these cells' shares and loans are wanted. None means all.
-	Pushdown []byte      `cbor:",omitempty"` // in the encoding of package thinning; extracts by it would do as well as frames
+	Cells    []grid.Span `cbor:",omitempty"` // in order; only these cells' shares and slot transfers are wanted. None means all.
+	Pushdown []byte      `cbor:",omitempty"` // in the encoding of package thinning; the member may apply it and reply with Extracts
 }
 
-// FetchReply answers a Fetch with the frames that the member has of the seconds From to Through, oldest
-// first. Through is less than To when the rest would pass about a megabyte, or is not sealed yet.
+// FetchReply answers a FetchRequest with the frames that the member has of the seconds From to Through, oldest
+// first. Through is less than To when the rest would exceed about a megabyte, or is not sealed yet.
 // Another member may have a frame that this one lacks.
 type FetchReply struct {
 	ID      uint64
 	Frames  [][]byte
 	Through reading.Second
 
-	Extracts [][]byte `cbor:",omitempty"` // in place of the frames
+	Extracts [][]byte `cbor:",omitempty"` // the results of the request's Pushdown, in place of the frames
 	Read     int      `cbor:",omitempty"` // the bytes of frames that they were made from
 }

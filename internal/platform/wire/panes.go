@@ -11,29 +11,29 @@ func init() {
 	register[PanesRequest](81)
 }
 
-// Panes carries one territory's part of some queries to the territory that is their home. Each
-// merger of the one sends to each of the other, and a home takes a second from whichever is first.
+// Panes carries one territory's part of some queries to the territory that answers them. Each merger of the
+// first sends to each merger of the second, which uses whichever copy of a second arrives first.
 type Panes struct {
 	Layout   int64
 	From, To int // territories, by their place in the layout
 	Parts    []PaneRange
-	More     bool `cbor:",omitempty"` // a reply to MissedPanes was cut short: ask again
+	More     bool `cbor:",omitempty"` // a reply to a PanesRequest was truncated: ask again
 }
 
-// A PaneRange is a territory's account of a run of seconds of one query. Either the seconds are whole
-// and each has a pane, or they all lack the same and there are no panes. Twins may have taken
-// different shares of a second that is not whole, so panes of such a second could not be combined.
+// A PaneRange is what a territory has of consecutive seconds of one query. Either the seconds are complete and each
+// has a pane, or they all miss the same part and there are no panes. The two mergers of a pair may have
+// received different shares of an incomplete second, so panes of such a second could not be combined.
 type PaneRange struct {
 	_           struct{} `cbor:",toarray"`
 	Seconds     QueryRange
-	Panes       []byte  // end to end, in the encoding of package sketch
+	Panes       []byte  // concatenated, in the encoding of package sketch
 	MissingArea float64 // how much of the area, in cells
 	Missing     []city.StationID
 
-	Unobserved float64 // of each whole second: how much of the area, in cells
+	Unobserved float64 // of each complete second: how much of the area, in cells
 }
 
-// QueryRange is a run of seconds of one query.
+// QueryRange is consecutive seconds of one query.
 type QueryRange struct {
 	_     struct{} `cbor:",toarray"`
 	Query uint64

@@ -15,10 +15,10 @@ func init() {
 	register[TransferReply](43)
 }
 
-// Forward is all that one station has for another in a round. Each parcel gets a Verdict.
+// Forward is all that one station has for another in a round. Each batch is answered in an Acks.
 type Forward struct {
 	Batches []ForwardedBatch `cbor:",omitempty"`
-	// Seeking asks a member to say so if it leads one of these groups, now or in the next few seconds.
+	// Seeking asks a member to reply if it leads one of these groups, now or in the next few seconds.
 	Seeking []city.StationID `cbor:",omitempty"`
 	Refused []Refusal        `cbor:",omitempty"`
 }
@@ -30,23 +30,23 @@ type Refusal struct {
 	Second reading.Second
 }
 
-// ForwardedBatch is a parcel for the leader of a group.
+// ForwardedBatch is a batch for the leader of a group.
 type ForwardedBatch struct {
 	_     struct{} `cbor:",toarray"`
-	ID    uint64   // never used for another parcel, even after a restart
+	ID    uint64   // never used for another batch, even after a restart
 	Group city.StationID
 	Batch packed.Batch
 }
 
 // Acks answers any number of Forwards.
 type Acks struct {
-	Saved    []uint64 `cbor:",omitempty"` // the parcels in which every reading was saved
+	Saved    []uint64 `cbor:",omitempty"` // the batches in which every reading was saved
 	Others   []Ack    `cbor:",omitempty"`
-	Returned []uint64 `cbor:",omitempty"` // the parcels whose group this station does not lead, or no longer does
+	Returned []uint64 `cbor:",omitempty"` // the batches whose group this station does not lead, or no longer does
 	Leaders  []Leader `cbor:",omitempty"` // the sender, or a leader that its view does not list as a member
 }
 
-// A Ack is on a parcel in which not every reading was saved.
+// An Ack answers a batch in which not every reading was saved.
 type Ack struct {
 	ID        uint64
 	Statuses  []reading.Status     `cbor:",omitempty"` // one for each reading, perhaps ledger.NotMine; none means all are unknown
@@ -60,13 +60,13 @@ type Leader struct {
 	Station city.StationID
 }
 
-// TransferRequest carries an offer to a member of the group that is to adopt it.
+// TransferRequest carries an offer to a member of the group that is the transfer's destination.
 type TransferRequest struct {
 	Offer    ownership.TransferOffer
-	Revision int64 // of the view whose plan the giver follows
+	Revision int64 // of the view whose plan the source follows
 }
 
-// TransferReply answers a HandOver that has been committed.
+// TransferReply answers a TransferRequest that has been committed.
 type TransferReply struct {
 	Ack ownership.TransferAck
 }

@@ -1,8 +1,8 @@
-// Package wire defines the messages between nodes, one file for each conversation.
+// Package wire defines the messages between nodes, one file for each protocol.
 //
 // A message is a byte that gives its kind and then its fields in CBOR, by name. A reader
-// skips fields and kinds that it does not know, so nodes of neighbouring versions can
-// run together. Any message may be lost, repeated or overtaken: each conversation retries.
+// skips fields and kinds that it does not know, so nodes of consecutive versions can
+// run together. Any message may be lost, duplicated or reordered, so each protocol retries.
 package wire
 
 import (

@@ -9,12 +9,12 @@ import (
 const sector = 512
 
 // PowerLoss keeps what was synced and a random part of the rest: often none of it, sometimes all.
-// Open files are dead afterwards, and the disk works again.
+// Open files are unusable afterwards, and the disk works again.
 func (d *Disk) PowerLoss() {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	luck := []float64{0, 0, 0.5, 0.9, 1}[d.random.IntN(5)]
-	survives := func() bool { return d.random.Float64() < luck }
+	survivalRate := []float64{0, 0, 0.5, 0.9, 1}[d.random.IntN(5)]
+	survives := func() bool { return d.random.Float64() < survivalRate }
 	for _, path := range slices.Sorted(maps.Keys(d.dirs)) {
 		dir := d.dirs[path]
 		for _, r := range dir.pending {
@@ -23,14 +23,17 @@ func (d *Disk) PowerLoss() {
 			}
 			r.apply(dir.durable)
 		}
-		dir.names, dir.pending = maps.Clone(dir.durable), nil
+		dir.names = maps.Clone(dir.durable)
+		dir.pending = nil
 		for _, name := range slices.Sorted(maps.Keys(dir.names)) {
 			dir.names[name].tear(survives)
 		}
 	}
-	d.boot, d.fuse = d.boot+1, -1
+	d.boot++
+	d.changesLeft = -1
 }
 
+// tear makes a random part of the unsynced writes durable, sector by sector, and drops the rest.
 func (n *inode) tear(survives func() bool) {
 	for _, w := range n.pending {
 		if w.truncate && survives() {
@@ -44,7 +47,8 @@ func (n *inode) tear(survives func() bool) {
 			w.at, w.data = w.at+part, w.data[part:]
 		}
 	}
-	n.data, n.pending = append(n.data[:0], n.durable...), nil
+	n.data = append(n.data[:0], n.durable...)
+	n.pending = nil
 }
 
 // CutAfter lets n more changes (writes, syncs, renames and so on) succeed, and fails all
@@ -52,7 +56,7 @@ func (n *inode) tear(survives func() bool) {
 func (d *Disk) CutAfter(n int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.fuse = n
+	d.changesLeft = n
 }
 
 // SetFull sets whether files can be made and grow.
@@ -66,7 +70,7 @@ func (d *Disk) SetFull(full bool) {
 func (d *Disk) FailSyncs(n int) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.badSyncs = n
+	d.failingSyncs = n
 }
 
 // An Image is a copy of all files, by folder and name.
@@ -86,11 +90,13 @@ func (d *Disk) Snapshot() Image {
 	return image
 }
 
-// Rollback replaces everything on the disk by an image. Open files are dead afterwards.
+// Rollback replaces everything on the disk by an image. Open files are unusable afterwards.
 func (d *Disk) Rollback(image Image) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.dirs, d.boot, d.fuse = map[string]*directory{}, d.boot+1, -1
+	d.dirs = map[string]*directory{}
+	d.boot++
+	d.changesLeft = -1
 	for path, files := range image {
 		names := map[string]*inode{}
 		for name, data := range files {
@@ -111,7 +117,8 @@ func (d *Disk) FlipBit() string {
 	if n == nil {
 		return ""
 	}
-	at, bit := d.random.IntN(max(1, len(bytes.TrimRight(n.data, "\x00")))), byte(1)<<d.random.IntN(8)
+	at := d.random.IntN(max(1, len(bytes.TrimRight(n.data, "\x00"))))
+	bit := byte(1) << d.random.IntN(8)
 	n.data[at] ^= bit
 	if at < len(n.durable) {
 		n.durable[at] ^= bit

@@ -76,7 +76,7 @@ func (f *file) WriteAt(b []byte, at int64) (written int, err error) {
 		if at < 0 {
 			return fs.ErrInvalid
 		}
-		if err := f.disk.spend(); err != nil {
+		if err := f.disk.countChange(); err != nil {
 			return err
 		}
 		if written = len(b); f.disk.full {
@@ -107,7 +107,7 @@ func (f *file) Truncate(size int64) error {
 		if size < 0 {
 			return fs.ErrInvalid
 		}
-		if err := f.disk.spend(); err != nil {
+		if err := f.disk.countChange(); err != nil {
 			return err
 		}
 		n.change(write{at: int(size), truncate: true})
@@ -117,13 +117,13 @@ func (f *file) Truncate(size int64) error {
 
 func (f *file) Sync() error {
 	return f.with(func(n *inode) error {
-		if err := f.disk.spend(); err != nil {
+		if err := f.disk.countChange(); err != nil {
 			return err
 		}
 		f.disk.stats.Syncs++
 		pending := n.pending
-		if n.pending = nil; f.disk.badSyncs > 0 {
-			f.disk.badSyncs--
+		if n.pending = nil; f.disk.failingSyncs > 0 {
+			f.disk.failingSyncs--
 			return ErrIO
 		}
 		for _, w := range pending {

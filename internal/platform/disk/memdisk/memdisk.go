@@ -3,7 +3,7 @@
 // It keeps apart what a program would read and what would survive a power loss, and is as harsh
 // as POSIX allows: unsynced writes survive sector by sector, in any order; a name survives only
 // once its folder is synced; and a failed sync drops its writes while they can still be read.
-// All chance comes from the seed.
+// All randomness comes from the seed.
 package memdisk
 
 import (
@@ -24,14 +24,14 @@ var ErrIO = errors.New("input/output error")
 type Disk struct {
 	folder
 
-	mu       sync.Mutex
-	random   *rand.Rand
-	dirs     map[string]*directory // by path
-	boot     int                   // files that were opened in an earlier one are dead
-	full     bool
-	badSyncs int
-	fuse     int // changes that still succeed; negative for all
-	stats    Stats
+	mu           sync.Mutex
+	random       *rand.Rand
+	dirs         map[string]*directory // by path
+	boot         int                   // files that were opened in an earlier boot are unusable
+	full         bool
+	failingSyncs int
+	changesLeft  int // until the power is cut; negative for no limit
+	stats        Stats
 }
 
 // Stats count what has been asked of a disk.
@@ -66,7 +66,7 @@ func (dir *directory) change(r rename) {
 
 // New returns an empty disk that works.
 func New(seed uint64) *Disk {
-	d := &Disk{random: rand.New(rand.NewPCG(seed, 0)), dirs: map[string]*directory{}, fuse: -1}
+	d := &Disk{random: rand.New(rand.NewPCG(seed, 0)), dirs: map[string]*directory{}, changesLeft: -1}
 	d.folder = folder{d, ""}
 	return d
 }
@@ -78,13 +78,13 @@ func (d *Disk) Stats() Stats {
 	return d.stats
 }
 
-// spend accounts for one change, and fails if the power has gone.
-func (d *Disk) spend() error {
-	if d.fuse == 0 {
+// countChange counts one change, and fails if the power has gone.
+func (d *Disk) countChange() error {
+	if d.changesLeft == 0 {
 		return ErrIO
 	}
-	if d.fuse > 0 {
-		d.fuse--
+	if d.changesLeft > 0 {
+		d.changesLeft--
 	}
 	return nil
 }
@@ -94,7 +94,7 @@ type folder struct {
 	path string
 }
 
-// with runs f on the folder's directory, under the lock.
+// with runs do on the folder's directory, under the lock.
 func (f folder) with(do func(*directory) error) error {
 	f.disk.mu.Lock()
 	defer f.disk.mu.Unlock()
@@ -116,7 +116,7 @@ func (f folder) Sub(name string) (disk.Folder, error) {
 
 func (f folder) Create(name string) (opened disk.File, err error) {
 	err = f.with(func(dir *directory) error {
-		if err := f.disk.spend(); err != nil {
+		if err := f.disk.countChange(); err != nil {
 			return err
 		}
 		switch n := dir.names[name]; {
@@ -152,7 +152,7 @@ func (f folder) move(op, from, to string) error {
 		if dir.names[from] == nil {
 			return f.missing(op, from)
 		}
-		if err := f.disk.spend(); err != nil {
+		if err := f.disk.countChange(); err != nil {
 			return err
 		}
 		dir.change(rename{from, to, dir.names[from]})
@@ -170,7 +170,7 @@ func (f folder) List() (names []string, err error) {
 
 func (f folder) Sync() error {
 	return f.with(func(dir *directory) error {
-		if err := f.disk.spend(); err != nil {
+		if err := f.disk.countChange(); err != nil {
 			return err
 		}
 		f.disk.stats.Syncs++

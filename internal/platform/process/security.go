@@ -15,18 +15,19 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Security is the flags that say how a node keeps strangers out.
+// Security is the flags that configure a node's tokens and TLS.
 type Security struct {
 	RootTokenFile   string      `type:"path" placeholder:"FILE" help:"The root token, or just its digest. With it, clients need tokens. A gateway without TLS needs the token itself."`
 	TLS             trust.Files `embed:"" prefix:"tls-"`
 	PublicCert      string      `type:"path" placeholder:"FILE" and:"public" help:"A further certificate, for clients that do not know the cluster's authority."`
 	PublicKey       string      `type:"path" placeholder:"FILE" and:"public" help:"That certificate's key."`
-	InsecureNetwork bool        `help:"Listen beyond loopback even without TLS or tokens. Whoever can reach the node can then read and change everything."`
+	InsecureNetwork bool        `help:"Listen beyond loopback even without TLS or tokens. Anyone who can reach the node can then read and change everything."`
 }
 
-// protect reads the node's secrets.
-func (p *Process) protect() (err error) {
-	o, root := &p.options.Security, access.Digest("")
+// loadSecrets reads the node's secrets.
+func (p *Process) loadSecrets() (err error) {
+	o := &p.options.Security
+	var root access.Digest
 	if o.RootTokenFile != "" {
 		if p.rootToken, root, err = access.ReadRoot(o.RootTokenFile); err != nil {
 			return fmt.Errorf("--root-token-file: %w", err)
@@ -37,38 +38,39 @@ func (p *Process) protect() (err error) {
 	case err != nil:
 		return fmt.Errorf("--tls-cert: %w", err)
 	case p.Identity != nil:
-		return p.secure()
+		return p.configureClientTLS()
 	case o.PublicCert != "":
 		return errors.New("--public-cert: it needs --tls-cert as well")
 	case p.Self.Role == view.Gateway && root != "" && p.rootToken == "":
-		return errors.New("--root-token-file: a gateway without a certificate shows the coordinators the token, so its digest is not enough")
+		return errors.New("--root-token-file: a gateway without a certificate sends the token to the coordinators, so its digest is not enough")
 	}
 	return nil
 }
 
-// secure makes the TLS settings for clients.
-func (p *Process) secure() error {
+// configureClientTLS makes the TLS settings for clients.
+func (p *Process) configureClientTLS() error {
 	switch o := &p.options; {
 	case p.Identity.Name != p.Self.Name || trust.RoleOf(p.Self.Name) != p.Self.Role:
 		return fmt.Errorf("--tls-cert: it is %s's, and this is a %s named %s", p.Identity.Name, p.Self.Role, p.Self.Name)
 	case p.Self.Role == view.Coordinator:
-		// Only here are callers asked for a certificate: a browser would put that question to its user.
-		p.toClients, p.Mux.Preauthorized = p.Identity.ServerConfigWithPeers(), fromGateway
+		// Only here are callers asked for a certificate: at a gateway, a browser would prompt its user for one.
+		p.clientTLS = p.Identity.ServerConfigWithPeers()
+		p.Mux.Preauthorized = fromGateway
 	case o.PublicCert == "":
-		p.toClients = p.Identity.ServerConfig()
+		p.clientTLS = p.Identity.ServerConfig()
 	default:
 		public, err := tls.LoadX509KeyPair(o.PublicCert, o.PublicKey)
 		if err != nil {
 			return fmt.Errorf("--public-cert: %w", err)
 		}
-		p.toClients = p.Identity.ServerConfig(public)
+		p.clientTLS = p.Identity.ServerConfig(public)
 	}
 	return nil
 }
 
 func fromGateway(r *http.Request) bool { return trust.RoleOf(trust.PeerName(r.TLS)) == view.Gateway }
 
-// CoordinatorCredentials returns what a gateway shows to the coordinators' API: its certificate, or else the root token.
+// CoordinatorCredentials returns what a gateway presents to the coordinators' API: its certificate, or else the root token.
 func (p *Process) CoordinatorCredentials() (token string, security *tls.Config) {
 	if p.Identity != nil {
 		return "", p.Identity.PeerConfig(view.Coordinator)
@@ -100,39 +102,39 @@ func (p *Process) listen(flag, address string) (l net.Listener, err error) {
 // ListenForClients binds a further port, with TLS if the node has it.
 func (p *Process) ListenForClients(flag, address string) (net.Listener, error) {
 	l, err := p.listen(flag, address)
-	if err != nil || p.toClients == nil {
+	if err != nil || p.clientTLS == nil {
 		return l, err
 	}
-	return tls.NewListener(l, p.toClients), nil
+	return tls.NewListener(l, p.clientTLS), nil
 }
 
-// informed is a role whose node's keyring, mesh and neighbours follow its view.
-type informed struct {
+// viewWatcher wraps a role, and passes each change of the view on to the process's keyring, mesh and neighbours.
+type viewWatcher struct {
 	node.Role
 	process    *Process
 	neighbours *neighbours // nil except at a station
-	seen       bool
+	started    bool        // the first view has been applied
 }
 
-func (i *informed) ApplyView(now node.Now, v *view.View, u *view.Update) {
-	if !i.seen || len(u.Records.Put)+len(u.Records.Drop) > 0 {
-		i.process.Mux.Keyring().ApplyView(v.Records)
+func (w *viewWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
+	if !w.started || len(u.Records.Put)+len(u.Records.Drop) > 0 {
+		w.process.Mux.Keyring().ApplyView(v.Records)
 	}
 	for name, n := range u.Nodes.Put {
-		if i.process.shutsOutPredecessorsOf(n) {
-			i.process.mesh.SetIncarnation(name, n.Incarnation)
+		if w.process.fencesOldIncarnationsOf(n) {
+			w.process.mesh.SetIncarnation(name, n.Incarnation)
 		}
 	}
-	if i.neighbours != nil && (!i.seen || len(u.Nodes.Put)+len(u.Nodes.Drop)+len(u.Groups.Put) > 0) {
-		i.neighbours.applyView(v)
+	if w.neighbours != nil && (!w.started || len(u.Nodes.Put)+len(u.Nodes.Drop)+len(u.Groups.Put) > 0) {
+		w.neighbours.applyView(v)
 	}
-	i.seen = true
-	i.Role.ApplyView(now, v, u)
+	w.started = true
+	w.Role.ApplyView(now, v, u)
 }
 
-// mayCome reports whether a node of some role has any business sending a message. So one that
-// is stolen can lie only as its own role can: a station cannot make up answers, or ask for them.
-func mayCome(from view.Role, m wire.Message) bool {
+// maySend reports whether a node of some role may send a message. It limits the harm that a
+// stolen node can do to that of its role: a station cannot forge answers, or ask for them.
+func maySend(from view.Role, m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Heartbeat:
 		return true
@@ -146,9 +148,9 @@ func mayCome(from view.Role, m wire.Message) bool {
 	return from == view.Station
 }
 
-// shutsOutPredecessorsOf reports whether the mesh is to refuse earlier processes of a node. Coordinators fence
-// each other in etcd, and stations in their logs, where a superseded one must be heard in order to be told to stop.
-func (p *Process) shutsOutPredecessorsOf(n view.Node) bool {
+// fencesOldIncarnationsOf reports whether the mesh is to refuse earlier processes of a node. Coordinators fence
+// each other in etcd, and stations in their logs, where a superseded process must be able to connect in order to be told to stop.
+func (p *Process) fencesOldIncarnationsOf(n view.Node) bool {
 	amongStations := n.Role == view.Station && p.Self.Role == view.Station && n.Name != p.Self.Name
 	return n.Role != view.Coordinator && !amongStations
 }

@@ -12,14 +12,14 @@ import (
 )
 
 const (
-	// A request over the rate waits for up to this long, and one that would have to wait longer is refused after as long.
-	longestWait = time.Second
-	// A revoked token's connections stay for this long, so that one which revokes itself hears that it did.
-	lastWords = 250 * time.Millisecond
-	// turns is how many of a token's short requests a gateway works on at a time.
-	turns = 4
-	// toilShare is the part of a core that checking a token's areas may take.
-	toilShare = 0.25
+	// A request over the rate waits for up to this long, and one that would have to wait longer is refused after this long.
+	maxWait = time.Second
+	// A revoked token's connections stay for this long, so that a client that revokes its own token gets the reply.
+	revokeDelay = 250 * time.Millisecond
+	// maxConcurrent is how many of a token's short requests a gateway works on at a time.
+	maxConcurrent = 4
+	// cpuShare is the part of a core that checking a token's areas may take.
+	cpuShare = 0.25
 )
 
 // A Principal is one token at one node: its rights, and what it is using. It is safe for concurrent use.
@@ -33,37 +33,37 @@ type Principal struct {
 	revoked context.Context
 	revoke  context.CancelFunc
 
-	requests, in, out, history, toil meter
+	requests, in, out, history, cpu meter
 
-	turns   chan struct{}
-	toiling sync.Mutex
+	running     chan struct{} // a semaphore for LimitConcurrency
+	expensiveMu sync.Mutex
 
 	mu   sync.Mutex
-	left [stocks]int
+	left [numQuotas]int
 }
 
-func rootPass() *Principal { return &Principal{rights: everything, revoked: context.Background()} }
+func newRoot() *Principal { return &Principal{rights: allRights, revoked: context.Background()} }
 
-func newPass(r Record, record string) *Principal {
+func newPrincipal(r Record, record string) *Principal {
 	l := WithDefaults(r.Limits)
 	p := &Principal{
 		Name: r.Name, Limits: l, rights: RightsOf(r.Rights), digest: r.Digest, record: record,
-		requests: meter{perSecond: float64(l.RequestsPerS), credit: 2 * time.Second},
-		in:       meter{perSecond: float64(l.BytesInPerS), credit: time.Second},
-		out:      meter{perSecond: float64(l.BytesOutPerS), credit: time.Second},
-		history:  meter{perSecond: float64(l.HistoryPerS), credit: 10 * time.Minute},
-		toil:     meter{perSecond: toilShare * float64(time.Second), credit: 20 * time.Second},
-		turns:    make(chan struct{}, turns), left: stocksOf(l),
+		requests: meter{perSecond: float64(l.RequestsPerS), burst: 2 * time.Second},
+		in:       meter{perSecond: float64(l.BytesInPerS), burst: time.Second},
+		out:      meter{perSecond: float64(l.BytesOutPerS), burst: time.Second},
+		history:  meter{perSecond: float64(l.HistoryPerS), burst: 10 * time.Minute},
+		cpu:      meter{perSecond: cpuShare * float64(time.Second), burst: 20 * time.Second},
+		running:  make(chan struct{}, maxConcurrent), left: quotasOf(l),
 	}
 	p.revoked, p.revoke = context.WithCancel(context.Background())
 	return p
 }
 
-// Limited reports whether the pass is not the root's.
+// Limited reports whether the token has limits, as all but the root do.
 func (p *Principal) Limited() bool { return p.revoke != nil }
 
 // Has reports whether the token has all of some rights.
-func (p *Principal) Has(r Rights) bool { return r&everything&^p.rights == 0 }
+func (p *Principal) Has(r Rights) bool { return r&allRights&^p.rights == 0 }
 
 // Owns reports whether the token may change what a token of that name made.
 func (p *Principal) Owns(owner string) bool { return p.Name == owner || p.Has(Administer) }
@@ -73,15 +73,15 @@ func (p *Principal) Admit(needs Rights) error {
 	if !p.Limited() {
 		return nil
 	}
-	before, _ := p.requests.spend(time.Now(), 1, longestWait)
-	p.sleep(min(before, longestWait))
+	before, _ := p.requests.spend(time.Now(), 1, maxWait)
+	p.sleep(min(before, maxWait))
 	switch {
 	case p.revoked.Err() != nil:
 		return refuse(http.StatusUnauthorized, "the token has been revoked")
-	case before > longestWait:
+	case before > maxWait:
 		return p.Exceeds("requests_per_s", p.Limits.RequestsPerS)
 	case !p.Has(needs):
-		return refuse(http.StatusForbidden, "token %q lacks the right to %s", p.Name, strings.Join((needs&everything&^p.rights).Names(), " and "))
+		return refuse(http.StatusForbidden, "token %q lacks the right to %s", p.Name, strings.Join((needs&allRights&^p.rights).Names(), " and "))
 	}
 	return nil
 }
@@ -91,26 +91,26 @@ func (p *Principal) Exceeds(limit string, value int) *Refusal {
 	return refuse(http.StatusTooManyRequests, "token %q is at its limit: %s is %d", p.Name, limit, value)
 }
 
-// Acquire takes some of a stock, which must be released.
-func (p *Principal) Acquire(s Quota, amount int) error {
+// Acquire takes some of a quota, which must be released.
+func (p *Principal) Acquire(q Quota, amount int) error {
 	if !p.Limited() {
 		return nil
 	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	if amount > p.left[s] {
-		return p.Exceeds(stockNames[s], stocksOf(p.Limits)[s])
+	if amount > p.left[q] {
+		return p.Exceeds(quotaNames[q], quotasOf(p.Limits)[q])
 	}
-	p.left[s] -= amount
+	p.left[q] -= amount
 	return nil
 }
 
-// Release gives back what Hold took.
-func (p *Principal) Release(s Quota, amount int) {
+// Release gives back what Acquire took.
+func (p *Principal) Release(q Quota, amount int) {
 	if p.Limited() {
 		p.mu.Lock()
 		defer p.mu.Unlock()
-		p.left[s] += amount
+		p.left[q] += amount
 	}
 }
 
@@ -119,9 +119,9 @@ func (p *Principal) Connect(conn io.Closer) (leave func(), err error) {
 	if err := p.Acquire(Connections, 1); err != nil {
 		return nil, err
 	}
-	spare := context.AfterFunc(p.revoked, func() { time.AfterFunc(lastWords, func() { conn.Close() }) })
+	cancelClose := context.AfterFunc(p.revoked, func() { time.AfterFunc(revokeDelay, func() { conn.Close() }) })
 	return func() {
-		spare()
+		cancelClose()
 		p.Release(Connections, 1)
 	}, nil
 }
@@ -150,14 +150,14 @@ func (p *Principal) ThrottleOutput(bytes int) {
 	}
 }
 
-// ReadHistory counts cell-seconds of saved readings. One read may be of any size, and the next then waits its turn.
+// ReadHistory counts cell-seconds of saved readings. One read may be of any size, and later ones are then refused until the rate allows them.
 func (p *Principal) ReadHistory(cellSeconds int) error {
 	if !p.Limited() || cellSeconds == 0 {
 		return nil
 	}
-	if debt, _ := p.history.spend(time.Now(), cellSeconds, 0); debt > 0 {
+	if wait, _ := p.history.spend(time.Now(), cellSeconds, 0); wait > 0 {
 		r := p.Exceeds("history_per_s", p.Limits.HistoryPerS)
-		r.RetryAfter = debt
+		r.RetryAfter = wait
 		return r
 	}
 	return nil
@@ -167,8 +167,8 @@ func (p *Principal) ReadHistory(cellSeconds int) error {
 func (p *Principal) LimitConcurrency(ctx context.Context, f func()) {
 	if p.Limited() {
 		select {
-		case p.turns <- struct{}{}:
-			defer func() { <-p.turns }()
+		case p.running <- struct{}{}:
+			defer func() { <-p.running }()
 		case <-ctx.Done():
 			return
 		}
@@ -176,13 +176,14 @@ func (p *Principal) LimitConcurrency(ctx context.Context, f func()) {
 	f()
 }
 
-// RunExpensive calls f, which may compute for long, when no other call for the token does, and keeps all such calls to a part of one core.
+// RunExpensive calls f, which may compute for a long time. A token's calls run one at a time,
+// and together use at most cpuShare of a core.
 func (p *Principal) RunExpensive(f func()) {
 	if p.Limited() {
-		p.toiling.Lock()
-		defer p.toiling.Unlock()
-		p.sleep(p.toil.charge(0))
-		defer func(began time.Time) { p.toil.charge(int(time.Since(began))) }(time.Now())
+		p.expensiveMu.Lock()
+		defer p.expensiveMu.Unlock()
+		p.sleep(p.cpu.charge(0))
+		defer func(began time.Time) { p.cpu.charge(int(time.Since(began))) }(time.Now())
 	}
 	f()
 }
@@ -196,10 +197,10 @@ func (p *Principal) sleep(d time.Duration) {
 	}
 }
 
-type passKey struct{}
+type principalKey struct{}
 
-// PrincipalOf returns the pass with which a Router let a request in. It is nil for a route that needed none.
+// PrincipalOf returns the principal for which a Router admitted a request. It is nil for a route that needed none.
 func PrincipalOf(ctx context.Context) *Principal {
-	p, _ := ctx.Value(passKey{}).(*Principal)
+	p, _ := ctx.Value(principalKey{}).(*Principal)
 	return p
 }

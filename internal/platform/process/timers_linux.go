@@ -14,9 +14,9 @@ const (
 	coarseSlack  = time.Millisecond
 )
 
-// orphanSignal is what the launcher has asked that this process be sent when it dies. Only
+// parentDeathSignal is the signal that this process gets when its parent dies, if any. Only
 // the first thread has that setting, and it is the one on which packages are initialised.
-var orphanSignal = func() (signal int32) {
+var parentDeathSignal = func() (signal int32) {
 	unix.Syscall(unix.SYS_PRCTL, unix.PR_GET_PDEATHSIG, uintptr(unsafe.Pointer(&signal)), 0)
 	return signal
 }()
@@ -26,7 +26,7 @@ var orphanSignal = func() (signal int32) {
 //
 // Whenever a Go program wakes, the runtime's monitor thread polls every 20 µs until it sleeps again. For
 // a station, which wakes often and briefly, that is a sixth of all its work. A thread can set only
-// its own slack, and the monitor is started before main, but the setting is inherited across exec.
+// its own timer slack, and the monitor is started before main, but the setting is inherited across exec.
 // A slack that the operator has set (TimerSlackNSec in systemd) is left alone, and failure costs only CPU.
 func CoarsenTimers() {
 	runtime.LockOSThread()
@@ -36,7 +36,7 @@ func CoarsenTimers() {
 		return
 	}
 	// This thread alone survives the exec, and it need not be the first.
-	if unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(orphanSignal), 0, 0, 0) != nil {
+	if unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0) != nil {
 		return
 	}
 	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(coarseSlack), 0, 0, 0) == nil && timerSlack() == coarseSlack {

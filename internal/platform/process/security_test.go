@@ -7,14 +7,14 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-func TestAStationCanNeitherBriefNorAnswerNorAskForAnswers(t *testing.T) {
+func TestAStationCannotSendTheMessagesOfOtherRoles(t *testing.T) {
 	for _, m := range []wire.Message{&wire.ViewUpdate{}, &wire.Answers{}, &wire.Panes{}, &wire.SubscribeAnswers{}, &wire.ReplayRequest{}, &wire.SubscribeFrames{}, &wire.FetchRequest{}} {
-		if mayCome(view.Station, m) {
+		if maySend(view.Station, m) {
 			t.Errorf("a station may send %T", m)
 		}
 	}
 	for _, role := range []view.Role{view.Merger, view.Gateway, view.Coordinator, ""} {
-		if mayCome(role, &wire.Raft{}) || mayCome(role, &wire.Forward{}) {
+		if maySend(role, &wire.Raft{}) || maySend(role, &wire.Forward{}) {
 			t.Errorf("a %q may write to a station's log", role)
 		}
 	}

@@ -1,0 +1,94 @@
+package access
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"net/http"
+	"sync"
+)
+
+// An Authenticator tracks which token each of an HTTP server's connections belongs to, if any.
+type Authenticator struct {
+	unauthenticated Unauthenticated
+	conns           sync.Map // of *connState by net.Conn
+}
+
+// NewAuthenticator puts an Authenticator in front of a server whose handler leads to a Router.
+func NewAuthenticator(server *http.Server) {
+	a := new(Authenticator)
+	server.ConnContext = a.opened
+	server.ConnState = a.stateChanged
+	next := server.Handler
+	server.Handler = http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {
+		// A connection that a handler hijacks lasts for as long as that handler.
+		defer func() {
+			if c := connStateOf(r); c.hijacked {
+				c.leave()
+			}
+		}()
+		next.ServeHTTP(w, r)
+	})
+}
+
+// A connState is the state of one connection. It has one request at a time, so only one goroutine uses it.
+type connState struct {
+	socket    net.Conn
+	principal *Principal // of its last request that had one
+	leave     func()
+	hijacked  bool
+}
+
+type connStateKey struct{}
+
+func connStateOf(r *http.Request) *connState {
+	c, _ := r.Context().Value(connStateKey{}).(*connState)
+	return c
+}
+
+func (a *Authenticator) opened(ctx context.Context, conn net.Conn) context.Context {
+	c := &connState{socket: SocketOf(conn)}
+	c.leave = a.unauthenticated.Add(c.socket)
+	a.conns.Store(conn, c)
+	return context.WithValue(ctx, connStateKey{}, c)
+}
+
+func (a *Authenticator) stateChanged(conn net.Conn, state http.ConnState) {
+	if state != http.StateClosed && state != http.StateHijacked {
+		return
+	}
+	if found, ok := a.conns.LoadAndDelete(conn); ok {
+		c := found.(*connState)
+		if c.hijacked = state == http.StateHijacked; !c.hijacked {
+			c.leave()
+		}
+	}
+}
+
+// assign counts the connection as a token's. Behind a proxy, each request may come with another token.
+func (c *connState) assign(p *Principal) error {
+	if c == nil || c.principal == p {
+		return nil
+	}
+	leave, err := p.Connect(c.socket)
+	if err == nil {
+		c.leave()
+		c.principal = p
+		c.leave = leave
+	}
+	return err
+}
+
+// SocketOf returns what lies under any TLS. Closing that never waits for the other side.
+func SocketOf(conn net.Conn) net.Conn {
+	if secured, ok := conn.(*tls.Conn); ok {
+		conn = secured.NetConn()
+	}
+	if under, ok := conn.(*UnderTLS); ok {
+		conn = under.Conn
+	}
+	return conn
+}
+
+// UnderTLS is a socket that a handler can replace, beneath TLS, once it has hijacked the connection.
+type UnderTLS struct{ net.Conn }
