@@ -27,7 +27,7 @@ import (
 type coordinatorCommand struct {
 	process.Options `embed:""`
 	Name            string `required:"" help:"This coordinator's name, as in --coordinators."`
-	City            string `required:"" type:"path" placeholder:"FILE" help:"The city file. It is fixed when the cluster is founded."`
+	City            string `required:"" type:"path" placeholder:"FILE" help:"The city file. It is fixed when the cluster is bootstrapped."`
 
 	EtcdPeers  map[string]string `mapsep:"," placeholder:"NAME=URL,..." help:"Embed etcd: the URL at which each coordinator (one or three) listens for its peers."`
 	EtcdListen string            `placeholder:"HOST:PORT" help:"Address on which to listen for etcd's peers, if not that of this coordinator's URL."`
@@ -38,10 +38,10 @@ type coordinatorCommand struct {
 	EtcdCert   string            `type:"path" placeholder:"FILE" and:"etcd" help:"The certificate to show an outside etcd, if not that of --tls-cert."`
 	EtcdKey    string            `type:"path" placeholder:"FILE" and:"etcd" help:"That certificate's key."`
 
-	Plan         plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station: nothing (off), lending fractions of its cells (fractions), or thinning them as well (full)."`
-	Allowance    float64       `default:"0.5" env:"GRIDLINE_ALLOWANCE" help:"The part of each query's bound that a thinned cell may spend."`
-	ReplaceAfter time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others."`
-	FoundAfter   time.Duration `default:"60s" env:"GRIDLINE_FOUND_AFTER" help:"Time without a new node after which the cluster is founded without the stations that are missing."`
+	Plan           plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station: nothing (off), lending fractions of its cells (fractions), or thinning them as well (full)."`
+	ErrorBudget    float64       `default:"0.5" env:"GRIDLINE_ERROR_BUDGET" help:"The part of each query's bound that a thinned cell may spend."`
+	ReplaceAfter   time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others."`
+	BootstrapAfter time.Duration `default:"60s" env:"GRIDLINE_BOOTSTRAP_AFTER" help:"Time without a new node after which the cluster is bootstrapped without the stations that are missing."`
 }
 
 func (c *coordinatorCommand) Validate() error {
@@ -50,8 +50,8 @@ func (c *coordinatorCommand) Validate() error {
 		return errors.New("give either --etcd-peers or --etcd")
 	case c.Coordinators[c.Name] == "":
 		return errors.New("--name must be one of --coordinators")
-	case !(c.Allowance > 0 && c.Allowance <= 1):
-		return errors.New("--allowance must be above 0 and at most 1")
+	case !(c.ErrorBudget > 0 && c.ErrorBudget <= 1):
+		return errors.New("--error-budget must be above 0 and at most 1")
 	case c.ReplaceAfter < 3*time.Second:
 		return errors.New("--replace-after must be at least 3s, for nodes report only once a second")
 	}
@@ -73,7 +73,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log,
-		Plan: plan.Settings{Mode: c.Plan, ErrorBudget: c.Allowance}, ReplaceAfter: c.ReplaceAfter, FoundAfter: c.FoundAfter,
+		Plan: plan.Settings{Mode: c.Plan, ErrorBudget: c.ErrorBudget}, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
 	}, backend)
 }
 

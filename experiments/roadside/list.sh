@@ -14,7 +14,7 @@ for limit in "cpu --station-cores $cores" "64 --station-mbit 64" "40 --station-m
   thrice "$1-calm" "$2" "$3" --profile city
   [ -z "$spill" ] || thrice "$1-spill" "$2" "$3" --plan off --node-flags station=--spill --node-binary "$spill"
 done
-for allowance in 0.1 1; do thrice "40-allowance=$allowance" --station-mbit 40 --node-flags coordinator=--allowance=$allowance; done
+for allowance in 0.1 1; do thrice "40-allowance=$allowance" --station-mbit 40 --node-flags coordinator=--error-budget=$allowance; done
 for epsilon in 0 0.001 0.01 0.05; do thrice "40-epsilon=$epsilon" --station-mbit 40 --epsilon $epsilon; done
 thrice 24-fractions --station-mbit 24 --plan fractions
 thrice 24-full --station-mbit 24 --plan full

@@ -23,7 +23,7 @@ func (l *leader) bootstrap(now node.Now, b *batch) {
 		}
 	}
 	mergers := l.layouts.usableMergers(now)
-	wait := l.config.FoundAfter
+	wait := l.config.BootstrapAfter
 	switch {
 	case len(present) < city.GroupSize || len(l.registry.joining) > 0 || touched(b.Nodes):
 		return

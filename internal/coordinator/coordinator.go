@@ -59,9 +59,9 @@ type Config struct {
 	ClusterID string // used if this coordinator bootstraps the cluster; must never be reused
 	Log       *slog.Logger
 
-	Plan         plan.Settings
-	ReplaceAfter time.Duration // silence after which a node's work goes to others
-	FoundAfter   time.Duration // time without a new node after which the cluster is bootstrapped without the missing stations
+	Plan           plan.Settings
+	ReplaceAfter   time.Duration // silence after which a node's work goes to others
+	BootstrapAfter time.Duration // time without a new node after which the cluster is bootstrapped without the missing stations
 }
 
 // A Coordinator is the logic of one coordinator.

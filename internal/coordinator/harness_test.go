@@ -105,7 +105,7 @@ func (w *simCluster) startCoordinator(name string, c *city.City) {
 	h.Start(func(env node.Env) node.Logic {
 		h.coordinator = New(Config{
 			Self: view.Node{Name: name, Role: view.Coordinator, HTTP: "http://" + name, Run: uint64(h.Starts())}, City: c, ClusterID: "bootstrapped by " + name,
-			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, FoundAfter: time.Minute,
+			Log: slog.New(slog.DiscardHandler), Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, BootstrapAfter: time.Minute,
 		}, env)
 		return h.coordinator
 	})

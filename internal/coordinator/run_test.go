@@ -92,7 +92,7 @@ func (r *realCluster) startCoordinator(name string) {
 	must(r, err)
 	config := Config{
 		Self: p.Self, City: r.city, ClusterID: name, Log: p.Log,
-		Plan: plan.Settings{Mode: plan.Off}, ReplaceAfter: time.Minute, FoundAfter: time.Minute,
+		Plan: plan.Settings{Mode: plan.Off}, ReplaceAfter: time.Minute, BootstrapAfter: time.Minute,
 	}
 	r.launch(name, func(ctx context.Context) error { return Run(ctx, p, config, backend) })
 }

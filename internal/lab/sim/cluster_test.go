@@ -156,7 +156,7 @@ func (c *cluster) start(m *machine) {
 			m.Knows = func(peer string) bool { return slices.Contains(coordinators, peer) }
 			m.coordinator = coordinator.New(coordinator.Config{
 				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
-				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: c.replaceAfter, FoundAfter: 5 * s,
+				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
 			}, env)
 			return m.coordinator
 		}
