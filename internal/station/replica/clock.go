@@ -8,7 +8,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// read stays usable for minutes after the peer falls silent, in which a quartz clock drifts by milliseconds.
+// read estimates the peer's wall clock. It stays usable for minutes after the peer falls silent, in which time a
+// quartz clock drifts by milliseconds.
 func (p *peer) read(mono time.Duration) (wall int64, ok bool) {
 	if p == nil || mono-p.heardAt > peerMemory {
 		return 0, false
@@ -16,10 +17,9 @@ func (p *peer) read(mono time.Duration) (wall int64, ok bool) {
 	return p.clock.Millis(mono)
 }
 
-// Clock is the cluster's time in Unix milliseconds: the median of this station's wall
-// clock and those of its fellow members. One wrong clock in three does not move it.
-// Those that have fallen silent while others have not only break a tie: the monotonic clock, by which
-// theirs are carried forward, stands still while a machine is suspended.
+// Clock is the cluster's time in Unix milliseconds: the median of this station's wall clock and those of its peers.
+// One wrong clock in three does not move it. A peer that has fallen silent while others have not only breaks a tie,
+// because its clock is extrapolated by the monotonic clock, which stands still while this machine is suspended.
 func (h *Host) Clock(now node.Now) int64 {
 	heard, known := append(make([]int64, 0, 16), now.Wall), append(make([]int64, 0, 16), now.Wall)
 	var latest time.Duration
@@ -54,7 +54,7 @@ func (h *Host) ClocksAgree(now node.Now, millis int64) bool {
 // be a millisecond or two behind them. It is false while too few of them have been heard from.
 func (g *Group) QuorumTime(now node.Now) (int64, bool) {
 	clocks := make([]int64, 0, 8)
-	for _, s := range g.roster.Voters {
+	for _, s := range g.membership.Voters {
 		if s == g.host.Self {
 			clocks = append(clocks, now.Wall)
 		} else if wall, ok := g.host.findPeer(s).read(now.Mono); ok {

@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-func TestFormerFellowsDoNotHoldBackTheClockOfAStationThatWasSuspended(t *testing.T) {
+func TestFormerPeersDoNotHoldBackTheClockOfAStationThatWasSuspended(t *testing.T) {
 	var h Host
 	hear := func(now node.Now, peers ...city.StationID) {
 		for _, id := range peers {
@@ -24,7 +24,7 @@ func TestFormerFellowsDoNotHoldBackTheClockOfAStationThatWasSuspended(t *testing
 	}
 }
 
-func TestAWrongClockIsStillOutvotedWhileOneFellowIsAway(t *testing.T) {
+func TestAWrongClockIsStillOutvotedWhileOnePeerIsAway(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		c := running(t, 3)
 		c.stations[0].skew = skew

@@ -22,9 +22,9 @@ import (
 )
 
 const (
-	ms      = time.Millisecond
-	round   = 250 * ms
-	horizon = 24 // entries that a machine keeps out of its snapshots
+	ms              = time.Millisecond
+	round           = 250 * ms
+	retainedEntries = 24 // entries that a machine keeps out of its snapshots
 )
 
 type ids = []city.StationID
@@ -43,7 +43,7 @@ type cluster struct {
 	cut      map[[2]city.StationID]bool
 	loss     float64
 	jitter   time.Duration
-	quiet    bool // nothing is proposed
+	idle     bool // nothing is proposed
 	padding  int  // bytes in each entry beyond its serial number
 
 	linkRate     int // bytes a second from each station to each other; 0 is no limit
@@ -72,7 +72,7 @@ type station struct {
 	callers  map[city.StationID]*station // the machine that last spoke in each name, to which replies go
 
 	host        *Host // nil while down
-	life        int
+	generation  int
 	incarnation int64
 	startedAt   time.Duration
 	pausedUntil time.Duration
@@ -175,8 +175,8 @@ func (c *cluster) String() string {
 			continue
 		}
 		for _, g := range s.host.groups {
-			out += fmt.Sprintf("station %d, group %d.%d: %v term=%d last=%v applied=%d roster=%v mute=%v floor=%v done=%v\n",
-				s.id, g.ID, g.Epoch, g.soft, g.log.term, g.log.last(), g.applied, g.roster, g.node == nil, g.recovery.floor, g.recovery.done)
+			out += fmt.Sprintf("station %d, group %d.%d: %v term=%d last=%v applied=%d membership=%v recovering=%v target=%v done=%v\n",
+				s.id, g.ID, g.Epoch, g.soft, g.log.term, g.log.last(), g.applied, g.membership, g.node == nil, g.recovery.target, g.recovery.done)
 		}
 	}
 	return out
@@ -198,7 +198,7 @@ func (c *cluster) applied(group city.StationID) uint64 {
 	return c.newest[logID{group, c.groups[group].Epoch}]
 }
 
-// settled reports whether every group is just as the view wishes, and kept by nobody else.
+// settled reports whether every group is just as the view asks, and kept by nobody else.
 func (c *cluster) settled() bool {
 	for id, row := range c.groups {
 		for _, s := range c.stations {
@@ -210,7 +210,7 @@ func (c *cluster) settled() bool {
 				continue
 			}
 			if g.Epoch != row.Epoch || g.healthy() != nil || g.Leading() != (s.id == row.Members[0]) ||
-				!slices.Equal(g.roster.Voters, union(row.Members)) || len(g.roster.Learners)+len(g.roster.Leaving) > 0 {
+				!slices.Equal(g.membership.Voters, union(row.Members)) || len(g.membership.Learners)+len(g.membership.Leaving) > 0 {
 				return false
 			}
 		}
@@ -218,10 +218,10 @@ func (c *cluster) settled() bool {
 	return true
 }
 
-// settle awaits order, and then that every member applies something new, which shows that it has all before it.
+// settle waits until the cluster is settled and every member has applied a new entry, and so all earlier ones.
 func (c *cluster) settle(limit time.Duration) {
 	c.t.Helper()
-	c.await("every group is as the view wishes", limit, c.settled)
+	c.await("every group is as the view asks", limit, c.settled)
 	for id := range city.StationID(len(c.groups)) {
 		before := c.applied(id)
 		c.await("every member applies a new entry", 2*time.Second, func() bool {
@@ -235,7 +235,7 @@ func (c *cluster) settle(limit time.Duration) {
 func (c *cluster) setGroup(id city.StationID, row view.Group) {
 	c.groups[id] = row
 	for _, s := range c.stations {
-		s.call(c.upTo(100*ms), s.see)
+		s.call(c.upTo(100*ms), s.applyView)
 	}
 }
 
@@ -245,9 +245,9 @@ func (c *cluster) setMembers(id city.StationID, members ...city.StationID) {
 	c.setGroup(id, row)
 }
 
-func (c *cluster) isolate(id city.StationID, sending, hearing bool) {
+func (c *cluster) isolate(id city.StationID, sending, receiving bool) {
 	for _, s := range c.stations {
-		c.cut[[2]city.StationID{id, s.id}], c.cut[[2]city.StationID{s.id, id}] = sending, hearing
+		c.cut[[2]city.StationID{id, s.id}], c.cut[[2]city.StationID{s.id, id}] = sending, receiving
 	}
 }
 
@@ -268,17 +268,20 @@ func (s *station) start() {
 	if s.failure = err; err != nil {
 		return
 	}
-	s.host, s.startedAt, s.pausedUntil, s.wakeAt = host, s.now, 0, never
+	s.host = host
+	s.startedAt = s.now
+	s.pausedUntil = 0
+	s.wakeAt = never
 	s.starts++
 	s.incarnation = s.starts
-	s.call(s.upTo(20*ms), s.see)
+	s.call(s.upTo(20*ms), s.applyView)
 	s.rounds()
 }
 
 // kill ends the process. The operating system keeps its writes and closes its connections.
 func (s *station) kill() {
 	s.host = nil
-	s.life++
+	s.generation++
 	for _, o := range s.stations {
 		if !s.cut[[2]city.StationID{s.id, o.id}] {
 			o.call(ms+s.upTo(ms), func(now node.Now) { o.host.Lost(now, s.id.Name()) })
@@ -288,7 +291,7 @@ func (s *station) kill() {
 
 func (s *station) powerOff() {
 	s.host = nil
-	s.life++
+	s.generation++
 	s.disk.PowerLoss()
 }
 
@@ -296,19 +299,19 @@ func (s *station) clocks() node.Now {
 	return node.Now{Wall: 1e12 + (s.now + s.skew).Milliseconds(), Mono: s.now - s.startedAt}
 }
 
-// call runs f in the station's present life, and then Advance.
+// call runs f in the station's current process, and then Advance.
 func (s *station) call(delay time.Duration, f func(node.Now)) {
-	life := s.life
+	generation := s.generation
 	if s.host == nil {
 		return
 	}
 	s.after(delay, func() {
 		switch {
-		case s.life != life:
+		case s.generation != generation:
 		case s.now < s.pausedUntil:
 			s.call(s.pausedUntil-s.now, f)
 		default:
-			if f(s.clocks()); s.life == life {
+			if f(s.clocks()); s.generation == generation {
 				s.advance()
 			}
 		}
@@ -327,7 +330,7 @@ func (s *station) advance() {
 	}
 }
 
-func (s *station) see(now node.Now) {
+func (s *station) applyView(now node.Now) {
 	u := &view.Update{}
 	u.Nodes.Put = map[string]view.Node{s.id.Name(): {Incarnation: s.incarnation}}
 	if u.Groups.Put = s.groups; s.stale {
@@ -342,7 +345,7 @@ func (s *station) see(now node.Now) {
 func (s *station) rounds() {
 	s.call(round-s.now%round+s.upTo(3*ms), func(node.Now) {
 		for _, g := range s.host.Groups() {
-			if g.Leading() && !s.quiet {
+			if g.Leading() && !s.idle {
 				g.machine.(*machine).propose()
 			}
 		}
@@ -365,9 +368,10 @@ func (s *station) Send(name string, m wire.Message) bool {
 	delay := ms/2 + s.upTo(s.jitter)
 	if link := [2]string{s.id.Name(), name}; s.linkRate > 0 {
 		s.busyUntil[link] = max(s.now, s.busyUntil[link]) + time.Duration(buf.Len())*time.Second/time.Duration(s.linkRate)
-		delay, s.longestQueue = s.busyUntil[link]-s.now+ms, max(s.longestQueue, s.busyUntil[link]-s.now)
+		delay = s.busyUntil[link] - s.now + ms
+		s.longestQueue = max(s.longestQueue, s.busyUntil[link]-s.now)
 	}
-	if s.random.Float64() < s.loss/4 { // A straggler, which may outlive both ends.
+	if s.random.Float64() < s.loss/4 { // A late duplicate, which may outlive both ends.
 		s.deliver(to, s.upTo(3*time.Second), buf.Bytes())
 	}
 	s.deliver(to, delay, buf.Bytes())
@@ -403,7 +407,7 @@ func (s *station) Fail(err error) {
 	s.kill()
 }
 
-// A machine keeps a digest of its log, and holds it against every other member's, past and present.
+// A machine keeps a digest of its log, and compares it with every other member's, past and present.
 type machine struct {
 	*station
 	group         *Group
@@ -437,7 +441,7 @@ func (m *machine) Apply(_ node.Now, index uint64, data []byte) {
 		m.outstanding = m.outstanding[1:]
 	}
 	m.reach(index, m.digest*1099511628211+serial)
-	if m.recent = append(m.recent, [2]uint64{index, m.digest}); len(m.recent) >= horizon+4 {
+	if m.recent = append(m.recent, [2]uint64{index, m.digest}); len(m.recent) >= retainedEntries+4 {
 		m.group.Compact(m.recent[3][0], binary.BigEndian.AppendUint64(nil, m.recent[3][1]))
 		m.recent = m.recent[4:]
 		m.group.SuggestCheckpoint()
@@ -453,7 +457,8 @@ func (m *machine) reach(index, digest uint64) {
 		m.t.Fatalf("at %v station %d has another log %v up to %d than was committed\n%s", m.now, m.id, id, index, m.cluster)
 	}
 	m.index, m.digest = index, digest
-	m.history[id][index], m.newest[id] = digest, max(m.newest[id], index)
+	m.history[id][index] = digest
+	m.newest[id] = max(m.newest[id], index)
 }
 
 func (m *machine) Restore(_ node.Now, index uint64, snapshot []byte) {
@@ -465,7 +470,8 @@ func (m *machine) Lead(_ node.Now, leading bool) {
 	if leading == m.leading {
 		m.t.Fatalf("station %d was told twice that leading is %v", m.id, leading)
 	}
-	m.leading, m.outstanding = leading, nil
+	m.leading = leading
+	m.outstanding = nil
 }
 
 func (m *machine) Close(node.Now) {}

@@ -1,182 +1,128 @@
 package replica
 
 import (
+	"math/rand/v2"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	silence = limits.ElectionTimeout // of a leader, after which the first follower stands
-	loyalty = 550 * time.Millisecond // before which the other will not support it
+	electionTimeout = limits.ElectionTimeout // of silence from the leader, after which the first follower campaigns
+	stickyTimeout   = 550 * time.Millisecond // of silence from the leader, before which no pre-vote is granted to another
 
-	stagger      = 60 * time.Millisecond  // between members, in order of preference
-	firstStagger = 300 * time.Millisecond // likewise after a start, when nothing is waiting yet
-	canvassAgain = 150 * time.Millisecond
+	stagger      = 60 * time.Millisecond  // between the members' campaigns, in order of preference
+	firstStagger = 300 * time.Millisecond // the same after a start, when no client is waiting yet
+	preVoteRetry = 150 * time.Millisecond
 
-	// Three new leaders within turmoilSpan are taken for overload, and double all patience for calmAfter.
-	turmoilSpan = 6 * time.Second
-	calmAfter   = 10 * time.Second
+	// Three new leaders within churnSpan suggest overload, so timeouts are doubled for backoffSpan.
+	churnSpan   = 6 * time.Second
+	backoffSpan = 10 * time.Second
 
 	stallGrace = 150 * time.Millisecond
 )
 
-// An election needs two members that have lost the leader, because each begins with a canvass (Raft's
-// pre-vote) that changes no term. So one member that is slow or cut off disturbs nobody.
+// An election holds a member's election timers: when it campaigns, and whose pre-vote it grants.
+//
+// Every campaign begins with a pre-vote, which changes no term. An election therefore needs two
+// members that have lost the leader, and one member that is slow or cut off disturbs nobody.
 type election struct {
-	campaignAt time.Duration
-	loyalTo    uint64 // the Raft id of the last leader heard or candidate voted for
-	loyalUntil time.Duration
-	canvasses  int // since the last leader
-	candidacy  int // likewise
-	ballots    int // own votes and requests for votes that wait for the disk
+	random    *rand.Rand
+	preferred []city.StationID // the members that the view would rather have as leader than this one
 
-	leaderTerm uint64
-	leadersAt  [2]time.Duration // when the last two took over
-	waryUntil  time.Duration
+	campaignAt   time.Duration
+	supported    uint64        // the Raft id of the last leader heard from, or candidate voted for
+	stickyUntil  time.Duration // until then, only that station is granted a pre-vote
+	preVotes     int           // started since the last leader
+	candidacies  int           // since the last leader
+	unsavedVotes int           // this member's votes and vote requests that wait for the disk
+
+	leaderTerm   uint64
+	leadersAt    [2]time.Duration // when the last two leaders took over
+	backoffUntil time.Duration
 }
 
-// stalls keeps a station from blaming others for a silence when it was not listening itself.
-type stalls struct {
-	expected   time.Duration // when Advance should be called next
-	graceUntil time.Duration // for messages that are waiting in the sockets
-}
-
-func (s *stalls) notice(now time.Duration) {
-	if now > s.expected+stallGrace && now > s.graceUntil+time.Second {
-		s.graceUntil = now + stallGrace
-	}
-}
-
-// patient stretches a timeout in times of turmoil.
-func (g *Group) patient(now node.Now, d time.Duration) time.Duration {
-	if now.Mono < g.election.waryUntil {
+// timeout doubles d while leaders change too often.
+func (e *election) timeout(now node.Now, d time.Duration) time.Duration {
+	if now.Mono < e.backoffUntil {
 		return 2 * d
 	}
 	return d
 }
 
 // rank counts the members that are preferred to this one, apart from the leader that is being replaced.
-func (g *Group) rank() (n time.Duration) {
-	for _, s := range g.wanted {
-		if s == g.host.Self {
-			break
-		}
-		if raftID(s) != g.election.loyalTo {
+func (e *election) rank() (n time.Duration) {
+	for _, s := range e.preferred {
+		if raftID(s) != e.supported {
 			n++
 		}
 	}
 	return n
 }
 
-func (g *Group) hearLeader(now node.Now, leader city.StationID, term uint64) {
-	e := &g.election
+func (e *election) jitter() time.Duration { return time.Duration(e.random.Int64N(int64(stagger))) }
+
+func (e *election) heardLeader(now node.Now, leader city.StationID, term uint64) {
 	if term != e.leaderTerm {
-		if e.leadersAt[0] > 0 && now.Mono-e.leadersAt[0] < turmoilSpan {
-			e.waryUntil = now.Mono + calmAfter
+		if e.leadersAt[0] > 0 && now.Mono-e.leadersAt[0] < churnSpan {
+			e.backoffUntil = now.Mono + backoffSpan
 		}
-		e.leaderTerm, e.leadersAt = term, [2]time.Duration{e.leadersAt[1], now.Mono}
+		e.leaderTerm = term
+		e.leadersAt = [2]time.Duration{e.leadersAt[1], now.Mono}
 	}
-	e.canvasses, e.candidacy = 0, 0
-	g.support(now, leader)
+	e.preVotes, e.candidacies = 0, 0
+	e.support(now, leader)
 }
 
-func (g *Group) support(now node.Now, s city.StationID) {
-	e := &g.election
-	e.loyalTo, e.loyalUntil = raftID(s), now.Mono+g.patient(now, loyalty)
-	e.campaignAt = now.Mono + g.patient(now, silence) + g.rank()*stagger
+// support restarts the timers in favour of a leader or candidate.
+func (e *election) support(now node.Now, s city.StationID) {
+	e.supported = raftID(s)
+	e.stickyUntil = now.Mono + e.timeout(now, stickyTimeout)
+	e.campaignAt = now.Mono + e.timeout(now, electionTimeout) + e.rank()*stagger
 }
 
-// suspect says that a station, if it was the leader, is probably no longer.
-func (g *Group) suspect(now node.Now, s city.StationID) {
-	if g.node == nil || g.soft.Lead != raftID(s) {
-		return
-	}
-	_ = g.node.ForgetLeader() // It fails only with leases, which are not used.
-	g.collect(now)
-	g.election.loyalUntil = 0
-	g.election.campaignAt = now.Mono + g.rank()*stagger
-	g.stirred = true
+func (e *election) grantsPreVote(now node.Now, candidate city.StationID) bool {
+	return now.Mono >= e.stickyUntil || e.supported == raftID(candidate)
 }
 
-func (g *Group) considerCandidate(now node.Now, from city.StationID, m *raftpb.Message) {
-	e := &g.election
-	log := wire.Position{Term: m.GetLogTerm(), Index: m.GetIndex()}
-	if !g.recovery.reached && log.Compare(g.recovery.floor) < 0 {
-		return
-	}
-	if m.GetType() == raftpb.MsgPreVote {
-		if g.lead == nil && (now.Mono >= e.loyalUntil || e.loyalTo == m.GetFrom()) {
-			g.local(m)
-		}
-		return
-	}
-	g.local(m)
-	g.collect(now)
-	switch {
-	case g.log.term != m.GetTerm():
-	case g.log.vote == m.GetFrom():
-		g.support(now, from)
-	case g.soft.RaftState == raft.StateCandidate: // The vote is split, perhaps for good.
-		e.campaignAt = now.Mono + (1+g.rank())*stagger + g.jitter(stagger)
-	}
+func (e *election) started(now node.Now) { e.campaignAt = now.Mono + e.rank()*firstStagger }
+
+func (e *election) becameLeader(now node.Now, self city.StationID, term uint64) {
+	e.heardLeader(now, self, term)
+	e.stickyUntil = 0
 }
 
-// castBallot starts the wait for an election's outcome when the disk has done its part, which took some time. The
-// wait allows the other members' disks twice as long, and grows with each attempt in case they are slower still.
-func (g *Group) castBallot(now node.Now, took time.Duration) {
-	e := &g.election
-	e.ballots--
-	if g.soft.RaftState == raft.StateCandidate || g.soft.Lead == raft.None {
-		e.campaignAt = now.Mono + 2*took + silence<<min(max(e.candidacy-1, 0), 3) + g.rank()*stagger
-	}
-	g.stirred = true
+func (e *election) leaderLost(now node.Now) {
+	e.stickyUntil = 0
+	e.campaignAt = now.Mono + e.rank()*stagger
 }
 
-// elect stands for election if that is due, and returns when it next will be.
-func (g *Group) elect(now node.Now) time.Duration {
-	e := &g.election
-	if due := max(e.campaignAt, g.host.stalls.graceUntil); now.Mono < due {
-		return due
-	}
-	if !g.recovery.done || e.ballots > 0 {
-		return never // The disk's answer will stir the group.
-	}
-	_ = g.node.ForgetLeader()
-	if g.voting() {
-		_ = g.node.Campaign() // Raft declines silently while a change of the roster waits to be applied.
-	}
-	e.canvasses++
-	e.campaignAt = now.Mono + time.Duration(min(e.canvasses, 3))*canvassAgain + g.jitter(stagger)
-	return e.campaignAt
+func (e *election) voteSplit(now node.Now) {
+	e.campaignAt = now.Mono + (1+e.rank())*stagger + e.jitter()
 }
 
-func (g *Group) jitter(d time.Duration) time.Duration {
-	return time.Duration(g.host.random.Int64N(int64(d)))
+func (e *election) preVoteSent(now node.Now) {
+	e.preVotes++
+	e.campaignAt = now.Mono + time.Duration(min(e.preVotes, 3))*preVoteRetry + e.jitter()
 }
 
-func (g *Group) changeState(now node.Now, soft raft.SoftState) {
-	if soft.RaftState == raft.StateCandidate && g.soft.RaftState != raft.StateCandidate {
-		g.election.candidacy++
-	}
-	g.soft, g.stirred = soft, true
-	switch leading := soft.RaftState == raft.StateLeader; {
-	case leading && g.lead == nil:
-		g.logger.Debug("leading", "term", g.log.term)
-		g.hearLeader(now, g.host.Self, g.log.term)
-		g.election.loyalUntil = 0
-		g.takeLead(now)
-	case !leading && g.lead != nil:
-		g.logger.Info("deposed", "term", g.log.term)
-		g.lead = nil
-		if soft.Lead == raft.None { // Perhaps by no more than the term of a failed candidate.
-			g.election.campaignAt = now.Mono + stagger
-		}
+// awaitOutcome starts the wait for an election's result, once this member's disk has saved a vote in syncTime.
+// It allows the other members' disks twice as long, and longer with each attempt in case they are slower still.
+func (e *election) awaitOutcome(now node.Now, syncTime time.Duration) {
+	e.campaignAt = now.Mono + 2*syncTime + electionTimeout<<min(max(e.candidacies-1, 0), 3) + e.rank()*stagger
+}
+
+// A stallDetector notices that this process was not running. Silence from peers is then
+// not their fault, so timeouts wait until the messages in the sockets have been read.
+type stallDetector struct {
+	expected   time.Duration // when Advance should be called next
+	graceUntil time.Duration
+}
+
+func (s *stallDetector) check(now time.Duration) {
+	if now > s.expected+stallGrace && now > s.graceUntil+time.Second {
+		s.graceUntil = now + stallGrace
 	}
 }

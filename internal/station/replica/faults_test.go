@@ -35,27 +35,28 @@ func TestASeedReplays(t *testing.T) {
 	}
 }
 
-// runFaults does its worst for a while, heals everything, and expects order. It returns a digest of all messages.
+// runFaults injects random faults for a while, heals them, and expects every group to settle.
+// It returns a digest of all messages.
 func runFaults(t *testing.T, seed uint64) uint64 {
-	m := mischief{cluster: newCluster(t, seed, 3+int(seed%3)), images: map[city.StationID][]memdisk.Image{}}
+	m := faultInjector{cluster: newCluster(t, seed, 3+int(seed%3)), images: map[city.StationID][]memdisk.Image{}}
 	pace := []time.Duration{150 * ms, 700 * ms, 2 * time.Second}[m.random.IntN(3)]
 	for m.now < 20*time.Second {
 		m.run(m.upTo(pace))
-		m.strike(m.stations[m.random.IntN(len(m.stations))])
+		m.inject(m.stations[m.random.IntN(len(m.stations))])
 	}
 	m.run(6 * time.Second)
 	m.settle(90 * time.Second)
 	return m.trace.Sum64()
 }
 
-type mischief struct {
+type faultInjector struct {
 	*cluster
 	images  map[city.StationID][]memdisk.Image
-	spoiled *station // has lost data, and has not caught up yet
+	damaged *station // has lost data, and has not caught up yet
 }
 
-// strike does one harm, which ends by itself within six seconds.
-func (m *mischief) strike(s *station) {
+// inject causes one fault, which ends by itself within six seconds.
+func (m *faultInjector) inject(s *station) {
 	span := m.upTo([]time.Duration{20 * ms, time.Second, 5 * time.Second}[m.random.IntN(3)])
 	switch m.random.IntN(18) {
 	case 0:
@@ -71,9 +72,9 @@ func (m *mischief) strike(s *station) {
 			s.powerOff()
 			m.after(m.upTo(span), s.start)
 		}
-		m.spoil(s)
+		m.damageDisk(s)
 	case 4, 5, 6:
-		m.spoil(s)
+		m.damageDisk(s)
 	case 7:
 		s.pausedUntil = m.now + span
 	case 8:
@@ -95,7 +96,7 @@ func (m *mischief) strike(s *station) {
 		m.after(span, func() { s.disk.FailSyncs(0); s.disk.SetFull(false) })
 	case 13:
 		s.stale = true
-		m.after(span, func() { s.stale = false; s.call(0, s.see) })
+		m.after(span, func() { s.stale = false; s.call(0, s.applyView) })
 	case 14, 15, 16:
 		m.reassign(city.StationID(m.random.IntN(3)))
 	case 17:
@@ -105,13 +106,13 @@ func (m *mischief) strike(s *station) {
 	m.after(span+500*ms, s.start) // It may have noticed a failed disk only just now.
 }
 
-// spoil makes a station's disk lose data, unless another has yet to catch up.
-func (m *mischief) spoil(s *station) {
-	if m.spoiled != nil && !m.caughtUp(m.spoiled) {
-		s = m.spoiled
+// damageDisk makes a station's disk lose data, unless another has yet to catch up.
+func (m *faultInjector) damageDisk(s *station) {
+	if m.damaged != nil && !m.caughtUp(m.damaged) {
+		s = m.damaged
 		m.after(m.upTo(time.Second), s.start)
 	}
-	m.spoiled = s
+	m.damaged = s
 	images := append(m.images[s.id], s.disk.Snapshot())
 	m.images[s.id] = images
 	s.powerOff()
@@ -128,14 +129,14 @@ func (m *mischief) spoil(s *station) {
 }
 
 // caughtUp reports whether a station has recovered in every group that may count on it.
-func (m *mischief) caughtUp(s *station) bool {
+func (m *faultInjector) caughtUp(s *station) bool {
 	for _, o := range m.stations {
 		if o.host == nil {
 			return false
 		}
 		for _, g := range o.host.groups {
 			mine := m.member(s.id, g.ID)
-			if enrolled(g.roster, s.id) && (mine == nil || mine.Epoch != g.Epoch || !mine.recovery.done) {
+			if inMembership(g.membership, s.id) && (mine == nil || mine.Epoch != g.Epoch || !mine.recovery.done) {
 				return false
 			}
 		}
@@ -143,7 +144,7 @@ func (m *mischief) caughtUp(s *station) bool {
 	return s.host.view != nil
 }
 
-func (m *mischief) reassign(id city.StationID) {
+func (m *faultInjector) reassign(id city.StationID) {
 	members := slices.Clone(m.groups[id].Members)
 	for range 1 + m.random.IntN(2) {
 		if s := city.StationID(m.random.IntN(len(m.stations))); !slices.Contains(members, s) {

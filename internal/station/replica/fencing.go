@@ -12,16 +12,16 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Two processes can have one station's id: one was given up for dead, another was started in its place, and the
+// Two processes can have one station's id: one was presumed dead, another was started in its place, and the
 // first wakes. If both counted as the member, two majorities would not have to share a disk. So each start of a
 // station takes a run number above all earlier ones, which serves as a fencing token:
 //
 //   - A station drops every message from a run below the highest that it knows of for that sender.
-//   - Recovery counts a peer's standing only if that peer has the new run on its disk. So before a process
+//   - Recovery counts a peer's log status only if that peer has the new run on its disk. So before a process
 //     votes or acknowledges, every other voter has fenced its predecessors, and none of those can form a majority.
 //   - Every message lists the runs that its sender knows. A member that is new, or has lost its disk, therefore
 //     learns of a fence from the very messages that let it take part.
-//   - A standing is discarded when its sender turns out to have restarted, since the fence may have been lost.
+//   - A log status is discarded when its sender turns out to have restarted, since the fence may have been lost.
 //
 // A run begins with the incarnation that the coordinators gave the process, so that they and the peers agree on
 // which process is the later one. Safety does not depend on that: with any run, a process is fenced or has recovered.
@@ -29,23 +29,22 @@ import (
 // ErrSuperseded is why a station stops when a later process has taken its id.
 var ErrSuperseded = errors.New("superseded")
 
-// From its highest bits down, a run is an incarnation, a counter, and chance, so that no two processes take the same.
+// From its highest bits down, a run is an incarnation, a counter, and random bits, so that no two processes take the same.
 const (
 	runCounterBits  = 8
 	runRandomBits   = 24
-	lastIncarnation = 1<<32 - 1<<16 // which leaves room to count on
+	lastIncarnation = 1<<32 - 1<<16 // which leaves room for higher runs
 )
 
-// outbidSpan is how long after its start a process takes itself for the latest, whatever its peers know.
-const outbidSpan = 5 * time.Second
+// startupSpan is how long after its start a process assumes that it is the latest, whatever its peers know.
+const startupSpan = 5 * time.Second
 
-// A fence is a host's own run, and how far the runs that it knows are saved.
+// A fence is the state of a host's own run number.
 type fence struct {
-	run         uint64
-	savedRun    uint64 // the host neither speaks nor listens until this is its run
-	unsaved     bool   // some run has risen since the last batch
-	outbidUntil time.Duration
-	counted     bool // it has stopped being mute in some group
+	run          uint64
+	savedRun     uint64 // the host neither sends nor receives until this equals run
+	startupUntil time.Duration
+	participated bool // it has started Raft in some group
 }
 
 // loadRuns takes the runs that the disk holds.
@@ -63,25 +62,26 @@ func (h *Host) loadRuns(runs []wire.StationRun) {
 // firstRun takes a run by the view's incarnation, and above the one on the disk.
 func (h *Host) firstRun(now node.Now, v *view.View) {
 	incarnation := uint64(min(v.Nodes[h.Self.Name()].Incarnation, lastIncarnation))
-	h.fence.outbidUntil = now.Mono + outbidSpan
+	h.fence.startupUntil = now.Mono + startupSpan
 	h.beginRun(now, max(h.fence.run, incarnation<<(runCounterBits+runRandomBits)))
 }
 
-// beginRun takes a run above a given one. Standings that were given to the former run do not count for it.
+// beginRun takes a run above a given one. Log statuses that were given to the former run do not count for it.
 func (h *Host) beginRun(now node.Now, above uint64) {
 	run := (above>>runRandomBits+1)<<runRandomBits | h.Run%(1<<runRandomBits)
 	h.fence.run = run
-	h.saveRuns(now, func(node.Now) { h.fence.savedRun = run })
+	h.store.saveRuns(now, func(node.Now) { h.fence.savedRun = run })
 	for _, g := range h.groups {
-		clear(g.recovery.standings)
-		g.askAgain()
+		clear(g.recovery.statuses)
+		g.pollNow()
 	}
 }
 
-// outranked deals with a peer's word that it knows a higher run of this station. That is a successor, unless this
-// process has just started and has yet to count as a member: its disk and its view may both be too old to know better.
-func (h *Host) outranked(now node.Now, by *peer, run uint64) {
-	if h.fence.counted || now.Mono >= h.fence.outbidUntil {
+// handleHigherRun is called when a peer knows a higher run of this station. That means a later process, and this one
+// stops. But a process that has just started and has taken no part in Raft picks a higher run instead, since its
+// disk and its view may both have been out of date.
+func (h *Host) handleHigherRun(now node.Now, by *peer, run uint64) {
+	if h.fence.participated || now.Mono >= h.fence.startupUntil {
 		h.stop(fmt.Errorf("%w: %s knows of another process that was started as %s; starting this one again would take its place",
 			ErrSuperseded, by.name, h.Self.Name()))
 		return
@@ -93,30 +93,31 @@ func (h *Host) outranked(now node.Now, by *peer, run uint64) {
 func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {
 	if p.run != 0 {
 		p.discard()
-		h.lose(now, p.id)
+		h.peerLost(now, p.id)
 	}
 	p.run = run
-	p.number, p.clock = 0, clustertime.Peer{}
-	h.saveRuns(now, func(node.Now) {
+	p.number = 0
+	p.clock = clustertime.Peer{}
+	h.store.saveRuns(now, func(node.Now) {
 		p.savedRun = run
-		h.answerAgain(p)
+		h.resendStatuses(p)
 	})
 	for _, g := range h.groups {
-		delete(g.recovery.standings, p.id)
-		g.askAgain()
+		delete(g.recovery.statuses, p.id)
+		g.pollNow()
 	}
 }
 
-// answerAgain repeats the standings that a peer was given before its run was saved, which it could not count.
-func (h *Host) answerAgain(p *peer) {
+// resendStatuses repeats the log statuses that a peer was given before its run was saved, which it could not count.
+func (h *Host) resendStatuses(p *peer) {
 	for _, g := range h.groups {
 		if g.includes(p.id) {
-			h.stand(p, g.ID, g.Epoch, false)
+			h.sendStatus(p, g.ID, g.Epoch, false)
 		}
 	}
 }
 
-// learnRuns takes over the fences of a peer.
+// learnRuns adopts the run numbers that a peer knows of other stations.
 func (h *Host) learnRuns(now node.Now, runs []wire.StationRun) {
 	for _, r := range runs {
 		if r.Station == h.Self {
@@ -125,7 +126,8 @@ func (h *Host) learnRuns(now node.Now, runs []wire.StationRun) {
 		p := h.findPeer(r.Station)
 		if p == nil {
 			p = h.peer(r.Station)
-			p.hearsay, p.heardAt = true, now.Mono
+			p.indirect = true
+			p.heardAt = now.Mono
 		}
 		if r.Run > p.run {
 			h.raiseRun(now, p, r.Run)
@@ -133,11 +135,11 @@ func (h *Host) learnRuns(now node.Now, runs []wire.StationRun) {
 	}
 }
 
-// appendRuns lists the runs that a peer is told of. Hearsay is passed on only about
+// appendRuns lists the runs that a peer is told of. Indirect knowledge is passed on only about
 // stations that share a group with this one, or every run would spread through the whole city.
 func (h *Host) appendRuns(runs []wire.StationRun, to city.StationID) []wire.StationRun {
 	for _, p := range h.peers {
-		if p.id != to && p.run != 0 && (!p.hearsay || h.fellow(p.id)) {
+		if p.id != to && p.run != 0 && (!p.indirect || h.sharesGroup(p.id)) {
 			runs = append(runs, wire.StationRun{Station: p.id, Run: p.run})
 		}
 	}
@@ -151,10 +153,4 @@ func (h *Host) knownRuns() []wire.StationRun {
 		runs = append(runs, wire.StationRun{Station: p.id, Run: p.run})
 	}
 	return runs
-}
-
-func (h *Host) saveRuns(now node.Now, then func(node.Now)) {
-	h.fence.unsaved = true
-	h.saver.touch(now, true)
-	h.saver.afterwards(now, then)
 }

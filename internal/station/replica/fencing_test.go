@@ -49,7 +49,7 @@ func TestASupersededProcessFormsNoMajorityAndStops(t *testing.T) {
 			eachDisk(t, func(t *testing.T, copyDisk bool) {
 				c := running(t, 3)
 				old := c.leaveEntriesWithAReplacement(city.StationID(id), copyDisk)
-				c.staysStill(5*sec, 0)
+				c.commitsNothingFor(5*sec, 0)
 				old.mustBeSuperseded()
 				c.stations[0].start()
 				c.stations[1].start()
@@ -67,18 +67,18 @@ func TestAFenceOutlastsRestartsAndOneEmptyDisk(t *testing.T) {
 		c.stations[wiped].disk.Wipe()
 		c.stations[0].start()
 		c.stations[2].start()
-		c.staysStill(5*sec, 0)
+		c.commitsNothingFor(5*sec, 0)
 		old.mustBeSuperseded()
 		c.stations[1].start()
 		c.settle(10 * sec)
 	}
 }
 
-func TestAReplacementStaysMuteUntilBothPeersHaveSavedItsRun(t *testing.T) {
+func TestAReplacementTakesNoPartUntilBothPeersHaveSavedItsRun(t *testing.T) {
 	c := running(t, 3)
 	c.stations[2].syncTime = 4 * sec
 	replacement := c.replace(c.stations[1], false)
-	if c.run(sec); replacement.host.fence.counted {
+	if c.run(sec); replacement.host.fence.participated {
 		t.Fatalf("it counts already\n%s", c)
 	}
 	c.stations[2].syncTime = ms
@@ -141,7 +141,7 @@ func TestAReplacementDoesNotCountTheAnswerOfAPeerThatHasRestartedSince(t *testin
 	old.powerOff()
 	c.stations[1] = replacement
 	c.isolate(2, false, false)
-	c.staysStill(5*sec, 0)
+	c.commitsNothingFor(5*sec, 0)
 	c.stations[0].start()
 	c.settle(10 * sec)
 }
@@ -150,12 +150,12 @@ func TestNoCommittedEntryIsLostWhenSupersededProcessesWakeAmidRandomFaults(t *te
 	for seed := range uint64(*seeds / 2) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			m := mischief{cluster: newCluster(t, seed, 3+int(seed%3)), images: map[city.StationID][]memdisk.Image{}}
+			m := faultInjector{cluster: newCluster(t, seed, 3+int(seed%3)), images: map[city.StationID][]memdisk.Image{}}
 			var superseded []*station
 			for m.now < 25*sec {
 				m.run(m.upTo(1500 * ms))
 				if s := m.stations[m.random.IntN(len(m.stations))]; m.random.IntN(3) > 0 {
-					m.strike(s)
+					m.inject(s)
 				} else if m.supersede(s) {
 					superseded = append(superseded, s)
 				}
@@ -170,11 +170,11 @@ func TestNoCommittedEntryIsLostWhenSupersededProcessesWakeAmidRandomFaults(t *te
 }
 
 // supersede replaces a process that may be paused, unless another station's disk has yet to catch up.
-func (m *mischief) supersede(old *station) bool {
-	if old.host == nil || !old.host.fence.counted || m.spoiled != nil && !m.caughtUp(m.spoiled) {
+func (m *faultInjector) supersede(old *station) bool {
+	if old.host == nil || !old.host.fence.participated || m.damaged != nil && !m.caughtUp(m.damaged) {
 		return false
 	}
 	old.pausedUntil = m.now + m.upTo([]time.Duration{20 * ms, sec, 9 * sec}[m.random.IntN(3)])
-	m.spoiled = m.replace(old, m.random.IntN(2) == 0)
+	m.damaged = m.replace(old, m.random.IntN(2) == 0)
 	return true
 }

@@ -18,14 +18,14 @@ import (
 
 const (
 	maxUncommitted = 16 << 20 // bytes that a leader has accepted and not yet applied
-	maxApply       = 2 << 20  // bytes applied in one turn, so that a long replay does not silence the other groups
+	maxApply       = 2 << 20  // bytes applied in one turn, so that a long replay does not starve the other groups
 )
 
-// A StateMachine is what one group's log drives. Its methods are called only from Host.See and
+// A StateMachine is what one group's log drives. Its methods are called only from Host.ApplyView and
 // Host.Advance, and may call any method of a Group.
 type StateMachine interface {
-	// Restore replaces the state by a snapshot that some member gave to Compact. The entries after
-	// index follow. A machine that is never restored is applied the log from its beginning.
+	// Restore replaces the state by a snapshot that some member gave to Compact. The entries after index follow. If
+	// Restore is never called, Apply starts at the beginning of the log.
 	Restore(now node.Now, index uint64, snapshot []byte)
 	// Apply hands over a committed entry, which the machine may keep but never change.
 	// Indexes rise, with gaps. After a restart the entries since some recent snapshot come again.
@@ -38,7 +38,7 @@ type StateMachine interface {
 	Close(now node.Now)
 }
 
-// Why a proposal is refused. It is then certainly not in the log.
+// These errors refuse a proposal, which is then certainly not in the log.
 var (
 	ErrNotLeading = errors.New("this station does not lead the group")
 	ErrBusy       = errors.New("too much is waiting to be committed")
@@ -53,34 +53,47 @@ type Group struct {
 	log     *logCopy
 	logger  *slog.Logger
 	machine StateMachine
-	wanted  []city.StationID // the view's members
+	wanted  []city.StationID // the members that the view asks for, in order of preference as leader
 
-	node     *raft.RawNode // nil while mute, and once gone
-	soft     raft.SoftState
-	gone     bool
-	recovery recovery
-	election election
-	relapses relapses
-	lead     *lead // set while Raft leads
+	node      *raft.RawNode // nil until recovery starts it, and once closing
+	soft      raft.SoftState
+	closing   bool // the station has left the group, and the machine has yet to be told
+	recovery  recovery
+	election  election
+	transfers transferBackoff
+	leader    *leader // set while Raft leads
 
 	applied     uint64
-	roster      wire.Membership // as of applied
+	membership  wire.Membership // as of applied
 	restore     bool            // the machine has yet to be given the log's base
-	ledIn       uint64          // the term in which the machine believes that it leads, or 0
+	ledTerm     uint64          // the term in which the machine believes that it leads, or 0
 	uncommitted int
-	appendedAt  time.Duration
 	pin         uint64 // the highest index that it has pinned: see pin.go
 
-	stirred bool          // something has happened that advance must look at
-	due     time.Duration // or else, when it next has work
+	dirty bool          // something has happened that advance must look at
+	due   time.Duration // when it next has work, unless it is dirty
 }
 
 func newGroup(h *Host, c *logCopy) *Group {
-	return &Group{
+	g := &Group{
 		ID: c.group, Epoch: c.epoch, host: h, log: c, logger: h.Log.With("group", c.group),
-		applied: c.base.At.Index, roster: c.base.Membership, restore: c.base.At.Index > 0, stirred: true,
-		recovery: recovery{standings: map[city.StationID]wire.LogStatus{}, committed: h.committed(c)},
+		applied: c.base.At.Index, membership: c.base.Membership, restore: c.base.At.Index > 0, dirty: true,
+		recovery: recovery{self: h.Self, statuses: map[city.StationID]wire.LogStatus{}},
+		election: election{random: h.random},
 	}
+	if row := h.view.Groups[c.group]; row.Epoch == c.epoch {
+		g.recovery.committed = row.Committed
+	}
+	return g
+}
+
+func (g *Group) setWanted(members []city.StationID) {
+	g.wanted = slices.Clone(members)
+	g.election.preferred = g.wanted
+	if i := slices.Index(g.wanted, g.host.Self); i >= 0 {
+		g.election.preferred = g.wanted[:i]
+	}
+	g.dirty = true
 }
 
 // Propose appends data, which must not be empty, to the log. It does not keep data.
@@ -94,23 +107,23 @@ func (g *Group) Propose(data []byte) error {
 		return ErrNotLeading
 	}
 	g.uncommitted += len(data)
-	g.stirred = true
+	g.dirty = true
 	return nil
 }
 
 // Room is how many more bytes may wait to be committed. Propose takes an entry of any size while it is above 0.
 func (g *Group) Room() int {
-	if g.lead != nil && g.lead.draining {
+	if g.leader != nil && g.leader.transfer.draining {
 		return 0
 	}
 	return max(0, maxUncommitted-g.uncommitted)
 }
 
-// Leading is what Machine.Lead was last told.
-func (g *Group) Leading() bool { return g.ledIn != 0 }
+// Leading is what StateMachine.Lead was last told.
+func (g *Group) Leading() bool { return g.ledTerm != 0 }
 
-// leads reports whether what the machine was told is still so.
-func (g *Group) leads() bool { return g.node != nil && g.lead != nil && g.lead.term == g.ledIn }
+// leads reports whether Raft still leads in the term that the machine was told of.
+func (g *Group) leads() bool { return g.node != nil && g.leader != nil && g.leader.term == g.ledTerm }
 
 // Leader is the station that is believed to lead.
 func (g *Group) Leader() (city.StationID, bool) {
@@ -133,13 +146,13 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 func (g *Group) Load() wire.GroupLoad {
 	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.voting(), Committed: g.applied, Lost: g.recovery.lost}
 	if g.leads() {
-		load.Members = slices.DeleteFunc(slices.Clone(g.roster.Voters), func(s city.StationID) bool { return !g.well(s) })
+		load.Members = slices.DeleteFunc(slices.Clone(g.membership.Voters), func(s city.StationID) bool { return !g.leader.inSync(s) })
 	}
 	return load
 }
 
 func (g *Group) voting() bool {
-	return g.recovery.done && slices.Contains(g.roster.Voters, g.host.Self)
+	return g.recovery.done && slices.Contains(g.membership.Voters, g.host.Self)
 }
 
 func (g *Group) healthy() error {
@@ -159,25 +172,25 @@ func (g *Group) healthy() error {
 }
 
 func (g *Group) advance(now node.Now) {
-	g.collect(now)
+	g.processReady(now)
 	g.apply(now)
-	g.collect(now)
-	g.stirred = false
-	g.due = g.inquire(now)
+	g.processReady(now)
+	g.dirty = false
+	g.due = g.pollStatuses(now)
 	switch {
-	case g.lead != nil:
-		g.due = min(g.due, g.govern(now))
+	case g.leader != nil:
+		g.due = min(g.due, g.advanceLeader(now))
 	case g.node != nil:
-		g.due = min(g.due, g.elect(now))
+		g.due = min(g.due, g.advanceElection(now))
 	}
-	g.collect(now)
-	g.stirred = g.stirred || g.applied < g.log.commit || g.Leading() && !g.leads()
+	g.processReady(now)
+	g.dirty = g.dirty || g.applied < g.log.commit || g.Leading() && !g.leads()
 }
 
-// apply brings the machine up to date, or nearer.
+// apply gives the machine committed entries, up to maxApply bytes of them.
 func (g *Group) apply(now node.Now) {
 	if !g.leads() {
-		g.tell(now, 0)
+		g.notifyLead(now, 0)
 	}
 	if g.restore {
 		g.restore = false
@@ -189,32 +202,53 @@ func (g *Group) apply(now node.Now) {
 		budget -= len(e.Data)
 		change, isChange := changeIn(e)
 		if isChange {
-			g.changeRoster(now, change)
+			g.applyChange(now, change)
 		}
 		if g.node != nil {
-			g.local(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{e}})
+			g.stepRaft(&raftpb.Message{Type: raftpb.MsgStorageApplyResp.Enum(), From: new(raft.LocalApplyThread), Entries: []*raftpb.Entry{e}})
 		}
 		if !isChange && len(e.Data) > 0 {
 			g.uncommitted = max(0, g.uncommitted-len(e.Data))
 			g.machine.Apply(now, g.applied, e.Data)
 		}
-		if g.lead != nil && e.GetTerm() == g.lead.term {
-			g.tell(now, g.lead.term)
+		if g.leader != nil && e.GetTerm() == g.leader.term {
+			g.notifyLead(now, g.leader.term)
 		}
 	}
 }
 
-// tell lets the machine know that it leads in a term, or with 0 that it does not.
-func (g *Group) tell(now node.Now, term uint64) {
-	if g.ledIn != term {
-		g.ledIn, g.uncommitted = term, 0
+func (g *Group) applyChange(now node.Now, c change) {
+	c = c.validFor(g.membership)
+	g.membership = c.apply(g.membership)
+	g.raisePin(g.applied)
+	if g.node == nil {
+		return
+	}
+	g.node.ApplyConfChange(c.raft())
+	if g.leader != nil {
+		g.logger.Info("changed the membership", "voters", g.membership.Voters, "learners", g.membership.Learners)
+		g.leader.changing = false
+		g.leader.track(now, g.membership, g.log.last().Index)
+	}
+	// The commit index is saved, so that recovery after a restart does not wait for stations that have left.
+	g.log.unsaved = true
+	g.host.store.markDirty(now, false)
+	g.processReady(now)
+}
+
+// notifyLead lets the machine know that it leads in a term, or with 0 that it does not.
+func (g *Group) notifyLead(now node.Now, term uint64) {
+	if g.ledTerm != term {
+		g.ledTerm = term
+		g.uncommitted = 0
 		g.machine.Lead(now, term != 0)
 	}
 }
 
 func (g *Group) close(now node.Now) {
 	g.logger.Info("left the group", "epoch", g.Epoch)
-	g.lead, g.soft = nil, raft.SoftState{}
-	g.tell(now, 0)
+	g.leader = nil
+	g.soft = raft.SoftState{}
+	g.notifyLead(now, 0)
 	g.machine.Close(now)
 }

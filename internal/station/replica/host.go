@@ -38,34 +38,34 @@ type Host struct {
 	random *rand.Rand
 	view   *view.View
 
-	copies  []*logCopy // in order; one for each group that the station is or was in
-	groups  []*Group   // in order
-	regroup bool       // a group may have to be joined or left
-	peers   []*peer
-	sent    uint64 // messages, in this run
-	fence   fence
-	saver   saver
-	stalls  stalls
-	stopped bool
+	groups        []*Group // in order of id
+	groupsChanged bool     // a group may have to be joined or left
+	peers         []*peer
+	sent          uint64 // messages, in this run
+	fence         fence
+	store         store
+	stalls        stallDetector
+	stopped       bool
 }
 
-// Open reads the disk. Groups are joined from the first See on.
+// Open reads the disk. Groups are joined from the first ApplyView on.
 func Open(c Config) (*Host, error) {
 	log, records, err := wal.Open(c.Disk, c.Self, c.Run)
 	if err != nil {
 		return nil, fmt.Errorf("reading the write-ahead log: %w", err)
 	}
 	c.Log = cmp.Or(c.Log, slog.New(slog.DiscardHandler))
-	h := &Host{Config: c, random: rand.New(rand.NewPCG(c.Run, uint64(c.Self))), saver: saver{log: log}}
+	h := &Host{Config: c, random: rand.New(rand.NewPCG(c.Run, uint64(c.Self)))}
+	h.store = store{env: c.Env, wal: log, runs: h.knownRuns, fail: h.stop}
 	for _, r := range records {
-		h.copies = append(h.copies, copyFrom(r))
+		h.store.copies = append(h.store.copies, copyFrom(r))
 	}
 	h.loadRuns(log.Runs())
 	return h, nil
 }
 
 // Close releases the files. No background work may be running.
-func (h *Host) Close() error { return h.saver.log.Close() }
+func (h *Host) Close() error { return h.store.wal.Close() }
 
 // Group returns nil unless the station is a member.
 func (h *Host) Group(id city.StationID) *Group {
@@ -93,12 +93,13 @@ func (h *Host) Healthy() error {
 	return nil
 }
 
-// Outdates reports whether the disk holds a log of a later epoch than a view knows of, as one from a
-// deposed coordinator may not. The host must not be shown that view: a machine is made by its epoch's row.
+// Outdates reports whether the disk holds a log of a later epoch than v knows of, which can happen if v is from a
+// deposed coordinator. Such a view must not be applied, because a state machine is set up from the view's
+// description of its epoch.
 func (h *Host) Outdates(v *view.View) bool {
-	return slices.ContainsFunc(h.copies, func(c *logCopy) bool {
+	return slices.ContainsFunc(h.store.copies, func(c *logCopy) bool {
 		row, listed := v.Groups[c.group]
-		return c.kept() && (!listed || row.Epoch < c.epoch)
+		return c.exists() && (!listed || row.Epoch < c.epoch)
 	})
 }
 
@@ -120,26 +121,26 @@ func (h *Host) Advance(now node.Now) time.Duration {
 		return time.Hour
 	}
 	if h.fence.savedRun != h.fence.run {
-		return h.save(now) - now.Mono
+		return h.store.save(now) - now.Mono
 	}
-	h.stalls.notice(now.Mono)
-	if h.regroup {
+	h.stalls.check(now.Mono)
+	if h.groupsChanged {
 		h.followView(now)
 	}
 	for _, g := range h.groups {
-		if g.stirred || now.Mono >= g.due {
+		if g.dirty || now.Mono >= g.due {
 			g.advance(now)
 		}
 	}
 	due := never
 	for _, g := range h.groups {
-		if due = min(due, g.due); g.stirred { // One machine proposed to another's group, or has more to apply.
-			g.collect(now)
+		if due = min(due, g.due); g.dirty { // One machine proposed to another's group, or has more to apply.
+			g.processReady(now)
 			due = now.Mono
 		}
 	}
 	h.flush(now)
-	due = max(min(due, h.save(now)), now.Mono)
+	due = max(min(due, h.store.save(now)), now.Mono)
 	h.stalls.expected = due
 	return due - now.Mono
 }
@@ -150,31 +151,31 @@ func (h *Host) stop(err error) {
 	h.Env.Fail(err)
 }
 
-// followView joins and leaves groups. The view is enough to join, which promises nothing, and to
-// end an epoch. Leaving a living group takes the group's own word: see Group.dismissedBy.
+// followView joins and leaves groups. The view alone is enough to join, which promises nothing, and to end an epoch.
+// Leaving a group that goes on needs a committed membership change: see Group.removedBy.
 func (h *Host) followView(now node.Now) {
-	h.regroup = false
+	h.groupsChanged = false
 	for _, id := range slices.Sorted(maps.Keys(h.view.Groups)) {
-		row, c := h.view.Groups[id], h.copy(id)
-		founder := slices.Contains(row.InitialMembers, h.Self) && (c == nil || c.epoch < row.Epoch || c.farewell == nil)
-		listed := founder || slices.Contains(row.Members, h.Self)
+		row, c := h.view.Groups[id], h.store.copy(id)
+		initial := slices.Contains(row.InitialMembers, h.Self) && (c == nil || c.epoch < row.Epoch || c.statusAtRemoval == nil)
+		listed := initial || slices.Contains(row.Members, h.Self)
 		if c == nil && listed || c != nil && c.epoch < row.Epoch {
 			c = h.replaceCopy(&logCopy{group: id, epoch: row.Epoch})
 		}
-		if listed && c.epoch == row.Epoch && !c.kept() && len(row.InitialMembers) > 0 {
+		if listed && c.epoch == row.Epoch && !c.exists() && len(row.InitialMembers) > 0 {
 			c.install(&wire.Snapshot{Membership: wire.Membership{Voters: slices.Sorted(slices.Values(row.InitialMembers))}})
-			h.saver.touch(now, true)
+			h.store.markDirty(now, true)
 		}
 	}
 	for _, g := range slices.Clone(h.groups) {
-		if g.log != h.copy(g.ID) {
+		if g.log != h.store.copy(g.ID) {
 			h.groups = slices.DeleteFunc(h.groups, func(o *Group) bool { return o == g })
-			h.saver.touch(now, true)
+			h.store.markDirty(now, true)
 			g.close(now)
 		}
 	}
-	for _, c := range h.copies {
-		if c.kept() {
+	for _, c := range h.store.copies {
+		if c.exists() {
 			h.join(now, c)
 		}
 	}
@@ -189,31 +190,17 @@ func (h *Host) join(now node.Now, c *logCopy) {
 		g.machine = h.Join(now, g)
 	}
 	if row, ok := h.view.Groups[g.ID]; ok && row.Epoch == g.Epoch {
-		g.wanted, g.stirred = slices.Clone(row.Members), true
+		g.setWanted(row.Members)
 	}
 }
 
-func (h *Host) findCopy(id city.StationID) (int, bool) {
-	return slices.BinarySearchFunc(h.copies, id, func(c *logCopy, id city.StationID) int { return cmp.Compare(c.group, id) })
-}
-
-func (h *Host) copy(id city.StationID) *logCopy {
-	if i, ok := h.findCopy(id); ok {
-		return h.copies[i]
-	}
-	return nil
-}
-
-// replaceCopy forgets a group's log. Its member falls silent at once, and is closed by followView.
+// replaceCopy discards a group's log. Its member leaves Raft at once, and followView closes it.
 func (h *Host) replaceCopy(c *logCopy) *logCopy {
-	c.baseUnsaved, c.unsaved = true, true
-	if i, ok := h.findCopy(c.group); ok {
-		h.copies[i] = c
-	} else {
-		h.copies = slices.Insert(h.copies, i, c)
-	}
+	h.store.put(c)
 	if g := h.Group(c.group); g != nil {
-		g.node, g.gone, h.regroup = nil, true, true
+		g.node = nil
+		g.closing = true
+		h.groupsChanged = true
 	}
 	return c
 }

@@ -21,14 +21,14 @@ type peer struct {
 	name     string
 	run      uint64 // the highest that is known, or 0
 	savedRun uint64
-	hearsay  bool   // it is known only from what others say
+	indirect bool   // it is known only through other peers
 	number   uint64 // of its newest message
 	heardAt  time.Duration
 	clock    clustertime.Peer
 
-	out     wire.Raft
-	outSize int
-	greet   bool // it does not know this run, or that its own is superseded, so even an empty message is news
+	out      wire.Raft
+	outSize  int
+	mustSend bool // it needs even an empty message, to learn of this run or that its own is superseded
 }
 
 func (h *Host) findPeer(id city.StationID) *peer {
@@ -59,27 +59,27 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	if p == nil && from == in.From.Name() {
 		p = h.peer(in.From)
 	}
-	if p == nil || p.name != from || !h.admit(now, p, in) {
+	if p == nil || p.name != from || !h.accept(now, p, in) {
 		return
 	}
-	if !soundMessage(in) {
+	if !validMessage(in) {
 		h.Log.Error("dropped a message that no member could have sent", "from", from)
 		return
 	}
 	h.learnRuns(now, in.Runs)
 	if in.ToRun > h.fence.run {
-		h.outranked(now, p, in.ToRun)
+		h.handleHigherRun(now, p, in.ToRun)
 		return
 	}
 	// Only a message that names this run is sure to have been written after it began.
 	fresh := in.ToRun == h.fence.run
-	p.greet = p.greet || !fresh
+	p.mustSend = p.mustSend || !fresh
 	for _, s := range in.Statuses {
 		if s.Ask {
-			h.stand(p, s.Group, s.Epoch, false)
+			h.sendStatus(p, s.Group, s.Epoch, false)
 		}
 		if fresh {
-			h.hearStanding(now, p, s, in.Fenced)
+			h.receiveStatus(now, p, s, in.Fenced)
 		}
 	}
 	if !fresh && in.ToRun != 0 {
@@ -87,24 +87,24 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 	}
 	for _, x := range in.Chunks {
 		if g := h.Group(x.Group); g != nil && g.Epoch == x.Epoch {
-			g.adopt(now, &x)
+			g.receiveChunk(now, &x)
 		}
 	}
 	for i := range in.Messages {
 		s := &in.Messages[i]
 		if g := h.Group(s.Group); g != nil && g.Epoch == s.Epoch {
-			g.step(now, p.id, s)
-		} else if c := h.copy(s.Group); c != nil && c.epoch > s.Epoch {
-			h.stand(p, s.Group, s.Epoch, false)
+			g.receive(now, p.id, s)
+		} else if c := h.store.copy(s.Group); c != nil && c.epoch > s.Epoch {
+			h.sendStatus(p, s.Group, s.Epoch, false)
 		}
 	}
 }
 
-// admit notes a message, and reports whether it is to be used. One that was overtaken counts as lost,
-// so a leader sees each follower's replies in order, and can tell when one has gone backwards.
-func (h *Host) admit(now node.Now, p *peer, in *wire.Raft) bool {
+// accept records a message's arrival, and reports whether to use it. One that arrives out of order is dropped, so a
+// leader sees each follower's replies in order, and can tell when a follower has lost entries.
+func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {
 	if in.Run < p.run {
-		p.greet = true
+		p.mustSend = true
 		return false
 	}
 	if in.Run > p.run {
@@ -113,29 +113,30 @@ func (h *Host) admit(now node.Now, p *peer, in *wire.Raft) bool {
 	if in.Number <= p.number {
 		return false
 	}
-	p.number, p.heardAt = in.Number, now.Mono
-	p.hearsay = false
+	p.number = in.Number
+	p.heardAt = now.Mono
+	p.indirect = false
 	p.clock.Sample(now.Mono, in.Wall)
 	return true
 }
 
-// Lost hastens an election if the peer was a leader.
+// Lost says that the connection to a peer has broken. If the peer was a leader, an election starts early.
 func (h *Host) Lost(now node.Now, name string) {
 	for _, p := range h.peers {
 		if p.name == name {
-			h.lose(now, p.id)
+			h.peerLost(now, p.id)
 		}
 	}
 }
 
-func (h *Host) lose(now node.Now, id city.StationID) {
+func (h *Host) peerLost(now node.Now, id city.StationID) {
 	for _, g := range h.groups {
-		g.suspect(now, id)
-		g.loseFollower(id)
+		g.suspectLeader(now, id)
+		g.followerLost(id)
 	}
 }
 
-func (h *Host) post(now node.Now, to city.StationID, s wire.RaftMessage) {
+func (h *Host) enqueue(now node.Now, to city.StationID, s wire.RaftMessage) {
 	p := h.peer(to)
 	p.out.Messages = append(p.out.Messages, s)
 	for _, e := range s.Entries {
@@ -149,17 +150,20 @@ func (h *Host) post(now node.Now, to city.StationID, s wire.RaftMessage) {
 // flush sends each peer what has gathered for it, and forgets those that have long been silent.
 func (h *Host) flush(now node.Now) {
 	for _, p := range h.peers {
-		if p.greet || len(p.out.Messages)+len(p.out.Statuses)+len(p.out.Chunks) > 0 {
+		if p.mustSend || len(p.out.Messages)+len(p.out.Statuses)+len(p.out.Chunks) > 0 {
 			h.sendTo(now, p)
 		}
 	}
-	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool { return now.Mono-p.heardAt > peerMemory && !h.fellow(p.id) })
+	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool { return now.Mono-p.heardAt > peerMemory && !h.sharesGroup(p.id) })
 }
 
-// sendTo ignores a refusal: the gap shows in the reply to the next append or heartbeat, as any loss does.
+// sendTo ignores a failure to send: like any loss, it shows in the reply to the next append or heartbeat.
 func (h *Host) sendTo(now node.Now, p *peer) {
 	h.sent++
-	p.out.From, p.out.Run, p.out.ToRun, p.out.Number, p.out.Wall = h.Self, h.fence.run, p.run, h.sent, now.Wall
+	p.out.From = h.Self
+	p.out.Run, p.out.ToRun = h.fence.run, p.run
+	p.out.Number = h.sent
+	p.out.Wall = now.Wall
 	p.out.Fenced = len(p.out.Statuses) > 0 && p.savedRun == p.run
 	p.out.Runs = h.appendRuns(p.out.Runs, p.id)
 	h.Env.Send(p.name, &p.out)
@@ -168,19 +172,21 @@ func (h *Host) sendTo(now node.Now, p *peer) {
 
 func (p *peer) discard() {
 	clear(p.out.Messages)
-	p.out, p.outSize, p.greet = wire.Raft{Messages: p.out.Messages[:0], Runs: p.out.Runs[:0]}, 0, false
+	p.out = wire.Raft{Messages: p.out.Messages[:0], Runs: p.out.Runs[:0]}
+	p.outSize = 0
+	p.mustSend = false
 }
 
-func (h *Host) heardLately(now node.Now, id city.StationID) bool {
+func (h *Host) heardRecently(now node.Now, id city.StationID) bool {
 	p := h.findPeer(id)
 	return p != nil && now.Mono-p.heardAt < maxLag
 }
 
-// fellow reports whether a station shares a group with this one.
-func (h *Host) fellow(id city.StationID) bool {
+// sharesGroup reports whether a station shares a group with this one.
+func (h *Host) sharesGroup(id city.StationID) bool {
 	return slices.ContainsFunc(h.groups, func(g *Group) bool { return g.includes(id) })
 }
 
 func (g *Group) includes(id city.StationID) bool {
-	return enrolled(g.roster, id) || slices.Contains(g.wanted, id)
+	return inMembership(g.membership, id) || slices.Contains(g.wanted, id)
 }

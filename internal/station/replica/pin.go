@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A leader may want to act on a committed entry in a way that every successor must respect, without
+// A leader may want to act on a committed entry in a way that every later leader must respect, without
 // another commit. It pins the entry's index: a heartbeat carries the pin, and each follower that is
 // still in the leader's term keeps it, in memory, and says so. Every vote carries the voter's highest pin.
 //
@@ -16,63 +16,48 @@ import (
 // successor learns of the pin, or the leader never hears from a majority that it was taken.
 //
 // Two things could break the overlap. A member that starts has forgotten its pins, so it takes them
-// from the other members. And after a change of the roster other stations vote, so a change pins its own index.
+// from the other members. And after a membership change other stations vote, so a change pins its own index.
 
 // Pin asks the members to pin all that this leader has applied, and returns that index. It costs one round trip, and no sync.
 func (g *Group) Pin(now node.Now) uint64 {
 	if g.leads() {
 		g.raisePin(g.applied)
-		for _, f := range g.lead.followers {
-			g.host.post(now, f.id, wire.RaftMessage{Group: g.ID, Epoch: g.Epoch, Type: int32(raftpb.MsgHeartbeat), Term: g.lead.term, Pin: g.applied})
+		for _, f := range g.leader.followers {
+			g.host.enqueue(now, f.id, wire.RaftMessage{Group: g.ID, Epoch: g.Epoch, Type: int32(raftpb.MsgHeartbeat), Term: g.leader.term, Pin: g.applied})
 		}
 	}
 	return g.applied
 }
 
 // Pinned reports whether a majority has taken a pin at or past an index from this leader.
-// MayBePinned is then true on every successor.
+// MayBePinned is then true on every later leader.
 func (g *Group) Pinned(index uint64) bool {
 	if !g.leads() {
 		return false
 	}
 	taken := 0
-	for _, s := range g.roster.Voters {
-		if f := g.follower(s); s == g.host.Self && g.pin >= index || f != nil && f.pin >= index {
+	for _, s := range g.membership.Voters {
+		if f := g.leader.follower(s); s == g.host.Self && g.pin >= index || f != nil && f.pin >= index {
 			taken++
 		}
 	}
 	return taken >= g.quorum()
 }
 
-// MayBePinned is for a member that has just taken the lead. If it is false, no
+// MayBePinned is for a member that has just become leader. If it is false, no
 // earlier leader has found an index Pinned, and none ever will.
 func (g *Group) MayBePinned(index uint64) bool { return g.pin >= index }
 
 func (g *Group) raisePin(index uint64) { g.pin = max(g.pin, index) }
 
-// takePin keeps the pin that a step carries. One from an earlier term can no longer help its leader to a majority.
-func (g *Group) takePin(from city.StationID, s *wire.RaftMessage) {
+// receivePin keeps the pin that a message carries. One from an earlier term can no longer help its leader to a majority.
+func (g *Group) receivePin(from city.StationID, s *wire.RaftMessage) {
 	if s.Term < g.log.term {
 		return
 	}
 	g.raisePin(s.Pin)
-	if f := g.follower(from); f != nil && s.Term == g.lead.term && raftpb.MessageType(s.Type) == raftpb.MsgHeartbeatResp {
+	if f := g.leader.follower(from); f != nil && s.Term == g.leader.term && raftpb.MessageType(s.Type) == raftpb.MsgHeartbeatResp {
 		f.pin = max(f.pin, s.Pin)
-	}
-}
-
-// recoverPin takes the other members' pins, since a pin that counted is with at least one of them too.
-// If one of those may have forgotten as well, it pins the floor, which is past all that was committed.
-func (g *Group) recoverPin(floor uint64) {
-	for _, s := range g.recovery.standings {
-		if s.Pin == nil {
-			g.raisePin(floor)
-		} else {
-			g.raisePin(*s.Pin)
-		}
-	}
-	if len(g.recovery.standings) == 0 {
-		g.raisePin(floor)
 	}
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 func TestARestartedMemberVotesWithinASecondWhateverItsDisk(t *testing.T) {
-	for name, harm := range map[string]func(*memdisk.Disk, memdisk.Image){
+	for name, damage := range map[string]func(*memdisk.Disk, memdisk.Image){
 		"intact":      func(*memdisk.Disk, memdisk.Image) {},
 		"empty":       func(d *memdisk.Disk, _ memdisk.Image) { d.Wipe() },
 		"rolled back": (*memdisk.Disk).Rollback,
@@ -25,7 +25,7 @@ func TestARestartedMemberVotesWithinASecondWhateverItsDisk(t *testing.T) {
 			old := s.disk.Snapshot()
 			c.run(15 * sec)
 			s.powerOff()
-			harm(s.disk, old)
+			damage(s.disk, old)
 			s.start()
 			c.await("it is healthy", sec, func() bool { return s.host.Healthy() == nil })
 			c.stations[1].kill()
@@ -44,7 +44,7 @@ func TestARolledBackMemberDoesNotElectOneThatLacksACommittedEntry(t *testing.T) 
 	c.stations[1].disk.Rollback(old)
 	c.stations[1].start()
 	c.isolate(2, false, false)
-	c.staysStill(10*sec, 0)
+	c.commitsNothingFor(10*sec, 0)
 	c.stations[0].start()
 	c.settle(8 * sec)
 }
@@ -60,7 +60,7 @@ func TestARolledBackMemberDoesNotHelpADeposedLeader(t *testing.T) {
 	c.stations[1].start()
 	c.isolate(0, false, false)
 	c.isolate(2, true, true)
-	c.staysStill(10*sec, 0)
+	c.commitsNothingFor(10*sec, 0)
 	c.isolate(2, false, false)
 	c.settle(8 * sec)
 }
@@ -87,7 +87,7 @@ func TestAStationWhoseDiskFailsStops(t *testing.T) {
 	c := running(t, 3)
 	c.stations[2].kill()
 	c.stations[1].disk.FailSyncs(1)
-	c.staysStill(3*sec, 0)
+	c.commitsNothingFor(3*sec, 0)
 	if err := c.stations[1].failure; !errors.Is(err, memdisk.ErrIO) {
 		t.Errorf("got %v", err)
 	}
@@ -119,10 +119,10 @@ func wakeDeposedLeader(t *testing.T, slowAfter time.Duration) {
 	}
 }
 
-func TestAStandingFromBeforeTheRestartDoesNotCount(t *testing.T) {
+func TestALogStatusFromBeforeTheRestartDoesNotCount(t *testing.T) {
 	c := running(t, 3)
 	s := c.stations[1]
-	straggler := &wire.Raft{From: 0, Run: c.stations[0].host.fence.run, ToRun: s.host.fence.run, Fenced: true, Number: 1, Statuses: []wire.LogStatus{{Group: 0}}}
+	delayed := &wire.Raft{From: 0, Run: c.stations[0].host.fence.run, ToRun: s.host.fence.run, Fenced: true, Number: 1, Statuses: []wire.LogStatus{{Group: 0}}}
 	c.isolate(2, true, true)
 	c.run(3 * sec)
 	c.stations[0].powerOff()
@@ -130,11 +130,11 @@ func TestAStandingFromBeforeTheRestartDoesNotCount(t *testing.T) {
 	s.disk.Wipe()
 	s.start()
 	c.isolate(2, false, false)
-	s.call(100*ms, func(now node.Now) { s.host.Receive(now, c.stations[0].id.Name(), straggler) })
-	c.staysStill(5*sec, 0)
+	s.call(100*ms, func(now node.Now) { s.host.Receive(now, c.stations[0].id.Name(), delayed) })
+	c.commitsNothingFor(5*sec, 0)
 }
 
-func TestFoundersThatHaveLeftDoNotFoundTheGroupAgain(t *testing.T) {
+func TestInitialMembersThatHaveLeftDoNotBootstrapTheGroupAgain(t *testing.T) {
 	c := running(t, 6)
 	c.setMembers(0, 3, 4, 5)
 	c.settle(15 * sec)
@@ -145,7 +145,7 @@ func TestFoundersThatHaveLeftDoNotFoundTheGroupAgain(t *testing.T) {
 	c.stations[0].disk.Wipe()
 	c.stations[0].start()
 	c.setMembers(0, 0, 1, 2)
-	c.staysStill(5*sec, 0)
+	c.commitsNothingFor(5*sec, 0)
 	for _, s := range c.stations[3:] {
 		s.start()
 	}

@@ -28,8 +28,8 @@ func (c *cluster) commitsWithin(limit time.Duration, group city.StationID) {
 	c.await("the group commits again", limit, func() bool { return c.applied(group) > before })
 }
 
-// staysStill fails if a group commits anything.
-func (c *cluster) staysStill(span time.Duration, group city.StationID) {
+// commitsNothingFor fails if a group commits anything.
+func (c *cluster) commitsNothingFor(span time.Duration, group city.StationID) {
 	c.t.Helper()
 	before := c.applied(group)
 	if c.run(span); c.applied(group) != before {
@@ -69,7 +69,7 @@ func TestARoundCostsEachStationFourMessagesAndOneSync(t *testing.T) {
 
 func TestFollowersOfAQuietGroupStillApplyEverything(t *testing.T) {
 	c := running(t, 3)
-	c.quiet = true
+	c.idle = true
 	terms := c.terms()
 	c.run(sec)
 	if got := c.member(2, 0).applied; got != c.applied(0) {
@@ -82,18 +82,18 @@ func TestFollowersOfAQuietGroupStillApplyEverything(t *testing.T) {
 
 func TestTheNextMemberTakesOverFromALostLeader(t *testing.T) {
 	for name, fault := range map[string]struct {
-		strike func(*station)
+		inject func(*station)
 		within time.Duration
 	}{
-		"killed":        {(*station).kill, 20 * ms},
-		"without power": {(*station).powerOff, 700 * ms},
-		"paused":        {func(s *station) { s.pausedUntil = s.now + 5*sec }, 700 * ms},
-		"unheard":       {func(s *station) { s.isolate(0, true, false) }, 700 * ms},
-		"deaf":          {func(s *station) { s.isolate(0, false, true) }, 1200 * ms},
+		"killed":         {(*station).kill, 20 * ms},
+		"without power":  {(*station).powerOff, 700 * ms},
+		"paused":         {func(s *station) { s.pausedUntil = s.now + 5*sec }, 700 * ms},
+		"cannot send":    {func(s *station) { s.isolate(0, true, false) }, 700 * ms},
+		"cannot receive": {func(s *station) { s.isolate(0, false, true) }, 1200 * ms},
 	} {
 		t.Run(name, func(t *testing.T) {
 			c := running(t, 3)
-			fault.strike(c.stations[0])
+			fault.inject(c.stations[0])
 			c.await("station 1 leads", fault.within, func() bool { return c.leads(1, 0) })
 			c.commitsWithin(round, 0)
 			c.run(5 * sec)
@@ -170,7 +170,8 @@ func TestCatchingUpOverASlowLinkLeavesRoomForOtherMessages(t *testing.T) {
 	c := running(t, 3)
 	c.padding = 40 << 10
 	c.run(10 * sec)
-	c.padding, c.linkRate = 0, 200<<10
+	c.padding = 0
+	c.linkRate = 200 << 10
 	c.stations[2].powerOff()
 	c.stations[2].disk.Wipe()
 	c.stations[2].start()
@@ -218,7 +219,7 @@ func TestProposalsAreRefusedWhenTooMuchIsUncommitted(t *testing.T) {
 func TestCompactedEntriesLeaveTheDiskOfAnIdleStation(t *testing.T) {
 	c := running(t, 3)
 	c.run(30 * sec)
-	c.quiet = true
+	c.idle = true
 	c.run(sec)
 	for _, g := range c.stations[0].host.groups {
 		g.Compact(g.applied, []byte("a state."))
@@ -238,9 +239,9 @@ func TestOneWrongClockMovesNeitherTheSealNorTheClusterTime(t *testing.T) {
 			c.stations[wrong].skew = skew
 			c.run(sec)
 			now, truth := c.stations[0].clocks(), c.stations[(wrong+1)%3].clocks().Wall
-			vouched, ok := c.member(0, 0).QuorumTime(now)
-			if clock := c.stations[0].host.Clock(now); !ok || min(vouched, clock) < truth-2 || max(vouched, clock) > truth {
-				t.Errorf("station %d is off by %v: vouched %+d ms, clock %+d ms", wrong, skew, vouched-truth, clock-truth)
+			quorumTime, ok := c.member(0, 0).QuorumTime(now)
+			if clock := c.stations[0].host.Clock(now); !ok || min(quorumTime, clock) < truth-2 || max(quorumTime, clock) > truth {
+				t.Errorf("station %d is off by %v: quorum time %+d ms, clock %+d ms", wrong, skew, quorumTime-truth, clock-truth)
 			}
 		}
 	}

@@ -14,7 +14,7 @@ import (
 func raftID(s city.StationID) uint64     { return uint64(uint32(s)) + 1 }
 func stationOf(id uint64) city.StationID { return city.StationID(id - 1) }
 
-func wireStep(m *raftpb.Message) wire.RaftMessage {
+func wireMessage(m *raftpb.Message) wire.RaftMessage {
 	return wire.RaftMessage{
 		Type: int32(m.GetType()), Term: m.GetTerm(), LogTerm: m.GetLogTerm(), Index: m.GetIndex(), Commit: m.GetCommit(),
 		Reject: m.GetReject(), RejectHint: m.GetRejectHint(), Entries: wireEntries(m.Entries),
@@ -63,7 +63,7 @@ func raftSnapshot(at wire.Position, r wire.Membership) *raftpb.Snapshot {
 	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Term: &at.Term, Index: &at.Index, ConfState: confState(r)}}
 }
 
-// raftLogger passes on Raft's errors. Its running commentary is replaced by this package's own.
+// raftLogger passes on Raft's errors. Its other messages are replaced by this package's own.
 type raftLogger struct{ log *slog.Logger }
 
 func (raftLogger) Debug(...any)                {}

@@ -18,23 +18,23 @@ import (
 const (
 	toLeader = iota
 	toFollower
-	toLaggard // a follower that is below its floor
+	toRecovering // a follower that is below its target
 	targets
 )
 
-// forge hands a member a message in a fellow's name, and lets it work by itself for a while.
+// forge hands a member a message in a peer's name, and lets it work by itself for a while.
 func forge(t testing.TB, target uint8, write func(g *Group) *wire.Raft) {
 	c := newCluster(t, 1, 3)
 	c.run(1500 * ms)
 	to, from := c.stations[min(target%targets, 1)], c.stations[1-min(target%targets, 1)]
 	h, now := to.host, to.clocks()
-	h.Env = unheard{to}
+	h.Env = droppingEnv{to}
 	for _, g := range h.groups {
-		g.machine = credulous{}
+		g.machine = nopMachine{}
 	}
 	g := h.Group(0)
-	if target%targets == toLaggard {
-		g.recovery = recovery{floor: wire.Position{Term: 1, Index: 1000}, standings: map[city.StationID]wire.LogStatus{}}
+	if target%targets == toRecovering {
+		g.recovery = recovery{self: to.id, target: wire.Position{Term: 1, Index: 1000}, statuses: map[city.StationID]wire.LogStatus{}}
 	}
 	m, p := write(g), h.peer(from.id)
 	m.From, m.Run, m.ToRun, m.Number = from.id, p.run, h.fence.run, p.number+1
@@ -44,25 +44,25 @@ func forge(t testing.TB, target uint8, write func(g *Group) *wire.Raft) {
 	}
 }
 
-// unheard is a station whose messages go nowhere, since a forged roster can name anybody.
-type unheard struct{ *station }
+// droppingEnv is a station whose messages go nowhere, since a forged membership can name anybody.
+type droppingEnv struct{ *station }
 
-func (unheard) Send(string, wire.Message) bool { return true }
+func (droppingEnv) Send(string, wire.Message) bool { return true }
 
-// A credulous machine takes any entry.
-type credulous struct{}
+// A nopMachine accepts any entry.
+type nopMachine struct{}
 
-func (credulous) Restore(node.Now, uint64, []byte) {}
-func (credulous) Apply(node.Now, uint64, []byte)   {}
-func (credulous) Lead(node.Now, bool)              {}
-func (credulous) Close(node.Now)                   {}
+func (nopMachine) Restore(node.Now, uint64, []byte) {}
+func (nopMachine) Apply(node.Now, uint64, []byte)   {}
+func (nopMachine) Lead(node.Now, bool)              {}
+func (nopMachine) Close(node.Now)                   {}
 
 type forgery struct {
 	target uint8
 	write  func(g *Group) *wire.Raft
 }
 
-func forgedStep(target uint8, kind raftpb.MessageType, fill func(s *wire.RaftMessage)) forgery {
+func forgedMessage(target uint8, kind raftpb.MessageType, fill func(s *wire.RaftMessage)) forgery {
 	return forgery{target, func(g *Group) *wire.Raft {
 		last := g.log.last()
 		s := wire.RaftMessage{Type: int32(kind), Term: g.log.term, LogTerm: last.Term, Index: last.Index}
@@ -72,7 +72,7 @@ func forgedStep(target uint8, kind raftpb.MessageType, fill func(s *wire.RaftMes
 }
 
 func forgedChanges(changes ...change) forgery {
-	return forgedStep(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) {
+	return forgedMessage(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) {
 		for _, c := range changes {
 			data, _ := proto.Marshal(c.raft())
 			s.Entries = append(s.Entries, wire.Entry{Term: s.Term, Change: true, Data: data})
@@ -82,30 +82,30 @@ func forgedChanges(changes ...change) forgery {
 }
 
 func forgedSnapshot(r wire.Membership) forgery {
-	return forgedStep(toFollower, raftpb.MsgSnap, func(s *wire.RaftMessage) {
+	return forgedMessage(toFollower, raftpb.MsgSnap, func(s *wire.RaftMessage) {
 		s.Snapshot = &wire.Snapshot{At: wire.Position{Term: s.Term, Index: 100}, Membership: r}
 	})
 }
 
-func forgedExcerpt(x wire.LogChunk) forgery {
-	return forgery{toLaggard, func(g *Group) *wire.Raft {
+func forgedChunk(x wire.LogChunk) forgery {
+	return forgery{toRecovering, func(g *Group) *wire.Raft {
 		g.log.term += 5
 		return &wire.Raft{Chunks: []wire.LogChunk{x}}
 	}}
 }
 
 var forgeries = map[string]forgery{
-	"a heartbeat that commits too much": forgedStep(toFollower, raftpb.MsgHeartbeat, func(s *wire.RaftMessage) { s.Commit = 100 }),
-	"an acknowledgement of too much":    forgedStep(toLeader, raftpb.MsgAppResp, func(s *wire.RaftMessage) { s.Index = 100 }),
-	"the last term":                     forgedStep(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) { s.Term = math.MaxUint64 }),
-	"an entry of no term":               forgedStep(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) { s.Entries, s.Commit = []wire.Entry{{}}, 100 }),
+	"a heartbeat that commits too much": forgedMessage(toFollower, raftpb.MsgHeartbeat, func(s *wire.RaftMessage) { s.Commit = 100 }),
+	"an acknowledgement of too much":    forgedMessage(toLeader, raftpb.MsgAppResp, func(s *wire.RaftMessage) { s.Index = 100 }),
+	"the last term":                     forgedMessage(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) { s.Term = math.MaxUint64 }),
+	"an entry of no term":               forgedMessage(toFollower, raftpb.MsgApp, func(s *wire.RaftMessage) { s.Entries, s.Commit = []wire.Entry{{}}, 100 }),
 	"an unknown change":                 forgedChanges(change{9, 0}),
 	"the removal of all":                forgedChanges(change{remove, 0}, change{remove, 2}, change{remove, 1}),
-	"the demotion of all":               forgedChanges(change{admit, 0}, change{admit, 2}, change{admit, 1}),
+	"the demotion of all":               forgedChanges(change{addLearner, 0}, change{addLearner, 2}, change{addLearner, 1}),
 	"a snapshot without voters":         forgedSnapshot(wire.Membership{}),
 	"a snapshot whose voter learns":     forgedSnapshot(wire.Membership{Voters: ids{1}, Learners: ids{1}}),
-	"an excerpt that undoes commits":    forgedExcerpt(wire.LogChunk{Entries: []wire.Entry{{Term: 5}}}),
-	"an excerpt that is not after its snapshot": forgedExcerpt(wire.LogChunk{
+	"a chunk that undoes commits":       forgedChunk(wire.LogChunk{Entries: []wire.Entry{{Term: 5}}}),
+	"a chunk that is not after its snapshot": forgedChunk(wire.LogChunk{
 		After: wire.Position{Term: 5, Index: 100}, Entries: []wire.Entry{{Term: 5}}, Commit: 101,
 		Snapshot: &wire.Snapshot{At: wire.Position{Term: 5, Index: 50}, Membership: wire.Membership{Voters: ids{0, 1, 2}}},
 	}),

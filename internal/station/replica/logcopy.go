@@ -2,6 +2,7 @@ package replica
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -11,11 +12,11 @@ import (
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
 
-// A logCopy is all that a station remembers of one group. It is whole in memory, and runs ahead of the disk.
+// A logCopy is all that a station remembers of one group. All of it is in memory, and the disk follows.
 type logCopy struct {
-	group    city.StationID
-	epoch    uint32
-	farewell *wire.LogStatus // set if the station has ever left this epoch
+	group           city.StationID
+	epoch           uint32
+	statusAtRemoval *wire.LogStatus // set if the station has ever left this epoch
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
@@ -24,11 +25,13 @@ type logCopy struct {
 	unsaved     bool   // something other than commit and compaction has changed since the last record
 	baseUnsaved bool   // the next record needs a Base
 	saved       uint64 // the entries up to here are in records
+
+	appendedAt time.Duration // when Raft last added entries
 }
 
 func copyFrom(r wal.Record) *logCopy {
 	c := &logCopy{
-		group: r.Group, epoch: r.Epoch, farewell: r.Base.StatusAtRemoval,
+		group: r.Group, epoch: r.Epoch, statusAtRemoval: r.Base.StatusAtRemoval,
 		term: r.Term, vote: r.Vote, commit: r.Commit,
 		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries),
 	}
@@ -39,21 +42,23 @@ func copyFrom(r wal.Record) *logCopy {
 // record returns what has changed since the last record.
 func (c *logCopy) record(checkpoint bool) wal.Record {
 	r := wal.Record{Group: c.group, Epoch: c.epoch, Term: c.term, Vote: c.vote, Commit: c.commit}
-	if c.kept() {
+	if c.exists() {
 		r.After = c.at(c.saved)
 		r.Entries = wireEntries(c.after(c.saved))
 	}
 	if checkpoint || c.baseUnsaved {
-		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.farewell}
+		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval}
 	}
-	c.unsaved, c.baseUnsaved, c.saved = false, false, c.last().Index
+	c.unsaved, c.baseUnsaved = false, false
+	c.saved = c.last().Index
 	return r
 }
 
-func (c *logCopy) kept() bool { return c.base != nil }
+// exists is false if the station is not in the group, and remembers only how it left.
+func (c *logCopy) exists() bool { return c.base != nil }
 
 func (c *logCopy) last() wire.Position {
-	if !c.kept() {
+	if !c.exists() {
 		return wire.Position{}
 	}
 	return c.at(c.base.At.Index + uint64(len(c.entries)))
@@ -76,7 +81,8 @@ func (c *logCopy) extend(entries []*raftpb.Entry) {
 		c.entries = slices.Clip(c.entries[:n])
 	}
 	c.entries = append(c.entries, entries...)
-	c.saved, c.unsaved = min(c.saved, before), true
+	c.saved = min(c.saved, before)
+	c.unsaved = true
 }
 
 // install replaces the whole log by a snapshot.
@@ -96,18 +102,19 @@ func (c *logCopy) compact(index uint64, state []byte) {
 	}
 	c.base, c.entries = base, slices.Clone(c.after(index))
 	if c.saved < index { // The disk is so far behind that only the snapshot can bridge the gap.
-		c.saved, c.baseUnsaved = index, true
+		c.saved = index
+		c.baseUnsaved = true
 	}
 }
 
-// storage shows a copy to Raft.
+// storage implements raft.Storage on a logCopy.
 type storage struct {
-	log    *logCopy
-	roster wire.Membership // as of the entry that was last applied when Raft was started
+	log        *logCopy
+	membership wire.Membership // as of the entry that was last applied when Raft was started
 }
 
 func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return &raftpb.HardState{Term: new(s.log.term), Vote: new(s.log.vote), Commit: new(s.log.commit)}, confState(s.roster), nil
+	return &raftpb.HardState{Term: new(s.log.term), Vote: new(s.log.vote), Commit: new(s.log.commit)}, confState(s.membership), nil
 }
 
 func (s storage) FirstIndex() (uint64, error) { return s.log.base.At.Index + 1, nil }

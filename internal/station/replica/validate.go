@@ -8,41 +8,41 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Raft takes its peers' messages on trust, and panics at one that breaks its rules. That would stop all of
-// a station's groups, and again at every start if the cause had been saved. So a message that no member
-// could have sent is dropped. One that could have been is believed: members are trusted not to lie.
+// The Raft library trusts its peers' messages, and panics on one that breaks its rules. That would stop all of a
+// station's groups, and again at every start if the cause had been saved. So a message that no correct member could
+// have sent is dropped. Any other is believed: members are trusted not to lie.
 
-// maxNumber is beyond any term or index, and leaves room to count on.
+// maxNumber is above any real term or index, and far from overflow.
 const maxNumber = 1 << 62
 
-func soundMessage(m *wire.Raft) bool {
-	return all(m.Messages, soundStep) && all(m.Statuses, soundStanding) && all(m.Chunks, soundExcerpt)
+func validMessage(m *wire.Raft) bool {
+	return all(m.Messages, validRaftMessage) && all(m.Statuses, validStatus) && all(m.Chunks, validChunk)
 }
 
-func soundStep(s wire.RaftMessage) bool {
+func validRaftMessage(s wire.RaftMessage) bool {
 	if max(s.Term, s.LogTerm, s.Index, s.Commit, s.RejectHint, s.Pin) > maxNumber {
 		return false
 	}
 	switch raftpb.MessageType(s.Type) {
 	case raftpb.MsgHeartbeat:
-		return s.Commit == 0 // see beat
+		return s.Commit == 0 // see Group.heartbeat
 	case raftpb.MsgApp:
 		return termsRise(s.LogTerm, s.Entries, s.Term)
 	case raftpb.MsgSnap:
-		return s.Snapshot != nil && soundSnapshot(s.Snapshot) && s.Snapshot.At.Term <= s.Term
+		return s.Snapshot != nil && validSnapshot(s.Snapshot) && s.Snapshot.At.Term <= s.Term
 	}
 	return true
 }
 
-func soundStanding(s wire.LogStatus) bool {
+func validStatus(s wire.LogStatus) bool {
 	return s.Term <= maxNumber && (s.Pin == nil || *s.Pin <= maxNumber)
 }
 
-func soundExcerpt(x wire.LogChunk) bool {
-	return termsRise(x.After.Term, x.Entries, maxNumber) && (x.Snapshot == nil || soundSnapshot(x.Snapshot) && x.Snapshot.At == x.After)
+func validChunk(x wire.LogChunk) bool {
+	return termsRise(x.After.Term, x.Entries, maxNumber) && (x.Snapshot == nil || validSnapshot(x.Snapshot) && x.Snapshot.At == x.After)
 }
 
-func soundSnapshot(s *wire.Snapshot) bool {
+func validSnapshot(s *wire.Snapshot) bool {
 	r := s.Membership
 	return s.At.Term > 0 && s.At.Index <= maxNumber && len(r.Voters) > 0 && len(union(r.Voters, r.Learners)) == len(r.Voters)+len(r.Learners)
 }
@@ -58,7 +58,7 @@ func termsRise(first uint64, entries []wire.Entry, last uint64) bool {
 	return first <= last
 }
 
-// keepsCommitted reports whether an excerpt that joins the log leaves its committed entries as they are.
+// keepsCommitted reports whether a chunk that joins the log leaves its committed entries as they are.
 func (c *logCopy) keepsCommitted(x *wire.LogChunk) bool {
 	if x.After.Index >= c.commit {
 		return true
@@ -67,13 +67,13 @@ func (c *logCopy) keepsCommitted(x *wire.LogChunk) bool {
 	return n <= uint64(len(x.Entries)) && x.Entries[n-1].Term == c.at(c.commit).Term
 }
 
-// within returns the change, or one that does nothing if the roster cannot bear it. Every member decides alike.
-func (c change) within(r wire.Membership) change {
+// validFor returns the change, or a no-op if it cannot be applied to the membership. Every member decides the same.
+func (c change) validFor(r wire.Membership) change {
 	votes := slices.Contains(r.Voters, c.station)
-	if c.kind == promote || c.kind == admit && !votes || c.kind == remove && (!votes || len(r.Voters) > 1) {
+	if c.kind == promote || c.kind == addLearner && !votes || c.kind == remove && (!votes || len(r.Voters) > 1) {
 		return c
 	}
-	return change{kind: settle}
+	return change{kind: noop}
 }
 
 func all[T any](list []T, test func(T) bool) bool {

@@ -1,0 +1,86 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// copyAfter is how long an election must be overdue before a recovering member copies a peer's log.
+const copyAfter = time.Second
+
+// The member with the most up-to-date log normally wins the election and brings the others up to their recovery
+// targets. But it may be a learner, or have been removed, and yet hold the only other copy of a committed entry.
+// Then nobody can be elected, and a member that is below its target copies that log itself, chunk by chunk.
+//
+// Replacing a log by a more up-to-date one is safe at any time. The new one holds every entry that was or can still
+// be committed with this member's help, by the argument that makes Raft's elections safe. And copying acknowledges
+// nothing, so it commits nothing new.
+
+// requestChunk asks for the next part of the best log, if there is no other way to get it.
+func (g *Group) requestChunk(now node.Now) {
+	r := &g.recovery
+	if g.node == nil || r.reached || now.Mono < g.election.campaignAt+copyAfter {
+		return
+	}
+	if slices.ContainsFunc(r.answered(), func(s city.StationID) bool { return r.statuses[s].Leading && g.host.heardRecently(now, s) }) {
+		return // the leader is sending it, however slowly
+	}
+	sources := slices.DeleteFunc(r.answered(), func(s city.StationID) bool { return r.statuses[s].Last.Compare(r.target) < 0 })
+	if len(sources) > 0 {
+		out := &g.host.peer(sources[r.polls%len(sources)]).out
+		out.Statuses = append(out.Statuses, wire.LogStatus{Group: g.ID, Epoch: g.Epoch, WantChunk: true, Last: g.log.last(), Applied: g.log.at(g.applied)})
+	}
+}
+
+// sendChunk sends the entries after the requester's applied index, up to which the two logs are surely equal. It
+// goes on until about maxMessage bytes past the end of the requester's log.
+func (g *Group) sendChunk(to *peer, requester wire.LogStatus) {
+	c := g.log
+	if c.last().Compare(requester.Last) <= 0 || requester.Applied.Index > c.last().Index || g.host.backedUp(to) {
+		return
+	}
+	chunk := wire.LogChunk{Group: g.ID, Epoch: g.Epoch, After: requester.Applied, Commit: c.commit}
+	if chunk.After.Index < c.base.At.Index {
+		chunk.After, chunk.Snapshot = c.base.At, c.base
+	}
+	entries, n := c.after(chunk.After.Index), 0
+	for extra := 0; n < len(entries) && extra < maxMessage; n++ {
+		if c.at(entries[n].GetIndex()).Compare(requester.Last) > 0 {
+			extra += len(entries[n].Data)
+		}
+	}
+	chunk.Entries = wireEntries(entries[:n])
+	to.out.Chunks = append(to.out.Chunks, chunk)
+}
+
+func (g *Group) receiveChunk(now node.Now, chunk *wire.LogChunk) {
+	if g.node == nil || g.recovery.reached {
+		return
+	}
+	g.processReady(now)
+	c, last := g.log, chunk.After
+	if n := len(chunk.Entries); n > 0 {
+		last = wire.Position{Term: chunk.Entries[n-1].Term, Index: chunk.After.Index + uint64(n)}
+	}
+	joins := chunk.After.Index >= c.base.At.Index && chunk.After.Index <= c.last().Index && c.at(chunk.After.Index) == chunk.After
+	fits := joins && c.keepsCommitted(chunk) || !joins && chunk.Snapshot != nil && chunk.After.Index > c.commit
+	if !fits || last.Compare(c.last()) <= 0 || last.Term > c.term {
+		return
+	}
+	g.logger.Info("copying the log of a member that cannot lead", "index", last.Index)
+	if !joins {
+		g.install(now, chunk.Snapshot)
+	}
+	if len(chunk.Entries) > 0 {
+		c.extend(raftEntries(chunk.After.Index, chunk.Entries))
+	}
+	c.commit = max(c.commit, min(chunk.Commit, last.Index))
+	g.host.store.markDirty(now, true)
+	g.node = nil // The old Raft node has no output pending, and must not see the new log.
+	g.startRaft(now)
+	g.recovery.pollAt = 0
+}

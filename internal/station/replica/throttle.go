@@ -1,0 +1,46 @@
+package replica
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// Raft sends a follower that is behind as much as it may at once, which on a slow link takes seconds.
+// Everything else for that station would wait behind it: heartbeats, other groups' entries, forwarded readings.
+// So such appends are held back, and sent only while little is queued. To Raft that is a slow network,
+// and its own limit on bytes in flight bounds what is held.
+
+const (
+	shortQueue    = 32 << 10 // bytes
+	throttleRetry = 4 * time.Millisecond
+)
+
+func (h *Host) backedUp(p *peer) bool { return p.outSize+h.Env.Queued(p.name) >= shortQueue }
+
+// hold keeps a message if it must be throttled, and reports whether it did.
+func (f *follower) hold(m wire.RaftMessage) bool {
+	kind := raftpb.MessageType(m.Type)
+	if kind != raftpb.MsgApp && kind != raftpb.MsgSnap || f.inSync && len(f.held) == 0 {
+		return false
+	}
+	// When Raft goes back to an earlier index, it will resend all that follows.
+	f.held = append(slices.DeleteFunc(f.held, func(old wire.RaftMessage) bool { return old.Index >= m.Index }), m)
+	return true
+}
+
+// sendHeld sends the held messages that there is room for, and returns when to look again.
+func (h *Host) sendHeld(now node.Now, f *follower) time.Duration {
+	for p := h.peer(f.id); len(f.held) > 0; f.held = slices.Delete(f.held, 0, 1) {
+		if h.backedUp(p) {
+			return now.Mono + throttleRetry
+		}
+		f.sentAt = now.Mono
+		h.enqueue(now, f.id, f.held[0])
+	}
+	return never
+}
