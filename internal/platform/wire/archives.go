@@ -13,20 +13,20 @@ func init() {
 	register[HandoffAck](123)
 }
 
-// DigestSpan is the number of seconds that one digest of an Inventory stands for.
+// DigestSpan is the number of seconds that one digest covers.
 const DigestSpan = 64
 
-// An FrameDigests tells a group's members which of its frames the sender has, of the seconds From to To
+// FrameDigests tells a group's members which of its frames the sender has, of the seconds From to To
 // inclusive. A digest is the sum of the checksums of a span's frames; the first span begins at From.
 type FrameDigests struct {
 	Group     city.StationID
 	From, To  reading.Second
 	Digests   []uint64
-	Ask       bool   `cbor:",omitempty"` // the sender may lack frames, and wants an inventory in return
-	HandoffID uint64 `cbor:",omitempty"` // the sender is being drained, and wants this number back in an Inherited
+	Ask       bool   `cbor:",omitempty"` // the sender may be missing frames, and wants digests in return
+	HandoffID uint64 `cbor:",omitempty"` // the sender is being drained, and wants this number back in a HandoffAck
 }
 
-// HandoffAck says that a member has on its disk all the frames that an Inventory offered.
+// HandoffAck says that a member has on its disk all the frames that a FrameDigests covered.
 type HandoffAck struct {
 	Group     city.StationID
 	HandoffID uint64
@@ -40,7 +40,7 @@ type RepairRequest struct {
 	Have     []uint64
 }
 
-// RepairReply answers a Want as far as the second Through.
+// RepairReply answers a RepairRequest as far as the second Through.
 type RepairReply struct {
 	ID      uint64
 	Frames  [][]byte

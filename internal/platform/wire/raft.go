@@ -12,10 +12,10 @@ func init() {
 	register[Raft](20)
 }
 
-// Raft is all that one station has to say to another, for the moment, about the logs that they share.
+// Raft carries everything that one station currently has to send another about the logs that they share.
 type Raft struct {
 	From     city.StationID `cbor:"1,keyasint"`
-	Run      uint64         `cbor:"2,keyasint"`           // rises each time that the sender starts
+	Run      uint64         `cbor:"2,keyasint"`           // the sender's run number, a fencing token that rises each time that it starts
 	ToRun    uint64         `cbor:"3,keyasint,omitempty"` // the highest Run of the receiver's id that the sender knows
 	Number   uint64         `cbor:"4,keyasint"`           // rises within a run
 	Wall     int64          `cbor:"5,keyasint"`           // the sender's clock, in Unix milliseconds
@@ -23,7 +23,7 @@ type Raft struct {
 	Statuses []LogStatus    `cbor:"7,keyasint,omitempty"`
 	Chunks   []LogChunk     `cbor:"8,keyasint,omitempty"`
 	Fenced   bool           `cbor:"9,keyasint,omitempty"`  // ToRun is on the sender's disk
-	Runs     []StationRun   `cbor:"10,keyasint,omitempty"` // of third stations
+	Runs     []StationRun   `cbor:"10,keyasint,omitempty"` // of other stations
 }
 
 // A StationRun is the highest run that is known of a station. Processes with lower ones are superseded.
@@ -47,7 +47,8 @@ type RaftMessage struct {
 	Entries    []Entry        `cbor:"10,keyasint,omitempty"` // those that follow Index
 	Snapshot   *Snapshot      `cbor:"11,keyasint,omitempty"`
 
-	// Pin is not Raft's. In a heartbeat it is an index to pin, and in the reply or a vote the highest that the sender has pinned.
+	// Pin is not part of Raft: see station/replica/pin.go. In a heartbeat it is an index to pin. In the reply, or in a
+	// vote, it is the highest index that the sender has pinned.
 	Pin uint64 `cbor:"20,keyasint,omitempty"`
 }
 
@@ -55,7 +56,7 @@ type RaftMessage struct {
 type Entry struct {
 	_      struct{} `cbor:",toarray"`
 	Term   uint64
-	Change bool // Data is a change of the roster
+	Change bool // Data is a membership change
 	Data   []byte
 }
 
@@ -78,7 +79,7 @@ type Snapshot struct {
 	State      []byte     `cbor:"3,keyasint,omitempty"`
 }
 
-// A Membership is the real membership of a group at some position of its log.
+// A Membership is the members of a group at some position of its log. The view may ask for others.
 type Membership struct {
 	Voters   []city.StationID `cbor:"1,keyasint,omitempty"`
 	Learners []city.StationID `cbor:"2,keyasint,omitempty"`
@@ -96,18 +97,18 @@ type LogStatus struct {
 	Applied    Position         `cbor:"7,keyasint"`
 	Membership Membership       `cbor:"8,keyasint"`            // as of Applied
 	Promoted   []city.StationID `cbor:"9,keyasint,omitempty"`  // made voters by the entries after Applied
-	WantChunk  bool             `cbor:"10,keyasint,omitempty"` // an Excerpt is wanted in return
+	WantChunk  bool             `cbor:"10,keyasint,omitempty"` // a LogChunk is wanted in return
 
 	// Pin is the highest index that the station has pinned, or nil if it may have forgotten.
 	Pin *uint64 `cbor:"20,keyasint,omitempty"`
 }
 
-// An LogChunk is part of a member's log, for one that is behind while nobody can be elected.
+// A LogChunk is part of a member's log, for one that is behind while nobody can be elected.
 type LogChunk struct {
 	Group    city.StationID `cbor:"1,keyasint"`
 	Epoch    uint32         `cbor:"2,keyasint,omitempty"`
 	After    Position       `cbor:"3,keyasint"`
-	Snapshot *Snapshot      `cbor:"4,keyasint,omitempty"` // at After, if the borrower may lack that
+	Snapshot *Snapshot      `cbor:"4,keyasint,omitempty"` // at After, if the requester may be missing that
 	Entries  []Entry        `cbor:"5,keyasint,omitempty"`
 	Commit   uint64         `cbor:"6,keyasint,omitempty"`
 }

@@ -1,23 +1,22 @@
 // Package archive keeps a station's frames on disk, serves them, and repairs them.
 //
-// A frame is made from a group's log, and the log is cut soon after. From then on the
-// archives of the group's members hold the only copies. Mergers read them to fill the
-// windows of new queries.
+// A frame is made from a group's log, and the log is compacted soon after. From then on the archives of the group's
+// members hold the only copies. Mergers read them to backfill the windows of new queries.
 //
-// The frames of all of a station's groups go to one series of append-only segments
-// (segment.go). They wait in memory, and are written and synced together when the station
-// wants to cut its log or enough has gathered (write.go). So a station costs its disk one
-// sync in ten seconds or so, and leaves no dirty pages to be flushed at a bad moment. Memory
-// holds one small entry for each frame (shelf.go).
+// The frames of all of a station's groups go to one series of append-only segments (segment.go). They wait in
+// memory, and are written and synced together when the station wants to compact its log or enough has gathered
+// (write.go). So a station costs its disk one sync in ten seconds or so, and leaves no dirty pages to be flushed at
+// a bad moment. Memory holds one small entry for each frame (index.go).
 //
-// A frame is known by its checksum. That makes adding it twice harmless, lets a second have
-// several frames, and is checked at every read (serve.go), so damage is never served as
-// data. To the rest of the package a damaged frame is simply one that is missing. Stations
-// that hold frames of a group tell its members so from time to time, and a member fetches
-// what it lacks (repair.go). That one mechanism covers a new member, an emptied disk, a lost
-// file and a flipped bit, and a station that starts is not healthy until it has been through it
-// (restore.go). A station that has left a group goes on offering its frames until
-// they expire, and if it is being drained waits to hear that they were taken (bequest.go).
+// A frame is identified by its checksum. That makes adding it twice harmless, and lets a second have several frames.
+// The checksum is verified at every read (read.go), so damage is never served as data. The rest of the package
+// treats a damaged frame as a missing one.
+//
+// Repair is by anti-entropy: a station that holds frames of a group periodically sends digests of them to the
+// group's members, and a member fetches what it is missing (repair.go). That one mechanism covers a new member, an
+// emptied disk, a lost file and a flipped bit. A station that starts is not healthy until it has compared its frames
+// with every other member (restore.go). A station that has left a group keeps sending digests until its frames
+// expire, and if it is being drained it waits to hear that they were copied (handoff.go).
 //
 // Frames expire by the newest sealed second, never by this station's clock, which may be wrong.
 package archive
@@ -41,34 +40,34 @@ import (
 
 const (
 	// Margin is how many seconds frames outlive the retention, so that a window
-	// as long as the retention is still there when it has been filled.
+	// as long as the retention is still there when it has been backfilled.
 	Margin = 120
 
-	// Chores are done at most this often, and wait as long again for the station
-	// to wake for reasons of its own.
-	choreInterval = time.Second
+	// Expiry, digests and scrubbing run at most this often. They can be delayed as long again, in the hope that the
+	// station wakes for another reason.
+	maintenanceInterval = time.Second
 )
 
-// An Archive is part of a station's logic, and is called only as that is.
+// An Archive is part of a station's node.Logic, and may be called only from it.
 type Archive struct {
 	folder disk.Folder
 	env    node.Env
 	self   city.StationID
 	view   *view.View
 
-	shelves  []*shelf  // in order of group
-	segments []segment // those that are no longer written to, oldest first
-	newest   reading.Second
-	choresAt time.Duration
-	repaired int
+	indexes       []*groupIndex // in order of group
+	segments      []segment     // those that are no longer written to, oldest first
+	newest        reading.Second
+	maintenanceAt time.Duration
+	repaired      int
 
-	writing
-	serving
-	pacing
-	repairing
+	writeState
+	readState
+	throttle
+	repairState
 }
 
-// Open reads the archive in a folder of its own. The view is the station's, of a founded cluster.
+// Open reads the archive in a folder of its own. The view is the station's, of a bootstrapped cluster.
 // What cannot be read is left out, to be repaired.
 func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (*Archive, error) {
 	a := &Archive{folder: folder, env: env, self: self, view: v}
@@ -86,11 +85,11 @@ func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (
 			records := recoverSegment(folder, number)
 			a.segments = append(a.segments, describe(number, records))
 			for _, r := range records {
-				a.index(r)
+				a.insert(r)
 			}
 		}
 	}
-	a.beginRestoring()
+	a.beginStartupRepair()
 	return a, nil
 }
 
@@ -106,28 +105,28 @@ func (a *Archive) Add(now node.Now, b []byte) bool {
 		return false
 	}
 	if second < a.oldest() {
-		s := a.shelfFor(group)
-		s.newest = max(s.newest, second)
+		idx := a.indexFor(group)
+		idx.newest = max(idx.newest, second)
 		return false
 	}
-	a.index(r)
+	a.insert(r)
 	a.enqueue(now, r.key(), b)
 	return true
 }
 
-// Receive handles m, and reports true, if it is a wire.Fetch or a message between archives.
+// Receive handles m, and reports true, if it is a wire.FetchRequest or a message between archives.
 func (a *Archive) Receive(now node.Now, from string, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.FetchRequest:
 		a.receiveFetch(now, from, m)
 	case *wire.RepairRequest:
-		a.receiveWant(now, from, m)
+		a.receiveRepairRequest(now, from, m)
 	case *wire.FrameDigests:
-		a.receiveInventory(from, m)
+		a.receiveDigests(from, m)
 	case *wire.HandoffAck:
-		a.receiveInherited(from, m)
+		a.receiveHandoffAck(from, m)
 	case *wire.RepairReply:
-		a.receiveSpares(now, from, m)
+		a.receiveRepairReply(now, from, m)
 	default:
 		return false
 	}
@@ -136,22 +135,22 @@ func (a *Archive) Receive(now node.Now, from string, m wire.Message) bool {
 
 // Advance does what is due, and returns how long the archive can sleep.
 func (a *Archive) Advance(now node.Now) time.Duration {
-	if now.Mono >= a.choresAt {
-		a.choresAt = now.Mono + choreInterval
+	if now.Mono >= a.maintenanceAt {
+		a.maintenanceAt = now.Mono + maintenanceInterval
 		a.expire()
-		a.sendInventories(now)
+		a.sendDigests(now)
 		a.scrub(now)
 	}
 	a.write(now)
-	return min(a.choresAt+choreInterval-now.Mono, a.serve(now), a.repair(now))
+	return min(a.maintenanceAt+maintenanceInterval-now.Mono, a.serve(now), a.repair(now))
 }
 
 // Close releases the open file, without saving anything. No background work may be running.
 func (a *Archive) Close() error {
-	if a.tail == nil {
+	if a.active == nil {
 		return nil
 	}
-	return a.tail.file.Close()
+	return a.active.file.Close()
 }
 
 // Stats describe an archive.
@@ -167,9 +166,9 @@ type Stats struct {
 // Stats takes time in proportion to the number of frames.
 func (a *Archive) Stats() Stats {
 	stats := Stats{Unwritten: a.queuedBytes, Repaired: a.repaired}
-	for _, s := range a.shelves {
-		stats.Missing += a.missing(s)
-		for _, e := range s.entries {
+	for _, idx := range a.indexes {
+		stats.Missing += a.missing(idx)
+		for _, e := range idx.entries {
 			stats.Frames++
 			stats.Bytes += int64(e.size)
 			if e.damaged {
@@ -187,9 +186,9 @@ func (a *Archive) oldest() reading.Second {
 
 func (a *Archive) expire() {
 	oldest := a.oldest()
-	a.shelves = slices.DeleteFunc(a.shelves, func(s *shelf) bool {
-		s.entries = s.entries[s.search(oldest):]
-		return len(s.entries) == 0 && !a.isMember(s.group)
+	a.indexes = slices.DeleteFunc(a.indexes, func(idx *groupIndex) bool {
+		idx.entries = idx.entries[idx.search(oldest):]
+		return len(idx.entries) == 0 && !a.isMember(idx.group)
 	})
 	var expired []string
 	a.segments = slices.DeleteFunc(a.segments, func(s segment) bool {
@@ -213,35 +212,35 @@ func (a *Archive) isMember(group city.StationID) bool {
 	return slices.Contains(a.view.Groups[group].Members, a.self)
 }
 
-// index enters a frame, or the new place of one that is known.
-func (a *Archive) index(r record) {
-	a.shelfFor(r.group).put(r.entry)
+// insert adds a frame to its group's index, or records the new location of a known one.
+func (a *Archive) insert(r record) {
+	a.indexFor(r.group).put(r.entry)
 	a.newest = max(a.newest, r.second)
 }
 
 func (a *Archive) find(k key) *entry {
-	if s := a.shelf(k.group); s != nil {
-		return s.find(k.second, k.sum)
+	if idx := a.index(k.group); idx != nil {
+		return idx.find(k.second, k.sum)
 	}
 	return nil
 }
 
-// shelf returns nil for a group of which nothing is known.
-func (a *Archive) shelf(group city.StationID) *shelf {
-	for _, s := range a.shelves {
-		if s.group == group {
-			return s
+// index returns nil for a group of which nothing is known.
+func (a *Archive) index(group city.StationID) *groupIndex {
+	for _, idx := range a.indexes {
+		if idx.group == group {
+			return idx
 		}
 	}
 	return nil
 }
 
-func (a *Archive) shelfFor(group city.StationID) *shelf {
-	s := a.shelf(group)
-	if s == nil {
-		s = &shelf{group: group}
-		a.shelves = append(a.shelves, s)
-		slices.SortFunc(a.shelves, func(s, t *shelf) int { return cmp.Compare(s.group, t.group) })
+func (a *Archive) indexFor(group city.StationID) *groupIndex {
+	idx := a.index(group)
+	if idx == nil {
+		idx = &groupIndex{group: group}
+		a.indexes = append(a.indexes, idx)
+		slices.SortFunc(a.indexes, func(x, y *groupIndex) int { return cmp.Compare(x.group, y.group) })
 	}
-	return s
+	return idx
 }

@@ -16,32 +16,32 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-func alone(t *testing.T, seed uint64) (*world, *station) {
-	w := newWorld(t, seed, 1)
-	return w, w.stations[0]
+func singleStation(t *testing.T, seed uint64) (*testCluster, *station) {
+	c := newTestCluster(t, seed, 1)
+	return c, c.stations[0]
 }
 
 func TestFramesAreServedFromMemoryFromDiskAndAfterARestart(t *testing.T) {
-	w, s := alone(t, 1)
-	w.seal(3, 5)
-	s.mustHold(w.made)
-	w.seal(200, 200)
-	s.mustHold(w.made)
+	c, s := singleStation(t, 1)
+	c.seal(3, 5)
+	s.mustHold(c.made)
+	c.seal(200, 200)
+	s.mustHold(c.made)
 	s.sync()
 	for range 2 {
 		s.start()
-		s.mustHold(w.made)
+		s.mustHold(c.made)
 	}
 }
 
 func TestAddingFramesAgainWritesNothing(t *testing.T) {
-	w, s := alone(t, 1)
-	w.seal(100, 5)
+	c, s := singleStation(t, 1)
+	c.seal(100, 5)
 	s.sync()
 	s.start()
 	before := s.diskBytes()
-	for _, b := range w.made {
-		s.Add(w.now, b)
+	for _, b := range c.made {
+		s.Add(c.now, b)
 	}
 	if s.sync(); s.diskBytes() != before {
 		t.Errorf("the disk went from %d to %d bytes", before, s.diskBytes())
@@ -49,13 +49,13 @@ func TestAddingFramesAgainWritesNothing(t *testing.T) {
 }
 
 func TestAFetchGetsOnlyItsGroupSecondsAndCells(t *testing.T) {
-	w, s := alone(t, 1)
+	c, s := singleStation(t, 1)
 	for second := first; second < first+10; second++ {
-		s.Add(w.now, frameOf(1, second, 1, 3))
-		s.Add(w.now, frameOf(2, second, 1, 3))
+		s.Add(c.now, frameOf(1, second, 1, 3))
+		s.Add(c.now, frameOf(2, second, 1, 3))
 	}
 	s.sync()
-	s.Add(w.now, frameOf(1, first+7, 2, 0))
+	s.Add(c.now, frameOf(1, first+7, 2, 0))
 	reply := s.fetch(&wire.FetchRequest{ID: 5, Group: 1, From: first + 7, To: math.MaxInt64, Cells: []grid.Span{{First: 3, Last: 4}}})
 	if reply.ID != 5 || reply.Through != first+9 || len(reply.Frames) != 4 {
 		t.Fatalf("%d frames through %d", len(reply.Frames), reply.Through-first)
@@ -73,65 +73,65 @@ func TestAFetchGetsOnlyItsGroupSecondsAndCells(t *testing.T) {
 }
 
 func TestAPeerThatIsBackedUpWaitsAndHoldsUpNoOther(t *testing.T) {
-	w, s := alone(t, 1)
-	w.seal(5, 5)
+	c, s := singleStation(t, 1)
+	c.seal(5, 5)
 	s.backedUp["slow"] = backedUpBytes
-	s.Receive(w.now, "slow", &wire.FetchRequest{From: first, To: first})
-	if s.mustHold(w.made); w.sent["slow"] > 0 {
+	s.Receive(c.now, "slow", &wire.FetchRequest{From: first, To: first})
+	if s.mustHold(c.made); c.sent["slow"] > 0 {
 		t.Error("history went ahead of live traffic")
 	}
 	s.backedUp["slow"] = 0
-	if w.run(time.Second); w.sent["slow"] == 0 {
+	if c.run(time.Second); c.sent["slow"] == 0 {
 		t.Error("the fetch was never answered")
 	}
 }
 
 func TestDiskAndIndexLevelOffBeyondTheRetention(t *testing.T) {
-	w, s := alone(t, 1)
-	w.view.City.RetentionS = 100
-	w.seal(1000, 1)
+	c, s := singleStation(t, 1)
+	c.view.City.RetentionS = 100
+	c.seal(1000, 1)
 	const kept = 100 + Margin
-	s.mustHold(w.made[len(w.made)-kept:])
-	if size := len(w.made[1]); s.Stats().Frames > kept+20 || s.diskBytes() > 2*kept*size {
+	s.mustHold(c.made[len(c.made)-kept:])
+	if size := len(c.made[1]); s.Stats().Frames > kept+20 || s.diskBytes() > 2*kept*size {
 		t.Errorf("%d frames and %d bytes are kept", s.Stats().Frames, s.diskBytes())
 	}
 }
 
-// The station's part is played as a real one would: it cuts its log after a sync, and replays the rest after a restart.
+// The station's part is played as a real one would: it compacts its log after a sync, and replays the rest after a restart.
 func TestWhatSyncConfirmedSurvivesCrashesFailedSyncsAndPowerLoss(t *testing.T) {
 	for seed := range uint64(seeds(200)) {
-		w, s := alone(t, seed)
+		c, s := singleStation(t, seed)
 		cut := 0
 		for range 12 {
-			switch w.random.IntN(4) {
+			switch c.random.IntN(4) {
 			case 0:
 				s.disk.FailSyncs(1)
 			case 1:
-				s.disk.CutAfter(w.random.IntN(8))
+				s.disk.CutAfter(c.random.IntN(8))
 			}
-			w.seal(w.random.IntN(25), 10)
-			upTo := len(w.made)
+			c.seal(c.random.IntN(25), 10)
+			upTo := len(c.made)
 			s.Sync(func(_ node.Now, err error) {
 				if err == nil {
 					cut = upTo
 				}
 			})
-			w.run(time.Duration(w.random.IntN(5)) * tick)
-			switch w.random.IntN(3) {
+			c.run(time.Duration(c.random.IntN(5)) * tick)
+			switch c.random.IntN(3) {
 			case 0:
 				continue
 			case 1:
 				s.disk.PowerLoss()
 			}
 			s.start()
-			for _, b := range w.made[cut:] {
-				s.Add(w.now, b)
+			for _, b := range c.made[cut:] {
+				s.Add(c.now, b)
 			}
 		}
 		s.disk.PowerLoss()
 		s.disk.FailSyncs(0)
 		s.start()
-		s.mustHold(w.made[:cut])
+		s.mustHold(c.made[:cut])
 	}
 }
 
@@ -142,43 +142,43 @@ func seeds(n int) int {
 	return n
 }
 
-func TestAFullDiskIsReportedAndOutlasted(t *testing.T) {
-	w, s := alone(t, 1)
-	w.seal(40, 5)
+func TestAFullDiskIsReportedAndLosesNothing(t *testing.T) {
+	c, s := singleStation(t, 1)
+	c.seal(40, 5)
 	s.disk.SetFull(true)
-	w.seal(100, 5)
+	c.seal(100, 5)
 	if err := s.sync(); !errors.Is(err, disk.ErrFull) {
 		t.Fatalf("sync says %v", err)
 	}
-	s.mustHold(w.made)
+	s.mustHold(c.made)
 	s.disk.SetFull(false)
 	if err := s.sync(); err != nil || s.failure != nil {
 		t.Fatal(err, s.failure)
 	}
 	s.disk.PowerLoss()
 	s.start()
-	s.mustHold(w.made)
+	s.mustHold(c.made)
 }
 
 func TestAStationStopsRatherThanQueueWithoutBound(t *testing.T) {
-	w, s := alone(t, 1)
+	c, s := singleStation(t, 1)
 	s.disk.SetFull(true)
-	w.seal(70, 1)
+	c.seal(70, 1)
 	s.queuedBytes += maxQueuedBytes
-	if w.seal(1, 1); !errors.Is(s.failure, disk.ErrFull) {
+	if c.seal(1, 1); !errors.Is(s.failure, disk.ErrFull) {
 		t.Errorf("failure is %v", s.failure)
 	}
 }
 
 func TestAFlippedBitCostsOnlyItsFrame(t *testing.T) {
-	w, s := alone(t, 1)
-	w.seal(20, 5)
+	c, s := singleStation(t, 1)
+	c.seal(20, 5)
 	s.sync()
 	f, _ := s.disk.Open(segmentName(1))
-	f.WriteAt([]byte{0xff}, int64(s.shelves[0].entries[3].offset)+200)
+	f.WriteAt([]byte{0xff}, int64(s.indexes[0].entries[3].offset)+200)
 	for range 2 {
-		if held := s.holdings(); len(held) != len(w.made)-1 {
-			t.Errorf("%d of %d frames are served", len(held), len(w.made))
+		if held := s.holdings(); len(held) != len(c.made)-1 {
+			t.Errorf("%d of %d frames are served", len(held), len(c.made))
 		}
 		s.start()
 	}
@@ -187,7 +187,7 @@ func TestAFlippedBitCostsOnlyItsFrame(t *testing.T) {
 func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 	d := memdisk.New(1)
 	s, _ := createSegment(d, 1)
-	a := &Archive{view: newWorld(nil, 1, 1).stations[0].view, writing: writing{unwritten: map[key][]byte{}}}
+	a := &Archive{view: newTestCluster(nil, 1, 1).stations[0].view, writeState: writeState{unwritten: map[key][]byte{}}}
 	a.Add(node.Now{}, frameOf(0, first, 1, 1))
 	a.Add(node.Now{}, frameOf(0, first+1, 1, 0))
 	s.append(a.queue)
@@ -197,7 +197,7 @@ func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 	f.Add(unfinished)
 	f.Add(finished)
 	f.Fuzz(func(t *testing.T, file []byte) {
-		_, s := alone(t, 1)
+		_, s := singleStation(t, 1)
 		disk.WriteFile(s.disk, segmentName(1), file)
 		s.start()
 		for _, b := range s.fetch(&wire.FetchRequest{From: first, To: first + 9}).Frames {

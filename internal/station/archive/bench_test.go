@@ -13,16 +13,16 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// atOnce is an Env that does background work on the spot, and notes how far the last reply went.
-type atOnce struct {
+// inlineEnv is an Env that does background work on the spot, and notes how far the last reply went.
+type inlineEnv struct {
 	node.Env
 	through reading.Second
 }
 
-func (*atOnce) Queued(string) int                           { return 0 }
-func (*atOnce) Background(work func(), then func(node.Now)) { work(); then(node.Now{}) }
+func (*inlineEnv) Queued(string) int                           { return 0 }
+func (*inlineEnv) Background(work func(), then func(node.Now)) { work(); then(node.Now{}) }
 
-func (e *atOnce) Send(_ string, m wire.Message) bool {
+func (e *inlineEnv) Send(_ string, m wire.Message) bool {
 	e.through = m.(*wire.FetchReply).Through
 	return true
 }
@@ -31,7 +31,7 @@ func (e *atOnce) Send(_ string, m wire.Message) bool {
 func BenchmarkAnHourOfAMeanStation(b *testing.B) {
 	const hour = 3600
 	folder, _ := disk.OS(b.TempDir())
-	env, v := new(atOnce), &view.View{City: &city.City{File: city.File{RetentionS: hour}}}
+	env, v := new(inlineEnv), &view.View{City: &city.City{File: city.File{RetentionS: hour}}}
 	a, _ := Open(folder, env, 0, v)
 	for second := range reading.Second(hour) {
 		now := node.Now{Mono: time.Duration(second) * time.Second}

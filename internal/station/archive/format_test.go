@@ -12,26 +12,26 @@ import (
 func TestAFileOfTheSecondFormatStaysReadable(t *testing.T) {
 	const name = "0000000001.frames2"
 	frames := [][]byte{frameOf(0, first, reading.AllSlots, 3), frameOf(0, first+1, reading.AllSlots, 0)}
-	specimen, err := os.ReadFile("testdata/" + name)
+	stored, err := os.ReadFile("testdata/" + name)
 	if err != nil {
 		t.Fatal(err)
 	}
-	for _, file := range [][]byte{specimen, specimen[:len(specimen)-trailerSize]} { // by its footer, and without
-		s := newWorld(t, 1, 1).stations[0]
+	for _, file := range [][]byte{stored, stored[:len(stored)-trailerSize]} { // by its footer, and without
+		s := newTestCluster(t, 1, 1).stations[0]
 		if err := disk.WriteFile(s.disk, name, file); err != nil {
 			t.Fatal(err)
 		}
-		s.world.made, s.world.next = frames, first+2
+		s.cluster.made, s.cluster.next = frames, first+2
 		s.start()
 		s.mustHold(frames)
 	}
 }
 
 func TestAFileOfANewerFormatIsRefused(t *testing.T) {
-	s := newWorld(t, 1, 1).stations[0]
+	s := newTestCluster(t, 1, 1).stations[0]
 	err := disk.WriteFile(s.disk, "0000000007.frames3", nil)
 	if err == nil {
-		_, err = Open(s.disk, s, s.id, &s.world.view)
+		_, err = Open(s.disk, s, s.id, &s.cluster.view)
 	}
 	if err == nil || !strings.Contains(err.Error(), "newer version") {
 		t.Errorf("got %v", err)

@@ -24,8 +24,8 @@ const (
 	tick                  = 50 * time.Millisecond
 )
 
-// A world is stations that keep the frames of group 0, and a merger that fetches them.
-type world struct {
+// A testCluster is stations that keep the frames of group 0, and a merger that fetches them.
+type testCluster struct {
 	*testing.T
 	now      node.Now
 	random   *rand.Rand
@@ -42,34 +42,35 @@ type world struct {
 
 type station struct {
 	*Archive // nil while it is down
-	world    *world
+	cluster  *testCluster
 	id       city.StationID
 	disk     *memdisk.Disk
 	backedUp map[string]int
 	failure  error
 }
 
-func newWorld(t *testing.T, seed uint64, stations int) *world {
-	w := &world{T: t, random: rand.New(rand.NewPCG(seed, 0)), next: first, sent: map[string]int{}}
-	w.view.City = &city.City{File: city.File{RetentionS: 3600}}
+func newTestCluster(t *testing.T, seed uint64, stations int) *testCluster {
+	c := &testCluster{T: t, random: rand.New(rand.NewPCG(seed, 0)), next: first, sent: map[string]int{}}
+	c.view.City = &city.City{File: city.File{RetentionS: 3600}}
 	var members []city.StationID
 	for id := range city.StationID(stations) {
-		s := &station{world: w, id: id, disk: memdisk.New(seed + uint64(id)), backedUp: map[string]int{}}
+		s := &station{cluster: c, id: id, disk: memdisk.New(seed + uint64(id)), backedUp: map[string]int{}}
 		s.start()
-		w.stations, members = append(w.stations, s), append(members, id)
+		c.stations = append(c.stations, s)
+		members = append(members, id)
 	}
-	w.setMembers(members[:min(stations, city.GroupSize)]...)
-	return w
+	c.setMembers(members[:min(stations, city.GroupSize)]...)
+	return c
 }
 
-func (w *world) setMembers(members ...city.StationID) {
-	w.view.Groups = map[city.StationID]view.Group{0: {Members: members}}
+func (c *testCluster) setMembers(members ...city.StationID) {
+	c.view.Groups = map[city.StationID]view.Group{0: {Members: members}}
 }
 
 func (s *station) start() {
 	var err error
-	if s.Archive, err = Open(s.disk, s, s.id, &s.world.view); err != nil {
-		s.world.Fatal(err)
+	if s.Archive, err = Open(s.disk, s, s.id, &s.cluster.view); err != nil {
+		s.cluster.Fatal(err)
 	}
 }
 
@@ -77,13 +78,14 @@ func (s *station) Queued(to string) int { return s.backedUp[to] }
 func (s *station) Fail(err error)       { s.failure = err }
 
 func (s *station) Background(work func(), then func(node.Now)) {
-	w, run := s.world, s.Archive
-	w.events = append(w.events, func() {
+	c := s.cluster
+	run := s.Archive
+	c.events = append(c.events, func() {
 		if s.Archive == run {
 			work()
-			w.events = append(w.events, func() {
+			c.events = append(c.events, func() {
 				if s.Archive == run {
-					then(w.now)
+					then(c.now)
 				}
 			})
 		}
@@ -91,36 +93,36 @@ func (s *station) Background(work func(), then func(node.Now)) {
 }
 
 func (s *station) Send(to string, m wire.Message) bool {
-	w := s.world
+	c := s.cluster
 	var b bytes.Buffer
 	wire.Encode(&b, m)
-	w.sent[to] += b.Len()
+	c.sent[to] += b.Len()
 	m, _ = wire.Decode(b.Bytes())
 	if to == merger {
-		w.fetched = append(w.fetched, m.(*wire.FetchReply))
+		c.fetched = append(c.fetched, m.(*wire.FetchReply))
 		return true
 	}
-	w.events = append(w.events, func() {
-		for _, peer := range w.stations {
-			if peer.id.Name() == to && peer.Archive != nil && w.random.Float64() >= w.loss {
-				peer.Receive(w.now, s.id.Name(), m)
+	c.events = append(c.events, func() {
+		for _, peer := range c.stations {
+			if peer.id.Name() == to && peer.Archive != nil && c.random.Float64() >= c.loss {
+				peer.Receive(c.now, s.id.Name(), m)
 			}
 		}
 	})
 	return true
 }
 
-func (w *world) run(d time.Duration) {
+func (c *testCluster) run(d time.Duration) {
 	for ; d > 0; d -= tick {
-		w.now.Mono += tick
-		events := w.events
-		w.events = nil
+		c.now.Mono += tick
+		events := c.events
+		c.events = nil
 		for _, happen := range events {
 			happen()
 		}
-		for _, s := range w.stations {
+		for _, s := range c.stations {
 			if s.Archive != nil {
-				s.Advance(w.now)
+				s.Advance(c.now)
 			}
 		}
 	}
@@ -136,27 +138,27 @@ func frameOf(group city.StationID, second reading.Second, slots reading.Slots, r
 	return f.Encode()
 }
 
-func (w *world) addToMembers(b []byte) {
-	for _, id := range w.view.Groups[0].Members {
-		if s := w.stations[id]; s.Archive != nil {
-			s.Add(w.now, b)
+func (c *testCluster) addToMembers(b []byte) {
+	for _, id := range c.view.Groups[0].Members {
+		if s := c.stations[id]; s.Archive != nil {
+			s.Add(c.now, b)
 		}
 	}
 }
 
 // seal lets seconds pass, each with a frame and some with a further one.
-func (w *world) seal(seconds, readings int) {
+func (c *testCluster) seal(seconds, readings int) {
 	for range seconds {
-		frames := [][]byte{frameOf(0, w.next, 1, readings)}
-		if w.next%17 == 0 {
-			frames = append(frames, frameOf(0, w.next, 2, 0))
+		frames := [][]byte{frameOf(0, c.next, 1, readings)}
+		if c.next%17 == 0 {
+			frames = append(frames, frameOf(0, c.next, 2, 0))
 		}
 		for _, b := range frames {
-			w.addToMembers(b)
+			c.addToMembers(b)
 		}
-		w.made = append(w.made, frames...)
-		w.next++
-		w.run(time.Second)
+		c.made = append(c.made, frames...)
+		c.next++
+		c.run(time.Second)
 	}
 }
 
@@ -164,33 +166,33 @@ func (s *station) sync() (err error) {
 	done := false
 	s.Sync(func(_ node.Now, e error) { done, err = true, e })
 	for !done {
-		s.world.run(tick)
+		s.cluster.run(tick)
 	}
 	return err
 }
 
 func (s *station) fetch(m *wire.FetchRequest) *wire.FetchReply {
-	w := s.world
-	w.fetched = nil
-	s.Receive(w.now, merger, m)
-	for len(w.fetched) == 0 {
-		w.run(tick)
+	c := s.cluster
+	c.fetched = nil
+	s.Receive(c.now, merger, m)
+	for len(c.fetched) == 0 {
+		c.run(tick)
 	}
-	return w.fetched[0]
+	return c.fetched[0]
 }
 
 // holdings fetches all of group 0, and fails the test if anything comes twice or was never made.
 func (s *station) holdings() map[string]bool {
-	s.world.Helper()
+	s.cluster.Helper()
 	made, held := map[string]bool{}, map[string]bool{}
-	for _, b := range s.world.made {
+	for _, b := range s.cluster.made {
 		made[string(b)] = true
 	}
 	for from := first; ; {
-		reply := s.fetch(&wire.FetchRequest{From: from, To: s.world.next})
+		reply := s.fetch(&wire.FetchRequest{From: from, To: s.cluster.next})
 		for _, b := range reply.Frames {
 			if !made[string(b)] || held[string(b)] {
-				s.world.Fatalf("station %d served a frame twice, or one that was never made", s.id)
+				s.cluster.Fatalf("station %d served a frame twice, or one that was never made", s.id)
 			}
 			held[string(b)] = true
 		}
@@ -202,11 +204,11 @@ func (s *station) holdings() map[string]bool {
 }
 
 func (s *station) mustHold(frames [][]byte) {
-	s.world.Helper()
+	s.cluster.Helper()
 	held := s.holdings()
 	for _, b := range frames {
 		if _, second, _ := frame.Peek(b); !held[string(b)] {
-			s.world.Fatalf("station %d lacks a frame of second %d", s.id, second-first)
+			s.cluster.Fatalf("station %d lacks a frame of second %d", s.id, second-first)
 		}
 	}
 }

@@ -12,8 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
-// stretchBytes is about the most that is read in one call.
-const stretchBytes = 256 << 10
+// chunkBytes is about the most that is read in one call.
+const chunkBytes = 256 << 10
 
 // An item is a frame to be read. Reading sets its entry's damaged if it cannot be.
 type item struct {
@@ -27,7 +27,7 @@ func (it item) onDisk() bool { return it.segment != 0 }
 type readJob struct {
 	items     []item // in order of second
 	cells     []grid.Span
-	recipe    *thinning.Pushdown
+	pushdown  *thinning.Pushdown
 	limit     int // of the reply's bytes
 	checkOnly bool
 
@@ -41,7 +41,7 @@ type readJob struct {
 }
 
 // buffers are pooled because replies are large and frequent, and an idle station should hold none.
-type buffers struct{ stretch, selected, reply []byte }
+type buffers struct{ chunk, selected, reply []byte }
 
 var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
@@ -51,7 +51,7 @@ func (j *readJob) run(folder disk.Folder) {
 	j.buffers = bufferPool.Get().(*buffers)
 	j.reply = j.reply[:0]
 	defer j.closeFile()
-	var stretch []byte // what has been read and not yet used; it begins with the next item
+	var chunk []byte // what has been read and not yet used; it begins with the next item
 	for i := range j.items {
 		it := &j.items[i]
 		if len(j.reply) >= j.limit && it.second > j.items[i-1].second {
@@ -62,11 +62,11 @@ func (j *readJob) run(folder disk.Folder) {
 			j.take(it.bytes)
 			continue
 		}
-		if len(stretch) == 0 {
-			stretch = j.read(folder, j.items[i:])
+		if len(chunk) == 0 {
+			chunk = j.read(folder, j.items[i:])
 		}
-		b := stretch[:it.size]
-		stretch = stretch[min(len(stretch), len(b)+prefixSize):]
+		b := chunk[:it.size]
+		chunk = chunk[min(len(chunk), len(b)+prefixSize):]
 		if xxhash.Sum64(b) == it.sum {
 			j.take(b)
 		} else {
@@ -81,7 +81,7 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 	first := items[0]
 	end := first.offset + first.size
 	for _, it := range items[1:] {
-		if it.segment != first.segment || it.offset != end+prefixSize || end-first.offset >= stretchBytes {
+		if it.segment != first.segment || it.offset != end+prefixSize || end-first.offset >= chunkBytes {
 			break
 		}
 		end = it.offset + it.size
@@ -93,23 +93,23 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 			j.file = file
 		}
 	}
-	j.stretch = resize(j.stretch, int(end-first.offset))
+	j.chunk = resize(j.chunk, int(end-first.offset))
 	n := 0
 	if j.file != nil {
-		n, _ = j.file.ReadAt(j.stretch, int64(first.offset))
+		n, _ = j.file.ReadAt(j.chunk, int64(first.offset))
 	}
-	clear(j.stretch[n:])
-	return j.stretch
+	clear(j.chunk[n:])
+	return j.chunk
 }
 
-// take adds a frame to the reply. If that moves the buffer, earlier frames stay sound where they were.
+// take adds a frame to the reply. If that moves the buffer, earlier frames stay intact where they were.
 func (j *readJob) take(b []byte) {
 	start := len(j.reply)
 	switch j.taken += len(b); {
 	case j.checkOnly:
-	case j.recipe != nil:
+	case j.pushdown != nil:
 		j.selected, _ = frame.Select(j.selected[:0], b, j.cells)
-		j.reply = j.recipe.AppendExtract(j.reply, j.selected)
+		j.reply = j.pushdown.AppendExtract(j.reply, j.selected)
 	case len(j.cells) == 0:
 		j.reply = append(j.reply, b...)
 	default:

@@ -7,113 +7,113 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// mustBeWhole looks only after the repairs, so that it is not its own reading that finds the damage.
-func (w *world) mustBeWhole() {
-	w.Helper()
-	for _, id := range w.view.Groups[0].Members {
-		w.stations[id].mustHold(w.made)
+// mustBeComplete looks only after the repairs, so that it is not its own reading that finds the damage.
+func (c *testCluster) mustBeComplete() {
+	c.Helper()
+	for _, id := range c.view.Groups[0].Members {
+		c.stations[id].mustHold(c.made)
 	}
 }
 
 func TestAnEmptiedDiskIsRefilledAtABoundedRateWithEachFrameOnce(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	w.seal(200, 1500)
-	s, before := w.stations[1], w.sent["station-1"]
+	c := newTestCluster(t, 1, 3)
+	c.seal(200, 1500)
+	s, before := c.stations[1], c.sent["station-1"]
 	s.disk.Wipe()
 	s.start()
-	w.seal(3, 1)
-	if got := w.sent["station-1"] - before; got == 0 || got > 3*repairBytesPerSecond {
+	c.seal(3, 1)
+	if got := c.sent["station-1"] - before; got == 0 || got > 3*repairBytesPerSecond {
 		t.Errorf("%d bytes came in three seconds", got)
 	}
-	w.seal(15, 1)
-	w.mustBeWhole()
-	if got, held := int64(w.sent["station-1"]-before), s.Stats().Bytes; got > held*11/10 {
+	c.seal(15, 1)
+	c.mustBeComplete()
+	if got, held := int64(c.sent["station-1"]-before), s.Stats().Bytes; got > held*11/10 {
 		t.Errorf("%d bytes were sent to repair %d", got, held)
 	}
 }
 
 func TestEveryDiskCanBeEmptiedInTurnAsSoonAsTheOneBeforeIsRestored(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	w.seal(200, 1500)
-	w.run(time.Minute)
-	w.loss = 0.1
-	fresh := len(w.made) - freshSeconds // the log would make these again
-	for _, s := range w.stations {
+	c := newTestCluster(t, 1, 3)
+	c.seal(200, 1500)
+	c.run(time.Minute)
+	c.loss = 0.1
+	fresh := len(c.made) - recentSeconds // the log would make these again
+	for _, s := range c.stations {
 		s.disk.Wipe()
 		s.start()
-		for began := w.now.Mono; s.Restored() != nil; w.run(tick) {
-			if w.now.Mono-began > 10*time.Minute {
+		for began := c.now.Mono; s.Restored() != nil; c.run(tick) {
+			if c.now.Mono-began > 10*time.Minute {
 				t.Fatal(s.Restored())
 			}
 		}
 		s.disk.PowerLoss()
 		s.start()
-		for _, b := range w.made[fresh:] {
-			s.Add(w.now, b)
+		for _, b := range c.made[fresh:] {
+			s.Add(c.now, b)
 		}
 	}
-	w.mustBeWhole()
+	c.mustBeComplete()
 }
 
-func TestFormerMembersHandOnTheirFrames(t *testing.T) {
-	w := newWorld(t, 1, 6)
-	w.seal(150, 5)
-	w.setMembers(3, 4, 5)
-	w.seal(10, 5)
-	w.mustBeWhole()
+func TestFormerMembersHandOffTheirFrames(t *testing.T) {
+	c := newTestCluster(t, 1, 6)
+	c.seal(150, 5)
+	c.setMembers(3, 4, 5)
+	c.seal(10, 5)
+	c.mustBeComplete()
 }
 
 func TestADrainedStationIsNeededUntilEveryMemberHasItsFramesOnDisk(t *testing.T) {
-	w := newWorld(t, 1, 6)
-	w.seal(150, 1500)
-	w.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
-	w.stations[1].Archive, w.stations[2].Archive = nil, nil
-	w.setMembers(3, 4, 5)
-	for began := w.now.Mono; w.stations[0].PendingHandoffs() > 0; w.run(tick) {
-		if w.now.Mono-began > time.Minute {
-			t.Fatal("the station is never let go")
+	c := newTestCluster(t, 1, 6)
+	c.seal(150, 1500)
+	c.view.Nodes = map[string]view.Node{"station-0": {Draining: true}}
+	c.stations[1].Archive, c.stations[2].Archive = nil, nil
+	c.setMembers(3, 4, 5)
+	for began := c.now.Mono; c.stations[0].PendingHandoffs() > 0; c.run(tick) {
+		if c.now.Mono-began > time.Minute {
+			t.Fatal("the station never finishes its hand-off")
 		}
 	}
-	w.stations[0].Archive = nil
-	for _, s := range w.stations[3:] {
+	c.stations[0].Archive = nil
+	for _, s := range c.stations[3:] {
 		s.disk.PowerLoss()
 		s.start()
 	}
-	w.mustBeWhole()
+	c.mustBeComplete()
 }
 
 func TestScrubbingFindsDamageThatNobodyAskedFor(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	w.seal(200, 5)
-	w.stations[0].disk.LoseFile()
-	w.stations[1].disk.FlipBit()
-	w.seal(400, 5)
-	if w.stations[0].Stats().Repaired == 0 {
+	c := newTestCluster(t, 1, 3)
+	c.seal(200, 5)
+	c.stations[0].disk.LoseFile()
+	c.stations[1].disk.FlipBit()
+	c.seal(400, 5)
+	if c.stations[0].Stats().Repaired == 0 {
 		t.Error("nothing was repaired")
 	}
-	w.mustBeWhole()
+	c.mustBeComplete()
 }
 
-func TestHealthyMembersExchangeOnlyInventories(t *testing.T) {
-	w := newWorld(t, 1, 3)
-	w.seal(100, 100)
-	before := w.sent["station-0"]
-	w.seal(300, 100)
-	if got := w.sent["station-0"] - before; got > 4000 || w.stations[0].wantID > 0 {
-		t.Errorf("%d bytes came, after %d wants", got, w.stations[0].wantID)
+func TestHealthyMembersExchangeOnlyDigests(t *testing.T) {
+	c := newTestCluster(t, 1, 3)
+	c.seal(100, 100)
+	before := c.sent["station-0"]
+	c.seal(300, 100)
+	if got := c.sent["station-0"] - before; got > 4000 || c.stations[0].requestID > 0 {
+		t.Errorf("%d bytes came, after %d repair requests", got, c.stations[0].requestID)
 	}
 }
 
-func TestMembersBecomeWholeAfterAnyDamageToOneDiskAtATime(t *testing.T) {
+func TestMembersRegainEveryFrameAfterAnyDamageToOneDiskAtATime(t *testing.T) {
 	for seed := range uint64(seeds(30)) {
-		w := newWorld(t, seed, 3)
-		w.loss = 0.1
-		w.seal(40, 3)
+		c := newTestCluster(t, seed, 3)
+		c.loss = 0.1
+		c.seal(40, 3)
 		for range 4 {
-			s := w.stations[w.random.IntN(3)]
+			s := c.stations[c.random.IntN(3)]
 			old := s.disk.Snapshot()
-			w.seal(w.random.IntN(60), 3)
-			switch w.random.IntN(5) {
+			c.seal(c.random.IntN(60), 3)
+			switch c.random.IntN(5) {
 			case 0:
 				s.disk.Wipe()
 			case 1:
@@ -126,11 +126,11 @@ func TestMembersBecomeWholeAfterAnyDamageToOneDiskAtATime(t *testing.T) {
 				s.disk.FlipBit()
 			}
 			s.Archive = nil
-			w.run(time.Duration(w.random.IntN(3)) * time.Second)
+			c.run(time.Duration(c.random.IntN(3)) * time.Second)
 			s.start()
 			s.holdings()
-			w.seal(120, 3)
-			w.mustBeWhole()
+			c.seal(120, 3)
+			c.mustBeComplete()
 		}
 	}
 }

@@ -9,34 +9,34 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A station that starts cannot tell what its disk has lost, and the log brings back only the last minute.
-// Whoever replaces disks one at a time must not go on before the older frames are back too, or the
-// last copy goes with the third disk. So the station is not healthy until it has run an errand to each fellow.
+// A station that starts cannot tell what its disk has lost, and the log brings back only the last minute. An
+// operator who replaces disks one at a time must wait until the older frames are back too, or the last copy is lost
+// with the third disk. So the station is not healthy until it has finished a repair from each other member.
 
-// A restoration is how far a shelf has been compared with its fellows' since the start.
-type restoration struct {
+// A startupRepair tracks with which members a group's frames have been compared since the station started.
+type startupRepair struct {
 	due      bool
-	compared []string // the stations whose frames it has on its disk
+	compared []string // the stations whose frames are all on this station's disk
 }
 
-// Restored says which frames the station may still lack, or returns nil.
+// Restored says which frames the station may be missing, or returns nil.
 func (a *Archive) Restored() error {
-	for _, s := range a.shelves {
-		if fellow, ok := a.awaited(s); ok {
-			return fmt.Errorf("group %d: copying any frames that it lacks from %s", s.group, fellow.Name())
+	for _, idx := range a.indexes {
+		if peer, ok := a.awaited(idx); ok {
+			return fmt.Errorf("group %d: copying any frames that it is missing from %s", idx.group, peer.Name())
 		}
 	}
 	return nil
 }
 
-// missing counts the seconds that a member still lacks after it has copied what the others have.
-func (a *Archive) missing(s *shelf) int {
-	if !a.isMember(s.group) || s.restoration.due {
+// missing counts the seconds that a member is still missing after it has copied what the others have.
+func (a *Archive) missing(idx *groupIndex) int {
+	if !a.isMember(idx.group) || idx.startupRepair.due {
 		return 0
 	}
-	first := max(a.view.Groups[s.group].First, a.newest-reading.Second(a.view.City.RetentionS))
-	missing, previous := max(0, int(s.newest-first)+1), first-1
-	for _, e := range s.between(first, s.newest) {
+	first := max(a.view.Groups[idx.group].First, a.newest-reading.Second(a.view.City.RetentionS))
+	missing, previous := max(0, int(idx.newest-first)+1), first-1
+	for _, e := range idx.between(first, idx.newest) {
 		if e.second != previous {
 			missing--
 		}
@@ -45,19 +45,19 @@ func (a *Archive) missing(s *shelf) int {
 	return missing
 }
 
-func (a *Archive) beginRestoring() {
+func (a *Archive) beginStartupRepair() {
 	for group := range a.view.Groups {
 		if a.isMember(group) {
-			a.shelfFor(group).restoration.due = true
+			a.indexFor(group).startupRepair.due = true
 		}
 	}
 }
 
-// awaited returns a member with which a shelf has yet to be compared.
-func (a *Archive) awaited(s *shelf) (city.StationID, bool) {
-	if s.restoration.due && a.isMember(s.group) {
-		for _, member := range a.view.Groups[s.group].Members {
-			if member != a.self && !slices.Contains(s.restoration.compared, member.Name()) {
+// awaited returns a member with which a group's frames have yet to be compared.
+func (a *Archive) awaited(idx *groupIndex) (city.StationID, bool) {
+	if idx.startupRepair.due && a.isMember(idx.group) {
+		for _, member := range a.view.Groups[idx.group].Members {
+			if member != a.self && !slices.Contains(idx.startupRepair.compared, member.Name()) {
 				return member, true
 			}
 		}
@@ -65,20 +65,20 @@ func (a *Archive) awaited(s *shelf) (city.StationID, bool) {
 	return 0, false
 }
 
-// restore notes an errand that has been run to its end, once what it fetched is on the disk.
-func (a *Archive) restore(e *errand) {
-	s := a.shelfFor(e.group)
+// noteCompared records a finished task, once what it fetched is on the disk.
+func (a *Archive) noteCompared(task *repairTask) {
+	idx := a.indexFor(task.group)
 	note := func(_ node.Now, err error) {
-		if err == nil && s.restoration.due {
-			s.restoration.compared = append(s.restoration.compared, e.peer)
-			_, s.restoration.due = a.awaited(s)
+		if err == nil && idx.startupRepair.due {
+			idx.startupRepair.compared = append(idx.startupRepair.compared, task.peer)
+			_, idx.startupRepair.due = a.awaited(idx)
 		}
 	}
 	switch {
-	case !s.restoration.due || slices.Contains(s.restoration.compared, e.peer):
+	case !idx.startupRepair.due || slices.Contains(idx.startupRepair.compared, task.peer):
 	case a.repaired == 0:
 		note(node.Now{}, nil)
-	case len(a.waiters) < maxErrands:
+	case len(a.waiters) < maxRepairTasks:
 		a.Sync(note)
 	}
 }

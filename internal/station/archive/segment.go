@@ -17,10 +17,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// A segment file is a run of frames, each after its size and checksum. A finished one ends
+// A segment file is a sequence of frames, each after its size and checksum. A finished one ends
 // with a footer: a row for each frame, the number of rows, and a checksum of both. The footer
 // only saves reading the whole file at the start. It is written after the frames are durable,
-// so it never vouches for bytes that a power loss took.
+// so it never lists bytes that a power loss took.
 //
 // The format's version is in the file's name, where a flipped bit cannot change it.
 const (
@@ -114,7 +114,7 @@ func (s *openSegment) finish() {
 }
 
 // abandon gives up after a failed append. What a failed sync left behind can
-// look sound for as long as it is cached, so it must not be found at the next start.
+// look intact for as long as it is cached, so it must not be found at the next start.
 func (s *openSegment) abandon(folder disk.Folder) {
 	_ = s.file.Truncate(s.size)
 	s.file.Close()
@@ -152,7 +152,7 @@ func recoverSegment(folder disk.Folder, number uint32) []record {
 	return records
 }
 
-// scan finds the sound frames of a file. It steps over a damaged frame, and stops at a damaged size.
+// scan finds the intact frames of a file. It steps over a damaged frame, and stops at a damaged size.
 func scan(file disk.File, size int64, number uint32) []record {
 	r := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), 256<<10)
 	var (

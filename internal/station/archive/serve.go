@@ -14,29 +14,29 @@ import (
 
 const (
 	// A request is dropped when this many are ahead of it, or when it has waited this long. Its sender will ask again.
-	maxRequests = 256
-	requestLife = 5 * time.Second
+	maxRequests    = 256
+	requestTimeout = 5 * time.Second
 
 	// A reply ends with the second in which it reaches replyBytes (less on a narrow uplink), or in which readBytes have been read for it.
 	replyBytes = 512 << 10
 	readBytes  = 4 << 20
 
-	// History waits while this much is queued for its peer, so a live frame is behind one reply at worst.
+	// A reply waits while this much is queued for its peer, so a live frame is behind one reply at worst.
 	backedUpBytes = 64 << 10
 	backedUpRetry = 10 * time.Millisecond
 
-	// Scrubbing goes back through the archive as fast as time goes forward.
+	// Every scrubSeconds, that many seconds of frames are checked, from the newest to the oldest.
 	scrubSeconds = 20
 
 	never = time.Hour
 )
 
-// serving is the queue of reads. One runs at a time.
-type serving struct {
+// readState is the queue of reads. One runs at a time.
+type readState struct {
 	requests  []request
 	isReading bool
 	scrubAt   time.Duration
-	scrubbed  reading.Second // the next step ends before this
+	scrubbed  reading.Second // the next scrub ends before this second
 }
 
 // A request is for a group's frames of the seconds from to to inclusive.
@@ -46,7 +46,7 @@ type request struct {
 	from, to reading.Second
 	cells    []grid.Span        // none means all
 	except   []uint64           // checksums, in order
-	recipe   *thinning.Pushdown // if extracts are wanted
+	pushdown *thinning.Pushdown // if extracts are wanted
 	live     bool
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
@@ -54,14 +54,14 @@ type request struct {
 
 func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
 	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells}
-	if s := a.shelf(m.Group); s != nil {
-		r.live = m.From > s.newest-liveSeconds
+	if idx := a.index(m.Group); idx != nil {
+		r.live = m.From > idx.newest-liveSeconds
 	}
 	if len(m.Pushdown) > 0 && len(m.Cells) > 0 {
-		r.recipe, _ = thinning.ReadPushdown(m.Pushdown) // without one, the frames will do
+		r.pushdown, _ = thinning.ReadPushdown(m.Pushdown) // if it is unreadable, frames are sent instead
 	}
 	r.reply = func(j *readJob) wire.Message {
-		if j.recipe != nil {
+		if j.pushdown != nil {
 			return &wire.FetchReply{ID: m.ID, Extracts: j.frames, Read: j.taken, Through: j.through}
 		}
 		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
@@ -71,12 +71,12 @@ func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) 
 
 func (a *Archive) request(now node.Now, r request) {
 	if len(a.requests) < maxRequests {
-		r.expires = now.Mono + requestLife
+		r.expires = now.Mono + requestTimeout
 		a.requests = append(a.requests, r)
 	}
 }
 
-// scrub reads a stretch of frames for no other reason than to find damage before it is needed.
+// scrub reads a range of frames for no other reason than to find damage before it is needed.
 func (a *Archive) scrub(now node.Now) {
 	if a.scrubAt == 0 {
 		a.scrubAt = now.Mono + a.stagger(scrubSeconds*time.Second)
@@ -85,13 +85,13 @@ func (a *Archive) scrub(now node.Now) {
 		return
 	}
 	a.scrubAt = now.Mono + scrubSeconds*time.Second
-	kept := func(s *shelf) bool { return len(s.entries) > 0 && s.entries[0].second < a.scrubbed }
-	if !slices.ContainsFunc(a.shelves, kept) {
+	kept := func(idx *groupIndex) bool { return len(idx.entries) > 0 && idx.entries[0].second < a.scrubbed }
+	if !slices.ContainsFunc(a.indexes, kept) {
 		a.scrubbed = a.newest + 1
 	}
 	a.scrubbed -= scrubSeconds
-	for _, s := range a.shelves {
-		a.request(now, request{group: s.group, from: a.scrubbed, to: a.scrubbed + scrubSeconds - 1})
+	for _, idx := range a.indexes {
+		a.request(now, request{group: idx.group, from: a.scrubbed, to: a.scrubbed + scrubSeconds - 1})
 	}
 }
 
@@ -117,7 +117,7 @@ func (a *Archive) serve(now node.Now) time.Duration {
 }
 
 func (a *Archive) start(now node.Now, r request) {
-	job := a.plan(r)
+	job := a.prepareRead(r)
 	if !slices.ContainsFunc(job.items, item.onDisk) {
 		job.run(a.folder)
 		a.finish(now, r, job)
@@ -130,16 +130,16 @@ func (a *Archive) start(now node.Now, r request) {
 	})
 }
 
-// plan copies from the index all that a read needs.
-func (a *Archive) plan(r request) *readJob {
-	job := &readJob{cells: r.cells, recipe: r.recipe, limit: a.replyLimit(), checkOnly: r.peer == "", through: r.from - 1}
-	s := a.shelf(r.group)
-	if s == nil {
+// prepareRead copies from the index all that a read needs.
+func (a *Archive) prepareRead(r request) *readJob {
+	job := &readJob{cells: r.cells, pushdown: r.pushdown, limit: a.replyLimit(), checkOnly: r.peer == "", through: r.from - 1}
+	idx := a.index(r.group)
+	if idx == nil {
 		return job
 	}
-	job.through = max(job.through, min(r.to, s.newest))
+	job.through = max(job.through, min(r.to, idx.newest))
 	size := 0
-	for _, e := range s.between(r.from, r.to) {
+	for _, e := range idx.between(r.from, r.to) {
 		if size >= readBytes && e.second > job.items[len(job.items)-1].second {
 			job.through = e.second - 1
 			break
@@ -172,7 +172,7 @@ func (a *Archive) finish(now node.Now, r request, job *readJob) {
 			continue
 		}
 		e.damaged = true
-		a.suspect = max(a.suspect, e.segment)
-		a.shelf(r.group).gossip.hurry()
+		a.damagedSegment = max(a.damagedSegment, e.segment)
+		a.index(r.group).digestTimer.reset()
 	}
 }

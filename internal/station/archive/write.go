@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// Frames are written unasked once this many bytes wait, or the first has waited this long.
+	// Even if nobody calls Sync, frames are written once this many bytes wait, or the first has waited this long.
 	writeBytes = 2 << 20
 	writeDelay = 30 * time.Second
 	// maxWriteBytes keeps one sync of the archive from holding up those of the log for long.
@@ -24,13 +24,13 @@ const (
 	minSegmentAge = 30 * time.Second
 
 	// The station stops when this much waits for a disk that has taken nothing for this long.
-	// That loses nothing, because its log has not been cut.
+	// That loses nothing, because its log has not been compacted.
 	maxQueuedBytes = 256 << 20
 	maxStall       = time.Minute
 )
 
-// writing is the way of frames from memory to the disk. One write runs at a time.
-type writing struct {
+// writeState tracks frames on their way from memory to the disk. One write runs at a time.
+type writeState struct {
 	queue       []queued // in order of arrival, including those being written
 	queuedBytes int
 	unwritten   map[key][]byte
@@ -38,13 +38,13 @@ type writing struct {
 	written     int           // frames, since the start
 	waiters     []waiter
 
-	tail        *openSegment // nil during a write, which has it to itself
-	tailUntil   time.Duration
-	lastSegment uint32
-	suspect     uint32 // the newest segment in which damage was found
-	busy        bool
-	writeErr    error
-	retryAt     time.Duration
+	active         *openSegment // nil during a write, which has it to itself
+	activeUntil    time.Duration
+	lastSegment    uint32
+	damagedSegment uint32 // the newest segment in which damage was found
+	busy           bool
+	writeErr       error
+	retryAt        time.Duration
 }
 
 type queued struct {
@@ -78,7 +78,7 @@ func (a *Archive) enqueue(now node.Now, k key, b []byte) {
 
 var errStalled = errors.New("the disk does not respond")
 
-// write tells those whose frames are durable, and starts a write if one is due.
+// write calls the waiters whose frames are durable, and starts a write if one is due.
 func (a *Archive) write(now node.Now) {
 	for len(a.waiters) > 0 && a.waiters[0].written <= a.written {
 		done := a.waiters[0].done
@@ -89,13 +89,14 @@ func (a *Archive) write(now node.Now) {
 	if !due || len(a.queue) == 0 || a.busy || now.Mono < a.retryAt {
 		return
 	}
-	w := &writeJob{frames: a.nextFrames(), tail: a.tail}
-	if a.tail == nil || a.tail.size >= segmentBytes || now.Mono >= a.tailUntil || a.suspect == a.tail.number {
+	w := &writeJob{frames: a.nextFrames(), active: a.active}
+	if a.active == nil || a.active.size >= segmentBytes || now.Mono >= a.activeUntil || a.damagedSegment == a.active.number {
 		a.lastSegment++
 		w.next = a.lastSegment
-		a.tailUntil = now.Mono + max(minSegmentAge, time.Duration(a.view.City.RetentionS)*time.Second/60)
+		a.activeUntil = now.Mono + max(minSegmentAge, time.Duration(a.view.City.RetentionS)*time.Second/60)
 	}
-	a.busy, a.tail = true, nil
+	a.busy = true
+	a.active = nil
 	a.env.Background(func() { w.run(a.folder) }, func(now node.Now) { a.wrote(now, w) })
 }
 
@@ -113,7 +114,9 @@ func (a *Archive) nextFrames() []queued {
 }
 
 func (a *Archive) wrote(now node.Now, w *writeJob) {
-	a.busy, a.tail, a.writeErr = false, w.tail, w.err
+	a.busy = false
+	a.active = w.active
+	a.writeErr = w.err
 	a.segments = append(a.segments, w.closed...)
 	if w.err != nil {
 		a.retryAt = now.Mono + writeRetry
@@ -139,7 +142,7 @@ func (a *Archive) wrote(now node.Now, w *writeJob) {
 // A writeJob runs in the background.
 type writeJob struct {
 	frames []queued
-	tail   *openSegment
+	active *openSegment
 	next   uint32 // if not 0, the segment to begin first
 
 	records []record
@@ -149,18 +152,18 @@ type writeJob struct {
 
 func (w *writeJob) run(folder disk.Folder) {
 	if w.next != 0 {
-		if w.tail != nil {
-			w.tail.finish()
-			w.closed = append(w.closed, describe(w.tail.number, w.tail.records))
+		if w.active != nil {
+			w.active.finish()
+			w.closed = append(w.closed, describe(w.active.number, w.active.records))
 		}
-		if w.tail, w.err = createSegment(folder, w.next); w.err != nil {
+		if w.active, w.err = createSegment(folder, w.next); w.err != nil {
 			return
 		}
 	}
 	// A file is never synced again after a failure, which a later success would say nothing about.
-	if w.records, w.err = w.tail.append(w.frames); w.err != nil {
-		w.tail.abandon(folder)
-		w.closed = append(w.closed, describe(w.tail.number, w.tail.records))
-		w.tail = nil
+	if w.records, w.err = w.active.append(w.frames); w.err != nil {
+		w.active.abandon(folder)
+		w.closed = append(w.closed, describe(w.active.number, w.active.records))
+		w.active = nil
 	}
 }

@@ -8,8 +8,8 @@ import (
 )
 
 const (
-	// A stream is collected from when it wakes the station twice within busyGap until it has
-	// been silent for idleGap. Looking into an empty socket costs little, but thousands would add up.
+	// A stream is busy, and is polled by Collect, from when it wakes the station twice within busyGap until it has been
+	// silent for idleGap. Polling an empty socket costs little, but thousands would add up.
 	busyGap = 300 * time.Millisecond
 	idleGap = time.Second
 
@@ -18,17 +18,16 @@ const (
 	collectBytes = 256 << 10
 )
 
-// Collect offers the batches that wait in the sockets of busy streams. It is a method of the
-// logic, and calls the station's Offer. A station need not call it at all, and is then woken
-// by every batch. Once it has, it must do so before each round.
+// Collect polls the sockets of busy streams, and offers their batches to the station. Only the station's logic may
+// call it. A station that never does is woken by every batch. One that has called it must do so before each round.
 func (s *Server) Collect(now node.Now) {
 	s.collecting = true
 	s.collected = slices.DeleteFunc(s.collected, func(st *stream) bool {
 		if st.drain(now) > 0 {
-			st.heardAt = now.Mono
+			st.activeAt = now.Mono
 		}
 		// Bytes that TLS has already taken from the socket would wake nobody.
-		if st.ended || now.Mono-st.heardAt >= idleGap && !st.unread {
+		if st.ended || now.Mono-st.activeAt >= idleGap && !st.unread {
 			st.collected = false
 			st.socket.wakeAt(1)
 		}
@@ -49,10 +48,10 @@ func (st *stream) readSocket() {
 		ended, full = st.ended, st.unread
 	}
 	for !ended && st.awaitWindow(streamWindow) {
-		st.pass.ThrottleInput(0)
-		st.server.rest()
+		st.principal.ThrottleInput(0)
+		st.server.awaitBackpressure()
 		err := st.socket.onReadable(func() (stop bool) {
-			ended = true // unless the logic is still there to say otherwise
+			ended = true // woken overwrites this, unless the logic has stopped
 			st.server.do(woken)
 			return ended || full
 		})
@@ -63,23 +62,23 @@ func (st *stream) readSocket() {
 
 func (st *stream) noteWake(now node.Now) {
 	s := st.server
-	if s.collecting && now.Mono-st.heardAt < busyGap && !st.collected && st.socket.wakeAt(collectBytes) {
+	if s.collecting && now.Mono-st.activeAt < busyGap && !st.collected && st.socket.wakeAt(collectBytes) {
 		st.collected = true
 		s.collected = append(s.collected, st)
 	}
-	st.heardAt = now.Mono
+	st.activeAt = now.Mono
 }
 
 func (st *stream) mayRead() bool {
-	return !st.windowIsFull() && !st.pass.InputExhausted() && st.server.restLeft() <= 0
+	return !st.windowIsFull() && !st.principal.InputExhausted() && st.server.pauseLeft() <= 0
 }
 
 // drain offers what is in the socket, without waiting, and returns how many bytes that was.
 func (st *stream) drain(now node.Now) (total int) {
-	for st.unread = true; st.unread && !st.ended && total < mostReadBytes && st.mayRead(); {
-		n, err := st.readNow(st.room())
+	for st.unread = true; st.unread && !st.ended && total < maxReadBytes && st.mayRead(); {
+		n, err := st.readNow(st.freeSpace())
 		total += n
-		st.pass.ChargeInput(n)
+		st.principal.ChargeInput(n)
 		st.unread = st.filled(n)
 		st.offerBatches(now)
 		st.ended = st.ended || err != nil

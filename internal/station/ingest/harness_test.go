@@ -50,25 +50,25 @@ func statusOf(r reading.Reading) reading.Status {
 	return reading.Saved
 }
 
-func (s *fakeStation) Offer(_ node.Now, readings []reading.Reading, settled func([]reading.Status)) {
+func (s *fakeStation) Offer(_ node.Now, readings []reading.Reading, done func([]reading.Status)) {
 	s.offered = append(s.offered, readings...)
-	settle := func() {
+	complete := func() {
 		statuses := make([]reading.Status, len(readings))
 		for i, r := range readings {
 			statuses[i] = statusOf(r)
 		}
-		settled(statuses)
+		done(statuses)
 	}
 	if s.holding {
-		s.held = append(s.held, settle)
+		s.held = append(s.held, complete)
 	} else {
-		settle()
+		complete()
 	}
 }
 
 func (s *fakeStation) hold() { s.do(func(node.Now) { s.holding = true }) }
 
-// release settles what is held, the newest first, and holds no more.
+// release completes what is held, the newest first, and holds no more.
 func (s *fakeStation) release() {
 	s.do(func(node.Now) {
 		for i := len(s.held) - 1; i >= 0; i-- {
@@ -89,7 +89,7 @@ func (s *fakeStation) await(t testing.TB, what string, holds func() bool) {
 			return
 		}
 	}
-	t.Fatalf("it never came about that %s", what)
+	t.Fatalf("timed out waiting until %s", what)
 }
 
 func (s *fakeStation) awaitOffered(t testing.TB, n int) {

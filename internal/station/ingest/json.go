@@ -23,13 +23,13 @@ var (
 	errNoReadings = errors.New("readings: missing")
 )
 
-// A submission is a decoded request: the readings that can be offered, and the faults of the others.
+// A submission is a decoded request: the readings that can be offered, and why the others are invalid.
 type submission struct {
 	readings []reading.Reading
-	faults   []fault
+	invalid  []invalidReading
 }
 
-type fault struct {
+type invalidReading struct {
 	index  int
 	detail string
 }
@@ -73,7 +73,8 @@ func decode(body []byte, top func(*decoder) error) (submission, error) {
 	defer decoderPool.Put(d)
 	// A repeated name or a stray byte in one reading must not fail the others.
 	d.json.Reset(bytes.NewBuffer(body), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
-	d.body, d.sent = body, submission{readings: make([]reading.Reading, 0, len(body)/90+1)}
+	d.body = body
+	d.sent = submission{readings: make([]reading.Reading, 0, len(body)/90+1)}
 	defer func() { d.body, d.sent = nil, submission{} }()
 
 	err := top(d)
@@ -119,10 +120,10 @@ func (d *decoder) request() error {
 	return err
 }
 
-func (d *decoder) open(kind jsontext.Kind, complaint string) error {
+func (d *decoder) open(kind jsontext.Kind, message string) error {
 	token, err := d.json.ReadToken()
 	if err == nil && token.Kind() != kind {
-		return errors.New(complaint)
+		return errors.New(message)
 	}
 	return err
 }
@@ -142,12 +143,12 @@ func (d *decoder) list() error {
 
 // element reads one reading. Its error is for malformed JSON, not for a bad reading.
 func (d *decoder) element() error {
-	index := len(d.sent.readings) + len(d.sent.faults)
+	index := len(d.sent.readings) + len(d.sent.invalid)
 	if index == maxRequestReadings {
 		return errTooMany
 	}
 	if d.json.PeekKind() != '{' {
-		d.sent.faults = append(d.sent.faults, fault{index, "a reading must be an object with vehicle, time_ms, lon, lat and speed_mps"})
+		d.sent.invalid = append(d.sent.invalid, invalidReading{index, "a reading must be an object with vehicle, time_ms, lon, lat and speed_mps"})
 		return d.json.SkipValue()
 	}
 	var f fields
@@ -155,7 +156,7 @@ func (d *decoder) element() error {
 		return err
 	}
 	if r, detail := f.reading(); detail != "" {
-		d.sent.faults = append(d.sent.faults, fault{index, detail})
+		d.sent.invalid = append(d.sent.invalid, invalidReading{index, detail})
 	} else {
 		d.sent.readings = append(d.sent.readings, r)
 	}

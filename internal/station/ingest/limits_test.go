@@ -60,11 +60,11 @@ func TestAStreamThatIsHeldBackLosesNothing(t *testing.T) {
 	done.Wait()
 }
 
-func TestATokenCannotTakeAllOfTheRoomForBodies(t *testing.T) {
+func TestATokenCannotTakeTheWholeMemoryBudget(t *testing.T) {
 	s := limitedStation(api.Limits{BodyBytes: 4 << 10, BytesInPerS: 1 << 30})
 	url := s.listen(t)
-	post := func(token string, faults int) int {
-		request, _ := http.NewRequest(http.MethodPost, url+"/v1/readings", strings.NewReader(`{"readings":[`+strings.Repeat("1,", faults)+`1]}`))
+	post := func(token string, invalid int) int {
+		request, _ := http.NewRequest(http.MethodPost, url+"/v1/readings", strings.NewReader(`{"readings":[`+strings.Repeat("1,", invalid)+`1]}`))
 		request.Header.Set("Authorization", "Bearer "+token)
 		response, err := http.DefaultClient.Do(request)
 		if err != nil {

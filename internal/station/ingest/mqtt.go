@@ -28,7 +28,7 @@ const (
 	maxMQTTClients  = 1 << 14
 	maxPacketBytes  = 256 << 10
 	maxConnectBytes = 8 << 10
-	maxUnanswered   = 256 // messages on one connection; it is not read beyond that
+	maxUnacked      = 256 // messages on one connection; it is not read beyond that
 	connectTimeout  = 10 * time.Second
 )
 
@@ -37,7 +37,7 @@ const (
 func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *access.Keyring) {
 	defer context.AfterFunc(ctx, func() { listener.Close() })()
 	clients := semaphore.NewWeighted(maxMQTTClients)
-	var lobby access.Unauthenticated
+	var unauthenticated access.Unauthenticated
 	for clients.Acquire(ctx, 1) == nil {
 		conn, err := listener.Accept()
 		if errors.Is(err, net.ErrClosed) {
@@ -53,7 +53,7 @@ func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *
 			defer context.AfterFunc(ctx, func() { conn.Close() })()
 			defer conn.Close()
 			c := &mqttClient{server: s, conn: conn, in: bufio.NewReaderSize(conn, 1024), out: bufio.NewWriterSize(conn, 256)}
-			c.leave = lobby.Add(access.SocketOf(conn))
+			c.leave = unauthenticated.Add(access.SocketOf(conn))
 			defer func() { c.leave() }()
 			if c.connect(ctx, keyring) == nil {
 				c.run()
@@ -62,36 +62,36 @@ func (s *Server) ServeMQTT(ctx context.Context, listener net.Listener, keyring *
 	}
 }
 
-// An mqttClient is one connection. One goroutine reads it, and another answers its messages in order.
+// An mqttClient is one connection. One goroutine reads it, and another acknowledges its messages in order.
 type mqttClient struct {
 	server *Server
 	conn   net.Conn
 	in     *bufio.Reader
-	leave  func() // the lobby, or the token's connections
+	leave  func() // releases its place among the unauthenticated connections, or later in its token's quota
 
 	// Fixed by the CONNECT.
-	pass         *access.Principal
-	version      byte
-	silence      time.Duration // after which the client counts as gone; 0 for never
-	largest      int           // packet that the client takes
-	wantsReasons bool
+	principal     *access.Principal
+	version       byte
+	idleTimeout   time.Duration // after which the client counts as gone; 0 for never
+	maxPacketSize int           // the largest that the client accepts
+	wantsReasons  bool
 
-	subscribed bool // to RefusalsTopic; the reader's
+	subscribed bool // to RefusalsTopic; only the reading goroutine uses it
 
 	mu  sync.Mutex
 	out *bufio.Writer
 }
 
 func (c *mqttClient) run() {
-	messages := make(chan *message, maxUnanswered)
-	var answering sync.WaitGroup
-	answering.Go(func() { c.answer(messages) })
+	messages := make(chan *message, maxUnacked)
+	var acking sync.WaitGroup
+	acking.Go(func() { c.sendAcks(messages) })
 	var err error
 	for err == nil {
 		err = c.next(messages)
 	}
 	close(messages)
-	answering.Wait()
+	acking.Wait()
 	if reason, ok := errors.AsType[violation](err); ok {
 		c.sendNow(&packets.Disconnect{ReasonCode: byte(reason)})
 	}
@@ -104,7 +104,7 @@ func (violation) Error() string { return "the client broke the protocol" }
 
 func (c *mqttClient) connect(ctx context.Context, keyring *access.Keyring) error {
 	_ = c.conn.SetDeadline(time.Now().Add(connectTimeout))
-	b, err := readPacket(c.in, c.in, maxConnectBytes) // a stranger gets none of the room for bodies
+	b, err := readPacket(c.in, c.in, maxConnectBytes) // an unauthenticated client gets none of the memory budget
 	if err != nil {
 		return err
 	}
@@ -121,33 +121,34 @@ func (c *mqttClient) connect(ctx context.Context, keyring *access.Keyring) error
 		c.sendNow(&packets.Connack{ReasonCode: connectRefusal(refusal.Status, c.version), Properties: &packets.Properties{ReasonString: refusal.Detail}})
 		return refusal
 	}
-	c.silence = time.Duration(hello.KeepAlive) * 1500 * time.Millisecond
-	c.largest, c.wantsReasons = 1<<28, true
+	c.idleTimeout = time.Duration(hello.KeepAlive) * 1500 * time.Millisecond
+	c.maxPacketSize = 1 << 28
+	c.wantsReasons = true
 	if size := hello.Properties.MaximumPacketSize; size != nil {
-		c.largest = int(*size)
+		c.maxPacketSize = int(*size)
 	}
 	if wanted := hello.Properties.RequestProblemInfo; wanted != nil {
 		c.wantsReasons = *wanted != 0
 	}
-	terms := &packets.Properties{
-		ReceiveMaximum: new(uint16(maxUnanswered)), MaximumPacketSize: new(uint32(maxPacketBytes)), SessionExpiryInterval: new(uint32(0)),
+	properties := &packets.Properties{
+		ReceiveMaximum: new(uint16(maxUnacked)), MaximumPacketSize: new(uint32(maxPacketBytes)), SessionExpiryInterval: new(uint32(0)),
 		WildcardSubAvailable: new(byte(0)), SubIDAvailable: new(byte(0)), SharedSubAvailable: new(byte(0)),
 	}
 	if hello.ClientID == "" {
-		terms.AssignedClientID = rand.Text()
+		properties.AssignedClientID = rand.Text()
 	}
-	c.sendNow(&packets.Connack{Properties: terms})
+	c.sendNow(&packets.Connack{Properties: properties})
 	return nil
 }
 
 func (c *mqttClient) admit(ctx context.Context, keyring *access.Keyring, token string) (err error) {
-	if c.pass, err = keyring.Find(ctx, token); err != nil {
+	if c.principal, err = keyring.Find(ctx, token); err != nil {
 		return err
 	}
-	if err := c.pass.Admit(access.Send); err != nil {
+	if err := c.principal.Admit(access.Send); err != nil {
 		return err
 	}
-	leave, err := c.pass.Connect(access.SocketOf(c.conn))
+	leave, err := c.principal.Connect(access.SocketOf(c.conn))
 	if err == nil {
 		c.leave()
 		c.leave = leave
@@ -158,21 +159,21 @@ func (c *mqttClient) admit(ctx context.Context, keyring *access.Keyring, token s
 // next handles one packet. An error ends the connection.
 func (c *mqttClient) next(messages chan<- *message) error {
 	var deadline time.Time
-	if c.silence > 0 {
-		deadline = time.Now().Add(c.silence)
+	if c.idleTimeout > 0 {
+		deadline = time.Now().Add(c.idleTimeout)
 	}
 	_ = c.conn.SetReadDeadline(deadline)
 	if _, err := c.in.Peek(1); err != nil {
 		return err
 	}
 	_ = c.conn.SetReadDeadline(time.Now().Add(senderTimeout))
-	room := &allowance{bodies: c.server.bodies, pass: c.pass}
-	p, err := c.read(room)
+	memory := &reservation{bodies: c.server.bodies, principal: c.principal}
+	p, err := c.read(memory)
 	if publish, ok := p.(*packets.Publish); ok {
-		messages <- c.take(publish, room)
+		messages <- c.take(publish, memory)
 		return nil
 	}
-	room.release()
+	memory.release()
 	switch p := p.(type) {
 	case nil:
 		return err
@@ -193,12 +194,12 @@ func (c *mqttClient) next(messages chan<- *message) error {
 	return nil
 }
 
-func (c *mqttClient) read(room *allowance) (packets.Packet, error) {
-	b, err := readPacket(c.in, allowedReader{room, c.in}, maxPacketBytes)
+func (c *mqttClient) read(memory *reservation) (packets.Packet, error) {
+	b, err := readPacket(c.in, reservingReader{memory, c.in}, maxPacketBytes)
 	if err != nil {
 		return nil, err
 	}
-	c.pass.ThrottleInput(batchBytes + len(b))
+	c.principal.ThrottleInput(batchBytes + len(b))
 	return decodePacket(b, c.version)
 }
 
@@ -222,7 +223,7 @@ func takesReadings(topic string) bool {
 // send buffers a packet. It reports false if that is larger than the client takes.
 func (c *mqttClient) send(p packets.Packet) bool {
 	b := encodePacket(p, c.version)
-	if c.largest > 0 && len(b) > c.largest {
+	if c.maxPacketSize > 0 && len(b) > c.maxPacketSize {
 		return false
 	}
 	c.mu.Lock()

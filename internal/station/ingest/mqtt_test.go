@@ -135,7 +135,7 @@ func TestMQTT3HangsUpRatherThanAcknowledgeWhatIsNotSaved(t *testing.T) {
 		t.Error(p)
 	}
 	d.expectHangUp()
-	s.await(t, "all room was given back", func() bool { return s.bodies.TryAcquire(maxBodiesBytes) })
+	s.await(t, "all memory was released", func() bool { return s.bodies.TryAcquire(maxBodiesBytes) })
 }
 
 func TestMQTT3TellsASubscriberOfARefusalBeforeAcknowledgingIt(t *testing.T) {
@@ -172,7 +172,7 @@ func (recording) SetWriteDeadline(time.Time) error { return nil }
 func (recording) Close() error                     { return nil }
 func (recording) SetDeadline(time.Time) error      { return nil }
 
-func FuzzAnyMQTTConversationEndsAndGivesItsRoomBack(f *testing.F) {
+func FuzzAnyMQTTConversationEndsAndReleasesItsMemory(f *testing.F) {
 	var b bytes.Buffer
 	(&packets.Connect{ProtocolName: "MQTT", ProtocolVersion: 5, Properties: &packets.Properties{}}).WriteTo(&b)
 	(&packets.Subscribe{PacketID: 1, Subscriptions: []packets.SubOptions{{Topic: RefusalsTopic}}}).WriteTo(&b)
@@ -186,7 +186,7 @@ func FuzzAnyMQTTConversationEndsAndGivesItsRoomBack(f *testing.F) {
 			c.run()
 		}
 		if !s.bodies.TryAcquire(maxBodiesBytes) {
-			t.Fatal("room was not given back")
+			t.Fatal("memory was not released")
 		}
 	})
 }

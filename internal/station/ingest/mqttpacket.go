@@ -19,8 +19,9 @@ const (
 	unacceptableVersion = old.ErrRefusedBadProtocolVersion
 )
 
-// readPacket returns a packet's bytes. It checks their number first, which the codecs would allocate unseen.
-func readPacket(r *bufio.Reader, body io.Reader, most uint64) ([]byte, error) {
+// readPacket returns a packet's bytes. It checks the length first, since the codecs would allocate any length that
+// is claimed.
+func readPacket(r *bufio.Reader, body io.Reader, limit uint64) ([]byte, error) {
 	kind, err := r.ReadByte()
 	if err != nil {
 		return nil, err
@@ -29,12 +30,12 @@ func readPacket(r *bufio.Reader, body io.Reader, most uint64) ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if length > most {
+	if length > limit {
 		return nil, violation(packets.DisconnectPacketTooLarge)
 	}
 	b := bytes.NewBuffer(binary.AppendUvarint([]byte{kind}, length))
 	if _, err := io.CopyN(b, body, int64(length)); err != nil {
-		if err == errNoRoom {
+		if err == errOverloaded {
 			return nil, violation(packets.DisconnectServerBusy)
 		}
 		return nil, err

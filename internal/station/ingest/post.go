@@ -28,24 +28,24 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		refuseSize(w, MaxBodyBytes)
 		return
 	}
-	s.rest()
-	room := &allowance{bodies: s.bodies, pass: access.PrincipalOf(r.Context())}
-	defer room.release()
+	s.awaitBackpressure()
+	memory := &reservation{bodies: s.bodies, principal: access.PrincipalOf(r.Context())}
+	defer memory.release()
 	control := http.NewResponseController(w)
 	_ = control.SetReadDeadline(time.Now().Add(senderTimeout))
-	sent, err := readBody(room, http.MaxBytesReader(w, r.Body, MaxBodyBytes))
+	sent, err := readBody(memory, http.MaxBytesReader(w, r.Body, MaxBodyBytes))
 	switch tooLarge, _ := errors.AsType[*http.MaxBytesError](err); {
 	case tooLarge != nil:
 		refuseSize(w, tooLarge.Limit)
 	case errors.Is(err, errTooMany):
 		refuse(w, http.StatusRequestEntityTooLarge, err.Error())
-	case errors.Is(err, errNoRoom):
+	case errors.Is(err, errOverloaded):
 		refuse(w, http.StatusServiceUnavailable, err.Error())
 	case err != nil:
 		refuse(w, http.StatusBadRequest, err.Error())
 	default:
 		_ = control.SetReadDeadline(time.Time{})
-		reply := s.submit(sent).receipt()
+		reply := s.submit(sent).result()
 		_ = control.SetWriteDeadline(time.Now().Add(senderTimeout))
 		w.Header().Set("Content-Type", "application/json")
 		_ = json.NewEncoder(w).Encode(reply)
@@ -56,12 +56,12 @@ func refuseSize(w http.ResponseWriter, limit int64) {
 	refuse(w, http.StatusRequestEntityTooLarge, fmt.Sprintf("the body is larger than %d bytes: send smaller batches", limit))
 }
 
-func readBody(room *allowance, r io.Reader) (submission, error) {
+func readBody(memory *reservation, r io.Reader) (submission, error) {
 	body := bodyPool.Get().(*bytes.Buffer)
 	defer bodyPool.Put(body)
 	body.Reset()
-	if _, err := body.ReadFrom(allowedReader{room, r}); err != nil {
+	if _, err := body.ReadFrom(reservingReader{memory, r}); err != nil {
 		return submission{}, fmt.Errorf("reading the body: %w", err)
 	}
-	return room.decode(body.Bytes(), decodeRequest)
+	return memory.decode(body.Bytes(), decodeRequest)
 }

@@ -27,7 +27,7 @@ func (s *fakeStation) request(body io.Reader) *httptest.ResponseRecorder {
 	return w
 }
 
-func (s *fakeStation) send(t *testing.T, body string) (r receipt) {
+func (s *fakeStation) send(t *testing.T, body string) (r result) {
 	t.Helper()
 	w := s.request(strings.NewReader(body))
 	if err := json.Unmarshal(w.Body.Bytes(), &r); err != nil || w.Code != http.StatusOK {
@@ -89,7 +89,7 @@ func TestOneBadReadingNeverFailsItsBatch(t *testing.T) {
 	}
 	for text, field := range bad {
 		r := newStation().send(t, body(goodJSON, text, with("90817", "1"), goodJSON))
-		if r.Saved != 2 || len(r.Others) != 2 || r.Others[1] != (other{2, "late", ""}) ||
+		if r.Saved != 2 || len(r.Others) != 2 || r.Others[1] != (unsavedReading{2, "late", ""}) ||
 			r.Others[0].Index != 1 || r.Others[0].Status != "invalid" || !strings.HasPrefix(r.Others[0].Detail, field) {
 			t.Errorf("%s: %+v", text, r)
 		}
@@ -123,7 +123,7 @@ func TestABadBodyGetsAProblemAndOffersNothing(t *testing.T) {
 				t.Errorf("%.60s: %d %s", c.body, w.Code, w.Body)
 			}
 			if !s.bodies.TryAcquire(maxBodiesBytes) {
-				t.Errorf("%.60s: its room was not given back", c.body)
+				t.Errorf("%.60s: its memory was not released", c.body)
 			}
 		}
 	}
@@ -132,12 +132,12 @@ func TestABadBodyGetsAProblemAndOffersNothing(t *testing.T) {
 func TestARequestOfManyBatchesKeepsItsIndexes(t *testing.T) {
 	const n = 20_000
 	r := newStation().send(t, body("null", strings.Repeat(goodJSON+",", n)+with("90817", "5")))
-	if r.Saved != n || len(r.Others) != 2 || r.Others[1] != (other{n + 1, "expired", ""}) {
+	if r.Saved != n || len(r.Others) != 2 || r.Others[1] != (unsavedReading{n + 1, "expired", ""}) {
 		t.Errorf("%+v", r)
 	}
 }
 
-func TestAStationWithNoRoomForABodySaysToSendItAgain(t *testing.T) {
+func TestAStationWithNoMemoryForABodySaysToSendItAgain(t *testing.T) {
 	s := newStation()
 	s.bodies.TryAcquire(maxBodiesBytes)
 	if w := s.request(strings.NewReader(body(goodJSON))); w.Code != http.StatusServiceUnavailable || len(s.offered) > 0 {
@@ -152,13 +152,13 @@ func FuzzDecodingAgreesWithTheStandardLibrary(f *testing.F) {
 		sent, err := decodeRequest(b)
 		if err != nil {
 			if strings.HasPrefix(err.Error(), "malformed") && json.Valid(b) {
-				t.Fatalf("sound JSON was called %v", err)
+				t.Fatalf("valid JSON was called %v", err)
 			}
 			return
 		}
 		var top map[string]json.RawMessage
 		var list []json.RawMessage
-		if json.Unmarshal(b, &top) != nil || json.Unmarshal(top["readings"], &list) != nil || len(list) != len(sent.readings)+len(sent.faults) {
+		if json.Unmarshal(b, &top) != nil || json.Unmarshal(top["readings"], &list) != nil || len(list) != len(sent.readings)+len(sent.invalid) {
 			t.Fatalf("decoded %+v from a list of %d", sent, len(list))
 		}
 	})

@@ -1,13 +1,14 @@
-// Package ingest is a station's ways in: JSON over HTTP, a binary stream on the same port, and MQTT.
+// Package ingest receives readings for a station: as JSON over HTTP, as a binary stream on the same port, and over
+// MQTT.
 //
-// Each turns bytes into batches of readings, offers them to the station's logic, and tells the
-// sender what became of them. None decides a reading's fate, except that a reading which cannot
-// be put in integers is invalid, and that what there is no room for is unknown. Each bounds what
-// it holds, and a sender that is slow to write or to read holds up nobody else.
+// Each protocol turns bytes into batches of readings, offers them to the station's logic (its single-threaded
+// node.Logic), and returns each reading's status to the sender. The logic decides the status, with two exceptions: a
+// reading that cannot be converted to integers is invalid, and one that arrives during overload is unknown. Each
+// protocol bounds its memory, and a sender that is slow to write or to read holds up nobody else.
 //
-// A station's costs are its wake-ups and system calls far more than its readings. So a busy stream
-// does not wake the station when a batch arrives: the batches wait in the socket until the station
-// collects them for its next round (collect.go), and all of a round's verdicts leave in one write.
+// A station's costs are its wake-ups and system calls far more than its readings. So a busy stream does not wake the
+// station when a batch arrives: the batches wait in the socket until the station polls it for its next round
+// (collect.go), and all of a round's acks leave in one write.
 package ingest
 
 import (
@@ -23,20 +24,20 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A Station is the logic that settles readings.
+// A Station is the logic that decides each reading's status.
 type Station interface {
-	// Offer hands over a batch, which may hold any values at all. The station calls settled exactly
+	// Offer hands over a batch, which may hold any values at all. The station calls done exactly
 	// once, as part of its logic and perhaps before Offer returns, with a status for each reading.
 	// The readings are the station's to read until then, and the statuses are not kept afterwards.
-	Offer(now node.Now, readings []reading.Reading, settled func([]reading.Status))
+	Offer(now node.Now, readings []reading.Reading, done func([]reading.Status))
 }
 
 // A Server takes readings from senders and offers them to a station.
 type Server struct {
 	// Backpressure, if set, is asked after each offer how long the station needs before it reads any more.
 	Backpressure func(node.Now) time.Duration
-	restUntil    atomic.Int64 // since born
-	born         time.Time
+	pausedUntil  atomic.Int64 // since startedAt
+	startedAt    time.Time
 
 	do      func(func(node.Now))
 	station Station
@@ -44,39 +45,39 @@ type Server struct {
 	bodies  *semaphore.Weighted // bytes of the JSON requests and MQTT messages that are being handled
 	streams *semaphore.Weighted
 
-	// These belong to the logic.
+	// Only the station's logic uses these.
 	collecting bool      // the station calls Collect
 	collected  []*stream // the streams that Collect reads
-	waiting    int       // readings from streams that wait for a verdict
+	waiting    int       // readings from streams that wait for an ack
 }
 
 // New returns a server that reaches the station's logic through do.
 func New(do func(func(node.Now)), station Station) *Server {
 	return &Server{
-		born:    time.Now(),
-		do:      do,
-		station: station,
-		bodies:  semaphore.NewWeighted(maxBodiesBytes),
-		streams: semaphore.NewWeighted(maxStreams),
+		startedAt: time.Now(),
+		do:        do,
+		station:   station,
+		bodies:    semaphore.NewWeighted(maxBodiesBytes),
+		streams:   semaphore.NewWeighted(maxStreams),
 	}
 }
 
-func (s *Server) offer(now node.Now, readings []reading.Reading, settled func([]reading.Status)) {
-	if s.station.Offer(now, readings, settled); s.Backpressure == nil {
+func (s *Server) offer(now node.Now, readings []reading.Reading, done func([]reading.Status)) {
+	if s.station.Offer(now, readings, done); s.Backpressure == nil {
 		return
 	}
-	if respite := s.Backpressure(now); respite > 0 {
-		s.restUntil.Store(int64(time.Since(s.born) + respite))
+	if pause := s.Backpressure(now); pause > 0 {
+		s.pausedUntil.Store(int64(time.Since(s.startedAt) + pause))
 	}
 }
 
-// restLeft is how long senders' bytes must still be left in their sockets.
-func (s *Server) restLeft() time.Duration {
-	return time.Duration(s.restUntil.Load()) - time.Since(s.born)
+// pauseLeft is how long senders' bytes must still be left in their sockets.
+func (s *Server) pauseLeft() time.Duration {
+	return time.Duration(s.pausedUntil.Load()) - time.Since(s.startedAt)
 }
 
-func (s *Server) rest() {
-	for left := s.restLeft(); left > 0; left = s.restLeft() {
+func (s *Server) awaitBackpressure() {
+	for left := s.pauseLeft(); left > 0; left = s.pauseLeft() {
 		time.Sleep(left)
 	}
 }

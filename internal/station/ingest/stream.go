@@ -18,42 +18,43 @@ import (
 const (
 	maxStreams = 4096
 
-	// A stream is not read while this many of its readings wait for their verdicts to be given or
+	// A stream is not read while this many of its readings wait for their acks to be given or
 	// written, each batch counting as batchWeight more. TCP then holds its sender back.
 	streamWindow = 1 << 19
 	batchWeight  = 16
-	// Batches from all streams are answered unknown while this many readings wait for a verdict.
+	// Batches from all streams are answered unknown while this many readings wait for an ack.
 	maxWaiting = 1 << 21
 
 	// A batch or an MQTT packet counts against its token's rate as this many bytes more than it has.
 	batchBytes = 256
 
-	leastReadBytes = 4 << 10
-	mostReadBytes  = 1 << 20
+	minReadBytes = 4 << 10
+	maxReadBytes = 1 << 20
 )
 
-// A stream is one sender's connection. Its handler reads, a second goroutine writes, and the logic stands between them.
+// A stream is one sender's connection. Its HTTP handler reads batches, the station's logic decides their statuses,
+// and a second goroutine writes the acks.
 type stream struct {
 	server        *Server
-	pass          *access.Principal
+	principal     *access.Principal
 	conn          net.Conn
 	socket        socket                    // not usable on every system
 	readNow, send func([]byte) (int, error) // through TLS, if there is any; readNow needs the socket
 
-	// These belong to the logic, and in to the handler while it reads a connection without a socket.
-	in        []byte // read, and not yet a whole batch
+	// Only the station's logic uses these, except that the handler reads into "in" if the socket is not usable.
+	in        []byte // read, and not yet a complete batch
 	unread    bool   // the socket may hold more
 	ended     bool
-	heardAt   time.Duration
+	activeAt  time.Duration
 	collected bool
 
-	mu       sync.Mutex
-	changed  sync.Cond // for the handler: window has shrunk, or broken is set
-	verdicts []byte
-	answered int // the part of window that writing the verdicts will free
-	window   int
-	broken   bool
-	wake     chan struct{} // for the writer
+	mu      sync.Mutex
+	changed sync.Cond // for the handler: window has shrunk, or broken is set
+	acks    []byte
+	acked   int // the part of window that writing the acks will free
+	window  int
+	broken  bool
+	wake    chan struct{} // for the writer
 }
 
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
@@ -78,10 +79,12 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 		return
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
-	st := &stream{server: s, pass: access.PrincipalOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), heardAt: -idleGap, wake: make(chan struct{}, 1)}
-	st.readNow, st.send, st.changed.L = st.socket.read, rawconn.Conn(conn).Write, &st.mu
-	if s := secure(conn); s != nil {
-		st.socket, st.readNow, st.send = s.socket, s.read, s.write
+	st := &stream{server: s, principal: access.PrincipalOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), activeAt: -idleGap, wake: make(chan struct{}, 1)}
+	st.readNow, st.send = st.socket.read, rawconn.Conn(conn).Write
+	st.changed.L = &st.mu
+	if s := newNonblockingTLS(conn); s != nil {
+		st.socket = s.socket
+		st.readNow, st.send = s.read, s.write
 	}
 	st.run()
 }
@@ -96,8 +99,8 @@ func (st *stream) run() {
 	} else {
 		st.readConn()
 	}
-	// A sender that has closed only its own side still gets its verdicts.
-	giveUp := time.AfterFunc(verdictTimeout, st.fail)
+	// A sender that has closed only its own side still gets its acks.
+	giveUp := time.AfterFunc(ackTimeout, st.fail)
 	defer giveUp.Stop()
 	st.awaitWindow(1)
 }
@@ -105,10 +108,10 @@ func (st *stream) run() {
 // readConn offers batches as they arrive.
 func (st *stream) readConn() {
 	for more := true; more && st.awaitWindow(streamWindow); {
-		st.server.rest()
-		n, err := st.conn.Read(st.room())
+		st.server.awaitBackpressure()
+		n, err := st.conn.Read(st.freeSpace())
 		st.filled(n)
-		st.pass.ThrottleInput(n)
+		st.principal.ThrottleInput(n)
 		more = false
 		st.server.do(func(now node.Now) {
 			st.offerBatches(now)
@@ -117,31 +120,32 @@ func (st *stream) readConn() {
 	}
 }
 
-// room returns where to read to.
-func (st *stream) room() []byte {
-	st.in = slices.Grow(st.in, leastReadBytes)
+// freeSpace returns where to read to.
+func (st *stream) freeSpace() []byte {
+	st.in = slices.Grow(st.in, minReadBytes)
 	return st.in[len(st.in):cap(st.in)]
 }
 
-// filled takes in n bytes of the room. The buffer grows until one read is enough to empty the socket.
+// filled records that n bytes were read into freeSpace. The buffer grows until one read is enough to empty the
+// socket.
 func (st *stream) filled(n int) (full bool) {
 	st.in = st.in[:len(st.in)+n]
 	full = len(st.in) == cap(st.in)
-	if full && cap(st.in) < mostReadBytes {
+	if full && cap(st.in) < maxReadBytes {
 		st.in = slices.Grow(st.in, len(st.in))
 	}
 	return full
 }
 
-// offerBatches offers the whole batches that have been read. A malformed one ends the stream.
+// offerBatches offers the complete batches that have been read. A malformed one ends the stream.
 func (st *stream) offerBatches(now node.Now) {
 	rest := st.in
 	for {
-		m, whole, err := batch.NextBatch(rest)
+		m, complete, err := batch.NextBatch(rest)
 		if err != nil {
 			st.ended = true
 		}
-		if !whole {
+		if !complete {
 			break
 		}
 		st.offer(now, m)
@@ -150,12 +154,12 @@ func (st *stream) offerBatches(now node.Now) {
 	st.in = append(st.in[:0], rest...)
 }
 
-// An offer is a batch that waits for its verdict. Offers are reused, so that a stream makes no garbage.
+// An offer is a batch that waits for its ack. Offers are reused, so that a stream makes no garbage.
 type offer struct {
 	stream   *stream
 	number   uint32
 	readings []reading.Reading
-	settled  func([]reading.Status) // settle, bound once
+	done     func([]reading.Status) // the method complete, bound once
 }
 
 var offerPool sync.Pool
@@ -164,30 +168,32 @@ func (st *stream) offer(now node.Now, m batch.Message) {
 	o, _ := offerPool.Get().(*offer)
 	if o == nil {
 		o = new(offer)
-		o.settled = o.settle
+		o.done = o.complete
 	}
-	o.stream, o.number, o.readings = st, m.Number, m.Readings(o.readings)
-	st.pass.ChargeInput(batchBytes)
+	o.stream = st
+	o.number = m.Number
+	o.readings = m.Readings(o.readings)
+	st.principal.ChargeInput(batchBytes)
 	st.mu.Lock()
 	st.window += o.weight()
 	st.mu.Unlock()
 	if st.server.waiting += o.weight(); st.server.waiting > maxWaiting || len(o.readings) == 0 {
-		o.settle(slices.Repeat([]reading.Status{reading.Unknown}, len(o.readings)))
+		o.complete(slices.Repeat([]reading.Status{reading.Unknown}, len(o.readings)))
 		return
 	}
-	st.server.offer(now, o.readings, o.settled)
+	st.server.offer(now, o.readings, o.done)
 }
 
 func (o *offer) weight() int { return len(o.readings) + batchWeight }
 
-// settle leaves the verdict for the writer. That runs when the logic has
-// finished, and so finds all the verdicts of a round together.
-func (o *offer) settle(statuses []reading.Status) {
+// complete queues the ack for the writer. The writer runs when the logic has finished, and so sends all the acks of
+// a round together.
+func (o *offer) complete(statuses []reading.Status) {
 	st := o.stream
 	st.server.waiting -= o.weight()
 	st.mu.Lock()
-	st.verdicts = batch.AppendAck(st.verdicts, o.number, statuses)
-	st.answered += o.weight()
+	st.acks = batch.AppendAck(st.acks, o.number, statuses)
+	st.acked += o.weight()
 	st.mu.Unlock()
 	select {
 	case st.wake <- struct{}{}:
@@ -198,7 +204,7 @@ func (o *offer) settle(statuses []reading.Status) {
 }
 
 func (st *stream) write(stop <-chan struct{}) {
-	var verdicts []byte
+	var acks []byte
 	for {
 		select {
 		case <-stop:
@@ -206,19 +212,19 @@ func (st *stream) write(stop <-chan struct{}) {
 		case <-st.wake:
 		}
 		st.mu.Lock()
-		verdicts, st.verdicts = st.verdicts, verdicts[:0]
-		answered := st.answered
-		st.answered = 0
+		acks, st.acks = st.acks, acks[:0]
+		acked := st.acked
+		st.acked = 0
 		st.mu.Unlock()
-		if len(verdicts) == 0 {
+		if len(acks) == 0 {
 			continue
 		}
-		if _, err := st.send(verdicts); err != nil {
+		if _, err := st.send(acks); err != nil {
 			st.fail()
 			return
 		}
 		st.mu.Lock()
-		st.window -= answered
+		st.window -= acked
 		st.mu.Unlock()
 		st.changed.Signal()
 	}

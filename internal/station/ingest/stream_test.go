@@ -34,7 +34,7 @@ func dial(t *testing.T, url string, o client.SendOptions) *client.Stream {
 	return stream
 }
 
-// sendChecked sends n readings of mixed fates, and checks their verdicts.
+// sendChecked sends n readings of mixed statuses, and checks their acks.
 func sendChecked(t *testing.T, stream *client.Stream, done *sync.WaitGroup, n int) {
 	readings, want := make([]reading.Reading, n), make([]reading.Status, n)
 	for i := range readings {
@@ -45,7 +45,7 @@ func sendChecked(t *testing.T, stream *client.Stream, done *sync.WaitGroup, n in
 	err := stream.Send(readings, func(got []reading.Status) {
 		defer done.Done()
 		if !slices.Equal(got, want) {
-			t.Errorf("a batch of %d got the wrong verdict", n)
+			t.Errorf("a batch of %d got the wrong ack", n)
 		}
 	})
 	if err != nil {
@@ -68,7 +68,7 @@ func (l underTLS) Accept() (net.Conn, error) {
 	return &access.UnderTLS{Conn: conn}, err
 }
 
-func TestEveryBatchGetsItsOwnVerdictWhileRoundsGoOn(t *testing.T) {
+func TestEveryBatchGetsItsOwnAckWhileRoundsGoOn(t *testing.T) {
 	for _, start := range []func(http.Handler) *httptest.Server{httptest.NewServer, httptest.NewTLSServer, newCollectableTLSServer} {
 		s := newStation()
 		server := start(s.mux)
@@ -99,17 +99,17 @@ func TestABusyStreamWaitsToBeCollectedAndAnIdleOneDoesNot(t *testing.T) {
 	}
 	t.Run("plain", func(t *testing.T) {
 		s := newStation()
-		collectAndLetGo(t, s, dial(t, s.listen(t), client.SendOptions{}))
+		collectUntilIdle(t, s, dial(t, s.listen(t), client.SendOptions{}))
 	})
 	t.Run("TLS", func(t *testing.T) {
 		s := newStation()
 		server := newCollectableTLSServer(s.mux)
 		defer server.Close()
-		collectAndLetGo(t, s, dial(t, server.URL, client.SendOptions{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}))
+		collectUntilIdle(t, s, dial(t, server.URL, client.SendOptions{TLS: server.Client().Transport.(*http.Transport).TLSClientConfig}))
 	})
 }
 
-func collectAndLetGo(t *testing.T, s *fakeStation, stream *client.Stream) {
+func collectUntilIdle(t *testing.T, s *fakeStation, stream *client.Stream) {
 	var done sync.WaitGroup
 	s.do(s.Collect)
 	for range 2 {
@@ -129,7 +129,7 @@ func collectAndLetGo(t *testing.T, s *fakeStation, stream *client.Stream) {
 	done.Wait()
 }
 
-func TestAStreamIsHeldBackWhileItsVerdictsAreOutstanding(t *testing.T) {
+func TestAStreamIsHeldBackWhileItsAcksAreOutstanding(t *testing.T) {
 	s := newStation()
 	s.hold()
 	stream := dial(t, s.listen(t), client.SendOptions{})
@@ -151,17 +151,17 @@ func TestAStreamIsHeldBackWhileItsVerdictsAreOutstanding(t *testing.T) {
 func TestAnOverloadedStationAnswersUnknownWithoutOffering(t *testing.T) {
 	s := newStation()
 	s.waiting = maxWaiting
-	verdict := make(chan reading.Status)
-	if err := dial(t, s.listen(t), client.SendOptions{}).Send([]reading.Reading{good}, func(v []reading.Status) { verdict <- v[0] }); err != nil {
+	ack := make(chan reading.Status)
+	if err := dial(t, s.listen(t), client.SendOptions{}).Send([]reading.Reading{good}, func(v []reading.Status) { ack <- v[0] }); err != nil {
 		t.Fatal(err)
 	}
-	if got := <-verdict; got != reading.Unknown || len(s.offered) > 0 {
+	if got := <-ack; got != reading.Unknown || len(s.offered) > 0 {
 		t.Errorf("got %v, with %d offered", got, len(s.offered))
 	}
 }
 
-// converse sends a request for a stream with bytes right behind it, closes its own side, and returns all that comes back.
-func converse(t *testing.T, url string, b []byte) []byte {
+// exchange sends a request for a stream with bytes right behind it, closes its own side, and returns all that comes back.
+func exchange(t *testing.T, url string, b []byte) []byte {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
 	if err != nil {
 		t.Fatal(err)
@@ -177,11 +177,11 @@ func converse(t *testing.T, url string, b []byte) []byte {
 	return rest
 }
 
-func TestWholeBatchesAreAnsweredHoweverAStreamEnds(t *testing.T) {
+func TestCompleteBatchesAreAcknowledgedHoweverAStreamEnds(t *testing.T) {
 	first := batch.Append(nil, 7, slices.Repeat([]reading.Reading{good}, 300))
 	for name, tail := range map[string][]byte{"cleanly": nil, "cut short": first[:20], "malformed": bytes.Repeat([]byte{0xff}, 8)} {
 		s := newStation()
-		if got := converse(t, s.listen(t), slices.Concat(first, tail)); !bytes.Equal(got, batch.AppendAck(nil, 7, nil)) {
+		if got := exchange(t, s.listen(t), slices.Concat(first, tail)); !bytes.Equal(got, batch.AppendAck(nil, 7, nil)) {
 			t.Errorf("%s: got % x", name, got)
 		}
 	}

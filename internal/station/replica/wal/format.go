@@ -13,8 +13,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A Record says how one group's copy of its log stands: it is as the earlier records left it
-// up to After, and then has Entries and no more. A record with Runs is of no group, and has nothing else.
+// A Record describes one group's log: it is as the earlier records left it up to After, and then has Entries and no
+// more. A record with Runs belongs to no group, and has no other field set.
 type Record struct {
 	Group   city.StationID `cbor:"1,keyasint"`
 	Epoch   uint32         `cbor:"2,keyasint,omitempty"`
@@ -31,7 +31,7 @@ type Record struct {
 // A Base is the part of a copy that seldom needs writing.
 type Base struct {
 	Snapshot        *wire.Snapshot  `cbor:"1,keyasint,omitempty"` // where the entries begin; nil if no copy is kept
-	StatusAtRemoval *wire.LogStatus `cbor:"2,keyasint,omitempty"` // how the group stood when the station last left it
+	StatusAtRemoval *wire.LogStatus `cbor:"2,keyasint,omitempty"` // the group's status when the station last left it
 }
 
 func (r *Record) lastIndex() uint64 { return r.After.Index + uint64(len(r.Entries)) }

@@ -38,7 +38,8 @@ func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, []Recor
 
 	copies := replay{}
 	for _, c := range found {
-		l.ended, l.header.sequence = append(l.ended, c.segment), c.sequence
+		l.ended = append(l.ended, c.segment)
+		l.header.sequence = c.sequence
 		for _, r := range c.records {
 			if len(r.Runs) > 0 {
 				l.runs = r.Runs
@@ -68,7 +69,7 @@ type contents struct {
 func (l *Log) read(name string) (contents, error) {
 	b, err := disk.ReadFile(l.folder, name)
 	size := int64(len(b))
-	c := contents{segment: &segment{name: name, size: size, stale: size, holds: map[copyID]uint64{}}}
+	c := contents{segment: &segment{name: name, size: size, staleBytes: size, lastIndex: map[copyID]uint64{}}}
 	h, salt, ok := parseHeader(b)
 	switch {
 	case err != nil || !ok:

@@ -25,10 +25,10 @@ import (
 )
 
 const (
-	maxSpares = 2        // files kept for reuse
-	maxTail   = 1 << 20  // of a file beyond its segment, kept for a larger one
-	minBuffer = 64 << 10 // Go puts a buffer of this size on a page boundary, as an uncached write needs
-	maxBuffer = 8 << 20  // kept between batches
+	maxFreeFiles = 2        // files kept for reuse
+	maxTail      = 1 << 20  // bytes of a file beyond its segment that are kept for a later, larger segment
+	minBuffer    = 64 << 10 // Go puts a buffer of this size on a page boundary, as an uncached write needs
+	maxBuffer    = 8 << 20  // kept between batches
 )
 
 // A Log is used by one goroutine at a time. After an error it must not be written again.
@@ -37,20 +37,20 @@ type Log struct {
 	header header // of the newest segment
 	runs   []wire.StationRun
 
-	ended  []*segment // oldest first
-	spares []*segment
-	open   *segment // nil between segments
-	file   disk.File
-	salt   uint32
-	buf    bytes.Buffer
+	ended []*segment // oldest first
+	free  []*segment
+	open  *segment // nil between segments
+	file  disk.File
+	salt  uint32
+	buf   bytes.Buffer
 }
 
 type segment struct {
-	name  string
-	size  int64
-	used  int64             // by the batches of this segment
-	stale int64             // up to here, the file may hold bytes of an earlier segment
-	holds map[copyID]uint64 // the highest index among its entries
+	name       string
+	size       int64
+	used       int64             // by the batches of this segment
+	staleBytes int64             // up to here, the file may hold bytes of an earlier segment
+	lastIndex  map[copyID]uint64 // for each log, the highest index among this segment's entries
 }
 
 type copyID struct {
@@ -62,14 +62,14 @@ func (s *segment) note(records []Record) {
 	for i := range records {
 		if r := &records[i]; len(r.Entries) > 0 {
 			id := copyID{r.Group, r.Epoch}
-			s.holds[id] = max(s.holds[id], r.lastIndex())
+			s.lastIndex[id] = max(s.lastIndex[id], r.lastIndex())
 		}
 	}
 }
 
 func (s *segment) neededAfter(checkpoint []Record) bool {
 	return slices.ContainsFunc(checkpoint, func(r Record) bool {
-		return r.Base != nil && r.Base.Snapshot != nil && s.holds[copyID{r.Group, r.Epoch}] > r.Base.Snapshot.At.Index
+		return r.Base != nil && r.Base.Snapshot != nil && s.lastIndex[copyID{r.Group, r.Epoch}] > r.Base.Snapshot.At.Index
 	})
 }
 
@@ -109,11 +109,12 @@ func (l *Log) Append(records []Record, end bool) error {
 func (l *Log) begin() (err error) {
 	l.header.sequence++
 	l.salt = l.header.put(&l.buf)
-	s := &segment{holds: map[copyID]uint64{}}
-	if len(l.spares) > 0 {
-		old := l.spares[0]
-		l.spares = l.spares[1:]
-		s.name, s.size, s.stale = old.name, old.size, max(old.used, old.stale)
+	s := &segment{lastIndex: map[copyID]uint64{}}
+	if len(l.free) > 0 {
+		old := l.free[0]
+		l.free = l.free[1:]
+		s.name, s.size = old.name, old.size
+		s.staleBytes = max(old.used, old.staleBytes)
 		l.file, err = l.folder.Open(s.name)
 	} else {
 		s.name = fmt.Sprintf("%016x-%x%s", l.header.run, l.header.sequence, suffix)
@@ -124,7 +125,8 @@ func (l *Log) begin() (err error) {
 	if err != nil {
 		return err
 	}
-	l.open, l.file = s, disk.Uncached(l.file)
+	l.open = s
+	l.file = disk.Uncached(l.file)
 	return nil
 }
 
@@ -136,7 +138,7 @@ func (l *Log) write(records []Record, end bool) error {
 	at := s.used
 	s.used += int64(l.buf.Len())
 	if end {
-		if err := l.scrub(); err != nil {
+		if err := l.eraseStale(); err != nil {
 			return err
 		}
 	}
@@ -148,9 +150,9 @@ func (l *Log) write(records []Record, end bool) error {
 	return l.file.Sync()
 }
 
-// scrub gets rid of what the open segment has not overwritten: it cuts off a long tail, and adds
+// eraseStale gets rid of what the open segment has not overwritten: it cuts off a long tail, and adds
 // zeros for the rest to the buffer.
-func (l *Log) scrub() error {
+func (l *Log) eraseStale() error {
 	s := l.open
 	if s.size > s.used+2*maxTail {
 		s.size = s.used + maxTail
@@ -158,25 +160,25 @@ func (l *Log) scrub() error {
 			return err
 		}
 	}
-	pad(&l.buf, int(max(0, min(s.stale, s.size)-s.used)))
-	s.stale = 0
+	pad(&l.buf, int(max(0, min(s.staleBytes, s.size)-s.used)))
+	s.staleBytes = 0
 	return nil
 }
 
-// release gives up the segments that a durable checkpoint has made needless.
+// release gives up the segments that a durable checkpoint has made unnecessary.
 func (l *Log) release(checkpoint []Record) error {
 	l.ended = slices.DeleteFunc(l.ended, func(s *segment) bool {
 		if s.neededAfter(checkpoint) {
 			return false
 		}
-		l.spares = append(l.spares, s)
+		l.free = append(l.free, s)
 		return true
 	})
-	if len(l.spares) <= maxSpares {
+	if len(l.free) <= maxFreeFiles {
 		return nil
 	}
-	for ; len(l.spares) > maxSpares; l.spares = l.spares[1:] {
-		if err := l.folder.Remove(l.spares[0].name); err != nil && !errors.Is(err, fs.ErrNotExist) {
+	for ; len(l.free) > maxFreeFiles; l.free = l.free[1:] {
+		if err := l.folder.Remove(l.free[0].name); err != nil && !errors.Is(err, fs.ErrNotExist) {
 			return err
 		}
 	}

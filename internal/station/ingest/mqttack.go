@@ -11,26 +11,26 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A message is a PUBLISH that waits for its answer.
+// A message is a PUBLISH that waits for its ack.
 type message struct {
 	id         uint16
 	qos        byte
 	topic      string
-	subscribed bool // whether the client was, to RefusalsTopic, when it sent this
-	room       *allowance
+	subscribed bool // the client was subscribed to RefusalsTopic when it sent this
+	memory     *reservation
 
-	ticket *ticket // nil if nothing was offered,
-	err    error   // for this reason
+	pending *pendingRequest // nil if nothing was offered
+	err     error           // why nothing was offered
 }
 
 var errTopic = errors.New("publish to " + ReadingsTopic + ", or to a topic below it")
 
-func (c *mqttClient) take(p *packets.Publish, room *allowance) *message {
-	m := &message{id: p.PacketID, qos: p.QoS, topic: p.Topic, subscribed: c.subscribed, room: room, err: errTopic}
+func (c *mqttClient) take(p *packets.Publish, memory *reservation) *message {
+	m := &message{id: p.PacketID, qos: p.QoS, topic: p.Topic, subscribed: c.subscribed, memory: memory, err: errTopic}
 	if takesReadings(p.Topic) {
 		var sent submission
-		if sent, m.err = room.decode(p.Payload, decodeMessage); m.err == nil {
-			m.ticket = c.server.submit(sent)
+		if sent, m.err = memory.decode(p.Payload, decodeMessage); m.err == nil {
+			m.pending = c.server.submit(sent)
 		}
 	}
 	return m
@@ -40,36 +40,36 @@ func (c *mqttClient) take(p *packets.Publish, room *allowance) *message {
 type refusal struct {
 	PacketID uint16 `json:"packet_id,omitempty"`
 	Topic    string `json:"topic"`
-	Error    string `json:"error,omitempty"` // if no reading could be made out
-	receipt
+	Error    string `json:"error,omitempty"` // if no reading could be decoded
+	result
 }
 
-// answer acknowledges messages in the order of their arrival, as MQTT demands. It writes only when it would otherwise wait.
-func (c *mqttClient) answer(messages <-chan *message) {
+// sendAcks acknowledges messages in the order of their arrival, as MQTT demands. It writes only when it would otherwise wait.
+func (c *mqttClient) sendAcks(messages <-chan *message) {
 	for m := range messages {
-		if m.ticket != nil && !m.ticket.isSettled() {
+		if m.pending != nil && !m.pending.isDone() {
 			c.flush()
 		}
 		if !c.acknowledge(m) {
 			c.flush()
 			c.conn.Close()
 		}
-		m.room.release()
+		m.memory.release()
 		if len(messages) == 0 {
 			c.flush()
 		}
 	}
 }
 
-// acknowledge reports false if the only way to tell the client of a failure is to hang up.
+// acknowledge reports false if the only way to tell the client of a failure is to disconnect.
 //
 // Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets one only if the
 // client has just been told the reason on RefusalsTopic, and sending it again would not help. Any other message stays
 // unacknowledged, which makes the client send it again when it has reconnected.
 func (c *mqttClient) acknowledge(m *message) bool {
-	r := refusal{PacketID: m.id, Topic: m.topic, receipt: receipt{Others: []other{}}}
-	if m.ticket != nil {
-		r.receipt = m.ticket.receipt()
+	r := refusal{PacketID: m.id, Topic: m.topic, result: result{Others: []unsavedReading{}}}
+	if m.pending != nil {
+		r.result = m.pending.result()
 	} else {
 		r.Error = m.err.Error()
 	}
@@ -101,19 +101,20 @@ func acknowledgement(m *message, code byte, reason string) packets.Packet {
 // sendAgain is the reason code for unknown.
 const sendAgain = packets.PubackQuotaExceeded
 
-// reason sums a message's fate up. An unknown reading goes before all others, because it alone calls for action.
+// reason gives one MQTT reason code for a whole message. An unknown reading takes precedence, because only it must
+// be sent again.
 func (r *refusal) reason(err error) (code byte, text string) {
 	switch {
 	case err == errTopic:
 		return packets.PubackTopicNameInvalid, r.Error
-	case err == errNoRoom:
+	case err == errOverloaded:
 		return sendAgain, r.Error
 	case err != nil:
 		return packets.PubackPayloadFormatInvalid, r.Error
 	case len(r.Others) == 0:
 		return packets.PubackSuccess, ""
 	}
-	worst := r.Others[max(0, slices.IndexFunc(r.Others, func(o other) bool { return o.Status == reading.Unknown.String() }))]
+	worst := r.Others[max(0, slices.IndexFunc(r.Others, func(o unsavedReading) bool { return o.Status == reading.Unknown.String() }))]
 	text = worst.Status
 	if worst.Detail != "" {
 		text += ": " + worst.Detail

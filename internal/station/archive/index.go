@@ -1,0 +1,95 @@
+package archive
+
+import (
+	"slices"
+	"sort"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// An entry says where one frame is. It takes 32 bytes and holds no pointer.
+type entry struct {
+	second  reading.Second
+	sum     uint64
+	segment uint32 // 0 while the frame is only in memory
+	offset  uint32 // of the frame's own bytes
+	size    uint32
+	damaged bool // the last attempt to read it failed
+}
+
+// A record is an entry with its group.
+type record struct {
+	group city.StationID
+	entry
+}
+
+// A key identifies a frame.
+type key struct {
+	group  city.StationID
+	second reading.Second
+	sum    uint64
+}
+
+func (r record) key() key { return key{r.group, r.second, r.sum} }
+
+// A groupIndex lists one group's frames, and holds the state of their repair.
+type groupIndex struct {
+	group         city.StationID
+	entries       []entry        // in order of second
+	newest        reading.Second // the newest second that is known to be sealed
+	digestTimer   digestTimer
+	handoff       handoff
+	startupRepair startupRepair
+}
+
+// search returns the place of the first entry that is not before second.
+func (idx *groupIndex) search(second reading.Second) int {
+	return sort.Search(len(idx.entries), func(i int) bool { return idx.entries[i].second >= second })
+}
+
+// between returns the entries of the seconds from to to inclusive.
+func (idx *groupIndex) between(from, to reading.Second) []entry {
+	rest := idx.entries[idx.search(from):]
+	return rest[:sort.Search(len(rest), func(i int) bool { return rest[i].second > to })]
+}
+
+func (idx *groupIndex) find(second reading.Second, sum uint64) *entry {
+	for i := idx.search(second); i < len(idx.entries) && idx.entries[i].second == second; i++ {
+		if idx.entries[i].sum == sum {
+			return &idx.entries[i]
+		}
+	}
+	return nil
+}
+
+func (idx *groupIndex) put(e entry) {
+	if known := idx.find(e.second, e.sum); known != nil {
+		*known = e
+		return
+	}
+	idx.entries = slices.Insert(idx.entries, idx.search(e.second+1), e)
+	idx.newest = max(idx.newest, e.second)
+	idx.handoff.id += e.sum
+}
+
+// sums returns the checksums of the intact frames of the seconds from to to inclusive.
+func (idx *groupIndex) sums(from, to reading.Second) []uint64 {
+	var sums []uint64
+	for _, e := range idx.between(from, to) {
+		if !e.damaged {
+			sums = append(sums, e.sum)
+		}
+	}
+	return sums
+}
+
+// digest adds up what sums would return.
+func (idx *groupIndex) digest(from, to reading.Second) (digest uint64) {
+	for _, e := range idx.between(from, to) {
+		if !e.damaged {
+			digest += e.sum
+		}
+	}
+	return digest
+}
