@@ -10,13 +10,13 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Status is the kind of an answer. Gaps are the gateways' own, and have none.
+// A Status is the kind of an answer. There is none for a gap, because gateways make gap notices themselves.
 type Status uint8
 
 const (
 	OK Status = iota
 	Empty
-	Withheld // whole, but over fewer readings than the query's minimum
+	Withheld // complete, but over fewer readings than the query's minimum
 	Incomplete
 )
 
@@ -26,7 +26,8 @@ type Answer struct {
 	End    reading.Second
 	Status Status
 
-	// Unless Incomplete: the share of the area's cell-seconds in which a reading that came on time could have been saved.
+	// Unless Incomplete: the fraction of the area and window during which the stations were able to save readings that came
+	// on time.
 	Observed float64
 
 	// When OK.
@@ -42,12 +43,14 @@ type Answer struct {
 // A Value is a percentile, with a band that holds the exact one.
 type Value struct{ Speed, Low, High reading.Speed }
 
-// WellObserved is the least Observed at which the lack of readings, or of a jam, says something about the road.
+// WellObserved is the least Observed at which an answer is trusted to describe the road. Below it, an absence of
+// readings or of a jam may only reflect an outage.
 const WellObserved = 0.9
 
 const million = 1_000_000
 
-// Unobserved is the form in which Observed is sent and kept: what it lacks of 1, in millionths. Only 1 itself gives 0.
+// Unobserved converts Observed to the form in which it is sent and stored: 1 - observed, in millionths. Only exactly 1
+// gives 0.
 func Unobserved(observed float64) uint32 {
 	if observed >= 1 {
 		return 0
@@ -60,7 +63,7 @@ func Observed(unobserved uint32) float64 { return float64(million-unobserved) / 
 
 var le = binary.LittleEndian
 
-// Append adds the answer's encoding to b. A batch is answers end to end.
+// Append adds the answer's encoding to b. A batch of answers is their encodings, concatenated.
 func (a *Answer) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, a.Query)
 	b = binary.AppendUvarint(b, uint64(a.End))
@@ -95,7 +98,8 @@ func (a *Answer) Read(b []byte) (rest []byte, err error) {
 	}
 	switch a.Status {
 	case OK:
-		a.Count, a.Error = r.number(), math.Float64frombits(le.Uint64(r.take(8)))
+		a.Count = r.number()
+		a.Error = math.Float64frombits(le.Uint64(r.take(8)))
 		for n := r.number(); n > 0 && !r.bad; n-- {
 			v := r.take(6)
 			a.Values = append(a.Values, Value{reading.Speed(le.Uint16(v)), reading.Speed(le.Uint16(v[2:])), reading.Speed(le.Uint16(v[4:]))})

@@ -1,9 +1,9 @@
-// Package batch is the binary form in which readings go to a station and verdicts come back.
+// Package batch is the binary form in which readings go to a station and acks come back.
 //
-// Both directions are a run of messages, each an eight-byte header and then fixed-size rows.
-// Nothing needs parsing, and a reader knows from the header how much to wait for. A batch
-// carries a number of the sender's choice, and its verdict carries the same one, because
-// batches are not settled in order. docs/ingest.md is the reference for other implementations.
+// Each direction is a sequence of messages, each an eight-byte header and then fixed-size rows. Nothing needs parsing,
+// and a reader knows from the header how much to wait for. A batch carries a number of the sender's choice, and its ack
+// carries the same one, because batches are not acknowledged in order. docs/ingest.md is the reference for other
+// implementations.
 package batch
 
 import (
@@ -16,7 +16,7 @@ import (
 )
 
 const (
-	// Path is where a stream is asked for, with a GET that upgrades to Protocol.
+	// Path is where a client opens a stream, with a GET that upgrades to Protocol.
 	Path = "/v1/readings/stream"
 	// Protocol names this format and its version.
 	Protocol = "gridline-readings/1"
@@ -30,7 +30,7 @@ const (
 
 var le = binary.LittleEndian
 
-// A Message is a batch or a verdict, still encoded.
+// A Message is a batch or an ack, still encoded.
 type Message struct {
 	Number uint32
 	rows   []byte
@@ -42,7 +42,7 @@ func (m Message) Size() int { return headerSize + len(m.rows) }
 // NextBatch returns the batch at the start of b. It reports false if b holds only part of one.
 func NextBatch(b []byte) (Message, bool, error) { return next(b, readingSize) }
 
-// NextAck returns the verdict at the start of b. It reports false if b holds only part of one.
+// NextAck returns the ack at the start of b. It reports false if b holds only part of one.
 func NextAck(b []byte) (Message, bool, error) { return next(b, runSize) }
 
 func next(b []byte, rowSize int) (Message, bool, error) {
@@ -90,7 +90,7 @@ func (m Message) Readings(buffer []reading.Reading) []reading.Reading {
 	return readings
 }
 
-// AppendAck appends a batch's verdict: a row for each run of readings that share a status other than saved.
+// AppendAck appends a batch's ack: a row for each run of readings that share a status other than saved.
 func AppendAck(b []byte, number uint32, statuses []reading.Status) []byte {
 	start := len(b)
 	b = le.AppendUint32(le.AppendUint32(b, number), 0)
@@ -107,7 +107,7 @@ func AppendAck(b []byte, number uint32, statuses []reading.Status) []byte {
 	return b
 }
 
-// Statuses decodes the verdict on a batch of n readings, in buffer's memory if that is large enough.
+// Statuses decodes the ack on a batch of n readings, in buffer's memory if that is large enough.
 func (m Message) Statuses(buffer []reading.Status, n int) ([]reading.Status, error) {
 	statuses := slices.Grow(buffer[:0], n)[:n]
 	clear(statuses)
@@ -115,7 +115,7 @@ func (m Message) Statuses(buffer []reading.Status, n int) ([]reading.Status, err
 	for row := range slices.Chunk(m.rows, runSize) {
 		first, length, status := int(le.Uint16(row)), int(le.Uint16(row[2:])), reading.Status(row[4])
 		if first < done || first+length > n || status > reading.Expired {
-			return nil, fmt.Errorf("verdict %d does not fit its batch of %d readings", m.Number, n)
+			return nil, fmt.Errorf("ack %d does not fit its batch of %d readings", m.Number, n)
 		}
 		for done = first; done < first+length; done++ {
 			statuses[done] = status

@@ -18,7 +18,7 @@ func TestTheBytesAreThoseOfTheDocument(t *testing.T) {
 	}
 	want = []byte("\x07\x00\x00\x00\x01\x00\x00\x00\x01\x00\x02\x00\x01")
 	if got := AppendAck(nil, 7, []reading.Status{reading.Saved, reading.Late, reading.Late, reading.Saved}); !bytes.Equal(got, want) {
-		t.Errorf("verdict is % x, want % x", got, want)
+		t.Errorf("ack is % x, want % x", got, want)
 	}
 }
 
@@ -40,7 +40,7 @@ func FuzzABatchEncodesAsItWasRead(f *testing.F) {
 	})
 }
 
-func FuzzAVerdictKeepsItsStatuses(f *testing.F) {
+func FuzzAnAckKeepsItsStatuses(f *testing.F) {
 	f.Add(AppendAck(nil, 1, []reading.Status{0, 1, 1, 4, 0, 5}), uint8(6))
 	f.Fuzz(func(t *testing.T, b []byte, n uint8) {
 		m, whole, _ := NextAck(b)

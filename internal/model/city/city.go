@@ -16,14 +16,14 @@ type StationID int32
 // Name is the name of the station's node.
 func (id StationID) Name() string { return fmt.Sprintf("station-%d", id) }
 
-// A Station is a roadside station's place.
+// A Station is a roadside station's id and position.
 type Station struct {
 	ID  StationID `json:"id"`
 	Lon float64   `json:"lon"`
 	Lat float64   `json:"lat"`
 }
 
-// A File is the city file. It is fixed when a cluster is founded.
+// A File is the city file. It is fixed when a cluster is bootstrapped.
 type File struct {
 	BBox     []float64 `json:"bbox"` // west, south, east, north
 	Stations []Station `json:"stations"`
@@ -32,7 +32,7 @@ type File struct {
 	GraceMS        int     `json:"grace_ms,omitempty"`         // from a second's end to its seal
 	CommitMS       int     `json:"commit_ms,omitempty"`        // between a station's commits
 	RetentionS     int     `json:"retention_s,omitempty"`      // how long frames are kept
-	ResendHorizonS int     `json:"resend_horizon_s,omitempty"` // how long a reading's fate can be looked up
+	ResendHorizonS int     `json:"resend_horizon_s,omitempty"` // how long a reading's status can be looked up
 }
 
 const (
@@ -58,7 +58,7 @@ func New(f File) (*City, error) {
 	if err := f.checkStations(); err != nil {
 		return nil, err
 	}
-	if err := f.settle(box); err != nil {
+	if err := f.applyDefaults(box); err != nil {
 		return nil, err
 	}
 	g, err := grid.New(box, f.CellM)
@@ -100,8 +100,8 @@ func (f *File) checkStations() error {
 	return nil
 }
 
-// settle fills in the settings that were left out, and checks those that were not.
-func (f *File) settle(box grid.Box) error {
+// applyDefaults fills in the settings that were left out, and checks those that were not.
+func (f *File) applyDefaults(box grid.Box) error {
 	if f.CellM == 0 {
 		squareDegrees := (f.BBox[2] - f.BBox[0]) * box.LonScale() * (f.BBox[3] - f.BBox[1])
 		f.CellM = grid.MetresPerDegree * math.Sqrt(squareDegrees/float64(cellsPerStation*len(f.Stations)))
@@ -109,20 +109,21 @@ func (f *File) settle(box grid.Box) error {
 	if !(f.CellM > 0) {
 		return fmt.Errorf("cell_m: %v is not a length", f.CellM)
 	}
-	// Two rounds in the grace give a reading that went to the wrong owner time to reach the right one.
-	const usualGraceMS = 500
+	// By default the grace holds two commits, which gives a reading that went to the wrong owner time to reach the right
+	// one.
+	const defaultGraceMS = 500
 	for _, s := range []struct {
-		name               string
-		value              *int
-		usual, least, most int
+		name                  string
+		value                 *int
+		fallback, least, most int
 	}{
-		{"grace_ms", &f.GraceMS, usualGraceMS, 50, 120_000},
-		{"commit_ms", &f.CommitMS, min(250, cmp.Or(f.GraceMS, usualGraceMS)/2), 10, 1000},
+		{"grace_ms", &f.GraceMS, defaultGraceMS, 50, 120_000},
+		{"commit_ms", &f.CommitMS, min(250, cmp.Or(f.GraceMS, defaultGraceMS)/2), 10, 1000},
 		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
 	} {
 		if *s.value == 0 {
-			*s.value = s.usual
+			*s.value = s.fallback
 		}
 		if *s.value < s.least || *s.value > s.most {
 			return fmt.Errorf("%s: %d is not from %d to %d", s.name, *s.value, s.least, s.most)

@@ -10,7 +10,7 @@ import (
 
 const threeStations = `"stations": [{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.01, "lat": 0}, {"id": 7, "lon": 0, "lat": 0.01}]`
 
-func TestABadCityFileNamesItsFault(t *testing.T) {
+func TestTheErrorForABadCityFileSaysWhatIsWrong(t *testing.T) {
 	for text, fault := range map[string]string{
 		`{`:                       "not valid JSON",
 		`{` + threeStations + `}`: "bbox",
@@ -29,7 +29,7 @@ func TestABadCityFileNamesItsFault(t *testing.T) {
 	}
 }
 
-func TestTheUsualCommitIsAtMostHalfTheGrace(t *testing.T) {
+func TestTheDefaultCommitIsAtMostHalfTheGrace(t *testing.T) {
 	for settings, want := range map[string]int{
 		``: 250, `"grace_ms": 50,`: 25, `"grace_ms": 201,`: 100, `"grace_ms": 30000,`: 250, `"grace_ms": 200, "commit_ms": 1000,`: 1000,
 	} {

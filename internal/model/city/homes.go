@@ -8,7 +8,7 @@ import (
 )
 
 // Home returns the station nearest to a cell's middle. That station's group owns every
-// slot of the cell that it has not lent out.
+// slot of the cell that it has not transferred to another group.
 func (c *City) Home(cell grid.Cell) StationID {
 	known := &c.homes.known[cell]
 	index := known.Load()
@@ -33,13 +33,13 @@ func (c *City) CellsOf(id StationID) []grid.Cell {
 	// Most cells are ruled out by the station that ruled out the cell before,
 	// which saves every station from working out the whole city's homes.
 	var cells []grid.Cell
-	rival := own
+	closer := own
 	for cell := range grid.Cell(c.Grid.Cells()) {
 		bounds := c.Grid.Bounds(cell)
-		if c.homes.distance(rival, bounds) < c.homes.distance(own, bounds) {
+		if c.homes.distance(closer, bounds) < c.homes.distance(own, bounds) {
 			continue
 		}
-		if rival = c.homes.nearest(bounds); rival == own {
+		if closer = c.homes.nearest(bounds); closer == own {
 			cells = append(cells, cell)
 		}
 	}
@@ -48,26 +48,26 @@ func (c *City) CellsOf(id StationID) []grid.Cell {
 
 // homes finds nearest stations. It compares integers only, so that machines agree on ties.
 type homes struct {
-	places  []grid.Point
-	squeeze int64          // Box.Squeeze, in 256ths
-	known   []atomic.Int32 // by cell: index of the station plus one, or 0 until first asked
+	positions []grid.Point
+	lonScale  int64          // Box.LonScale, in 256ths
+	known     []atomic.Int32 // by cell: index of the station plus one, or 0 until first asked
 }
 
 func newHomes(g *grid.Grid, stations []Station) homes {
 	h := homes{
-		squeeze: int64(math.Round(g.Box.LonScale() * 256)),
-		known:   make([]atomic.Int32, g.Cells()),
+		lonScale: int64(math.Round(g.Box.LonScale() * 256)),
+		known:    make([]atomic.Int32, g.Cells()),
 	}
 	for _, s := range stations {
 		p, _ := grid.PointAt(s.Lon, s.Lat)
-		h.places = append(h.places, p)
+		h.positions = append(h.positions, p)
 	}
 	return h
 }
 
 func (h *homes) nearest(cell grid.Box) int {
 	best, least := 0, int64(math.MaxInt64)
-	for i := range h.places {
+	for i := range h.positions {
 		if d := h.distance(i, cell); d < least {
 			best, least = i, d
 		}
@@ -75,10 +75,10 @@ func (h *homes) nearest(cell grid.Box) int {
 	return best
 }
 
-// distance is in proportion to the square of the way from a station to a cell's middle.
+// distance is proportional to the squared distance from a station to a cell's middle.
 func (h *homes) distance(station int, cell grid.Box) int64 {
-	p := h.places[station]
-	dx := (int64(cell.Min.X) + int64(cell.Max.X) - 2*int64(p.X)) * h.squeeze >> 10
+	p := h.positions[station]
+	dx := (int64(cell.Min.X) + int64(cell.Max.X) - 2*int64(p.X)) * h.lonScale >> 10
 	dy := (int64(cell.Min.Y) + int64(cell.Max.Y) - 2*int64(p.Y)) >> 2
 	return dx*dx + dy*dy
 }

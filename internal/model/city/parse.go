@@ -28,7 +28,7 @@ func Load(path string) (*City, error) {
 	return c, nil
 }
 
-// Parse decodes and checks the text of a city file. It is strict, since the file cannot be changed once a cluster is founded.
+// Parse decodes and checks the text of a city file. It is strict, since the file cannot be changed once a cluster is bootstrapped.
 func Parse(text []byte) (*City, error) {
 	var f File
 	if err := decode(text, &f); err != nil {
@@ -52,7 +52,7 @@ func Parse(text []byte) (*City, error) {
 		return nil, err
 	}
 	for i, s := range given.Stations {
-		// What is left out would be taken for 0.
+		// A missing field would silently decode as 0.
 		if s["id"] == nil || s["lon"] == nil || s["lat"] == nil {
 			return nil, fmt.Errorf("stations[%d]: id, lon and lat are all needed", i)
 		}

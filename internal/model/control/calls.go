@@ -9,11 +9,12 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A PutResult is what became of one query. Unless it failed, the fields that the leader assigns are those of the query in force.
+// A PutResult is the outcome of storing one query. Unless it failed, Key, Created and FirstEnd are those of the stored
+// query.
 type PutResult struct {
 	_        struct{} `cbor:",toarray"`
 	Failure  *Failure // ErrConflict if the id is taken by a query with another Request
-	IsNew    bool     // this try made the query
+	IsNew    bool     // this attempt created the query
 	Key      uint64
 	Created  int64
 	FirstEnd reading.Second
@@ -24,9 +25,9 @@ func (p PutResult) Fill(q *view.Query) { q.Key, q.Created, q.FirstEnd = p.Key, p
 
 // PutQuery makes a checked query durable, and fills in its Key, Created and FirstEnd. A query that
 // is Once keeps a FirstEnd that it already has. If the id is taken by a query with the same
-// Request, that one's fields are filled in, and fresh is false. It returns
+// Request, that one's fields are filled in, and isNew is false. It returns
 // ErrOverLimit if the queries of its Owner would cost more than that token may spend.
-func (c *Client) PutQuery(ctx context.Context, q *view.Query) (fresh bool, err error) {
+func (c *Client) PutQuery(ctx context.Context, q *view.Query) (isNew bool, err error) {
 	puts, err := c.PutQueries(ctx, []view.Query{*q})
 	if err != nil {
 		return false, err
@@ -56,7 +57,7 @@ func (c *Client) PutQueries(ctx context.Context, queries []view.Query) ([]PutRes
 	return puts, nil
 }
 
-// batchLength is how many of the queries make about a megabyte, which etcd commits well within a try.
+// batchLength is how many of the queries make about a megabyte, which etcd commits well within one attempt's timeout.
 func batchLength(queries []view.Query) int {
 	size := 0
 	for i := range queries {
@@ -118,7 +119,7 @@ func (c *Client) DeleteRecord(ctx context.Context, key string) error {
 }
 
 // SwapRecord changes a record from old to value, either of which is empty for "absent". It also
-// succeeds if the record is already value, so rivals must write different values. Otherwise it returns ErrConflict.
+// succeeds if the record is already value, so competing callers must write different values. Otherwise it returns ErrConflict.
 func (c *Client) SwapRecord(ctx context.Context, key string, old, value []byte) error {
 	_, err := c.Call(ctx, &Request{WriteRecord: &RecordWrite{Key: key, Value: value, Swap: true, Old: old}})
 	return err
@@ -130,7 +131,7 @@ func (c *Client) Status(ctx context.Context) (*api.ClusterStatus, error) {
 	return reply.Status, err
 }
 
-// Plan returns the fractions and allowances in force.
+// Plan returns each hot cell's current fractions and error budget.
 func (c *Client) Plan(ctx context.Context) (*api.Plan, error) {
 	reply, err := c.Call(ctx, &Request{Plan: true})
 	return reply.Plan, err
@@ -155,7 +156,7 @@ func (c *Client) Forget(ctx context.Context, node string) error {
 }
 
 // ReplaceGroup gives up the given epoch of a group as lost for good, and returns the next.
-// It returns ErrConflict while a majority of the group's members still report.
+// It returns ErrConflict while a majority of the group's members still send heartbeats.
 func (c *Client) ReplaceGroup(ctx context.Context, group city.StationID, epoch uint32) (*view.Group, error) {
 	reply, err := c.Call(ctx, &Request{ReplaceGroup: &GroupRef{group, epoch}})
 	return reply.Group, err

@@ -20,8 +20,8 @@ const (
 	// LeaderTimeout is how long a call looks for a leader, unless its context ends sooner.
 	LeaderTimeout = 20 * time.Second
 
-	firstTry      = 2 * time.Second // a paused leader never answers; later tries wait longer, for a slow one
-	pause         = 25 * time.Millisecond
+	firstTimeout  = 2 * time.Second // a paused leader never answers; later attempts wait longer, in case it is only slow
+	retryPause    = 25 * time.Millisecond
 	maxReplyBytes = 256 << 20
 )
 
@@ -35,15 +35,16 @@ type Client struct {
 	leader string // the best guess
 }
 
-// NewClient returns a client of the coordinators at the given URLs, which may also come later, by See.
+// NewClient returns a client of the coordinators at the given URLs, which may also come later, by ApplyView.
 func NewClient(urls ...string) *Client {
 	transport := &http.Transport{MaxIdleConnsPerHost: 256, IdleConnTimeout: time.Minute}
 	return &Client{HTTP: &http.Client{Transport: transport}, urls: urls}
 }
 
-// SetCredentials sets the token or the certificate that the client shows. It must come before any call.
+// SetCredentials sets the token or the certificate that the client presents. It must come before any call.
 func (c *Client) SetCredentials(token string, security *tls.Config) {
-	c.token, c.HTTP.Transport.(*http.Transport).TLSClientConfig = token, security
+	c.token = token
+	c.HTTP.Transport.(*http.Transport).TLSClientConfig = security
 }
 
 // ApplyView takes the coordinators' URLs from a view that has just changed by u.
@@ -72,17 +73,17 @@ func (c *Client) Call(ctx context.Context, request *Request) (*Reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, LeaderTimeout)
 	defer cancel()
 	for start := time.Now(); ; {
-		url := c.guess()
-		reply, err := c.try(ctx, url, body, firstTry+time.Since(start)/2)
+		url := c.likelyLeader()
+		reply, err := c.try(ctx, url, body, firstTimeout+time.Since(start)/2)
 		if err == nil && reply.Failure != nil {
 			return reply, reply.Failure
 		}
 		if err == nil {
 			return reply, nil
 		}
-		c.moveOn(url)
+		c.tryNext(url)
 		select {
-		case <-time.After(pause):
+		case <-time.After(retryPause):
 		case <-ctx.Done():
 			return &Reply{}, ErrUnavailable.WithDetail("no coordinator leads; the last try: %v", err)
 		}
@@ -119,7 +120,7 @@ func (c *Client) try(ctx context.Context, url string, body []byte, limit time.Du
 	return Decode[Reply](text)
 }
 
-func (c *Client) guess() string {
+func (c *Client) likelyLeader() string {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leader == "" && len(c.urls) > 0 {
@@ -128,8 +129,8 @@ func (c *Client) guess() string {
 	return c.leader
 }
 
-// moveOn gives up on a coordinator, unless another call already has.
-func (c *Client) moveOn(failed string) {
+// tryNext moves from a coordinator that failed to the next one, unless another call already has.
+func (c *Client) tryNext(failed string) {
 	c.mu.Lock()
 	defer c.mu.Unlock()
 	if c.leader == failed && len(c.urls) > 0 {

@@ -1,10 +1,10 @@
-// Package control is the coordinators' HTTP API, and a client of it that rides out a failover.
+// Package control is the coordinators' HTTP API, and a client of it that retries through a failover.
 //
-// Gateways are its only callers, though an administrator's token opens it too.
+// Gateways are its only callers, though an administrator's token is accepted too.
 // Every call is a POST of one Request in CBOR, which only the leader
 // answers. A Reply leaves the leader after etcd has confirmed that it still leads and that the
 // change is durable, so a read sees every write that was acknowledged before it, through any
-// gateway. Every request is harmless to repeat: that is what lets a client try again, at another
+// gateway. Every request is idempotent: that is what lets a client try again, at another
 // coordinator, when it cannot tell whether the first try took effect.
 package control
 
@@ -48,7 +48,7 @@ type Request struct {
 	ReplaceGroup *GroupRef `cbor:",omitempty"`
 }
 
-// A QueryRef names one life of a query, so that a repeated delete spares a newer query with its id.
+// A QueryRef names a query by id and key, so that a repeated delete does not remove a newer query with the same id.
 type QueryRef struct {
 	ID  string
 	Key uint64

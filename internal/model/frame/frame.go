@@ -1,10 +1,9 @@
 // Package frame defines what a sealed second becomes.
 //
-// A frame says which slots of which cells it accounts for, and holds every saved reading in
-// them, without vehicle ids. A cell with no readings is listed all the same: silence never
-// means "none". A group makes one frame for each second, and a further, empty one when it
-// takes over slots from a second that it had already sealed. Whoever adds frames up goes by
-// the slots, so it does not matter who sends a frame, or how often.
+// A frame lists the slots of the cells that it covers, and holds every saved reading in them, without vehicle ids. A
+// cell with no readings is listed too, so that missing data is never mistaken for an empty road. A group makes one
+// frame for each second, and a further, empty one when it takes over slots from a second that it had already sealed.
+// Mergers count each slot once, so it does not matter who sends a frame, or how often.
 package frame
 
 import (
@@ -17,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Frame is one group's account of one second.
+// A Frame is the readings that one group saved for one second.
 type Frame struct {
 	Group     city.StationID
 	Second    reading.Second
@@ -25,18 +24,18 @@ type Frame struct {
 	Transfers []Transfer // in order of cell
 
 	// Unobserved says that a reading which came on time may not have been saved: the
-	// group was down, had no room, or did not own the slots yet. What was saved is all here.
+	// group was down, was overloaded, or did not own the slots yet. What was saved is all here.
 	Unobserved bool
 }
 
-// A Transfer says that another group accounts for some slots of one of this group's own cells.
+// A Transfer says that another group owns some slots of one of this group's own cells.
 type Transfer struct {
 	Cell  grid.Cell
 	Slots reading.Slots
 	To    city.StationID
 }
 
-// The encoding is a header, a row for each share, a row for each loan, and then each share's columns.
+// The encoding is a header, a row for each share, a row for each transfer, and then each share's columns.
 const (
 	version    = 2
 	headerSize = 24
@@ -64,8 +63,8 @@ func (f *Frame) Encode() []byte {
 	for _, s := range f.Shares {
 		b = appendRow(b, s.Cell, uint32(len(s.Speeds)), s.Slots)
 	}
-	for _, l := range f.Transfers {
-		b = appendRow(b, l.Cell, uint32(l.To), l.Slots)
+	for _, t := range f.Transfers {
+		b = appendRow(b, t.Cell, uint32(t.To), t.Slots)
 	}
 	for i := range f.Shares {
 		b = f.Shares[i].appendColumns(b)
@@ -85,7 +84,7 @@ func Decode(b []byte) (Frame, error) {
 	return f, err
 }
 
-// Reopen is Decode for bytes that have passed it before. It looks at no reading.
+// Reopen is Decode for bytes that were checked before. It skips the check of the speeds.
 func Reopen(b []byte) Frame {
 	f, _ := open(b)
 	return f
@@ -93,7 +92,7 @@ func Reopen(b []byte) Frame {
 
 func open(b []byte) (Frame, error) {
 	if len(b) < headerSize {
-		return Frame{}, errCutShort
+		return Frame{}, errTruncated
 	}
 	if v := le.Uint16(b); v != version {
 		return Frame{}, fmt.Errorf("frame has format %d, and this program reads %d", v, version)
@@ -104,24 +103,24 @@ func open(b []byte) (Frame, error) {
 		return Frame{}, errors.New("frame has unknown flags")
 	}
 	f.Unobserved = flags == unobservedFlag
-	shares, loans := int(le.Uint32(b[16:])), int(le.Uint32(b[20:]))
+	shares, transfers := int(le.Uint32(b[16:])), int(le.Uint32(b[20:]))
 	rows := b[headerSize:]
-	if len(rows)/rowSize < shares+loans {
-		return Frame{}, errCutShort
+	if len(rows)/rowSize < shares+transfers {
+		return Frame{}, errTruncated
 	}
-	columns := rows[rowSize*(shares+loans):]
+	columns := rows[rowSize*(shares+transfers):]
 	f.Shares = make([]Share, shares)
 	for i := range f.Shares {
 		cell, count, slots := readRow(rows[rowSize*i:])
 		n := int(count)
 		if len(columns)/ReadingSize < n {
-			return Frame{}, errCutShort
+			return Frame{}, errTruncated
 		}
 		f.Shares[i] = Share{Cell: cell, Slots: slots}
 		f.Shares[i].aliasColumns(columns, n)
 		columns = columns[ReadingSize*n:]
 	}
-	for i := range loans {
+	for i := range transfers {
 		cell, to, slots := readRow(rows[rowSize*(shares+i):])
 		f.Transfers = append(f.Transfers, Transfer{cell, slots, city.StationID(to)})
 	}
@@ -131,7 +130,7 @@ func open(b []byte) (Frame, error) {
 	return f, nil
 }
 
-var errCutShort = errors.New("frame is cut short")
+var errTruncated = errors.New("frame is cut short")
 
 func appendRow(b []byte, cell grid.Cell, n uint32, slots reading.Slots) []byte {
 	return le.AppendUint64(le.AppendUint32(le.AppendUint32(b, uint32(cell)), n), uint64(slots))
@@ -141,8 +140,9 @@ func readRow(b []byte) (grid.Cell, uint32, reading.Slots) {
 	return grid.Cell(le.Uint32(b)), le.Uint32(b[4:]), reading.Slots(le.Uint64(b[8:]))
 }
 
-// ascending compares four speeds at a time with their successors. A speed in range lacks the top bit,
-// so with that set in each successor, it survives the subtraction only where the order is right.
+// ascending reports whether speeds are sorted and in range. It compares four at a time with their successors. A speed
+// in range has its top bit clear. If that bit is set in the successor, it survives the subtraction only where the order
+// is right.
 func ascending(speeds []reading.Speed) bool {
 	const tops = 0x8000_8000_8000_8000
 	ordered := uint64(tops)

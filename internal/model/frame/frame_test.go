@@ -59,7 +59,7 @@ func TestSpeedsOutOfOrderOrRangeAreRefusedWhereverTheyAre(t *testing.T) {
 	}
 }
 
-func TestAShareLessAnEarlierStateOfItIsWhatCameSince(t *testing.T) {
+func TestWithoutReturnsTheReadingsAddedSinceAnEarlierState(t *testing.T) {
 	share := func(speeds ...reading.Speed) *Share {
 		return &Share{Speeds: speeds, X: make([]uint16, len(speeds)), Y: make([]uint16, len(speeds))}
 	}

@@ -22,7 +22,7 @@ const (
 // A Point is a longitude (X) and a latitude (Y) in units of 1e-7 degrees.
 type Point struct{ X, Y int32 }
 
-// PointAt rounds degrees to the nearest Point. It reports false off the globe and for NaN.
+// PointAt rounds degrees to the nearest Point. It reports false for NaN and for degrees out of range.
 func PointAt(lon, lat float64) (Point, bool) {
 	if !(math.Abs(lon) <= 180 && math.Abs(lat) <= 90) {
 		return Point{}, false

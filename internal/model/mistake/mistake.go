@@ -1,4 +1,4 @@
-// Package mistake guesses what was meant by wrong input, so that a refusal can say it.
+// Package mistake guesses what was meant by wrong input, so that an error message can suggest it.
 package mistake
 
 import (
@@ -26,7 +26,7 @@ func Name(name string, known []string) string {
 	return fmt.Sprintf("did you mean %q?", best)
 }
 
-// editDistance is Levenshtein's, in bytes.
+// editDistance is the Levenshtein distance, in bytes.
 func editDistance(a, b string) int {
 	row := make([]int, len(b)+1)
 	for j := range row {

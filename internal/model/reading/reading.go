@@ -1,4 +1,4 @@
-// Package reading defines a reading as it is saved, and what can become of it.
+// Package reading defines a reading as it is saved, and the statuses that its sender can be told.
 package reading
 
 import (
@@ -63,7 +63,7 @@ func SecondOf(ms int64) Second {
 // Millis returns the start of the second in Unix milliseconds.
 func (s Second) Millis() int64 { return int64(s) * 1000 }
 
-// Slots is a set of the 64 slots into which a cell's readings are cut by vehicle.
+// Slots is a set of the 64 slots into which a cell's readings are hashed by vehicle.
 type Slots uint64
 
 // AllSlots is a whole cell.
@@ -78,7 +78,7 @@ func SlotOf(vehicle uint64) Slots {
 // Fraction is the part of a cell that the slots make up.
 func (s Slots) Fraction() float64 { return float64(bits.OnesCount64(uint64(s))) / 64 }
 
-// A Status is the fate of a reading, as its sender is told.
+// A Status is what happened to a reading, as acknowledged to its sender.
 type Status uint8
 
 const (
@@ -86,7 +86,7 @@ const (
 	Late                  // its second was sealed without it
 	Early                 // stamped too far ahead
 	Invalid               // a field is out of range, or it is outside the city
-	Unknown               // not settled: send it again, to any station
+	Unknown               // no outcome yet: send it again, to any station
 	Expired               // older than the resend horizon
 )
 

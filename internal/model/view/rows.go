@@ -31,20 +31,22 @@ type Node struct {
 	Incarnation int64  `cbor:",omitempty"` // the revision at which the process was given the name
 }
 
-// A Group is the stations that should keep one station's log. Its leader brings the
-// log's real membership into line, one member at a time.
+// A Group is the stations that should keep one station's log. Its leader changes the log's actual membership to match,
+// one member at a time.
 type Group struct {
-	Members        []city.StationID // in order of preference for the lead
+	Members        []city.StationID // in order of preference as leader
 	InitialMembers []city.StationID // the members with which this epoch's log began
 
 	// A group that is lost for good is replaced by a new epoch, which has
-	// a new log and accounts for the seconds from First on.
+	// a new log and is responsible for the seconds from First on.
 	Epoch uint32
 	First reading.Second
 
-	// Committed is an index that this epoch's log has reached. Members that have less between them have lost data.
+	// Committed is an index that this epoch's log is known to have committed. If no member has reached it, the group has
+	// lost data.
 	Committed uint64 `cbor:",omitempty"`
-	// Bootstrapping holds until Committed is first recorded. The log saves nothing till then, since its loss would leave no trace.
+	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could
+	// tell if they were lost.
 	Bootstrapping bool `cbor:",omitempty"`
 }
 
@@ -60,7 +62,7 @@ type Territory struct {
 	Mergers []string
 }
 
-// A Query is a standing question. It never changes: a query made again under the same id has a new Key.
+// A Query is a standing query, or with Once a single one. It never changes: a query made again under the same id has a new Key.
 type Query struct {
 	ID  string
 	Key uint64 // unique for all time
@@ -86,16 +88,18 @@ type Query struct {
 	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
 }
 
-// Wait is how many milliseconds after a window's end its missing data is given up, in a city with that grace.
+// Wait is how many milliseconds after a window's end the query stops waiting for missing data, in a city with the given
+// grace.
 //
-// That is the patience, unless a long grace would use it up. Data cannot be missed before it is sealed, so
-// the query then keeps what the usual grace would have left it, up to the time that a silent failover can take.
+// That is normally its patience. But no data can arrive before its second is sealed, so a long grace could use up all
+// of the patience. The query then waits as long after the seal as it would have with the default grace, but no longer
+// than an undetected failover can take.
 func (q *Query) Wait(grace int64) int64 {
-	const usualGrace, failover = 500, 3000
-	return max(q.Patience, grace+min(max(q.Patience-usualGrace, 0), failover))
+	const defaultGrace, failover = 500, 3000
+	return max(q.Patience, grace+min(max(q.Patience-defaultGrace, 0), failover))
 }
 
-// A CellPlan is the planner's wish for a cell that is not simply left to its home.
+// A CellPlan is what the planner wants for a cell that is split among groups or may be thinned.
 type CellPlan struct {
 	Transfers   []Transfer // with disjoint slots; the rest stay at home
 	ErrorBudget float64    // the part (0 to 1) of each query's bound that stations may spend on thinning this cell

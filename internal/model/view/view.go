@@ -1,7 +1,7 @@
 // Package view is what the coordinators know, as every other node sees it.
 //
 // A view is advice about where things are and what is wanted. It may be stale, and no count
-// depends on it: who owns a slot in a given second is settled in the stations' logs alone.
+// depends on it: who owns a slot in a given second is decided in the stations' logs alone.
 package view
 
 import (
@@ -17,7 +17,7 @@ import (
 type View struct {
 	Revision int64
 	Cluster  Cluster
-	City     *city.City // nil until the cluster is founded
+	City     *city.City // nil until the cluster is bootstrapped
 
 	Nodes   map[string]Node
 	Groups  map[city.StationID]Group
@@ -27,16 +27,16 @@ type View struct {
 	Records map[string][]byte // whatever else is durable, such as alert rules, by "kind/id"
 }
 
-// Cluster is fixed at the founding.
+// Cluster is fixed at bootstrap.
 type Cluster struct {
 	ID    string
 	City  city.File
-	First reading.Second // all time before it is empty
+	First reading.Second // no earlier second has readings
 }
 
 // An Update takes a view from one revision to a later one.
 type Update struct {
-	Since    int64 // 0 when the update is the whole view
+	Since    int64 // the revision that it applies to; 0 for a snapshot of the whole view
 	Revision int64
 	Cluster  *Cluster `cbor:",omitempty"`
 
@@ -54,7 +54,7 @@ type Changes[K comparable, V any] struct {
 	Drop []K
 }
 
-// Apply moves the view to u.Revision. When u is a whole view, Apply fills in its Drop
+// Apply moves the view to u.Revision. When u is a snapshot, Apply fills in its Drop
 // lists, so that the caller can treat every update as a list of changes.
 func (v *View) Apply(u *Update) error {
 	if u.Cluster != nil && v.City == nil {
@@ -62,15 +62,16 @@ func (v *View) Apply(u *Update) error {
 		if err != nil {
 			return err
 		}
-		v.Cluster, v.City = *u.Cluster, c
+		v.Cluster = *u.Cluster
+		v.City = c
 	}
-	whole := u.Since == 0
-	apply(&v.Nodes, &u.Nodes, whole)
-	apply(&v.Groups, &u.Groups, whole)
-	apply(&v.Layouts, &u.Layouts, whole)
-	apply(&v.Queries, &u.Queries, whole)
-	apply(&v.Plan, &u.Plan, whole)
-	apply(&v.Records, &u.Records, whole)
+	snapshot := u.Since == 0
+	apply(&v.Nodes, &u.Nodes, snapshot)
+	apply(&v.Groups, &u.Groups, snapshot)
+	apply(&v.Layouts, &u.Layouts, snapshot)
+	apply(&v.Queries, &u.Queries, snapshot)
+	apply(&v.Plan, &u.Plan, snapshot)
+	apply(&v.Records, &u.Records, snapshot)
 	v.Revision = u.Revision
 	return nil
 }
@@ -81,18 +82,22 @@ func (v *View) Snapshot() *Update {
 	if v.City != nil {
 		u.Cluster = &v.Cluster
 	}
-	u.Nodes.Put, u.Groups.Put, u.Layouts.Put = v.Nodes, v.Groups, v.Layouts
-	u.Queries.Put, u.Plan.Put, u.Records.Put = v.Queries, v.Plan, v.Records
+	u.Nodes.Put = v.Nodes
+	u.Groups.Put = v.Groups
+	u.Layouts.Put = v.Layouts
+	u.Queries.Put = v.Queries
+	u.Plan.Put = v.Plan
+	u.Records.Put = v.Records
 	return u
 }
 
 func apply[K interface {
 	~string | ~int32 | ~int64 | ~uint32
-}, V any](table *map[K]V, c *Changes[K, V], whole bool) {
+}, V any](table *map[K]V, c *Changes[K, V], snapshot bool) {
 	if *table == nil {
 		*table = make(map[K]V, len(c.Put))
 	}
-	if whole {
+	if snapshot {
 		c.Drop = nil
 		for k := range *table {
 			if _, kept := c.Put[k]; !kept {

@@ -5,7 +5,7 @@ import (
 	"testing"
 )
 
-func TestAWholeViewDropsWhatItDoesNotList(t *testing.T) {
+func TestASnapshotDropsWhatItDoesNotList(t *testing.T) {
 	var v View
 	v.Apply(&Update{Revision: 1, Queries: Changes[string, Query]{Put: map[string]Query{"a": {}, "b": {}, "c": {}}}})
 	whole := &Update{Revision: 5, Queries: Changes[string, Query]{Put: map[string]Query{"b": {}}}}
