@@ -11,14 +11,14 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A Request is somebody's need for part of one second.
+// A Request is a caller's need for part of one second.
 type Request interface {
 	Second() reading.Second
-	// MissingFrom returns the cells that are still wanted from a group. None ends the want.
+	// MissingFrom returns the cells that are still wanted from a group. If there are none, the request is done.
 	MissingFrom(group city.StationID) []grid.Cell
-	// Extractor names the query whose extracts would do in place of frames, if there is one.
+	// Extractor returns the key of a query, if that query's thinning.Extract of each frame would do in place of the frame.
 	Extractor() (key uint64, ok bool)
-	// Pushdown returns that query's recipe for some of the cells that are owed.
+	// Pushdown returns that query's encoded thinning.Pushdown for some of the missing cells.
 	Pushdown(cells []grid.Span) []byte
 }
 
@@ -28,222 +28,237 @@ type Priority int
 const (
 	Live     Priority = iota // a frame that should just have been delivered
 	NewQuery                 // the history of one new query
-	Bulk                     // a rebuild, and whatever has been owed for long
-	laneCount
+	Bulk                     // a rebuild, and whatever has been missing for long
+	priorityCount
 )
 
-func (l Priority) String() string { return [...]string{"live", "fresh", "bulk"}[l] }
+func (p Priority) String() string { return [...]string{"live", "new query", "bulk"}[p] }
 
 const (
-	mostSeconds  = 64 // in one fetch
-	readsPerByte = 16 // that a station goes through to make extracts, which count as one byte fetched
-	demoteAfter  = 4 * time.Second
-	longestRest  = time.Second     // of a queue that keeps failing
-	longestWait  = 8 * time.Second // of a want that nobody has been able to meet
+	maxSeconds   = 64              // in one fetch
+	readsPerByte = 16              // bytes that a station reads to make extracts are charged as one byte fetched
+	demoteAfter  = 4 * time.Second // a request that still fails by then gets Bulk priority
+	maxBackoff   = time.Second     // of a queue that keeps failing
+	maxRetryWait = 8 * time.Second // between attempts at a request that no member can satisfy
 )
 
-type lane struct {
-	mostFlights int
-	timeout     time.Duration
-	rate        float64 // bytes a second, for history
+// A scheduler holds the limits and the queues of one priority.
+type scheduler struct {
+	maxFlights int
+	timeout    time.Duration
+	rate       float64 // bytes a second, for history
 
-	busy    []*queue // those with wants, the least recently served first
-	flights int
-	paidAt  time.Duration // when the rate will have paid for all that has come
-	stirred bool          // something may have become possible since the last look
+	busy           []*queue // those with requests, the least recently served first
+	flights        int
+	throttledUntil time.Duration // until when the bytes fetched so far use up the rate
+	dirty          bool          // something has changed since the queues were last served
 }
 
-func newLanes(rate int) [laneCount]lane {
-	return [...]lane{
-		Live:     {mostFlights: 512, timeout: 500 * time.Millisecond},
-		NewQuery: {mostFlights: 64, timeout: time.Second, rate: float64(rate)},
-		Bulk:     {mostFlights: 64, timeout: 2 * time.Second, rate: float64(rate)},
+func newSchedulers(rate int) [priorityCount]scheduler {
+	return [...]scheduler{
+		Live:     {maxFlights: 512, timeout: 500 * time.Millisecond},
+		NewQuery: {maxFlights: 64, timeout: time.Second, rate: float64(rate)},
+		Bulk:     {maxFlights: 64, timeout: 2 * time.Second, rate: float64(rate)},
 	}
 }
 
-// A queue is one group's wants in one lane. It has one fetch under way at most.
+// A queue is the requests of one priority to one group. It has at most one fetch in flight.
 type queue struct {
-	group     *group
-	lane      Priority
-	wants     []*want // in order of second
-	listed    bool    // in its lane's busy list
-	flight    *flight
-	favourite int // the place among the members of the one to try first
-	failures  int // in a row
-	rest      time.Duration
-	idle      time.Duration // no want is due before this
+	group       *group
+	priority    Priority
+	requests    []*pending // in order of second
+	listed      bool       // in its scheduler's busy list
+	flight      *flight
+	preferred   int           // the index of the member to try first
+	failures    int           // in a row
+	pausedUntil time.Duration // nothing is sent before this
+	idleUntil   time.Duration // no request is due before this
 }
 
-// newQueue starts history at the second member, to spare the uplink of the one that leads.
-func newQueue(g *group, l Priority) queue { return queue{group: g, lane: l, favourite: min(int(l), 1)} }
+// newQueue makes fetches of history start at the second member, to spare the uplink of the first, which usually leads.
+func newQueue(g *group, p Priority) queue {
+	return queue{group: g, priority: p, preferred: min(int(p), 1)}
+}
 
-type want struct {
+// A pending is a Request with the state of its retries.
+type pending struct {
 	Request
 	since, due time.Duration
 	tries      int
-	place      int // of the member to try next, once one has been tried
+	member     int // the index of the one to try next, once one has been tried
 }
 
-// A form is how a want is asked for. Only those of one form can share a fetch.
+// A form says whether a request asks for frames or for one query's extracts. Only requests of one form can share a
+// fetch.
 type form struct {
 	extract bool
 	key     uint64
 }
 
-// form is that of frames after the first try, since an extract is of no use if part of it has come already.
-func (w *want) form() form {
-	if key, ok := w.Extractor(); ok && w.tries == 0 {
+// form is always that of frames after the first try, since an extract is of no use if some of its slots have arrived
+// already.
+func (r *pending) form() form {
+	if key, ok := r.Extractor(); ok && r.tries == 0 {
 		return form{true, key}
 	}
 	return form{}
 }
 
+// A flight is a fetch that has been sent and not yet answered.
 type flight struct {
 	id       uint64
 	peer     string
-	place    int
-	wants    []*want
+	member   int
+	requests []*pending
 	sent     time.Duration
 	deadline time.Duration
 }
 
-// Ask fetches from a group until it owes w nothing.
-func (s *Fetcher) Ask(now node.Now, id city.StationID, l Priority, w Request) {
-	if _, exists := s.view.Groups[id]; exists {
-		s.enqueue(&s.group(id).queues[l], &want{Request: w, since: now.Mono})
+// Ask fetches from a group until r misses nothing from it.
+func (f *Fetcher) Ask(now node.Now, id city.StationID, p Priority, r Request) {
+	if _, exists := f.view.Groups[id]; exists {
+		f.enqueue(&f.group(id).queues[p], &pending{Request: r, since: now.Mono})
 	}
 }
 
-func (s *Fetcher) enqueue(q *queue, w *want) {
-	i, _ := slices.BinarySearchFunc(q.wants, w.Second(), func(v *want, second reading.Second) int { return int(v.Second() - second) })
-	q.wants, q.idle = slices.Insert(q.wants, i, w), 0
-	l := &s.lanes[q.lane]
-	if l.stirred = true; !q.listed {
-		q.listed, l.busy = true, append(l.busy, q)
+func (f *Fetcher) enqueue(q *queue, r *pending) {
+	i, _ := slices.BinarySearchFunc(q.requests, r.Second(), func(v *pending, second reading.Second) int { return int(v.Second() - second) })
+	q.requests = slices.Insert(q.requests, i, r)
+	q.idleUntil = 0
+	s := &f.schedulers[q.priority]
+	s.dirty = true
+	if !q.listed {
+		q.listed = true
+		s.busy = append(s.busy, q)
 	}
 }
 
-// Throttled reports whether a lane has used up its rate for now.
-func (s *Fetcher) Throttled(now node.Now, l Priority) bool { return s.lanes[l].paidAt > now.Mono }
+// Throttled reports whether a priority has used up its rate for now.
+func (f *Fetcher) Throttled(now node.Now, p Priority) bool {
+	return f.schedulers[p].throttledUntil > now.Mono
+}
 
-// Fetch sends the fetches that can be sent. Unless tick is set, it looks only at the lanes in which
-// something has happened. Without room, it fetches no history: what has come must be used up first.
-func (s *Fetcher) Fetch(now node.Now, tick, room bool) {
-	for l := range laneCount {
-		if lane := &s.lanes[l]; tick || lane.stirred {
-			lane.stirred = false
-			s.serve(now, lane, l == Live || room && !s.Throttled(now, l))
+// Fetch sends the fetches that can be sent. Unless tick is set, it looks only at the priorities at which something has
+// changed. Unless room is set, it sends only Live fetches, because the caller has no room for more history.
+func (f *Fetcher) Fetch(now node.Now, tick, room bool) {
+	for p := range priorityCount {
+		if scheduler := &f.schedulers[p]; tick || scheduler.dirty {
+			scheduler.dirty = false
+			f.serve(now, scheduler, p == Live || room && !f.Throttled(now, p))
 		}
 	}
 }
 
-func (s *Fetcher) serve(now node.Now, l *lane, open bool) {
+func (f *Fetcher) serve(now node.Now, s *scheduler, open bool) {
 	var served []*queue
-	kept := l.busy[:0]
-	for _, q := range l.busy {
+	kept := s.busy[:0]
+	for _, q := range s.busy {
 		if q.flight != nil && q.flight.deadline <= now.Mono {
-			s.abandon(now, q)
+			f.abandon(now, q)
 		}
-		ready := open && q.flight == nil && l.flights < l.mostFlights && max(q.rest, q.idle) <= now.Mono
+		ready := open && q.flight == nil && s.flights < s.maxFlights && max(q.pausedUntil, q.idleUntil) <= now.Mono
 		switch {
-		case ready && s.launch(now, q):
+		case ready && f.launch(now, q):
 			served = append(served, q)
-		case len(q.wants) > 0 || q.flight != nil:
+		case len(q.requests) > 0 || q.flight != nil:
 			kept = append(kept, q)
 		default:
 			q.listed = false
 		}
 	}
-	l.busy = append(kept, served...)
+	s.busy = append(kept, served...)
 }
 
-// launch asks the next member in turn for the most pressing want, and for its neighbours in time.
-func (s *Fetcher) launch(now node.Now, q *queue) bool {
-	s.prune(now, q)
-	wants, turn := q.choose(now)
-	if len(wants) == 0 {
+// launch sends one fetch to the next member in turn, for the most urgent request and for those of adjacent seconds.
+func (f *Fetcher) launch(now node.Now, q *queue) bool {
+	f.prune(now, q)
+	requests, next := q.choose(now)
+	if len(requests) == 0 {
 		return false
 	}
-	s.lastID++
-	m := &wire.FetchRequest{ID: s.lastID, Group: q.group.id, From: wants[0].Second(), To: wants[len(wants)-1].Second(), Cells: spansOwed(wants, q.group.id)}
-	if wants[0].form().extract {
-		m.Pushdown = wants[0].Pushdown(m.Cells)
+	f.lastID++
+	m := &wire.FetchRequest{ID: f.lastID, Group: q.group.id, From: requests[0].Second(), To: requests[len(requests)-1].Second(), Cells: missingSpans(requests, q.group.id)}
+	if requests[0].form().extract {
+		m.Pushdown = requests[0].Pushdown(m.Cells)
 	}
 	members := slices.DeleteFunc(slices.Concat(q.group.members, q.group.formers), func(id city.StationID) bool {
-		return now.Mono < s.shunned[id.Name()] && !slices.Contains(q.group.members, id)
+		return now.Mono < f.skipped[id.Name()] && !slices.Contains(q.group.members, id)
 	})
-	l := &s.lanes[q.lane]
+	s := &f.schedulers[q.priority]
 	for i := range members {
-		place := (turn + i) % len(members)
-		if peer := members[place].Name(); s.env.Send(peer, m) {
-			// A slow link looks like a dead one, so the wait for a present member grows with the failures.
-			wait := l.timeout
-			if place < len(q.group.members) {
+		member := (next + i) % len(members)
+		if peer := members[member].Name(); f.env.Send(peer, m) {
+			// A slow link looks like a dead one, so the wait for a current member grows with the failures.
+			wait := s.timeout
+			if member < len(q.group.members) {
 				wait *= time.Duration(min(1+q.failures/len(members), 4))
 			}
-			q.flight = &flight{id: m.ID, peer: peer, place: place, wants: wants, sent: now.Mono, deadline: now.Mono + wait}
-			s.flights[m.ID] = q
-			l.flights++
+			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, sent: now.Mono, deadline: now.Mono + wait}
+			f.flights[m.ID] = q
+			s.flights++
 			return true
 		}
 	}
-	q.postpone(now, wants, turn)
-	q.falter(now)
+	q.postpone(now, requests, next)
+	q.backOff(now)
 	return false
 }
 
-// prune drops the wants that are met, and moves to the bulk lane those that have failed for a while.
-func (s *Fetcher) prune(now node.Now, q *queue) {
-	q.wants = slices.DeleteFunc(q.wants, func(w *want) bool {
-		if len(w.MissingFrom(q.group.id)) == 0 {
+// prune drops the requests that are done, and gives Bulk priority to those that have failed for a while.
+func (f *Fetcher) prune(now node.Now, q *queue) {
+	q.requests = slices.DeleteFunc(q.requests, func(r *pending) bool {
+		if len(r.MissingFrom(q.group.id)) == 0 {
 			return true
 		}
-		demoted := q.lane != Bulk && w.tries > 0 && now.Mono-w.since > demoteAfter
+		demoted := q.priority != Bulk && r.tries > 0 && now.Mono-r.since > demoteAfter
 		if demoted {
-			s.enqueue(&q.group.queues[Bulk], w)
+			f.enqueue(&q.group.queues[Bulk], r)
 		}
 		return demoted
 	})
 }
 
-// choose returns the want that has been due for longest (the newest, of equals) with its neighbours, and
-// the member to ask. Neighbours that were tried more often are left out: they could fill every reply.
-func (q *queue) choose(now node.Now) (wants []*want, turn int) {
-	if len(q.wants) == 0 {
+// choose returns the request that has been due for longest (on a tie, the newest) with those of adjacent seconds, and
+// the index of the member to ask. It leaves out adjacent requests that were tried more often, because they could fill
+// every reply.
+func (q *queue) choose(now node.Now) (requests []*pending, next int) {
+	if len(q.requests) == 0 {
 		return nil, 0
 	}
-	lead := q.wants[0]
-	for _, w := range q.wants {
-		if w.due <= lead.due {
-			lead = w
+	lead := q.requests[0]
+	for _, r := range q.requests {
+		if r.due <= lead.due {
+			lead = r
 		}
 	}
 	if lead.due > now.Mono {
-		q.idle = lead.due
+		q.idleUntil = lead.due
 		return nil, 0
 	}
-	if turn = lead.place; lead.tries == 0 {
-		turn = q.favourite
+	next = lead.member
+	if lead.tries == 0 {
+		next = q.preferred
 	}
 	form := lead.form()
-	wants = slices.DeleteFunc(slices.Clone(q.wants), func(w *want) bool { return w.form() != form })
-	first := slices.Index(wants, lead)
+	requests = slices.DeleteFunc(slices.Clone(q.requests), func(r *pending) bool { return r.form() != form })
+	first := slices.Index(requests, lead)
 	last := first
-	second := func(i int) reading.Second { return wants[i].Second() }
-	for first > 0 && wants[first-1].tries <= lead.tries && second(first)-second(first-1) <= 1 && second(last)-second(first-1) < mostSeconds {
+	second := func(i int) reading.Second { return requests[i].Second() }
+	for first > 0 && requests[first-1].tries <= lead.tries && second(first)-second(first-1) <= 1 && second(last)-second(first-1) < maxSeconds {
 		first--
 	}
-	for last+1 < len(wants) && wants[last+1].tries <= lead.tries && second(last+1)-second(last) <= 1 && second(last+1)-second(first) < mostSeconds {
+	for last+1 < len(requests) && requests[last+1].tries <= lead.tries && second(last+1)-second(last) <= 1 && second(last+1)-second(first) < maxSeconds {
 		last++
 	}
-	return wants[first : last+1], turn
+	return requests[first : last+1], next
 }
 
-func spansOwed(wants []*want, id city.StationID) (spans []grid.Span) {
+func missingSpans(requests []*pending, id city.StationID) (spans []grid.Span) {
 	var all, previous []grid.Cell
-	for _, w := range wants {
-		if cells := w.MissingFrom(id); !slices.Equal(cells, previous) {
-			all, previous = append(all, cells...), cells
+	for _, r := range requests {
+		if cells := r.MissingFrom(id); !slices.Equal(cells, previous) {
+			all = append(all, cells...)
+			previous = cells
 		}
 	}
 	slices.Sort(all)
@@ -257,88 +272,100 @@ func spansOwed(wants []*want, id city.StationID) (spans []grid.Span) {
 	return spans
 }
 
-// Fetched closes a fetch. Its frames must have been offered to the wants first.
-func (s *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
-	q := s.flights[m.ID]
+// Fetched handles the reply to a fetch. The caller must have offered the reply's frames to its requests first.
+func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
+	q := f.flights[m.ID]
 	switch {
 	case q == nil:
 		return
 	case len(m.Frames)+len(m.Extracts) == 0:
-		s.fail(now, q)
+		f.fail(now, q)
 		return
 	}
-	f := s.land(q)
-	unmet := slices.DeleteFunc(f.wants, func(w *want) bool { return w.Second() > m.Through || len(w.MissingFrom(q.group.id)) == 0 })
-	q.postpone(now, unmet, f.place)
-	if q.failures = 0; len(unmet) == 0 {
-		q.favourite = f.place
+	flight := f.finishFlight(q)
+	unmet := slices.DeleteFunc(flight.requests, func(r *pending) bool { return r.Second() > m.Through || len(r.MissingFrom(q.group.id)) == 0 })
+	q.postpone(now, unmet, flight.member)
+	q.failures = 0
+	if len(unmet) == 0 {
+		q.preferred = flight.member
 	}
-	if q.lane != Live {
-		s.pace(now, q, now.Mono-f.sent, m)
+	if q.priority != Live {
+		f.pace(now, q, now.Mono-flight.sent, m)
 	}
 }
 
-// pace charges history to its lane's rate. That bounds the total, but not what one station bears.
-// A slow reply means a narrow uplink or a busy machine, so the group is then left alone for twice as long.
-func (s *Fetcher) pace(now node.Now, q *queue, took time.Duration, m *wire.FetchReply) {
-	const burst, prompt = 250 * time.Millisecond, 40 * time.Millisecond
-	l := &s.lanes[q.lane]
+// pace charges a reply to its priority's rate. That bounds the total, but not the load on one station. A slow reply
+// means a narrow uplink or a busy machine, so the group is then left alone for twice as long as the reply took.
+func (f *Fetcher) pace(now node.Now, q *queue, took time.Duration, m *wire.FetchReply) {
+	const burst, quickReply = 250 * time.Millisecond, 40 * time.Millisecond
+	s := &f.schedulers[q.priority]
 	bytes := max(m.Read, 0) / readsPerByte
 	for _, encoded := range slices.Concat(m.Frames, m.Extracts) {
 		bytes += len(encoded)
 	}
-	l.paidAt = max(l.paidAt, now.Mono-burst) + time.Duration(float64(bytes)/l.rate*float64(time.Second))
-	q.rest = now.Mono + min(2*(took-prompt), longestRest)
+	s.throttledUntil = max(s.throttledUntil, now.Mono-burst) + time.Duration(float64(bytes)/s.rate*float64(time.Second))
+	q.pausedUntil = now.Mono + min(2*(took-quickReply), maxBackoff)
 }
 
-func (s *Fetcher) land(q *queue) *flight {
-	f, l := q.flight, &s.lanes[q.lane]
-	delete(s.flights, f.id)
-	q.flight, l.flights, l.stirred = nil, l.flights-1, true
-	return f
+// finishFlight removes and returns a queue's fetch in flight.
+func (f *Fetcher) finishFlight(q *queue) *flight {
+	flight := q.flight
+	s := &f.schedulers[q.priority]
+	delete(f.flights, flight.id)
+	q.flight = nil
+	s.flights--
+	s.dirty = true
+	return flight
 }
 
 // abandon gives up on a fetch that will have no reply.
-func (s *Fetcher) abandon(now node.Now, q *queue) {
-	if q.flight.place >= len(q.group.members) {
-		s.shunned[q.flight.peer] = now.Mono + shunFor
+func (f *Fetcher) abandon(now node.Now, q *queue) {
+	if q.flight.member >= len(q.group.members) {
+		f.skipped[q.flight.peer] = now.Mono + skipFor
 	}
-	s.fail(now, q)
+	f.fail(now, q)
 }
 
-func (s *Fetcher) fail(now node.Now, q *queue) {
-	f := s.land(q)
-	q.postpone(now, f.wants, f.place)
-	q.favourite = q.group.after(f.place)
-	q.falter(now)
+func (f *Fetcher) fail(now node.Now, q *queue) {
+	flight := f.finishFlight(q)
+	q.postpone(now, flight.requests, flight.member)
+	q.preferred = q.group.after(flight.member)
+	q.backOff(now)
 }
 
-// postpone lets each want try all the members at once, before any former one, and then wait longer after each round of them.
-func (q *queue) postpone(now node.Now, wants []*want, tried int) {
-	for _, w := range wants {
-		w.tries++
-		if w.due, w.place = now.Mono, tried+1; w.tries < len(q.group.members) {
-			w.place = q.group.after(tried)
+// postpone schedules the retry of some requests. Each tries all current members without a pause, before any former one,
+// and waits longer after each pass through the members.
+func (q *queue) postpone(now node.Now, requests []*pending, tried int) {
+	for _, r := range requests {
+		r.tries++
+		r.due = now.Mono
+		r.member = tried + 1
+		if r.tries < len(q.group.members) {
+			r.member = q.group.after(tried)
 		}
-		if w.tries%city.GroupSize == 0 {
-			w.due += min(50*time.Millisecond<<min(w.tries/city.GroupSize, 10), longestWait)
+		if r.tries%city.GroupSize == 0 {
+			r.due += min(50*time.Millisecond<<min(r.tries/city.GroupSize, 10), maxRetryWait)
 		}
 	}
 }
 
-func (q *queue) falter(now node.Now) {
+// backOff counts a failure, and pauses the queue for longer the more there were in a row.
+func (q *queue) backOff(now node.Now) {
 	q.failures++
-	q.rest = now.Mono + min(time.Duration(q.failures/city.GroupSize)*50*time.Millisecond, longestRest)
+	q.pausedUntil = now.Mono + min(time.Duration(q.failures/city.GroupSize)*50*time.Millisecond, maxBackoff)
 }
 
-// forgive makes all of a queue's wants due at once.
-func (s *Fetcher) forgive(now node.Now, q *queue) {
+// resetBackoff makes all of a queue's requests due at once.
+func (f *Fetcher) resetBackoff(now node.Now, q *queue) {
 	if q.flight != nil && q.failures > 0 {
-		s.land(q)
+		f.finishFlight(q)
 	}
-	for _, w := range q.wants {
-		w.tries, w.due = 0, 0
+	for _, r := range q.requests {
+		r.tries = 0
+		r.due = 0
 	}
-	q.failures, q.rest, q.idle = 0, now.Mono, 0
-	s.lanes[q.lane].stirred = true
+	q.failures = 0
+	q.pausedUntil = now.Mono
+	q.idleUntil = 0
+	f.schedulers[q.priority].dirty = true
 }

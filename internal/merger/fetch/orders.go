@@ -10,11 +10,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Orders are one group's orders for thinning, each cell's encoded.
+// Orders tell one group which cells to thin and how. Each value is a cell's encoding by thinning.AppendOrder.
 type Orders map[grid.Cell][]byte
 
-// beyond returns, end to end, the orders that are not among the old ones.
-func (o Orders) beyond(old Orders) (encoded []byte) {
+// changedSince returns, concatenated, the orders that differ from the old ones.
+func (o Orders) changedSince(old Orders) (encoded []byte) {
 	for _, cell := range slices.Sorted(maps.Keys(o)) {
 		if !bytes.Equal(o[cell], old[cell]) {
 			encoded = append(encoded, o[cell]...)
@@ -23,27 +23,28 @@ func (o Orders) beyond(old Orders) (encoded []byte) {
 	return encoded
 }
 
-// Order sets the orders of all groups. A query that comes or goes changes those of few cells, and only they are sent.
-// An order that is withdrawn takes a whole Follow, unless the cell has only moved: then the group has nothing to apply it to.
-func (s *Fetcher) Order(orders map[city.StationID]Orders) {
+// Order sets the thinning orders of all groups. Adding or removing a query changes the orders of few cells, so only
+// those are sent. To withdraw an order the whole subscription is sent again. That is not needed if the cell has only
+// moved to another group, because the old group then has no readings to apply the order to.
+func (f *Fetcher) Order(orders map[city.StationID]Orders) {
 	ordered := Orders{}
 	for _, o := range orders {
 		maps.Copy(ordered, o)
 	}
-	for _, m := range s.members {
+	for _, m := range f.members {
 		for _, g := range m.groups {
-			changed := orders[g.id].beyond(g.orders)
-			if ordered.lacksAny(g.orders) || len(changed) > 0 && !s.env.Send(m.name, &wire.UpdateThinning{Group: g.id, Thinning: changed}) {
+			changed := orders[g.id].changedSince(g.orders)
+			if ordered.missesAny(g.orders) || len(changed) > 0 && !f.env.Send(m.name, &wire.UpdateThinning{Group: g.id, Thinning: changed}) {
 				m.due = 0
 			}
 		}
 	}
-	for id, g := range s.groups {
+	for id, g := range f.groups {
 		g.orders = orders[id]
 	}
 }
 
-func (o Orders) lacksAny(others Orders) bool {
+func (o Orders) missesAny(others Orders) bool {
 	for cell := range others {
 		if o[cell] == nil {
 			return true

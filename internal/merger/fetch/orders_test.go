@@ -11,15 +11,15 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-type postbox struct {
+type recordingEnv struct {
 	node.Env
 	sent []string
 }
 
-func (p *postbox) Send(_ string, m wire.Message) bool {
+func (p *recordingEnv) Send(_ string, m wire.Message) bool {
 	switch m := m.(type) {
 	case *wire.SubscribeFrames:
-		p.sent = append(p.sent, fmt.Sprintf("follow %s", m.Groups[0].Thinning))
+		p.sent = append(p.sent, fmt.Sprintf("subscription %s", m.Groups[0].Thinning))
 	case *wire.UpdateThinning:
 		p.sent = append(p.sent, fmt.Sprintf("amend %s", m.Thinning))
 	}
@@ -27,7 +27,7 @@ func (p *postbox) Send(_ string, m wire.Message) bool {
 }
 
 func TestOnlyTheOrdersThatChangeAreSentUnlessOneIsWithdrawn(t *testing.T) {
-	box := &postbox{}
+	box := &recordingEnv{}
 	s := New(box, &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0}}}}, rate)
 	s.Need([]city.StationID{0})
 	a, b, c := []byte("a"), []byte("b"), []byte("c")
@@ -35,7 +35,7 @@ func TestOnlyTheOrdersThatChangeAreSentUnlessOneIsWithdrawn(t *testing.T) {
 		s.Order(map[city.StationID]Orders{0: orders})
 		s.RenewSubscriptions(node.Now{})
 	}
-	if want := []string{"follow ab", "amend c", "follow c"}; !slices.Equal(box.sent, want) {
+	if want := []string{"subscription ab", "amend c", "subscription c"}; !slices.Equal(box.sent, want) {
 		t.Errorf("sent %q, want %q", box.sent, want)
 	}
 }

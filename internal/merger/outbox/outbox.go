@@ -1,7 +1,7 @@
 // Package outbox hands a merger's answers to the gateways.
 //
-// Answers go out in numbered batches to whoever is tailing. Nothing waits for a gateway: one that
-// is slow, or away, sees a jump in the numbers and recalls what it missed.
+// Answers go out in numbered batches to every subscribed gateway. Nothing waits for a gateway: one that is slow or
+// disconnected sees a jump in the numbers, and asks for a replay of what it missed.
 package outbox
 
 import (
@@ -15,27 +15,27 @@ import (
 )
 
 const (
-	keepFor     = limits.MergerRetention
-	keepBytes   = 2 << 30   // five minutes of over 100,000 queries
-	batchBytes  = 128 << 10 // small enough that gateways start on one while the next is on its way
-	recallBytes = 1 << 20
-	mostTails   = 1024
-	// A batch without answers goes out after this long without one, so that gateways
-	// notice a lost last batch, and learn the time even when no query is due.
-	beat = limits.AnswerKeepAlive
+	keepFor        = limits.MergerRetention
+	keepBytes      = 2 << 30   // five minutes of over 100,000 queries
+	batchBytes     = 128 << 10 // small enough that gateways start on one while the next is on its way
+	replayBytes    = 1 << 20
+	maxSubscribers = 1024
+	// After this long without a batch, an empty one is sent, so that gateways notice a lost last batch, and learn the time
+	// even when no query is due.
+	keepAlive = limits.AnswerKeepAlive
 )
 
-// An Outbox is one run's batches.
+// An Outbox holds the batches of one run of a merger, that is, of one process.
 type Outbox struct {
-	env     node.Env
-	run     uint64
-	newest  reading.Second
-	next    []byte  // answers for the next batch
-	batches []batch // oldest first
-	number  uint64  // of the newest batch
-	size    int
-	sent    time.Duration
-	tails   []tail
+	env         node.Env
+	run         uint64
+	newest      reading.Second // that any group has sealed
+	next        []byte         // answers for the next batch
+	batches     []batch        // oldest first
+	number      uint64         // of the newest batch
+	size        int
+	sent        time.Duration
+	subscribers []subscriber
 }
 
 type batch struct {
@@ -44,7 +44,7 @@ type batch struct {
 	answers []byte
 }
 
-type tail struct {
+type subscriber struct {
 	gateway string
 	until   time.Duration
 }
@@ -71,8 +71,8 @@ func (o *Outbox) Flush(now node.Now) {
 		o.size += len(o.next)
 		o.next = o.next[:0]
 		o.broadcast(now, o.batch(o.number))
-	case now.Mono-o.sent >= beat:
-		o.broadcast(now, o.mark())
+	case now.Mono-o.sent >= keepAlive:
+		o.broadcast(now, o.position())
 	}
 	for len(o.batches) > 0 && (now.Mono-o.batches[0].made > keepFor || o.size > keepBytes) {
 		o.size -= len(o.batches[0].answers)
@@ -83,19 +83,19 @@ func (o *Outbox) Flush(now node.Now) {
 
 func (o *Outbox) broadcast(now node.Now, a wire.Answers) {
 	o.sent = now.Mono
-	o.tails = slices.DeleteFunc(o.tails, func(t tail) bool { return t.until < now.Mono })
-	for _, t := range o.tails {
-		o.env.Send(t.gateway, &a)
+	o.subscribers = slices.DeleteFunc(o.subscribers, func(s subscriber) bool { return s.until < now.Mono })
+	for _, s := range o.subscribers {
+		o.env.Send(s.gateway, &a)
 	}
 }
 
-// Subscribe begins or renews a gateway's lease.
+// Subscribe starts or renews a gateway's subscription, which expires unless it is renewed.
 func (o *Outbox) Subscribe(now node.Now, gateway string) {
-	o.tails = slices.DeleteFunc(o.tails, func(t tail) bool { return t.gateway == gateway })
-	if len(o.tails) < mostTails {
-		o.tails = append(o.tails, tail{gateway, now.Mono + limits.AnswerLease})
-		mark := o.mark()
-		o.env.Send(gateway, &mark)
+	o.subscribers = slices.DeleteFunc(o.subscribers, func(s subscriber) bool { return s.gateway == gateway })
+	if len(o.subscribers) < maxSubscribers {
+		o.subscribers = append(o.subscribers, subscriber{gateway, now.Mono + limits.AnswerLease})
+		position := o.position()
+		o.env.Send(gateway, &position)
 	}
 }
 
@@ -104,7 +104,7 @@ func (o *Outbox) Replay(gateway string, r *wire.ReplayRequest) {
 	var reply wire.ReplayReply
 	if r.Run == o.run {
 		size := 0
-		for n := min(r.To, o.number); n >= max(r.From, o.oldest()) && size < recallBytes; n-- {
+		for n := min(r.To, o.number); n >= max(r.From, o.oldest()) && size < replayBytes; n-- {
 			b := o.batch(n)
 			reply.Batches = append(reply.Batches, b)
 			size += len(b.Answers)
@@ -119,8 +119,8 @@ func (o *Outbox) Size() int { return o.size }
 
 func (o *Outbox) oldest() uint64 { return o.number + 1 - uint64(len(o.batches)) }
 
-// mark is a batch without answers, which says how far the numbers have got.
-func (o *Outbox) mark() wire.Answers {
+// position returns a batch without answers, which tells a gateway the oldest and newest batch numbers.
+func (o *Outbox) position() wire.Answers {
 	return wire.Answers{Run: o.run, Number: o.number, Oldest: o.oldest(), Newest: o.newest}
 }
 

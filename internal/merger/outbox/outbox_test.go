@@ -39,7 +39,7 @@ func TestBatchesGoToAGatewayOnlyWhileItsLeaseLasts(t *testing.T) {
 	}
 }
 
-func TestTheLastFiveMinutesCanBeRecalledNewestFirst(t *testing.T) {
+func TestTheLastFiveMinutesCanBeReplayedNewestFirst(t *testing.T) {
 	g := &gateway{}
 	o := New(g, 9)
 	for s := 1; s <= 1000; s++ {

@@ -1,8 +1,8 @@
-// Package timeline records what is known about each second, as runs of like seconds.
+// Package timeline records what is missing from each second of a query, run-length encoded.
 //
-// A window may be an hour long, and is asked every second whether it is whole. Its seconds are
-// nearly always alike: all whole, or all lacking the same station since it fell silent. So they
-// are kept as runs, and every question costs in proportion to the runs, not to the seconds.
+// A window may be an hour long, and is asked every second whether it is complete. Its seconds are nearly always alike:
+// all complete, or all missing the same station since it went silent. So they are kept as runs of equal seconds, and
+// the cost of an operation grows with the number of runs.
 package timeline
 
 import (
@@ -14,17 +14,18 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Missing is what one second of an area is short of. The zero Lack is a whole second.
+// Missing is the part of an area whose data for one second has not arrived. The zero value means that the second is
+// complete.
 type Missing struct {
 	Weight   float64          // how much of the area, in cells
-	Stations []city.StationID // who owes it, in order
+	Stations []city.StationID // the groups that should have sent it, in order
 }
 
-// None reports whether nothing is lacking.
-func (l Missing) None() bool { return len(l.Stations) == 0 }
+// None reports whether nothing is missing.
+func (m Missing) None() bool { return len(m.Stations) == 0 }
 
-func (l Missing) equal(m Missing) bool {
-	return l.Weight == m.Weight && slices.Equal(l.Stations, m.Stations)
+func (m Missing) equal(other Missing) bool {
+	return m.Weight == other.Weight && slices.Equal(m.Stations, other.Stations)
 }
 
 // A Run is the seconds from From up to, but not including, To.
@@ -34,31 +35,31 @@ type Run struct {
 	Unknown  bool // nothing is known of them
 }
 
-// Complete reports whether the run's seconds are known to lack nothing.
+// Complete reports whether the run's seconds are known to be complete.
 func (r Run) Complete() bool { return !r.Unknown && r.Missing.None() }
 
-// A Timeline is blank until it is set. Like a Run's, its ranges leave out their ends.
+// A Timeline's seconds are unknown until they are set. Its methods take half-open ranges [from, to).
 type Timeline struct {
-	runs []Run // in order, none blank, and no two alike that touch
+	runs []Run // in order, none unknown, and no two adjacent ones equal
 }
 
-// Set records the same lack for a range of seconds.
-func (t *Timeline) Set(from, to reading.Second, lack Missing) {
+// Set records that the same is missing from every second of a range.
+func (t *Timeline) Set(from, to reading.Second, missing Missing) {
 	if from >= to {
 		return
 	}
-	if n := len(t.runs); n > 0 && t.runs[n-1].To == from && t.runs[n-1].Missing.equal(lack) {
+	if n := len(t.runs); n > 0 && t.runs[n-1].To == from && t.runs[n-1].Missing.equal(missing) {
 		t.runs[n-1].To = to
 		return
 	}
 	t.Clear(from, to)
 	i := t.find(from)
-	t.runs = slices.Insert(t.runs, i, Run{From: from, To: to, Missing: lack})
+	t.runs = slices.Insert(t.runs, i, Run{From: from, To: to, Missing: missing})
 	t.join(i + 1)
 	t.join(i)
 }
 
-// Clear makes a range blank.
+// Clear makes a range unknown.
 func (t *Timeline) Clear(from, to reading.Second) {
 	first := t.find(from)
 	end := first
@@ -78,7 +79,7 @@ func (t *Timeline) Clear(from, to reading.Second) {
 	t.runs = slices.Replace(t.runs, first, end, kept...)
 }
 
-// Forget makes everything before a second blank.
+// Forget makes everything before a second unknown.
 func (t *Timeline) Forget(before reading.Second) {
 	for len(t.runs) > 0 && t.runs[0].To <= before {
 		t.runs = t.runs[1:]
@@ -88,7 +89,7 @@ func (t *Timeline) Forget(before reading.Second) {
 	}
 }
 
-// Complete reports whether every second of a range is known to lack nothing.
+// Complete reports whether every second of a range is known to be complete.
 func (t *Timeline) Complete(from, to reading.Second) bool {
 	i := t.find(from)
 	return i < len(t.runs) && t.runs[i].From <= from && to <= t.runs[i].To && t.runs[i].Missing.None()
@@ -102,7 +103,7 @@ func (t *Timeline) At(s reading.Second) Run {
 	return Run{From: s, To: s + 1, Unknown: true}
 }
 
-// Runs yields the runs that make up a range, blank ones too, oldest first.
+// Runs yields the runs that make up a range, unknown ones too, oldest first.
 func (t *Timeline) Runs(from, to reading.Second) iter.Seq[Run] {
 	return func(yield func(Run) bool) {
 		for at, i := from, t.find(from); at < to; {
@@ -123,7 +124,7 @@ func (t *Timeline) Runs(from, to reading.Second) iter.Seq[Run] {
 	}
 }
 
-// Newest returns the newest run that is not blank.
+// Newest returns the newest run that is not unknown.
 func (t *Timeline) Newest() (Run, bool) {
 	if len(t.runs) == 0 {
 		return Run{}, false
@@ -131,7 +132,7 @@ func (t *Timeline) Newest() (Run, bool) {
 	return t.runs[len(t.runs)-1], true
 }
 
-// Seconds counts the seconds that are not blank.
+// Seconds counts the seconds that are not unknown.
 func (t *Timeline) Seconds() (n int) {
 	for _, r := range t.runs {
 		n += int(r.To - r.From)
@@ -144,7 +145,7 @@ func (t *Timeline) find(s reading.Second) int {
 	return sort.Search(len(t.runs), func(i int) bool { return t.runs[i].To > s })
 }
 
-// join makes one run of run i and the one before it, if they touch and are alike.
+// join makes one run of run i and the one before it, if they are adjacent and equal.
 func (t *Timeline) join(i int) {
 	if i > 0 && i < len(t.runs) && t.runs[i-1].To == t.runs[i].From && t.runs[i-1].Missing.equal(t.runs[i].Missing) {
 		t.runs[i-1].To = t.runs[i].To

@@ -11,24 +11,24 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-// oneCell opens an account of cell 0, whose home is station 5.
+// oneCell opens a Coverage of cell 0, whose home is station 5.
 func oneCell(t *testing.T) (*Coverage, Footprint) {
 	c, err := city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 5}, {ID: 6, Lon: 0.01}, {ID: 7, Lat: 0.01}}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	atlas := NewTerritory(c, []city.StationID{5, 6})
-	reach := atlas.Footprint(area.NewCover(&c.Grid, area.Area{{{{X: 10, Y: 10}, {X: 900, Y: 10}, {X: 10, Y: 900}}}}))
-	return atlas.Open(reach), reach
+	territory := NewTerritory(c, []city.StationID{5, 6})
+	footprint := territory.Footprint(area.NewCover(&c.Grid, area.Area{{{{X: 10, Y: 10}, {X: 900, Y: 10}, {X: 10, Y: 900}}}}))
+	return territory.Open(footprint), footprint
 }
 
-func TestACellIsSettledOnlyByDisjointSlots(t *testing.T) {
+func TestACellIsCompleteOnlyWithDisjointSlots(t *testing.T) {
 	a, _ := oneCell(t)
 	for i, step := range []struct {
-		cell    grid.Cell
-		slots   reading.Slots
-		want    Result
-		settled bool
+		cell     grid.Cell
+		slots    reading.Slots
+		want     Result
+		complete bool
 	}{
 		{0, 0x0f, Taken, false},
 		{0, 0x0f, Unwanted, false},
@@ -39,22 +39,22 @@ func TestACellIsSettledOnlyByDisjointSlots(t *testing.T) {
 		{0, ^reading.Slots(0x0f), Taken, true},
 		{0, reading.AllSlots, Unwanted, true},
 	} {
-		if got := a.Take(step.cell, step.slots); got != step.want || a.Complete() != step.settled {
-			t.Fatalf("step %d: got verdict %d, settled %v", i, got, a.Complete())
+		if got := a.Take(step.cell, step.slots); got != step.want || a.Complete() != step.complete {
+			t.Fatalf("step %d: got result %d, complete %v", i, got, a.Complete())
 		}
 	}
 }
 
-func TestALoanMovesTheBlameButBothGroupsAreAsked(t *testing.T) {
-	a, reach := oneCell(t)
-	all := a.Missing(reach)
-	loan := frame.Transfer{Cell: 0, Slots: 0xffff, To: 7}
-	a.Take(0, ^loan.Slots)
-	if !a.RecordTransfer(loan) || a.RecordTransfer(loan) {
-		t.Error("a loan must be news once")
+func TestATransferChangesWhichGroupIsMissingButBothAreAsked(t *testing.T) {
+	a, footprint := oneCell(t)
+	all := a.Missing(footprint)
+	transfer := frame.Transfer{Cell: 0, Slots: 0xffff, To: 7}
+	a.Take(0, ^transfer.Slots)
+	if !a.RecordTransfer(transfer) || a.RecordTransfer(transfer) {
+		t.Error("a transfer must be news once")
 	}
-	if lack := a.Missing(reach); lack.Weight != all.Weight/4 || !slices.Equal(lack.Stations, []city.StationID{7}) {
-		t.Errorf("lack went from %+v to %+v", all, lack)
+	if missing := a.Missing(footprint); missing.Weight != all.Weight/4 || !slices.Equal(missing.Stations, []city.StationID{7}) {
+		t.Errorf("missing went from %+v to %+v", all, missing)
 	}
 	if !slices.Equal(a.Sources(), []city.StationID{5, 7}) || len(a.MissingFrom(5)) != 1 || len(a.MissingFrom(7)) != 1 || len(a.MissingFrom(6)) != 0 {
 		t.Errorf("sources are %v", a.Sources())

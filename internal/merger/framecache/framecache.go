@@ -1,9 +1,9 @@
 // Package framecache keeps the newest frames in memory, to fill the windows of new queries.
 //
-// It is only a cache. It may hold a share twice or not at all, since whoever reads it goes by
-// the slots, and fetches what it does not find.
+// It is only a cache. It may hold a share twice or not at all, since its reader counts each slot once, and fetches what
+// it does not find.
 //
-// Frames are kept encoded. Decoded, a minute of a city is millions of pointers for the collector to follow.
+// Frames are kept encoded. Decoded, a minute of a city is millions of pointers for the garbage collector to scan.
 package framecache
 
 import (
@@ -25,14 +25,14 @@ type Frame struct {
 	Thinned []pane.Thinned
 }
 
-// A kept frame is one that has been checked.
-type kept struct {
+// An entry is a cached frame. It was checked when it was first decoded.
+type entry struct {
 	encoded []byte
 	thinned []pane.Thinned
 }
 
 // size is about the memory that the frame takes.
-func (k *kept) size() int {
+func (k *entry) size() int {
 	size := int(unsafe.Sizeof(*k)) + cap(k.encoded)
 	for _, t := range k.thinned {
 		size += t.Whole.Size()
@@ -46,30 +46,30 @@ func (k *kept) size() int {
 // A Store holds the newest seconds that fit in its budget.
 type Store struct {
 	budget, size int
-	seconds      map[reading.Second]map[city.StationID][]kept
+	seconds      map[reading.Second]map[city.StationID][]entry
 	order        []reading.Second // the keys of seconds, oldest first
-	floor        reading.Second   // older seconds were let go, and are not taken in again
+	floor        reading.Second   // older seconds were evicted, and are not cached again
 }
 
 // NewStore returns a store that holds about the given number of bytes.
 func NewStore(budget int) *Store {
-	return &Store{budget: budget, seconds: map[reading.Second]map[city.StationID][]kept{}}
+	return &Store{budget: budget, seconds: map[reading.Second]map[city.StationID][]entry{}}
 }
 
 // Add keeps a frame, unless it is too old or is kept already.
 func (s *Store) Add(f *Frame) {
-	same := func(k kept) bool { return bytes.Equal(f.Encoded, k.encoded) }
+	same := func(k entry) bool { return bytes.Equal(f.Encoded, k.encoded) }
 	if f.Second < s.floor || slices.ContainsFunc(s.seconds[f.Second][f.Group], same) {
 		return
 	}
 	groups := s.seconds[f.Second]
 	if groups == nil {
-		groups = map[city.StationID][]kept{}
+		groups = map[city.StationID][]entry{}
 		s.seconds[f.Second] = groups
 		i, _ := slices.BinarySearch(s.order, f.Second)
 		s.order = slices.Insert(s.order, i, f.Second)
 	}
-	k := kept{f.Encoded, f.Thinned}
+	k := entry{f.Encoded, f.Thinned}
 	groups[f.Group] = append(groups[f.Group], k)
 	s.size += k.size()
 	for s.size > s.budget {
@@ -77,7 +77,7 @@ func (s *Store) Add(f *Frame) {
 	}
 }
 
-// Forget lets go of the seconds before the given one.
+// Forget evicts the seconds before the given one.
 func (s *Store) Forget(before reading.Second) {
 	s.floor = max(s.floor, before)
 	for ; len(s.order) > 0 && s.order[0] < before; s.order = s.order[1:] {

@@ -13,17 +13,17 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// members replies to each fetch a tick later, by a rule.
+// members is a fake group, which replies to each fetch a tick later.
 type members struct {
 	node.Env
-	supply  *Fetcher
-	now     node.Now
-	wants   map[reading.Second]*need
-	has     func(peer string, s reading.Second) bool
-	dead    string
-	replies []func()
-	asked   []string
-	bytes   int
+	fetcher  *Fetcher
+	now      node.Now
+	requests map[reading.Second]*need
+	has      func(peer string, s reading.Second) bool
+	dead     string
+	replies  []func()
+	asked    []string
+	bytes    int
 }
 
 type need struct {
@@ -46,12 +46,12 @@ func (n *need) Pushdown([]grid.Span) []byte { return nil }
 const rate = 1 << 20
 
 func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *members {
-	m := &members{has: has, wants: map[reading.Second]*need{}}
+	m := &members{has: has, requests: map[reading.Second]*need{}}
 	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, InitialMembers: []city.StationID{0, 1, 9}}}}
-	m.supply = New(m, v, rate)
+	m.fetcher = New(m, v, rate)
 	for s := range seconds {
-		m.wants[s] = &need{second: s}
-		m.supply.Ask(m.now, 0, Bulk, m.wants[s])
+		m.requests[s] = &need{second: s}
+		m.fetcher.Ask(m.now, 0, Bulk, m.requests[s])
 	}
 	return m
 }
@@ -65,11 +65,11 @@ func (m *members) Send(to string, message wire.Message) bool {
 		reply := &wire.FetchReply{ID: f.ID, Through: f.To}
 		for s := f.From; s <= f.To; s++ {
 			if m.has(to, s) {
-				m.wants[s].met, m.bytes = true, m.bytes+10_000
+				m.requests[s].met, m.bytes = true, m.bytes+10_000
 				reply.Frames = append(reply.Frames, make([]byte, 10_000))
 			}
 		}
-		m.supply.Fetched(m.now, reply)
+		m.fetcher.Fetched(m.now, reply)
 	})
 	return true
 }
@@ -79,9 +79,9 @@ func (m *members) run(d time.Duration) (unmet []reading.Second) {
 		for ; len(m.replies) > 0; m.replies = m.replies[1:] {
 			m.replies[0]()
 		}
-		m.supply.Fetch(m.now, true, true)
+		m.fetcher.Fetch(m.now, true, true)
 	}
-	for s, n := range m.wants {
+	for s, n := range m.requests {
 		if !n.met {
 			unmet = append(unmet, s)
 		}

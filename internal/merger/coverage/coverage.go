@@ -1,0 +1,267 @@
+// Package coverage makes sure that each slot of each cell of one second is counted exactly once.
+//
+// Frames come from leaders, from their successors, from fetches and from the cache, often twice. A Coverage ignores who
+// sent what. At first every slot of its cells is missing. It accepts a share only if all of the share's slots are still
+// missing, and is complete when none is. So a cell is complete only when disjoint sets of slots cover it, and nothing
+// can be counted twice.
+//
+// Slot transfers are only hints. They say which group to ask and which to report as missing, and never make a slot
+// count as received.
+package coverage
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Coverage tracks which slots of one second are still missing.
+type Coverage struct {
+	territory *Territory
+	pending   []*pendingHome   // by the home's index in the territory; nil when nothing of that home is missing
+	open      int              // how many of pending are not nil
+	transfers []frame.Transfer // in order of cell
+
+	unobserved []unobserved // by the home's index; nil until there is any
+}
+
+// A pendingHome is what is still missing of one home's cells.
+type pendingHome struct {
+	cells       []grid.Cell
+	slots       []reading.Slots // missing in each cell; nil while that is all of them
+	open        int             // cells in which something is missing
+	transferred bool            // some slots of its cells were transferred to another group
+}
+
+// Open returns a Coverage in which every slot of a footprint is missing.
+func (t *Territory) Open(f Footprint) *Coverage {
+	c := &Coverage{territory: t, pending: make([]*pendingHome, len(t.homes)), open: len(f.parts)}
+	pending := make([]pendingHome, len(f.parts))
+	for i, part := range f.parts {
+		pending[i] = pendingHome{cells: part.cells, open: len(part.cells)}
+		c.pending[part.home] = &pending[i]
+	}
+	return c
+}
+
+// Complete reports whether nothing is missing.
+func (c *Coverage) Complete() bool { return c.open == 0 }
+
+// Needs reports whether any slot of a cell is still missing.
+func (c *Coverage) Needs(cell grid.Cell) bool {
+	_, _, missing := c.find(cell)
+	return missing != 0
+}
+
+// A Result is a Coverage's decision about a share.
+type Result uint8
+
+const (
+	Taken    Result = iota // all its slots were missing, and now count as received
+	Unwanted               // none was: it is a repeat, or of a cell that is not needed
+	Overlaps               // only some were, so two groups disagree about who owned them
+)
+
+// Take offers a share. Its readings are to be counted if, and only if, it is Taken.
+func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {
+	home, i, missing := c.find(cell)
+	switch {
+	case slots&missing == 0:
+		return Unwanted
+	case slots&^missing != 0:
+		return Overlaps
+	}
+	c.markReceived(home, i, slots)
+	return Taken
+}
+
+// TakeAll takes either all of some shares, which are in order of cell, or none. It reports true if each was Taken.
+func (c *Coverage) TakeAll(shares []frame.Share) bool {
+	type position struct{ home, i int }
+	positions := make([]position, 0, 128)
+	for n, s := range shares {
+		home, i, missing := c.find(s.Cell)
+		if s.Slots == 0 || s.Slots&^missing != 0 || n > 0 && shares[n-1].Cell >= s.Cell {
+			return false
+		}
+		positions = append(positions, position{home, i})
+	}
+	for n, at := range positions {
+		c.markReceived(at.home, at.i, shares[n].Slots)
+	}
+	return true
+}
+
+func (c *Coverage) markReceived(home, i int, slots reading.Slots) {
+	p := c.pending[home]
+	if p.slots == nil {
+		p.slots = slices.Repeat([]reading.Slots{reading.AllSlots}, len(p.cells))
+	}
+	if p.slots[i] &^= slots; p.slots[i] != 0 {
+		return
+	}
+	if p.open--; p.open == 0 {
+		p.slots = nil
+		c.pending[home] = nil
+		c.open--
+	}
+}
+
+// RecordTransfer notes a slot transfer, and reports whether it is new and concerns slots that are still missing.
+func (c *Coverage) RecordTransfer(t frame.Transfer) bool {
+	home, _, missing := c.find(t.Cell)
+	if missing&t.Slots == 0 {
+		return false
+	}
+	known := c.transfersOf(t.Cell)
+	if slices.Contains(known, t) || len(known) >= maxTransfersPerCell {
+		return false
+	}
+	c.pending[home].transferred = true
+	c.transfers = slices.Insert(c.transfers, c.firstTransfer(t.Cell), t)
+	return true
+}
+
+const maxTransfersPerCell = 128
+
+func (c *Coverage) firstTransfer(cell grid.Cell) int {
+	i, _ := slices.BinarySearchFunc(c.transfers, cell, func(t frame.Transfer, cell grid.Cell) int { return int(t.Cell) - int(cell) })
+	return i
+}
+
+func (c *Coverage) transfersOf(cell grid.Cell) []frame.Transfer {
+	return c.transfers[c.firstTransfer(cell):c.firstTransfer(cell+1)]
+}
+
+// find returns the index of a cell's home, the cell's index in that pendingHome, and its missing slots.
+func (c *Coverage) find(cell grid.Cell) (home, i int, missing reading.Slots) {
+	home, ok := c.territory.homeOf(cell)
+	if !ok || c.pending[home] == nil {
+		return 0, 0, 0
+	}
+	i, ok = slices.BinarySearch(c.pending[home].cells, cell)
+	if !ok {
+		return 0, 0, 0
+	}
+	return home, i, c.pending[home].missing(i)
+}
+
+// untouched reports whether nothing has been received and no slot is known to be transferred.
+func (p *pendingHome) untouched() bool { return p.slots == nil && !p.transferred }
+
+func (p *pendingHome) missing(i int) reading.Slots {
+	if p.slots == nil {
+		return reading.AllSlots
+	}
+	return p.slots[i]
+}
+
+// Sources returns, in order, the groups that may have something that is missing. A home is among them even for slots
+// that it transferred, because it may make a further frame when they are transferred back.
+func (c *Coverage) Sources() (groups []city.StationID) {
+	for home, p := range c.pending {
+		if p != nil {
+			groups = append(groups, c.territory.homes[home])
+		}
+	}
+	for _, t := range c.transfers {
+		if _, _, missing := c.find(t.Cell); missing&t.Slots != 0 {
+			groups = append(groups, t.To)
+		}
+	}
+	slices.Sort(groups)
+	return slices.Compact(groups)
+}
+
+// MissingFrom returns the cells for which a group is one of the Sources. The caller must not change them.
+func (c *Coverage) MissingFrom(group city.StationID) (cells []grid.Cell) {
+	if home, ok := c.territory.index[group]; ok && c.pending[home] != nil {
+		cells = c.pending[home].openCells()
+	}
+	for _, t := range c.transfers {
+		if t.To != group {
+			continue
+		}
+		if _, _, missing := c.find(t.Cell); missing&t.Slots != 0 {
+			cells = append(cells, t.Cell)
+		}
+	}
+	return cells
+}
+
+func (p *pendingHome) openCells() (cells []grid.Cell) {
+	if p.open == len(p.cells) {
+		return slices.Clip(p.cells)
+	}
+	for i, cell := range p.cells {
+		if p.slots[i] != 0 {
+			cells = append(cells, cell)
+		}
+	}
+	return cells
+}
+
+// Awaits reports whether test is true of any group that is responsible for a missing slot.
+func (c *Coverage) Awaits(test func(city.StationID) bool) bool {
+	var responsible []city.StationID
+	for home, p := range c.pending {
+		if p == nil {
+			continue
+		}
+		for i, cell := range p.cells {
+			responsible = c.appendResponsible(responsible[:0], home, cell, p.missing(i))
+			if slices.ContainsFunc(responsible, test) {
+				return true
+			}
+			if p.untouched() {
+				break // the other cells are in the same state
+			}
+		}
+	}
+	return false
+}
+
+// appendResponsible appends the groups that should have sent some slots of a cell: those to which they were
+// transferred, and otherwise the home.
+func (c *Coverage) appendResponsible(groups []city.StationID, home int, cell grid.Cell, missing reading.Slots) []city.StationID {
+	atHome := missing
+	for _, t := range c.transfersOf(cell) {
+		if missing&t.Slots != 0 {
+			groups = append(groups, t.To)
+			atHome &^= t.Slots
+		}
+	}
+	if atHome != 0 {
+		groups = append(groups, c.territory.homes[home])
+	}
+	return groups
+}
+
+// Missing returns what is still missing of an area's footprint, which must lie within the one given to Open.
+func (c *Coverage) Missing(f Footprint) (m timeline.Missing) {
+	if c.Complete() {
+		return m
+	}
+	for _, part := range f.parts {
+		switch p := c.pending[part.home]; {
+		case p == nil:
+		case p.untouched():
+			m.Weight += part.weight
+			m.Stations = append(m.Stations, c.territory.homes[part.home])
+		default:
+			for i, cell := range p.cells {
+				if missing := p.missing(i); missing != 0 && f.cover.Touches(cell) {
+					m.Weight += f.cover.Weight(cell) * missing.Fraction()
+					m.Stations = c.appendResponsible(m.Stations, part.home, cell, missing)
+				}
+			}
+		}
+	}
+	slices.Sort(m.Stations)
+	m.Stations = slices.Compact(m.Stations)
+	return m
+}

@@ -1,0 +1,157 @@
+package coverage
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// A Territory is the cells that a pair of mergers answers for, arranged by their home stations. It is immutable.
+type Territory struct {
+	homes     []city.StationID // in order
+	index     map[city.StationID]int
+	cells     [][]grid.Cell // of each home, in order
+	homeIndex []int32       // by cell: its home's index in homes, or -1
+}
+
+// NewTerritory returns the territory of the cells whose homes are the given stations.
+func NewTerritory(c *city.City, homes []city.StationID) *Territory {
+	a := &Territory{homes: slices.Compact(slices.Sorted(slices.Values(homes))), index: map[city.StationID]int{}}
+	for i, id := range a.homes {
+		a.index[id] = i
+	}
+	a.cells = make([][]grid.Cell, len(a.homes))
+	a.homeIndex = slices.Repeat([]int32{-1}, c.Grid.Cells())
+	for cell := range grid.Cell(c.Grid.Cells()) {
+		if i, ok := a.index[c.Home(cell)]; ok {
+			a.cells[i] = append(a.cells[i], cell)
+			a.homeIndex[cell] = int32(i)
+		}
+	}
+	return a
+}
+
+// Homes returns the territory's stations, in order. The caller must not change them.
+func (t *Territory) Homes() []city.StationID { return t.homes }
+
+// IsHome reports whether a station is one of the Homes.
+func (t *Territory) IsHome(id city.StationID) bool {
+	_, ok := t.index[id]
+	return ok
+}
+
+// Size is the number of cells.
+func (t *Territory) Size() (cells int) {
+	for _, own := range t.cells {
+		cells += len(own)
+	}
+	return cells
+}
+
+// Cells returns the territory's cells, in order.
+func (t *Territory) Cells() []grid.Cell {
+	cells := slices.Concat(t.cells...)
+	slices.Sort(cells)
+	return cells
+}
+
+// Has reports whether a cell, which may not even be in the grid, is in the territory.
+func (t *Territory) Has(cell grid.Cell) bool {
+	_, ok := t.homeOf(cell)
+	return ok
+}
+
+func (t *Territory) homeOf(cell grid.Cell) (int, bool) {
+	if int(cell) >= len(t.homeIndex) || t.homeIndex[cell] < 0 {
+		return 0, false
+	}
+	return int(t.homeIndex[cell]), true
+}
+
+// A Footprint is the cells of a territory that one or more queries need. It is immutable.
+type Footprint struct {
+	cover *area.Cover
+	parts []homePart // in order of home
+}
+
+// A homePart is the part of a Footprint that has one home.
+type homePart struct {
+	home   int // its index in the territory
+	cells  []grid.Cell
+	weight float64 // how much of the area lies in these cells, in whole cells
+}
+
+// Footprint returns the cells of the territory that an area touches.
+func (t *Territory) Footprint(cover *area.Cover) Footprint {
+	parts := map[int]*homePart{}
+	for _, span := range cover.Spans() {
+		for cell := span.First; cell <= span.Last; cell++ {
+			home, ok := t.homeOf(cell)
+			if !ok {
+				continue
+			}
+			part := parts[home]
+			if part == nil {
+				part = &homePart{home: home}
+				parts[home] = part
+			}
+			part.cells = append(part.cells, cell)
+			part.weight += cover.Weight(cell)
+		}
+	}
+	f := Footprint{cover: cover, parts: make([]homePart, 0, len(parts))}
+	for _, part := range parts {
+		if all := t.cells[part.home]; len(part.cells) == len(all) {
+			part.cells = all // large areas share one copy
+		}
+		f.parts = append(f.parts, *part)
+	}
+	slices.SortFunc(f.parts, func(p, q homePart) int { return p.home - q.home })
+	return f
+}
+
+// Everything returns all the cells of the territory.
+func (t *Territory) Everything() Footprint { return t.homesWhere(func(int) bool { return true }) }
+
+// Around returns all the cells of every home that any of the footprints touches.
+func (t *Territory) Around(footprints []Footprint) Footprint {
+	touched := make([]bool, len(t.homes))
+	for _, f := range footprints {
+		for _, part := range f.parts {
+			touched[part.home] = true
+		}
+	}
+	return t.homesWhere(func(home int) bool { return touched[home] })
+}
+
+func (t *Territory) homesWhere(wanted func(home int) bool) (f Footprint) {
+	for home, cells := range t.cells {
+		if len(cells) > 0 && wanted(home) {
+			f.parts = append(f.parts, homePart{home: home, cells: cells})
+		}
+	}
+	return f
+}
+
+// Empty reports whether the footprint has no cells.
+func (f Footprint) Empty() bool { return len(f.parts) == 0 }
+
+// AllMissing returns what is missing of a footprint in a second for which nothing has arrived.
+func (t *Territory) AllMissing(f Footprint) (m timeline.Missing) {
+	for _, part := range f.parts {
+		m.Weight += part.weight
+		m.Stations = append(m.Stations, t.homes[part.home])
+	}
+	return m
+}
+
+// Bytes estimates the size of one second of a footprint, given that of each home's frames.
+func (t *Territory) Bytes(f Footprint, frameBytes func(city.StationID) int) (bytes int) {
+	for _, part := range f.parts {
+		bytes += frameBytes(t.homes[part.home]) * len(part.cells) / len(t.cells[part.home])
+	}
+	return bytes
+}

@@ -1,0 +1,136 @@
+// Package fetch gets frames from the stations: it subscribes to groups, and fetches frames that are missing.
+//
+// It never looks inside a frame, and promises nothing about what arrives. It keeps asking the members of a group, in
+// turn, for as long as some Request says that something is missing from that group. It talks only to the groups that it
+// is told of, so a merger's connections grow with its territory and not with the cluster.
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// A group delivers once a second. After this long without a frame it counts as silent.
+	silence = 1500 * time.Millisecond
+	// Members that left a group keep its frames until they expire, so the last few are still asked.
+	maxFormers = 3
+	// Most former members left because they were dead, so one that does not reply is skipped for this long.
+	skipFor = 30 * time.Second
+)
+
+// A Fetcher handles all of a merger's subscriptions to stations and fetches from them.
+type Fetcher struct {
+	env    node.Env
+	view   *view.View
+	groups map[city.StationID]*group
+
+	subscriptions
+	schedulers [priorityCount]scheduler
+	flights    map[uint64]*queue // by the id of the fetch
+	lastID     uint64
+	skipped    map[string]time.Duration // former members, and until when each is skipped
+}
+
+type group struct {
+	id              city.StationID
+	members         []city.StationID
+	formers         []city.StationID // the latest to leave first
+	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
+	size            int              // of its last delivery
+	subscribed      bool
+	needed          bool          // it is a home of the territory, or the plan transfers slots to it
+	transfereeUntil time.Duration // until when the subscription is kept because frames list transfers to it
+	orders          Orders
+	queues          [priorityCount]queue
+}
+
+// New returns a Fetcher that fetches at most about rate bytes a second at each priority other than Live.
+func New(env node.Env, v *view.View, rate int) *Fetcher {
+	f := &Fetcher{env: env, view: v, groups: map[city.StationID]*group{}, flights: map[uint64]*queue{}, skipped: map[string]time.Duration{}}
+	f.schedulers = newSchedulers(rate)
+	return f
+}
+
+func (f *Fetcher) group(id city.StationID) *group {
+	g := f.groups[id]
+	if g == nil {
+		g = &group{id: id, members: f.view.Groups[id].InitialMembers}
+		for p := range g.queues {
+			g.queues[p] = newQueue(g, Priority(p))
+		}
+		g.setMembers(f.view.Groups[id].Members)
+		f.groups[id] = g
+	}
+	return g
+}
+
+// enrol changes the group's members, and remembers those that left.
+func (g *group) setMembers(members []city.StationID) {
+	formers := slices.DeleteFunc(slices.Concat(g.members, g.formers), func(id city.StationID) bool {
+		return slices.Contains(members, id)
+	})
+	g.members = members
+	g.formers = formers[:min(len(formers), maxFormers)]
+}
+
+// after returns the index of the next current member.
+func (g *group) after(member int) int { return (member + 1) % max(1, len(g.members)) }
+
+// ApplyView takes note of changes to the groups' members.
+func (f *Fetcher) ApplyView(u *view.Update) {
+	for id, row := range u.Groups.Put {
+		if g := f.groups[id]; g != nil && !slices.Equal(g.members, row.Members) {
+			g.setMembers(row.Members)
+			f.stale = true
+		}
+	}
+}
+
+// Delivered notes a frame that came by subscription. A group that delivers again after a silence has probably sealed
+// all its missing seconds, so it is asked at once, however often it has failed.
+func (f *Fetcher) Delivered(now node.Now, id city.StationID, size int) {
+	g := f.groups[id]
+	if g == nil {
+		return
+	}
+	if now.Mono-g.lastDelivery > silence {
+		for p := range g.queues {
+			f.resetBackoff(now, &g.queues[p])
+		}
+	}
+	g.lastDelivery = now.Mono
+	g.size = size
+}
+
+// Silent reports whether a group that should be delivering is not.
+func (f *Fetcher) Silent(now node.Now, id city.StationID) bool {
+	g := f.groups[id]
+	return g != nil && g.subscribed && now.Mono-g.lastDelivery > silence
+}
+
+// FrameBytes is the size of a group's last delivery, or a guess if there was none.
+func (f *Fetcher) FrameBytes(id city.StationID) int {
+	if g := f.groups[id]; g != nil && g.size > 0 {
+		return g.size
+	}
+	return 32 << 10
+}
+
+// Lost fails the fetches in flight to a station whose connection broke, and subscribes there again soon.
+func (f *Fetcher) Lost(now node.Now, peer string) {
+	if m := f.byName[peer]; m != nil {
+		m.due = min(m.due, now.Mono+resubscribeAfter)
+	}
+	for p := range f.schedulers {
+		for _, q := range f.schedulers[p].busy {
+			if q.flight != nil && q.flight.peer == peer {
+				f.abandon(now, q)
+			}
+		}
+	}
+}

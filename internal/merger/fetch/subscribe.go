@@ -1,0 +1,124 @@
+package fetch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	renewAfter       = wire.FrameLeaseSeconds * time.Second / 3
+	remindAfter      = time.Second            // the members of a silent group may have missed the subscription
+	resubscribeAfter = 250 * time.Millisecond // after a broken connection
+	transfereeLease  = 30 * time.Second
+)
+
+// subscriptions is the stations that the merger subscribes to, and when each subscription must be sent again.
+type subscriptions struct {
+	members []*member // in order of id
+	byName  map[string]*member
+	count   int  // of the groups subscribed to
+	stale   bool // members no longer reflects the groups
+}
+
+type member struct {
+	name      string
+	groups    []*group
+	sent, due time.Duration
+}
+
+// Need sets the groups that are always subscribed to, whatever transfers the frames list.
+func (f *Fetcher) Need(ids []city.StationID) {
+	for _, g := range f.groups {
+		g.needed = false
+	}
+	for _, id := range ids {
+		f.group(id).needed = true
+	}
+	f.stale = true
+}
+
+// SubscribeToTransferee subscribes to a group for a while, because a live frame says that slots were transferred to it.
+func (f *Fetcher) SubscribeToTransferee(now node.Now, id city.StationID) {
+	if _, exists := f.view.Groups[id]; exists {
+		g := f.group(id)
+		g.transfereeUntil = now.Mono + transfereeLease
+		f.stale = f.stale || !g.subscribed
+	}
+}
+
+// Subscriptions is the number of groups that are subscribed to.
+func (f *Fetcher) Subscriptions() int { return f.count }
+
+// RenewSubscriptions sends every subscription that is new, or due to be repeated. It looks at each member.
+func (f *Fetcher) RenewSubscriptions(now node.Now) {
+	if f.stale {
+		f.regroup(now)
+	}
+	for _, m := range f.members {
+		for _, g := range m.groups {
+			if f.Silent(now, g.id) {
+				m.due = min(m.due, m.sent+remindAfter)
+			}
+			f.stale = f.stale || !g.needed && g.transfereeUntil <= now.Mono
+		}
+		if m.due > now.Mono {
+			continue
+		}
+		m.sent = now.Mono
+		m.due = now.Mono + renewAfter
+		if !f.env.Send(m.name, m.subscription()) {
+			m.due = now.Mono + resubscribeAfter
+		}
+	}
+}
+
+func (m *member) subscription() *wire.SubscribeFrames {
+	var f wire.SubscribeFrames
+	for _, g := range m.groups {
+		f.Groups = append(f.Groups, wire.GroupSubscription{Group: g.id, Thinning: g.orders.changedSince(nil)})
+	}
+	return &f
+}
+
+// regroup works out each member's subscription. Those that did not change are not sent early.
+func (f *Fetcher) regroup(now node.Now) {
+	old, oldByName := f.members, f.byName
+	f.subscriptions = subscriptions{byName: map[string]*member{}}
+	wanted := f.groupsByMember(now)
+	for _, id := range slices.Sorted(maps.Keys(wanted)) {
+		m := &member{name: id.Name(), groups: wanted[id]}
+		if was := oldByName[m.name]; was != nil && slices.Equal(was.groups, m.groups) {
+			m.sent = was.sent
+			m.due = was.due
+		}
+		f.members = append(f.members, m)
+		f.byName[m.name] = m
+	}
+	for _, m := range old {
+		if f.byName[m.name] == nil {
+			f.env.Send(m.name, &wire.SubscribeFrames{}) // if this is lost, the lease runs out
+		}
+	}
+}
+
+func (f *Fetcher) groupsByMember(now node.Now) map[city.StationID][]*group {
+	wanted := map[city.StationID][]*group{}
+	for _, id := range slices.Sorted(maps.Keys(f.groups)) {
+		g := f.groups[id]
+		if !g.subscribed {
+			g.lastDelivery = now.Mono
+		}
+		if g.subscribed = g.needed || g.transfereeUntil > now.Mono; g.subscribed {
+			f.count++
+			for _, member := range g.members {
+				wanted[member] = append(wanted[member], g)
+			}
+		}
+	}
+	return wanted
+}
