@@ -1,10 +1,10 @@
 // Package load sends traffic to a running cluster, as its vehicles and their radios would.
 //
-// The load is open-loop: readings go out when they are due, whether or not earlier ones have been
-// answered, and waits are counted from when they were due. A slow cluster therefore gets no relief.
-// Every 50 ms each station is sent one batch of what it has heard since the last. A reading whose
-// station is down, or says unknown, goes to a neighbour at once, and round the neighbours
-// until its fate is settled or it is too old to be looked up.
+// The load is open-loop: readings go out when they are due, whether or not earlier ones have been acknowledged, and
+// latency is counted from when they were due. A slow cluster therefore gets no relief. Every 50 ms each station is sent
+// one batch of the readings that have reached it since the last. A reading whose station is down, or answers unknown,
+// goes to a neighbour at once, and then to each neighbour in turn until it has a final status or is too old to be
+// looked up.
 package load
 
 import (
@@ -23,8 +23,8 @@ const (
 	tick           = 50 * time.Millisecond
 	ticksPerSecond = int(time.Second / tick)
 
-	// mostPacers is the number of phases of a tick over which stations are spread.
-	mostPacers = 10
+	// maxPacers is the number of phases of a tick over which stations are spread.
+	maxPacers = 10
 
 	// Forever is the end of a load that lasts until it is stopped.
 	Forever reading.Second = math.MaxInt64 / 1000
@@ -36,11 +36,12 @@ type Load struct {
 	Stations   []int          // whose traffic to send, by index in the city file; nil for all
 	First, End reading.Second // the seconds [First, End)
 
-	// Done, if set, is given each lot once nothing more will be heard of it. Calls come one at a time, and must not keep the lot.
+	// Done, if set, is given each StationSecond once no more acks will come for it. Calls come one at a time, and must not
+	// keep their argument.
 	Done func(*StationSecond)
 }
 
-// A Source fills in an empty lot, whose station and second are set. It is called concurrently.
+// A Source fills in an empty StationSecond, whose Station and Second are set. It is called concurrently.
 type Source func(*StationSecond)
 
 // A Sender sends loads to one cluster.
@@ -48,13 +49,13 @@ type Sender struct {
 	// NoBackoff, if set before Run, resends every second at least, however often stations refuse.
 	NoBackoff bool
 
-	target  *Target
-	links   []*link
-	settled func(*StationSecond)
+	target      *Target
+	connections []*connection
+	done        func(*StationSecond)
 
 	stopped  context.Context // when it ends, nothing more is dialled or resent
 	stop     context.CancelFunc
-	unsolved sync.WaitGroup // lots
+	pending  sync.WaitGroup // counts the StationSeconds that are not done
 	dialling sync.WaitGroup
 
 	mu     sync.Mutex
@@ -69,7 +70,7 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}}
 	s.stopped, s.stop = context.WithCancel(context.Background())
 	for i, url := range target.URLs {
-		s.links = append(s.links, &link{sender: s, station: i, url: url, options: options})
+		s.connections = append(s.connections, &connection{sender: s, station: i, url: url, options: options})
 	}
 	return s
 }
@@ -77,17 +78,17 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 // Connect dials some stations (nil for all) and their nearest neighbours, so that the first readings
 // do not wait for that. It fails only if none of them can be reached.
 func (s *Sender) Connect(stations []int) error {
-	var needed []*link
+	var needed []*connection
 	for _, i := range s.orAll(stations) {
-		for _, near := range s.target.route(i)[:promptTries] {
-			s.links[near].connected()
-			needed = append(needed, s.links[near])
+		for _, near := range s.target.route(i)[:immediateTries] {
+			s.connections[near].connected()
+			needed = append(needed, s.connections[near])
 		}
 	}
 	s.dialling.Wait()
 	var err error
-	for _, l := range needed {
-		if err = l.failure(); err == nil {
+	for _, c := range needed {
+		if err = c.failure(); err == nil {
 			break
 		}
 	}
@@ -96,44 +97,46 @@ func (s *Sender) Connect(stations []int) error {
 
 func (s *Sender) orAll(stations []int) []int {
 	if stations == nil {
-		for i := range s.links {
+		for i := range s.connections {
 			stations = append(stations, i)
 		}
 	}
 	return stations
 }
 
-// Run sends one load, and returns when every reading is settled or given up. If ctx
-// ends first it sends nothing new, and waits a moment for the verdicts that are owed.
+// Run sends one load, and returns when every reading has a final status or is given up. If ctx
+// ends first it sends nothing new, and waits a moment for outstanding acks.
 func (s *Sender) Run(ctx context.Context, load Load) {
-	s.settled = load.Done
+	s.done = load.Done
 	stations := s.orAll(load.Stations)
-	pacers := make([]pacer, min(len(stations), mostPacers))
+	pacers := make([]pacer, min(len(stations), maxPacers))
 	for i, station := range stations {
 		p := &pacers[i%len(pacers)]
-		p.feeds = append(p.feeds, feed{link: s.links[station]})
-		s.links[station].paced.Store(true)
+		p.feeds = append(p.feeds, feed{connection: s.connections[station]})
+		s.connections[station].paced.Store(true)
 	}
 	const lastWait = 3 * time.Second
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastWait, s.Close) })()
 	var pacing sync.WaitGroup
 	for i := range pacers {
-		pacers[i].sender, pacers[i].load, pacers[i].phase = s, load, tick*time.Duration(i)/time.Duration(len(pacers))
+		pacers[i].sender = s
+		pacers[i].load = load
+		pacers[i].phase = tick * time.Duration(i) / time.Duration(len(pacers))
 		pacing.Go(func() { pacers[i].run(ctx) })
 	}
 	pacing.Wait()
-	s.unsolved.Wait()
+	s.pending.Wait()
 }
 
 // Close drops the connections.
 func (s *Sender) Close() {
 	s.stop()
-	for _, l := range s.links {
-		l.close()
+	for _, c := range s.connections {
+		c.close()
 	}
 }
 
-// A pacer keeps time for some stations.
+// A pacer sends the traffic of some stations, on the ticks of one phase.
 type pacer struct {
 	sender *Sender
 	load   Load
@@ -141,14 +144,14 @@ type pacer struct {
 	feeds  []feed
 }
 
-// A feed is the lots that one station is being sent, oldest first.
+// A feed is the seconds of traffic that one station is being sent, oldest first.
 type feed struct {
-	link *link
-	lots []*StationSecond
+	connection *connection
+	seconds    []*StationSecond
 }
 
 func (p *pacer) run(ctx context.Context) {
-	defer p.leave()
+	defer p.finish()
 	origin := time.UnixMilli(p.load.First.Millis()).Add(p.phase)
 	for n := -ticksPerSecond; ; n++ {
 		due := origin.Add(time.Duration(n) * tick)
@@ -168,26 +171,26 @@ func (p *pacer) run(ctx context.Context) {
 			return
 		}
 		for i := (n + ticksPerSecond) % ticksPerSecond; i < len(p.feeds) && next < p.load.End; i += ticksPerSecond {
-			p.feeds[i].lots = append(p.feeds[i].lots, p.sender.newLot(p.load.Source, p.feeds[i].link.station, next, p.phase))
+			p.feeds[i].seconds = append(p.feeds[i].seconds, p.sender.newSecond(p.load.Source, p.feeds[i].connection.station, next, p.phase))
 		}
 	}
 }
 
-// send sends what a station has heard by a tick, and reports whether there will be more.
+// send sends the readings that are due at a tick, and reports whether there will be more.
 func (f *feed) send(due time.Time) bool {
-	f.lots = slices.DeleteFunc(f.lots, func(lot *StationSecond) bool { return !lot.release(f.link, due) })
-	f.link.flush()
-	return len(f.lots) > 0
+	f.seconds = slices.DeleteFunc(f.seconds, func(s *StationSecond) bool { return !s.enqueueDue(f.connection, due) })
+	f.connection.flush()
+	return len(f.seconds) > 0
 }
 
-// leave lets go of what will now never be sent, and sends what others left in the stations' outboxes.
-func (p *pacer) leave() {
+// finish releases what will now never be sent, and sends what other pacers left in the stations' queues.
+func (p *pacer) finish() {
 	for _, f := range p.feeds {
-		for _, lot := range f.lots {
-			lot.letGo()
+		for _, s := range f.seconds {
+			s.unref()
 		}
-		f.link.paced.Store(false)
-		f.link.flush()
+		f.connection.paced.Store(false)
+		f.connection.flush()
 	}
 }
 

@@ -14,7 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-func town(t testing.TB) *city.City {
+func smallCity(t testing.TB) *city.City {
 	c, err := city.New(traffic.NewCity(4, 1))
 	if err != nil {
 		t.Fatal(err)
@@ -22,9 +22,9 @@ func town(t testing.TB) *city.City {
 	return c
 }
 
-// A fake is a cluster whose stations give whatever verdicts a test likes.
+// A fake is a cluster whose stations give whatever statuses a test chooses.
 type fake struct {
-	verdict func(station int, r client.Reading) client.ReadingStatus
+	status func(station int, r client.Reading) client.ReadingStatus
 
 	mu      sync.Mutex
 	savedAt map[client.Reading]map[int]bool
@@ -38,7 +38,7 @@ func (f *fake) station(t *testing.T, station int) *httptest.Server {
 		conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\n\r\n"))
 		for in, more := []byte(nil), make([]byte, 1<<16); ; {
 			if m, whole, _ := batch.NextBatch(in); whole {
-				conn.Write(batch.AppendAck(nil, m.Number, f.judge(station, m.Readings(nil))))
+				conn.Write(batch.AppendAck(nil, m.Number, f.statusesFor(station, m.Readings(nil))))
 				in = in[m.Size():]
 			} else if n, err := conn.Read(more); err == nil {
 				in = append(in, more[:n]...)
@@ -51,22 +51,22 @@ func (f *fake) station(t *testing.T, station int) *httptest.Server {
 	return s
 }
 
-func (f *fake) judge(station int, readings []client.Reading) (verdicts []client.ReadingStatus) {
+func (f *fake) statusesFor(station int, readings []client.Reading) (statuses []client.ReadingStatus) {
 	f.mu.Lock()
 	defer f.mu.Unlock()
 	for _, r := range readings {
 		if r.Time > time.Now().UnixMilli() {
 			f.tooSoon++
 		}
-		v := f.verdict(station, r)
-		if verdicts = append(verdicts, v); v == client.Saved {
+		v := f.status(station, r)
+		if statuses = append(statuses, v); v == client.Saved {
 			if f.savedAt[r] == nil {
 				f.savedAt[r] = map[int]bool{}
 			}
 			f.savedAt[r][station] = true
 		}
 	}
-	return verdicts
+	return statuses
 }
 
 const rate = 3000
@@ -74,7 +74,7 @@ const rate = 3000
 // run sends one second of traffic, with some stations down.
 func (f *fake) run(t *testing.T, down ...int) Totals {
 	t.Parallel()
-	c := town(t)
+	c := smallCity(t)
 	f.savedAt = map[client.Reading]map[int]bool{}
 	var servers []*httptest.Server
 	var urls []string
@@ -95,8 +95,8 @@ func (f *fake) run(t *testing.T, down ...int) Totals {
 	return s.Totals()
 }
 
-func TestEveryReadingIsSentOnceItIsHeardAndAFewToTwoStations(t *testing.T) {
-	f := &fake{verdict: func(int, client.Reading) client.ReadingStatus { return client.Saved }}
+func TestEveryReadingIsSentWhenDueAndAFewToTwoStations(t *testing.T) {
+	f := &fake{status: func(int, client.Reading) client.ReadingStatus { return client.Saved }}
 	totals, twice := f.run(t), 0
 	for _, stations := range f.savedAt {
 		twice += len(stations) - 1
@@ -109,8 +109,8 @@ func TestEveryReadingIsSentOnceItIsHeardAndAFewToTwoStations(t *testing.T) {
 	}
 }
 
-func TestReadingsGoRoundTheNeighboursUntilTheyAreSettled(t *testing.T) {
-	f := &fake{verdict: func(station int, r client.Reading) client.ReadingStatus {
+func TestReadingsAreRetriedAtNeighboursUntilTheyHaveAFinalStatus(t *testing.T) {
+	f := &fake{status: func(station int, r client.Reading) client.ReadingStatus {
 		switch {
 		case station != 3:
 			return client.Unknown
@@ -127,7 +127,7 @@ func TestReadingsGoRoundTheNeighboursUntilTheyAreSettled(t *testing.T) {
 }
 
 func TestTwoStationsThatDisagreeAreReported(t *testing.T) {
-	f := &fake{verdict: func(station int, _ client.Reading) client.ReadingStatus {
+	f := &fake{status: func(station int, _ client.Reading) client.ReadingStatus {
 		return []client.ReadingStatus{client.Saved, client.Late, client.Late, client.Saved}[station]
 	}}
 	if totals := f.run(t); len(totals.Contradictions) == 0 {

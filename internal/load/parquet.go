@@ -16,7 +16,7 @@ import (
 
 // readParquet reads the row groups of a file on all cores. Its columns may be of any numeric type, and the vehicle a string too.
 func readParquet(file *io.SectionReader, add func([]row) error) (err error) {
-	defer blameFile(&err)
+	defer recoverAsError(&err)
 	f, err := parquet.OpenFile(file, file.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
 	if err != nil {
 		return err
@@ -33,15 +33,15 @@ func readParquet(file *io.SectionReader, add func([]row) error) (err error) {
 	groups.SetLimit(runtime.GOMAXPROCS(0))
 	for _, group := range f.RowGroups() {
 		groups.Go(func() (err error) {
-			defer blameFile(&err)
+			defer recoverAsError(&err)
 			return readRowGroup(group, at, add)
 		})
 	}
 	return groups.Wait()
 }
 
-// blameFile turns the panics with which the Parquet reader meets some damaged files into errors.
-func blameFile(err *error) {
+// recoverAsError turns the panics with which the Parquet reader meets some damaged files into errors.
+func recoverAsError(err *error) {
 	if cause := recover(); cause != nil {
 		*err = fmt.Errorf("damaged Parquet file: %v", cause)
 	}

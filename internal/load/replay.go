@@ -40,25 +40,25 @@ type row struct {
 type Recording struct {
 	Rows       int            // in the file
 	Unusable   int            // of those: with a field missing or out of range, and so never sent
-	Reason     string         // one of them is unusable
+	Reason     string         // why one of them is unusable
 	First, End reading.Second // the offsets at which rows are sent
 
 	city     *city.City
 	stations map[city.StationID]int
 
-	mu   sync.Mutex
-	lots map[lotKey][]recorded
+	mu      sync.Mutex
+	seconds map[secondKey][]recorded
 }
 
-type lotKey struct {
+type secondKey struct {
 	station int
 	second  reading.Second
 }
 
-// recorded is some of the readings of one lot.
+// recorded is some of the readings of one station and second.
 type recorded struct {
-	readings []client.Reading
-	heardMS  []uint16
+	readings   []client.Reading
+	receivedMS []uint16
 }
 
 // ReadRecording reads a CSV or Parquet file, to be replayed in a city. A row
@@ -81,11 +81,12 @@ func ReadRecording(path string, c *city.City) (*Recording, error) {
 }
 
 func readRecording(file *io.SectionReader, c *city.City) (*Recording, error) {
-	r := &Recording{First: math.MaxInt64, End: math.MinInt64, city: c, stations: map[city.StationID]int{}, lots: map[lotKey][]recorded{}}
+	r := &Recording{First: math.MaxInt64, End: math.MinInt64, city: c, stations: map[city.StationID]int{}, seconds: map[secondKey][]recorded{}}
 	for i, s := range c.Stations {
 		r.stations[s.ID] = i
 	}
-	read, magic := readCSV, make([]byte, 4)
+	read := readCSV
+	magic := make([]byte, 4)
 	if _, err := file.ReadAt(magic, 0); err == nil && bytes.Equal(magic, []byte("PAR1")) {
 		read = readParquet
 	}
@@ -114,40 +115,44 @@ func findColumns(names []string) (at [columnCount]int, err error) {
 	return at, nil
 }
 
-// add files some rows. It is called concurrently.
+// add stores some rows by station and second. It is called concurrently.
 func (r *Recording) add(rows []row) error {
-	lots := map[lotKey]*recorded{}
-	unusable, why := 0, ""
+	seconds := map[secondKey]*recorded{}
+	unusable, reason := 0, ""
 	for i := range rows {
-		sent, sendMS, fault := rows[i].reading()
-		if fault != "" {
-			unusable, why = unusable+1, fault
+		sent, sendMS, problem := rows[i].reading()
+		if problem != "" {
+			unusable++
+			reason = problem
 			continue
 		}
 		station, err := r.stationFor(rows[i].numbers[stationColumn], sent.Position)
 		if err != nil {
 			return err
 		}
-		key := lotKey{station, reading.SecondOf(sendMS)}
-		lot := lots[key]
-		if lot == nil {
-			lot = &recorded{}
-			lots[key] = lot
+		key := secondKey{station, reading.SecondOf(sendMS)}
+		s := seconds[key]
+		if s == nil {
+			s = &recorded{}
+			seconds[key] = s
 		}
-		lot.readings, lot.heardMS = append(lot.readings, sent), append(lot.heardMS, uint16(sendMS-key.second.Millis()))
+		s.readings = append(s.readings, sent)
+		s.receivedMS = append(s.receivedMS, uint16(sendMS-key.second.Millis()))
 	}
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	r.Rows, r.Unusable, r.Reason = r.Rows+len(rows), r.Unusable+unusable, max(r.Reason, why)
-	for key, lot := range lots {
-		r.lots[key] = append(r.lots[key], *lot)
+	r.Rows += len(rows)
+	r.Unusable += unusable
+	r.Reason = max(r.Reason, reason)
+	for key, s := range seconds {
+		r.seconds[key] = append(r.seconds[key], *s)
 		r.First, r.End = min(r.First, key.second), max(r.End, key.second+1)
 	}
 	return nil
 }
 
 // reading returns the row as it is sent and when, or else what is wrong with it.
-func (r *row) reading() (sent client.Reading, sendMS int64, fault string) {
+func (r *row) reading() (sent client.Reading, sendMS int64, problem string) {
 	const longest = 1e14 // milliseconds: three thousand years
 	stamp, send := r.numbers[timeColumn], r.numbers[sendColumn]
 	if math.IsNaN(send) {
@@ -157,13 +162,13 @@ func (r *row) reading() (sent client.Reading, sendMS int64, fault string) {
 	speed, inRange := reading.SpeedOf(r.numbers[speedColumn])
 	switch {
 	case !(math.Abs(stamp) < longest && math.Abs(send) < longest):
-		fault = "t_ms or send_ms is missing or out of range"
+		problem = "t_ms or send_ms is missing or out of range"
 	case !onGlobe:
-		fault = "lon or lat is missing or out of range"
+		problem = "lon or lat is missing or out of range"
 	case !inRange:
-		fault = "speed_mps is missing or out of range"
+		problem = "speed_mps is missing or out of range"
 	}
-	return client.Reading{Vehicle: r.vehicle, Time: int64(math.Floor(stamp)), Position: position, Speed: speed}, int64(math.Floor(send)), fault
+	return client.Reading{Vehicle: r.vehicle, Time: int64(math.Floor(stamp)), Position: position, Speed: speed}, int64(math.Floor(send)), problem
 }
 
 func (r *Recording) stationFor(id float64, at grid.Point) (int, error) {
@@ -181,12 +186,13 @@ func (r *Recording) stationFor(id float64, at grid.Point) (int, error) {
 
 // Replay returns the load that sends the recording with its offset 0 at origin.
 func (r *Recording) Replay(origin reading.Second) Load {
-	return Load{First: origin + r.First, End: origin + r.End, Source: func(lot *StationSecond) {
-		for _, part := range r.lots[lotKey{lot.Station, lot.Second - origin}] {
-			lot.Readings, lot.ReceivedMS = append(lot.Readings, part.readings...), append(lot.ReceivedMS, part.heardMS...)
+	return Load{First: origin + r.First, End: origin + r.End, Source: func(s *StationSecond) {
+		for _, part := range r.seconds[secondKey{s.Station, s.Second - origin}] {
+			s.Readings = append(s.Readings, part.readings...)
+			s.ReceivedMS = append(s.ReceivedMS, part.receivedMS...)
 		}
-		for i := range lot.Readings {
-			lot.Readings[i].Time += origin.Millis()
+		for i := range s.Readings {
+			s.Readings[i].Time += origin.Millis()
 		}
 	}}
 }

@@ -48,7 +48,7 @@ func tripsParquet(t testing.TB) []byte {
 
 func TestCSVAndParquetReplayTheSameReadings(t *testing.T) {
 	for _, file := range [][]byte{[]byte(tripsCSV), tripsParquet(t)} {
-		r, err := read(file, town(t))
+		r, err := read(file, smallCity(t))
 		if err != nil {
 			t.Fatal(err)
 		}
@@ -70,7 +70,7 @@ func TestCSVAndParquetReplayTheSameReadings(t *testing.T) {
 	}
 }
 
-func TestABadFileIsRefusedWithItsFault(t *testing.T) {
+func TestTheErrorForABadFileSaysWhatIsWrong(t *testing.T) {
 	const head = "vehicle,t_ms,lon,lat,speed_mps,station\n"
 	many := strings.Repeat("1,0,-3.095,53.305,13.88,0"+strings.Repeat("0", 1000)+"\n", 5000)
 	for file, fault := range map[string]string{
@@ -82,7 +82,7 @@ func TestABadFileIsRefusedWithItsFault(t *testing.T) {
 		head + "1,0,-3,53,1,77\n":          "station 77",
 		"PAR1 and no more":                 "parquet",
 	} {
-		if _, err := read([]byte(file), town(t)); err == nil || !strings.Contains(strings.ToLower(err.Error()), fault) {
+		if _, err := read([]byte(file), smallCity(t)); err == nil || !strings.Contains(strings.ToLower(err.Error()), fault) {
 			t.Errorf("want an error about %s, got %v", fault, err)
 		}
 	}
@@ -91,7 +91,7 @@ func TestABadFileIsRefusedWithItsFault(t *testing.T) {
 func FuzzRecording(f *testing.F) {
 	f.Add([]byte(tripsCSV))
 	f.Add(tripsParquet(f))
-	c := town(f)
+	c := smallCity(f)
 	f.Fuzz(func(t *testing.T, file []byte) {
 		if r, err := read(file, c); err == nil && r.First >= r.End {
 			t.Error("a recording lasts no time")
@@ -105,7 +105,7 @@ func BenchmarkReadCSV(b *testing.B) {
 	for i := range rows {
 		file = fmt.Appendf(file, "%d,%d,-3.09%05d,53.30%05d,%d.25\n", i, i/1000, i%99991, i%99989, i%40)
 	}
-	for c := town(b); b.Loop(); {
+	for c := smallCity(b); b.Loop(); {
 		read(file, c)
 	}
 	b.ReportMetric(rows*float64(b.N)/b.Elapsed().Seconds(), "rows/s")

@@ -8,28 +8,29 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-var reports = sync.Pool{New: func() any { return new([]traffic.Reception) }}
+var receptions = sync.Pool{New: func() any { return new([]traffic.Reception) }}
 
-// Synthetic is the source of a model's vehicles. Surge is asked about a second ahead, and may change its mind at any time.
+// Synthetic returns the Source of a model's vehicles. It calls surge about a second ahead, and the result may change at
+// any time.
 func Synthetic(m *traffic.Model, surge func() traffic.Surge) Source {
-	return func(lot *StationSecond) {
-		heard := reports.Get().(*[]traffic.Reception)
-		defer reports.Put(heard)
-		*heard = m.Received((*heard)[:0], lot.Station, lot.Second, surge().Crowd(lot.Second))
-		for i, r := range *heard {
-			lot.Readings = append(lot.Readings, r.Reading)
-			lot.ReceivedMS = append(lot.ReceivedMS, uint16(r.Time-lot.Second.Millis())+uint16(r.Delay))
+	return func(s *StationSecond) {
+		received := receptions.Get().(*[]traffic.Reception)
+		defer receptions.Put(received)
+		*received = m.Received((*received)[:0], s.Station, s.Second, surge().Crowd(s.Second))
+		for i, r := range *received {
+			s.Readings = append(s.Readings, r.Reading)
+			s.ReceivedMS = append(s.ReceivedMS, uint16(r.Time-s.Second.Millis())+uint16(r.Delay))
 			if r.Duplicate {
-				lot.Duplicates = append(lot.Duplicates, int32(i))
+				s.Duplicates = append(s.Duplicates, int32(i))
 			}
 		}
 	}
 }
 
-// A Stadium is the switch of a surge, for use while a load runs. The zero Stadium is quiet.
+// A Stadium starts and stops a surge while a load runs. The zero Stadium has none.
 type Stadium struct{ surge atomic.Pointer[traffic.Surge] }
 
-// StartSurge sends the crowd out from a second on. With 0 seconds it calls a surge off.
+// StartSurge sets a surge that begins at from. With 0 seconds it cancels a surge.
 func (s *Stadium) StartSurge(from reading.Second, seconds int) {
 	s.surge.Store(&traffic.Surge{Start: from, End: from + reading.Second(seconds)})
 }

@@ -25,15 +25,16 @@ func Discover(ctx context.Context, options client.Options) (*Target, error) {
 		return nil, err
 	}
 	defer apiClient.Close()
-	told, err := apiClient.City(ctx)
+	info, err := apiClient.City(ctx)
 	if err != nil {
 		return nil, err
 	}
-	file := city.File{BBox: told.BBox[:], CellM: told.CellM, GraceMS: told.GraceMS, CommitMS: told.CommitMS,
-		RetentionS: told.RetentionS, ResendHorizonS: told.ResendHorizonS}
+	file := city.File{BBox: info.BBox[:], CellM: info.CellM, GraceMS: info.GraceMS, CommitMS: info.CommitMS,
+		RetentionS: info.RetentionS, ResendHorizonS: info.ResendHorizonS}
 	var urls []string
-	for _, s := range told.Stations {
-		file.Stations, urls = append(file.Stations, city.Station{ID: city.StationID(s.ID), Lon: s.Lon, Lat: s.Lat}), append(urls, s.URL)
+	for _, s := range info.Stations {
+		file.Stations = append(file.Stations, city.Station{ID: city.StationID(s.ID), Lon: s.Lon, Lat: s.Lat})
+		urls = append(urls, s.URL)
 	}
 	c, err := city.New(file)
 	if err != nil {

@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/load/latency"
 )
 
-// Outcomes counts readings by what became of them in the end. A reading that was sent twice counts once.
+// Outcomes counts readings by their final status. A reading that was sent twice counts once.
 type Outcomes struct {
 	Readings uint64 `json:"readings"` // all of the following
 	Saved    uint64 `json:"saved"`
@@ -29,7 +29,7 @@ func (f *Outcomes) Merge(o Outcomes) {
 		f.Invalid + o.Invalid, f.Unknown + o.Unknown, f.Expired + o.Expired, f.Unsent + o.Unsent}
 }
 
-// Outcome returns the verdict that says most about a reading, or false if it was never sent.
+// Outcome returns the most informative of the statuses that a reading got, or false if it was never sent.
 func Outcome(f acks.Set) (client.ReadingStatus, bool) {
 	for _, v := range [...]client.ReadingStatus{client.Saved, client.Late, client.Invalid, client.Expired, client.Unknown, client.Early} {
 		if f.Has(v) {
@@ -39,9 +39,9 @@ func Outcome(f acks.Set) (client.ReadingStatus, bool) {
 	return 0, false
 }
 
-func (f *Outcomes) add(fate acks.Set, n uint64) {
+func (f *Outcomes) add(statuses acks.Set, n uint64) {
 	f.Readings += n
-	if v, sent := Outcome(fate); sent {
+	if v, sent := Outcome(statuses); sent {
 		*[...]*uint64{client.Saved: &f.Saved, client.Late: &f.Late, client.Early: &f.Early,
 			client.Invalid: &f.Invalid, client.Unknown: &f.Unknown, client.Expired: &f.Expired}[v] += n
 	} else {
@@ -53,7 +53,7 @@ func (f *Outcomes) add(fate acks.Set, n uint64) {
 type Totals struct {
 	Outcomes Outcomes
 	Resent   uint64            // times that a reading was sent again after an unknown
-	Acks     latency.Histogram // from when each reading was due to be sent, until its last verdict
+	Acks     latency.Histogram // from when each reading was due to be sent, until its last ack
 	Lag      latency.Histogram // by how much the sender itself was behind at each tick
 
 	Contradictions []acks.Contradiction
@@ -67,7 +67,7 @@ func (t Totals) Err() error {
 	return fmt.Errorf("%d readings got contradictory statuses; for one, %w", len(t.Contradictions), t.Contradictions[0])
 }
 
-// Totals may be called while a load runs. Fates are counted a lot at a time.
+// Totals may be called while a load runs. Outcomes are counted one StationSecond at a time.
 func (s *Sender) Totals() Totals {
 	s.mu.Lock()
 	defer s.mu.Unlock()
@@ -84,40 +84,40 @@ func (s *Sender) noteLag(lag time.Duration) {
 	s.totals.Lag.Add(lag, 1)
 }
 
-func (s *Sender) noteVerdicts(p parcel, open int) {
+func (s *Sender) noteAck(r request, unknown int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.totals.Resent += uint64(open)
-	if !p.echo {
-		s.totals.Acks.Add(time.Since(p.due), len(p.indexes)-open)
+	s.totals.Resent += uint64(unknown)
+	if !r.duplicate {
+		s.totals.Acks.Add(time.Since(r.due), len(r.indexes)-unknown)
 	}
 }
 
-func (s *Sender) noteGivenUp(p parcel) {
+func (s *Sender) noteGivenUp(r request) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if !p.echo {
-		s.totals.Acks.AddEndless(len(p.indexes))
+	if !r.duplicate {
+		s.totals.Acks.AddEndless(len(r.indexes))
 	}
 }
 
-func (s *Sender) account(lot *StationSecond) {
+func (s *Sender) addToTotals(ss *StationSecond) {
 	var counts [1 << 8]uint64
 	var contradictions []acks.Contradiction
-	for i, fate := range lot.Statuses {
-		if counts[fate]++; fate.Contradictory() {
-			contradictions = append(contradictions, acks.Contradiction{Reading: lot.Readings[i], Statuses: fate})
+	for i, statuses := range ss.Statuses {
+		if counts[statuses]++; statuses.Contradictory() {
+			contradictions = append(contradictions, acks.Contradiction{Reading: ss.Readings[i], Statuses: statuses})
 		}
 	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	for fate, n := range counts {
+	for statuses, n := range counts {
 		if n > 0 {
-			s.totals.Outcomes.add(acks.Set(fate), n)
+			s.totals.Outcomes.add(acks.Set(statuses), n)
 		}
 	}
 	s.totals.Contradictions = append(s.totals.Contradictions, contradictions...)
-	if s.settled != nil {
-		s.settled(lot)
+	if s.done != nil {
+		s.done(ss)
 	}
 }

@@ -1,4 +1,4 @@
-// Package latency tallies waits, among them those that never end.
+// Package latency is a histogram of waiting times, including waits that never end.
 package latency
 
 import (
@@ -10,7 +10,7 @@ import (
 	"time"
 )
 
-// A Histogram counts waits by their milliseconds, rounded up to three digits, so that no
+// A Histogram counts waits by their milliseconds, rounded up to three significant digits, so that no
 // percentile is ever understated. It must be made before use.
 type Histogram map[uint32]uint64
 
@@ -52,7 +52,7 @@ type Summary struct {
 	Endless uint64 `json:"endless"`
 }
 
-// Summary sums the histogram up.
+// Summary returns the histogram's percentiles.
 func (h Histogram) Summary() Summary {
 	s := Summary{Endless: h[never]}
 	for _, n := range h {

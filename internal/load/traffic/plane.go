@@ -27,9 +27,9 @@ type plane struct {
 	units  place // of a Point, in a metre east and in a metre north
 	size   place
 
-	// pitch is the mean distance between stations. Streets and crowds are measured in it,
+	// spacing is the mean distance between stations. Streets and crowds are scaled by it,
 	// so that any city gets traffic that suits it.
-	pitch float64
+	spacing float64
 }
 
 func newPlane(c *city.City) plane {
@@ -37,7 +37,7 @@ func newPlane(c *city.City) plane {
 	const north = grid.UnitsPerDegree / grid.MetresPerDegree
 	p := plane{corner: box.Min, units: place{north / box.LonScale(), north}}
 	p.size = p.placeOf(box.Max)
-	p.pitch = min(math.Sqrt(p.size.x*p.size.y/float64(len(c.Stations))), p.size.x, p.size.y)
+	p.spacing = min(math.Sqrt(p.size.x*p.size.y/float64(len(c.Stations))), p.size.x, p.size.y)
 	return p
 }
 
@@ -53,16 +53,16 @@ func (p *plane) pointOf(at place) grid.Point {
 	}
 }
 
-func (p *plane) holds(at place, margin float64) bool {
+func (p *plane) contains(at place, margin float64) bool {
 	return margin <= at.x && at.x <= p.size.x-margin && margin <= at.y && at.y <= p.size.y-margin
 }
 
 // inRange is how many stations are within range of any place.
 const inRange = 6
 
-// A radio knows which stations are in range of each square of one pitch.
+// A radio knows which stations are in range of each square whose side is the stations' spacing.
 type radio struct {
-	pitch    float64
+	spacing  float64
 	columns  int
 	squares  [][]int
 	stations []station
@@ -88,10 +88,10 @@ func Neighbours(c *city.City) [][]int {
 }
 
 func (m *Model) newRadio() *radio {
-	r := &radio{pitch: m.plane.pitch, columns: int(m.plane.size.x/m.plane.pitch) + 1, stations: m.stations}
-	for row := range int(m.plane.size.y/r.pitch) + 1 {
+	r := &radio{spacing: m.plane.spacing, columns: int(m.plane.size.x/m.plane.spacing) + 1, stations: m.stations}
+	for row := range int(m.plane.size.y/r.spacing) + 1 {
 		for column := range r.columns {
-			middle := place{float64(column) + 0.5, float64(row) + 0.5}.times(r.pitch)
+			middle := place{float64(column) + 0.5, float64(row) + 0.5}.times(r.spacing)
 			r.squares = append(r.squares, nearest(m.stations, middle, -1))
 		}
 	}
@@ -109,15 +109,16 @@ func nearest(stations []station, at place, except int) []int {
 		}
 		rank, _ := slices.BinarySearch(distances, d)
 		kept := min(len(found)+1, inRange)
-		found, distances = slices.Insert(found, rank, i)[:kept], slices.Insert(distances, rank, d)[:kept]
+		found = slices.Insert(found, rank, i)[:kept]
+		distances = slices.Insert(distances, rank, d)[:kept]
 	}
 	return found
 }
 
-// strongest picks the station that hears a place. Buildings shadow each signal by a different amount.
+// strongest picks the station that receives a place. Buildings shadow each signal by a different amount.
 func (r *radio) strongest(at place, random *rand.Rand) int {
 	best, least := 0, math.Inf(1)
-	for _, i := range r.squares[int(at.y/r.pitch)*r.columns+int(at.x/r.pitch)] {
+	for _, i := range r.squares[int(at.y/r.spacing)*r.columns+int(at.x/r.spacing)] {
 		shadow := between(random, 1, 3)
 		if loss := r.stations[i].at.minus(at).squared() * shadow * shadow; loss < least {
 			best, least = i, loss

@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// A Query is a standing question about the traffic.
+// A Query is a standing query about the traffic.
 type Query struct {
 	ID        string
 	Area      [][][]grid.Point // parts, rings (the outline first), vertices without the closing one
@@ -21,7 +21,7 @@ type Query struct {
 	Epsilon   float64
 }
 
-// A Mix is the kind of queries to draw. The zero Mix is the usual blend; each field that is set
+// A Mix is the kind of queries to draw. The zero Mix is the default blend; each field that is set
 // makes all queries alike in one respect, to show how cost depends on it.
 type Mix struct {
 	Cells   float64  `json:"area_cells,omitempty"`
@@ -29,7 +29,7 @@ type Mix struct {
 	Epsilon *float64 `json:"epsilon,omitempty"`
 }
 
-// Request is the query as it is put to a cluster.
+// Request is the query as it is sent to a cluster.
 func (q Query) Request() api.Query {
 	parts := make([][][][2]float64, len(q.Area))
 	for i, part := range q.Area {
@@ -49,7 +49,7 @@ func (q Query) Request() api.Query {
 }
 
 const (
-	// cityCells is the size of the largest usual area. In a city of that size it is everything.
+	// cityCells is the size of the largest ordinary area. In a city of that size it is everything.
 	cityCells = 20_000
 	// Everywhere is how many of the first queries cover everything, in a region that is larger than a city.
 	Everywhere = 10
@@ -59,7 +59,7 @@ const (
 func (m *Model) Query(n int, mix Mix) Query {
 	id := fmt.Sprintf("q%d", n)
 	random := newRandom(m.seed, id)
-	q := m.question(id, n, mix, random)
+	q := m.parameters(id, n, mix, random)
 	q.Area = m.points(m.areaOf(n, mix, m.busyPlace(random), random))
 	return q
 }
@@ -68,18 +68,18 @@ func (m *Model) Query(n int, mix Mix) Query {
 func (m *Model) StadiumQuery(n int, mix Mix) Query {
 	id := fmt.Sprintf("stadium%d", n)
 	random := newRandom(m.seed, id)
-	q := m.question(id, n, mix, random)
-	at := m.stadium.at.plus(heading(between(random, 0, 2*math.Pi)).times(between(random, 0, 0.6) * m.plane.pitch))
+	q := m.parameters(id, n, mix, random)
+	at := m.stadium.at.plus(heading(between(random, 0, 2*math.Pi)).times(between(random, 0, 0.6) * m.plane.spacing))
 	if mix.Cells == 0 && n%2 == 0 {
 		q.Area = m.points(m.smallArea(at, random))
 	} else {
-		q.Area = m.points(district(at, cmp.Or(mix.Cells, spread(random, 30, 300))*m.cellArea(), random))
+		q.Area = m.points(district(at, cmp.Or(mix.Cells, logUniform(random, 30, 300))*m.cellArea(), random))
 	}
 	return q
 }
 
-// question draws everything about a query but its area.
-func (m *Model) question(id string, n int, mix Mix, random *rand.Rand) Query {
+// parameters draws everything about a query but its area.
+func (m *Model) parameters(id string, n int, mix Mix, random *rand.Rand) Query {
 	q := Query{
 		ID:      id,
 		Window:  []int{10, 60, 300, 900, 1 + random.IntN(600)}[m.class(n, math.Sqrt2, 15, 50, 15, 5, 15)],
@@ -90,9 +90,9 @@ func (m *Model) question(id string, n int, mix Mix, random *rand.Rand) Query {
 	if mix.Epsilon != nil {
 		q.Epsilon = *mix.Epsilon
 	}
-	usual := []float64{0.05, 0.15, 0.25, 0.5, 0.75, 0.85, 0.9, 0.95, 0.99, 0.999}
-	for _, i := range random.Perm(len(usual))[:1+random.IntN(4)] {
-		q.Quantiles = append(q.Quantiles, usual[i])
+	common := []float64{0.05, 0.15, 0.25, 0.5, 0.75, 0.85, 0.9, 0.95, 0.99, 0.999}
+	for _, i := range random.Perm(len(common))[:1+random.IntN(4)] {
+		q.Quantiles = append(q.Quantiles, common[i])
 	}
 	slices.Sort(q.Quantiles)
 	return q
@@ -110,7 +110,7 @@ func (m *Model) class(n int, stride float64, percentages ...float64) int {
 	return len(percentages) - 1
 }
 
-// areaOf draws the nth query's area round a place. In a small town, districts shrink to fit.
+// areaOf draws the nth query's area around a place. In a small city, districts shrink to fit.
 func (m *Model) areaOf(n int, mix Mix, at place, random *rand.Rand) shape {
 	cells := float64(m.City.Grid.Cells())
 	region := cells > 1.25*cityCells
@@ -123,9 +123,9 @@ func (m *Model) areaOf(n int, mix Mix, at place, random *rand.Rand) shape {
 	case class == 0:
 		return m.smallArea(at, random)
 	case class == 1:
-		size = spread(random, min(50, largestDistrict/2), largestDistrict)
+		size = logUniform(random, min(50, largestDistrict/2), largestDistrict)
 	case class == 2:
-		size = spread(random, largestDistrict, min(8000, 0.8*cells))
+		size = logUniform(random, largestDistrict, min(8000, 0.8*cells))
 	default:
 		size = cityCells
 	}
@@ -139,22 +139,24 @@ func (m *Model) areaOf(n int, mix Mix, at place, random *rand.Rand) shape {
 func (m *Model) smallArea(at place, random *rand.Rand) shape {
 	side := math.Sqrt(m.cellArea())
 	if random.IntN(2) == 0 || len(m.streets) == 0 {
-		return junction(at, spread(random, 0.2, 16)*side*side, random)
+		return junction(at, logUniform(random, 0.2, 16)*side*side, random)
 	}
-	length := spread(random, 2, 16) * side
-	return corridor(m.streetThrough(at, length), between(random, 0.2, 0.5)*min(side, stretchLength*m.plane.pitch))
+	length := logUniform(random, 2, 16) * side
+	return corridor(m.streetThrough(at, length), between(random, 0.2, 0.5)*min(side, segmentLength*m.plane.spacing))
 }
 
 // streetThrough returns about length metres of the street that passes nearest a place.
 func (m *Model) streetThrough(at place, length float64) []place {
-	step := stretchLength * m.plane.pitch
+	step := segmentLength * m.plane.spacing
 	var line []place
 	closest, least := 0, math.Inf(1)
 	for _, s := range m.streets {
 		for i := 0; i < len(s.line); i++ {
 			d := math.Sqrt(s.line[i].minus(at).squared())
 			if d < least {
-				line, closest, least = s.line, i, d
+				line = s.line
+				closest = i
+				least = d
 			}
 			// No vertex is two steps from the one before, so those skipped cannot be nearer.
 			i += int((d - least) / (2 * step))
@@ -168,9 +170,10 @@ func (m *Model) streetThrough(at place, length float64) []place {
 func (m *Model) busyPlace(random *rand.Rand) place {
 	best, most := m.plane.size.times(0.5), uint32(0)
 	for range 3 {
-		if stretches := m.stations[random.IntN(len(m.stations))].stretches; len(stretches) > 0 {
-			if s := &stretches[random.IntN(len(stretches))]; s.places > most {
-				best, most = m.plane.placeOf(s.from), s.places
+		if segments := m.stations[random.IntN(len(m.stations))].segments; len(segments) > 0 {
+			if s := &segments[random.IntN(len(segments))]; s.positions > most {
+				best = m.plane.placeOf(s.from)
+				most = s.positions
 			}
 		}
 	}

@@ -9,7 +9,7 @@ import (
 // A shape is parts, each an outline and its holes. Rings are built so that they cannot cross.
 type shape [][][]place
 
-// ragged is the most by which a blob's radius strays from the mean, as a part of it.
+// ragged is the most by which a blob's radius differs from the mean, as a fraction of it.
 const ragged = 0.4
 
 // blob is a ring whose vertices go once round the origin, at a wandering distance of about 1.
@@ -37,7 +37,7 @@ func moved(ring []place, scale float64, to place) []place {
 	return ring
 }
 
-// fit stretches and turns s at random, gives it an area in square metres, and moves its origin to a place.
+// fit distorts and rotates s at random, gives it an area in square metres, and moves its origin to a place.
 func (s shape) fit(at place, area float64, random *rand.Rand) shape {
 	now := 0.0
 	for _, part := range s {

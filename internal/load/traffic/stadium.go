@@ -12,7 +12,7 @@ import (
 )
 
 const (
-	// SurgeFactor is how many times the mean station's load each of the stadium's stations hears at the peak.
+	// SurgeFactor is how many times the mean station's load each of the stadium's stations receives at the peak.
 	SurgeFactor = 50
 	// SurgeRamp is how many seconds the crowd takes to come out.
 	SurgeRamp = 5
@@ -36,7 +36,7 @@ type stadium struct {
 	cells    []grid.Cell
 }
 
-// Stadium returns the stadium's place, and the three stations that hear its crowd.
+// Stadium returns the stadium's place, and the three stations that receive its crowd.
 func (m *Model) Stadium() (grid.Point, []int) {
 	return m.plane.pointOf(m.stadium.at), slices.Clone(m.stadium.stations)
 }
@@ -54,8 +54,8 @@ func (m *Model) buildStadium(lanes [][]piece, rate int, random *rand.Rand) {
 	vehicles := rate
 	for _, i := range m.stadium.stations {
 		crowd := max(0, SurgeFactor*rate/len(m.stations)-m.Rate(i))
-		if ways := m.waysOut(lanes, i); len(ways) > 0 {
-			m.stations[i].crowd = m.convey(ways, shareOut(crowd, ways), uint64(vehicles), random)
+		if roads := m.exitRoads(lanes, i); len(roads) > 0 {
+			m.stations[i].crowd = m.segmentsOf(roads, apportion(crowd, roads), uint64(vehicles), random)
 		}
 		vehicles += crowd
 		for _, s := range m.stations[i].crowd {
@@ -65,39 +65,39 @@ func (m *Model) buildStadium(lanes [][]piece, rate int, random *rand.Rand) {
 	m.stadium.cells = slices.Sorted(maps.Keys(cells))
 }
 
-// waysOut returns the pieces nearest the stadium that a station hears, weighted by how much of the crowd they carry.
-func (m *Model) waysOut(lanes [][]piece, station int) []piece {
+// exitRoads returns the pieces nearest the stadium that a station receives, weighted by how much of the crowd they carry.
+func (m *Model) exitRoads(lanes [][]piece, station int) []piece {
 	const most = 48
-	var ways []piece
+	var roads []piece
 	for _, lane := range lanes {
 		for _, p := range lane {
 			if p.station == station {
-				p.weight = 1 / (0.02 + p.middle().minus(m.stadium.at).squared()/(m.plane.pitch*m.plane.pitch))
+				p.weight = 1 / (0.02 + p.middle().minus(m.stadium.at).squared()/(m.plane.spacing*m.plane.spacing))
 				p.limit = min(p.limit, 894)
-				ways = append(ways, p)
+				roads = append(roads, p)
 			}
 		}
 	}
-	slices.SortStableFunc(ways, func(a, b piece) int { return cmp.Compare(b.weight, a.weight) })
-	return ways[:min(len(ways), most)]
+	slices.SortStableFunc(roads, func(a, b piece) int { return cmp.Compare(b.weight, a.weight) })
+	return roads[:min(len(roads), most)]
 }
 
-// shareOut divides a whole number among pieces by their weights.
-func shareOut(vehicles int, pieces []piece) []int {
+// apportion divides a whole number among pieces by their weights.
+func apportion(vehicles int, pieces []piece) []int {
 	total, passed, placed := 0.0, 0.0, 0
 	for _, p := range pieces {
 		total += p.weight
 	}
-	shares := make([]int, len(pieces))
+	counts := make([]int, len(pieces))
 	for i, p := range pieces {
 		passed += p.weight
-		shares[i] = int(math.Round(passed/total*float64(vehicles))) - placed
-		placed += shares[i]
+		counts[i] = int(math.Round(passed/total*float64(vehicles))) - placed
+		placed += counts[i]
 	}
-	return shares
+	return counts
 }
 
-func (m *Model) markCells(cells map[grid.Cell]bool, s *stretch) {
+func (m *Model) markCells(cells map[grid.Cell]bool, s *segment) {
 	const steps = 64
 	for step := range int64(steps + 1) {
 		at := grid.Point{X: s.from.X + int32(int64(s.along.X)*step/steps), Y: s.from.Y + int32(int64(s.along.Y)*step/steps)}

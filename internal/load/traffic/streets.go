@@ -9,17 +9,17 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Lengths are in pitches. In a made-up city streets are 140 m apart, and stretches 100 m long.
+// Lengths are in units of plane.spacing. In a generated city streets are 140 m apart, and segments 100 m long.
 const (
 	streetGap     = 1.0 / 5
-	stretchLength = 1.0 / 7
+	segmentLength = 1.0 / 7
 	laneWidth     = 1.0 / 100
 )
 
 // A street runs right across the city, with a lane each way.
 type street struct {
 	line  []place
-	busy  float64 // against a side street
+	busy  float64 // its traffic, relative to a side street
 	limit reading.Speed
 }
 
@@ -27,13 +27,13 @@ type street struct {
 func layStreets(p plane, random *rand.Rand) []street {
 	var streets []street
 	middle := p.size.times(0.5)
-	reach := math.Sqrt(middle.squared())
+	radius := math.Sqrt(middle.squared())
 	tilt := between(random, 0.25, 0.55)
 	for _, angle := range []float64{tilt, tilt + between(random, 1.3, 1.7)} {
-		for n := 0; float64(n)*streetGap*p.pitch < 2*reach; n++ {
-			aside := (float64(n)+between(random, -0.25, 0.25))*streetGap*p.pitch - reach
+		for n := 0; float64(n)*streetGap*p.spacing < 2*radius; n++ {
+			aside := (float64(n)+between(random, -0.25, 0.25))*streetGap*p.spacing - radius
 			s := classOfStreet(n)
-			s.line = wind(p, middle.plus(heading(angle).left().times(aside)), heading(angle), reach, random)
+			s.line = windingLine(p, middle.plus(heading(angle).left().times(aside)), heading(angle), radius, random)
 			if len(s.line) > 1 {
 				streets = append(streets, s)
 			}
@@ -56,14 +56,14 @@ func classOfStreet(n int) street {
 	return street{busy: 1, limit: 894} // 20 mph
 }
 
-// wind follows a wavy line through a place, from where it enters the city until it first leaves.
-func wind(p plane, through, forward place, reach float64, random *rand.Rand) []place {
+// windingLine follows a wavy line through a place, from where it enters the city until it first leaves.
+func windingLine(p plane, through, forward place, radius float64, random *rand.Rand) []place {
 	var line []place
-	sway, wavelength := between(random, 0.03, 0.2)*p.pitch, between(random, 2, 6)*p.pitch
+	sway, wavelength := between(random, 0.03, 0.2)*p.spacing, between(random, 2, 6)*p.spacing
 	phase := between(random, 0, 2*math.Pi)
-	for d := -reach; d <= reach; d += stretchLength * p.pitch {
+	for d := -radius; d <= radius; d += segmentLength * p.spacing {
 		at := through.plus(forward.times(d)).plus(forward.left().times(sway * math.Sin(phase+2*math.Pi*d/wavelength)))
-		if p.holds(at, 2*laneWidth*p.pitch) {
+		if p.contains(at, 2*laneWidth*p.spacing) {
 			line = append(line, at)
 		} else if len(line) > 0 {
 			break
@@ -72,7 +72,7 @@ func wind(p plane, through, forward place, reach float64, random *rand.Rand) []p
 	return line
 }
 
-// A piece is a stretch before its vehicles are counted out.
+// A piece is a segment before it is given vehicles.
 type piece struct {
 	from, to place
 	station  int
@@ -92,7 +92,9 @@ func (m *Model) cutLanes(r *radio, random *rand.Rand) [][]piece {
 			out[i] = piece{from: s.line[i], to: s.line[i+1]}
 			back[i] = piece{from: s.line[last-i], to: s.line[last-i-1]}
 			for _, p := range []*piece{&out[i], &back[i]} {
-				p.station, p.limit, p.weight = r.strongest(p.middle(), random), s.limit, s.busy*between(random, 0.6, 1.4)
+				p.station = r.strongest(p.middle(), random)
+				p.limit = s.limit
+				p.weight = s.busy * between(random, 0.6, 1.4)
 			}
 		}
 		lanes = append(lanes, out, back)
@@ -100,13 +102,13 @@ func (m *Model) cutLanes(r *radio, random *rand.Rand) [][]piece {
 	return lanes
 }
 
-// A hill is a place where traffic gathers.
-type hill struct {
+// A hotspot is a Gaussian bump in the density of traffic.
+type hotspot struct {
 	top           place
 	width, height float64
 }
 
-func (h *hill) at(p place) float64 {
+func (h *hotspot) at(p place) float64 {
 	d := p.minus(h.top).squared() / (h.width * h.width)
 	if d > 25 {
 		return 0
@@ -116,35 +118,35 @@ func (h *hill) at(p place) float64 {
 
 // weigh makes traffic uneven: some busy districts, and one downtown.
 func (m *Model) weigh(lanes [][]piece, random *rand.Rand) {
-	hills := make([]hill, len(m.stations)/40+1)
-	for i := range hills {
+	hotspots := make([]hotspot, len(m.stations)/40+1)
+	for i := range hotspots {
 		top := place{m.plane.size.x * random.Float64(), m.plane.size.y * random.Float64()}
-		hills[i] = hill{top, between(random, 0.6, 1.6) * m.plane.pitch, between(random, 2, 9)}
+		hotspots[i] = hotspot{top, between(random, 0.6, 1.6) * m.plane.spacing, between(random, 2, 9)}
 	}
 	for _, lane := range lanes {
 		for i := range lane {
-			ground, at := 1.0, lane[i].middle()
-			for h := range hills {
-				ground = max(ground, 1+hills[h].at(at))
+			density, at := 1.0, lane[i].middle()
+			for h := range hotspots {
+				density = max(density, 1+hotspots[h].at(at))
 			}
-			lane[i].weight *= ground
+			lane[i].weight *= density
 		}
 	}
 	m.raiseDowntown(lanes)
 }
 
-// raiseDowntown adds just so much traffic round the middlemost station that it hears m.downtown
+// raiseDowntown adds just enough traffic around the most central station that it receives m.downtown
 // times the mean, or two thirds of everything where the stations are too few for that.
 func (m *Model) raiseDowntown(lanes [][]piece) {
 	busiest := nearest(m.stations, m.plane.size.times(0.5), -1)[0]
-	share := min(m.downtown/float64(len(m.stations)), 2.0/3)
-	downtown := hill{m.stations[busiest].at, m.plane.pitch / 2, 1}
+	target := min(m.downtown/float64(len(m.stations)), 2.0/3)
+	downtown := hotspot{m.stations[busiest].at, m.plane.spacing / 2, 1}
 	for range 8 {
-		// Both sums are how far the station is above its share: now, and for each unit of the hill's height.
+		// Both sums are how far the station is above its target: now, and for each unit of the hotspot's height.
 		var now, gain float64
 		for _, lane := range lanes {
 			for i := range lane {
-				p, above := &lane[i], -share
+				p, above := &lane[i], -target
 				if p.station == busiest {
 					above++
 				}
@@ -152,7 +154,7 @@ func (m *Model) raiseDowntown(lanes [][]piece) {
 				gain += above * p.weight * downtown.at(p.middle())
 			}
 		}
-		// A wide hill may feed the neighbours as much as the station itself.
+		// A wide hotspot may feed the neighbours as much as the station itself.
 		if gain <= 0 || -now/gain > 1000 {
 			downtown.width *= 0.75
 			continue
@@ -167,44 +169,45 @@ func (m *Model) raiseDowntown(lanes [][]piece) {
 	}
 }
 
-// populate shares out exactly rate vehicles, by weight.
+// populate distributes exactly rate vehicles, by weight.
 func (m *Model) populate(lanes [][]piece, rate int, random *rand.Rand) {
-	shares, first := shareOut(rate, slices.Concat(lanes...)), 0
+	counts := apportion(rate, slices.Concat(lanes...))
+	first := 0
 	for _, lane := range lanes {
-		places := shares[:len(lane)]
-		shares = shares[len(lane):]
-		for i, s := range m.convey(lane, places, uint64(first), random) {
-			if s.places > 0 {
-				heard := &m.stations[lane[i].station].stretches
-				*heard = append(*heard, s)
-				first += int(s.places)
+		positions := counts[:len(lane)]
+		counts = counts[len(lane):]
+		for i, s := range m.segmentsOf(lane, positions, uint64(first), random) {
+			if s.positions > 0 {
+				segments := &m.stations[lane[i].station].segments
+				*segments = append(*segments, s)
+				first += int(s.positions)
 			}
 		}
 	}
 }
 
-// convey makes a lane's pieces into stretches with the given numbers of places,
+// segmentsOf makes a lane's pieces into segments with the given numbers of positions,
 // whose vehicles are numbered from first.
-func (m *Model) convey(lane []piece, places []int, first uint64, random *rand.Rand) []stretch {
-	const secondsInStretch = 12
-	c := &conveyor{first: first}
-	stretches := make([]stretch, len(lane))
+func (m *Model) segmentsOf(lane []piece, positions []int, first uint64, random *rand.Rand) []segment {
+	const secondsInSegment = 12
+	c := &laneRing{first: first}
+	segments := make([]segment, len(lane))
 	for i, p := range lane {
-		kerb := p.to.minus(p.from).left().scaled(laneWidth * m.plane.pitch)
+		kerb := p.to.minus(p.from).left().scaled(laneWidth * m.plane.spacing)
 		from, to, side := m.plane.pointOf(p.from), m.plane.pointOf(p.to), m.plane.pointOf(p.from.plus(kerb))
-		stretches[i] = stretch{
-			lane: c, offset: c.places, places: uint32(places[i]),
+		segments[i] = segment{
+			lane: c, offset: c.positions, positions: uint32(positions[i]),
 			from:   from,
 			along:  grid.Point{X: to.X - from.X, Y: to.Y - from.Y},
 			across: grid.Point{X: side.X - from.X, Y: side.Y - from.Y},
 			limit:  p.limit,
 			light:  uint16(random.Uint32()),
-			jam:    uint16(int((p.from.x + p.from.y/2) / m.plane.pitch * 6000)),
+			jam:    uint16(int((p.from.x + p.from.y/2) / m.plane.spacing * 6000)),
 		}
-		c.places += uint32(places[i])
+		c.positions += uint32(positions[i])
 	}
-	c.step = max(1, c.places/uint32(len(lane)*secondsInStretch))
-	return stretches
+	c.step = max(1, c.positions/uint32(len(lane)*secondsInSegment))
+	return segments
 }
 
 // A Street is a centre line and its speed limit, for drawing.

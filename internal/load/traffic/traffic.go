@@ -1,15 +1,15 @@
-// Package traffic makes up a city, the vehicles in it, and the questions that people ask about them.
+// Package traffic generates a synthetic city, the vehicles in it, and queries about them.
 //
-// Everything follows from a seed. What a station hears in a second is a pure function of the
+// Everything follows from a seed. What a station receives in a second is a pure function of the
 // seed, the station and the second, and takes a few nanoseconds a reading. So senders can divide
 // the stations among them without talking, and need record only the readings that were not
 // saved: a checker makes the rest again.
 //
-// Streets curve across the city at an angle to the grid. Each lane is a conveyor of places, which
-// lie closer together where traffic is dense, and every second its vehicles move some places on.
-// A lane is cut into stretches, each heard by the station whose signal is strongest there. That
-// is often not the nearest one. Speeds are drawn for the place and the time, and are not the
-// distance between a vehicle's reports: no part of Gridline compares the two.
+// Streets curve across the city at an angle to the grid. Each lane is a ring of positions with one vehicle each. They
+// lie closer together where traffic is dense, and every second all vehicles move some positions on. A lane is cut into
+// segments, whose readings go to the station whose signal is strongest there. That is often not the nearest one. Speeds
+// are drawn for the place and the time, and are not the distance between a vehicle's readings: no part of Gridline
+// compares the two.
 package traffic
 
 import (
@@ -37,17 +37,17 @@ type Model struct {
 	stadium  stadium
 }
 
-// A station is what one station hears.
+// A station is one station's place and the segments whose readings it receives.
 type station struct {
-	at        place
-	stretches []stretch
-	crowd     []stretch // in use only during a surge
+	at       place
+	segments []segment
+	crowd    []segment // in use only during a surge
 }
 
 // New lays out streets in c, and puts on them as many vehicles as make rate readings a second.
 func New(c *city.City, rate int, seed uint64) *Model { return NewWithDowntown(c, rate, seed, 10.5) }
 
-// NewWithDowntown is New with a downtown whose station hears so many times the mean.
+// NewWithDowntown is New with a downtown whose station receives so many times the mean.
 func NewWithDowntown(c *city.City, rate int, seed uint64, downtown float64) *Model {
 	m := &Model{City: c, seed: seed, downtown: downtown, plane: newPlane(c)}
 	random := newRandom(seed, "streets")
@@ -60,46 +60,46 @@ func NewWithDowntown(c *city.City, rate int, seed uint64, downtown float64) *Mod
 	return m
 }
 
-// A Reception is a reading as it comes over the radio.
+// A Reception is a reading as a station receives it by radio.
 type Reception struct {
 	reading.Reading
-	Delay     uint8 // milliseconds from the reading's time until the station hears it
-	Duplicate bool  // the station's nearest neighbour hears it too
+	Delay     uint8 // milliseconds from the reading's time until the station receives it
+	Duplicate bool  // the station's nearest neighbour receives it too
 }
 
-// Received appends what a station hears of one second, in no order of time.
+// Received appends what a station receives of one second, in no order of time.
 // Crowd is how full the streets round the stadium are, from 0 to 1: see Surge.
-func (m *Model) Received(reports []Reception, station int, second reading.Second, crowd float64) []Reception {
+func (m *Model) Received(receptions []Reception, station int, second reading.Second, crowd float64) []Reception {
 	s := &m.stations[station]
 	salt := mix(m.seed ^ mix(uint64(second)))
-	for i := range s.stretches {
-		reports = s.stretches[i].report(reports, second, salt, 1)
+	for i := range s.segments {
+		receptions = s.segments[i].appendReadings(receptions, second, salt, 1)
 	}
 	if crowd > 0 {
 		for i := range s.crowd {
-			reports = s.crowd[i].report(reports, second, salt, crowd)
+			receptions = s.crowd[i].appendReadings(receptions, second, salt, crowd)
 		}
 	}
-	return reports
+	return receptions
 }
 
 // Readings appends every reading of one second, each once.
 func (m *Model) Readings(readings []reading.Reading, second reading.Second, crowd float64) []reading.Reading {
-	var reports []Reception
+	var receptions []Reception
 	for station := range m.stations {
-		reports = m.Received(reports[:0], station, second, crowd)
-		for i := range reports {
-			readings = append(readings, reports[i].Reading)
+		receptions = m.Received(receptions[:0], station, second, crowd)
+		for i := range receptions {
+			readings = append(readings, receptions[i].Reading)
 		}
 	}
 	return readings
 }
 
-// Rate is the number of readings that a station hears each second when there is no surge.
+// Rate is the number of readings that a station receives each second when there is no surge.
 func (m *Model) Rate(station int) int {
 	total := 0
-	for _, s := range m.stations[station].stretches {
-		total += int(s.places)
+	for _, s := range m.stations[station].segments {
+		total += int(s.positions)
 	}
 	return total
 }
@@ -109,17 +109,17 @@ func (m *Model) Rate(station int) int {
 func (m *Model) Fingerprint() uint64 {
 	sum := m.seed
 	for _, st := range m.stations {
-		for _, stretches := range [][]stretch{st.stretches, st.crowd} {
-			for _, s := range stretches {
+		for _, segments := range [][]segment{st.segments, st.crowd} {
+			for _, s := range segments {
 				sum = mix(sum ^ uint64(uint32(s.from.X))<<32 ^ uint64(uint32(s.from.Y)))
-				sum = mix(sum ^ uint64(uint32(s.along.X))<<32 ^ uint64(uint32(s.along.Y)) ^ uint64(s.places)<<20)
+				sum = mix(sum ^ uint64(uint32(s.along.X))<<32 ^ uint64(uint32(s.along.Y)) ^ uint64(s.positions)<<20)
 			}
 		}
 	}
 	return sum
 }
 
-// NewCity makes up a city with cells of 100 m, about 50 for each station.
+// NewCity generates a city with cells of 100 m, about 50 for each station.
 func NewCity(stations int, seed uint64) city.File {
 	const (
 		cellMetres = 100
@@ -127,10 +127,10 @@ func NewCity(stations int, seed uint64) city.File {
 		south      = 53.3
 	)
 	random := newRandom(seed, "city")
-	pitch := cellMetres * math.Sqrt(50)
+	spacing := cellMetres * math.Sqrt(50)
 	rows := max(1, int(math.Round(math.Sqrt(float64(stations)))))
-	height := float64(rows) * pitch / grid.MetresPerDegree
-	width := float64(stations) / float64(rows) * pitch / grid.MetresPerDegree / math.Cos((south+height/2)*math.Pi/180)
+	height := float64(rows) * spacing / grid.MetresPerDegree
+	width := float64(stations) / float64(rows) * spacing / grid.MetresPerDegree / math.Cos((south+height/2)*math.Pi/180)
 	round := func(degrees float64) float64 { return math.Round(degrees*1e6) / 1e6 }
 
 	f := city.File{BBox: []float64{west, south, round(west + width), round(south + height)}, CellM: cellMetres}
@@ -154,7 +154,7 @@ func mix(x uint64) uint64 {
 	return x ^ x>>31
 }
 
-// newRandom returns the seed's own sequence for one purpose.
+// newRandom returns a separate random sequence for each seed and purpose.
 func newRandom(seed uint64, purpose string) *rand.Rand {
 	stream := seed
 	for _, c := range purpose {
@@ -165,7 +165,7 @@ func newRandom(seed uint64, purpose string) *rand.Rand {
 
 func between(random *rand.Rand, low, high float64) float64 { return low + (high-low)*random.Float64() }
 
-// spread draws a number whose logarithm is uniform, as suits sizes that span orders of magnitude.
-func spread(random *rand.Rand, low, high float64) float64 {
+// logUniform draws a number whose logarithm is uniform, as suits sizes that span orders of magnitude.
+func logUniform(random *rand.Rand, low, high float64) float64 {
 	return low * math.Pow(high/low, random.Float64())
 }

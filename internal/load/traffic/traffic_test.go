@@ -26,7 +26,7 @@ func within(t *testing.T, what string, got, low, high float64) {
 	}
 }
 
-func TestTheBusiestStationHearsOverTenTimesTheMean(t *testing.T) {
+func TestTheBusiestStationReceivesOverTenTimesTheMean(t *testing.T) {
 	for _, stations := range []int{16, 40, 400} {
 		for seed := range uint64(4000 / (stations + 100) / 4) {
 			m, total, most := model(t, stations, 5000*stations, seed), 0, 0
@@ -49,7 +49,7 @@ func TestTrafficLooksLikeTraffic(t *testing.T) {
 		for station := range m.stations {
 			for _, r := range m.Received(nil, station, second, 0) {
 				if !m.City.Grid.Box.Contains(r.Position) || r.Second() != second || r.Delay > MaxDelay || vehicles[r.Vehicle] {
-					t.Fatalf("%+v is out of the city or its second, or is its vehicle's second report", r)
+					t.Fatalf("%+v is out of the city or its second, or is its vehicle's second appendReadings", r)
 				}
 				cell, _, _ := m.City.Grid.Locate(r.Position)
 				vehicles[r.Vehicle], speeds[r.Speed], cells[uint32(cell)] = true, true, true
@@ -61,8 +61,8 @@ func TestTrafficLooksLikeTraffic(t *testing.T) {
 		}
 	}
 	within(t, "stopped", stopped/all, 0.31, 0.36)
-	within(t, "heard twice", twice/all, 0.009, 0.011)
-	within(t, "heard away from home", away/all, 0.1, 0.35)
+	within(t, "received twice", twice/all, 0.009, 0.011)
+	within(t, "received away from home", away/all, 0.1, 0.35)
 	within(t, "different speeds", float64(len(speeds)), 3000, 6000)
 	within(t, "cells with traffic", float64(len(cells))/float64(m.City.Grid.Cells()), 0.7, 1)
 }
@@ -90,14 +90,14 @@ func TestASurgeBringsThreeStationsToFiftyTimesTheMean(t *testing.T) {
 	for station := range m.stations {
 		want := m.Rate(station)
 		if got := len(m.Received(nil, station, surge.End, surge.Crowd(surge.End))); got != want {
-			t.Errorf("station %d hears %d after the surge, want %d", station, got, want)
+			t.Errorf("station %d receives %d after the surge, want %d", station, got, want)
 		}
 		if slices.Contains(hot, station) {
 			want = SurgeFactor * 200
 		}
 		peak := surge.Start + SurgeRamp - 1
 		if got := len(m.Received(nil, station, peak, surge.Crowd(peak))); got != want {
-			t.Errorf("station %d hears %d at the peak, want %d", station, got, want)
+			t.Errorf("station %d receives %d at the peak, want %d", station, got, want)
 		}
 	}
 }
@@ -149,13 +149,13 @@ func TestQueriesComeInTheStatedBlend(t *testing.T) {
 	within(t, "rarest of holes, parts and 1,000 vertices", math.Min(holes, math.Min(parts, detailed))/n, 0.015, 0.1)
 }
 
-func BenchmarkHeard(b *testing.B) {
+func BenchmarkReceived(b *testing.B) {
 	m := model(b, 400, 2_000_000, 1)
-	var reports []Reception
+	var receptions []Reception
 	made := 0
 	for i := 0; b.Loop(); i++ {
-		reports = m.Received(reports[:0], i%400, someSecond+reading.Second(i/400), 0)
-		made += len(reports)
+		receptions = m.Received(receptions[:0], i%400, someSecond+reading.Second(i/400), 0)
+		made += len(receptions)
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(made), "ns/reading")
 }

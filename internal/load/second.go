@@ -1,0 +1,136 @@
+package load
+
+import (
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load/acks"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A StationSecond is one second of one station's traffic.
+type StationSecond struct {
+	Station int
+	Second  reading.Second
+
+	Readings   []client.Reading
+	ReceivedMS []uint16 // when the station receives each, from the second's start
+	Duplicates []int32  // indexes of those that its nearest neighbour receives too
+	Statuses   []acks.Set
+
+	sender     *Sender
+	own        schedule
+	duplicates schedule
+	first      time.Time // of tick 0
+
+	mu   sync.Mutex // guards Statuses too
+	refs int        // a reference count: one for each request under way, and one until the last has been queued
+}
+
+// secondPool reuses memory, since allocating millions of readings a second would keep the garbage collector busy.
+var secondPool = sync.Pool{New: func() any { return new(StationSecond) }}
+
+func (s *Sender) newSecond(source Source, station int, second reading.Second, phase time.Duration) *StationSecond {
+	ss := secondPool.Get().(*StationSecond)
+	ss.Station = station
+	ss.Second = second
+	ss.sender = s
+	ss.refs = 1
+	ss.Readings, ss.ReceivedMS, ss.Duplicates = ss.Readings[:0], ss.ReceivedMS[:0], ss.Duplicates[:0]
+	source(ss)
+	ss.Statuses = slices.Grow(ss.Statuses[:0], len(ss.Readings))[:len(ss.Readings)]
+	clear(ss.Statuses)
+
+	ss.first = time.UnixMilli(second.Millis()).Add(phase)
+	const tickMS = int(tick / time.Millisecond)
+	late := tickMS - 1 - int(phase/time.Millisecond)
+	tickOf := func(i int32) int { return (int(ss.ReceivedMS[i]) + late) / tickMS }
+	ss.own.fill(len(ss.Readings), func(i int) int32 { return int32(i) }, tickOf)
+	ss.duplicates.fill(len(ss.Duplicates), func(i int) int32 { return ss.Duplicates[i] }, tickOf)
+	s.pending.Add(1)
+	return ss
+}
+
+// enqueueDue queues the readings that are due at a tick, and reports whether any are left.
+func (ss *StationSecond) enqueueDue(to *connection, due time.Time) bool {
+	if due.Before(ss.first) {
+		return true
+	}
+	n := int(due.Sub(ss.first) / tick)
+	ss.enqueue(to, request{indexes: ss.own.at(n), due: due})
+	neighbour := ss.sender.connections[ss.sender.target.route(ss.Station)[1]]
+	ss.enqueue(neighbour, request{indexes: ss.duplicates.at(n), due: due, duplicate: true, tries: 1})
+	if !neighbour.paced.Load() {
+		neighbour.flush()
+	}
+	if n+1 < ss.own.ticks() {
+		return true
+	}
+	ss.unref()
+	return false
+}
+
+func (ss *StationSecond) enqueue(to *connection, r request) {
+	for r.indexes = range slices.Chunk(r.indexes, client.MaxBatch) {
+		ss.mu.Lock()
+		ss.refs++
+		ss.mu.Unlock()
+		r.second = ss
+		to.enqueue(r)
+	}
+}
+
+// unref drops one reference. The last one adds the second to the totals and returns it to the pool.
+func (ss *StationSecond) unref() {
+	ss.mu.Lock()
+	ss.refs--
+	last := ss.refs == 0
+	ss.mu.Unlock()
+	if last {
+		s := ss.sender
+		s.addToTotals(ss)
+		secondPool.Put(ss)
+		s.pending.Done()
+	}
+}
+
+// A schedule is indexes of readings, sorted by the tick at which they are due.
+type schedule struct {
+	indexes []int32
+	ends    []int32 // by tick
+}
+
+func (s *schedule) fill(n int, index func(int) int32, tickOf func(int32) int) {
+	s.indexes = slices.Grow(s.indexes[:0], n)[:n]
+	s.ends = s.ends[:0]
+	for i := range n {
+		at := tickOf(index(i))
+		for len(s.ends) <= at {
+			s.ends = append(s.ends, 0)
+		}
+		s.ends[at]++
+	}
+	start := int32(0)
+	for at, count := range s.ends {
+		s.ends[at], start = start, start+count
+	}
+	for i := range n {
+		next := &s.ends[tickOf(index(i))]
+		s.indexes[*next] = index(i)
+		*next++
+	}
+}
+
+func (s *schedule) ticks() int { return len(s.ends) }
+
+func (s *schedule) at(tick int) []int32 {
+	switch {
+	case tick >= len(s.ends):
+		return nil
+	case tick == 0:
+		return s.indexes[:s.ends[0]]
+	}
+	return s.indexes[s.ends[tick-1]:s.ends[tick]]
+}
