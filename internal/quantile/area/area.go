@@ -6,7 +6,7 @@
 //
 // A Cover sorts a grid's cells into those that are wholly inside, wholly outside, and on the
 // border. Each border cell gets a Clip: the few edges that pass through it, with all that
-// the others contribute folded into a constant. So the cost of a reading does not follow the
+// the others contribute folded into a constant. So the cost of a reading does not grow with the
 // number of vertices, and most readings, being in inner cells, are never looked at.
 package area
 
@@ -26,7 +26,7 @@ type Area = [][][]grid.Point
 // MaxVertices bounds the vertices of all of an area's rings together.
 const MaxVertices = 100_000
 
-// Digest names an area by its rounded vertices.
+// Digest is a short hash of an area's rounded vertices.
 func Digest(a Area) string {
 	le := binary.LittleEndian
 	var b []byte
@@ -43,12 +43,12 @@ func Digest(a Area) string {
 	return hex.EncodeToString(sum[:8])
 }
 
-// Bounds is the least box around an area.
+// Bounds is the bounding box of an area.
 func Bounds(a Area) grid.Box {
-	box := nowhere
+	box := emptyBox
 	for _, part := range a {
 		for _, ring := range part {
-			box = join(box, boundsOf(ring...))
+			box = union(box, boundsOf(ring...))
 		}
 	}
 	return box
@@ -59,18 +59,18 @@ func Near(a Area, box grid.Box) bool {
 	return slices.ContainsFunc(a, func(part [][]grid.Point) bool { return overlap(Bounds(Area{part}), box) })
 }
 
-// nowhere is the box that holds no point.
-var nowhere = grid.Box{Min: grid.Point{X: math.MaxInt32, Y: math.MaxInt32}, Max: grid.Point{X: math.MinInt32, Y: math.MinInt32}}
+// emptyBox is the box that holds no point.
+var emptyBox = grid.Box{Min: grid.Point{X: math.MaxInt32, Y: math.MaxInt32}, Max: grid.Point{X: math.MinInt32, Y: math.MinInt32}}
 
 func boundsOf(points ...grid.Point) grid.Box {
-	box := nowhere
+	box := emptyBox
 	for _, p := range points {
-		box = join(box, grid.Box{Min: p, Max: p})
+		box = union(box, grid.Box{Min: p, Max: p})
 	}
 	return box
 }
 
-func join(a, b grid.Box) grid.Box {
+func union(a, b grid.Box) grid.Box {
 	return grid.Box{
 		Min: grid.Point{X: min(a.Min.X, b.Min.X), Y: min(a.Min.Y, b.Min.Y)},
 		Max: grid.Point{X: max(a.Max.X, b.Max.X), Y: max(a.Max.Y, b.Max.Y)},
@@ -81,9 +81,9 @@ func overlap(a, b grid.Box) bool {
 	return a.Min.X <= b.Max.X && b.Min.X <= a.Max.X && a.Min.Y <= b.Max.Y && b.Min.Y <= a.Max.Y
 }
 
-// turn is 1 when r is to the left of the line from p to q, -1 when to the right, and 0 when on it.
+// orientation is 1 when r is to the left of the line from p to q, -1 when to the right, and 0 when on it.
 // On the globe each product fits in 63 bits, but their difference may not.
-func turn(p, q, r grid.Point) int {
+func orientation(p, q, r grid.Point) int {
 	a := (int64(q.X) - int64(p.X)) * (int64(r.Y) - int64(p.Y))
 	b := (int64(q.Y) - int64(p.Y)) * (int64(r.X) - int64(p.X))
 	switch {

@@ -7,17 +7,17 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// An effort counts down the tests that checking one area may take. Real boundaries need a
-// few for each vertex, but a shape can be made in which every edge is near every other.
-type effort int
+// A workLeft counts down the tests that checking one area may take. Real boundaries need a few for each vertex, but a
+// hostile shape can have every edge near every other.
+type workLeft int
 
-const maxEffort = 200_000_000
+const maxWork = 200_000_000
 
-var errIntricate = errors.New("it is too intricate to check: use fewer vertices or holes")
+var errTooComplex = errors.New("it is too complex to check: use fewer vertices or holes")
 
-// checkPart refuses rings that cross, and holes that are not holes.
-func checkPart(rings [][]grid.Point, e *effort) error {
-	if err := newChains(rings, e).check(); err != nil {
+// checkPart refuses rings that cross, and holes that are outside the outline or inside another hole.
+func checkPart(rings [][]grid.Point, e *workLeft) error {
+	if err := newLinkTree(rings, e).check(); err != nil {
 		return err
 	}
 	boxes := make([]grid.Box, len(rings))
@@ -29,21 +29,21 @@ func checkPart(rings [][]grid.Point, e *effort) error {
 			return fmt.Errorf("%s is outside the outline", ringName(i))
 		}
 		for j := 1; j < len(rings) && *e > 0; j++ {
-			if j != i && join(boxes[i], boxes[j]) == boxes[j] && side(rings[i], rings[j], e) > 0 {
+			if j != i && union(boxes[i], boxes[j]) == boxes[j] && side(rings[i], rings[j], e) > 0 {
 				return fmt.Errorf("%s is inside %s", ringName(i), ringName(j))
 			}
 		}
-		if *e -= effort(len(rings)); *e <= 0 {
-			return errIntricate
+		if *e -= workLeft(len(rings)); *e <= 0 {
+			return errTooComplex
 		}
 	}
 	return nil
 }
 
 // side is 1 when a ring is inside another that it does not cross, -1 when outside, and 0 when all its vertices are on it.
-func side(ring, other []grid.Point, e *effort) int {
+func side(ring, other []grid.Point, e *workLeft) int {
 	for _, p := range ring {
-		if *e -= effort(len(other)); *e <= 0 {
+		if *e -= workLeft(len(other)); *e <= 0 {
 			break
 		}
 		if s := locate(p, other); s != 0 {
@@ -62,7 +62,7 @@ func locate(p grid.Point, ring []grid.Point) int {
 		if p.Y < e.low.Y || p.Y > e.high.Y {
 			continue
 		}
-		if t := turn(e.low, e.high, p); t == 0 && e.spans(p) {
+		if t := orientation(e.low, e.high, p); t == 0 && e.spans(p) {
 			return 0
 		} else if t < 0 && p.Y < e.high.Y {
 			result = -result
@@ -77,17 +77,17 @@ type link struct {
 	ring             int
 }
 
-// chains is a tree of boxes over a part's links. Links that follow each other lie near each
-// other, so halving the list makes a good tree. Node i has the children 2i and 2i+1.
-type chains struct {
-	links  []link
-	boxes  []grid.Box
-	leaves int // the node of the first link
-	effort *effort
+// A linkTree is a tree of bounding boxes over a part's links. Consecutive links lie near each other, so halving the
+// list makes a good tree. Node i has the children 2i and 2i+1.
+type linkTree struct {
+	links    []link
+	boxes    []grid.Box
+	leaves   int // the node of the first link
+	workLeft *workLeft
 }
 
-func newChains(rings [][]grid.Point, e *effort) *chains {
-	c := &chains{leaves: 1, effort: e}
+func newLinkTree(rings [][]grid.Point, e *workLeft) *linkTree {
+	c := &linkTree{leaves: 1, workLeft: e}
 	for r, ring := range rings {
 		for i, p := range ring {
 			c.links = append(c.links, link{ring[(i+len(ring)-1)%len(ring)], p, ring[(i+1)%len(ring)], r})
@@ -100,17 +100,17 @@ func newChains(rings [][]grid.Point, e *effort) *chains {
 	for i := len(c.boxes) - 1; i > 0; i-- {
 		switch l := i - c.leaves; {
 		case l >= len(c.links):
-			c.boxes[i] = nowhere
+			c.boxes[i] = emptyBox
 		case l >= 0:
 			c.boxes[i] = boundsOf(c.links[l].from, c.links[l].to)
 		default:
-			c.boxes[i] = join(c.boxes[2*i], c.boxes[2*i+1])
+			c.boxes[i] = union(c.boxes[2*i], c.boxes[2*i+1])
 		}
 	}
 	return c
 }
 
-func (c *chains) check() error {
+func (c *linkTree) check() error {
 	for i := 1; i < c.leaves; i++ {
 		if err := c.compare(2*i, 2*i+1); err != nil {
 			return err
@@ -120,9 +120,9 @@ func (c *chains) check() error {
 }
 
 // compare looks for a crossing between the links under two nodes of equal depth.
-func (c *chains) compare(i, j int) error {
-	if *c.effort--; *c.effort <= 0 {
-		return errIntricate
+func (c *linkTree) compare(i, j int) error {
+	if *c.workLeft--; *c.workLeft <= 0 {
+		return errTooComplex
 	}
 	if !overlap(c.boxes[i], c.boxes[j]) {
 		return nil
@@ -139,7 +139,7 @@ func (c *chains) compare(i, j int) error {
 }
 
 func crossing(a, b *link) error {
-	through := turn(a.from, a.to, b.from)*turn(a.from, a.to, b.to) < 0 && turn(b.from, b.to, a.from)*turn(b.from, b.to, a.to) < 0
+	through := orientation(a.from, a.to, b.from)*orientation(a.from, a.to, b.to) < 0 && orientation(b.from, b.to, a.from)*orientation(b.from, b.to, a.to) < 0
 	if !through && !a.startsAcross(b) && !b.startsAcross(a) {
 		return nil
 	}
@@ -153,7 +153,7 @@ func crossing(a, b *link) error {
 // startsAcross reports whether l's first vertex is on the other link, and l's ring changes sides there.
 func (l *link) startsAcross(other *link) bool {
 	at, before := l.from, other.from
-	if at == other.to || turn(other.from, other.to, at) != 0 || !edgeOf(other.from, other.to).spans(at) {
+	if at == other.to || orientation(other.from, other.to, at) != 0 || !edgeOf(other.from, other.to).spans(at) {
 		return false
 	}
 	if at == other.from {
@@ -164,8 +164,8 @@ func (l *link) startsAcross(other *link) bool {
 
 // sideOfCorner is 1 when r is to the left of the path p, corner, q; -1 when to the right; and 0 when on it or unclear.
 func sideOfCorner(p, corner, q, r grid.Point) int {
-	in, out := turn(p, corner, r), turn(corner, q, r)
-	switch bend := turn(p, corner, q); {
+	in, out := orientation(p, corner, r), orientation(corner, q, r)
+	switch bend := orientation(p, corner, q); {
 	case bend > 0:
 		return min(in, out)
 	case bend < 0:

@@ -14,16 +14,16 @@ type Clip struct {
 	index int32
 }
 
-// A term flips the parity of the points that are east of a line and between two heights.
-// A point is in the area when it is on a term's edge, or its parity is odd at the end of a part.
+// A term is one step of the even-odd test. It flips the parity of the points that are east of a line and whose y is
+// from bottom to top. A point is in the area when it is on a term's edge, or its parity is odd at the end of a part.
 //
-// The line is given twice: exactly, by its edge, and roughly, in 16 bits. With x and y
-// stretched over the range of an int16, d = (a·x)>>16 + (b·y)>>16 - offset is negative only to the west
-// of the line, and at least doubtWidth only to the east. That settles all but about one point in 10,000.
+// The line is given twice: exactly, by its edge, and approximately, in 16 bits. With x and y scaled to the range of an
+// int16, d = (a·x)>>16 + (b·y)>>16 - offset is negative only to the west of the line, and at least uncertainWidth only
+// to the east. That decides all but about one point in 10,000.
 type term struct {
 	a, b, offset int16
-	foot, head   uint16 // inclusive
-	closing      uint16
+	bottom, top  uint16 // inclusive
+	closing      uint16 // 0, or how this term ends a part
 	edge         uint32
 }
 
@@ -33,32 +33,32 @@ const (
 
 	noEdge = math.MaxUint32 // the line is west of everything
 
-	middle     = 1 << 15
-	doubtWidth = 3
+	middle         = 1 << 15
+	uncertainWidth = 3
 )
 
-func flipTerm(foot uint16) term {
-	return term{offset: -doubtWidth, foot: foot, head: math.MaxUint16, edge: noEdge}
+func flipTerm(bottom uint16) term {
+	return term{offset: -uncertainWidth, bottom: bottom, top: math.MaxUint16, edge: noEdge}
 }
 
-// A stretch is how many bits the offsets within a grid's cells can be shifted up and still fit in 16.
-type stretch struct{ x, y uint64 }
+// scaleBits is how many bits the offsets within a grid's cells can be shifted up and still fit in 16.
+type scaleBits struct{ x, y uint64 }
 
-func stretchOf(g *grid.Grid) stretch {
+func scaleBitsOf(g *grid.Grid) scaleBits {
 	spare := func(side int32) uint64 { return uint64(bits.LeadingZeros16(uint16(side-1) | 1)) }
-	return stretch{spare(g.Width), spare(g.Height)}
+	return scaleBits{spare(g.Width), spare(g.Height)}
 }
 
 // lineTerm returns a term with the line of an edge that passes through the cell with the given corner.
 //
 // Against the exact value, the two shifts lose under 2, and rounding the lesser of a and b moves
-// d by at most 1/4 either way. The band of doubt allows for 2 and 1/2.
+// d by at most 1/4 either way. The uncertain band allows for 2 and 1/2.
 func (c *Cover) lineTerm(index uint32, corner grid.Point) term {
 	e := c.edges[index]
 	dx, dy := int64(e.high.X)-int64(e.low.X), int64(e.high.Y)-int64(e.low.Y)
 	// The products may wrap, but their difference is small because the edge is near.
-	atMiddle := dy*(int64(corner.X)+middle>>c.stretch.x-int64(e.low.X)) - dx*(int64(corner.Y)+middle>>c.stretch.y-int64(e.low.Y))
-	a, b := float64(dy)/float64(int(1)<<c.stretch.x), -float64(dx)/float64(int(1)<<c.stretch.y)
+	atMiddle := dy*(int64(corner.X)+middle>>c.scaleBits.x-int64(e.low.X)) - dx*(int64(corner.Y)+middle>>c.scaleBits.y-int64(e.low.Y))
+	a, b := float64(dy)/float64(int(1)<<c.scaleBits.x), -float64(dx)/float64(int(1)<<c.scaleBits.y)
 	scale := math.MaxInt16 / max(a, b, -b, 1.0/middle)
 	offset := math.Floor(-scale*float64(atMiddle)/(1<<16)-2.5) + 1
 	return term{
@@ -80,13 +80,13 @@ func (c Clip) Contains(x, y uint16) bool {
 		east := true
 		if t.edge != noEdge {
 			e := c.cover.edges[t.edge]
-			side := turn(e.low, e.high, p)
+			side := orientation(e.low, e.high, p)
 			if side == 0 && e.spans(p) {
 				return true
 			}
 			east = side < 0
 		}
-		odd = odd != (east && t.foot <= y && y <= t.head)
+		odd = odd != (east && t.bottom <= y && y <= t.top)
 		if t.closing != 0 {
 			if odd != (t.closing == endOfInvertedPart) {
 				return true

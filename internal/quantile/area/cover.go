@@ -11,19 +11,19 @@ import (
 
 // A Cover is the cells of a grid that an area touches. It is immutable.
 type Cover struct {
-	grid    *grid.Grid
-	stretch stretch
-	bounds  grid.Box
-	spans   []grid.Span
-	inner   []grid.Span
+	grid      *grid.Grid
+	scaleBits scaleBits
+	bounds    grid.Box
+	spans     []grid.Span
+	inner     []grid.Span
 
 	border []grid.Cell
 	starts []uint32 // border[i] has terms[starts[i]:starts[i+1]]
 	terms  []term
 	edges  []edge
 
-	weighing sync.Once
-	weight   float64
+	weightOnce sync.Once
+	weight     float64
 }
 
 // Spans returns, in order, the cells that the area touches: none if it lies outside the city.
@@ -36,7 +36,7 @@ func (c *Cover) Inner() []grid.Span { return c.inner }
 // Border returns, in order, the other cells that the area touches.
 func (c *Cover) Border() []grid.Cell { return c.border }
 
-// Bounds is the least box around the area.
+// Bounds is the bounding box of the area.
 func (c *Cover) Bounds() grid.Box { return c.bounds }
 
 // Touches reports whether a cell is in one of the spans.
@@ -74,19 +74,19 @@ func (c *Cover) Weight(cell grid.Cell) float64 {
 		return 0
 	}
 	box := c.grid.Bounds(cell)
-	clip, cut := c.ClipOf(cell)
-	if !cut {
+	clip, clipped := c.ClipOf(cell)
+	if !clipped {
 		return c.cellsIn(box)
 	}
 	corner := box.Min
 	box.Min = grid.Point{X: max(box.Min.X, c.bounds.Min.X), Y: max(box.Min.Y, c.bounds.Min.Y)}
 	box.Max = grid.Point{X: min(box.Max.X, c.bounds.Max.X), Y: min(box.Max.Y, c.bounds.Max.Y)}
-	return c.cellsIn(box) * clip.shareOf(box, corner)
+	return c.cellsIn(box) * clip.fractionOf(box, corner)
 }
 
 // TotalWeight is the sum of all cells' weights. It is worked out when first asked for.
 func (c *Cover) TotalWeight() float64 {
-	c.weighing.Do(func() {
+	c.weightOnce.Do(func() {
 		for _, span := range c.spans {
 			for cell := span.First; cell <= span.Last; cell++ {
 				c.weight += c.Weight(cell)
@@ -100,9 +100,9 @@ func (c *Cover) cellsIn(box grid.Box) float64 {
 	return float64(box.Max.X-box.Min.X+1) / float64(c.grid.Width) * float64(box.Max.Y-box.Min.Y+1) / float64(c.grid.Height)
 }
 
-// shareOf estimates the part of a box that the clip takes, and is never 0. It tries the points
+// fractionOf estimates the fraction of a box that is in the clip, and is never 0. It tries the points
 // of a Fibonacci lattice, which lie evenly along every direction that an edge may have.
-func (c Clip) shareOf(box grid.Box, corner grid.Point) float64 {
+func (c Clip) fractionOf(box grid.Box, corner grid.Point) float64 {
 	const points, step = 610, 377
 	var x, y [points]uint16
 	var stopped [points]reading.Speed

@@ -160,15 +160,15 @@ func checkSelect(t *testing.T, seed uint64, clip Clip, all []reading.Speed, xs, 
 	if err != nil || len(rest) > 0 {
 		t.Fatalf("seed %d: reading a clip back: %v", seed, err)
 	}
-	for i, run := range ways {
+	for i, run := range implementations {
 		var s Selection
 		s.Add(clip, all, xs, ys)
 		s.Add(sent, all, xs, ys)
 		s.prepare()
 		run(&s)
 		once := slices.DeleteFunc(slices.Clone(want), func(s reading.Speed) bool { return s == 0 })
-		if got := s.room[:s.moving]; !slices.Equal(got, slices.Concat(once, once)) || s.taken != 2*len(want) || s.jobs[0].end != len(once) {
-			t.Fatalf("seed %d: way %d selected %d with %v, not twice %v", seed, i, s.taken, got, want)
+		if got := s.buffer[:s.moving]; !slices.Equal(got, slices.Concat(once, once)) || s.taken != 2*len(want) || s.jobs[0].end != len(once) {
+			t.Fatalf("seed %d: implementation %d selected %d with %v, not twice %v", seed, i, s.taken, got, want)
 		}
 	}
 }

@@ -29,7 +29,7 @@ var errMalformed = errors.New("malformed clip")
 func (c Clip) Append(b []byte) []byte {
 	terms := make([]encodedTerm, len(c.terms))
 	for i, t := range c.terms {
-		terms[i] = encodedTerm{Foot: t.foot, Head: t.head, Closing: uint8(t.closing), HasEdge: t.edge != noEdge}
+		terms[i] = encodedTerm{Foot: t.bottom, Head: t.top, Closing: uint8(t.closing), HasEdge: t.edge != noEdge}
 		if terms[i].HasEdge {
 			terms[i].Low, terms[i].High = c.cover.edges[t.edge].low, c.cover.edges[t.edge].high
 		}
@@ -53,14 +53,14 @@ func ReadClip(b []byte) (c Clip, rest []byte, err error) {
 	}
 	// The clip is the one border cell of a grid that has no other.
 	g := &grid.Grid{Box: grid.Box{Min: header.Corner, Max: header.Corner}, Width: header.Width, Height: header.Height, Cols: 1, Rows: 1}
-	cover := &Cover{grid: g, stretch: stretchOf(g), border: []grid.Cell{0}, starts: []uint32{0, header.Terms}}
+	cover := &Cover{grid: g, scaleBits: scaleBitsOf(g), border: []grid.Cell{0}, starts: []uint32{0, header.Terms}}
 	for _, encoded := range terms {
 		t := flipTerm(0)
 		if encoded.HasEdge {
 			cover.edges = append(cover.edges, edgeOf(encoded.Low, encoded.High))
 			t = cover.lineTerm(uint32(len(cover.edges)-1), header.Corner)
 		}
-		t.foot, t.head, t.closing = encoded.Foot, encoded.Head, uint16(encoded.Closing)
+		t.bottom, t.top, t.closing = encoded.Foot, encoded.Head, uint16(encoded.Closing)
 		if t.closing > endOfInvertedPart {
 			return Clip{}, nil, errMalformed
 		}

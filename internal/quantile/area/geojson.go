@@ -11,7 +11,7 @@ import (
 )
 
 // FromGeoJSON checks a geometry of type Polygon or MultiPolygon, given its "coordinates" member as JSON.
-// The error names the fault and where it is, in words fit for whoever sent it.
+// The error says what is wrong and where, and is meant for the user.
 func FromGeoJSON(kind string, coordinates []byte) (Area, error) {
 	var parts [][][][]ordinate
 	switch kind {
@@ -40,14 +40,14 @@ func (o *ordinate) UnmarshalJSON(text []byte) error {
 
 // build checks the coordinates of a MultiPolygon: parts, closed rings, positions, then longitude and latitude.
 //
-// It takes what has one clear meaning: rings wound either way, repeated vertices, rings that
+// It accepts what has one clear meaning: rings wound either way, repeated vertices, rings that
 // touch themselves or each other, and parts that overlap.
 func build[F ~float64](parts [][][][]F) (Area, error) {
 	if len(parts) == 0 {
 		return nil, errors.New("it has no polygon")
 	}
 	a := make(Area, len(parts))
-	vertices, effort := 0, effort(maxEffort)
+	vertices, workLeft := 0, workLeft(maxWork)
 	for i, part := range parts {
 		var err error
 		if a[i], err = roundPart(part); err == nil {
@@ -57,7 +57,7 @@ func build[F ~float64](parts [][][][]F) (Area, error) {
 			if vertices > MaxVertices {
 				return nil, fmt.Errorf("it has more than %d vertices", MaxVertices)
 			}
-			err = checkPart(a[i], &effort)
+			err = checkPart(a[i], &workLeft)
 		}
 		if err != nil && len(parts) > 1 {
 			return nil, fmt.Errorf("polygon %d: %w", i, err)
@@ -93,7 +93,7 @@ func roundRing[F ~float64](positions [][]F) ([]grid.Point, error) {
 		return nil, errors.New("has too few vertices: it needs three that differ at 1e-7 degrees, and then the first again")
 	}
 	ring = ring[:len(ring)-1]
-	if !slices.ContainsFunc(ring, func(p grid.Point) bool { return turn(ring[0], ring[1], p) != 0 }) {
+	if !slices.ContainsFunc(ring, func(p grid.Point) bool { return orientation(ring[0], ring[1], p) != 0 }) {
 		return nil, errors.New("encloses nothing: all its vertices are on one line")
 	}
 	return ring, nil

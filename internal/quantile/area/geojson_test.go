@@ -41,7 +41,7 @@ var polygons = []struct{ name, rings, fault string }{
 	{"a hole in a hole", square + `,[[1,1],[8,1],[8,8],[1,1]],[[5,2],[6,2],[6,3],[5,2]]`, "hole 2 is inside hole 1"},
 }
 
-func TestAPolygonIsTakenOrItsFaultNamed(t *testing.T) {
+func TestAPolygonIsAcceptedOrTheErrorSaysWhatIsWrong(t *testing.T) {
 	for _, p := range polygons {
 		_, err := FromGeoJSON("Polygon", []byte("["+p.rings+"]"))
 		if (err == nil) != (p.fault == "") || err != nil && !strings.Contains(err.Error(), p.fault) {

@@ -4,25 +4,25 @@ package area
 
 import "golang.org/x/sys/cpu"
 
-// ways are the implementations that this processor can run, the fastest last.
-var ways = []func(*Selection){(*Selection).runPortable}
+// implementations are those that this processor can run, the fastest last.
+var implementations = []func(*Selection){(*Selection).runPortable}
 
 func init() {
 	if cpu.X86.HasAVX2 && cpu.X86.HasBMI1 && cpu.X86.HasBMI2 {
-		ways = append(ways, (*Selection).runAVX2)
+		implementations = append(implementations, (*Selection).runAVX2)
 	}
 	if cpu.X86.HasAVX512F && cpu.X86.HasAVX512BW && cpu.X86.HasAVX512VBMI2 {
-		ways = append(ways, (*Selection).runAVX512)
+		implementations = append(implementations, (*Selection).runAVX512)
 	}
 }
 
 func (s *Selection) runAVX2() {
 	for s.job < len(s.jobs) {
-		if inside, doubtful := selectAVX2(s); doubtful != 0 {
-			s.settle(inside, doubtful)
+		if inside, uncertain := selectAVX2(s); uncertain != 0 {
+			s.finishBatch(inside, uncertain)
 		} else if s.job < len(s.jobs) {
 			j := &s.jobs[s.job]
-			s.settle(j.clip.test(j.batchAt(s.point)))
+			s.finishBatch(j.clip.test(j.batchAt(s.point)))
 		}
 	}
 }
@@ -31,16 +31,16 @@ func (s *Selection) runAVX2() {
 // Where that would reach into another page, which may not exist, it stops and returns zeros.
 //
 //go:noescape
-func selectAVX2(s *Selection) (inside, doubtful uint32)
+func selectAVX2(s *Selection) (inside, uncertain uint32)
 
-// packings has, for each choice among eight words, the shuffle of bytes that moves those to the front.
+// packings has, for each 8-bit mask, the byte shuffle that moves the 16-bit words whose bits are set to the front.
 //
 //lint:ignore U1000 only the assembly reads it
 var packings = func() (table [256][16]byte) {
-	for choice := range table {
-		shuffle := table[choice][:0]
+	for mask := range table {
+		shuffle := table[mask][:0]
 		for word := range byte(8) {
-			if choice>>word&1 != 0 {
+			if mask>>word&1 != 0 {
 				shuffle = append(shuffle, 2*word, 2*word+1)
 			}
 		}
@@ -50,13 +50,13 @@ var packings = func() (table [256][16]byte) {
 
 func (s *Selection) runAVX512() {
 	for s.job < len(s.jobs) {
-		if inside, doubtful := selectAVX512(s); doubtful != 0 {
-			s.settle(inside, doubtful)
+		if inside, uncertain := selectAVX512(s); uncertain != 0 {
+			s.finishBatch(inside, uncertain)
 		}
 	}
 }
 
-// selectAVX512 goes on to the end, or to the first batch that has a doubtful point, whose test it returns.
+// selectAVX512 runs to the end, or to the first batch that has an uncertain point, and returns that batch's test result.
 //
 //go:noescape
-func selectAVX512(s *Selection) (inside, doubtful uint32)
+func selectAVX512(s *Selection) (inside, uncertain uint32)

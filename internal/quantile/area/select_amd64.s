@@ -7,8 +7,8 @@
 #define LENGTH 8 // of a slice
 #define PROGRESS(field) (Selection_progress+field)(R12)
 
-// FETCH asks for the batch of job R10 at point R11, and moves those on to the next, or stays in the last job.
-#define FETCH \
+// PREFETCH_NEXT prefetches the batch of job R10 at point R11, and moves those on to the next, or stays in the last job.
+#define PREFETCH_NEXT \
 	MOVQ       job_x(R10), AX                \
 	PREFETCHT0 (AX)(R11*2)                   \
 	MOVQ       job_y(R10), AX                \
@@ -27,8 +27,8 @@
 	CMOVQGE    BX, R11                       \
 	CMOVQGE    AX, R10
 
-// CLOSE ends a part if the term at SI does: it inverts the parity DX for a closing of 2, adds it to BX, and clears it.
-#define CLOSE \
+// END_PART ends a part if the term at SI does: it inverts the parity DX for a closing of 2, adds it to BX, and clears it.
+#define END_PART \
 	MOVWLZX term_closing(SI), AX \
 	MOVL    AX, R14              \
 	SHRL    $1, R14              \
@@ -40,8 +40,8 @@
 	ORL     AX, BX               \
 	XORL    AX, DX
 
-// OPEN loads the progress of the selection at R12: job R9, point CX, moving DI and taken R13. It starts the fetching.
-#define OPEN \
+// LOAD_PROGRESS loads the progress of the selection at R12: job R9, point CX, moving DI and taken R13. It starts the prefetching.
+#define LOAD_PROGRESS \
 	MOVQ  (Selection_jobs+LENGTH)(R12), AX \
 	DECQ  AX                               \
 	IMULQ $job__size, AX                   \
@@ -57,12 +57,12 @@
 	MOVQ  CX, R11                          \
 	MOVL  $LOOKAHEAD, DX                   \
 warm:                                      \
-	FETCH                                  \
+	PREFETCH_NEXT                                  \
 	DECL  DX                               \
 	JNZ   warm
 
-// EXISTING sets AX to the number of points in the batch, and R15 to a bit for each.
-#define EXISTING \
+// BATCH_MASK sets AX to the number of points in the batch, and R15 to a bit for each.
+#define BATCH_MASK \
 	MOVQ    (job_speeds+LENGTH)(R9), AX \
 	SUBQ    CX, AX                      \
 	MOVL    $const_batch, BX            \
@@ -87,26 +87,26 @@ done:                                  \
 	MOVQ DI, PROGRESS(progress_moving) \
 	MOVQ R13, PROGRESS(progress_taken)
 
-// func selectAVX512(s *Selection) (inside, doubtful uint32)
+// func selectAVX512(s *Selection) (inside, uncertain uint32)
 TEXT ·selectAVX512(SB), NOSPLIT, $8-16
 	MOVQ         s+0(FP), R12
-	OPEN
+	LOAD_PROGRESS
 	MOVL         $const_middle, AX
 	VPBROADCASTW AX, Z16
-	MOVL         $const_doubtWidth, AX
+	MOVL         $const_uncertainWidth, AX
 	VPBROADCASTW AX, Z17
 
 job:
 	MOVQ         (job_clip+Clip_cover)(R9), AX
-	VPBROADCASTW (Cover_stretch+stretch_x)(AX), Z26
-	VPBROADCASTW (Cover_stretch+stretch_y)(AX), Z27
+	VPBROADCASTW (Cover_scaleBits+scaleBits_x)(AX), Z26
+	VPBROADCASTW (Cover_scaleBits+scaleBits_y)(AX), Z27
 	MOVQ         (job_clip+Clip_terms+LENGTH)(R9), R8
 	IMULQ        $term__size, R8
 	ADDQ         (job_clip+Clip_terms)(R9), R8 // the end of its terms
 
 batch:
-	FETCH
-	EXISTING
+	PREFETCH_NEXT
+	BATCH_MASK
 	KMOVD       R15, K1
 	MOVQ        job_x(R9), AX
 	VMOVDQU16.Z (AX)(CX*2), K1, Z18
@@ -114,7 +114,7 @@ batch:
 	VMOVDQU16.Z (AX)(CX*2), K1, Z20
 	MOVQ        job_speeds(R9), AX
 	VMOVDQU16.Z (AX)(CX*2), K1, Z21
-	VPSLLVW     Z26, Z18, Z18 // x and y, stretched and taken from the middle
+	VPSLLVW     Z26, Z18, Z18 // x and y, scaled and centred on 0
 	VPSLLVW     Z27, Z20, Z19
 	VPXORD      Z16, Z18, Z18
 	VPXORD      Z16, Z19, Z19
@@ -132,11 +132,11 @@ term:
 	VPADDW       Z23, Z22, Z22
 	VPSUBSW      Z24, Z22, Z22    // d
 	VPMINUW      Z22, Z25, Z25
-	VPCMPW       $5, Z17, Z22, K2 // d >= doubtWidth
-	CMPL         term_foot(SI), $0xffff0000
-	JEQ          flip             // every height is between foot and head
-	VPBROADCASTW term_foot(SI), Z23
-	VPBROADCASTW term_head(SI), Z24
+	VPCMPW       $5, Z17, Z22, K2 // d >= uncertainWidth
+	CMPL         term_bottom(SI), $0xffff0000
+	JEQ          flip             // every height is between bottom and top
+	VPBROADCASTW term_bottom(SI), Z23
+	VPBROADCASTW term_top(SI), Z24
 	VPCMPUW      $5, Z23, Z20, K2, K2
 	VPCMPUW      $2, Z24, Z20, K2, K2
 
@@ -144,13 +144,13 @@ flip:
 	KMOVD K2, AX
 	XORL  AX, DX
 
-	CLOSE
+	END_PART
 	ADDQ $term__size, SI
 	CMPQ SI, R8
 	JCS  term
 
 	ANDL    R15, BX
-	VPCMPUW $1, Z17, Z25, K1, K2 // 0 <= d < doubtWidth for some term
+	VPCMPUW $1, Z17, Z25, K1, K2 // 0 <= d < uncertainWidth for some term
 	KMOVD   K2, DX
 	TESTL   DX, DX
 	JNZ     done
@@ -158,7 +158,7 @@ flip:
 	KMOVD       BX, K2
 	VPTESTMW    Z21, Z21, K2, K2
 	VPCOMPRESSW Z21, K2, Z21
-	MOVQ        Selection_room(R12), AX
+	MOVQ        Selection_buffer(R12), AX
 	VMOVDQU16   Z21, (AX)(DI*2)
 	KMOVD       K2, AX
 	POPCNTL     AX, AX
@@ -168,10 +168,10 @@ flip:
 
 	NEXT
 	MOVL BX, inside+8(FP)
-	MOVL DX, doubtful+12(FP)
+	MOVL DX, uncertain+12(FP)
 	RET
 
-// BITS sets AX to a bit for each word of two vectors of masks, and spoils the first.
+// BITS sets AX to a bit for each word of two vectors of masks, and overwrites the first.
 #define BITS(first, second) \
 	VPACKSSWB second, first, first \
 	VPERMQ    $0xd8, first, first  \
@@ -190,8 +190,8 @@ flip:
 	VPCMPEQW height, Y15, Y15   \
 	VPAND    Y15, flips, flips
 
-// REACH sets bit 12 of DX if a whole batch of a column ends in another page than its AX points do.
-#define REACH(column) \
+// CROSSES_PAGE sets bit 12 of DX if a whole batch of a column ends in another page than its AX points do.
+#define CROSSES_PAGE(column) \
 	MOVQ column(R9), SI       \
 	LEAQ (SI)(CX*2), SI       \
 	LEAQ -1(SI)(AX*2), BX     \
@@ -199,7 +199,7 @@ flip:
 	XORL BX, SI               \
 	ORL  SI, DX
 
-// PACK appends to the room at R14 those of the eight speeds at SI that the low byte of BX chooses.
+// PACK appends to the buffer at R14 those of the eight speeds at SI that the low byte of BX selects.
 #define PACK(offset) \
 	MOVBLZX BX, AX               \
 	SHRL    $8, BX               \
@@ -210,11 +210,11 @@ flip:
 	POPCNTL AX, AX               \
 	ADDQ    AX, DI
 
-// func selectAVX2(s *Selection) (inside, doubtful uint32)
+// func selectAVX2(s *Selection) (inside, uncertain uint32)
 TEXT ·selectAVX2(SB), NOSPLIT, $8-16
 	MOVQ         s+0(FP), R12
-	OPEN
-	MOVL         $(const_doubtWidth-1), AX
+	LOAD_PROGRESS
+	MOVL         $(const_uncertainWidth-1), AX
 	VMOVD        AX, X8
 	VPBROADCASTW X8, Y8
 
@@ -224,12 +224,12 @@ job:
 	ADDQ  (job_clip+Clip_terms)(R9), R8        // the end of its terms
 
 batch:
-	FETCH
-	EXISTING
+	PREFETCH_NEXT
+	BATCH_MASK
 	XORL  DX, DX
-	REACH(job_x)
-	REACH(job_y)
-	REACH(job_speeds)
+	CROSSES_PAGE(job_x)
+	CROSSES_PAGE(job_y)
+	CROSSES_PAGE(job_speeds)
 	XORL  BX, BX     // inside
 	TESTL $4096, DX
 	MOVL  BX, DX     // odd
@@ -242,8 +242,8 @@ batch:
 	VMOVDQU  (AX)(CX*2), Y4
 	VMOVDQU  32(AX)(CX*2), Y5
 	MOVQ     (job_clip+Clip_cover)(R9), AX
-	VMOVQ    (Cover_stretch+stretch_x)(AX), X9
-	VMOVQ    (Cover_stretch+stretch_y)(AX), X10
+	VMOVQ    (Cover_scaleBits+scaleBits_x)(AX), X9
+	VMOVQ    (Cover_scaleBits+scaleBits_y)(AX), X10
 	VPSLLW   X9, Y0, Y0
 	VPSLLW   X9, Y1, Y1
 	VPSLLW   X10, Y4, Y2
@@ -261,17 +261,17 @@ term:
 	VPBROADCASTW term_a(SI), Y9
 	VPBROADCASTW term_b(SI), Y10
 	VPBROADCASTW term_offset(SI), Y11
-	VPBROADCASTW term_foot(SI), Y12
-	VPBROADCASTW term_head(SI), Y13
+	VPBROADCASTW term_bottom(SI), Y12
+	VPBROADCASTW term_top(SI), Y13
 	HALF(Y0, Y2, Y4, Y6, Y14)
 	HALF(Y1, Y3, Y5, Y7, Y9)
 	BITS(Y14, Y9)
-	MOVWLZX      term_head(SI), R14 // a head below the foot leaves no height
-	CMPW         R14, term_foot(SI)
+	MOVWLZX      term_top(SI), R14 // a top below the bottom leaves no height
+	CMPW         R14, term_bottom(SI)
 	SBBL         R14, R14
 	ANDNL        AX, R14, AX
 	XORL         AX, DX
-	CLOSE
+	END_PART
 	ADDQ         $term__size, SI
 	CMPQ         SI, R8
 	JCS          term
@@ -295,7 +295,7 @@ term:
 	VPCMPEQW 32(SI), Y1, Y1
 	BITS(Y0, Y1)
 	ANDNL    BX, AX, BX // inside and moving
-	MOVQ     Selection_room(R12), R14
+	MOVQ     Selection_buffer(R12), R14
 	LEAQ     ·packings(SB), R15
 	PACK(0)
 	PACK(16)
@@ -304,6 +304,6 @@ term:
 
 	NEXT
 	MOVL BX, inside+8(FP)
-	MOVL DX, doubtful+12(FP)
+	MOVL DX, uncertain+12(FP)
 	VZEROUPPER
 	RET

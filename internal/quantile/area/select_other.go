@@ -2,5 +2,5 @@
 
 package area
 
-// ways are the implementations that this processor can run, the fastest last.
-var ways = []func(*Selection){(*Selection).runPortable}
+// implementations are those that this processor can run, the fastest last.
+var implementations = []func(*Selection){(*Selection).runPortable}

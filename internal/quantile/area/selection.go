@@ -8,24 +8,26 @@ import (
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
-// A Selection puts lists of readings through their clips. The zero Selection is empty.
+// A Selection tests lists of readings against their clips. The zero Selection is empty.
 //
-// It takes many lists at once because the time goes less into testing points than into waiting
-// for memory, and so it can ask for the next list's columns while it tests this one's.
+// It takes many lists at once because more time goes into waiting for memory than into testing points. It prefetches
+// the next list's columns while it tests this one's.
 type Selection struct {
 	jobs   []job
 	points int
-	room   []reading.Speed // for the speeds of the moving readings that are taken
+	buffer []reading.Speed // for the speeds of the moving readings that are taken
 	progress
 }
 
+// A job is one list of readings and its clip.
 type job struct {
 	clip   Clip
 	speeds []reading.Speed
 	x, y   *uint16
-	end    int // of its speeds in the room
+	end    int // of its speeds in the buffer
 }
 
+// progress is the next point to test, how many points were inside so far, and how many of those have a speed above 0.
 type progress struct {
 	job, point    int
 	taken, moving int
@@ -40,31 +42,35 @@ func (s *Selection) Add(c Clip, speeds []reading.Speed, x, y []uint16) {
 		_, _ = x[n-1], y[n-1]
 		s.jobs = append(s.jobs, job{})
 		j := &s.jobs[len(s.jobs)-1]
-		j.clip, j.speeds, j.x, j.y = c, speeds, &x[0], &y[0]
+		j.clip = c
+		j.speeds = speeds
+		j.x = &x[0]
+		j.y = &y[0]
 		s.points += n
 	}
 }
 
 // Select finds the readings that are in their clips, and empties the selection. It returns the number that
-// are stopped, and gives take the others' speeds, list by list and in their order. Those are good until the next Select.
+// are stopped, and gives take the others' speeds, list by list and in their order. Those are valid until the next Select.
 func (s *Selection) Select(take func([]reading.Speed)) (stopped int) {
 	if len(s.jobs) == 0 {
 		return 0
 	}
 	s.prepare()
-	ways[len(ways)-1](s)
+	implementations[len(implementations)-1](s)
 	start := 0
 	for i := range s.jobs {
-		take(s.room[start:s.jobs[i].end])
+		take(s.buffer[start:s.jobs[i].end])
 		start = s.jobs[i].end
 	}
-	s.jobs, s.points = s.jobs[:0], 0
+	s.jobs = s.jobs[:0]
+	s.points = 0
 	return s.taken - s.moving
 }
 
 func (s *Selection) prepare() {
-	if need := s.points + batch; len(s.room) < need {
-		s.room = make([]reading.Speed, need+need/4)
+	if need := s.points + batch; len(s.buffer) < need {
+		s.buffer = make([]reading.Speed, need+need/4)
 	}
 	s.progress = progress{}
 }
@@ -79,7 +85,7 @@ func (s *Selection) runPortable() {
 			prefetch.Start(y)
 			prefetch.Start(next.speeds)
 		}
-		s.settle(j.clip.test(j.batchAt(s.point)))
+		s.finishBatch(j.clip.test(j.batchAt(s.point)))
 	}
 }
 
@@ -89,54 +95,59 @@ func (j *job) batchAt(first int) (x, y []uint16) {
 	return unsafe.Slice(j.x, n)[first:end], unsafe.Slice(j.y, n)[first:end]
 }
 
-// test returns a bit for each point that is roughly inside, and one for each that is too near a line to tell.
-func (c *Clip) test(xs, ys []uint16) (inside, doubtful uint32) {
+// test returns a bit for each point that is inside by the approximate test, and one for each that is too near a line to tell.
+func (c *Clip) test(xs, ys []uint16) (inside, uncertain uint32) {
 	var odd uint32
 	for _, t := range c.terms {
-		flips, near := t.test(c.cover.stretch, xs, ys)
-		odd, doubtful = odd^flips, doubtful|near
+		flips, near := t.test(c.cover.scaleBits, xs, ys)
+		odd ^= flips
+		uncertain |= near
 		switch t.closing {
 		case endOfPart:
-			inside, odd = inside|odd, 0
+			inside |= odd
+			odd = 0
 		case endOfInvertedPart:
-			inside, odd = inside|^odd, 0
+			inside |= ^odd
+			odd = 0
 		}
 	}
-	return inside & uint32(1<<len(xs)-1), doubtful
+	return inside & uint32(1<<len(xs)-1), uncertain
 }
 
 // test works by sign bits, since a branch on where a point lies would often be mispredicted.
-func (t term) test(by stretch, xs, ys []uint16) (flips, near uint32) {
-	a, b, offset, foot, head := int32(t.a), int32(t.b), int32(t.offset), int32(t.foot), int32(t.head)
+func (t term) test(by scaleBits, xs, ys []uint16) (flips, near uint32) {
+	a, b, offset, bottom, top := int32(t.a), int32(t.b), int32(t.offset), int32(t.bottom), int32(t.top)
 	timesX, timesY := uint16(1)<<by.x, uint16(1)<<by.y
 	ys = ys[:len(xs)]
 	for i := len(xs) - 1; i >= 0; i-- {
 		x, y := xs[i], ys[i]
 		d := a*(int32(x*timesX)-middle)>>16 + b*(int32(y*timesY)-middle)>>16 - offset
-		flips = flips<<1 | uint32(^((d-doubtWidth)|(int32(y)-foot)|(head-int32(y))))>>31
-		near = near<<1 | uint32(^d&(d-doubtWidth))>>31
+		flips = flips<<1 | uint32(^((d-uncertainWidth)|(int32(y)-bottom)|(top-int32(y))))>>31
+		near = near<<1 | uint32(^d&(d-uncertainWidth))>>31
 	}
 	return flips, near
 }
 
-// settle finishes the next batch, given the result of its rough test.
-func (s *Selection) settle(inside, doubtful uint32) {
+// finishBatch finishes the next batch, given the result of its approximate test. It tests the uncertain points exactly.
+func (s *Selection) finishBatch(inside, uncertain uint32) {
 	j := &s.jobs[s.job]
 	x, y := j.batchAt(s.point)
-	for inside &^= doubtful; doubtful != 0; doubtful &= doubtful - 1 {
-		if i := bits.TrailingZeros32(doubtful); j.clip.Contains(x[i], y[i]) {
+	for inside &^= uncertain; uncertain != 0; uncertain &= uncertain - 1 {
+		if i := bits.TrailingZeros32(uncertain); j.clip.Contains(x[i], y[i]) {
 			inside |= 1 << i
 		}
 	}
 	s.taken += bits.OnesCount32(inside)
-	speeds, room, moving := j.speeds[s.point:], s.room, s.moving
+	speeds, buffer, moving := j.speeds[s.point:], s.buffer, s.moving
 	for ; inside != 0; inside &= inside - 1 {
 		speed := speeds[bits.TrailingZeros32(inside)]
-		room[moving] = speed
+		buffer[moving] = speed
 		moving += int(-uint32(speed) >> 31)
 	}
-	s.moving, j.end = moving, moving
+	s.moving = moving
+	j.end = moving
 	if s.point += batch; s.point >= len(j.speeds) {
-		s.job, s.point = s.job+1, 0
+		s.job++
+		s.point = 0
 	}
 }

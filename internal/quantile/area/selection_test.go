@@ -23,12 +23,12 @@ func TestSelectingReadsNothingInThePageAfterAList(t *testing.T) {
 		for fenced := range 3 {
 			columns := [3][]uint16{make([]uint16, n), make([]uint16, n), make([]uint16, n)}
 			columns[fenced] = unsafe.Slice((*uint16)(unsafe.Pointer(&pages[size-2*n])), n)
-			for way, run := range ways {
+			for implementation, run := range implementations {
 				var s Selection
 				s.Add(everything, unsafe.Slice((*reading.Speed)(&columns[0][0]), n), columns[1], columns[2])
 				s.prepare()
 				if run(&s); s.taken != n {
-					t.Fatalf("way %d took %d of %d", way, s.taken, n)
+					t.Fatalf("implementation %d took %d of %d", implementation, s.taken, n)
 				}
 			}
 		}

@@ -8,10 +8,10 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// NewCover lays an area over a grid. The time and memory that it takes follow the length of the
+// NewCover finds the cells that an area touches. The time and memory that it takes grow with the length of the
 // border in cells, which Cost tells beforehand.
 func NewCover(g *grid.Grid, a Area) *Cover {
-	s := sweep{Cover: &Cover{grid: g, stretch: stretchOf(g), bounds: Bounds(a), starts: []uint32{0}}}
+	s := sweep{Cover: &Cover{grid: g, scaleBits: scaleBitsOf(g), bounds: Bounds(a), starts: []uint32{0}}}
 	for p, part := range a {
 		for _, ring := range part {
 			for i, vertex := range ring {
@@ -24,8 +24,12 @@ func NewCover(g *grid.Grid, a Area) *Cover {
 		events = s.sweepRow(events)
 	}
 	c := s.Cover
-	c.spans, c.inner, c.border = slices.Clone(c.spans), slices.Clone(c.inner), slices.Clone(c.border)
-	c.starts, c.terms, c.edges = slices.Clone(c.starts), slices.Clone(c.terms), slices.Clone(c.edges)
+	c.spans = slices.Clone(c.spans)
+	c.inner = slices.Clone(c.inner)
+	c.border = slices.Clone(c.border)
+	c.starts = slices.Clone(c.starts)
+	c.terms = slices.Clone(c.terms)
+	c.edges = slices.Clone(c.edges)
 	return c
 }
 
@@ -46,12 +50,12 @@ func Cost(g *grid.Grid, a Area) int {
 // A sweep goes along each row from west to east. For the points of a cell, an edge that is wholly
 // to the west adds a crossing between its two ends' latitudes, which is to say that it flips the
 // parity from each end northwards. Where two such edges meet, their flips cancel. So few flips
-// are left at any cell, and in a cell that no edge touches only those at the row's foot.
+// are left at any cell, and in a cell that no edge touches only those at the bottom of the row.
 type sweep struct {
 	*Cover
 	parts  []uint32 // by edge
 	events []event
-	flips  []flip // of the edges that are behind, in order
+	flips  []flip // of the edges that the sweep has passed, in order
 	here   []flip // a copy, for one cell to change
 }
 
@@ -66,7 +70,7 @@ const (
 func (e event) cell() grid.Cell { return grid.Cell(e >> 33) }
 func (e event) edge() uint32    { return uint32(e) }
 
-// A flip changes the parity of a part for the points from a height above the row's foot on.
+// A flip changes the parity of a part for the points at or above a height, which is measured from the bottom of the row.
 type flip struct {
 	part   uint32
 	height uint16
@@ -96,8 +100,8 @@ func (s *sweep) addEdge(e edge, part uint32) {
 	g := s.grid
 	index, before := event(len(s.edges)), len(s.events)
 	for row := max(rowOf(g, e.low.Y), 0); row <= min(rowOf(g, e.high.Y), g.Rows-1); row++ {
-		foot := int64(g.Box.Min.Y) + int64(row)*int64(g.Height)
-		west, east := e.reach(foot, min(foot+int64(g.Height)-1, int64(g.Box.Max.Y)))
+		bottom := int64(g.Box.Min.Y) + int64(row)*int64(g.Height)
+		west, east := e.lonRange(bottom, min(bottom+int64(g.Height)-1, int64(g.Box.Max.Y)))
 		last := min(columnOf(g, east), g.Cols-1)
 		for col := max(columnOf(g, west), 0); col <= last; col++ {
 			s.events = append(s.events, event(g.At(col, row))<<33|touching|index)
@@ -107,19 +111,20 @@ func (s *sweep) addEdge(e edge, part uint32) {
 		}
 	}
 	if len(s.events) > before {
-		s.edges, s.parts = append(s.edges, e), append(s.parts, part)
+		s.edges = append(s.edges, e)
+		s.parts = append(s.parts, part)
 	}
 }
 
-// reach returns the least and greatest whole longitude within the edge's extent between two
+// lonRange returns the least and greatest whole longitude within the edge's extent between two
 // latitudes. When the edge slips between two whole longitudes, west is east+1.
-func (e edge) reach(foot, head int64) (west, east int64) {
+func (e edge) lonRange(bottom, top int64) (west, east int64) {
 	x0, y0 := int64(e.low.X), int64(e.low.Y)
 	dx, dy := int64(e.high.X)-x0, int64(e.high.Y)-y0
 	if dy == 0 {
 		return x0 + min(dx, 0), x0 + max(dx, 0)
 	}
-	a, b := dx*max(foot-y0, 0), dx*min(head-y0, dy)
+	a, b := dx*max(bottom-y0, 0), dx*min(top-y0, dy)
 	return x0 - floorDiv(-min(a, b), dy), x0 + floorDiv(max(a, b), dy)
 }
 
@@ -146,7 +151,8 @@ func (s *sweep) sweepRow(events []event) []event {
 		}
 		if n > 0 {
 			s.addBorder(cell, events[:n])
-			cell, events = cell+1, events[n:]
+			cell++
+			events = events[n:]
 		}
 		// An edge that touched a cell is passed at the next, so cells between events are untouched.
 		next := end
@@ -185,7 +191,8 @@ func toggle(flips []flip, f flip) []flip {
 }
 
 func (s *sweep) addInner(first, last grid.Cell) {
-	s.inner, s.spans = extend(s.inner, first, last), extend(s.spans, first, last)
+	s.inner = extend(s.inner, first, last)
+	s.spans = extend(s.spans, first, last)
 }
 
 func extend(spans []grid.Span, first, last grid.Cell) []grid.Span {
@@ -213,14 +220,16 @@ func (s *sweep) addBorder(cell grid.Cell, touches []event) {
 			own++
 		}
 		s.addPart(part, bounds, touches[:edges], flips[:own])
-		touches, flips = touches[edges:], flips[own:]
+		touches = touches[edges:]
+		flips = flips[own:]
 	}
 	if len(flips) > 0 { // of a part that has no edge here, and so holds the whole cell
 		s.terms = s.terms[:start]
 		s.addInner(cell, cell)
 		return
 	}
-	s.border, s.starts = append(s.border, cell), append(s.starts, uint32(len(s.terms)))
+	s.border = append(s.border, cell)
+	s.starts = append(s.starts, uint32(len(s.terms)))
 	s.spans = extend(s.spans, cell, cell)
 }
 
@@ -246,7 +255,7 @@ func (s *sweep) edgeTerm(index, part uint32, cell grid.Box) term {
 	e := s.edges[index]
 	t := s.lineTerm(index, cell.Min)
 	if e.low.Y == e.high.Y || e.high.Y == cell.Min.Y {
-		t.foot, t.head = 1, 0
+		t.bottom, t.top = 1, 0
 		return t
 	}
 	absorbs := func(end grid.Point) bool {
@@ -257,16 +266,16 @@ func (s *sweep) edgeTerm(index, part uint32, cell grid.Box) term {
 		s.here = toggle(s.here, f)
 		return true
 	}
-	t.foot, t.head = 0, math.MaxUint16
+	t.bottom, t.top = 0, math.MaxUint16
 	if e.low.Y > cell.Min.Y {
 		if absorbs(e.low) {
 			s.here = toggle(s.here, flip{part, 0})
 		} else {
-			t.foot = uint16(e.low.Y - cell.Min.Y)
+			t.bottom = uint16(e.low.Y - cell.Min.Y)
 		}
 	}
 	if e.high.Y <= cell.Max.Y && !absorbs(e.high) {
-		t.head = uint16(e.high.Y - 1 - cell.Min.Y)
+		t.top = uint16(e.high.Y - 1 - cell.Min.Y)
 	}
 	return t
 }

@@ -28,20 +28,21 @@ func mergeAVX512(dst, a *reading.Speed, aCount int, b *reading.Speed, bCount int
 // A block is the speeds in one vector of AVX2, which cannot load or store a part of one.
 type block [16]reading.Speed
 
-// beyond sorts after all speeds.
-var beyond = block{0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff}
+// padding fills up a partial block. It sorts after all speeds.
+var padding = block{0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff, 0xffff}
 
 func mergeByBlocks(dst, a, b []reading.Speed) {
 	tail := func(list []reading.Speed) []reading.Speed { return list[len(list)-len(list)%len(block{}):] }
 	dst = dst[:len(a)+len(b)]
-	tails := [3]block{beyond, beyond}
+	tails := [3]block{padding, padding}
 	copy(tails[0][:], tail(a))
 	copy(tails[1][:], tail(b))
 	mergeAVX2(&dst[0], &a[0], len(a), &b[0], len(b), &tails)
 	copy(tail(dst), tails[2][:])
 }
 
-// mergeAVX2 reads what is left of a and b after their whole blocks from the first two tails, and writes that of dst to the third.
+// mergeAVX2 handles whole blocks only. It reads the last, partial blocks of a and b from tails[0] and tails[1], and
+// writes that of dst to tails[2].
 //
 //go:noescape
 func mergeAVX2(dst, a *reading.Speed, aCount int, b *reading.Speed, bCount int, tails *[3]block)

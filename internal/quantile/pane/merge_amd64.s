@@ -8,8 +8,8 @@ DATA backwards<>+16(SB)/8, $0x08090a0b0c0d0e0f
 DATA backwards<>+24(SB)/8, $0x0001020304050607
 GLOBL backwards<>(SB), RODATA|NOPTR, $32
 
-// CLAIM sets K7 to the first 32 or fewer of count places, and AX to their number, which it takes off count.
-#define CLAIM(count) \
+// MASK_NEXT sets AX to min(count, 32) and K7 to a mask of that many lanes, and subtracts AX from count.
+#define MASK_NEXT(count) \
 	MOVL    $32, AX     \
 	CMPQ    count, AX   \
 	CMOVQLT count, AX   \
@@ -17,9 +17,9 @@ GLOBL backwards<>(SB), RODATA|NOPTR, $32
 	BZHIL   AX, R12, BX \
 	KMOVD   BX, K7
 
-// TAKE loads the next 32 speeds of the list at SI, filling up with a value beyond all speeds.
-#define TAKE(z) \
-	CLAIM(CX)              \
+// LOAD loads the next 32 speeds of the list at SI, padded with a value greater than all speeds.
+#define LOAD(z) \
+	MASK_NEXT(CX)              \
 	VMOVDQA32 Z16, z       \
 	VMOVDQU16 (SI), K7, z  \
 	LEAQ      (SI)(AX*2), SI
@@ -51,7 +51,7 @@ DATA neighbours<>+0(SB)/8, $0x0504070601000302
 DATA neighbours<>+8(SB)/8, $0x0d0c0f0e09080b0a
 GLOBL neighbours<>(SB), RODATA|NOPTR, $16
 
-// A bitonic merge. Z18 holds the 32 greatest speeds taken so far. Each round takes 32 more from
+// A bitonic merge. Z18 holds the 32 greatest speeds taken so far. Each iteration takes 32 more from
 // the list whose next speed is less, and writes the lesser half of the 64.
 //
 // func mergeAVX512(dst, a *reading.Speed, aCount int, b *reading.Speed, bCount int)
@@ -62,7 +62,7 @@ TEXT ·mergeAVX512(SB), NOSPLIT, $0-40
 	MOVQ            b+24(FP), R8
 	MOVQ            bCount+32(FP), R9
 	LEAQ            (CX)(R9*1), DX
-	LEAQ            ·beyond(SB), R13
+	LEAQ            ·padding(SB), R13
 	MOVL            $-1, R12
 	VPBROADCASTD    R12, Z16
 	VPMOVZXBW       backwards<>(SB), Z17
@@ -72,10 +72,10 @@ TEXT ·mergeAVX512(SB), NOSPLIT, $0-40
 	MASK(0xf0f0f0f0, K3)
 	MASK(0xcccccccc, K4)
 	MASK(0xaaaaaaaa, K5)
-	TAKE(Z18)
+	LOAD(Z18)
 
 round:
-	// Swap the lists if the other's next speed is less. A list that has ended points beyond.
+	// Swap the lists if the other's next speed is less. A list that has ended points at the padding.
 	TESTQ   CX, CX
 	CMOVQEQ R13, SI
 	MOVWLZX (SI), AX
@@ -88,13 +88,13 @@ round:
 	CMOVQCS R10, R8
 	CMOVQCS R11, R9
 
-	TAKE(Z19)
+	LOAD(Z19)
 	VPERMW  Z19, Z17, Z19
 	VPMINUW Z18, Z19, Z20
 	VPMAXUW Z18, Z19, Z18
 	SORT(Z18, Z22)
 	SORT(Z20, Z21)
-	CLAIM(DX)
+	MASK_NEXT(DX)
 	VMOVDQU16 Z20, K7, (DI)
 	ADDQ      $64, DI
 	TESTQ     DX, DX
@@ -105,19 +105,19 @@ DATA mirror<>+0(SB)/8, $0x09080b0a0d0c0f0e
 DATA mirror<>+8(SB)/8, $0x0100030205040706
 GLOBL mirror<>(SB), RODATA|NOPTR, $16
 
-// AIM points a list at its tail when less than a block is left, and beyond when nothing is.
-#define AIM(list, count, tail) \
+// POINT_AT_TAIL points a list at its tail when less than a block is left, and at the padding when nothing is.
+#define POINT_AT_TAIL(list, count, tail) \
 	CMPQ    count, $16   \
 	CMOVQLT tail, list   \
 	TESTQ   count, count \
 	CMOVQLE R13, list
 
-// TAKE_BLOCK loads the next block of the list at SI.
-#define TAKE_BLOCK(y) \
+// LOAD_BLOCK loads the next block of the list at SI.
+#define LOAD_BLOCK(y) \
 	VMOVDQU (SI), y \
 	ADDQ    $32, SI \
 	SUBQ    $16, CX \
-	AIM(SI, CX, R10)
+	POINT_AT_TAIL(SI, CX, R10)
 
 // SWAP exchanges two registers if the carry is set.
 #define SWAP(one, other) \
@@ -157,12 +157,12 @@ TEXT ·mergeAVX2(SB), NOSPLIT, $0-48
 	LEAQ           32(R10), R11
 	LEAQ           64(R10), R12
 	LEAQ           (CX)(R9*1), DX
-	LEAQ           ·beyond(SB), R13
+	LEAQ           ·padding(SB), R13
 	VBROADCASTI128 neighbours<>(SB), Y8
 	VBROADCASTI128 mirror<>(SB), Y9
-	AIM(SI, CX, R10)
-	AIM(R8, R9, R11)
-	TAKE_BLOCK(Y0)
+	POINT_AT_TAIL(SI, CX, R10)
+	POINT_AT_TAIL(R8, R9, R11)
+	LOAD_BLOCK(Y0)
 
 round:
 	MOVWLZX (SI), AX
@@ -172,7 +172,7 @@ round:
 	SWAP(CX, R9)
 	SWAP(R10, R11)
 
-	TAKE_BLOCK(Y1)
+	LOAD_BLOCK(Y1)
 	VPSHUFB Y9, Y1, Y1
 	VPERMQ  $0x4e, Y1, Y1
 	VPMINUW Y0, Y1, Y2

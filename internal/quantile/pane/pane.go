@@ -3,11 +3,10 @@
 // The grid is halved again and again, down to single cells. Each rectangle on the way is a tile.
 // A query is compiled once into the largest tiles that fit in its area, and the cells on its border.
 //
-// For each second a Set builds the pyramid, once for all queries: a tile's speeds in order,
-// merged from those of its two halves. A query then takes its tiles' lists as they are, clips
-// the shares of its border cells, and hands all these sorted runs to a sketch.Builder, which
-// reads no more of each than the query's bound calls for. So a query's cost follows the length
-// of its border, not its cells or its readings.
+// For each second a Set builds a pyramid of tiles, once for all queries: each tile's sorted speeds, merged from those
+// of its two halves. A query then takes its tiles' lists as they are, clips the shares of its border cells, and hands
+// all these sorted runs to a sketch.Builder, which reads no more of each than the query's bound requires. So a query's
+// cost grows with the length of its border, not the number of its cells or readings.
 //
 // Panes of disjoint shares add up to a sketch of them all, within the same bound. It does not
 // matter, then, whether a second's shares come in one call or in many.

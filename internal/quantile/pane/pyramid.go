@@ -13,20 +13,20 @@ import (
 
 // A pyramid holds the readings of every tile for one call of Panes.
 type pyramid struct {
-	grid   *grid.Grid
-	leaves []uint32     // by cell: its tile
-	users  []int32      // by tile: the queries that use it whole
-	tiles  []sketch.Run // those that have users
-	held   []interval   // by tile of one cell: its shares
+	grid       *grid.Grid
+	leaves     []uint32     // by cell: the number of its tile
+	users      []int32      // by tile: how many queries use it
+	tiles      []sketch.Run // by tile; set only for those that have users
+	cellShares []interval   // by tile of one cell: its shares
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
 	keys   []uint64 // tile<<32 | index among those given
 	shares []frame.Share
-	starts []int // the room taken by the shares before each, and then the total
+	starts []int // each share's offset within one depth of the buffer, and then the total
 
-	// For each depth, room for all readings. A tile writes at its own depth, from its first share's start.
-	room    []reading.Speed
-	digests []reading.Speed // the same, scaled down
+	// For each depth of the pyramid, space for all readings. A tile writes at its own depth, from its first share's start.
+	buffer     []reading.Speed
+	subsamples []reading.Speed // the same for the tiles' subsamples
 }
 
 // contents are a tile's readings.
@@ -35,12 +35,12 @@ type contents struct {
 	stopped int
 }
 
-// An interval excludes its last.
+// An interval is the indexes [first, last).
 type interval struct{ first, last int32 }
 
 func newPyramid(g *grid.Grid) *pyramid {
 	tiles := 2*g.Cells() - 1
-	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), users: make([]int32, tiles), tiles: make([]sketch.Run, tiles), held: make([]interval, tiles)}
+	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), users: make([]int32, tiles), tiles: make([]sketch.Run, tiles), cellShares: make([]interval, tiles)}
 	p.numberLeaves(wholeGrid(g))
 	return p
 }
@@ -55,14 +55,14 @@ func (p *pyramid) numberLeaves(t tile) {
 	p.numberLeaves(second)
 }
 
-// A branch is a tile with its shares, last excluded.
-type branch struct {
+// A subtree is a tile with the indexes [first, last) of its shares.
+type subtree struct {
 	tile
 	first, last int
 }
 
-// load takes in the shares, and returns the branches that can be built apart from each other.
-func (p *pyramid) load(shares []frame.Share) []branch {
+// load takes in the shares, and returns the subtrees that can be built independently of each other.
+func (p *pyramid) load(shares []frame.Share) []subtree {
 	p.keys = p.keys[:0]
 	for i := range shares {
 		if s := &shares[i]; len(s.Speeds) > 0 && int(s.Cell) < len(p.leaves) {
@@ -78,26 +78,30 @@ func (p *pyramid) load(shares []frame.Share) []branch {
 		if inCell++; i > 0 && p.shares[i-1].Cell != s.Cell {
 			inCell = 1
 		}
-		total, mostInCell = total+roundUp(len(s.Speeds)), max(mostInCell, inCell)
-		p.shares, p.starts = append(p.shares, s), append(p.starts, total)
+		total += roundUp(len(s.Speeds))
+		mostInCell = max(mostInCell, inCell)
+		p.shares = append(p.shares, s)
+		p.starts = append(p.starts, total)
 	}
-	p.makeRoom(total, mostInCell)
-	return p.roots(nil, branch{wholeGrid(p.grid), 0, len(p.keys)})
+	p.grow(total, mostInCell)
+	return p.roots(nil, subtree{wholeGrid(p.grid), 0, len(p.keys)})
 }
 
-func (p *pyramid) makeRoom(readings, sharesInCell int) {
+func (p *pyramid) grow(readings, sharesInCell int) {
 	// Halving an odd side leaves a larger half, which can add a depth for each of the two sides.
 	depths := bits.Len(maxTileCells) + 2 + bits.Len(uint(sharesInCell))
-	if need := depths * readings; len(p.room) < need {
-		p.room = make([]reading.Speed, need+need/4)
-		p.digests = make([]reading.Speed, len(p.room)/sketch.DigestStep)
+	if need := depths * readings; len(p.buffer) < need {
+		p.buffer = make([]reading.Speed, need+need/4)
+		p.subsamples = make([]reading.Speed, len(p.buffer)/sketch.SubsampleStep)
 	}
 }
 
-// roundUp makes a share's room a whole number of a digest's steps, so that digests do not overlap.
-func roundUp(n int) int { return (n + sketch.DigestStep - 1) / sketch.DigestStep * sketch.DigestStep }
+// roundUp makes a share's space a multiple of SubsampleStep, so that subsamples do not overlap.
+func roundUp(n int) int {
+	return (n + sketch.SubsampleStep - 1) / sketch.SubsampleStep * sketch.SubsampleStep
+}
 
-func (p *pyramid) roots(list []branch, b branch) []branch {
+func (p *pyramid) roots(list []subtree, b subtree) []subtree {
 	switch {
 	case b.first == b.last:
 		return list
@@ -108,15 +112,15 @@ func (p *pyramid) roots(list []branch, b branch) []branch {
 	return p.roots(p.roots(list, first), second)
 }
 
-func (p *pyramid) split(b branch) (branch, branch) {
+func (p *pyramid) split(b subtree) (subtree, subtree) {
 	first, second := b.halves()
 	keys := p.keys[b.first:b.last]
 	middle := b.first + sort.Search(len(keys), func(i int) bool { return uint32(keys[i]>>32) >= second.number })
-	return branch{first, b.first, middle}, branch{second, middle, b.last}
+	return subtree{first, b.first, middle}, subtree{second, middle, b.last}
 }
 
-// build fills in the tiles of a branch. It merges speeds only where a query uses the tile, or one around it.
-func (p *pyramid) build(b branch, depth int, used bool) contents {
+// build fills in the tiles of a subtree. It merges speeds only where a query uses the tile, or one that contains it.
+func (p *pyramid) build(b subtree, depth int, used bool) contents {
 	if b.first == b.last {
 		return contents{}
 	}
@@ -128,11 +132,11 @@ func (p *pyramid) build(b branch, depth int, used bool) contents {
 		if used {
 			c = p.join(one, other, depth, b.first)
 		}
-	} else if p.held[b.number] = (interval{int32(b.first), int32(b.last)}); used {
+	} else if p.cellShares[b.number] = (interval{int32(b.first), int32(b.last)}); used {
 		c = p.joinShares(b.first, b.last, depth)
 	}
 	if p.users[b.number] > 0 {
-		p.tiles[b.number] = sketch.NewRun(c.stopped, c.moving, p.digests[p.placeOf(depth, b.first)/sketch.DigestStep:])
+		p.tiles[b.number] = sketch.NewRun(c.stopped, c.moving, p.subsamples[p.offsetOf(depth, b.first)/sketch.SubsampleStep:])
 	}
 	return c
 }
@@ -155,27 +159,27 @@ func (p *pyramid) join(a, b contents, depth, firstShare int) contents {
 	case len(b.moving) == 0:
 		c.moving = a.moving
 	default:
-		c.moving = p.room[p.placeOf(depth, firstShare):][:len(a.moving)+len(b.moving)]
+		c.moving = p.buffer[p.offsetOf(depth, firstShare):][:len(a.moving)+len(b.moving)]
 		merges[len(merges)-1](c.moving, a.moving, b.moving)
 	}
 	return c
 }
 
-func (p *pyramid) placeOf(depth, firstShare int) int {
+func (p *pyramid) offsetOf(depth, firstShare int) int {
 	return depth*p.starts[len(p.shares)] + p.starts[firstShare]
 }
 
-// unload empties the tiles of the branches, and lets go of the shares.
-func (p *pyramid) unload(roots []branch) {
+// unload empties the tiles of the subtrees, and drops its references to the shares.
+func (p *pyramid) unload(roots []subtree) {
 	for _, b := range roots {
 		clear(p.tiles[b.number:][:2*b.cells()-1])
-		clear(p.held[b.number:][:2*b.cells()-1])
+		clear(p.cellShares[b.number:][:2*b.cells()-1])
 	}
 	clear(p.shares)
 	p.shares = p.shares[:0]
 }
 
-// mergePortable fills dst with two ascending lists, neither empty, in order.
+// mergePortable merges two ascending lists, neither empty, into dst.
 func mergePortable(dst, a, b []reading.Speed) {
 	i, j := 0, 0
 	for i < len(a) && j < len(b) {

@@ -12,14 +12,14 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A Query is a view.Query laid over a grid. It is immutable, and safe for concurrent use.
+// A Query is a view.Query compiled for a grid. It is immutable, and safe for concurrent use.
 type Query struct {
 	Key     uint64
 	Epsilon float64
 	Filter  reading.Filter
 	Cover   *area.Cover // of the whole area, whatever the territory
 
-	extent tile     // the cells of the area's box; its number is that of the middle one
+	extent tile     // the cells of the area's bounding box, with the tile number of its middle cell
 	tiles  []uint32 // that are wholly in the area
 	border []borderCell
 }
@@ -38,17 +38,18 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 	c.extent.number = root.leaf(c.extent.col+c.extent.cols/2, c.extent.row+c.extent.rows/2)
 	c.addTiles(g, root, t)
 	for i, cell := range c.Cover.Border() {
-		if col, row := g.ColRow(cell); t.reaches(tile{col: col, row: row, cols: 1, rows: 1}) {
+		if col, row := g.ColRow(cell); t.intersects(tile{col: col, row: row, cols: 1, rows: 1}) {
 			c.border = append(c.border, borderCell{root.leaf(col, row), int32(i)})
 		}
 	}
-	c.tiles, c.border = slices.Clone(c.tiles), slices.Clone(c.border)
+	c.tiles = slices.Clone(c.tiles)
+	c.border = slices.Clone(c.border)
 	return c
 }
 
 // addTiles adds the largest tiles within t that are made of inner cells.
 func (q *Query) addTiles(g *grid.Grid, t tile, territory *Territory) {
-	if !t.overlaps(q.extent) || !territory.reaches(t) {
+	if !t.overlaps(q.extent) || !territory.intersects(t) {
 		return
 	}
 	switch some, all := innerCells(g, q.Cover.Inner(), t); {
@@ -71,14 +72,15 @@ func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
 		for len(spans) > 0 && spans[0].Last < first {
 			spans = spans[1:]
 		}
-		met := len(spans) > 0 && spans[0].First <= last
-		some, all = some || met, all && met && spans[0].First <= first && last <= spans[0].Last
+		touched := len(spans) > 0 && spans[0].First <= last
+		some = some || touched
+		all = all && touched && spans[0].First <= first && last <= spans[0].Last
 	}
 	return some, all
 }
 
 // Pane returns this query's pane of some lists of shares, such as those of several frames, in any order.
-// Its cost follows the shares given, so leave out frames that the query does not touch.
+// Its cost grows with the shares given, so leave out frames that the query does not touch.
 func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane {
 	g := GetCollector()
 	defer g.Release()
@@ -94,7 +96,7 @@ func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane {
 			}
 			if isInner {
 				g.Add(share, q.Filter)
-			} else if clip, cut := q.Cover.ClipOf(share.Cell); cut {
+			} else if clip, clipped := q.Cover.ClipOf(share.Cell); clipped {
 				g.AddClipped(share, clip, q.Filter)
 			}
 		}

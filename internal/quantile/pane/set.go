@@ -13,15 +13,15 @@ import (
 
 // A Set is the standing queries of a merger. It is not safe for concurrent use.
 type Set struct {
-	workers int
-	pairs   int // of a query and one of its tiles or border cells
-	byKey   []*Result
-	byPlace []*Result // so that one query finds in the cache what the one before it read
-	pyramid *pyramid
-	results []Result
+	workers    int
+	pairs      int // the tiles and border cells of all queries together: a measure of the work
+	byKey      []*Result
+	byPosition []*Result // so that a query finds in the CPU cache what the one before it read
+	pyramid    *pyramid
+	results    []Result
 }
 
-// A Result is one query's part of some shares.
+// A Result is one query's pane of some shares.
 type Result struct {
 	Query *Query
 	Pane  sketch.Pane
@@ -31,16 +31,16 @@ type Result struct {
 // NewSet returns an empty set whose Panes uses up to the given number of goroutines.
 func NewSet(g *grid.Grid, workers int) *Set { return &Set{workers: workers, pyramid: newPyramid(g)} }
 
-// Reserve takes the memory for so many readings now, and faults it in, to spare the first call of Panes.
+// Reserve allocates and faults in the memory for so many readings now, so that the first call of Panes need not.
 func (s *Set) Reserve(readings int) {
-	s.pyramid.makeRoom(readings, 1)
-	clear(s.pyramid.room)
-	clear(s.pyramid.digests)
+	s.pyramid.grow(readings, 1)
+	clear(s.pyramid.buffer)
+	clear(s.pyramid.subsamples)
 }
 
 func compareKey(r *Result, key uint64) int { return cmp.Compare(r.Query.Key, key) }
 
-func comparePlace(r *Result, q *Query) int {
+func comparePosition(r *Result, q *Query) int {
 	return cmp.Or(cmp.Compare(r.Query.extent.number, q.extent.number), compareKey(r, q.Key))
 }
 
@@ -49,8 +49,9 @@ func (s *Set) Add(q *Query) {
 	s.Remove(q.Key)
 	r := &Result{Query: q}
 	i, _ := slices.BinarySearchFunc(s.byKey, q.Key, compareKey)
-	j, _ := slices.BinarySearchFunc(s.byPlace, q, comparePlace)
-	s.byKey, s.byPlace = slices.Insert(s.byKey, i, r), slices.Insert(s.byPlace, j, r)
+	j, _ := slices.BinarySearchFunc(s.byPosition, q, comparePosition)
+	s.byKey = slices.Insert(s.byKey, i, r)
+	s.byPosition = slices.Insert(s.byPosition, j, r)
 	s.pairs += len(q.tiles) + len(q.border)
 	for _, t := range q.tiles {
 		s.pyramid.users[t]++
@@ -64,8 +65,9 @@ func (s *Set) Remove(key uint64) {
 		return
 	}
 	q := s.byKey[i].Query
-	j, _ := slices.BinarySearchFunc(s.byPlace, q, comparePlace)
-	s.byKey, s.byPlace = slices.Delete(s.byKey, i, i+1), slices.Delete(s.byPlace, j, j+1)
+	j, _ := slices.BinarySearchFunc(s.byPosition, q, comparePosition)
+	s.byKey = slices.Delete(s.byKey, i, i+1)
+	s.byPosition = slices.Delete(s.byPosition, j, j+1)
 	s.pairs -= len(q.tiles) + len(q.border)
 	for _, t := range q.tiles {
 		s.pyramid.users[t]--
@@ -75,23 +77,23 @@ func (s *Set) Remove(key uint64) {
 // Touching returns the queries that touch a cell, in order of key. It looks at every query.
 func (s *Set) Touching(cell grid.Cell) []*Query {
 	var touching []*Query
-	place := s.placeOf(cell)
+	at := s.tileOf(cell)
 	for _, r := range s.byKey {
-		if r.Query.extent.overlaps(place) && r.Query.Cover.Touches(cell) {
+		if r.Query.extent.overlaps(at) && r.Query.Cover.Touches(cell) {
 			touching = append(touching, r.Query)
 		}
 	}
 	return touching
 }
 
-func (s *Set) placeOf(cell grid.Cell) tile {
+func (s *Set) tileOf(cell grid.Cell) tile {
 	col, row := s.pyramid.grid.ColRow(cell)
 	return tile{col: col, row: row, cols: 1, rows: 1}
 }
 
-// Panes returns the pane of every query that has readings, or an unmet need, in the given shares, in order of key.
-// The shares may be a whole second or a few late ones, in any order, several to a cell: the cost follows them.
-// They are not kept. The slice returned is good until the next call, and the panes for ever.
+// Panes returns, in order of key, a Result for every query that has readings in the given shares or cannot use one of
+// the thinned ones. The shares may be a whole second or a few late ones, in any order, several to a cell; the cost is
+// in proportion to them. They are not kept. The returned slice is valid until the next call, and the panes for ever.
 func (s *Set) Panes(shares []frame.Share, thinned []Thinned) []Result {
 	return s.panes(shares, thinned, s.workers)
 }
@@ -100,8 +102,8 @@ func (s *Set) Panes(shares []frame.Share, thinned []Thinned) []Result {
 // costs less in all, because each core that takes part has to fetch most of the readings for itself.
 func (s *Set) PanesInBackground(shares []frame.Share, thinned []Thinned) []Result {
 	const (
-		readingsPerPair = 150        // that cost as much as the pair itself
-		workerReadings  = 50_000_000 // and their like
+		readingsPerPair = 150        // visiting a tile or border cell costs as much as this many readings
+		workerReadings  = 50_000_000 // the work for one goroutine, in readings
 	)
 	readings := 0
 	for i := range shares {
@@ -122,14 +124,14 @@ func (s *Set) panes(shares []frame.Share, thinned []Thinned, workers int) []Resu
 
 	call := call{pyramid: p, thinned: thinned}
 	for i := range p.shares {
-		call.extent = call.extent.around(s.placeOf(p.shares[i].Cell))
+		call.extent = call.extent.around(s.tileOf(p.shares[i].Cell))
 	}
 	for i := range thinned {
-		call.thinnedAt = append(call.thinnedAt, s.placeOf(thinned[i].Cell))
+		call.thinnedAt = append(call.thinnedAt, s.tileOf(thinned[i].Cell))
 		call.thinnedExtent = call.thinnedExtent.around(call.thinnedAt[i])
 	}
 	const neighbours = 16
-	inParallel(workers, len(s.byPlace), neighbours, func(g *Collector, i int) { call.answer(g, s.byPlace[i]) })
+	inParallel(workers, len(s.byPosition), neighbours, func(g *Collector, i int) { call.makePane(g, s.byPosition[i]) })
 
 	clear(s.results)
 	s.results = s.results[:0]
@@ -151,19 +153,19 @@ type call struct {
 	thinnedExtent tile
 }
 
-func (c *call) answer(g *Collector, r *Result) {
+func (c *call) makePane(g *Collector, r *Result) {
 	q := r.Query
 	if q.extent.overlaps(c.extent) {
-		c.gatherInner(g, q)
-		c.gatherBorder(g, q)
+		c.collectInner(g, q)
+		c.collectBorder(g, q)
 	}
 	if q.extent.overlaps(c.thinnedExtent) {
-		r.Unmet = c.gatherThinned(g, q)
+		r.Unmet = c.collectThinned(g, q)
 	}
 	r.Pane = g.Pane(q.Epsilon)
 }
 
-func (c *call) gatherInner(g *Collector, q *Query) {
+func (c *call) collectInner(g *Collector, q *Query) {
 	for _, number := range q.tiles {
 		if t := &c.tiles[number]; q.Filter.KeepsAll() {
 			g.builder.AddRun(t)
@@ -173,47 +175,47 @@ func (c *call) gatherInner(g *Collector, q *Query) {
 	}
 }
 
-func (c *call) gatherBorder(g *Collector, q *Query) {
+func (c *call) collectBorder(g *Collector, q *Query) {
 	for _, b := range q.border {
-		held := c.held[b.tile]
-		for i := held.first; i < held.last; i++ {
+		cellShares := c.cellShares[b.tile]
+		for i := cellShares.first; i < cellShares.last; i++ {
 			g.AddClipped(&c.shares[i], q.Cover.Clip(int(b.clip)), q.Filter)
 		}
 	}
 }
 
-func (c *call) gatherThinned(g *Collector, q *Query) (unmet []int) {
-	for i, place := range c.thinnedAt {
-		if !q.extent.overlaps(place) {
+func (c *call) collectThinned(g *Collector, q *Query) (unusable []int) {
+	for i, at := range c.thinnedAt {
+		if !q.extent.overlaps(at) {
 			continue
 		}
 		if p, ok := q.Use(&c.thinned[i]); ok {
 			g.builder.AddPane(p)
 		} else {
-			unmet = append(unmet, i)
+			unusable = append(unusable, i)
 		}
 	}
-	return unmet
+	return unusable
 }
 
-// inParallel calls do for each number below n. A worker takes a stretch of them at a time, and has a gatherer to itself.
-func inParallel(workers, n, stretch int, do func(*Collector, int)) {
+// inParallel calls do for each number below n. A worker takes a chunk of numbers at a time, and has its own collector.
+func inParallel(workers, n, chunk int, do func(*Collector, int)) {
 	var taken atomic.Int64
 	work := func() {
 		g := GetCollector()
 		defer g.Release()
 		for {
-			first := int(taken.Add(int64(stretch))) - stretch
+			first := int(taken.Add(int64(chunk))) - chunk
 			if first >= n {
 				return
 			}
-			for i := first; i < min(first+stretch, n); i++ {
+			for i := first; i < min(first+chunk, n); i++ {
 				do(g, i)
 			}
 		}
 	}
 	var others sync.WaitGroup
-	for range min(workers, (n+stretch-1)/stretch) - 1 {
+	for range min(workers, (n+chunk-1)/chunk) - 1 {
 		others.Go(work)
 	}
 	work()

@@ -47,8 +47,8 @@ func queryOf(m *traffic.Model, n int) *view.Query {
 	return &view.Query{Key: uint64(n), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon}
 }
 
-// truthOf returns a query's speeds in order, going by its cover one reading at a time.
-func truthOf(q *Query, shares []frame.Share) (speeds []reading.Speed) {
+// exactSpeeds returns a query's speeds in order, testing its cover one reading at a time.
+func exactSpeeds(q *Query, shares []frame.Share) (speeds []reading.Speed) {
 	for _, s := range shares {
 		if clip, cut := q.Cover.ClipOf(s.Cell); q.Cover.Touches(s.Cell) {
 			for i, speed := range s.Speeds {
@@ -89,7 +89,7 @@ func panesOf(s *Set, shares []frame.Share) map[uint64]sketch.Pane {
 	return panes
 }
 
-// variedQueries adds exact queries and least speeds to the usual mix.
+// variedQueries adds exact queries and minimum speeds to the default mix.
 func variedQueries(m *traffic.Model, n int) []*view.Query {
 	queries := make([]*view.Query, n)
 	for i := range queries {
@@ -118,7 +118,7 @@ func TestEveryWayToAPaneKeepsTheBound(t *testing.T) {
 	}
 	atOnce, early, late, alone := panesOf(set, shares), panesOf(set, shares[20:]), panesOf(set, shares[:20]), panesOf(serial, shares)
 	for _, q := range queries {
-		truth := truthOf(q, shares)
+		truth := exactSpeeds(q, shares)
 		checkPanes(t, q, truth, atOnce[q.Key])
 		checkPanes(t, q, truth, early[q.Key], late[q.Key])
 		checkPanes(t, q, truth, q.Pane(shares[:99], shares[99:]))
@@ -152,7 +152,7 @@ func TestTerritoriesAddUpToTheCity(t *testing.T) {
 	}
 	for _, q := range queries {
 		whole := Compile(g, q, nil)
-		checkPanes(t, whole, truthOf(whole, shares), sketch.Merge(q.Epsilon, parts[0][q.Key], parts[1][q.Key]))
+		checkPanes(t, whole, exactSpeeds(whole, shares), sketch.Merge(q.Epsilon, parts[0][q.Key], parts[1][q.Key]))
 	}
 }
 

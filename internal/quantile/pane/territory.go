@@ -5,7 +5,7 @@ import "github.com/gridline/gridline/internal/model/grid"
 // A Territory is the cells whose shares a merger is sent. It is immutable.
 type Territory struct {
 	grid   *grid.Grid
-	before []int32 // for each corner of the grid, the territory's cells to its south-west
+	before []int32 // a summed-area table: for each cell corner, the territory's cells to its south-west
 }
 
 // NewTerritory returns the territory of the given cells.
@@ -26,10 +26,10 @@ func NewTerritory(g *grid.Grid, cells []grid.Cell) *Territory {
 // Overlaps reports whether a box, such as area.Bounds, touches one of the territory's cells.
 // A nil territory overlaps everything.
 func (t *Territory) Overlaps(box grid.Box) bool {
-	return t == nil || t.reaches(rectangleOf(t.grid, box))
+	return t == nil || t.intersects(rectangleOf(t.grid, box))
 }
 
-func (t *Territory) reaches(r tile) bool {
+func (t *Territory) intersects(r tile) bool {
 	east, north := r.col+r.cols, r.row+r.rows
 	return t == nil || *t.at(east, north)-*t.at(r.col, north)-*t.at(east, r.row)+*t.at(r.col, r.row) > 0
 }

@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A Thinned is a share that its station has already made into panes.
+// Thinned is a share that its station has already made into panes.
 type Thinned struct {
 	Cell  grid.Cell
 	Slots reading.Slots
@@ -17,20 +17,20 @@ type Thinned struct {
 	Cuts  []Cut       // in order of key
 }
 
-// A Cut is the readings of a share that one query takes, when that is not all of them.
+// A Cut is the pane of a share for one query whose clip or filter leaves some of the readings out.
 type Cut struct {
 	Key  uint64
 	Pane sketch.Pane
 }
 
 // Use returns the pane that stands for a thinned share in this query: an empty one if the query does not
-// touch its cell. It reports false when the share was thinned without the query in mind, and will not do.
+// touch its cell. It reports false when the share has no pane that fits the query's area, filter and bound.
 func (q *Query) Use(t *Thinned) (sketch.Pane, bool) {
 	if !q.Cover.Touches(t.Cell) || t.Whole.Count() == 0 {
 		return sketch.Pane{}, true
 	}
 	p := t.Whole
-	if _, cut := q.Cover.ClipOf(t.Cell); cut || !q.Filter.KeepsAll() {
+	if _, clipped := q.Cover.ClipOf(t.Cell); clipped || !q.Filter.KeepsAll() {
 		i, found := slices.BinarySearchFunc(t.Cuts, q.Key, func(c Cut, key uint64) int { return cmp.Compare(c.Key, key) })
 		if !found {
 			return sketch.Pane{}, false

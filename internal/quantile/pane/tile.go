@@ -22,10 +22,12 @@ func (t tile) halves() (first, second tile) {
 	first, second = t, t
 	if t.cols >= t.rows {
 		first.cols = t.cols / 2
-		second.col, second.cols = t.col+first.cols, t.cols-first.cols
+		second.col = t.col + first.cols
+		second.cols = t.cols - first.cols
 	} else {
 		first.rows = t.rows / 2
-		second.row, second.rows = t.row+first.rows, t.rows-first.rows
+		second.row = t.row + first.rows
+		second.rows = t.rows - first.rows
 	}
 	first.number, second.number = t.number+1, t.number+2*uint32(first.cells())
 	return first, second
@@ -60,7 +62,7 @@ func rectangleOf(g *grid.Grid, box grid.Box) tile {
 	return tile{col: col, row: row, cols: lastCol - col + 1, rows: lastRow - row + 1}
 }
 
-// around returns the least rectangle that holds t, which may be empty, and another.
+// around returns the smallest rectangle that holds t, which may be empty, and another.
 func (t tile) around(other tile) tile {
 	if t.cols == 0 {
 		return other

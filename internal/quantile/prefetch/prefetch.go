@@ -3,5 +3,5 @@ package prefetch
 
 import "unsafe"
 
-// Start asks for the first four cache lines of a list. They need not all be part of it.
+// Start prefetches the first four cache lines of a list. They need not all be part of it.
 func Start[T any](list []T) { lines(unsafe.Pointer(unsafe.SliceData(list))) }

@@ -2,26 +2,26 @@ package sketch
 
 import "github.com/gridline/gridline/internal/model/reading"
 
-// A Builder gathers fewer than 2^32 readings and makes a pane of them. It is large, and meant to be used again.
+// A Builder collects fewer than 2^32 readings and makes a pane of them. It is large, so it should be reused.
 //
-// It need not look at every reading. Of a run that is in order of speed, every kth reading
-// with weight k, starting in the middle of the first k, is a sketch with slack k/2.
+// It need not look at every reading. Take every kth reading of a sorted run, starting in the middle of the first k, and
+// give it weight k. That is a sketch of the run whose slack, or greatest error in rank, is k/2.
 type Builder struct {
-	counts [speeds]uint32 // zero between panes
-	sum    contents
-	stairs staircase[uint32]
+	counts  [speeds]uint32 // zero between panes
+	sum     contents
+	rounded roundedCounts[uint32]
 
 	stopped uint64
 	runs    []Run
-	steps   []steps
+	strides []stride
 }
 
-// samplingShare is the part of the budget that is spent on skipping readings, which
+// samplingShare is the part of the error budget that is spent on skipping readings, which
 // saves time. What is left is spent on rounding the sum, which saves memory.
 const samplingShare = 0.5
 
 // NewBuilder returns an empty builder.
-func NewBuilder() *Builder { return &Builder{stairs: newStaircase[uint32]()} }
+func NewBuilder() *Builder { return &Builder{rounded: newRoundedCounts[uint32]()} }
 
 // AddStopped counts readings of speed 0. They are common, and cost nothing when they come this way.
 func (b *Builder) AddStopped(n int) { b.stopped += uint64(n) }
@@ -40,10 +40,10 @@ func (b *Builder) AddRun(r *Run) {
 	}
 }
 
-// AddPane counts the readings of a pane, and takes over its slack.
+// AddPane counts the readings of a pane, and adds its slack to the builder's.
 func (b *Builder) AddPane(p Pane) {
-	c := p.open()
-	spread(&b.counts, &c)
+	c := p.decode()
+	addEntries(&b.counts, &c)
 	b.sum.include(c.summary)
 }
 
@@ -63,10 +63,12 @@ func (b *Builder) Pane(epsilon float64) Pane {
 		return Pane{}
 	}
 	sum.unit = sum.spendRest(epsilon)
-	b.climb()
-	b.stairs.fill(sum)
-	p := sum.close()
+	b.round()
+	b.rounded.fill(sum)
+	p := sum.encode()
 
-	sum.summary, b.stopped, b.runs = summary{}, 0, b.runs[:0]
+	sum.summary = summary{}
+	b.stopped = 0
+	b.runs = b.runs[:0]
 	return p
 }

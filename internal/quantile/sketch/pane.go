@@ -11,8 +11,8 @@ import (
 // A Pane is an immutable sketch of some readings: 16 bytes and what they point to. The zero Pane is empty.
 type Pane struct{ data string }
 
-// A pane is kept as it is sent: a header of varints, the heavy entries, then the light ones.
-// Thinning leaves nearly all weights a small multiple of one unit, and those take two bytes.
+// contents is a decoded pane. A pane is stored as it is sent: a header of varints, the heavy entries, then the light
+// ones. Rounding leaves nearly all weights a small multiple of one unit, and those are light entries of two bytes.
 type contents struct {
 	summary
 	unit  uint64
@@ -22,7 +22,8 @@ type contents struct {
 
 // A summary is what is known exactly of a sketch's readings.
 type summary struct {
-	count, slack    uint64
+	count           uint64
+	slack           uint64 // the most by which any rank is wrong
 	least, greatest uint64 // speeds; both 0 when there are no readings
 }
 
@@ -70,11 +71,11 @@ func (p Pane) Size() int { return len(p.data) }
 
 // Within reports whether the pane's error is small enough for a query with this bound.
 func (p Pane) Within(epsilon float64) bool {
-	c := p.open()
+	c := p.decode()
 	return c.slack <= Budget(c.count, epsilon)
 }
 
-// Append adds the pane's encoding to b. Panes can be laid end to end.
+// Append adds the pane's encoding to b. Encodings can be concatenated.
 func (p Pane) Append(b []byte) []byte {
 	if p.data == "" {
 		return append(b, 0)
@@ -88,7 +89,7 @@ func ReadPane(b []byte) (p Pane, rest []byte, err error) {
 		return Pane{}, b[1:], nil
 	}
 	c, size := parse(b)
-	if size == 0 || !c.sound() {
+	if size == 0 || !c.consistent() {
 		return Pane{}, nil, errors.New("malformed pane")
 	}
 	return Pane{string(b[:size])}, b[size:], nil
@@ -96,12 +97,12 @@ func ReadPane(b []byte) (p Pane, rest []byte, err error) {
 
 func (p Pane) bytes() []byte { return unsafe.Slice(unsafe.StringData(p.data), len(p.data)) }
 
-func (p Pane) open() contents {
+func (p Pane) decode() contents {
 	c, _ := parse(p.bytes())
 	return c
 }
 
-// parse returns contents that alias b, and their size: 0 if b is cut short.
+// parse returns contents that alias b, and their size: 0 if b is truncated.
 func parse(b []byte) (c contents, size int) {
 	var header [7]uint64
 	for i := range header {
@@ -109,7 +110,8 @@ func parse(b []byte) (c contents, size int) {
 		if n <= 0 {
 			return contents{}, 0
 		}
-		header[i], size = v, size+n
+		header[i] = v
+		size = size + n
 	}
 	heavies, lights, room := header[5], header[6], uint64(len(b)-size)
 	if heavies > room/4 || lights > (room-4*heavies)/2 {
@@ -125,8 +127,8 @@ func parse(b []byte) (c contents, size int) {
 	}, end
 }
 
-// sound reports whether the entries agree with the header.
-func (c *contents) sound() bool {
+// consistent reports whether the entries agree with the header.
+func (c *contents) consistent() bool {
 	if c.count == 0 || c.count > maxCount || c.slack > c.count || c.unit > maxCount || c.greatest > uint64(reading.MaxSpeed) {
 		return false
 	}
@@ -144,8 +146,8 @@ func (c *contents) sound() bool {
 	return total == c.count
 }
 
-// close copies the contents into a pane.
-func (c *contents) close() Pane {
+// encode copies the contents into a pane.
+func (c *contents) encode() Pane {
 	header := make([]byte, 0, 7*binary.MaxVarintLen64)
 	for _, v := range [...]uint64{c.count, c.slack, c.least, c.greatest, c.unit, uint64(len(c.heavy)), uint64(len(c.light))} {
 		header = binary.AppendUvarint(header, v)
@@ -164,8 +166,8 @@ func (c *contents) addHeavy(speed uint, weight uint64) {
 // A counter holds the weight at one speed.
 type counter interface{ uint32 | uint64 }
 
-// spread adds the entries to counts by speed.
-func spread[T counter](counts *[speeds]T, c *contents) {
+// addEntries adds the entries to counts by speed.
+func addEntries[T counter](counts *[speeds]T, c *contents) {
 	for _, e := range c.heavy {
 		counts[e.speed()] += T(e.weight())
 	}
@@ -174,7 +176,7 @@ func spread[T counter](counts *[speeds]T, c *contents) {
 	}
 }
 
-// Entries are used in place, like the columns of a frame.
+// Entries are read without copying, like the columns of a frame.
 
 func entries[T light | heavy](b []byte) []T {
 	if len(b) == 0 {

@@ -9,35 +9,35 @@ import (
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
-// A Run is readings in order of speed, prepared for many builders. The zero Run is empty.
+// A Run is readings in order of speed, prepared once for use by many builders. The zero Run is empty.
 // It takes half a cache line, because a merger looks at hundreds of thousands each second.
 type Run struct {
-	speeds, digest  *reading.Speed
-	length, stopped uint32
-	least, greatest reading.Speed
-	root            float32 // of the length
+	speeds, subsample *reading.Speed
+	length, stopped   uint32
+	least, greatest   reading.Speed
+	root              float32 // the square root of the length
 }
 
-// A run's digest is the middle one of every DigestStep speeds. A builder that takes long
-// steps reads the digest in place of the speeds, and so far fewer cache lines.
-const DigestStep = 5
+// SubsampleStep is the step of a run's subsample, which holds the middle one of every five speeds. A builder with a
+// long stride reads the subsample in place of the speeds, and so touches far fewer cache lines.
+const SubsampleStep = 5
 
-// DigestLength is the length of the digest of n speeds.
-func DigestLength(n int) int { return (n + DigestStep/2) / DigestStep }
+// SubsampleLength is the length of the subsample of n speeds.
+func SubsampleLength(n int) int { return (n + SubsampleStep/2) / SubsampleStep }
 
 // NewRun prepares some stopped readings, and others whose speeds are in ascending order. It writes
-// the digest into room, which needs DigestLength places. Neither may change while the run is used.
-func NewRun(stopped int, ascending, room []reading.Speed) Run {
+// the subsample into buffer, which needs SubsampleLength elements. Neither may change while the run is used.
+func NewRun(stopped int, ascending, buffer []reading.Speed) Run {
 	var r Run
 	if len(ascending) > 0 {
 		r = plainRun(ascending)
 	}
 	r.stopped = uint32(stopped)
-	if digest := room[:DigestLength(len(ascending))]; len(digest) > 0 {
-		for i := range digest {
-			digest[i] = ascending[i*DigestStep+DigestStep/2]
+	if subsample := buffer[:SubsampleLength(len(ascending))]; len(subsample) > 0 {
+		for i := range subsample {
+			subsample[i] = ascending[i*SubsampleStep+SubsampleStep/2]
 		}
-		r.digest = &digest[0]
+		r.subsample = &subsample[0]
 	}
 	return r
 }
@@ -50,59 +50,62 @@ func plainRun(ascending []reading.Speed) Run {
 // Moving returns the speeds that the run was made of.
 func (r *Run) Moving() []reading.Speed { return unsafe.Slice(r.speeds, r.length) }
 
-// summarize returns the exact summary of some runs' speeds, and the sum of their roots.
+// summarize returns the exact summary of some runs' speeds, and the sum of the square roots of their lengths.
 func summarize(runs []Run) (s summary, roots float32) {
 	s.least = uint64(reading.MaxSpeed)
 	for i := range runs {
 		r := &runs[i]
-		s.count, s.least, s.greatest = s.count+uint64(r.length), min(s.least, uint64(r.least)), max(s.greatest, uint64(r.greatest))
+		s.count += uint64(r.length)
+		s.least = min(s.least, uint64(r.least))
+		s.greatest = max(s.greatest, uint64(r.greatest))
 		roots += r.root
 	}
 	return s, roots
 }
 
-// steps are the readings to take of a run: every so many of a list, from its first.
-type steps struct {
+// A stride says which readings of a run to count: every so many of a list, from its first, each with the same weight.
+type stride struct {
 	list          []reading.Speed
 	every, weight uint32
 }
 
-// sample counts the runs, and returns the slack that it spent of the budget.
+// sample counts a sample of each run. It returns the slack, or error in rank, that this adds, which is at most budget.
 //
-// For a given total slack, the fewest steps are taken when each run's part is in proportion
-// to the square root of its length. What one run cannot use of its part goes to the next.
+// For a given total slack, the fewest readings are read when each run's part is in proportion to the square root of its
+// length. What one run cannot use of its part goes to the next.
 func (b *Builder) sample(budget int, roots float32) (spent uint64) {
 	perRoot, due, used := float64(budget)/float64(roots), 0.0, 0
-	b.steps = b.steps[:0]
+	b.strides = b.strides[:0]
 	for i := range b.runs {
 		r := &b.runs[i]
 		due += perRoot * float64(r.root)
-		s, slack := r.steps(min(int(due), budget) - used)
-		b.steps, used = append(b.steps, s), used+slack
+		s, slack := r.stride(min(int(due), budget) - used)
+		b.strides = append(b.strides, s)
+		used += slack
 	}
 	const ahead = 3
-	for i := range b.steps {
-		prefetch.Start(b.steps[min(i+ahead, len(b.steps)-1)].list)
-		b.steps[i].take(&b.counts)
+	for i := range b.strides {
+		prefetch.Start(b.strides[min(i+ahead, len(b.strides)-1)].list)
+		b.strides[i].take(&b.counts)
 	}
 	return uint64(used)
 }
 
-// steps returns the longest steps that need no more than the slack allowed, and the slack that they need.
-func (r *Run) steps(allowed int) (s steps, slack int) {
+// stride returns the longest stride that adds no more than the slack allowed, and the slack that it adds.
+func (r *Run) stride(allowed int) (s stride, slack int) {
 	slack = min(allowed, int(r.length))
-	if r.digest == nil || slack < DigestStep/2 {
-		return steps{r.Moving()[slack:], uint32(2*slack + 1), uint32(2*slack + 1)}, slack
+	if r.subsample == nil || slack < SubsampleStep/2 {
+		return stride{r.Moving()[slack:], uint32(2*slack + 1), uint32(2*slack + 1)}, slack
 	}
-	digest := unsafe.Slice(r.digest, DigestLength(int(r.length)))
-	skip := (slack - DigestStep/2) / DigestStep
-	return steps{digest[skip:], uint32(2*skip + 1), uint32(2*skip+1) * DigestStep}, skip*DigestStep + DigestStep/2
+	subsample := unsafe.Slice(r.subsample, SubsampleLength(int(r.length)))
+	skip := (slack - SubsampleStep/2) / SubsampleStep
+	return stride{subsample[skip:], uint32(2*skip + 1), uint32(2*skip+1) * SubsampleStep}, skip*SubsampleStep + SubsampleStep/2
 }
 
 // longRun is the length beyond which it is quicker to search a run for each speed's end than to read it all.
 const longRun = 4 * speeds
 
-func (s *steps) take(counts *[speeds]uint32) {
+func (s *stride) take(counts *[speeds]uint32) {
 	list, every, weight := s.list, uint(s.every), s.weight
 	if every == 1 && len(list) > longRun {
 		countTies(counts, list, weight)
@@ -116,11 +119,11 @@ func (s *steps) take(counts *[speeds]uint32) {
 
 func countTies(counts *[speeds]uint32, run []reading.Speed, weight uint32) {
 	for len(run) > 0 {
-		reach := 1
-		for reach < len(run) && run[reach] == run[0] {
-			reach *= 2
+		limit := 1
+		for limit < len(run) && run[limit] == run[0] {
+			limit *= 2
 		}
-		ties := sort.Search(min(reach, len(run)), func(i int) bool { return run[i] > run[0] })
+		ties := sort.Search(min(limit, len(run)), func(i int) bool { return run[i] > run[0] })
 		counts[run[0]] += uint32(ties) * weight
 		run = run[ties:]
 	}

@@ -1,16 +1,16 @@
-// Package sketch counts readings by speed, with an exact total and an exact tally of rank error.
+// Package sketch counts readings by speed, with an exact total and an exact bound on the rank error.
 //
-// Write F(v) for the number of readings at or below speed v. A sketch is a set of weighted
-// speeds whose own F is, at every v, within some whole number of the true one. That number is
-// its slack. The total weight is exact, and so are the least and the greatest speed.
+// Write F(v) for the number of readings at or below speed v. A sketch is a set of weighted speeds whose own F is, at
+// every v, within some whole number of the true one. That number, the accumulated rank error, is called its slack. The
+// total weight is exact, and so are the least and the greatest speed.
 //
 // Sketches of disjoint readings add: weights add, and so do slacks. Taking away a sketch that
 // was added takes its slack away too. Nothing is random, so the same readings always give the
 // same answer, and slack 0 is simply the exact case.
 //
-// A Builder gathers one query's readings of one second and thins them into a Pane, spending at
-// most epsilon ranks for each reading. A Window is a sum of panes, so it too has spent at most
-// epsilon for each reading, however long it is. docs/error.md has the proofs.
+// A Builder collects one query's readings of one second and compresses them into a Pane, whose slack is at most epsilon
+// times its readings. A Window is a sum of panes, so the same holds for it, however long it is. docs/error.md has the
+// proofs.
 package sketch
 
 import "github.com/gridline/gridline/internal/model/reading"
@@ -24,9 +24,10 @@ const (
 	margin = 0x1p-46
 )
 
+// This fails to compile if MaxSpeed does not fit in speedBits.
 var _ [speeds - 1 - reading.MaxSpeed]struct{}
 
-// Budget is the slack that a sketch of count readings may have under a bound.
+// Budget is the most slack that a sketch of count readings may have if its rank error is to be at most epsilon.
 func Budget(count uint64, epsilon float64) uint64 {
 	if !(epsilon > margin) {
 		return 0

@@ -42,9 +42,9 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 	var inner []Pane
 	for range rapid.IntRange(0, 2).Draw(t, "panes") {
 		run := drawRun(t)
-		allowance := rapid.Float64Range(0, 1).Draw(t, "allowance")
+		errorBudget := rapid.Float64Range(0, 1).Draw(t, "errorBudget")
 		builder.AddSpeeds(run)
-		inner, all = append(inner, builder.Pane(allowance*epsilon)), append(all, run...)
+		inner, all = append(inner, builder.Pane(errorBudget*epsilon)), append(all, run...)
 	}
 	if rapid.Bool().Draw(t, "merged") {
 		inner = []Pane{Merge(epsilon, inner...)}
@@ -55,7 +55,7 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 		builder.AddPane(p)
 	}
 	for _, run := range runs {
-		prepared := NewRun(0, run, make([]reading.Speed, DigestLength(len(run))))
+		prepared := NewRun(0, run, make([]reading.Speed, SubsampleLength(len(run))))
 		builder.AddRun(&prepared)
 		all = append(all, run...)
 	}
@@ -63,7 +63,7 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 	return builder.Pane(epsilon), append(all, make([]reading.Speed, stopped)...)
 }
 
-// checkWindow holds a window against the contract, in floating point and in exact arithmetic.
+// checkWindow checks a window against the contract, in floating point and in exact arithmetic.
 func checkWindow(t rapid.TB, w *Window, truth []reading.Speed, epsilon float64) {
 	slices.Sort(truth)
 	n := len(truth)
@@ -120,9 +120,9 @@ func TestSlackBoundsTheErrorAtEverySpeed(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		epsilon := epsilons.Draw(t, "epsilon")
 		p, readings := drawPane(t, epsilon)
-		c := p.open()
+		c := p.decode()
 		var counts [speeds]uint64
-		spread(&counts, &c)
+		addEntries(&counts, &c)
 		for _, s := range readings {
 			counts[s]--
 		}
@@ -138,8 +138,8 @@ func TestSlackBoundsTheErrorAtEverySpeed(t *testing.T) {
 	})
 }
 
-func TestTheBuildersStairsAreThoseOfThePortableCode(t *testing.T) {
-	portable := newStaircase[uint32]()
+func TestTheBuilderRoundsLikeThePortableCode(t *testing.T) {
+	portable := newRoundedCounts[uint32]()
 	b := NewBuilder()
 	rapid.Check(t, func(t *rapid.T) {
 		run := append(drawRun(t), reading.MaxSpeed)
@@ -151,10 +151,10 @@ func TestTheBuildersStairsAreThoseOfThePortableCode(t *testing.T) {
 		half := rapid.Uint64Range(0, count/2).Draw(t, "half")
 		b.sum = contents{summary: summary{count, half, uint64(run[0]), uint64(reading.MaxSpeed)}, unit: 2*half + 1}
 		counts := b.counts
-		portable.climb(&counts, b.sum.summary, b.sum.unit)
-		b.climb()
-		if !slices.Equal(b.stairs.speeds, portable.speeds) || !slices.Equal(b.stairs.levels, portable.levels) || b.counts != counts {
-			t.Fatalf("got %v, want %v", b.stairs, portable)
+		portable.round(&counts, b.sum.summary, b.sum.unit)
+		b.round()
+		if !slices.Equal(b.rounded.speeds, portable.speeds) || !slices.Equal(b.rounded.levels, portable.levels) || b.counts != counts {
+			t.Fatalf("got %v, want %v", b.rounded, portable)
 		}
 	})
 }

@@ -9,32 +9,33 @@ import (
 
 // A Window is a sum of panes. The zero Window is empty. It is not safe for concurrent use.
 //
-// Its weights reach only as far as the fastest speed seen, and take 32 bits
-// each until the count first needs more.
+// Its table of weights extends only as far as the fastest speed seen. A weight takes 32 bits until the count first
+// needs more.
 type Window struct {
-	count, slack uint64
-	blocks       []uint64 // the weight of each blockSize speeds, to find a rank quickly
-	narrow       []uint32
-	wide         []uint64 // in place of narrow
+	count  uint64
+	slack  uint64   // the most by which any rank is wrong: the sum over the panes
+	blocks []uint64 // the weight of each blockSize speeds, to find a rank quickly
+	narrow []uint32
+	wide   []uint64 // in place of narrow
 }
 
 const blockSize = 64
 
 // Add counts a pane's readings.
 func (w *Window) Add(p Pane) {
-	c := p.open()
-	w.makeRoom(&c)
+	c := p.decode()
+	w.grow(&c)
 	w.apply(&c, 1)
 }
 
 // Reserve makes room for speeds up to the given one, so that adding them later takes no memory.
 func (w *Window) Reserve(fastest reading.Speed) {
-	w.makeRoom(&contents{summary: summary{greatest: uint64(fastest)}})
+	w.grow(&contents{summary: summary{greatest: uint64(fastest)}})
 }
 
 // Subtract takes away a pane that was added.
 func (w *Window) Subtract(p Pane) {
-	c := p.open()
+	c := p.decode()
 	w.apply(&c, math.MaxUint64)
 }
 
@@ -119,7 +120,7 @@ func find[T counter](weights []T, rank uint64) (int, uint64) {
 	panic("sketch: a rank beyond the window's count")
 }
 
-func (w *Window) makeRoom(c *contents) {
+func (w *Window) grow(c *contents) {
 	if blocks := int(c.greatest/blockSize) + 1; blocks > len(w.blocks) {
 		blocks = min(blocks+blocks/8, speeds/blockSize)
 		w.blocks = lengthen(w.blocks, blocks)

@@ -11,8 +11,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// An Extract is all that one query needs of an old frame: which slots it accounts for, and one pane of
-// their readings. It is a small part of the frame's size, and costs the merger as little.
+// An Extract is all that one query needs of an old frame: which slots it covers, and one pane of
+// their readings. It is far smaller than the frame, and far cheaper for the merger.
 type Extract struct {
 	Key         uint64
 	frame.Frame // its shares have no readings
@@ -30,12 +30,12 @@ type Pushdown struct {
 // extractShare is the part of a query's bound that stations spend. The rest rounds the sum of their panes.
 const extractShare = 0.5
 
-// AppendPushdown adds to b a query's recipe for frames of the given cells, all of which it touches.
+// AppendPushdown adds to b a query's Pushdown for frames of the given cells, all of which it touches.
 func AppendPushdown(b []byte, q *pane.Query, cells []grid.Span) []byte {
 	b = appendFilter(appendNumbers(b, q.Key, math.Float64bits(extractShare*q.Epsilon)), q.Filter)
 	for _, span := range cells {
 		for cell := span.First; cell <= span.Last; cell++ {
-			if clip, cut := q.Cover.ClipOf(cell); cut {
+			if clip, clipped := q.Cover.ClipOf(cell); clipped {
 				b = clip.Append(appendNumbers(b, uint64(cell)))
 			}
 		}
@@ -43,23 +43,23 @@ func AppendPushdown(b []byte, q *pane.Query, cells []grid.Span) []byte {
 	return b
 }
 
-// ReadPushdown checks and decodes wire.Fetch.Recipe.
+// ReadPushdown checks and decodes wire.FetchRequest.Pushdown.
 func ReadPushdown(b []byte) (*Pushdown, error) {
 	r := reader{rest: b}
-	recipe := &Pushdown{key: r.number(), epsilon: math.Float64frombits(r.number()), filter: r.filter(), clips: map[grid.Cell]area.Clip{}}
+	p := &Pushdown{key: r.number(), epsilon: math.Float64frombits(r.number()), filter: r.filter(), clips: map[grid.Cell]area.Clip{}}
 	for r.more() {
 		if cell := r.cell(); r.err == nil {
-			recipe.clips[cell], r.rest, r.err = area.ReadClip(r.rest)
+			p.clips[cell], r.rest, r.err = area.ReadClip(r.rest)
 		}
 	}
 	if r.err != nil {
 		return nil, r.err
 	}
-	return recipe, nil
+	return p, nil
 }
 
-// AppendExtract adds to b the extract of a frame that has only the recipe's cells. It adds nothing if that is no frame.
-func (r *Pushdown) AppendExtract(b, encodedFrame []byte) []byte {
+// AppendExtract adds to b the extract of a frame that has only the pushdown's cells. It adds nothing if the frame is invalid.
+func (p *Pushdown) AppendExtract(b, encodedFrame []byte) []byte {
 	f, err := frame.Decode(encodedFrame)
 	if err != nil {
 		return b
@@ -68,17 +68,17 @@ func (r *Pushdown) AppendExtract(b, encodedFrame []byte) []byte {
 	defer g.Release()
 	for i := range f.Shares {
 		share := &f.Shares[i]
-		if clip, cut := r.clips[share.Cell]; cut {
-			g.AddClipped(share, clip, r.filter)
+		if clip, clipped := p.clips[share.Cell]; clipped {
+			g.AddClipped(share, clip, p.filter)
 		} else {
-			g.Add(share, r.filter)
+			g.Add(share, p.filter)
 		}
 		*share = frame.Share{Cell: share.Cell, Slots: share.Slots}
 	}
-	return append(g.Pane(r.epsilon).Append(appendNumbers(b, r.key)), f.Encode()...)
+	return append(g.Pane(p.epsilon).Append(appendNumbers(b, p.key)), f.Encode()...)
 }
 
-// ReadExtract checks and decodes one of wire.Fetched.Extracts.
+// ReadExtract checks and decodes one of wire.FetchReply.Extracts.
 func ReadExtract(b []byte) (*Extract, error) {
 	r := reader{rest: b}
 	x := &Extract{Key: r.number(), Pane: r.pane()}

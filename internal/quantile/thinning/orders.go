@@ -12,14 +12,16 @@ import (
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
-// Orders are what one merger asks of one group. They are immutable.
+// Orders tell one group which cells to thin for one merger, and which panes to make. They are immutable.
 type Orders struct{ byCell map[grid.Cell]*order }
 
+// An order lists the panes to make of one cell's shares.
 type order struct {
 	epsilon float64 // of the whole share's pane
 	cuts    []cut
 }
 
+// A cut describes the pane of one query that uses only some of a share's readings.
 type cut struct {
 	key     uint64
 	epsilon float64
@@ -28,17 +30,17 @@ type cut struct {
 	clip    area.Clip
 }
 
-// loosest is the widest bound that a query can have.
-const loosest = 0.5
+// maxEpsilon is the widest bound that a query can have.
+const maxEpsilon = 0.5
 
-// AppendOrder adds to orders the order for one cell, given the queries that touch it (pane.Set.Touching)
-// and the cell's allowance. A group's orders, for wire.Followed.Thinning, are those of its cells end to end.
-func AppendOrder(orders []byte, cell grid.Cell, allowance float64, queries []*pane.Query) []byte {
-	if !(allowance > 0) {
+// AppendOrder appends the order for one cell, given its error budget and the queries that touch it (pane.Set.Touching).
+// A group's orders, for wire.GroupSubscription.Thinning, are those of its cells, concatenated.
+func AppendOrder(orders []byte, cell grid.Cell, errorBudget float64, queries []*pane.Query) []byte {
+	if !(errorBudget > 0) {
 		return orders
 	}
-	allowance = min(allowance, 1)
-	strictest, count := loosest, uint64(0)
+	errorBudget = min(errorBudget, 1)
+	strictest, count := maxEpsilon, uint64(0)
 	var cuts []byte
 	for _, q := range queries {
 		clip, clipped := q.Cover.ClipOf(cell)
@@ -47,17 +49,17 @@ func AppendOrder(orders []byte, cell grid.Cell, allowance float64, queries []*pa
 			continue
 		}
 		count++
-		cuts = appendFilter(appendNumbers(cuts, q.Key, math.Float64bits(allowance*q.Epsilon)), q.Filter)
+		cuts = appendFilter(appendNumbers(cuts, q.Key, math.Float64bits(errorBudget*q.Epsilon)), q.Filter)
 		if clipped {
 			cuts = clip.Append(append(cuts, 1))
 		} else {
 			cuts = append(cuts, 0)
 		}
 	}
-	return append(appendNumbers(orders, uint64(cell), math.Float64bits(allowance*strictest), count), cuts...)
+	return append(appendNumbers(orders, uint64(cell), math.Float64bits(errorBudget*strictest), count), cuts...)
 }
 
-// ReadOrders checks and decodes orders, once for each wire.Follow.
+// ReadOrders checks and decodes orders, once for each wire.SubscribeFrames.
 func ReadOrders(b []byte) (*Orders, error) {
 	orders := &Orders{byCell: map[grid.Cell]*order{}}
 	r := reader{rest: b}
@@ -83,9 +85,9 @@ func (o *Orders) With(changes *Orders) *Orders {
 	if o == nil {
 		return changes
 	}
-	amended := &Orders{maps.Clone(o.byCell)}
-	maps.Copy(amended.byCell, changes.byCell)
-	return amended
+	updated := &Orders{maps.Clone(o.byCell)}
+	maps.Copy(updated.byCell, changes.byCell)
+	return updated
 }
 
 func appendNumbers(b []byte, numbers ...uint64) []byte {

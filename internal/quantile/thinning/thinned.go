@@ -6,7 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// appendThinned encodes a thinned share. Keys ascend, so each is given by its step from the last.
+// appendThinned encodes a thinned share. Keys ascend, so each is given as its difference from the one before.
 func appendThinned(b []byte, t *pane.Thinned) []byte {
 	b = t.Whole.Append(appendNumbers(b, uint64(t.Cell), uint64(t.Slots), uint64(len(t.Cuts))))
 	var key uint64

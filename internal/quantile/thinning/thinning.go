@@ -1,14 +1,14 @@
 // Package thinning trades rank error for latency: a station sends panes in place of a hot cell's readings.
 //
-// When the plan gives a cell an allowance, a merger sends the cell's owners an order. It asks for
-// one pane of the whole share, as fine as the strictest query that takes all of it, and for one
-// more, a cut, for each query that takes only a part: its border runs through the cell, or it has
-// a least speed. Each pane may spend the allowance's part of its query's bound, and the merger
-// spends the rest. A pane's size follows its bound, not its readings, so the hotter the cell, the more is saved.
+// When the plan gives a cell an error budget, a merger sends the groups that own the cell an order, which lists the
+// panes to make of each share. One pane is of the whole share, as precise as the strictest query that uses all of it.
+// There is one more, a pane.Cut, for each query that uses only a part, because its border runs through the cell or it
+// has a filter. The error budget is the fraction of a query's bound that these panes may spend, and the merger spends
+// the rest. A pane's size depends on its bound, not on its readings, so the hotter the cell, the more is saved.
 //
-// Orders are advice. A pane carries its own slack, which the merger holds against each query's
-// bound, and the exact frame stays on the station's disk for any query that the order did not
-// foresee. So a stale order can cost a fetch, and never a wrong answer.
+// Correctness does not depend on the orders. A pane states its own rank error, which the merger checks against each
+// query's bound, and the exact frame stays on the station's disk for any query that the order did not foresee. So a
+// stale order can cost a fetch, but never cause a wrong answer.
 //
 // Old frames are thinned too, for a new query that needs many of them (extract.go).
 package thinning
@@ -48,12 +48,13 @@ func (o *Orders) Apply(encodedFrame []byte) (rest, thinned []byte) {
 	return f.Encode(), thinned
 }
 
-const leastCutSize = 16 // when it has any readings
+// minPaneSize is about the fewest bytes that a pane with any readings takes.
+const minPaneSize = 16
 
-// appendThinned adds a share's panes to b, unless they would take as much room as its readings.
+// appendThinned adds a share's panes to b, unless they would take as many bytes as its readings.
 func (o *order) appendThinned(b []byte, g *pane.Collector, share *frame.Share) (_ []byte, done bool) {
-	room := share.Size()
-	if room <= leastCutSize*(1+len(o.cuts)) {
+	exactSize := share.Size()
+	if exactSize <= minPaneSize*(1+len(o.cuts)) {
 		return b, false
 	}
 	g.Add(share, reading.Filter{})
@@ -67,12 +68,12 @@ func (o *order) appendThinned(b []byte, g *pane.Collector, share *frame.Share) (
 		}
 		p := g.Pane(c.epsilon)
 		t.Cuts = append(t.Cuts, pane.Cut{Key: c.key, Pane: p})
-		if size += p.Size(); size >= room {
+		if size += p.Size(); size >= exactSize {
 			return b, false
 		}
 	}
 	longer := appendThinned(b, &t)
-	if len(longer)-len(b) >= room {
+	if len(longer)-len(b) >= exactSize {
 		return b, false
 	}
 	return longer, true

@@ -25,15 +25,15 @@ type stadium struct {
 	set     *pane.Set
 }
 
-func newStadium(tb testing.TB, stations, usual, nearby int) *stadium {
+func newStadium(tb testing.TB, stations, ordinary, nearby int) *stadium {
 	c, err := city.New(traffic.NewCity(stations, 1))
 	if err != nil {
 		tb.Fatal(err)
 	}
 	s := &stadium{Model: traffic.New(c, 5000*stations, 1), grid: &c.Grid, set: pane.NewSet(&c.Grid, 1)}
-	for n := range usual + nearby {
+	for n := range ordinary + nearby {
 		q := s.Query(n, traffic.Mix{})
-		if n >= usual {
+		if n >= ordinary {
 			q = s.StadiumQuery(n, traffic.Mix{})
 		}
 		s.add(view.Query{Area: q.Area, Epsilon: q.Epsilon})
@@ -49,9 +49,9 @@ func (s *stadium) add(q view.Query) *pane.Query {
 	return compiled
 }
 
-func (s *stadium) orders(allowance float64) (b []byte) {
+func (s *stadium) orders(errorBudget float64) (b []byte) {
 	for _, cell := range s.SurgeCells() {
-		b = AppendOrder(b, cell, allowance, s.set.Touching(cell))
+		b = AppendOrder(b, cell, errorBudget, s.set.Touching(cell))
 	}
 	return b
 }
@@ -81,7 +81,7 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// checkResult holds a result, with its unmet shares read exactly, against the same query with no error allowed.
+// checkResult checks a result, with its unusable thinned shares read exactly, against the same query with no error allowed.
 func (s *stadium) checkResult(t *testing.T, r pane.Result, exact *frame.Frame, thinned []pane.Thinned) {
 	var got, want sketch.Window
 	got.Add(r.Pane)
@@ -141,7 +141,7 @@ func TestASmallShareIsLeftExact(t *testing.T) {
 	}
 }
 
-func FuzzOrdersRecipesAndWhatIsMadeByThem(f *testing.F) {
+func FuzzOrdersPushdownsAndTheirResults(f *testing.F) {
 	s := newStadium(f, 4, 0, 3)
 	cell := s.set.Panes(s.frame(1).Shares, nil)[0].Query.Cover.Border()[0]
 	share := frame.Share{Cell: cell, Speeds: make([]reading.Speed, 40), X: make([]uint16, 40), Y: make([]uint16, 40)}
@@ -153,15 +153,15 @@ func FuzzOrdersRecipesAndWhatIsMadeByThem(f *testing.F) {
 	_, thinned := must(ReadOrders(order)).Apply(exact)
 	f.Add(order)
 	f.Add(thinned)
-	recipe := AppendPushdown(nil, s.set.Touching(cell)[0], []grid.Span{{First: cell, Last: cell}})
-	f.Add(recipe)
-	f.Add(must(ReadPushdown(recipe)).AppendExtract(nil, exact))
+	pushdown := AppendPushdown(nil, s.set.Touching(cell)[0], []grid.Span{{First: cell, Last: cell}})
+	f.Add(pushdown)
+	f.Add(must(ReadPushdown(pushdown)).AppendExtract(nil, exact))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if orders, err := ReadOrders(b); err == nil {
 			orders.Apply(exact)
 		}
-		if recipe, err := ReadPushdown(b); err == nil {
-			must(ReadExtract(recipe.AppendExtract(nil, exact)))
+		if pushdown, err := ReadPushdown(b); err == nil {
+			must(ReadExtract(pushdown.AppendExtract(nil, exact)))
 		}
 		if x, err := ReadExtract(b); err == nil {
 			sketch.Merge(0.01, x.Pane)
@@ -177,11 +177,11 @@ func BenchmarkStadium(b *testing.B) {
 	s := newStadium(b, 400, 5000, 200)
 	for _, crowd := range []float64{0, 0.03, 0.1, 0.3, 1} {
 		exact := s.frame(crowd).Encode()
-		for _, allowance := range []float64{0, 0.25, 0.5, 1} {
-			encodedOrders := s.orders(allowance)
+		for _, errorBudget := range []float64{0, 0.25, 0.5, 1} {
+			encodedOrders := s.orders(errorBudget)
 			orders := must(ReadOrders(encodedOrders))
 			rest, thinned := orders.Apply(exact)
-			name := fmt.Sprintf("readings-a-cell=%d/allowance=%v", len(exact)/frame.ReadingSize/len(s.SurgeCells()), allowance)
+			name := fmt.Sprintf("readings-a-cell=%d/errorBudget=%v", len(exact)/frame.ReadingSize/len(s.SurgeCells()), errorBudget)
 			b.Run(name+"/stations", func(b *testing.B) {
 				for b.Loop() {
 					orders.Apply(exact)

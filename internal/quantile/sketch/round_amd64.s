@@ -6,8 +6,8 @@ DATA ramp<>+0(SB)/8, $0x0706050403020100
 DATA ramp<>+8(SB)/8, $0x0f0e0d0c0b0a0908
 GLOBL ramp<>(SB), RODATA|NOPTR, $16
 
-// func climbAVX512(counts *uint32, first, last uint64, start int32, perUnit float32, speeds, levels *uint32) int
-TEXT ·climbAVX512(SB), NOSPLIT, $0-56
+// func roundAVX512(counts *uint32, first, last uint64, start int32, perUnit float32, speeds, levels *uint32) int
+TEXT ·roundAVX512(SB), NOSPLIT, $0-56
 	MOVQ         counts+0(FP), SI
 	MOVQ         first+8(FP), CX
 	MOVQ         last+16(FP), DX
@@ -45,7 +45,7 @@ next:
 	VPADDD  Z17, Z23, Z23
 	VPERMD  Z23, Z22, Z17
 
-	// Levels. A total of -1 is cut towards zero, like any other below one unit.
+	// Levels. A total of -1 is truncated towards zero, like any other below one unit.
 	VCVTDQ2PS   Z23, Z23
 	VFMADD213PS Z20, Z18, Z23
 	VCVTTPS2DQ  Z23, Z23
@@ -71,13 +71,13 @@ advance:
 	MOVQ DI, ret+48(FP)
 	RET
 
-DATA turn<>+0(SB)/8, $0x0605040302010007
-GLOBL turn<>(SB), RODATA|NOPTR, $8
+DATA rotate<>+0(SB)/8, $0x0605040302010007
+GLOBL rotate<>(SB), RODATA|NOPTR, $8
 
 // The same in eight lanes. It has no branch for counts that are all zero, which here would often be mispredicted.
 //
-// func climbAVX2(counts *uint32, first, last uint64, start int32, perUnit float32, speeds, levels *uint32) int
-TEXT ·climbAVX2(SB), NOSPLIT, $0-56
+// func roundAVX2(counts *uint32, first, last uint64, start int32, perUnit float32, speeds, levels *uint32) int
+TEXT ·roundAVX2(SB), NOSPLIT, $0-56
 	MOVQ         counts+0(FP), SI
 	MOVQ         first+8(FP), CX
 	MOVQ         last+16(FP), DX
@@ -87,14 +87,14 @@ TEXT ·climbAVX2(SB), NOSPLIT, $0-56
 	VBROADCASTSS perUnit+28(FP), Y2
 	MOVQ         speeds+32(FP), R8
 	MOVQ         levels+40(FP), R9
-	LEAQ         ·chosen(SB), R10
+	LEAQ         ·setLanes(SB), R10
 	VPXOR        Y0, Y0, Y0          // zero
 	VPXOR        Y3, Y3, Y3          // the last level, in the first lane
 	MOVL         $0x3f000000, AX
 	VMOVD        AX, X4
 	VPBROADCASTD X4, Y4
 	VMULPS       Y2, Y4, Y4          // half a reading, in units
-	VPMOVZXBD    turn<>(SB), Y5
+	VPMOVZXBD    rotate<>(SB), Y5
 	VPBROADCASTD X5, Y6              // the last lane's number
 	XORQ         DI, DI
 

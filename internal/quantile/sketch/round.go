@@ -1,0 +1,101 @@
+package sketch
+
+import "sync"
+
+// roundedCounts is counts by speed whose running total is rounded to whole units. It lists only the speeds at which the
+// rounded total rises: at speeds[i] it first reaches levels[i] units.
+type roundedCounts[T counter] struct {
+	speeds []uint32
+	levels []T
+}
+
+func newRoundedCounts[T counter]() roundedCounts[T] {
+	return roundedCounts[T]{make([]uint32, 0, speeds+lanes), make([]T, 0, speeds+lanes)}
+}
+
+// round sets r to the running total of counts, less one, rounded to the nearest multiple of unit, which is odd. It
+// reads only the counts of the speeds that s spans, and leaves them zero.
+func (r *roundedCounts[T]) round(counts *[speeds]T, s summary, unit uint64) {
+	r.speeds, r.levels = r.speeds[:0], r.levels[:0]
+	var level T
+	over, step := int64(unit/2)-1, int64(unit)
+	span := counts[s.least : s.greatest+1]
+	for i, count := range span {
+		if over += int64(count); over >= step {
+			level += T(over / step)
+			over %= step
+			r.speeds = append(r.speeds, uint32(s.least)+uint32(i))
+			r.levels = append(r.levels, level)
+		}
+	}
+	clear(span)
+}
+
+// fill sets the entries of c, whose summary and unit are already set, from the rounded counts.
+//
+// The slowest and the fastest reading are entries of their own, and the rounded counts give the rest. Counts made from
+// a sample may add up to more or less than the exact count. Cutting them off there, or making up the difference at the
+// greatest speed, only moves the running total towards the true one.
+func (r *roundedCounts[T]) fill(c *contents) {
+	c.heavy, c.light = c.heavy[:0], c.light[:0]
+	c.addHeavy(uint(c.least), 1)
+	if c.count == 1 {
+		return
+	}
+	between := c.count - 2
+	var level, placed uint64
+	for i, next := range r.levels {
+		speed, units := uint(r.speeds[i]), uint64(next)-level
+		level = uint64(next)
+		weight := units * c.unit
+		if weight > between-placed {
+			c.addHeavy(speed, between-placed)
+			placed = between
+			break
+		}
+		placed += weight
+		if units-1 < maxLight {
+			c.light = append(c.light, light(speed)<<lightBits|light(units-1))
+		} else {
+			c.addHeavy(speed, weight)
+		}
+	}
+	c.addHeavy(uint(c.greatest), between-placed+1)
+}
+
+// spendRest returns the largest unit of rounding that epsilon still allows, and adds the rank error of that rounding to
+// the slack.
+func (s *summary) spendRest(epsilon float64) (unit uint64) {
+	budget := max(Budget(s.count, epsilon), s.slack)
+	unit = 2*(budget-s.slack) + 1
+	s.slack = budget
+	return unit
+}
+
+// Merge returns one pane for the readings of all, rounded as coarsely as epsilon still allows.
+func Merge(epsilon float64, panes ...Pane) Pane {
+	m := merging.Get().(*mergeSpace)
+	defer merging.Put(m)
+	sum := &m.sum
+	sum.summary = summary{}
+	for _, p := range panes {
+		c := p.decode()
+		addEntries(&m.counts, &c)
+		sum.include(c.summary)
+	}
+	if sum.count == 0 {
+		return Pane{}
+	}
+	sum.unit = sum.spendRest(epsilon)
+	m.rounded.round(&m.counts, sum.summary, sum.unit)
+	m.rounded.fill(sum)
+	return sum.encode()
+}
+
+type mergeSpace struct {
+	counts  [speeds]uint64
+	rounded roundedCounts[uint64]
+	sum     contents
+}
+
+var merging = sync.Pool{New: func() any { return &mergeSpace{rounded: newRoundedCounts[uint64]()} }}
