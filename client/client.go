@@ -1,16 +1,8 @@
-// Package client is the Go client of a Gridline cluster, and holds the types of its public API.
+// Package client is the Go client of a Gridline cluster. The types of its requests and replies are in package api.
 //
 // A Client is given the URLs of several gateways. They are interchangeable, so every call moves
 // on to the next one when a gateway is down or cannot serve, and every call is safe to repeat.
-//
-//	c, err := client.New(client.Options{API: []string{"http://127.0.0.1:8410", "http://127.0.0.1:8411"}})
-//	q, err := c.PutQuery(ctx, "harbor", api.Query{Area: area, Quantiles: []float64{0.85}, WindowS: 60, RefreshS: 1, Epsilon: 0.01})
-//	answers, err := c.Watch(ctx, client.WatchOptions{Queries: []string{"harbor"}, AfterMS: q.FirstEndMS - 1})
-//	defer answers.Close()
-//	for {
-//		answer, err := answers.Next()
-//		...
-//	}
+// Readings go to stations instead, through a Sender. The examples show both.
 package client
 
 import (
