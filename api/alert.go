@@ -1,7 +1,7 @@
 package api
 
 // A Rule raises an alert when one of a query's percentiles is beyond a threshold for a time.
-// It is judged on the guaranteed band, so a sketch's error can never raise it.
+// It is evaluated on the range from LowMPS to HighMPS, so a sketch's error can never raise it.
 type Rule struct {
 	Query    string   `json:"query" minLength:"1" maxLength:"200"`
 	Quantile float64  `json:"quantile" minimum:"0" maximum:"1" doc:"One of the query's quantiles."`

@@ -5,8 +5,8 @@ import "encoding/json"
 // The statuses of an answer.
 const (
 	OK         = "ok"         // Count is exact, and each value is within Error
-	Empty      = "empty"      // everything is accounted for, and no readings were saved; see Observed
-	Withheld   = "withheld"   // everything is accounted for, but there are fewer readings than the query's MinCount
+	Empty      = "empty"      // no data is missing, and no readings were saved; see Observed
+	Withheld   = "withheld"   // no data is missing, but there are fewer readings than the query's MinCount
 	Incomplete = "incomplete" // some data is out of reach
 	Gap        = "gap"        // no answer can be given for the windows ending from FirstEndMS to EndMS
 )
@@ -22,13 +22,13 @@ type Answer struct {
 
 	Generation uint64 `json:"generation" doc:"Tells apart queries that have had the same id. One that was made later has a greater one."`
 
-	Observed float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the share of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."`
+	Observed float64 `json:"observed,omitempty" doc:"When ok, empty or withheld: the fraction of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."`
 
 	Error  float64 `json:"error,omitempty" doc:"When ok: the rank error proved for every value, at most epsilon."`
 	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`
 	Values []Value `json:"values,omitempty" doc:"When ok: one for each of the query's quantiles."`
 
-	Covered float64 `json:"covered,omitempty" doc:"When incomplete: the share of the area's cell-seconds that is accounted for."`
+	Covered float64 `json:"covered,omitempty" doc:"When incomplete: the fraction of the area's cell-seconds whose data is available."`
 	Missing []int   `json:"missing,omitempty" doc:"When incomplete: the ids of the stations whose data is out of reach."`
 
 	FirstEndMS int64  `json:"first_end_ms,omitempty" doc:"When a gap: the end of its first window. start_ms and end_ms are those of its last."`

@@ -1,6 +1,6 @@
 package api
 
-// City is what was fixed when the cluster was founded, and where its stations listen.
+// City is what was fixed when the cluster was bootstrapped, and where its stations listen.
 type City struct {
 	BBox     [4]float64    `json:"bbox"` // west, south, east, north
 	Stations []CityStation `json:"stations"`
@@ -14,7 +14,7 @@ type City struct {
 	ResendHorizonS int     `json:"resend_horizon_s"`
 }
 
-// A CityStation is a station's place, and the URL at which it takes readings once it has joined.
+// A CityStation is a station's position, and the URL at which it takes readings once it has joined.
 type CityStation struct {
 	ID  int     `json:"id"`
 	Lon float64 `json:"lon"`

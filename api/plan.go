@@ -26,6 +26,6 @@ type CellPlan struct {
 type Fraction struct {
 	Station  city.StationID `json:"station"`
 	Fraction float64        `json:"fraction"`
-	Held     float64        `json:"held"`           // what its group last said that it owns; it trails Fraction during a hand-over
+	Held     float64        `json:"held"`           // what its group last said that it owns; it trails Fraction during a slot transfer
 	Readings int            `json:"readings_per_s"` // that its group last said it was offered
 }

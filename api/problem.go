@@ -4,7 +4,7 @@ import (
 	"fmt"
 )
 
-// A Problem is a gateway's refusal, as RFC 9457 describes it.
+// A Problem is a gateway's error response, as RFC 9457 describes it.
 type Problem struct {
 	Title  string         `json:"title"`
 	Status int            `json:"status"`

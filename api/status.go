@@ -16,14 +16,14 @@ type Status struct {
 type GatewayStatus struct {
 	Name        string   `json:"name"`
 	Subscribers int      `json:"subscribers"`
-	Mergers     []string `json:"mergers"`   // those that it hears
+	Mergers     []string `json:"mergers"`   // those that it has recently received from
 	NewestMS    int64    `json:"newest_ms"` // the end of the newest sealed second that it knows of
 	Replaying   bool     `json:"replaying"` // it is still fetching answers that it missed
 }
 
 // ClusterStatus is the cluster as its leader sees it. The JSON form is fit to show to people.
 type ClusterStatus struct {
-	Cluster  string         `json:"cluster"` // empty until the founding
+	Cluster  string         `json:"cluster"` // empty until the cluster is bootstrapped
 	Leader   string         `json:"leader"`
 	Revision int64          `json:"revision"`
 	TimeMS   int64          `json:"time_ms"` // by the median of the nodes' clocks
@@ -34,7 +34,7 @@ type ClusterStatus struct {
 	Layouts  []LayoutStatus `json:"layouts"`
 }
 
-// NodeStatus is one node and its last report.
+// NodeStatus is one node and its last heartbeat.
 type NodeStatus struct {
 	Name     string    `json:"name"`
 	Role     view.Role `json:"role"`
@@ -42,8 +42,8 @@ type NodeStatus struct {
 	Machine  string    `json:"machine,omitempty"`
 	Zone     string    `json:"zone,omitempty"`
 	Alive    bool      `json:"alive"`
-	SilentMS int64     `json:"silent_ms"` // since its last report, or since this leader's term began
-	SkewMS   int64     `json:"skew_ms"`   // its clock less the cluster's
+	SilentMS int64     `json:"silent_ms"` // since its last heartbeat, or since this leader's term began
+	SkewMS   int64     `json:"skew_ms"`   // its clock minus the cluster's
 	Draining bool      `json:"draining,omitempty"`
 	Drained  bool      `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
 
@@ -68,10 +68,10 @@ type GroupStatus struct {
 	Group    city.StationID   `json:"group"`
 	Epoch    uint32           `json:"epoch"`
 	Leader   string           `json:"leader,omitempty"` // empty when no member says that it leads
-	Members  []city.StationID `json:"members"`          // as wanted
+	Members  []city.StationID `json:"members"`          // as the plan wants them
 	Voting   []city.StationID `json:"voting"`           // alive and caught up
 	SealedMS int64            `json:"sealed_ms"`        // the end of its newest sealed second
-	LagMS    int64            `json:"lag_ms"`           // from then until its last report, or until now if that is old
+	LagMS    int64            `json:"lag_ms"`           // from then until its last heartbeat, or until now if that is old
 	Readings int              `json:"readings_per_s"`
 }
 

@@ -14,7 +14,7 @@ type Grant struct {
 	Limits Limits   `json:"limits,omitzero" required:"false"`
 }
 
-// Limits keep one token from making others late. One that is left out, or 0, gets the usual value.
+// Limits keep one token from making others late. One that is left out, or 0, gets the default.
 type Limits struct {
 	_ struct{} `nullable:"true"`
 
@@ -24,7 +24,7 @@ type Limits struct {
 	BytesInPerS  int `json:"bytes_in_per_s,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of bodies, streams and MQTT messages, at each node. A faster client is slowed down."`
 	BytesOutPerS int `json:"bytes_out_per_s,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of replies and streams of answers, at each node. A faster client is slowed down."`
 	Subscribers  int `json:"subscribers,omitempty" minimum:"0" maximum:"1000000000000" doc:"Streams of answers and exports, at each gateway."`
-	Followed     int `json:"followed,omitempty" minimum:"0" maximum:"1000000000000" doc:"Queries followed by all those together."`
+	Followed     int `json:"followed,omitempty" minimum:"0" maximum:"1000000000000" doc:"Queries in all those streams and exports together."`
 	Questions    int `json:"questions,omitempty" minimum:"0" maximum:"1000000000000" doc:"One-off questions under way at each gateway."`
 	Vertices     int `json:"vertices,omitempty" minimum:"0" maximum:"1000000000000" doc:"Of one area."`
 	QueryCost    int `json:"query_cost,omitempty" minimum:"0" maximum:"1000000000000" doc:"The costs of all its queries added up, over the whole cluster. The cheapest query costs 1."`

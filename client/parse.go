@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// A parser reads answers. Nearly all are ok, and laid out as their query's last one was, so it
-// checks them against that layout and reads only the numbers. Anything else goes to encoding/json.
+// A parser reads answers. Nearly all are ok, and formatted just as their query's last one was, so a fast path matches the constant
+// text and reads only the numbers. Anything else goes to encoding/json.
 type parser struct {
 	queries map[string]*seenQuery
 	values  []api.Value // the rest of the block from which answers' values are cut
@@ -21,19 +21,19 @@ type parser struct {
 // A seenQuery is what stays the same from one of a query's answers to the next.
 type seenQuery struct {
 	id   string
-	last place // of the newest answer that was passed on
+	last position // of the newest answer that was passed on
 
-	middle     []byte // the JSON from the area to the bound, if known
+	constant   []byte // the JSON of the area, generation and epsilon, if known
 	area       api.Area
 	generation uint64
 	epsilon    float64
 }
 
 func (p *parser) parse(data []byte, a *api.Answer) (*seenQuery, error) {
-	if q := p.parseUsual(data, a); q != nil {
+	if q := p.parseFast(data, a); q != nil {
 		return q, nil
 	}
-	var parsed api.Answer // apart from a, which can then stay on the caller's stack
+	var parsed api.Answer // separate from a, which can then stay on the caller's stack
 	if err := json.Unmarshal(data, &parsed); err != nil {
 		return nil, fmt.Errorf("reading an answer: %w", err)
 	}
@@ -42,23 +42,25 @@ func (p *parser) parse(data []byte, a *api.Answer) (*seenQuery, error) {
 	if q == nil {
 		q = p.add(a)
 	}
-	if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(`,"observed":`)); 0 < from && from < to && !bytes.Equal(data[from:to], q.middle) {
+	if from, to := bytes.Index(data, []byte(`,"area":`)), bytes.Index(data, []byte(`,"observed":`)); 0 < from && from < to && !bytes.Equal(data[from:to], q.constant) {
 		q.learn(data[from:to])
 	}
 	return q, nil
 }
 
-// learn keeps the middle of an answer, if it holds the area, the generation and the bound, and nothing else.
-func (q *seenQuery) learn(middle []byte) {
+// learn keeps the constant part of an answer, if it holds the area, the generation and epsilon, and nothing else.
+func (q *seenQuery) learn(constant []byte) {
 	var fields struct {
 		Area       api.Area `json:"area"`
 		Generation uint64   `json:"generation"`
 		Epsilon    float64  `json:"epsilon"`
 	}
-	decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%s}", middle[1:])))
+	decoder := json.NewDecoder(bytes.NewReader(fmt.Appendf(nil, "{%s}", constant[1:])))
 	decoder.DisallowUnknownFields()
-	if decoder.Decode(&fields) == nil && decoder.InputOffset() == int64(len(middle)+1) {
-		q.middle, q.area, q.epsilon = bytes.Clone(middle), fields.Area, fields.Epsilon
+	if decoder.Decode(&fields) == nil && decoder.InputOffset() == int64(len(constant)+1) {
+		q.constant = bytes.Clone(constant)
+		q.area = fields.Area
+		q.epsilon = fields.Epsilon
 		q.generation = fields.Generation
 	}
 }
@@ -76,23 +78,23 @@ func (p *parser) add(a *api.Answer) *seenQuery {
 	return q
 }
 
-// parseUsual returns nil unless data is an ok answer in the usual layout.
-func (p *parser) parseUsual(data []byte, a *api.Answer) *seenQuery {
+// parseFast returns nil unless data is an ok answer in the expected format.
+func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	s := scanner{rest: data}
 	q := p.queries[string(s.skip(`{"query":"`).name())]
-	if q == nil || q.middle == nil {
+	if q == nil || q.constant == nil {
 		return nil
 	}
 	*a = api.Answer{Query: q.id, Status: api.OK, Area: q.area, Generation: q.generation, Epsilon: q.epsilon}
-	a.StartMS = int64(s.skip(`","status":"ok","start_ms":`).whole())
-	a.EndMS = int64(s.skip(`,"end_ms":`).whole())
+	a.StartMS = int64(s.skip(`","status":"ok","start_ms":`).integer())
+	a.EndMS = int64(s.skip(`,"end_ms":`).integer())
 	var same bool
-	if s.rest, same = bytes.CutPrefix(s.rest, q.middle); !same {
+	if s.rest, same = bytes.CutPrefix(s.rest, q.constant); !same {
 		return nil
 	}
 	a.Observed = s.skip(`,"observed":`).number()
 	a.Error = s.skip(`,"error":`).number()
-	a.Count = s.skip(`,"count":`).whole()
+	a.Count = s.skip(`,"count":`).integer()
 	if cap(p.values) < 16 {
 		p.values = make([]api.Value, 0, 512)
 	}
@@ -105,14 +107,15 @@ func (p *parser) parseUsual(data []byte, a *api.Answer) *seenQuery {
 			HighMPS:  s.skip(`,"high_mps":`).number(),
 		})
 		if s.skip("}"); !s.bad && string(s.rest) == "]}" {
-			a.Values, p.values = values[:len(values):len(values)], values[len(values):]
+			a.Values = values[:len(values):len(values)]
+			p.values = values[len(values):]
 			return q
 		}
 	}
 	return nil
 }
 
-// A scanner reads text of a known form. It turns bad, and stays so, at the first surprise.
+// A scanner reads text of a known form. It sets bad, for good, at the first mismatch.
 type scanner struct {
 	rest []byte
 	bad  bool
@@ -143,11 +146,12 @@ func (s *scanner) digits() (value uint64, n int) {
 	for ; n < len(s.rest) && n < 15 && s.rest[n]-'0' <= 9; n++ {
 		value = 10*value + uint64(s.rest[n]-'0')
 	}
-	s.rest, s.bad = s.rest[n:], s.bad || n == 0
+	s.rest = s.rest[n:]
+	s.bad = s.bad || n == 0
 	return value, n
 }
 
-func (s *scanner) whole() uint64 {
+func (s *scanner) integer() uint64 {
 	value, _ := s.digits()
 	return value
 }

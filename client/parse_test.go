@@ -9,20 +9,20 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-const usualAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,"end_ms":1798761601000,` +
+const typicalAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,"end_ms":1798761601000,` +
 	`"area":{"digest":"271ac6150cfdbe80","bbox":[-3.1234567,53.3123456,-3.0123456,53.3612345]},"epsilon":0.01,"observed":1,"error":0.004217391304347826,"count":5120344,` +
 	`"values":[{"quantile":0.5,"speed_mps":13.88,"low_mps":13.80,"high_mps":14.01},{"quantile":0.99,"speed_mps":31.20,"low_mps":30.10,"high_mps":33.04}]}`
 
 func primed(t testing.TB) *parser {
 	var p parser
-	if _, err := p.parse([]byte(usualAnswer), new(api.Answer)); err != nil {
+	if _, err := p.parse([]byte(typicalAnswer), new(api.Answer)); err != nil {
 		t.Fatal(err)
 	}
 	return &p
 }
 
-func TestAQuerysSecondAnswerTakesTheFastWay(t *testing.T) {
-	if primed(t).parseUsual([]byte(usualAnswer), new(api.Answer)) == nil {
+func TestAQuerysSecondAnswerTakesTheFastPath(t *testing.T) {
+	if primed(t).parseFast([]byte(typicalAnswer), new(api.Answer)) == nil {
 		t.Error("it did not")
 	}
 }
@@ -30,21 +30,21 @@ func TestAQuerysSecondAnswerTakesTheFastWay(t *testing.T) {
 func TestAnswersKeepTheirValuesWhenMoreAreRead(t *testing.T) {
 	p := primed(t)
 	var first, later api.Answer
-	p.parse([]byte(usualAnswer), &first)
+	p.parse([]byte(typicalAnswer), &first)
 	for range 1000 {
-		p.parse([]byte(strings.ReplaceAll(usualAnswer, "13.88", "1")), &later)
+		p.parse([]byte(strings.ReplaceAll(typicalAnswer, "13.88", "1")), &later)
 	}
 	if first.Values[0].SpeedMPS != 13.88 || later.Values[0].SpeedMPS != 1 {
 		t.Errorf("first %v, later %v", first.Values, later.Values)
 	}
 }
 
-func FuzzTheFastWayAgreesWithEncodingJSON(f *testing.F) {
+func FuzzTheFastPathAgreesWithEncodingJSON(f *testing.F) {
 	for _, change := range [][2]string{
 		{"", ""}, {`"observed":1`, `"observed":0.833333`}, {"0.004217391304347826", "1e-07"}, {"0.004217391304347826", "0"}, {"0.01", "0.05"}, {"13.88", "-0.1"},
 		{"5120344", "12345678901234567890"}, {`"ok"`, `"gap"`}, {"harbor", `har\"bor`}, {"]}", `],"new":1}`}, {"0.99", "0.123456789"},
 	} {
-		f.Add([]byte(strings.Replace(usualAnswer, change[0], change[1], 1)))
+		f.Add([]byte(strings.Replace(typicalAnswer, change[0], change[1], 1)))
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var got, want api.Answer
@@ -56,7 +56,8 @@ func FuzzTheFastWayAgreesWithEncodingJSON(f *testing.F) {
 }
 
 func BenchmarkParse(b *testing.B) {
-	p, data := primed(b), []byte(usualAnswer)
+	p := primed(b)
+	data := []byte(typicalAnswer)
 	b.Run("by layout", func(b *testing.B) {
 		for b.Loop() {
 			var a api.Answer

@@ -9,8 +9,8 @@ import (
 )
 
 type (
-	// A Reading is one vehicle's report, in the integers in which it is saved: Vehicle (uint64),
-	// Time (Unix milliseconds), Position and Speed. NewReading makes one from everyday units.
+	// A Reading is one vehicle's position and speed, in the integers in which it is saved: Vehicle (uint64), Time (Unix milliseconds),
+	// Position and Speed. NewReading makes one from everyday units.
 	Reading = reading.Reading
 	// A Position is a longitude (X) and a latitude (Y) in units of 1e-7 degrees.
 	Position = grid.Point
@@ -20,7 +20,7 @@ type (
 	ReadingStatus = reading.Status
 )
 
-// The verdicts.
+// The statuses of a reading.
 const (
 	Saved   = reading.Saved   // on disk at two or more stations, and counted exactly once
 	Late    = reading.Late    // its second was sealed without it; never counted
@@ -30,7 +30,7 @@ const (
 	Expired = reading.Expired // perhaps counted, and too old to be looked up
 )
 
-// NewReading rounds a report just as a station rounds one that is sent as JSON.
+// NewReading rounds a reading just as a station rounds one that is sent as JSON.
 func NewReading(vehicle string, at time.Time, lon, lat, speedMPS float64) (Reading, error) {
 	position, ok := grid.PointAt(lon, lat)
 	if !ok {

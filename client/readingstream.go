@@ -21,18 +21,18 @@ import (
 // MaxBatch is the most readings that one call of Stream.Send takes.
 const MaxBatch = batch.MaxReadings
 
-// ErrBacklog means that a batch was not sent, because too many earlier ones still wait for their verdicts.
-var ErrBacklog = errors.New("too many readings are waiting for a verdict")
+// ErrBacklog means that a batch was not sent, because too many earlier ones are not yet acknowledged.
+var ErrBacklog = errors.New("too many readings are waiting for an ack")
 
 // SendOptions are the settings of a Stream or a Sender. The zero value works.
 type SendOptions struct {
 	Token string      // sent as a bearer token
 	TLS   *tls.Config // for https stations; by default the system's roots are trusted
 
-	// Timeout is how long a batch may wait for its verdict before the connection counts as broken.
-	// The default of 10 s allows for a station holding a reading that is stamped 5 s ahead.
+	// Timeout is how long a batch may wait for its ack before the connection counts as broken. The default of 10 s allows for a
+	// station holding a reading that is stamped 5 s ahead.
 	Timeout time.Duration
-	// Backlog is how many readings may wait for a verdict on one connection. The default is 2^20.
+	// Backlog is how many readings may wait for an ack on one connection. The default is 2^20.
 	Backlog int
 }
 
@@ -82,9 +82,9 @@ func DialStream(ctx context.Context, station string, o SendOptions) (*Stream, er
 
 // Send queues a batch. It never blocks, and does not keep readings.
 //
-// If it returns nil, settled is called exactly once, with a verdict for each reading; they are all
-// Unknown if the connection breaks first. The calls come one at a time from the stream's own goroutine,
-// and must not keep the slice. If Send returns an error, nothing was sent and settled is not called.
+// If it returns nil, settled is called exactly once, with a status for each reading; they are all Unknown if the connection breaks
+// first. The calls come one at a time from the stream's own goroutine, and must not keep the slice. If Send returns an error,
+// nothing was sent and settled is not called.
 func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	if len(readings) > MaxBatch {
 		return fmt.Errorf("a batch of %d readings is over the limit of %d", len(readings), MaxBatch)
@@ -161,7 +161,7 @@ func (s *Stream) watch() {
 			return
 		case <-tick.C:
 			if s.overdue() {
-				s.fail(fmt.Errorf("no verdict within %v", s.timeout))
+				s.fail(fmt.Errorf("no ack within %v", s.timeout))
 			}
 		}
 	}
@@ -181,18 +181,18 @@ func (s *Stream) overdue() bool {
 
 func (s *Stream) read() {
 	defer close(s.ended)
-	s.fail(s.readVerdicts())
+	s.fail(s.readAcks())
 	s.mu.Lock()
-	orphans := s.pending
+	unacked := s.pending
 	s.pending = nil
 	s.mu.Unlock()
-	for _, p := range orphans {
+	for _, p := range unacked {
 		p.settled(slices.Repeat([]ReadingStatus{Unknown}, p.size))
 	}
 }
 
-func (s *Stream) readVerdicts() error {
-	var verdicts []ReadingStatus
+func (s *Stream) readAcks() error {
+	var statuses []ReadingStatus
 	in := make([]byte, 0, 4096)
 	for {
 		in = slices.Grow(in, 1024)
@@ -202,14 +202,14 @@ func (s *Stream) readVerdicts() error {
 		}
 		rest := in[:len(in)+n]
 		for {
-			m, whole, err := batch.NextAck(rest)
+			m, complete, err := batch.NextAck(rest)
 			if err != nil {
 				return err
 			}
-			if !whole {
+			if !complete {
 				break
 			}
-			if verdicts, err = s.settle(m, verdicts); err != nil {
+			if statuses, err = s.settle(m, statuses); err != nil {
 				return err
 			}
 			rest = rest[m.Size():]
@@ -223,9 +223,9 @@ func (s *Stream) settle(m batch.Message, buffer []ReadingStatus) ([]ReadingStatu
 	p, ok := s.pending[m.Number]
 	s.mu.Unlock()
 	if !ok {
-		return nil, fmt.Errorf("verdict on batch %d, which is not waiting for one", m.Number)
+		return nil, fmt.Errorf("ack for batch %d, which is not waiting for one", m.Number)
 	}
-	verdicts, err := m.Statuses(buffer, p.size)
+	statuses, err := m.Statuses(buffer, p.size)
 	if err != nil {
 		return nil, err
 	}
@@ -233,8 +233,8 @@ func (s *Stream) settle(m batch.Message, buffer []ReadingStatus) ([]ReadingStatu
 	delete(s.pending, m.Number)
 	s.readings -= p.size + 1
 	s.mu.Unlock()
-	p.settled(verdicts)
-	return verdicts, nil
+	p.settled(statuses)
+	return statuses, nil
 }
 
 // A StreamRefusal is a station's HTTP reply to a request for a stream that it did not grant.
@@ -274,7 +274,8 @@ func openStream(ctx context.Context, station string, o SendOptions) (net.Conn, e
 }
 
 func dialStation(ctx context.Context, request *http.Request, config *tls.Config) (net.Conn, error) {
-	host, port := request.URL.Hostname(), request.URL.Port()
+	host := request.URL.Hostname()
+	port := request.URL.Port()
 	switch request.URL.Scheme {
 	case "http":
 		return new(net.Dialer).DialContext(ctx, "tcp", net.JoinHostPort(host, cmp.Or(port, "80")))

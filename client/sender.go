@@ -13,9 +13,9 @@ import (
 	"time"
 )
 
-// A Sender sends readings until their fate is known. It keeps to one station while that works,
-// and sends what comes back Unknown to the next; that is safe, because a reading counts once
-// however often and wherever it is sent. It is safe for concurrent use.
+// A Sender sends readings until each has a status other than Unknown. It keeps to one station while that works, and resends what
+// comes back Unknown to the next; that is safe, because a reading counts once however often and wherever it is sent. It is safe
+// for concurrent use.
 type Sender struct {
 	options  SendOptions
 	stations []*stationLink
@@ -27,7 +27,7 @@ type Sender struct {
 // A stationLink is the stream to one station, made when it is needed.
 type stationLink struct {
 	url    string
-	turn   chan struct{} // held while the fields below are used
+	lock   chan struct{} // a mutex for the fields below, as a channel so that waiting for it can be cancelled
 	stream *Stream
 	closed bool
 
@@ -45,36 +45,36 @@ func NewSender(stations []string, o SendOptions) (*Sender, error) {
 		if u, err := url.Parse(station); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("station %q: want a URL such as http://127.0.0.1:8500", station)
 		}
-		s.stations = append(s.stations, &stationLink{url: station, turn: make(chan struct{}, 1)})
+		s.stations = append(s.stations, &stationLink{url: station, lock: make(chan struct{}, 1)})
 	}
 	return s, nil
 }
 
-// Send returns a verdict for each of any number of readings. None is Unknown unless there is an error:
-// ctx has ended, the sender is closed, or a station has refused the token. The other verdicts hold even then.
+// Send returns a status for each of any number of readings. None is Unknown unless there is an error: ctx has ended, the sender is
+// closed, or a station has refused the token. The other statuses hold even then.
 func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus, error) {
 	const firstPause, longestPause = 20 * time.Millisecond, time.Second
-	verdicts := slices.Repeat([]ReadingStatus{Unknown}, len(readings))
-	open := make([]int, len(readings))
-	for i := range open {
-		open[i] = i
+	statuses := slices.Repeat([]ReadingStatus{Unknown}, len(readings))
+	unsettled := make([]int, len(readings))
+	for i := range unsettled {
+		unsettled[i] = i
 	}
 	var cause error
-	for attempt, pause := 1, firstPause; len(open) > 0; attempt++ {
+	for attempt, pause := 1, firstPause; len(unsettled) > 0; attempt++ {
 		station := s.pick()
-		err := s.attempt(ctx, s.stations[station], readings, open, verdicts)
-		if open = slices.DeleteFunc(open, func(i int) bool { return verdicts[i] != Unknown }); len(open) == 0 {
+		err := s.attempt(ctx, s.stations[station], readings, unsettled, statuses)
+		if unsettled = slices.DeleteFunc(unsettled, func(i int) bool { return statuses[i] != Unknown }); len(unsettled) == 0 {
 			break
 		}
-		if hopeless(err) {
-			return verdicts, err
+		if permanent(err) {
+			return statuses, err
 		}
 		if ctx.Err() != nil {
-			return verdicts, fmt.Errorf("%d readings are not settled: %w", len(open), errors.Join(ctx.Err(), cause))
+			return statuses, fmt.Errorf("%d readings are not settled: %w", len(unsettled), errors.Join(ctx.Err(), cause))
 		}
 		cause = cmp.Or(err, cause)
 		s.leave(station)
-		// The first few stations are tried at once, since a resend races the seal.
+		// The first few stations are tried without a pause, since a resend must arrive before its second is sealed.
 		if attempt >= min(len(s.stations), 3) {
 			select {
 			case <-time.After(pause):
@@ -83,12 +83,12 @@ func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus,
 			pause = min(2*pause, longestPause)
 		}
 	}
-	return verdicts, nil
+	return statuses, nil
 }
 
 var errSenderClosed = fmt.Errorf("sender: %w", net.ErrClosed)
 
-func hopeless(err error) bool {
+func permanent(err error) bool {
 	if refusal, ok := errors.AsType[*StreamRefusal](err); ok {
 		return refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden
 	}
@@ -110,19 +110,20 @@ func (s *Sender) leave(station int) {
 	}
 }
 
-// attempt sends the readings whose indexes are in open to one station, and records their verdicts.
-func (s *Sender) attempt(ctx context.Context, link *stationLink, readings []Reading, open []int, verdicts []ReadingStatus) error {
+// attempt sends the readings whose indexes are in unsettled to one station, and records their statuses.
+func (s *Sender) attempt(ctx context.Context, link *stationLink, readings []Reading, unsettled []int, statuses []ReadingStatus) error {
 	stream, err := link.connect(ctx, s.options)
 	if err != nil {
 		return err
 	}
 	type result struct {
 		indexes  []int
-		verdicts []ReadingStatus
+		statuses []ReadingStatus
 	}
-	results, sent := make(chan result, len(open)/MaxBatch+1), 0
-	part := make([]Reading, 0, min(len(open), MaxBatch))
-	for indexes := range slices.Chunk(open, MaxBatch) {
+	results := make(chan result, len(unsettled)/MaxBatch+1)
+	sent := 0
+	part := make([]Reading, 0, min(len(unsettled), MaxBatch))
+	for indexes := range slices.Chunk(unsettled, MaxBatch) {
 		part = part[:0]
 		for _, i := range indexes {
 			part = append(part, readings[i])
@@ -136,7 +137,7 @@ func (s *Sender) attempt(ctx context.Context, link *stationLink, readings []Read
 		select {
 		case r := <-results:
 			for j, i := range r.indexes {
-				verdicts[i] = r.verdicts[j]
+				statuses[i] = r.statuses[j]
 			}
 		case <-ctx.Done():
 			return ctx.Err()
@@ -150,8 +151,8 @@ func (l *stationLink) connect(ctx context.Context, o SendOptions) (*Stream, erro
 		return nil, err
 	}
 	select {
-	case l.turn <- struct{}{}:
-		defer func() { <-l.turn }()
+	case l.lock <- struct{}{}:
+		defer func() { <-l.lock }()
 	case <-ctx.Done():
 		return nil, ctx.Err()
 	}
@@ -167,7 +168,8 @@ func (l *stationLink) connect(ctx context.Context, o SendOptions) (*Stream, erro
 	}
 	var err error
 	if l.stream, err = DialStream(ctx, l.url, o); err != nil && ctx.Err() == nil {
-		l.failure, l.failedAt = err, time.Now()
+		l.failure = err
+		l.failedAt = time.Now()
 	}
 	return l.stream, err
 }
@@ -175,11 +177,11 @@ func (l *stationLink) connect(ctx context.Context, o SendOptions) (*Stream, erro
 // Close ends the connections. Calls of Send that are under way return with an error.
 func (s *Sender) Close() error {
 	for _, l := range s.stations {
-		l.turn <- struct{}{}
+		l.lock <- struct{}{}
 		if l.closed = true; l.stream != nil {
 			l.stream.Close()
 		}
-		<-l.turn
+		<-l.lock
 	}
 	return nil
 }

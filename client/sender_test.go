@@ -18,17 +18,18 @@ import (
 
 // A scriptedStation answers by a function, and never if it has none.
 type scriptedStation struct {
-	url     string
-	verdict func(client.Reading) client.ReadingStatus
+	url    string
+	status func(client.Reading) client.ReadingStatus
 
-	mu    sync.Mutex
-	heard int
+	mu       sync.Mutex
+	received int
 }
 
 const stationToken = "secret"
 
-func startStation(t *testing.T, verdict func(client.Reading) client.ReadingStatus) *scriptedStation {
-	s, mux := &scriptedStation{verdict: verdict}, access.NewRouter(access.NewKeyring(access.DigestOf(stationToken)))
+func startStation(t *testing.T, status func(client.Reading) client.ReadingStatus) *scriptedStation {
+	s := &scriptedStation{status: status}
+	mux := access.NewRouter(access.NewKeyring(access.DigestOf(stationToken)))
 	mux.Keyring().ApplyView(nil)
 	ingest.New(func(f func(node.Now)) {
 		s.mu.Lock()
@@ -42,14 +43,14 @@ func startStation(t *testing.T, verdict func(client.Reading) client.ReadingStatu
 }
 
 func (s *scriptedStation) Offer(_ node.Now, readings []client.Reading, settled func([]client.ReadingStatus)) {
-	if s.heard += len(readings); s.verdict == nil {
+	if s.received += len(readings); s.status == nil {
 		return
 	}
-	var verdicts []client.ReadingStatus
+	var statuses []client.ReadingStatus
 	for _, r := range readings {
-		verdicts = append(verdicts, s.verdict(r))
+		statuses = append(statuses, s.status(r))
 	}
-	settled(verdicts)
+	settled(statuses)
 }
 
 func startSender(t *testing.T, o client.SendOptions, stations ...string) *client.Sender {
@@ -73,9 +74,9 @@ func TestASenderResendsOnlyWhatIsUnknownPastDeadAndSilentStations(t *testing.T) 
 		readings[i].Vehicle = uint64(i)
 	}
 	sender := startSender(t, client.SendOptions{Token: stationToken, Timeout: 2 * time.Second}, dead.URL, startStation(t, nil).url, half.url, last.url)
-	verdicts, err := sender.Send(t.Context(), readings)
-	if err != nil || !slices.Equal(verdicts, slices.Repeat([]client.ReadingStatus{client.Late, client.Saved}, len(readings)/2)) {
-		t.Errorf("verdicts begin %v; error %v", verdicts[:4], err)
+	statuses, err := sender.Send(t.Context(), readings)
+	if err != nil || !slices.Equal(statuses, slices.Repeat([]client.ReadingStatus{client.Late, client.Saved}, len(readings)/2)) {
+		t.Errorf("statuses begin %v; error %v", statuses[:4], err)
 	}
 }
 
@@ -89,9 +90,9 @@ func TestASenderDoesNotRetryARefusedToken(t *testing.T) {
 func TestASenderGivesUpWithItsContext(t *testing.T) {
 	ctx, cancel := context.WithCancel(t.Context())
 	station := startStation(t, func(client.Reading) client.ReadingStatus { cancel(); return client.Unknown })
-	verdicts, err := startSender(t, client.SendOptions{Token: stationToken}, station.url).Send(ctx, make([]client.Reading, 1))
-	if !errors.Is(err, context.Canceled) || verdicts[0] != client.Unknown {
-		t.Errorf("got %v, %v", verdicts, err)
+	statuses, err := startSender(t, client.SendOptions{Token: stationToken}, station.url).Send(ctx, make([]client.Reading, 1))
+	if !errors.Is(err, context.Canceled) || statuses[0] != client.Unknown {
+		t.Errorf("got %v, %v", statuses, err)
 	}
 }
 

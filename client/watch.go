@@ -16,10 +16,10 @@ import (
 )
 
 const (
-	lookEvery    = time.Second // for a gateway that is not deaf
-	usualSilence = 200 * time.Millisecond
-	maxSilence   = 10 * time.Second
-	retryPause   = 100 * time.Millisecond // after every gateway has been tried
+	probeEvery     = time.Second // how often a subscription on an isolated gateway tries the others
+	defaultSilence = 200 * time.Millisecond
+	maxSilence     = 10 * time.Second
+	retryPause     = 100 * time.Millisecond // after every gateway has been tried
 	// A query that has been silent for longer than the longest refresh and patience was deleted.
 	forgetAfterMS = 3 * 3600 * 1000
 )
@@ -47,10 +47,10 @@ type Subscription struct {
 	ctx     context.Context
 	cancel  context.CancelFunc
 
-	at      int // the gateway in use
-	link    *link
-	silence time.Duration
-	looked  time.Time // for a gateway that is not deaf
+	at       int // the gateway in use
+	link     *link
+	silence  time.Duration
+	probedAt time.Time // when the other gateways were last tried, because this one is isolated
 
 	lastID []byte
 	parser parser // also remembers where each query is
@@ -59,7 +59,7 @@ type Subscription struct {
 // Watch subscribes to answers, and returns once a gateway has accepted. The subscription lasts until ctx ends.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) (*Subscription, error) {
 	if o.Silence == 0 {
-		o.Silence = usualSilence
+		o.Silence = defaultSilence
 	}
 	if len(c.options.API) == 1 {
 		o.Silence = max(o.Silence, maxSilence) // there is nowhere better to go
@@ -111,38 +111,40 @@ func (s *Subscription) read(a *api.Answer) (fresh bool, err error) {
 		}
 		s.lastID = append(s.lastID[:0], s.link.id...)
 		fresh = q.last.advance(a)
-	} else if string(line) == api.IsolatedComment && time.Since(s.looked) > lookEvery {
-		s.lookElsewhere()
+	} else if string(line) == api.IsolatedComment && time.Since(s.probedAt) > probeEvery {
+		s.leaveIsolated()
 	}
 	return fresh, nil
 }
 
-// A place is how far the answers under one id have been read.
-type place struct {
+// A position is how far the answers under one id have been read.
+type position struct {
 	generation uint64
 	endMS      int64
 }
 
-// advance moves on to an answer, and reports whether it is new. A query that was made again under
-// the id starts afresh, because a gateway that heard of it late has gone on with the old one meanwhile.
-func (p *place) advance(a *api.Answer) bool {
+// advance moves on to an answer, and reports whether it is new. A query that was made again under the same id starts afresh,
+// because a gateway that learnt of it late has meanwhile streamed later windows of the old one.
+func (p *position) advance(a *api.Answer) bool {
 	if a.Generation < p.generation || a.Generation == p.generation && a.EndMS <= p.endMS {
 		return false
 	}
-	*p = place{a.Generation, a.EndMS}
+	*p = position{a.Generation, a.EndMS}
 	return true
 }
 
-// lookElsewhere moves to a gateway that hears the mergers. If none does, the gaps are true, and this one may as well give them.
-func (s *Subscription) lookElsewhere() {
-	gateways, old, from := s.client.options.API, s.link, s.at
+// leaveIsolated moves to a gateway that is not isolated. If all are, no gateway can do better, so it stays and takes the gaps.
+func (s *Subscription) leaveIsolated() {
+	gateways := s.client.options.API
+	old := s.link
+	from := s.at
 	for i := 1; i < len(gateways) && s.link == old; i++ {
 		if s.connect(gateways[(from+i)%len(gateways)], s.timeToAccept(), true) == nil {
 			old.close()
-			s.moved(from, errDeaf)
+			s.moved(from, errIsolated)
 		}
 	}
-	s.looked = time.Now()
+	s.probedAt = time.Now()
 }
 
 func (s *Subscription) timeToAccept() time.Duration {
@@ -179,7 +181,7 @@ func (s *Subscription) pause() {
 	}
 }
 
-// reconnect goes round the gateways, and gives each more time on each round.
+// reconnect tries the gateways in turn, and gives each more time on each pass.
 func (s *Subscription) reconnect() error {
 	gateways := s.client.options.API
 	limit := s.timeToAccept()
@@ -200,16 +202,16 @@ func (s *Subscription) reconnect() error {
 	return s.ctx.Err()
 }
 
-// request says where to start. Each query's own place makes a resumption exact, and as
-// cheap as can be: a query that is minutes behind makes the gateway repeat no other's answers.
-func (s *Subscription) request(unlessDeaf bool) ([]byte, error) {
+// request says where to start. A position for each query makes resuming exact and cheap: a query that is minutes behind does not
+// make the gateway repeat other queries' answers.
+func (s *Subscription) request(unlessIsolated bool) ([]byte, error) {
 	r := api.WatchRequest{
 		Queries:        s.options.Queries,
 		LastEventID:    string(s.lastID),
 		AfterMSOf:      make(map[string]int64, len(s.parser.queries)),
 		GenerationOf:   make(map[string]uint64, len(s.parser.queries)),
 		KeepAliveMS:    int(min(max(s.silence.Milliseconds()/4, 20), 60000)),
-		UnlessIsolated: unlessDeaf,
+		UnlessIsolated: unlessIsolated,
 	}
 	if s.options.AfterMS != 0 {
 		r.AfterMS = &s.options.AfterMS
@@ -222,8 +224,8 @@ func (s *Subscription) request(unlessDeaf bool) ([]byte, error) {
 	return json.Marshal(r)
 }
 
-func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessDeaf bool) error {
-	body, err := s.request(unlessDeaf)
+func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessIsolated bool) error {
+	body, err := s.request(unlessIsolated)
 	if err != nil {
 		return err
 	}
@@ -235,7 +237,9 @@ func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessDea
 		cancel(nil)
 		return err
 	}
-	l.body, l.lines, l.opened = reply, bufio.NewReaderSize(l, 256<<10), time.Now()
+	l.body = reply
+	l.lines = bufio.NewReaderSize(l, 256<<10)
+	l.opened = time.Now()
 	s.link = l
 	s.lastID = append(s.lastID[:0], reply.header.Get(api.StartHeader)...)
 	for s.client.options.API[s.at] != gatewayURL {
@@ -245,8 +249,8 @@ func (s *Subscription) connect(gatewayURL string, limit time.Duration, unlessDea
 }
 
 var (
-	errSilent = errors.New("the gateway fell silent")
-	errDeaf   = errors.New("the gateway is out of touch with the mergers")
+	errSilent   = errors.New("the gateway fell silent")
+	errIsolated = errors.New("the gateway is out of touch with the mergers")
 )
 
 // A link is one connection's stream of events.
@@ -273,7 +277,7 @@ func (l *link) Read(p []byte) (int, error) {
 	return n, err
 }
 
-// line returns a whole line without its end. It is valid until the next call.
+// line returns the next line without its newline. It is valid until the next call.
 func (l *link) line() ([]byte, error) {
 	line, err := l.lines.ReadSlice('\n')
 	if err != nil {

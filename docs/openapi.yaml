@@ -112,7 +112,7 @@ components:
             - integer
             - "null"
         covered:
-          description: "When incomplete: the share of the area's cell-seconds that is accounted for."
+          description: "When incomplete: the fraction of the area's cell-seconds whose data is available."
           format: double
           type:
             - number
@@ -149,7 +149,7 @@ components:
             - array
             - "null"
         observed:
-          description: "When ok, empty or withheld: the share of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."
+          description: "When ok, empty or withheld: the fraction of the area's cell-seconds in which a reading that came on time could have been saved. It is 1 in normal running."
           format: double
           type:
             - number
@@ -809,7 +809,7 @@ components:
             - integer
             - "null"
         followed:
-          description: Queries followed by all those together.
+          description: Queries in all those streams and exports together.
           format: int64
           maximum: 1000000000000
           minimum: 0
@@ -1905,7 +1905,7 @@ paths:
       security:
         - token:
             - read
-      summary: Stream answers, from a place for each query
+      summary: Stream answers, from a position for each query
   /v1/ask:
     post:
       operationId: ask
@@ -2166,7 +2166,7 @@ paths:
       summary: Download the answers that are kept, as a table
   /v1/groups/{group}/replace:
     post:
-      description: A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group reports.
+      description: A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group is alive.
       operationId: replace-group
       parameters:
         - description: The id of the group's station.
@@ -3147,7 +3147,7 @@ paths:
       summary: List the tokens, without their secrets
   /v1/tokens/{name}:
     delete:
-      description: Each node closes the token's connections when it hears of this. Its queries and rules stay.
+      description: Each node closes the token's connections when it learns of this. Its queries and rules stay.
       operationId: revoke-token
       parameters:
         - in: path

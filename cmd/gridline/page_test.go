@@ -153,7 +153,7 @@ func (v visit) lookBackBeforeTheClusterBegan() {
 
 func (v visit) emptyTheStadium() {
 	v.click("#surge")
-	v.sees("#demo", `lent \d+ cells`)
+	v.sees("#demo", `moved \d+ cells`)
 	v.sees("#alert-list li", "stadium-jam.*Firing")
 	v.click("#show-cluster")
 	v.sees("#plan-table", `of station \d+.*\d+%`)

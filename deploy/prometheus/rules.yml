@@ -4,7 +4,7 @@ groups:
     rules:
       - alert: GridlineAnswersMissing
         expr: |
-          sum(rate(gridline_gateway_windows_total{status!="whole"}[1m]))
+          sum(rate(gridline_gateway_windows_total{status!="complete"}[1m]))
             / sum(rate(gridline_gateway_windows_total[1m])) > 0.001
         for: 2m
         labels: {severity: critical}
@@ -101,7 +101,7 @@ groups:
           runbook: docs/runbook.md#gridlinenoleader
 
       - alert: GridlineNoMerger
-        expr: gridline_gateway_mergers_heard == 0
+        expr: gridline_gateway_mergers_alive == 0
         for: 30s
         labels: {severity: critical}
         annotations:

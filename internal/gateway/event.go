@@ -17,29 +17,29 @@ type Query struct {
 	Digest string
 	BBox   [4]float64
 
-	text []byte // the pieces, each after its length: up to the status; the area, the generation and the bound; and the start of each value
+	text []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
 }
 
 func newQuery(of view.Query) Query {
 	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
 	id, _ := json.Marshal(q.ID)
 	box, _ := json.Marshal(q.BBox)
-	q.text = addPiece(q.text, fmt.Appendf(nil, `{"query":%s,"status":"`, id))
-	q.text = addPiece(q.text, appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"generation":%d,"epsilon":`, q.Digest, box, q.Key), q.Epsilon))
+	q.text = addFragment(q.text, fmt.Appendf(nil, `{"query":%s,"status":"`, id))
+	q.text = addFragment(q.text, appendFloat(fmt.Appendf(nil, `,"area":{"digest":%q,"bbox":%s},"generation":%d,"epsilon":`, q.Digest, box, q.Key), q.Epsilon))
 	for _, quantile := range q.Quantiles {
-		q.text = addPiece(q.text, append(appendFloat([]byte(`{"quantile":`), quantile), `,"speed_mps":`...))
+		q.text = addFragment(q.text, append(appendFloat([]byte(`{"quantile":`), quantile), `,"speed_mps":`...))
 	}
 	return q
 }
 
-func addPiece(pieces, piece []byte) []byte {
-	return append(le.AppendUint16(pieces, uint16(len(piece))), piece...)
+func addFragment(fragments, fragment []byte) []byte {
+	return append(le.AppendUint16(fragments, uint16(len(fragment))), fragment...)
 }
 
-// movePiece appends the first of the pieces to b, and returns the rest.
-func movePiece(b, pieces []byte) (longer, rest []byte) {
-	end := 2 + int(le.Uint16(pieces))
-	return append(b, pieces[2:end]...), pieces[end:]
+// nextFragment appends the first of the fragments to b, and returns the rest.
+func nextFragment(b, fragments []byte) (longer, rest []byte) {
+	end := 2 + int(le.Uint16(fragments))
+	return append(b, fragments[2:end]...), fragments[end:]
 }
 
 // A Reason is why there is a gap.
@@ -47,7 +47,7 @@ type Reason string
 
 const (
 	Unanswered Reason = "no merger answered in time"
-	Forgotten  Reason = "these answers are no longer kept"
+	Expired    Reason = "these answers are no longer kept"
 )
 
 // An Event is what a subscriber reads: an answer or, if Gap is set, a gap over the windows from GapFrom to Answer.End.
@@ -75,11 +75,11 @@ func (e *Event) Start() reading.Second { return e.Answer.End - reading.Second(e.
 // the same few milliseconds of each second, and the last waits for all the others, so it is done by hand.
 func (e *Event) AppendJSON(b []byte) []byte {
 	a := &e.Answer
-	b, pieces := movePiece(b, e.Query.text)
+	b, fragments := nextFragment(b, e.Query.text)
 	b = append(b, e.Status()...)
 	b = strconv.AppendInt(append(b, `","start_ms":`...), e.Start().Millis(), 10)
 	b = strconv.AppendInt(append(b, `,"end_ms":`...), a.End.Millis(), 10)
-	b, pieces = movePiece(b, pieces)
+	b, fragments = nextFragment(b, fragments)
 	if e.Gap == "" && a.Status != answer.Incomplete {
 		b = appendObserved(append(b, `,"observed":`...), a.Observed)
 	}
@@ -90,7 +90,7 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	case a.Status == answer.OK:
 		b = appendFloat(append(b, `,"error":`...), a.Error)
 		b = strconv.AppendUint(append(b, `,"count":`...), a.Count, 10)
-		b = e.appendValues(append(b, `,"values":[`...), pieces)
+		b = e.appendValues(append(b, `,"values":[`...), fragments)
 	case a.Status == answer.Empty:
 		b = append(b, `,"count":0`...)
 	case a.Status == answer.Incomplete:
@@ -103,9 +103,9 @@ func (e *Event) AppendJSON(b []byte) []byte {
 	return append(b, '}')
 }
 
-func (e *Event) appendValues(b, pieces []byte) []byte {
+func (e *Event) appendValues(b, fragments []byte) []byte {
 	for i, v := range e.Answer.Values {
-		b, pieces = movePiece(appendComma(b, i), pieces)
+		b, fragments = nextFragment(appendComma(b, i), fragments)
 		b = appendSpeed(b, v.Speed)
 		b = appendSpeed(append(b, `,"low_mps":`...), v.Low)
 		b = appendSpeed(append(b, `,"high_mps":`...), v.High)

@@ -1,17 +1,16 @@
 // Package gateway turns the mergers' answers into ordered streams.
 //
-// A gateway tails every merger, so it hears each window about twice, and in no useful order: twins
-// race, a restarted merger goes over old ground, and what the gateway missed is recalled newest
-// first. It therefore sorts nothing. Each query has a ring with a place for each window, and each
-// place is settled by itself: by the first whole answer, by an incomplete one once patience has
-// ended, or by a gap when no merger has spoken in time. A better answer that comes later still
-// takes the place, for whoever reads it next.
+// A gateway subscribes to every merger, so it receives each window about twice, and in no useful order: the two mergers of a pair
+// race, a restarted merger answers old windows again, and missed batches are replayed newest first. It therefore sorts nothing.
+// Each query has a ring buffer with an entry for each window. A window is settled, which means that subscribers may read it,
+// independently of the others: by the first complete answer, by an incomplete one once patience has ended, or as a gap when no
+// merger has answered in time. A better answer that comes later still replaces the entry, for whoever reads it next.
 //
-// Order lives only in the subscribers. A subscriber is a cursor on each of its queries, which moves
-// over settled windows and stops at the first that is not. Nothing is queued for a subscriber, so
-// one that stalls costs nothing and delays nobody; when the ring has passed its cursor, it reads a gap.
+// Only the subscribers keep order. A subscriber has a cursor on each of its queries, which moves over settled windows and stops at
+// the first that is not. Nothing is queued for a subscriber, so one that stalls costs nothing and delays nobody; when the ring has
+// overwritten its next window, it reads a gap.
 //
-// Nothing here needs to survive. A fresh gateway recalls the last five minutes from the mergers.
+// Nothing here is durable. A new gateway has the mergers replay the last five minutes.
 package gateway
 
 import (
@@ -30,7 +29,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// tick is the time between rounds of renewing leases and looking for overdue windows.
+// tick is how often subscriptions to mergers are renewed and overdue windows are settled.
 const tick = 200 * time.Millisecond
 
 // A Gateway is a node.Role. Its other methods, and those of its subscribers, are called as the role's are: one at a time.
@@ -39,10 +38,10 @@ type Gateway struct {
 	view  *view.View
 	clock clustertime.Gateway
 
-	byID    map[string]*track
-	byKey   map[uint64]*track
-	tracks  []*track
-	topKey  uint64 // keys only grow, so a query with a greater one is still to be seen
+	byID    map[string]*windowRing
+	byKey   map[uint64]*windowRing
+	rings   []*windowRing
+	maxKey  uint64 // keys only grow, so a query with a greater one has not reached this gateway yet
 	orphans orphans
 	// The view's revision when its queries last changed. An older view may show some that have been deleted.
 	queriesRevision int64
@@ -50,145 +49,148 @@ type Gateway struct {
 	sources     []*source // in order of name
 	subscribers []*Subscriber
 	cursors     int
-	survey      survey
+	speeds      cellSpeeds
 
-	lastRound time.Duration
-	nextRound time.Duration
-	calmFrom  time.Duration // until then, answers that were held up may still be arriving
-	deaf      atomic.Bool
-	handful   [32]arrival
-	counts    Counts
+	lastTick    time.Duration
+	nextTick    time.Duration
+	warmUpUntil time.Duration // until then, delayed answers may still arrive, so no window counts as overdue
+	isolated    atomic.Bool
+	chunk       [32]incoming
+	counts      Counts
 
-	caughtUp bool // it has once had all that the mergers could give
+	caughtUp bool // it has at some time had every batch that the mergers could replay
 }
 
 // Counts are a gateway's running totals.
 type Counts struct {
 	Complete, Incomplete, Gaps uint64 // windows settled
-	PoorlyObserved             uint64 // whole windows that were less than well observed
+	PoorlyObserved             uint64 // complete windows in which less than answer.WellObserved was observed
 	Replayed                   uint64 // batches
 	Malformed                  uint64 // batches
-	Overtaken                  uint64 // times that a subscriber's windows were no longer kept
+	Overruns                   uint64 // times that a subscriber's next window had been overwritten
 	Delays                     Delays
 }
 
 // New returns a gateway that knows nothing yet.
 func New(env node.Env) *Gateway {
-	return &Gateway{env: env, byID: map[string]*track{}, byKey: map[uint64]*track{}, calmFrom: calm}
+	return &Gateway{env: env, byID: map[string]*windowRing{}, byKey: map[uint64]*windowRing{}, warmUpUntil: warmUp}
 }
 
-// ApplyView follows the mergers and the queries.
+// ApplyView adds and removes mergers and queries to match the view.
 func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	g.view = v
 	if len(u.Nodes.Put) > 0 || len(u.Nodes.Drop) > 0 {
-		g.seeMergers()
+		g.updateSources()
 	}
 	if len(u.Queries.Put) > 0 || len(u.Queries.Drop) > 0 {
 		g.queriesRevision = v.Revision
 	}
 	for _, id := range u.Queries.Drop {
 		if _, back := v.Queries[id]; !back && g.byID[id] != nil {
-			g.dropTrack(g.byID[id])
+			g.dropRing(g.byID[id])
 		}
 	}
 	for _, id := range slices.Sorted(maps.Keys(u.Queries.Put)) {
 		q := u.Queries.Put[id]
 		if old := g.byID[id]; old != nil && old.Key != q.Key {
-			g.dropTrack(old)
+			g.dropRing(old)
 		}
 		if g.byID[id] == nil {
-			g.addTrack(now, q)
+			g.addRing(now, q)
 		}
 	}
 }
 
-func (g *Gateway) addTrack(now node.Now, q view.Query) {
-	t := newTrack(newQuery(q), g.grace())
-	t.index = len(g.tracks)
-	g.tracks = append(g.tracks, t)
-	g.byID[q.ID], g.byKey[q.Key], g.topKey = t, t, max(g.topKey, q.Key)
+func (g *Gateway) addRing(now node.Now, q view.Query) {
+	r := newWindowRing(newQuery(q), g.grace())
+	r.index = len(g.rings)
+	g.rings = append(g.rings, r)
+	g.byID[q.ID] = r
+	g.byKey[q.Key] = r
+	g.maxKey = max(g.maxKey, q.Key)
 	for _, s := range g.subscribers {
-		s.consider(t)
+		s.attachIfSubscribed(r)
 	}
-	for _, o := range g.orphans.adopt(q.Key) {
-		g.take(now, o.from, o.answer)
+	for _, o := range g.orphans.take(q.Key) {
+		g.applyBatch(now, o.from, o.answer)
 	}
 }
 
-func (g *Gateway) dropTrack(t *track) {
-	last := g.tracks[len(g.tracks)-1]
-	g.tracks[t.index], last.index = last, t.index
-	g.tracks[len(g.tracks)-1] = nil
-	g.tracks = g.tracks[:len(g.tracks)-1]
-	delete(g.byID, t.ID)
-	delete(g.byKey, t.Key)
-	t.deleted = true
-	t.rouse()
+func (g *Gateway) dropRing(r *windowRing) {
+	last := g.rings[len(g.rings)-1]
+	g.rings[r.index] = last
+	last.index = r.index
+	g.rings[len(g.rings)-1] = nil
+	g.rings = g.rings[:len(g.rings)-1]
+	delete(g.byID, r.ID)
+	delete(g.byKey, r.Key)
+	r.deleted = true
+	r.wakeCursors()
 }
 
-// Receive takes a merger's message.
+// Receive handles a merger's message.
 func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
-	g.noticePause(now)
+	g.detectPause(now)
 	s := g.source(from)
 	if s == nil {
 		return
 	}
 	switch m := m.(type) {
 	case *wire.Answers:
-		g.hear(now, s)
+		g.markAlive(now, s)
 		g.clock.Sealed(now, m.Newest, g.grace())
-		g.take(now, s.voice, m.Answers)
-		s.note(now, m, g.clock.Millis(now))
+		g.applyBatch(now, s.id, m.Answers)
+		s.recordBatch(now, m, g.clock.Millis(now))
 	case *wire.ReplayReply:
 		for _, b := range slices.Backward(m.Batches) {
-			g.take(now, s.voice, b.Answers)
-			s.fill(now, b.Run, b.Number)
+			g.applyBatch(now, s.id, b.Answers)
+			s.markReplayed(now, b.Run, b.Number)
 			g.counts.Replayed++
 		}
 	case *wire.CellSpeedsReply:
-		g.survey.add(from, m)
+		g.speeds.add(from, m)
 	}
-	s.recall(now, g.env)
+	s.requestReplay(now, g.env)
 }
 
-// take puts each answer of a batch in its place.
+// applyBatch stores each answer of a batch in its query's ring.
 //
-// With many queries nearly every step from a key to its place misses the cache. So each step is taken
-// for a handful of answers before the next, in loops short enough for the processor to overlap the misses.
-func (g *Gateway) take(now node.Now, from voice, batch []byte) {
+// With many queries nearly every step from a key to its entry misses the CPU cache. So each step is done for a chunk of answers
+// before the next step, in loops short enough for the processor to overlap the misses.
+func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
 	for len(batch) > 0 {
 		var n int
 		n, batch = g.unpack(batch)
-		handful := g.handful[:n]
-		for i := range handful {
-			handful[i].track = g.byKey[handful[i].Query]
+		chunk := g.chunk[:n]
+		for i := range chunk {
+			chunk[i].ring = g.byKey[chunk[i].Query]
 		}
-		for i := range handful {
-			h := &handful[i]
-			h.fits = h.track != nil && h.track.fits(&h.Answer)
+		for i := range chunk {
+			in := &chunk[i]
+			in.fits = in.ring != nil && in.ring.fits(&in.Answer)
 		}
-		for i := range handful {
-			h := &handful[i]
-			h.repeat = h.fits && h.track.place(h.End).state().whole() && h.End < h.track.beyond()
+		for i := range chunk {
+			in := &chunk[i]
+			in.repeat = in.fits && in.ring.entry(in.End).state().complete() && in.End < in.ring.beyond()
 		}
-		for i := range handful {
-			g.put(now, from, &handful[i])
+		for i := range chunk {
+			g.applyAnswer(now, from, &chunk[i])
 		}
 	}
 }
 
-// An arrival is an answer on its way to its place.
-type arrival struct {
+// An incoming is a decoded answer, with what applyBatch has found out about it so far.
+type incoming struct {
 	answer.Answer
-	track        *track
+	ring         *windowRing
 	fits, repeat bool
 }
 
-// unpack reads the next handful of a batch.
+// unpack decodes the next chunk of a batch.
 func (g *Gateway) unpack(batch []byte) (n int, rest []byte) {
-	for ; n < len(g.handful) && len(batch) > 0; n++ {
+	for ; n < len(g.chunk) && len(batch) > 0; n++ {
 		var err error
-		if batch, err = g.handful[n].Read(batch); err != nil {
+		if batch, err = g.chunk[n].Read(batch); err != nil {
 			g.counts.Malformed++
 			return n, nil
 		}
@@ -196,45 +198,46 @@ func (g *Gateway) unpack(batch []byte) (n int, rest []byte) {
 	return n, batch
 }
 
-func (g *Gateway) put(now node.Now, from voice, a *arrival) {
-	switch t := a.track; {
-	case t == nil:
+func (g *Gateway) applyAnswer(now node.Now, from mergerID, a *incoming) {
+	switch r := a.ring; {
+	case r == nil:
 		g.orphans.keep(now, from, &a.Answer)
-	case !a.fits || a.repeat || a.End < t.oldest: // an earlier one of the handful may have moved the ring on
+	case !a.fits || a.repeat || a.End < r.oldest: // an earlier answer of the chunk may have advanced the ring
 	case a.Status == answer.Incomplete:
 		g.clock.WindowEnded(now, a.End)
-		t.hold(now, from, &a.Answer)
-	case t.settle(&a.Answer):
+		r.hold(now, from, &a.Answer)
+	case r.settle(&a.Answer):
 		g.counts.Complete++
 		if a.Observed < answer.WellObserved {
 			g.counts.PoorlyObserved++
 		}
-		g.counts.Delays.note(now, a.End, t.Created)
+		g.counts.Delays.observe(now, a.End, r.Created)
 	}
 }
 
-// Lost makes the gateway ask a merger again at once, as a new connection may be to a new run.
+// Lost makes the gateway subscribe to a merger again at once, since the merger may have restarted.
 func (g *Gateway) Lost(_ node.Now, peer string) {
 	if s := g.source(peer); s != nil {
-		s.nextTail = 0
+		s.nextSubscribe = 0
 	}
 }
 
-// Advance renews leases, repeats recalls, and settles the windows that are overdue.
+// Advance renews subscriptions, repeats replay requests, and settles the windows that are overdue.
 func (g *Gateway) Advance(now node.Now) time.Duration {
-	if now.Mono < g.nextRound {
-		return g.nextRound - now.Mono
+	if now.Mono < g.nextTick {
+		return g.nextTick - now.Mono
 	}
-	g.noticePause(now)
-	g.lastRound, g.nextRound = now.Mono, now.Mono+tick
+	g.detectPause(now)
+	g.lastTick = now.Mono
+	g.nextTick = now.Mono + tick
 	for _, s := range g.sources {
-		s.tail(now, g.env)
-		s.recall(now, g.env)
+		s.subscribe(now, g.env)
+		s.requestReplay(now, g.env)
 	}
-	g.deaf.Store(!g.hearsEnough(now))
+	g.isolated.Store(!g.reachesEveryTerritory(now))
 	g.settleOverdue(now)
 	g.orphans.expire(now)
-	g.survey.expire(now)
+	g.speeds.expire(now)
 	return tick
 }
 
@@ -244,7 +247,7 @@ func (g *Gateway) FillHeartbeat(node.Now, *wire.Heartbeat) {}
 // Ready says why the gateway cannot yet tell which windows are current, or returns nil.
 func (g *Gateway) Ready(node.Now) error {
 	if !g.clock.Known() {
-		return errors.New("this gateway has not yet heard the time from a merger or a coordinator")
+		return errors.New("this gateway has not yet learnt the time from a merger or a coordinator")
 	}
 	return nil
 }
@@ -255,13 +258,13 @@ func (g *Gateway) Healthy(now node.Now) error {
 	if err := g.Ready(now); err != nil {
 		return err
 	}
-	if g.caughtUp = g.caughtUp || !slices.ContainsFunc(g.sources, func(s *source) bool { return s.owes(now) != 0 }); !g.caughtUp {
-		return errors.New("catching up: recalling the mergers' recent answers")
+	if g.caughtUp = g.caughtUp || !slices.ContainsFunc(g.sources, func(s *source) bool { return s.replayPendingUntil(now) != 0 }); !g.caughtUp {
+		return errors.New("catching up: replaying the mergers' recent answers")
 	}
 	return nil
 }
 
-// SetClusterTime gives the cluster's time to a gateway that has not heard it from any merger.
+// SetClusterTime gives the cluster's time to a gateway that has not learnt it from any merger.
 func (g *Gateway) SetClusterTime(now node.Now, millis int64) { g.clock.Hint(now, millis) }
 
 // Millis is a time that the cluster's clock has passed.
@@ -272,18 +275,18 @@ func (g *Gateway) View() *view.View { return g.view }
 
 // Query returns a query, or nil.
 func (g *Gateway) Query(id string) *Query {
-	if t := g.byID[id]; t != nil {
-		return &t.Query
+	if r := g.byID[id]; r != nil {
+		return &r.Query
 	}
 	return nil
 }
 
 // Queries returns the standing queries, in no order.
 func (g *Gateway) Queries() []*Query {
-	queries := make([]*Query, 0, len(g.tracks))
-	for _, t := range g.tracks {
-		if !t.Once {
-			queries = append(queries, &t.Query)
+	queries := make([]*Query, 0, len(g.rings))
+	for _, r := range g.rings {
+		if !r.Once {
+			queries = append(queries, &r.Query)
 		}
 	}
 	return queries
@@ -291,31 +294,31 @@ func (g *Gateway) Queries() []*Query {
 
 // Latest returns a query's newest settled window.
 func (g *Gateway) Latest(id string) (e Event, ok bool) {
-	t := g.byID[id]
-	if t == nil || t.newest < t.oldest {
+	r := g.byID[id]
+	if r == nil || r.newest < r.oldest {
 		return Event{}, false
 	}
-	t.read(t.newest, &e)
+	r.read(r.newest, &e)
 	return e, true
 }
 
-// State is a gateway's account of itself.
+// State is a snapshot of a gateway, for its status and metrics.
 type State struct {
 	Counts
 	Queries     int
 	Subscribers int
-	Mergers     []string // those that it hears
+	Mergers     []string // those that it has recently received from
 	Newest      reading.Second
 	Replaying   bool
 }
 
 // State describes the gateway.
 func (g *Gateway) State(now node.Now) State {
-	state := State{Counts: g.counts, Queries: len(g.tracks), Subscribers: len(g.subscribers), Newest: g.clock.Newest(), Mergers: []string{}}
+	state := State{Counts: g.counts, Queries: len(g.rings), Subscribers: len(g.subscribers), Newest: g.clock.Newest(), Mergers: []string{}}
 	for _, s := range g.sources {
-		if s.audible(now) {
+		if s.alive(now) {
 			state.Mergers = append(state.Mergers, s.name)
-			state.Replaying = state.Replaying || len(s.holes) > 0
+			state.Replaying = state.Replaying || len(s.missed) > 0
 		}
 	}
 	return state
@@ -331,7 +334,7 @@ func (g *Gateway) source(name string) *source {
 	return g.sources[i]
 }
 
-func (g *Gateway) seeMergers() {
+func (g *Gateway) updateSources() {
 	var sources []*source
 	for name, n := range g.view.Nodes {
 		if n.Role != view.Merger {
@@ -339,7 +342,8 @@ func (g *Gateway) seeMergers() {
 		}
 		s := g.source(name)
 		if s == nil {
-			s, g.nextRound = newSource(name), 0
+			s = newSource(name)
+			g.nextTick = 0
 		}
 		sources = append(sources, s)
 	}

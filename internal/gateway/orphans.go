@@ -14,47 +14,49 @@ const (
 	orphanLife     = keepSeconds * time.Second
 )
 
-// orphans are the answers of queries that the gateway's view does not show. A merger
-// may be briefed sooner than a gateway; or the query was deleted, and nobody will come for them.
+// orphans are the answers of queries that are not in the gateway's view. Either the merger got the view update first, and the
+// query will appear soon, or the query was deleted, and its answers expire.
 type orphans struct {
-	byKey      map[uint64]*litter
+	byKey      map[uint64]*orphanList
 	bytes      int
 	nextExpiry time.Duration
 }
 
-// A litter is the orphans of one query.
-type litter struct {
+// An orphanList is the orphans of one query.
+type orphanList struct {
 	answers []orphan
 	bytes   int
 	lastAt  time.Duration
 }
 
 type orphan struct {
-	from   voice
+	from   mergerID
 	answer []byte
 }
 
 // keep copies an answer, unless there is no room. Its window will then be a gap.
-func (o *orphans) keep(now node.Now, from voice, a *answer.Answer) {
-	key, encoded := a.Query, a.Append(nil)
+func (o *orphans) keep(now node.Now, from mergerID, a *answer.Answer) {
+	key := a.Query
+	encoded := a.Append(nil)
 	size := len(encoded) + orphanOverhead
 	if o.bytes+size > maxOrphanBytes {
 		return
 	}
 	if o.byKey == nil {
-		o.byKey = map[uint64]*litter{}
+		o.byKey = map[uint64]*orphanList{}
 	}
 	l := o.byKey[key]
 	if l == nil {
-		l = &litter{}
+		l = &orphanList{}
 		o.byKey[key] = l
 	}
-	l.answers, l.lastAt = append(l.answers, orphan{from, encoded}), now.Mono
+	l.answers = append(l.answers, orphan{from, encoded})
+	l.lastAt = now.Mono
 	l.bytes += size
 	o.bytes += size
 }
 
-func (o *orphans) adopt(key uint64) []orphan {
+func (o *orphans) take(key uint64) []orphan {
 	l := o.byKey[key]
 	if l == nil {
 		return nil
@@ -69,7 +71,7 @@ func (o *orphans) expire(now node.Now) {
 		return
 	}
 	o.nextExpiry = now.Mono + 10*time.Second
-	maps.DeleteFunc(o.byKey, func(_ uint64, l *litter) bool {
+	maps.DeleteFunc(o.byKey, func(_ uint64, l *orphanList) bool {
 		old := now.Mono-l.lastAt > orphanLife
 		if old {
 			o.bytes -= l.bytes

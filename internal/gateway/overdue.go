@@ -10,34 +10,38 @@ import (
 )
 
 const (
-	// twinWait is how long one merger's incomplete answer waits for its twin, which may have the whole one.
-	twinWait = time.Second
-	// A window of which no merger has spoken becomes a gap this long after its patience has ended.
-	// While every merger is heard they are only behind, and a late answer is better than none.
+	// replicaWait is how long one merger's incomplete answer is held, since the other merger of the pair may have a complete one.
+	replicaWait = time.Second
+	// A window that no merger has answered becomes a gap this long after its patience has ended. The longer time applies while every
+	// merger is alive: they are then only behind, and a late answer is better than none.
 	gapAfterSilence = 3 * time.Second
 	gapAfterDelay   = 8 * time.Second
-	// calm is how long a gateway listens, after starting or being out of touch, before it gives up on any window.
-	calm = 2 * time.Second
+	// warmUp is how long a gateway waits, after starting or being out of touch, before it gives up on any window.
+	warmUp = 2 * time.Second
 )
 
-// noticePause sees that rounds were missed. The answers of that time are then in the sockets, or can be recalled.
-func (g *Gateway) noticePause(now node.Now) {
-	if now.Mono-g.lastRound > tick+time.Second {
-		g.lastRound, g.calmFrom = now.Mono, now.Mono+calm
+// detectPause starts a warm-up if ticks were missed. The answers of that time are then in the sockets, or can be replayed.
+func (g *Gateway) detectPause(now node.Now) {
+	if now.Mono-g.lastTick > tick+time.Second {
+		g.lastTick = now.Mono
+		g.warmUpUntil = now.Mono + warmUp
 	}
 }
 
-// hear notes a merger's sign of life. The first to be heard after a cut may be the twin that knows less.
-func (g *Gateway) hear(now node.Now, s *source) {
-	if !s.audible(now) && g.audible(now) == 0 {
-		g.calmFrom = now.Mono + calm
+// markAlive records a message from a merger. The first message after losing all mergers starts a warm-up, because it may come from
+// the merger of a pair that has less data.
+func (g *Gateway) markAlive(now node.Now, s *source) {
+	if !s.alive(now) && g.alive(now) == 0 {
+		g.warmUpUntil = now.Mono + warmUp
 	}
-	s.heard, s.heardAt = true, now.Mono
+	s.seen = true
+	s.seenAt = now.Mono
 }
 
-func (g *Gateway) audible(now node.Now) (mergers int) {
+// alive counts the mergers that have sent a message recently.
+func (g *Gateway) alive(now node.Now) (mergers int) {
 	for _, s := range g.sources {
-		if s.audible(now) {
+		if s.alive(now) {
 			mergers++
 		}
 	}
@@ -46,96 +50,97 @@ func (g *Gateway) audible(now node.Now) (mergers int) {
 
 // Isolated reports whether the gateway is out of touch with mergers that it cannot do without. It finds
 // that out before it gives a gap, so a subscriber has time to try another. Any goroutine may call it.
-func (g *Gateway) Isolated() bool { return g.deaf.Load() }
+func (g *Gateway) Isolated() bool { return g.isolated.Load() }
 
-// hearsEnough reports whether a merger is heard for each territory of some layout.
-func (g *Gateway) hearsEnough(now node.Now) bool {
-	heard := func(name string) bool { s := g.source(name); return s != nil && s.audible(now) }
+// reachesEveryTerritory reports whether some layout has a live merger for each of its territories.
+func (g *Gateway) reachesEveryTerritory(now node.Now) bool {
+	alive := func(name string) bool { s := g.source(name); return s != nil && s.alive(now) }
 	for _, layout := range g.view.Layouts {
-		if !slices.ContainsFunc(layout.Territories, func(t view.Territory) bool { return !slices.ContainsFunc(t.Mergers, heard) }) {
+		if !slices.ContainsFunc(layout.Territories, func(t view.Territory) bool { return !slices.ContainsFunc(t.Mergers, alive) }) {
 			return true
 		}
 	}
-	return len(g.view.Layouts) == 0 && g.audible(now) > 0
+	return len(g.view.Layouts) == 0 && g.alive(now) > 0
 }
 
-// A judgement is what one round knows when it decides which windows have been waited for long enough.
-type judgement struct {
-	mono     time.Duration
-	millis   int64
-	owed     reading.Second // windows that end by then may yet be recalled
-	gapAfter int64
-	pair     bool // only two mergers answer each query
+// An overdueCheck holds what one tick needs to decide which windows have been waited for long enough.
+type overdueCheck struct {
+	mono        time.Duration
+	millis      int64
+	replayUntil reading.Second // windows that end by then may still be replayed
+	gapAfter    int64
+	pair        bool // only two mergers answer each query
 }
 
 // settleOverdue passes on the incomplete answers whose patience has ended, and gives gaps where there are none.
 func (g *Gateway) settleOverdue(now node.Now) {
-	if !g.clock.Known() || now.Mono < g.calmFrom {
+	if !g.clock.Known() || now.Mono < g.warmUpUntil {
 		return
 	}
-	j := judgement{mono: now.Mono, millis: g.clock.Millis(now), gapAfter: gapAfterSilence.Milliseconds(), pair: len(g.view.Layouts) <= 1}
+	check := overdueCheck{mono: now.Mono, millis: g.clock.Millis(now), gapAfter: gapAfterSilence.Milliseconds(), pair: len(g.view.Layouts) <= 1}
 	for _, s := range g.sources {
-		j.owed = max(j.owed, reading.SecondOf(s.owes(now)))
+		check.replayUntil = max(check.replayUntil, reading.SecondOf(s.replayPendingUntil(now)))
 	}
-	if heard := g.audible(now); heard > 0 && heard == len(g.sources) {
-		j.gapAfter = gapAfterDelay.Milliseconds()
+	if alive := g.alive(now); alive > 0 && alive == len(g.sources) {
+		check.gapAfter = gapAfterDelay.Milliseconds()
 	}
-	for _, t := range g.tracks {
-		t.forgetLost(&j)
-		if t.deadline(t.open) <= j.millis {
-			t.settleOverdue(&j, &g.counts)
+	for _, r := range g.rings {
+		r.expireLost(&check)
+		if r.deadline(r.open) <= check.millis {
+			r.settleOverdue(&check, &g.counts)
 		}
 	}
 }
 
-// forgetLost gives gaps for old windows that a merger has passed, and whose answers can no longer be recalled.
-// A query's patience may be far longer than the mergers keep answers, and waiting it out would bring none back.
-func (t *track) forgetLost(j *judgement) {
-	before := min(t.spoken, reading.SecondOf(j.millis)-keepSeconds)
-	if t.open >= before {
+// expireLost gives gaps for old windows that a merger has skipped, and whose answers can no longer be replayed. A query's patience
+// may be far longer than the mergers keep answers, and waiting it out would bring none back.
+func (r *windowRing) expireLost(check *overdueCheck) {
+	before := min(r.answered, reading.SecondOf(check.millis)-keepSeconds)
+	if r.open >= before {
 		return
 	}
-	for end := max(t.open, t.after(j.owed)); end < before; end += t.step() {
-		if t.place(end).state() == unheard {
-			t.close(end, forgotten)
+	for end := max(r.open, r.after(check.replayUntil)); end < before; end += r.step() {
+		if r.entry(end).state() == unanswered {
+			r.close(end, expired)
 		}
 	}
 }
 
-func (t *track) settleOverdue(j *judgement, counts *Counts) {
-	if !t.Once {
-		t.makeRoom(t.after(reading.SecondOf(j.millis)) - t.step())
+func (r *windowRing) settleOverdue(check *overdueCheck, counts *Counts) {
+	if !r.Once {
+		r.makeRoom(r.after(reading.SecondOf(check.millis)) - r.step())
 	}
-	end := t.open
-	if !t.Once { // a one-off window is in the past, yet its answer is made now
-		end = max(end, t.after(j.owed))
-	} else if j.owed.Millis() > t.Created {
+	end := r.open
+	if !r.Once { // a one-off window is in the past, yet its answer is made now
+		end = max(end, r.after(check.replayUntil))
+	} else if check.replayUntil.Millis() > r.Created {
 		return
 	}
-	for ; end <= t.last && t.deadline(end) <= j.millis; end += t.step() {
-		switch p := t.place(end); {
-		case p.state() == held && j.releases(p):
+	for ; end <= r.last && r.deadline(end) <= check.millis; end += r.step() {
+		switch w := r.entry(end); {
+		case w.state() == held && check.isFinal(w):
 			counts.Incomplete++
-			t.close(end, incomplete)
-		case p.state() != unheard || !j.abandons(t, end):
-		case t.deadline(end)-t.wait < j.millis-j.mono.Milliseconds():
-			t.close(end, forgotten)
+			r.close(end, incomplete)
+		case w.state() != unanswered || !check.isGap(r, end):
+		case r.deadline(end)-r.wait < check.millis-check.mono.Milliseconds(): // it was due before this gateway started
+			r.close(end, expired)
 		default:
 			counts.Gaps++
-			t.close(end, gap)
+			r.close(end, gap)
 		}
 	}
 }
 
-// releases reports whether no better answer than the incomplete one at p can be expected.
-func (j *judgement) releases(p place) bool {
-	return j.pair && p.seconded() || p.heldFor(j.mono) >= twinWait
+// isFinal reports whether no better answer than the incomplete one in w can be expected.
+func (check *overdueCheck) isFinal(w entry) bool {
+	return check.pair && w.confirmed() || w.heldFor(check.mono) >= replicaWait
 }
 
-func (j *judgement) abandons(t *track, end reading.Second) bool {
-	wait := j.gapAfter
-	if t.spoken > end { // a merger answers in order, so it has passed this window by
+// isGap reports whether a window that has no answer has been waited for long enough.
+func (check *overdueCheck) isGap(r *windowRing, end reading.Second) bool {
+	wait := check.gapAfter
+	if r.answered > end { // a merger answers in order, so it has skipped this window
 		wait = gapAfterSilence.Milliseconds()
 	}
-	return j.millis >= t.deadline(end)+wait
+	return check.millis >= r.deadline(end)+wait
 }

@@ -12,68 +12,69 @@ import (
 
 // One merger is always right but is often briefly cut off. The other is as bad as a merger may be.
 // The gateway restarts now and then, and its subscriber resumes.
-func TestOneSoundMergerIsEnoughForEveryWindowOnceAndInOrder(t *testing.T) {
+func TestOneHealthyMergerIsEnoughForEveryWindowOnceAndInOrder(t *testing.T) {
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
-		r := newRig(t, 500)
-		queries := []view.Query{r.add("1", 1, 1), r.add("3", 3, 3), r.add("60", 60, 60)}
-		last := map[string]Position{"1": {After: epoch}, "3": {After: epoch}, "60": {After: epoch}}
-		s := r.subscribe(Subscription{})
+		h := newHarness(t, 500)
+		queries := []view.Query{h.add("1", 1, 1), h.add("3", 3, 3), h.add("60", 60, 60)}
+		last := map[string]Position{"1": {After: testStart}, "3": {After: testStart}, "60": {After: testStart}}
+		s := h.subscribe(Subscription{})
 		for end := 1; end <= 700; end++ {
-			r.until(float64(end) + 0.6)
-			calm := end > 690 || end%4 == 0
-			r.a.cut, r.b.cut = !calm && random.IntN(2) == 0, !calm && random.IntN(2) == 0
-			if calm {
-				r.deliver(r.a, new(r.batch(r.a, nil)))
+			h.until(float64(end) + 0.6)
+			connected := end > 690 || end%4 == 0
+			h.a.cut = !connected && random.IntN(2) == 0
+			h.b.cut = !connected && random.IntN(2) == 0
+			if connected {
+				h.deliver(h.a, new(h.batch(h.a, nil)))
 			}
 			if random.IntN(30) == 0 {
-				r.b = &merger{name: "b", run: random.Uint64()}
+				h.b = &merger{name: "b", run: random.Uint64()}
 			}
 			for _, q := range queries {
 				if end%q.Refresh != 0 {
 					continue
 				}
 				if random.IntN(3) > 0 {
-					r.say(r.b, partial(q, end, 0.5, 1))
+					h.send(h.b, incompleteAnswer(q, end, 0.5, 1))
 				}
-				r.say(r.a, whole(q, end))
+				h.send(h.a, completeAnswer(q, end))
 			}
-			if calm && end < 690 && random.IntN(10) == 0 {
-				mark := s.Offset(r.clock())
-				r.restart()
-				s = r.subscribe(Subscription{Offset: mark, AfterOf: last})
-				r.until(float64(end) + 1.5)
+			if connected && end < 690 && random.IntN(10) == 0 {
+				offset := s.Offset(h.clock())
+				h.restart()
+				s = h.subscribe(Subscription{Offset: offset, AfterOf: last})
+				h.until(float64(end) + 1.5)
 			}
 			if end < 690 && random.IntN(5) > 0 {
 				continue
 			}
 			for _, e := range drain(s) {
-				if want := last[e.Query.ID].After + reading.Second(e.Query.Refresh); e.Status() != "ok" || e.Answer.End != want || e.Answer.Count != uint64(1000+want-epoch) {
-					t.Fatalf("seed %d at %v: got %s, want the window %d", seed, r.now, e.AppendJSON(nil), want)
+				if want := last[e.Query.ID].After + reading.Second(e.Query.Refresh); e.Status() != "ok" || e.Answer.End != want || e.Answer.Count != uint64(1000+want-testStart) {
+					t.Fatalf("seed %d at %v: got %s, want the window %d", seed, h.now, e.AppendJSON(nil), want)
 				}
 				last[e.Query.ID] = e.Position()
 			}
 		}
-		if last["1"].After != epoch+700 || last["60"].After != epoch+660 {
+		if last["1"].After != testStart+700 || last["60"].After != testStart+660 {
 			t.Fatalf("seed %d ended at %v", seed, last)
 		}
-		if s.Close(); r.g.cursors != 0 {
-			t.Fatalf("seed %d left %d cursors", seed, r.g.cursors)
+		if s.Close(); h.g.cursors != 0 {
+			t.Fatalf("seed %d left %d cursors", seed, h.g.cursors)
 		}
 	}
 }
 
 func FuzzAnyBatchLeavesTheStreamInOrder(f *testing.F) {
 	q := view.Query{Key: 1}
-	f.Add(new(whole(q, 2)).Append(new(partial(q, 1000, 0.5, 4)).Append(nil)), uint64(3), uint64(1))
+	f.Add(new(completeAnswer(q, 2)).Append(new(incompleteAnswer(q, 1000, 0.5, 4)).Append(nil)), uint64(3), uint64(1))
 	f.Fuzz(func(t *testing.T, batch []byte, number, oldest uint64) {
-		r := newRig(t, 500)
-		r.add("q", 1, 1)
-		r.a.slow = true
-		s := r.subscribe(Subscription{})
-		r.g.Receive(r.clock(), "a", &wire.Answers{Run: 1, Number: number, Oldest: oldest, Answers: batch})
-		r.until(20)
-		last := epoch
+		h := newHarness(t, 500)
+		h.add("q", 1, 1)
+		h.a.slow = true
+		s := h.subscribe(Subscription{})
+		h.g.Receive(h.clock(), "a", &wire.Answers{Run: 1, Number: number, Oldest: oldest, Answers: batch})
+		h.until(20)
+		last := testStart
 		for _, e := range drain(s) {
 			if firstOf(&e) != last+1 {
 				t.Fatalf("%s follows %d", e.AppendJSON(nil), last)
@@ -83,7 +84,7 @@ func FuzzAnyBatchLeavesTheStreamInOrder(f *testing.F) {
 	})
 }
 
-func FuzzAMarkSurvivesItsText(f *testing.F) {
+func FuzzAnOffsetSurvivesItsText(f *testing.F) {
 	f.Add("1800000000000-77")
 	f.Add("1800000000000-77-90-1799999000000-12")
 	f.Fuzz(func(t *testing.T, text string) {
@@ -99,24 +100,25 @@ func FuzzAMarkSurvivesItsText(f *testing.F) {
 func BenchmarkSecond(b *testing.B) {
 	for _, n := range []int{5000, 100_000} {
 		b.Run(fmt.Sprint(n), func(b *testing.B) {
-			r := newRig(b, 500)
+			h := newHarness(b, 500)
 			queries := make([]view.Query, n)
 			for i := range queries {
-				queries[i] = r.draft(fmt.Sprint("query-", i), 1, 1)
+				queries[i] = h.newQuery(fmt.Sprint("query-", i), 1, 1)
 			}
-			r.put(queries...)
+			h.put(queries...)
 			rand.Shuffle(n, func(i, j int) { queries[i], queries[j] = queries[j], queries[i] })
-			s, events := r.subscribe(Subscription{}), make([]Event, 256)
+			s := h.subscribe(Subscription{})
+			events := make([]Event, 256)
 			var batch, text []byte
 			for end := 1; b.Loop(); end++ {
 				b.StopTimer()
 				batch = batch[:0]
 				for _, q := range queries {
-					batch = new(whole(q, end)).Append(batch)
+					batch = new(completeAnswer(q, end)).Append(batch)
 				}
 				b.StartTimer()
-				r.g.take(r.clock(), 1, batch)
-				r.g.take(r.clock(), 2, batch)
+				h.g.applyBatch(h.clock(), 1, batch)
+				h.g.applyBatch(h.clock(), 2, batch)
 				for read := s.Read(events); read > 0; read = s.Read(events) {
 					text = text[:0]
 					for i := range read {

@@ -12,66 +12,70 @@ import (
 )
 
 const (
-	tailEvery     = limits.AnswerLeaseRenewal // far inside the lease, because the reply shows that the merger is alive
-	silence       = limits.MergerTimeout
-	recallTimeout = time.Second
-	recallStuck   = 10 * time.Second // a recall that gains nothing for this long no longer holds up gaps
-	maxHoles      = 64
+	subscribeEvery  = limits.AnswerLeaseRenewal // much more often than a subscription needs renewing, because the reply shows that the merger is alive
+	aliveTimeout    = limits.MergerTimeout
+	replayTimeout   = time.Second
+	replayStuck     = 10 * time.Second // a replay that makes no progress for this long no longer delays gaps
+	maxMissedRanges = 64
 )
 
-// A voice tells one merger's answers from another's.
-type voice uint32
+// A mergerID is a hash of a merger's name, small enough to store in an entry.
+type mergerID uint32
 
-// A source is one merger, and which of its batches the gateway still lacks.
+// A source is one merger, and which of its batches of answers the gateway has missed.
 type source struct {
-	name  string
-	voice voice
+	name string
+	id   mergerID
 
-	heard    bool
-	heardAt  time.Duration
-	nextTail time.Duration
+	seen          bool
+	seenAt        time.Duration
+	nextSubscribe time.Duration
 
-	run, oldRun uint64
-	top         uint64 // every batch up to this number has come, or is in a hole
-	holes       []hole // in order
-	nextRecall  time.Duration
-	gainedAt    time.Duration
+	run, oldRun uint64        // identify the merger's current and previous process
+	highest     uint64        // every batch up to this number has arrived, or is in missed
+	missed      []missedRange // in order
+	nextReplay  time.Duration
+	progressAt  time.Duration
 }
 
-// A hole is the missed batches from and to inclusive. They were made before the time found.
-type hole struct {
+// A missedRange is the batches numbered from..to, inclusive. They were made before found, the time at which they were missed.
+type missedRange struct {
 	from, to uint64
 	found    int64
 }
 
 func newSource(name string) *source {
-	return &source{name: name, voice: voice(xxhash.Sum64String(name))}
+	return &source{name: name, id: mergerID(xxhash.Sum64String(name))}
 }
 
-func (s *source) audible(now node.Now) bool { return s.heard && now.Mono-s.heardAt < silence }
+func (s *source) alive(now node.Now) bool { return s.seen && now.Mono-s.seenAt < aliveTimeout }
 
-func (s *source) tail(now node.Now, env node.Env) {
-	if now.Mono >= s.nextTail && env.Send(s.name, &wire.SubscribeAnswers{}) && s.audible(now) {
-		s.nextTail = now.Mono + tailEvery
+func (s *source) subscribe(now node.Now, env node.Env) {
+	if now.Mono >= s.nextSubscribe && env.Send(s.name, &wire.SubscribeAnswers{}) && s.alive(now) {
+		s.nextSubscribe = now.Mono + subscribeEvery
 	}
 }
 
-// note accounts for a live batch, and for those before it that it shows to be missed.
-func (s *source) note(now node.Now, b *wire.Answers, millis int64) {
+// recordBatch records a live batch. If its number skips some, those are added to missed.
+func (s *source) recordBatch(now node.Now, b *wire.Answers, millis int64) {
 	if b.Run != s.run {
 		if b.Run == s.oldRun {
 			return
 		}
-		s.oldRun, s.run, s.top, s.holes, s.nextRecall = s.run, b.Run, 0, nil, 0
+		s.oldRun = s.run
+		s.run = b.Run
+		s.highest = 0
+		s.missed = nil
+		s.nextReplay = 0
 	}
-	if b.Number > s.top {
-		if len(s.holes) == 0 {
-			s.gainedAt = now.Mono
+	if b.Number > s.highest {
+		if len(s.missed) == 0 {
+			s.progressAt = now.Mono
 		}
-		s.dig(hole{s.top + 1, b.Number, millis})
-		s.top = b.Number
+		s.addMissed(missedRange{s.highest + 1, b.Number, millis})
+		s.highest = b.Number
 	}
-	// The reply to a Tail has a batch's number, but not its answers.
+	// The reply to SubscribeAnswers has a batch's number, but not its answers.
 	if len(b.Answers) > 0 {
 		s.remove(b.Number, b.Number)
 	}
@@ -80,57 +84,59 @@ func (s *source) note(now node.Now, b *wire.Answers, millis int64) {
 	}
 }
 
-// dig adds a hole after the others. When there are too many it joins the last: recalling a batch twice is harmless.
-func (s *source) dig(h hole) {
-	if len(s.holes) >= maxHoles {
-		h.from = s.holes[len(s.holes)-1].from
-		s.holes = s.holes[:len(s.holes)-1]
+// addMissed appends a range. When there are too many it is merged with the last: replaying a batch twice is harmless.
+func (s *source) addMissed(m missedRange) {
+	if len(s.missed) >= maxMissedRanges {
+		m.from = s.missed[len(s.missed)-1].from
+		s.missed = s.missed[:len(s.missed)-1]
 	}
-	s.holes = append(s.holes, h)
+	s.missed = append(s.missed, m)
 }
 
-// fill accounts for a recalled batch.
-func (s *source) fill(now node.Now, run, number uint64) {
+// markReplayed records that a missed batch has arrived.
+func (s *source) markReplayed(now node.Now, run, number uint64) {
 	if run == s.run && s.remove(number, number) {
-		s.gainedAt, s.nextRecall = now.Mono, 0
+		s.progressAt = now.Mono
+		s.nextReplay = 0
 	}
 }
 
-// remove takes a range of batches out of the holes, and reports whether any was in one.
+// remove takes a range of batches out of missed, and reports whether any was there.
 func (s *source) remove(from, to uint64) (removed bool) {
-	for i := len(s.holes) - 1; i >= 0; i-- {
-		h := s.holes[i]
-		if h.to < from || to < h.from {
+	for i := len(s.missed) - 1; i >= 0; i-- {
+		m := s.missed[i]
+		if m.to < from || to < m.from {
 			continue
 		}
-		var left []hole
-		if h.from < from {
-			left = append(left, hole{h.from, from - 1, h.found})
+		var left []missedRange
+		if m.from < from {
+			left = append(left, missedRange{m.from, from - 1, m.found})
 		}
-		if to < h.to {
-			left = append(left, hole{to + 1, h.to, h.found})
+		if to < m.to {
+			left = append(left, missedRange{to + 1, m.to, m.found})
 		}
-		s.holes, removed = slices.Replace(s.holes, i, i+1, left...), true
+		s.missed = slices.Replace(s.missed, i, i+1, left...)
+		removed = true
 	}
 	return removed
 }
 
-// recall asks for the newest hole, which is the one that subscribers are likeliest to be waiting at.
-// One reply is under way at a time, so a live batch never waits behind more than a megabyte.
-func (s *source) recall(now node.Now, env node.Env) {
-	if len(s.holes) == 0 || now.Mono < s.nextRecall || !s.audible(now) {
+// requestReplay asks for the newest missed range, which subscribers are most likely to be waiting for. One reply is under way at a
+// time, so a live batch never waits behind more than a megabyte.
+func (s *source) requestReplay(now node.Now, env node.Env) {
+	if len(s.missed) == 0 || now.Mono < s.nextReplay || !s.alive(now) {
 		return
 	}
-	h := s.holes[len(s.holes)-1]
-	env.Send(s.name, &wire.ReplayRequest{Run: s.run, From: h.from, To: h.to})
-	s.nextRecall = now.Mono + recallTimeout
+	m := s.missed[len(s.missed)-1]
+	env.Send(s.name, &wire.ReplayRequest{Run: s.run, From: m.from, To: m.to})
+	s.nextReplay = now.Mono + replayTimeout
 }
 
-// owes returns the time up to which windows' answers may be in batches that are still to be recalled.
-func (s *source) owes(now node.Now) int64 {
-	if len(s.holes) == 0 || !s.audible(now) || now.Mono-s.gainedAt > recallStuck {
+// replayPendingUntil returns the time up to which windows' answers may be in batches that are still to be replayed, or 0.
+func (s *source) replayPendingUntil(now node.Now) int64 {
+	if len(s.missed) == 0 || !s.alive(now) || now.Mono-s.progressAt > replayStuck {
 		return 0
 	}
 	// The clock is behind by the time that a seal takes to get here.
-	return s.holes[len(s.holes)-1].found + time.Second.Milliseconds()
+	return s.missed[len(s.missed)-1].found + time.Second.Milliseconds()
 }

@@ -14,11 +14,11 @@ const (
 	MaxSubscribers = 20_000
 	MaxCursors     = 4_000_000
 
-	// young is how long after its first window a query is still streamed from the start to a subscriber
-	// that names no time. Whoever makes a query and then subscribes should not have to win a race.
-	young = 10 * time.Second
+	// newQueryAge is how long after its first window a query is still streamed from the start to a subscriber that names no time. A
+	// client that makes a query and then subscribes therefore misses nothing.
+	newQueryAge = 10 * time.Second
 
-	markEvery = 500 * time.Millisecond
+	offsetEvery = 500 * time.Millisecond
 )
 
 // ErrFull is the refusal of a subscription for lack of room.
@@ -26,7 +26,7 @@ var ErrFull = errors.New("this gateway has as many subscribers as it can serve")
 
 // A Subscription says which windows are wanted. Each query starts after the latest of the times given for it.
 type Subscription struct {
-	Queries []string // followed by id, whether or not they exist yet; none means all the standing ones
+	Queries []string // ids, whether or not they exist yet; none means all the standing queries
 
 	Live    bool // start with the windows that are still to be settled, unless AfterOf says where; the gateway must be Ready
 	After   reading.Second
@@ -40,93 +40,97 @@ type Subscription struct {
 // A Subscriber reads each window of its queries once, in order.
 type Subscriber struct {
 	gateway *Gateway
-	wants   Subscription
+	sub     Subscription
 	named   map[string]bool
 
 	cursors []*cursor
 	ready   []*cursor // from head on, those with something to read, in turn
 	head    int
 
-	origin   Position // where the stream began, on whichever gateway
-	mark     Offset
-	nextMark time.Duration
+	origin     Position // where the stream began, on whichever gateway
+	offset     Offset
+	nextOffset time.Duration
 }
 
 // A cursor is a subscriber's next window of one query.
 type cursor struct {
 	subscriber *Subscriber
-	track      *track
+	ring       *windowRing
 	next       reading.Second
 	queued     bool
 
-	inSubscriber, inTrack int32 // indexes in their cursors
+	inSubscriber, inRing int32 // indexes in their cursors
 }
 
-func (c *cursor) readable() bool { return c.track.settled(c.next) }
-func (c *cursor) ready() bool    { return c.readable() || c.track.deleted }
+func (c *cursor) readable() bool { return c.ring.settled(c.next) }
+func (c *cursor) ready() bool    { return c.readable() || c.ring.deleted }
 
 // Subscribe starts a subscriber, which must be closed.
-func (g *Gateway) Subscribe(now node.Now, wants Subscription) (*Subscriber, error) {
-	s := &Subscriber{gateway: g, wants: wants}
-	tracks := g.tracks
-	if len(wants.Queries) > 0 {
-		s.named, tracks = make(map[string]bool, len(wants.Queries)), nil
-		for _, id := range wants.Queries {
-			if t := g.byID[id]; t != nil && !s.named[id] {
-				tracks = append(tracks, t)
+func (g *Gateway) Subscribe(now node.Now, sub Subscription) (*Subscriber, error) {
+	s := &Subscriber{gateway: g, sub: sub}
+	rings := g.rings
+	if len(sub.Queries) > 0 {
+		s.named = make(map[string]bool, len(sub.Queries))
+		rings = nil
+		for _, id := range sub.Queries {
+			if r := g.byID[id]; r != nil && !s.named[id] {
+				rings = append(rings, r)
 			}
 			s.named[id] = true
 		}
 	}
-	if len(g.subscribers) >= MaxSubscribers || g.cursors+len(tracks) > MaxCursors {
+	if len(g.subscribers) >= MaxSubscribers || g.cursors+len(rings) > MaxCursors {
 		return nil, ErrFull
 	}
 	g.subscribers = append(g.subscribers, s)
-	for _, t := range tracks {
-		if !s.follows(t) {
+	for _, r := range rings {
+		if !s.subscribes(r) {
 			continue
 		}
-		next := s.start(t)
-		if _, placed := wants.AfterOf[t.ID]; wants.Live && !placed {
-			next = max(next, t.current(g.clock.Millis(now)))
+		next := s.start(r)
+		if _, hasPosition := sub.AfterOf[r.ID]; sub.Live && !hasPosition {
+			next = max(next, r.current(g.clock.Millis(now)))
 		}
-		s.attach(t, next)
+		s.attach(r, next)
 	}
-	if s.origin = wants.Offset.origin(); wants.Live {
+	if s.origin = sub.Offset.origin(); sub.Live {
 		s.origin = s.position(now)
 	}
 	return s, nil
 }
 
 // current returns the window at which a subscriber that names no time starts.
-func (t *track) current(millis int64) reading.Second {
+func (r *windowRing) current(millis int64) reading.Second {
 	switch {
-	case millis <= t.FirstEnd.Millis()+young.Milliseconds() || t.Once:
-		return t.FirstEnd
-	case t.newest >= t.oldest:
-		return t.newest + t.step()
+	case millis <= r.FirstEnd.Millis()+newQueryAge.Milliseconds() || r.Once:
+		return r.FirstEnd
+	case r.newest >= r.oldest:
+		return r.newest + r.step()
 	default: // nothing is settled here yet, so start with the windows that may still be waiting
-		return t.after(reading.SecondOf(millis - t.wait - gapAfterSilence.Milliseconds()))
+		return r.after(reading.SecondOf(millis - r.wait - gapAfterSilence.Milliseconds()))
 	}
 }
 
-func (s *Subscriber) follows(t *track) bool { return s.named[t.ID] || s.named == nil && !t.Once }
-
-func (s *Subscriber) start(t *track) reading.Second {
-	shared := s.wants.Offset.positionFor(s.gateway.view.Revision)
-	return t.after(max(s.wants.After, shared.of(t.Key), s.wants.AfterOf[t.ID].of(t.Key)))
+func (s *Subscriber) subscribes(r *windowRing) bool {
+	return s.named[r.ID] || s.named == nil && !r.Once
 }
 
-// consider follows a query that has just appeared, from its first window.
-func (s *Subscriber) consider(t *track) {
-	if s.follows(t) {
-		s.attach(t, s.start(t))
+func (s *Subscriber) start(r *windowRing) reading.Second {
+	shared := s.sub.Offset.positionFor(s.gateway.view.Revision)
+	return r.after(max(s.sub.After, shared.of(r.Key), s.sub.AfterOf[r.ID].of(r.Key)))
+}
+
+// attachIfSubscribed adds a cursor for a query that has just appeared, if the subscription includes it.
+func (s *Subscriber) attachIfSubscribed(r *windowRing) {
+	if s.subscribes(r) {
+		s.attach(r, s.start(r))
 	}
 }
 
-func (s *Subscriber) attach(t *track, next reading.Second) {
-	c := &cursor{subscriber: s, track: t, next: next, inSubscriber: int32(len(s.cursors)), inTrack: int32(len(t.cursors))}
-	s.cursors, t.cursors = append(s.cursors, c), append(t.cursors, c)
+func (s *Subscriber) attach(r *windowRing, next reading.Second) {
+	c := &cursor{subscriber: s, ring: r, next: next, inSubscriber: int32(len(s.cursors)), inRing: int32(len(r.cursors))}
+	s.cursors = append(s.cursors, c)
+	r.cursors = append(r.cursors, c)
 	s.gateway.cursors++
 	if c.ready() {
 		s.queue(c)
@@ -136,21 +140,23 @@ func (s *Subscriber) attach(t *track, next reading.Second) {
 func (s *Subscriber) detach(c *cursor) {
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
 	s.cursors = swapOut(s.cursors, c.inSubscriber)
-	c.track.cursors[len(c.track.cursors)-1].inTrack = c.inTrack
-	c.track.cursors = swapOut(c.track.cursors, c.inTrack)
+	c.ring.cursors[len(c.ring.cursors)-1].inRing = c.inRing
+	c.ring.cursors = swapOut(c.ring.cursors, c.inRing)
 	s.gateway.cursors--
 }
 
 func swapOut(cursors []*cursor, i int32) []*cursor {
 	last := len(cursors) - 1
-	cursors[i], cursors[last] = cursors[last], nil
+	cursors[i] = cursors[last]
+	cursors[last] = nil
 	return cursors[:last]
 }
 
 func (s *Subscriber) queue(c *cursor) {
-	c.queued, s.ready = true, append(s.ready, c)
-	if len(s.ready)-s.head == 1 && s.wants.Wake != nil {
-		s.wants.Wake()
+	c.queued = true
+	s.ready = append(s.ready, c)
+	if len(s.ready)-s.head == 1 && s.sub.Wake != nil {
+		s.sub.Wake()
 	}
 }
 
@@ -163,13 +169,13 @@ func (s *Subscriber) Read(events []Event) (n int) {
 			s.read(c, &events[n])
 			n++
 		}
-		if c.track.deleted && c.readable() {
+		if c.ring.deleted && c.readable() {
 			continue // it keeps its turn, so that it is done before a new query of the same id begins
 		}
 		s.ready[s.head] = nil
 		s.head++
 		switch {
-		case c.track.deleted:
+		case c.ring.deleted:
 			s.detach(c)
 		case c.readable():
 			s.ready = append(s.ready, c)
@@ -178,44 +184,46 @@ func (s *Subscriber) Read(events []Event) (n int) {
 		}
 	}
 	if s.head >= len(s.ready)/2 {
-		s.ready, s.head = slices.Delete(s.ready, 0, s.head), 0
+		s.ready = slices.Delete(s.ready, 0, s.head)
+		s.head = 0
 	}
 	return n
 }
 
 // read moves a cursor over one answer, or over a run of windows that have none.
 func (s *Subscriber) read(c *cursor, e *Event) {
-	t := c.track
-	if c.next < t.oldest {
-		s.gateway.counts.Overtaken++
-		*e = Event{Query: &t.Query, Gap: Forgotten, GapFrom: c.next}
-		e.Answer.End, c.next = t.oldest-t.step(), t.oldest
+	r := c.ring
+	if c.next < r.oldest {
+		s.gateway.counts.Overruns++
+		*e = Event{Query: &r.Query, Gap: Expired, GapFrom: c.next}
+		e.Answer.End = r.oldest - r.step()
+		c.next = r.oldest
 		return
 	}
-	t.read(c.next, e)
-	c.next += t.step()
-	for e.Gap != "" && c.next <= t.newest && t.place(c.next).state() == t.place(e.GapFrom).state() {
+	r.read(c.next, e)
+	c.next += r.step()
+	for e.Gap != "" && c.next <= r.newest && r.entry(c.next).state() == r.entry(e.GapFrom).state() {
 		e.Answer.End = c.next
-		c.next += t.step()
+		c.next += r.step()
 	}
 }
 
-// Offset returns a place that the subscriber has read up to. It walks every cursor, so it is renewed only now and then.
+// Offset returns a point that the subscriber has read up to. Finding it visits every cursor, so it is cached for offsetEvery.
 func (s *Subscriber) Offset(now node.Now) Offset {
-	if now.Mono < s.nextMark {
-		return s.mark
+	if now.Mono < s.nextOffset {
+		return s.offset
 	}
-	s.nextMark = now.Mono + markEvery
-	s.mark = Offset{Position: s.position(now), Revision: s.gateway.queriesRevision, Origin: s.origin}
-	return s.mark
+	s.nextOffset = now.Mono + offsetEvery
+	s.offset = Offset{Position: s.position(now), Revision: s.gateway.queriesRevision, Origin: s.origin}
+	return s.offset
 }
 
 // position returns how far the subscriber has read all of its queries that this gateway knows.
 func (s *Subscriber) position(now node.Now) Position {
-	if s.gateway.topKey == 0 {
+	if s.gateway.maxKey == 0 {
 		return Position{} // no query is known, so nothing has been read of any
 	}
-	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Key: s.gateway.topKey}
+	p := Position{After: reading.SecondOf(s.gateway.clock.Millis(now)), Key: s.gateway.maxKey}
 	for _, c := range s.cursors {
 		p.After = min(p.After, c.next-1)
 	}
@@ -230,6 +238,7 @@ func (s *Subscriber) Close() {
 	for len(s.cursors) > 0 {
 		s.detach(s.cursors[len(s.cursors)-1])
 	}
-	s.ready, s.head = nil, 0
+	s.ready = nil
+	s.head = 0
 	s.gateway.subscribers = slices.DeleteFunc(s.gateway.subscribers, func(other *Subscriber) bool { return other == s })
 }

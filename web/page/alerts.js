@@ -3,9 +3,9 @@
 import { pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit, show } from "./dom.js";
 import { alerts, chosen, chosenID, loadAlerts, reachable, unit, watch } from "./state.js";
-import { capital, percentile, span, threshold, timeOfDay, toMPS, whole } from "./words.js";
+import { capital, percentile, span, threshold, timeOfDay, toMPS, formatInt } from "./format.js";
 
-const MOST_LISTED = 50;
+const MAX_LISTED = 50;
 
 // In the order of urgency.
 const STATES = {
@@ -20,8 +20,8 @@ export function startAlerts() {
   watch([alerts, unit, reachable], () => {
     const sorted = Object.keys(STATES).flatMap((state) => alerts.value.filter((alert) => alert.state === state));
     show($("alert-list"),
-      sorted.slice(0, MOST_LISTED).map(item),
-      sorted.length > MOST_LISTED && h("li.hint", `… and ${whole(sorted.length - MOST_LISTED)} less urgent.`),
+      sorted.slice(0, MAX_LISTED).map(item),
+      sorted.length > MAX_LISTED && h("li.hint", `… and ${formatInt(sorted.length - MAX_LISTED)} less urgent.`),
       sorted.length === 0 && h("li.hint", "There are none. Choose a query, and then “Add alert”."));
   });
   startDialog();

@@ -21,7 +21,7 @@ function askForToken(refused) {
   }));
 }
 
-// send makes a request, with as many tokens as it takes, and throws a refusal in the gateway's words.
+// send makes a request, asks for a token until one is accepted, and throws any other error with the gateway's message.
 export async function send(method, path, body, signal) {
   for (;;) {
     const token = sessionStorage.getItem("token");
@@ -50,8 +50,8 @@ async function visible() {
   while (document.hidden) await new Promise((resolve) => document.addEventListener("visibilitychange", resolve, { once: true }));
 }
 
-// insist calls act until it works.
-export async function insist(act) {
+// retry calls act until it works.
+export async function retry(act) {
   for (;;) {
     try {
       return await act();
@@ -72,9 +72,9 @@ export async function every(ms, act) {
   }
 }
 
-// follow passes on every answer of some queries, once and in order, until the function that it returns is called.
+// subscribe passes on every answer of some queries, once and in order, until the function that it returns is called.
 // After maps each query to the time after which its windows are wanted. EventSource would not do: it cannot send a token.
-export function follow(after, onAnswer) {
+export function subscribe(after, onAnswer) {
   const stopped = new AbortController();
   const take = (answer) => {
     after.set(answer.query, answer.end_ms);

@@ -3,7 +3,7 @@
 
 import { h } from "./dom.js";
 import { now, unit } from "./state.js";
-import { fromMPS, numberless, percentile, threshold, timeOfDay } from "./words.js";
+import { fromMPS, numberless, percentile, threshold, timeOfDay } from "./format.js";
 
 export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d"];
 
@@ -69,25 +69,25 @@ export class Chart {
     return [Math.max(0, step * Math.floor((least - margin) / step)), step * Math.ceil((most + margin) / step)];
   }
 
-  // reach is the times that an answer stands for on the chart.
-  reach({ first_end_ms, end_ms }) {
+  // timeRange is the times that an answer stands for on the chart.
+  timeRange({ first_end_ms, end_ms }) {
     const half = 500 * this.query.refresh_s;
     return [(first_end_ms ?? end_ms) - half, end_ms + half];
   }
 
   answerAt(time) {
-    return this.answers.find((answer) => this.reach(answer)[0] <= time && time < this.reach(answer)[1]);
+    return this.answers.find((answer) => this.timeRange(answer)[0] <= time && time < this.timeRange(answer)[1]);
   }
 
-  // stretches joins the neighbouring answers that have no number for the same reason.
-  stretches() {
-    const stretches = [];
+  // blankRanges joins the neighbouring answers that have no number for the same reason.
+  blankRanges() {
+    const blankRanges = [];
     for (const answer of this.answers.filter(numberless)) {
-      const [[from, to], last] = [this.reach(answer), stretches.at(-1)];
+      const [[from, to], last] = [this.timeRange(answer), blankRanges.at(-1)];
       if (last?.kind === numberless(answer) && last.to >= from) last.to = to;
-      else stretches.push({ kind: numberless(answer), from, to });
+      else blankRanges.push({ kind: numberless(answer), from, to });
     }
-    return stretches;
+    return blankRanges;
   }
 
   annotate() {
@@ -100,7 +100,7 @@ export class Chart {
     ctx.scale(uPlot.pxRatio, uPlot.pxRatio);
     Object.assign(ctx, { font: `600 ${FONT}`, lineWidth: 1 });
     const [width, height] = [bbox.width / uPlot.pxRatio, bbox.height / uPlot.pxRatio];
-    for (const { kind, from, to } of this.stretches()) {
+    for (const { kind, from, to } of this.blankRanges()) {
       hatch(ctx, kind, Math.max(0, this.plot.valToPos(from, "x")), this.plot.valToPos(to, "x"), height);
     }
     for (const rule of this.rules) {

@@ -4,10 +4,10 @@ import { $, h, show } from "./dom.js";
 import { stationStates } from "./health.js";
 import { boundsOf } from "./map.js";
 import { plan, status, view, watch } from "./state.js";
-import { LENT } from "./stations.js";
-import { capital, counted, percent, whole } from "./words.js";
+import { TRANSFER_COLOUR } from "./stations.js";
+import { capital, counted, percent, formatInt } from "./format.js";
 
-const MOST_ROWS = 60;
+const MAX_ROWS = 60;
 const ROLES = ["station", "merger", "gateway", "coordinator"];
 const TONES = { good: "#59b39a", warn: "#d98200", bad: "#c8321f" };
 
@@ -38,32 +38,32 @@ const heading = (words, title) => h("th.number", { title }, words);
 function showStations(map, city, switchOf) {
   const stations = stationStates();
   // A few stations keep their places in the table. Of many, those that need attention come first.
-  const step = ({ strain }) => Math.round(10 * strain); // or the rows would never keep still
-  if (stations.length > MOST_ROWS) stations.sort((a, b) => (b.tone === "bad") - (a.tone === "bad") || step(b) - step(a) || a.id - b.id);
+  const step = ({ utilisation }) => Math.round(10 * utilisation); // or the rows would never keep still
+  if (stations.length > MAX_ROWS) stations.sort((a, b) => (b.tone === "bad") - (a.tone === "bad") || step(b) - step(a) || a.id - b.id);
   const goTo = (id) => city.stations.filter((s) => s.id === id).forEach(({ lon, lat }) => map.panTo([lat, lon]));
   show($("station-table"),
     h("table",
       h("tr", h("th", "No."), h("th", { title: "The busier of its processor and its uplink" }, "Load"),
-        heading("Hears", "Readings a second from vehicles in range"),
+        heading("Receives", "Readings a second from vehicles in range"),
         heading("Handles", "Readings a second that it saves and passes on, its own or others'"),
         heading("Copies", "Stations that have its log up to date. Answers need two."),
         heading("Lag", "Age of the newest second that its log has sealed"), switchOf && h("th")),
-      stations.slice(0, MOST_ROWS).map((s) => h("tr", { onclick: () => goTo(s.id) }, cellsOf(s), switchOf && h("td.number", switchOf(s))))),
-    stations.length > MOST_ROWS && h("p.hint", `… and ${whole(stations.length - MOST_ROWS)} that are less busy.`));
+      stations.slice(0, MAX_ROWS).map((s) => h("tr", { onclick: () => goTo(s.id) }, cellsOf(s), switchOf && h("td.number", switchOf(s))))),
+    stations.length > MAX_ROWS && h("p.hint", `… and ${formatInt(stations.length - MAX_ROWS)} that are less busy.`));
 }
 
-function cellsOf({ id, name, alive, draining, load, group, cpu, uplink, strain, tone, late }) {
+function cellsOf({ id, name, alive, draining, load, group, cpu, uplink, utilisation, tone, late }) {
   const title = `Processor ${percent(cpu)}` + (load?.uplink_limit_bytes_per_s ? `, uplink ${percent(uplink)}` : "");
   const standIn = group?.leader && group.leader !== name ? ` (${group.leader.slice("station-".length)} stands in)` : "";
-  const refusing = load?.refused_per_s > 0 && h("span.warn", { title: `${whole(load.refused_per_s)} readings a second` }, " refusing");
+  const refusing = load?.refused_per_s > 0 && h("span.warn", { title: `${formatInt(load.refused_per_s)} readings a second` }, " refusing");
   const short = group && group.voting.length < group.members.length;
   return [
     h("td", h("b", id)),
     !alive && h("td.bad", { colSpan: 3 }, `Down${standIn}`),
     alive && [
-      h("td.wraps", { title }, bar([strain, TONES[tone]]), percent(strain), refusing, draining && " draining"),
-      h("td.number", whole(load?.received_per_s ?? 0)),
-      h("td.number", whole(load?.owned_per_s ?? 0)),
+      h("td.wraps", { title }, bar([utilisation, TONES[tone]]), percent(utilisation), refusing, draining && " draining"),
+      h("td.number", formatInt(load?.received_per_s ?? 0)),
+      h("td.number", formatInt(load?.owned_per_s ?? 0)),
     ],
     h(`td.number.${short ? "warn" : ""}`, { title: group ? `Kept by stations ${group.members.join(", ")}` : "" }, group ? `${group.voting.length} of ${group.members.length}` : "–"),
     h(`td.number.${late ? "bad" : ""}`, group ? `${(group.lag_ms / 1000).toFixed(1)} s` : "–"),
@@ -73,23 +73,23 @@ function cellsOf({ id, name, alive, draining, load, group, cpu, uplink, strain, 
 function showPlan(map) {
   const cells = plan.value.cells.toSorted((a, b) => a.cell - b.cell);
   if (cells.length === 0) {
-    const why = plan.value.mode === "off" ? "Sharing is switched off." : "When one nears its limit, fractions of its cells are lent to others, and listed here.";
+    const why = plan.value.mode === "off" ? "Sharing is switched off." : "When one nears its limit, fractions of its cells are moved to others, and listed here.";
     return show($("plan-table"), h("p.hint", `Every station handles its own cells. ${why}`));
   }
   show($("plan-table"),
     h("p.hint", `${counted(cells.length, "cell")}, purple on the map. Point at a row for the reason.`),
     h("table",
       h("tr", h("th", "Cell"), heading("Readings", "A second"), h("th", "Handled by")),
-      cells.slice(0, 4 * MOST_ROWS).map((cell) => planRow(map, cell))));
+      cells.slice(0, 4 * MAX_ROWS).map((cell) => planRow(map, cell))));
 }
 
 function planRow(map, { cell, bbox, home, readings_per_s, fractions, error_budget, reason }) {
   const parts = fractions.filter(({ fraction }) => fraction > 0);
   return h("tr", { title: capital(reason), onclick: () => map.panTo(boundsOf(bbox).getCenter()) },
     h("td", cell, h("small", ` of station ${home}`)),
-    h("td.number", whole(readings_per_s)),
+    h("td.number", formatInt(readings_per_s)),
     h("td.wraps",
-      bar(...parts.map(({ station, fraction }, i) => [fraction, station === home ? TONES.good : LENT + (i % 2 ? "99" : "")])),
+      bar(...parts.map(({ station, fraction }, i) => [fraction, station === home ? TONES.good : TRANSFER_COLOUR + (i % 2 ? "99" : "")])),
       parts.map(({ station, fraction }) => `${station}\u00a0(${percent(fraction)})`).join(", "),
-      error_budget > 0 && h("small", { title: `It may use ${percent(error_budget)} of each query's precision to be sent sooner.` }, " · condensed")));
+      error_budget > 0 && h("small", { title: `It may use ${percent(error_budget)} of each query's precision to be sent sooner.` }, " · thinned")));
 }

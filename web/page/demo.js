@@ -1,13 +1,13 @@
-// The demo's extras: the town's streets, and buttons that make trouble, with a word on what comes of it.
+// The demo's extras: the town's streets, and buttons that cause surges and failures, with a note on their effect.
 
-import { every, get, insist, send } from "./api.js";
+import { every, get, retry, send } from "./api.js";
 import { $, attempt, h, show } from "./dom.js";
 import { stationStates } from "./health.js";
 import { extentOf, placeOf } from "./map.js";
-import { chosen, fact, plan, status, watch } from "./state.js";
-import { capital, counted, stations } from "./words.js";
+import { chosen, signal, plan, status, watch } from "./state.js";
+import { capital, counted, stations } from "./format.js";
 
-const demo = fact({ stopped: [], surge_left_s: 0 });
+const demo = signal({ stopped: [], surge_left_s: 0 });
 
 const control = (method, path) => attempt(async () => demo.set(await (await send(method, `v1/demo/${path}`)).json()));
 const kill = (id) => control("PUT", `stopped/station-${id}`);
@@ -16,7 +16,7 @@ const running = (id) => !demo.value.stopped.includes(id);
 
 // startDemo returns a maker of each station's own button.
 export function startDemo(map, city) {
-  insist(() => get("v1/demo/town")).then((town) => drawStreets(map, town));
+  retry(() => get("v1/demo/town")).then((town) => drawStreets(map, town));
   every(1000, async () => demo.set(await get("v1/demo/state")));
   $("demo").hidden = false;
   watch([demo, plan, status], () => show($("demo"), h("h2", "Try it"), surgeControls(), stationControls(map, city)));
@@ -33,12 +33,12 @@ function drawStreets(map, { streets, stadium }) {
 
 function surgeControls() {
   const left = demo.value.surge_left_s;
-  const lent = plan.value.cells.filter(({ fractions }) => fractions.length > 1);
-  const lenders = [...new Set(lent.map(({ home }) => home))].sort((a, b) => a - b);
-  const helpers = new Set(lent.flatMap(({ fractions }) => fractions.slice(1).map(({ station }) => station)));
+  const moved = plan.value.cells.filter(({ fractions }) => fractions.length > 1);
+  const sources = [...new Set(moved.map(({ home }) => home))].sort((a, b) => a - b);
+  const helpers = new Set(moved.flatMap(({ fractions }) => fractions.slice(1).map(({ station }) => station)));
   let words = left > 0 ? "The crowd is coming out…" : "Three stations will hear more than they can handle.";
-  if (lent.length > 0) words = `${capital(stations(lenders))} lent ${counted(lent.length, "cell")} to ${counted(helpers.size, "other")}.`;
-  if (lent.length > 0) words += left > 0 ? " See the Cluster tab." : " They come back once all is calm.";
+  if (moved.length > 0) words = `${capital(stations(sources))} moved ${counted(moved.length, "cell")} to ${counted(helpers.size, "other")}.`;
+  if (moved.length > 0) words += left > 0 ? " See the Cluster tab." : " They come back once all is calm.";
   return [
     h("button", { id: "surge", onclick: () => control(left > 0 ? "DELETE" : "PUT", "surge") }, left > 0 ? `End the surge (${left} s left)` : "Empty the stadium"),
     h("p.hint", words),
@@ -56,12 +56,12 @@ function stationControls(map, city) {
   };
   return [
     h("button", { id: "kill", disabled: stopped.length > 1, onclick: () => kill(victim()) }, stopped.length > 0 ? "Kill its stand-in too" : "Kill a station"),
-    h("p.hint", aftermath(stopped)),
+    h("p.hint", outageHint(stopped)),
     stopped.length > 0 && h("button.primary", { id: "restart", onclick: () => stopped.forEach(restart) }, `Restart ${stations(stopped)}`),
   ];
 }
 
-function aftermath(stopped) {
+function outageHint(stopped) {
   if (stopped.length === 0) return "Its process dies at once, with no warning.";
   const stuck = stationStates().filter(({ group }) => group?.members.filter(running).length < 2).map(({ id }) => id);
   if (stuck.length > 0) return `Only one copy is left of the log of ${stations(stuck)}. Queries that need it say “incomplete”, and never guess. The rest go on.`;

@@ -1,19 +1,19 @@
 // The panel under the map: the chosen query's answers, as figures and as a chart.
 
-import { follow, pathOf, send } from "./api.js";
+import { subscribe, pathOf, send } from "./api.js";
 import { Chart, LINE_COLOURS } from "./chart.js";
 import { $, attempt, h, show } from "./dom.js";
 import { identity, overdue } from "./list.js";
-import { alerts, chosen, chosenID, fact, loadQueries, now, queries, reachable, status, unit, watch } from "./state.js";
-import { band, capital, counted, hundredths, numberless, observedShare, percentile, speed, terms, timeOfDay } from "./words.js";
+import { alerts, chosen, chosenID, signal, loadQueries, now, queries, reachable, status, unit, watch } from "./state.js";
+import { band, capital, counted, hundredths, numberless, observedShare, percentile, speed, terms, timeOfDay } from "./format.js";
 
 // Gateways keep five minutes of answers. Asking for a little less avoids a gap at the start.
 const HISTORY_MS = 285_000;
-const MOST_ANSWERS = 300;
+const MAX_ANSWERS = 300;
 
 export function startDetail() {
-  const answers = fact([]);
-  const pointedAt = fact(); // an answer, while the pointer is over the chart
+  const answers = signal([]);
+  const pointedAt = signal(); // an answer, while the pointer is over the chart
   let query, chart, stop;
 
   watch([chosenID, queries], () => {
@@ -26,7 +26,7 @@ export function startDetail() {
     if (!query) return;
     chart = new Chart($("chart"), query, (answer) => pointedAt.set(answer));
     const after = new Map([[query.id, Math.floor(now()) - HISTORY_MS]]);
-    stop = follow(after, (answer) => answers.set([...answers.value.slice(1 - MOST_ANSWERS), answer]));
+    stop = subscribe(after, (answer) => answers.set([...answers.value.slice(1 - MAX_ANSWERS), answer]));
   });
   watch([answers, unit, alerts, status], () => chart?.show(answers.value, alerts.value.filter((alert) => alert.query === query.id)));
   watch([answers, unit, pointedAt, reachable], () => query && showFigures(query, pointedAt.value, answers.value.at(-1)));

@@ -22,11 +22,11 @@ const present = (children) => children.flat(Infinity).filter((child) => child ||
 // are there, so that the updates of each second do not swallow a click or take the focus.
 export function show(parent, ...children) {
   const wanted = [...h("div", ...children).childNodes];
-  wanted.forEach((node, i) => (parent.childNodes[i] ? imitate(parent.childNodes[i], node) : parent.append(node)));
+  wanted.forEach((node, i) => (parent.childNodes[i] ? patch(parent.childNodes[i], node) : parent.append(node)));
   while (parent.childNodes.length > wanted.length) parent.lastChild.remove();
 }
 
-function imitate(old, node) {
+function patch(old, node) {
   if (old.nodeName !== node.nodeName) return old.replaceWith(node);
   if (old.nodeType === Node.TEXT_NODE) return old.data === node.data || (old.data = node.data);
   for (const name of old.getAttributeNames()) if (!node.hasAttribute(name)) old.removeAttribute(name);

@@ -2,15 +2,15 @@
 
 import { pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit } from "./dom.js";
-import { Districts, Drawing } from "./draft.js";
+import { Districts, Drawing } from "./drawing.js";
 import { chosenID, loadQueries, queries } from "./state.js";
-import { counted, hundredths, ordinal, span, toMPS } from "./words.js";
+import { counted, hundredths, ordinal, span, toMPS } from "./format.js";
 
 const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600];
 
 const form = $("query-form");
 const fields = form.elements;
-let draft;
+let drawnArea;
 
 export function startForm(map, city) {
   const options = (spans, usual) => spans.map((s) => h("option", { value: s, selected: s === usual }, span(s)));
@@ -24,9 +24,9 @@ export function startForm(map, city) {
     const [file] = target.files;
     if (file) openDistricts(await Districts.read(map, file).finally(() => (target.value = "")));
   });
-  fields.undo.onclick = () => draft.undo();
+  fields.undo.onclick = () => drawnArea.undo();
   fields.cancel.onclick = close;
-  fields.width.oninput = () => draft.redraw(Number(fields.width.value));
+  fields.width.oninput = () => drawnArea.redraw(Number(fields.width.value));
   fields.epsilon.onchange = explainPrecision;
   document.addEventListener("keydown", ({ key }) => key === "Escape" && close());
   onSubmit(form, register);
@@ -34,15 +34,15 @@ export function startForm(map, city) {
 }
 
 function open(place, title, hint) {
-  draft = place;
-  draft.redraw(Number(fields.width.value));
+  drawnArea = place;
+  drawnArea.redraw(Number(fields.width.value));
   $("form-title").textContent = title;
   $("form-hint").textContent = hint;
   form.querySelector(".problem").textContent = "";
-  for (const part of form.querySelectorAll("[data-for]")) part.hidden = !part.dataset.for.split(" ").includes(draft.kind);
+  for (const part of form.querySelectorAll("[data-for]")) part.hidden = !part.dataset.for.split(" ").includes(drawnArea.kind);
   let n = 1;
-  while (queries.value.some(({ id }) => id === `${draft.kind}-${n}`)) n++;
-  fields.name.value = `${draft.kind}-${n}`;
+  while (queries.value.some(({ id }) => id === `${drawnArea.kind}-${n}`)) n++;
+  fields.name.value = `${drawnArea.kind}-${n}`;
   [form.hidden, $("traffic").hidden] = [false, true];
 }
 
@@ -50,13 +50,13 @@ function openDistricts(districts) {
   const { name, features, leftOut } = districts;
   const rest = leftOut > 0 ? ` ${counted(leftOut, "other feature")} cannot be watched.` : "";
   open(districts, "New districts", `${name} has ${counted(features.length, "place")}, each to get a query.${rest}`);
-  fields.property.replaceChildren(...districts.namings().map(({ label }) => h("option", label)));
+  fields.property.replaceChildren(...districts.namingOptions().map(({ label }) => h("option", label)));
   fields.width.closest("label").hidden = !districts.hasRoads();
 }
 
 function close() {
-  draft?.discard();
-  draft = undefined;
+  drawnArea?.discard();
+  drawnArea = undefined;
   [form.hidden, $("traffic").hidden] = [true, false];
 }
 
@@ -87,16 +87,16 @@ async function register() {
     epsilon: Number(fields.epsilon.value),
     min_speed_mps: toMPS(Number(fields.least_speed.value)),
     min_count: Number(fields.least_count.value),
-    width_m: draft.kind === "area" ? undefined : Number(fields.width.value),
+    width_m: drawnArea.kind === "area" ? undefined : Number(fields.width.value),
   };
   let id = fields.name.value.trim();
-  if (draft.kind === "districts") {
-    const areas = draft.collection(draft.namings()[fields.property.selectedIndex].names);
+  if (drawnArea.kind === "districts") {
+    const areas = drawnArea.collection(drawnArea.namingOptions()[fields.property.selectedIndex].names);
     await send("POST", "v1/queries", { ...terms, areas });
     id = areas.features[0].id;
   } else {
-    draft.check();
-    await send("PUT", pathOf("queries", id), { ...terms, area: draft.geometry() }).catch((error) => {
+    drawnArea.check();
+    await send("PUT", pathOf("queries", id), { ...terms, area: drawnArea.geometry() }).catch((error) => {
       throw error.message.includes("self-crossing") ? new Error("The outline crosses itself. Drag a corner to untangle it.") : error;
     });
   }

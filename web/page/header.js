@@ -4,7 +4,7 @@ import { useToken } from "./api.js";
 import { $, h, onSubmit, show } from "./dom.js";
 import { health } from "./health.js";
 import { chosenID, reachable, status, unit, view, watch } from "./state.js";
-import { UNITS } from "./words.js";
+import { UNITS } from "./format.js";
 
 // A token may come in the address too. Browsers never send that part to a server, and it is removed at once.
 export function readAddress() {

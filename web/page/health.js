@@ -1,7 +1,7 @@
 // What the cluster's status means: for each station, and in a sentence.
 
 import { reachable, status } from "./state.js";
-import { capital, counted, stations, whole } from "./words.js";
+import { capital, counted, stations, formatInt } from "./format.js";
 
 const BUSY = 0.8; // of a limit; above it the coordinator moves load away
 const LATE_MS = 3000;
@@ -17,10 +17,10 @@ export function stationStates() {
     const group = groupOf.get(id);
     const cpu = load?.cores_limit ? load.cores / load.cores_limit : 0;
     const uplink = load?.uplink_limit_bytes_per_s ? load.uplink_bytes_per_s / load.uplink_limit_bytes_per_s : 0;
-    const strain = Math.max(cpu, uplink);
+    const utilisation = Math.max(cpu, uplink);
     const late = group?.lag_ms > LATE_MS;
-    const tone = !alive || late ? "bad" : strain > BUSY || load?.refused_per_s > 0 ? "warn" : "good";
-    return { ...node, id, group, cpu, uplink, strain, late, tone };
+    const tone = !alive || late ? "bad" : utilisation > BUSY || load?.refused_per_s > 0 ? "warn" : "good";
+    return { ...node, id, group, cpu, uplink, utilisation, late, tone };
   });
 }
 
@@ -30,7 +30,7 @@ export function health() {
   if (!leader) return { tone: "warn", words: "No coordinator leads: answers go on, but changes must wait" };
   const late = groups.filter((group) => group.lag_ms > LATE_MS).map(({ group }) => group);
   if (late.length > 0) return { tone: "bad", words: `Data from ${stations(late)} is held up` };
-  const rate = `${whole(groups.reduce((sum, group) => sum + group.readings_per_s, 0))} readings a second`;
+  const rate = `${formatInt(groups.reduce((sum, group) => sum + group.readings_per_s, 0))} readings a second`;
   const down = nodes.filter(({ alive }) => !alive);
   if (down.length === 0) return { tone: "good", words: `Live · ${rate}` };
   const who = down.length === 1 ? `${capital(down[0].name.replace("-", " "))} is` : `${counted(down.length, "node")} are`;

@@ -1,13 +1,13 @@
 // The list of queries, each with its newest answer.
 
-import { follow } from "./api.js";
+import { subscribe } from "./api.js";
 import { $, h, show } from "./dom.js";
 import { extentOf, reveal } from "./map.js";
-import { chosenID, fact, listed, now, queries, status, unit, watch } from "./state.js";
-import { capital, numberless, observedShare, percentile, poorlyObserved, speed, terms, whole } from "./words.js";
+import { chosenID, signal, listed, now, queries, status, unit, watch } from "./state.js";
+import { capital, numberless, observedShare, percentile, poorlyObserved, speed, terms, formatInt } from "./format.js";
 
-// A city may have thousands of queries. Only so many are listed, drawn and followed at a time.
-const MOST_LISTED = 100;
+// A city may have thousands of queries. Only so many are listed, drawn and subscribed to at a time.
+const MAX_LISTED = 100;
 
 // overdue reports whether an answer should by now have been followed by another, or by a gap.
 // While data is missing, each window comes only when its patience has run out.
@@ -18,11 +18,11 @@ export function overdue(query, answer) {
 }
 
 export function startList(map) {
-  const newest = fact(new Map());
+  const newest = signal(new Map());
   let [matches, stop] = [0, () => {}];
   const filter = () => {
     const found = queries.value.filter(({ id }) => id.toLowerCase().includes($("search").value.toLowerCase()));
-    const first = found.slice(0, MOST_LISTED);
+    const first = found.slice(0, MAX_LISTED);
     matches = found.length;
     if (first.map(identity).join() !== listed.value.map(identity).join()) listed.set(first);
   };
@@ -32,14 +32,14 @@ export function startList(map) {
     stop();
     const after = new Map(listed.value.map((query) => [query.id, Math.floor(now()) - 1000 * (query.refresh_s + 5)]));
     newest.set(new Map([...newest.value].filter(([id]) => after.has(id))));
-    stop = follow(after, (answer) => newest.set(newest.value.set(answer.query, answer)));
+    stop = subscribe(after, (answer) => newest.set(newest.value.set(answer.query, answer)));
   });
   watch([listed, queries, newest, chosenID, unit, status], () => {
-    $("query-count").textContent = `· ${whole(queries.value.length)}`;
+    $("query-count").textContent = `· ${formatInt(queries.value.length)}`;
     $("search").hidden = queries.value.length < 10 && !$("search").value;
     show($("query-list"),
       listed.value.map((query) => h("li", item(map, query, newest.value.get(query.id)))),
-      matches > MOST_LISTED && h("li.hint", `… and ${whole(matches - MOST_LISTED)} more. Find them by name.`),
+      matches > MAX_LISTED && h("li.hint", `… and ${formatInt(matches - MAX_LISTED)} more. Find them by name.`),
       matches === 0 && h("li.hint", status.value.queries === 0 ? "There are none yet. Draw an area or a road." : $("search").value ? "No query has that name." : "Loading…"));
   });
 }

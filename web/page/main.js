@@ -1,7 +1,7 @@
 // Starts each part of the page. The parts meet only in state.js.
 
 import { startAlerts } from "./alerts.js";
-import { get, insist } from "./api.js";
+import { get, retry } from "./api.js";
 import { startCluster } from "./cluster.js";
 import { startDemo } from "./demo.js";
 import { startDetail } from "./detail.js";
@@ -14,9 +14,9 @@ import { chosenID, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
 
 readAddress();
-const settings = await insist(() => get("page/settings.json"));
-const city = await insist(() => get("v1/city"));
-await insist(loadStatus);
+const settings = await retry(() => get("page/settings.json"));
+const city = await retry(() => get("v1/city"));
+await retry(loadStatus);
 if (settings.demo && !chosenID.value) chosenID.set("stadium");
 
 const map = startMap(city, settings);

@@ -5,8 +5,8 @@
 
 import { every, get } from "./api.js";
 import { $, h, show } from "./dom.js";
-import { fact, now, reachable, unit, view, watch } from "./state.js";
-import { fromMPS, stations, whole } from "./words.js";
+import { signal, now, reachable, unit, view, watch } from "./state.js";
+import { fromMPS, stations, formatInt } from "./format.js";
 
 // From slow to fast. Red against blue can be told apart with any kind of colour vision.
 const COLOURS = ["#c22f2a", "#ec7143", "#f8b55c", "#c3d788", "#5cb8a3", "#3a88c4", "#3a4ba3"];
@@ -15,27 +15,27 @@ const UNKNOWN = "#8795a5";
 const STALE_MS = 10_000;
 
 // The part of a cell's past that is left after a second. A quiet street has a reading or two at a time, and would flicker.
-const MEMORY = 0.85;
+const DECAY = 0.85;
 
 export function startSpeeds(map, city) {
-  const survey = fact({ missing: [], end_ms: now() });
+  const cellSpeeds = signal({ missing: [], end_ms: now() });
   const picture = new Picture(city);
   const layer = new Tiles({ picture, city, className: "speeds", maxZoom: 20, zIndex: 1 }).addTo(map);
-  const stale = () => now() - survey.value.end_ms > STALE_MS;
+  const stale = () => now() - cellSpeeds.value.end_ms > STALE_MS;
   every(1000, async () => {
     const told = await get("v1/cells");
     picture.blend(told);
-    survey.set({ ...told, missing: told.missing ?? [] });
+    cellSpeeds.set({ ...told, missing: told.missing ?? [] });
   });
-  watch([survey, unit], () => {
-    picture.paint(survey.value.missing);
+  watch([cellSpeeds, unit], () => {
+    picture.paint(cellSpeeds.value.missing);
     layer.repaint();
   });
-  watch([view, reachable, survey, unit], () => {
+  watch([view, reachable, cellSpeeds, unit], () => {
     layer.setOpacity(stale() || view.value === "cluster" ? 0.22 : 0.92);
-    showLegend(survey.value, stale());
+    showLegend(cellSpeeds.value, stale());
   });
-  explainOnHover(map, city, survey, picture);
+  explainOnHover(map, city, cellSpeeds, picture);
 }
 
 const channels = (colour) => [1, 3, 5].map((i) => parseInt(colour.slice(i, i + 2), 16));
@@ -53,7 +53,7 @@ class Picture {
 
   blend({ cell, count, median_mps, end_ms }) {
     if (!(end_ms > this.end)) return;
-    const [{ speeds, weights }, left] = [this, MEMORY ** ((end_ms - this.end) / 1000)];
+    const [{ speeds, weights }, left] = [this, DECAY ** ((end_ms - this.end) / 1000)];
     this.end = end_ms;
     for (let i = 0; i < weights.length; i++) weights[i] *= left;
     cell?.forEach((at, i) => {
@@ -87,13 +87,13 @@ class Picture {
 
 // homesOf finds the station that each cell belongs to, which is the nearest.
 function homesOf({ bbox: [west, south, , north], grid, stations }) {
-  const squeeze = Math.cos(((south + north) / 2) * (Math.PI / 180));
+  const lonScale = Math.cos(((south + north) / 2) * (Math.PI / 180));
   return new Int32Array(grid.cols * grid.rows).map((_, cell) => {
     const lon = west + ((cell % grid.cols) + 0.5) * grid.width_deg;
     const lat = south + (Math.floor(cell / grid.cols) + 0.5) * grid.height_deg;
     let [home, least] = [0, Infinity];
     for (const station of stations) {
-      const distance = ((station.lon - lon) * squeeze) ** 2 + (station.lat - lat) ** 2;
+      const distance = ((station.lon - lon) * lonScale) ** 2 + (station.lat - lat) ** 2;
       if (distance < least) [home, least] = [station.id, distance];
     }
     return home;
@@ -145,17 +145,17 @@ function showLegend({ missing }, stale) {
     stale ? h("p.bad", "These speeds are out of date.") : missing.length > 0 && h("p.warn", `Grey: no data from ${stations(missing)}`));
 }
 
-function explainOnHover(map, { bbox: [west, south], grid }, survey, picture) {
-  const pointer = fact();
+function explainOnHover(map, { bbox: [west, south], grid }, cellSpeeds, picture) {
+  const pointer = signal();
   const tooltip = L.tooltip({ direction: "top", offset: [0, -8] });
   map.on("mousemove", ({ latlng, originalEvent }) => pointer.set(originalEvent.target.matches("#map:not(.drawing)") ? latlng : undefined));
   map.on("mouseout", () => pointer.set(undefined));
-  watch([pointer, survey], () => {
+  watch([pointer, cellSpeeds], () => {
     const at = pointer.value;
     const [col, row] = at ? [Math.floor((at.lng - west) / grid.width_deg), Math.floor((at.lat - south) / grid.height_deg)] : [-1, -1];
     const cell = row * grid.cols + col;
     if (col < 0 || col >= grid.cols || !picture.has(cell)) return tooltip.remove();
-    const words = h("span", `About ${whole(fromMPS(picture.speeds[cell]))} ${unit.value}`);
+    const words = h("span", `About ${formatInt(fromMPS(picture.speeds[cell]))} ${unit.value}`);
     tooltip.setLatLng(at).setContent(words).addTo(map);
   });
 }

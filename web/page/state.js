@@ -1,8 +1,9 @@
-// What the page knows. Each part of the page watches the facts that it shows.
+// What the page knows. Each part of the page watches the signals that it shows.
 
 import { every, get, send } from "./api.js";
 
-class Fact {
+// A Signal is a value that tells its watchers when it is set.
+class Signal {
   watchers = new Set();
 
   constructor(value) {
@@ -15,31 +16,31 @@ class Fact {
   }
 }
 
-// watch calls act now, and once before the next frame whenever any of the facts is set.
-export function watch(facts, act) {
+// watch calls act now, and once before the next frame whenever any of the signals is set.
+export function watch(signals, act) {
   let due = false;
   const soon = () => {
     if (!due) requestAnimationFrame(() => ((due = false), act()));
     due = true;
   };
-  for (const fact of facts) fact.watchers.add(soon);
+  for (const signal of signals) signal.watchers.add(soon);
   act();
 }
 
-export const fact = (value) => new Fact(value);
+export const signal = (value) => new Signal(value);
 
 // What the user has chosen.
-export const view = fact("traffic");
-export const unit = fact(localStorage.getItem("unit") === "mph" ? "mph" : "km/h");
-export const chosenID = fact();
-export const listed = fact([]); // the queries in the list, which are the ones on the map
+export const view = signal("traffic");
+export const unit = signal(localStorage.getItem("unit") === "mph" ? "mph" : "km/h");
+export const chosenID = signal();
+export const listed = signal([]); // the queries in the list, which are the ones on the map
 
 // What the cluster says.
-export const status = fact();
-export const reachable = fact(true);
-export const queries = fact([]);
-export const alerts = fact([]);
-export const plan = fact({ cells: [] });
+export const status = signal();
+export const reachable = signal(true);
+export const queries = signal([]);
+export const alerts = signal([]);
+export const plan = signal({ cells: [] });
 
 export const chosen = () => queries.value.find((query) => query.id === chosenID.value);
 

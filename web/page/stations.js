@@ -1,19 +1,19 @@
-// Stations on the map, and the work that they lend each other. The traffic view shows only those in trouble.
+// Stations on the map, and the load that moves between them. The traffic view shows only those in trouble.
 
 import { h } from "./dom.js";
 import { stationStates } from "./health.js";
 import { boundsOf } from "./map.js";
 import { plan, status, view, watch } from "./state.js";
-import { percent, whole } from "./words.js";
+import { percent, formatInt } from "./format.js";
 
-export const LENT = "#7a5cc2";
+export const TRANSFER_COLOUR = "#7a5cc2";
 
 // Above so many stations their numbers would cover the map.
-const MOST_NUMBERED = 100;
+const MAX_NUMBERED = 100;
 
 export function startStations(map, city) {
   const places = new Map(city.stations.map(({ id, lon, lat }) => [id, L.latLng(lat, lon)]));
-  const size = places.size > MOST_NUMBERED ? 9 : 22;
+  const size = places.size > MAX_NUMBERED ? 9 : 22;
   const markers = new Map();
   watch([status, view], () => {
     const states = new Map(stationStates().map((station) => [station.id, station]));
@@ -31,22 +31,22 @@ export function startStations(map, city) {
     }
   });
 
-  const loans = L.layerGroup().addTo(map);
+  const transfers = L.layerGroup().addTo(map);
   watch([plan, view], () => {
-    loans.clearLayers();
-    if (view.value === "cluster") for (const layer of drawLoans(plan.value.cells, places)) loans.addLayer(layer);
+    transfers.clearLayers();
+    if (view.value === "cluster") for (const layer of drawTransfers(plan.value.cells, places)) transfers.addLayer(layer);
   });
 }
 
 const newMarker = (place, size) =>
   L.marker(place, { icon: L.divIcon({ className: "station", iconSize: [size, size] }), keyboard: false }).bindTooltip("", { direction: "top" });
 
-function describe({ id, alive, strain, load }) {
-  return alive ? `Station ${id}: ${percent(strain)} load, hears ${whole(load?.received_per_s ?? 0)} readings a second` : `Station ${id} is down`;
+function describe({ id, alive, utilisation, load }) {
+  return alive ? `Station ${id}: ${percent(utilisation)} load, receives ${formatInt(load?.received_per_s ?? 0)} readings a second` : `Station ${id} is down`;
 }
 
-// drawLoans shades the cells that are shared, and joins each lender to its helpers by a line as thick as the work.
-function drawLoans(cells, places) {
+// drawTransfers shades the cells that are shared, and joins each home to the stations that take its load, by a line whose width shows the rate.
+function drawTransfers(cells, places) {
   const flows = new Map();
   for (const { home, readings_per_s, fractions } of cells) {
     for (const { station, fraction } of fractions.slice(1)) {
@@ -55,7 +55,7 @@ function drawLoans(cells, places) {
     }
   }
   const most = Math.max(1, ...[...flows.values()].map(({ rate }) => rate));
-  const style = { color: LENT, interactive: false };
+  const style = { color: TRANSFER_COLOUR, interactive: false };
   const squares = cells.map(({ bbox }) => [L.rectangle(boundsOf(bbox)).getLatLngs()[0]]);
   return [
     L.polygon(squares, { ...style, stroke: false, fillOpacity: 0.8 }),

@@ -1,17 +1,17 @@
-// Package alert judges answers by rules, and tells a webhook what it finds.
+// Package alert evaluates rules against answers, and posts the resulting alerts to a webhook.
 //
-// An answer gives a band that holds the exact percentile. A window is a breach only if the whole
-// band is beyond the threshold, and is clear only if the whole band is not. A band across the
-// threshold raises nothing and resolves nothing. Neither does missing data: it has an alert of its
-// own, and a jam that was firing when its station went dark is still firing.
+// An answer gives a band, from low to high, that holds the exact percentile. A window is a breach only if the entire band is
+// beyond the threshold, and is clear only if none of it is. A band across the threshold raises nothing and resolves nothing.
+// Neither does missing data: it has an alert of its own, and a speed alert that was firing when its station went down keeps
+// firing.
 //
-// What was seen counts however little was observed, but what was not seen does not: a breach is
-// always a breach, while a window is clear or without traffic only if nearly all of it was observed.
+// A breach counts however little of the window was observed. A window counts as clear, or as without traffic, only if nearly all
+// of it was observed.
 //
-// A rule's state is a function of its query's answers, which are the same at every gateway unless
-// data is missing. So no gateway is elected: each judges every rule and delivers every alert, with
-// an id that follows from the rule and the window in which the trouble began. Alerts then flow with
-// one gateway left and no coordinator, and a receiver drops the repeats, as Alertmanager does.
+// A rule's state is a function of its query's answers, which are the same at every gateway unless data is missing. So no gateway
+// is elected: each evaluates every rule and delivers every alert, with an id derived from the rule and the window in which the
+// episode began. Alerts then flow with one gateway left and no coordinator, and a receiver drops the duplicates, as Alertmanager
+// does.
 package alert
 
 import (
@@ -29,7 +29,7 @@ type Rule struct {
 	api.Rule
 }
 
-// A Outcome is what one window says about a rule.
+// An Outcome is what one window says about a rule.
 type Outcome uint8
 
 const (
@@ -40,10 +40,10 @@ const (
 	Missing                  // nothing is known, or too little
 )
 
-// hardlyObserved is the share below which a window without a breach counts as missing data, even if it has a percentile.
-const hardlyObserved = 0.5
+// minObserved is the observed fraction below which a window without a breach counts as missing data, even if it has a percentile.
+const minObserved = 0.5
 
-// Evaluate returns a window's verdict, and the value that it rests on.
+// Evaluate returns a window's outcome, and the value that it rests on.
 func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	i := slices.IndexFunc(a.Values, func(v api.Value) bool { return v.Quantile == r.Quantile })
 	wellObserved := a.Observed >= answer.WellObserved
@@ -56,7 +56,7 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	switch v := a.Values[i]; {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
 		return Breach, v
-	case a.Observed < hardlyObserved:
+	case a.Observed < minObserved:
 		return Missing, api.Value{}
 	case r.beyond(v.LowMPS) || r.beyond(v.HighMPS) || !wellObserved:
 		return Uncertain, v
@@ -69,7 +69,7 @@ func (r *Rule) beyond(mps float64) bool {
 	return r.BelowMPS != nil && mps < *r.BelowMPS || r.AboveMPS != nil && mps > *r.AboveMPS
 }
 
-// An Episode is an unbroken run of windows with the same trouble.
+// An Episode is an unbroken run of windows that are all breaches, or all missing.
 type Episode struct {
 	SinceMS int64 `json:"since_ms,omitempty"` // the end of its first window; 0 when there is no episode
 	Firing  bool  `json:"firing,omitempty"`   // it has lasted for the hold time
@@ -103,24 +103,25 @@ func (r *Rule) Step(s State, a *api.Answer) State {
 	if a.EndMS <= s.EndMS {
 		return s
 	}
-	verdict, value := r.Evaluate(a)
+	outcome, value := r.Evaluate(a)
 	hold := int64(r.HoldS) * 1000
 	switch {
-	case verdict == Breach:
+	case outcome == Breach:
 		s.Speed.extend(a.EndMS, a.EndMS, hold)
 		s.Value = value
-	case verdict == Clear || verdict == NoTraffic || !s.Speed.Firing:
+	case outcome == Clear || outcome == NoTraffic || !s.Speed.Firing:
 		s.Speed = Episode{}
 	}
 	switch {
-	case verdict != Missing:
+	case outcome != Missing:
 		s.Data = Episode{}
 	case a.Status == api.Gap:
 		s.Data.extend(max(a.FirstEndMS, s.EndMS+1), a.EndMS, max(hold, minMissingMS))
 	default:
 		s.Data.extend(a.EndMS, a.EndMS, max(hold, minMissingMS))
 	}
-	s.EndMS, s.Last = a.EndMS, verdict
+	s.EndMS = a.EndMS
+	s.Last = outcome
 	return s
 }
 
@@ -154,7 +155,8 @@ func (s State) Name() (name string, sinceMS int64) {
 	return api.Normal, 0
 }
 
-// saveEveryMS is how often a long hold is saved. It is well within the five minutes of answers that a fresh gateway can go over again.
+// saveEveryMS is how often the state is saved during a long hold time. It is well within the five minutes of answers that a new
+// gateway can replay.
 const saveEveryMS = 120_000
 
 // Supersedes reports whether s should take the place of the saved state, so that a gateway that starts later can go on from it.

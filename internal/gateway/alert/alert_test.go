@@ -32,40 +32,41 @@ func window(kind rune, end int) *api.Answer {
 	case 'I':
 		a.Status = api.Incomplete
 	case 'G':
-		a.Status, a.FirstEndMS = api.Gap, a.EndMS
+		a.Status = api.Gap
+		a.FirstEndMS = a.EndMS
 	}
 	return a
 }
 
 func TestRulesFireOnlyOnWhatIsCertain(t *testing.T) {
 	rule := Rule{ID: "jam", Rule: api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), HoldS: 10}}
-	for _, c := range []struct{ name, windows, state, notices string }{
+	for _, c := range []struct{ name, windows, state, notifications string }{
 		{"a breach must last", "BB", api.Pending, ""},
 		{"then it fires once", "CBBBB", api.Firing, "4 Speed firing"},
 		{"a value under the threshold is not enough", "UUUUU", api.Normal, ""},
-		{"doubt starts the hold again", "BBUBB", api.Pending, ""},
+		{"an uncertain band starts the hold again", "BBUBB", api.Pending, ""},
 		{"so does missing data", "BBIBB", api.Pending, ""},
-		{"doubt resolves nothing", "BBBUUB", api.Firing, "3 Speed firing"},
+		{"an uncertain band resolves nothing", "BBBUUB", api.Firing, "3 Speed firing"},
 		{"a clear band resolves", "BBBC", api.Normal, "3 Speed firing, 4 Speed resolved"},
 		{"an empty road is no jam", "BBBE", api.NoTraffic, "3 Speed firing, 4 Speed resolved"},
 		{"an outage is no empty road", "Ce", api.NoData, ""},
-		{"a glimpse of a clear road resolves nothing", "BBBcB", api.Firing, "3 Speed firing"},
+		{"a barely observed clear road resolves nothing", "BBBcB", api.Firing, "3 Speed firing"},
 		{"a long outage is missing data", "BBBeucC", api.Normal, "3 Speed firing, 6 NoData firing, 7 Speed resolved, 7 NoData resolved"},
-		{"a jam that is glimpsed is a jam", "bbb", api.Firing, "3 Speed firing"},
+		{"a jam that is barely observed is a jam", "bbb", api.Firing, "3 Speed firing"},
 		{"missing data is its own alert", "CIGIC", api.Normal, "4 NoData firing, 5 NoData resolved"},
 		{"and does not end a jam", "BBBGGG", api.NoData, "3 Speed firing, 6 NoData firing"},
 	} {
 		state := rule.Start()
-		var notices []string
+		var notifications []string
 		for i, kind := range c.windows {
 			next := rule.Step(state, window(kind, i+1))
 			for _, n := range rule.Changes(state, next) {
-				notices = append(notices, fmt.Sprint(i+1, " ", strings.TrimPrefix(n.Labels["alertname"], "Gridline"), " ", n.Status))
+				notifications = append(notifications, fmt.Sprint(i+1, " ", strings.TrimPrefix(n.Labels["alertname"], "Gridline"), " ", n.Status))
 			}
 			state = next
 		}
-		if name, _ := state.Name(); name != c.state || strings.Join(notices, ", ") != c.notices {
-			t.Errorf("%s: %s gave %s and %q", c.name, c.windows, name, notices)
+		if name, _ := state.Name(); name != c.state || strings.Join(notifications, ", ") != c.notifications {
+			t.Errorf("%s: %s gave %s and %q", c.name, c.windows, name, notifications)
 		}
 	}
 }
@@ -131,7 +132,7 @@ func TestWebhooksLieUnderAnAllowedPrefix(t *testing.T) {
 	}
 }
 
-func TestACourierTriesAgainInOrderAndFollowsNoRedirect(t *testing.T) {
+func TestANotifierRetriesInOrderAndFollowsNoRedirect(t *testing.T) {
 	var tries atomic.Int32
 	taken := make(chan string, 10)
 	hook := httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, r *http.Request) {

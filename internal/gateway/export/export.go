@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// A Writer takes answers. Its file is whole once it is closed.
+// A Writer takes answers. Its file is complete once it is closed.
 type Writer interface {
 	Write(*api.Answer) error
 	Close() error
@@ -57,20 +57,26 @@ func rowsOf(a *api.Answer) []row {
 	}
 	switch a.Status {
 	case api.OK:
-		r.Count, r.Error = new(int64(a.Count)), &a.Error
+		r.Count = new(int64(a.Count))
+		r.Error = &a.Error
 		rows := make([]row, len(a.Values))
 		for i := range a.Values {
 			v := &a.Values[i]
-			r.Quantile, r.Speed, r.Low, r.High = &v.Quantile, &v.SpeedMPS, &v.LowMPS, &v.HighMPS
+			r.Quantile = &v.Quantile
+			r.Speed = &v.SpeedMPS
+			r.Low = &v.LowMPS
+			r.High = &v.HighMPS
 			rows[i] = r
 		}
 		return rows
 	case api.Empty:
 		r.Count = new(int64)
 	case api.Incomplete:
-		r.Covered, r.Missing = &a.Covered, new(strings.Trim(fmt.Sprint(a.Missing), "[]"))
+		r.Covered = &a.Covered
+		r.Missing = new(strings.Trim(fmt.Sprint(a.Missing), "[]"))
 	case api.Gap:
-		r.GapFrom, r.Reason = new(time.UnixMilli(a.FirstEndMS)), &a.Reason
+		r.GapFrom = new(time.UnixMilli(a.FirstEndMS))
+		r.Reason = &a.Reason
 	}
 	return []row{r}
 }

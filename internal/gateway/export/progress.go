@@ -13,16 +13,16 @@ type Progress struct {
 	FirstEndMS int64            // of its earliest window; 0 if it has none
 	LastEndMS  map[string]int64 // by query
 
-	wholeBytes int64 // of the log, up to the end of its last whole answer
+	completeBytes int64 // of the log, up to the end of its last complete answer
 }
 
-// readProgress goes through a log. A power cut may have left its last answer without some rows, or
-// a part of one. Such an answer is left out, so that it is fetched again.
+// readProgress scans a log. A power cut may have left its last answer without some rows, or with a partial row. Such an answer is
+// left out, so that it is fetched again.
 func readProgress(log *os.File) (Progress, error) {
 	p := Progress{LastEndMS: map[string]int64{}}
 	size, err := log.Seek(0, io.SeekEnd)
 	if err == nil {
-		p.wholeBytes, err = endOfLastLine(log, size)
+		p.completeBytes, err = endOfLastLine(log, size)
 	}
 	if err != nil {
 		return p, err
@@ -32,16 +32,16 @@ func readProgress(log *os.File) (Progress, error) {
 		offset int64
 		rows   int
 	}
-	usualRows := map[string]int{} // in an ok answer, by query
+	expectedRows := map[string]int{} // in an ok answer, by query
 	accept := func() {
 		if last.rows == 0 {
 			return
 		}
 		if p.LastEndMS[last.Query] = last.End.UnixMilli(); last.Status == api.OK {
-			usualRows[last.Query] = last.rows
+			expectedRows[last.Query] = last.rows
 		}
 	}
-	err = readCSV(io.NewSectionReader(log, 0, p.wholeBytes), func(r *row, offset int64) error {
+	err = readCSV(io.NewSectionReader(log, 0, p.completeBytes), func(r *row, offset int64) error {
 		if end := r.End.UnixMilli(); p.FirstEndMS == 0 || end < p.FirstEndMS {
 			p.FirstEndMS = end
 		}
@@ -54,9 +54,9 @@ func readProgress(log *os.File) (Progress, error) {
 		last.rows++
 		return nil
 	})
-	usual, known := usualRows[last.Query]
-	if last.Status == api.OK && (last.rows < usual || !known && p.wholeBytes < size) {
-		p.wholeBytes = last.offset
+	expected, known := expectedRows[last.Query]
+	if last.Status == api.OK && (last.rows < expected || !known && p.completeBytes < size) {
+		p.completeBytes = last.offset
 	} else {
 		accept()
 	}

@@ -35,15 +35,15 @@ const (
 	LogSuffix = ".partial.csv"
 
 	syncEvery = time.Second
-	// restFactor is how many times as long as a conversion took the next is put off, since each takes longer than the last.
-	restFactor = 10
+	// After a conversion to Parquet, the next waits pauseFactor times as long as that one took, since each takes longer than the last.
+	pauseFactor = 10
 )
 
-// A Recording is a file of answers that outlives a kill.
+// A Recording is a file of answers that survives the process being killed.
 //
 // Each answer is appended at once to a log in CSV, which is synced every second. For a CSV file the log is the
 // file itself. A Parquet file cannot be read before its footer is written, so its log lies beside it. From time
-// to time, and at the end, a whole Parquet file is made from the log and takes the place of the one before.
+// to time, and at the end, a complete Parquet file is made from the log and takes the place of the one before.
 type Recording struct {
 	Progress // of what was there when it was opened
 
@@ -52,7 +52,7 @@ type Recording struct {
 	log     *os.File
 	table   csvWriter
 	pending bytes.Buffer // the rows of one answer, so that they go in one write
-	size    atomic.Int64 // of the log's whole answers
+	size    atomic.Int64 // of the log's complete answers
 
 	stop       context.CancelCauseFunc
 	running    context.Context // its cause is the first failure in the background
@@ -90,7 +90,7 @@ func Record(path string, mode Mode) (*Recording, error) {
 	return r, nil
 }
 
-// prepare leaves the log with a header, and with the whole answers that are to be kept.
+// prepare leaves the log with a header, and with the complete answers that are to be kept.
 func (r *Recording) prepare(mode Mode) error {
 	logged := sizeOf(r.logPath) > 0
 	converted := r.parquet != "" && sizeOf(r.parquet) > 0
@@ -109,10 +109,10 @@ func (r *Recording) prepare(mode Mode) error {
 	if err != nil {
 		return err
 	}
-	if err := r.log.Truncate(r.wholeBytes); err != nil {
+	if err := r.log.Truncate(r.completeBytes); err != nil {
 		return err
 	}
-	if r.size.Store(r.wholeBytes); r.wholeBytes == 0 {
+	if r.size.Store(r.completeBytes); r.completeBytes == 0 {
 		err = cmp.Or(r.table.rows.Write(columns), r.appendPending())
 	}
 	return cmp.Or(err, r.log.Sync(), syncFolderOf(r.logPath))
@@ -171,19 +171,20 @@ func (r *Recording) converter() func() error {
 	var converted int64
 	var due time.Time
 	return func() error {
-		began, size := time.Now(), r.size.Load()
+		began := time.Now()
+		size := r.size.Load()
 		if size == converted || began.Before(due) {
 			return nil
 		}
 		err := r.convert(r.running, size)
 		converted = size
-		due = time.Now().Add(restFactor * time.Since(began))
+		due = time.Now().Add(pauseFactor * time.Since(began))
 		return err
 	}
 }
 
 func (r *Recording) convert(ctx context.Context, size int64) error {
-	// The log is what a resumed recording believes, so after a power cut it must not be behind the Parquet file.
+	// A resumed recording continues from the log, so after a power cut the log must not be behind the Parquet file.
 	if err := r.log.Sync(); err != nil {
 		return err
 	}
@@ -232,7 +233,7 @@ func isAt(file *os.File, path string) bool {
 	return err1 == nil && err2 == nil && os.SameFile(opened, named)
 }
 
-// replace puts a new file at path, whole and durably or not at all. It returns that file, open and locked.
+// replace puts a new file at path, atomically and durably. It returns that file, open and locked.
 func replace(path string, fill func(io.Writer) error) (*os.File, error) {
 	file, err := openLocked(path + ".new")
 	if err != nil {

@@ -63,16 +63,16 @@ func TestALogThatIsCutAnywhereIsResumedWithoutLossOrRepeat(t *testing.T) {
 	answers[1].EndMS = 2000
 	path := filepath.Join(t.TempDir(), "a.csv")
 	check(t, record(t, path, Refuse, answers).Close())
-	whole := contents(t, path)
-	// Until a query has one whole answer, nothing shows how many rows its answers have.
-	firstAnswer := len(bytes.Join(bytes.SplitAfter(whole, []byte("\n"))[:3], nil))
-	for cut := firstAnswer; cut <= len(whole); cut++ {
-		if nearNewline := bytes.Contains(whole[cut-2:min(cut+1, len(whole))], []byte("\n")); !nearNewline {
+	complete := contents(t, path)
+	// Until a query has one complete answer, nothing shows how many rows its answers have.
+	firstAnswer := len(bytes.Join(bytes.SplitAfter(complete, []byte("\n"))[:3], nil))
+	for cut := firstAnswer; cut <= len(complete); cut++ {
+		if nearNewline := bytes.Contains(complete[cut-2:min(cut+1, len(complete))], []byte("\n")); !nearNewline {
 			continue
 		}
-		check(t, os.WriteFile(path, whole[:cut], 0o600))
+		check(t, os.WriteFile(path, complete[:cut], 0o600))
 		check(t, record(t, path, Resume, answers).Close())
-		if got := contents(t, path); !bytes.Equal(got, whole) {
+		if got := contents(t, path); !bytes.Equal(got, complete) {
 			t.Fatalf("cut at %d, it became\n%s", cut, got)
 		}
 	}

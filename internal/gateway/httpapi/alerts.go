@@ -65,24 +65,24 @@ func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) e
 	if err := h.webhooks.Check(r.Webhook); err != nil && r.Webhook != "" {
 		return invalid("body.webhook", "%v", err)
 	}
-	if err := h.backend.know(ctx, "body.query", r.Query); err != nil {
+	if err := h.backend.requireQueries(ctx, "body.query", r.Query); err != nil {
 		return err
 	}
 	return h.backend.do(func(now node.Now) error {
-		if q := h.backend.standing(r.Query); q != nil && !slices.Contains(q.Quantiles, r.Quantile) {
+		if q := h.backend.standingQuery(r.Query); q != nil && !slices.Contains(q.Quantiles, r.Quantile) {
 			return invalid("body.quantile", "query %q answers for the quantiles %v only", r.Query, q.Quantiles)
 		}
 		if len(h.monitors) >= maxRules && h.monitors[id] == nil {
-			return huma.Error429TooManyRequests("there are as many rules as gateways can judge; delete some first")
+			return huma.Error429TooManyRequests("there are as many rules as gateways can evaluate; delete some first")
 		}
-		if pass := access.PrincipalOf(ctx); pass.Limited() && h.monitors[id] == nil && h.rulesOf(pass.Name) >= pass.Limits.Rules {
-			return pass.Exceeds("rules", pass.Limits.Rules)
+		if principal := access.PrincipalOf(ctx); principal.Limited() && h.monitors[id] == nil && h.rulesOf(principal.Name) >= principal.Limits.Rules {
+			return principal.Exceeds("rules", principal.Limits.Rules)
 		}
 		return h.backend.Ready(now)
 	})
 }
 
-// rulesOf is called within the logic.
+// rulesOf counts an owner's rules. The node's lock must be held.
 func (h *alertHandlers) rulesOf(owner string) (n int) {
 	for _, m := range h.monitors {
 		if m.rule.Owner == owner {
@@ -92,8 +92,8 @@ func (h *alertHandlers) rulesOf(owner string) (n int) {
 	return n
 }
 
-// shownTo hides a webhook from all but its owner and administrators: its URL is often a secret.
-func shownTo(ctx context.Context, a api.Alert) api.Alert {
+// redact hides a webhook from all but its owner and administrators: its URL is often a secret.
+func redact(ctx context.Context, a api.Alert) api.Alert {
 	if a.Webhook != "" && !access.PrincipalOf(ctx).Owns(a.Owner) {
 		if a.Webhook = api.Hidden; a.DeliveryError != "" {
 			a.DeliveryError = api.Hidden
@@ -164,7 +164,7 @@ func (h *alertHandlers) getAlert(ctx context.Context, in *Named) (*reply[api.Ale
 	case m == nil:
 		return nil, unknownRule(in.ID)
 	}
-	return &reply[api.Alert]{shownTo(ctx, m.describe())}, nil
+	return &reply[api.Alert]{redact(ctx, m.describe())}, nil
 }
 
 func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, error) {
@@ -176,7 +176,7 @@ func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, e
 	}
 	var rule alert.Rule
 	if _ = json.Unmarshal(record, &rule); !access.PrincipalOf(ctx).Owns(rule.Owner) {
-		return nil, anothers(in.ID)
+		return nil, notOwner(in.ID)
 	}
 	// A conflict means that the rule is gone already, and that a newer one has its id.
 	if err = h.backend.control.SwapRecord(ctx, ruleRecord+in.ID, record, nil); errors.Is(err, control.ErrConflict) {
@@ -186,10 +186,10 @@ func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, e
 }
 
 func (h *alertHandlers) listAlerts(ctx context.Context, _ *struct{}) (*reply[api.AlertList], error) {
-	_ = h.backend.catchUp(ctx) // without a leader the rules that are known are still judged
+	_ = h.backend.catchUp(ctx) // without a leader the rules that are known are still evaluated
 	alerts, err := h.list()
 	for i, a := range alerts {
-		alerts[i] = shownTo(ctx, a)
+		alerts[i] = redact(ctx, a)
 	}
 	return &reply[api.AlertList]{api.AlertList{Alerts: alerts}}, err
 }

@@ -13,21 +13,21 @@ import (
 
 func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 	t.Parallel()
-	notices := make(chan alert.Notification, 100)
+	notifications := make(chan alert.Notification, 100)
 	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
 		var list []alert.Notification
 		json.NewDecoder(r.Body).Decode(&list)
-		notices <- list[0]
+		notifications <- list[0]
 	}))
 	defer hook.Close()
-	r := newRig(t, 1, hook.URL)
+	r := newHarness(t, 1, hook.URL)
 	r.add("q")
 	_, err := r.client(0).PutRule(t.Context(), "jam", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), HoldS: 3, Webhook: hook.URL + "/alerts"})
 	r.must(err)
 	for end := 1; end <= 4; end++ {
-		r.say(r.ok("q", end, 300))
+		r.send(r.ok("q", end, 300))
 	}
-	fired := <-notices
+	fired := <-notifications
 	records := func(n int) func() bool {
 		return func() bool {
 			r.mu.Lock()
@@ -37,21 +37,22 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 	}
 	await(records(2))
 
-	// The old gateway hears no more, and the new one comes too late to see the jam begin.
+	// The old gateway receives no more, and the new one comes too late to see the jam begin.
 	r.mu.Lock()
 	old := r.gateways[0]
-	r.gateways, r.batches = nil, nil
+	r.gateways = nil
+	r.batches = nil
 	r.mu.Unlock()
 	old.kill()
 	r.start()
 	for end := 200; end <= 1000; end++ {
-		r.say(r.ok("q", end, 300))
+		r.send(r.ok("q", end, 300))
 	}
 	if a, err := r.client(0).Alert(t.Context(), "jam"); err != nil || a.State != api.Firing {
 		t.Fatalf("got %+v, %v", a, err)
 	}
-	r.say(r.ok("q", 1001, 900))
-	if resolved := <-notices; fired.Status != "firing" || resolved.Status != "resolved" || resolved.ID != fired.ID {
+	r.send(r.ok("q", 1001, 900))
+	if resolved := <-notifications; fired.Status != "firing" || resolved.Status != "resolved" || resolved.ID != fired.ID {
 		t.Errorf("got %+v and then %+v", fired, resolved)
 	}
 	r.must(r.client(0).DeleteRule(t.Context(), "jam"))
@@ -59,14 +60,14 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 }
 
 func TestABadRuleIsRefusedByField(t *testing.T) {
-	r := newRig(t, 1, "http://127.0.0.1:9/hooks")
+	r := newHarness(t, 1, "http://127.0.0.1:9/hooks")
 	r.add("q")
 	good := api.Rule{Query: "q", Quantile: 0.5, AboveMPS: new(0.0)}
 	for range 2 {
 		_, err := r.client(0).PutRule(t.Context(), "r", good)
 		r.must(err)
 	}
-	for field, spoil := range map[string]func(*api.Rule){
+	for field, corrupt := range map[string]func(*api.Rule){
 		"id":        func(r *api.Rule) { r.HoldS = 1 },
 		"query":     func(r *api.Rule) { r.Query = "typo" },
 		"quantile":  func(r *api.Rule) { r.Quantile = 0.85 },
@@ -75,7 +76,7 @@ func TestABadRuleIsRefusedByField(t *testing.T) {
 		"labels":    func(r *api.Rule) { r.Labels = map[string]string{"alertname": "mine"} },
 	} {
 		rule := good
-		spoil(&rule)
+		corrupt(&rule)
 		if _, err := r.client(0).PutRule(t.Context(), "r", rule); err == nil || !strings.HasPrefix(err.Error(), field+":") {
 			t.Errorf("%s: %v", field, err)
 		}

@@ -17,9 +17,9 @@ import (
 )
 
 const (
-	usualKeepAliveMS = 5000
-	leastKeepAliveMS = 20
-	maxWatchBytes    = 32 << 20
+	defaultKeepAliveMS = 5000
+	minKeepAliveMS     = 20
+	maxWatchBytes      = 32 << 20
 )
 
 // answerHandlers stream answers, and show the newest.
@@ -30,12 +30,12 @@ func (h *answerHandlers) register(rs *routes) {
 		return map[string]*huma.Response{"200": content[string](rs, "Server-sent events. The data of each is one Answer in JSON.", "text/event-stream")}
 	}
 	register(rs, operation{
-		route: "GET /v1/answers", right: Read, lasting: true, id: "watch", summary: "Stream answers",
+		route: "GET /v1/answers", right: Read, longRunning: true, id: "watch", summary: "Stream answers",
 		details:  "Every window of each query comes once and in order. The stream ends when all the queries named have been deleted.",
 		refusals: []int{http.StatusNotFound}, replies: events(),
 	}, h.watchByURL)
 	register(rs, operation{
-		route: "POST /v1/answers", right: Read, lasting: true, id: "watch-many", summary: "Stream answers, from a place for each query",
+		route: "POST /v1/answers", right: Read, longRunning: true, id: "watch-many", summary: "Stream answers, from a position for each query",
 		refusals: []int{http.StatusNotFound}, replies: events(), maxBody: maxWatchBytes,
 	}, func(ctx context.Context, in *struct{ Body api.WatchRequest }) (*huma.StreamResponse, error) {
 		if err := checkStarts(in.Body); err != nil {
@@ -48,14 +48,14 @@ func (h *answerHandlers) register(rs *routes) {
 	}, h.latest)
 }
 
-// Chosen is the part of a URL that chooses queries.
-type Chosen struct {
+// QueryIDs is the part of a URL that chooses queries.
+type QueryIDs struct {
 	Queries []string `query:"query,explode" doc:"Ids of queries. None means all of them."`
 }
 
 // Selection is the part of a URL that chooses queries and where to start.
 type Selection struct {
-	Chosen
+	QueryIDs
 	AfterMS int64 `query:"after_ms" doc:"Start with the windows that end after this time."`
 
 	after *int64
@@ -94,7 +94,7 @@ func (h *answerHandlers) watchByURL(ctx context.Context, in *struct {
 }
 
 func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesField, idField string) (*huma.StreamResponse, error) {
-	wants, err := subscriptionOf(r)
+	sub, err := subscriptionOf(r)
 	if err != nil {
 		return nil, invalid(idField, "%v", err)
 	}
@@ -103,16 +103,16 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 	}
 	// A subscriber that resumes is not refused because some of its queries have been deleted meanwhile.
 	if r.LastEventID == "" {
-		err = h.backend.know(ctx, queriesField, r.Queries...)
-	} else if len(r.Queries) > 0 && !h.backend.knowsAny(r.Queries) {
-		if err = h.backend.catchUp(ctx); err == nil && !h.backend.knowsAny(r.Queries) {
+		err = h.backend.requireQueries(ctx, queriesField, r.Queries...)
+	} else if len(r.Queries) > 0 && !h.backend.hasAnyQuery(r.Queries) {
+		if err = h.backend.catchUp(ctx); err == nil && !h.backend.hasAnyQuery(r.Queries) {
 			err = unknownQuery(queriesField, r.Queries[0])
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
-	f, err := h.backend.followFor(ctx, wants)
+	f, err := h.backend.subscribeWithinLimits(ctx, sub)
 	if err != nil {
 		return nil, err
 	}
@@ -121,28 +121,28 @@ func (h *answerHandlers) watch(ctx context.Context, r api.WatchRequest, queriesF
 		request, w := humago.Unwrap(ctx)
 		st := stream{feed: f, w: w, control: http.NewResponseController(w), single: len(r.Queries) == 1}
 		if st.begin() == nil && request.Method != http.MethodHead {
-			st.run(ctx.Context(), time.Duration(max(leastKeepAliveMS, cmp.Or(r.KeepAliveMS, usualKeepAliveMS)))*time.Millisecond)
+			st.run(ctx.Context(), time.Duration(max(minKeepAliveMS, cmp.Or(r.KeepAliveMS, defaultKeepAliveMS)))*time.Millisecond)
 		}
 	}}, nil
 }
 
-func subscriptionOf(r api.WatchRequest) (wants gateway.Subscription, err error) {
-	wants = gateway.Subscription{Queries: r.Queries, Live: r.AfterMS == nil && r.LastEventID == ""}
+func subscriptionOf(r api.WatchRequest) (sub gateway.Subscription, err error) {
+	sub = gateway.Subscription{Queries: r.Queries, Live: r.AfterMS == nil && r.LastEventID == ""}
 	if r.AfterMS != nil {
-		wants.After = reading.SecondOf(*r.AfterMS)
+		sub.After = reading.SecondOf(*r.AfterMS)
 	}
 	if r.LastEventID != "" {
-		wants.Offset, err = gateway.ParseOffset(r.LastEventID)
+		sub.Offset, err = gateway.ParseOffset(r.LastEventID)
 	}
-	wants.AfterOf = make(map[string]gateway.Position, len(r.AfterMSOf))
+	sub.AfterOf = make(map[string]gateway.Position, len(r.AfterMSOf))
 	for id, millis := range r.AfterMSOf {
-		wants.AfterOf[id] = gateway.Position{After: reading.SecondOf(millis), Key: r.GenerationOf[id]}
+		sub.AfterOf[id] = gateway.Position{After: reading.SecondOf(millis), Key: r.GenerationOf[id]}
 	}
-	return wants, err
+	return sub, err
 }
 
 func (h *answerHandlers) latest(ctx context.Context, in *Named) (*reply[api.Answer], error) {
-	if err := h.backend.know(ctx, "path.id", in.ID); err != nil {
+	if err := h.backend.requireQueries(ctx, "path.id", in.ID); err != nil {
 		return nil, err
 	}
 	var out reply[api.Answer]

@@ -23,7 +23,7 @@ import (
 )
 
 func TestEachStatusHasItsOwnFieldsAndNoOthers(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	r.request("PUT", "/v1/queries/q", goodBody)
 	r.request("GET", "/v1/queries/q", "")
 	q, _ := inspect(r.gateways[0].backend, func(node.Now) *gateway.Query { return r.gateways[0].Query("q") })
@@ -65,16 +65,16 @@ func nextEvent(lines *bufio.Scanner) (id string, a api.Answer) {
 }
 
 func TestLastEventIDResumesOneQueryExactlyAndSeveralWithoutLoss(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	r.add("a", "b")
 	for end := 1; end <= 5; end++ {
-		r.say(r.ok("a", end, 1000))
+		r.send(r.ok("a", end, 1000))
 	}
-	r.say(r.ok("b", 1, 1000))
+	r.send(r.ok("b", 1, 1000))
 	for _, path := range []string{"/v1/answers?query=a&after_ms=0", "/v1/answers?query=a&query=b&after_ms=0"} {
 		lines := bufio.NewScanner(r.request("GET", path, "").Body)
 		id, last := nextEvent(lines)
-		for last.EndMS < (epoch + 3).Millis() {
+		for last.EndMS < (testStart + 3).Millis() {
 			id, last = nextEvent(lines)
 		}
 		lines = bufio.NewScanner(r.request("GET", path, "", "Last-Event-ID", id).Body)
@@ -85,29 +85,29 @@ func TestLastEventIDResumesOneQueryExactlyAndSeveralWithoutLoss(t *testing.T) {
 	}
 }
 
-func TestAPlaceForEachQueryIsEnoughToResumeFrom(t *testing.T) {
-	r := newRig(t, 1)
+func TestAPositionForEachQueryIsEnoughToResumeFrom(t *testing.T) {
+	r := newHarness(t, 1)
 	r.add("a", "b")
 	r.request("GET", "/v1/queries", "") // waits until the gateway has seen them
 	for end := 1; end <= 30; end++ {
-		r.say(r.ok("a", end, 100), r.ok("b", end, 100))
+		r.send(r.ok("a", end, 100), r.ok("b", end, 100))
 	}
-	body := fmt.Sprintf(`{"after_ms_of": {"a": %d}}`, (epoch + 4).Millis())
+	body := fmt.Sprintf(`{"after_ms_of": {"a": %d}}`, (testStart + 4).Millis())
 	lines := bufio.NewScanner(r.request("POST", "/v1/answers", body, "Content-Type", "application/json").Body)
-	r.say(r.ok("a", 31, 100), r.ok("b", 31, 100))
+	r.send(r.ok("a", 31, 100), r.ok("b", 31, 100))
 	first := map[string]reading.Second{}
 	for len(first) < 2 {
 		if _, a := nextEvent(lines); first[a.Query] == 0 {
-			first[a.Query] = reading.SecondOf(a.EndMS) - epoch
+			first[a.Query] = reading.SecondOf(a.EndMS) - testStart
 		}
 	}
 	if first["a"] != 5 || first["b"] != 31 {
-		t.Errorf("the streams began at %v; want a at its place, and b, which has none, live", first)
+		t.Errorf("the streams began at %v; want a at its position, and b, which has none, live", first)
 	}
 }
 
 func TestASubscriptionToAnUnknownQueryIsRefused(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	r.add("a")
 	for _, path := range []string{"/v1/answers?query=a&query=typo", "/v1/export?query=typo", "/v1/queries/a/latest", "/v1/nothing"} {
 		if response := r.request("GET", path, ""); response.StatusCode != http.StatusNotFound || response.Header.Get("Content-Type") != "application/problem+json" {
@@ -117,7 +117,7 @@ func TestASubscriptionToAnUnknownQueryIsRefused(t *testing.T) {
 }
 
 func TestAURLNamesQueriesExactlyAndHasNoEmptyParameters(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	r.add("a,b")
 	for path, want := range map[string]int{"?query=a,b": 200, "?query=": 422, "?after_ms=": 422, "?after_ms=soon": 422} {
 		if response := r.request("GET", "/v1/answers"+path, ""); response.StatusCode != want {
@@ -126,56 +126,56 @@ func TestAURLNamesQueriesExactlyAndHasNoEmptyParameters(t *testing.T) {
 	}
 }
 
-func TestAWatchRidesOutADeadGatewayAndASilentOne(t *testing.T) {
-	r := newRig(t, 3)
-	r.add("brisk", "behind", "deleted")
-	s, err := r.client(0, 1, 2).Watch(t.Context(), client.WatchOptions{Queries: []string{"brisk", "behind", "deleted"}})
+func TestAWatchSurvivesADeadGatewayAndASilentOne(t *testing.T) {
+	r := newHarness(t, 3)
+	r.add("fast", "behind", "deleted")
+	s, err := r.client(0, 1, 2).Watch(t.Context(), client.WatchOptions{Queries: []string{"fast", "behind", "deleted"}})
 	r.must(err)
 	defer s.Close()
 	expect := func(id string, end int) {
 		t.Helper()
-		r.say(r.ok(id, end, 1000))
-		if a, err := s.Next(); err != nil || a.Query != id || a.EndMS != (epoch+reading.Second(end)).Millis() {
+		r.send(r.ok(id, end, 1000))
+		if a, err := s.Next(); err != nil || a.Query != id || a.EndMS != (testStart+reading.Second(end)).Millis() {
 			t.Fatalf("got %+v, %v; want %s %d", a, err, id, end)
 		}
 	}
 	for end := 1; end <= 30; end++ {
-		expect("brisk", end)
+		expect("fast", end)
 	}
 	r.must(r.client(0).DeleteQuery(t.Context(), "deleted"))
 	r.gateways[0].kill()
-	expect("brisk", 31)
+	expect("fast", 31)
 	r.gateways[1].frozen.Store(true)
 	expect("behind", 1)
-	expect("brisk", 32)
-	r.must(errors.Join(r.client(2).DeleteQuery(t.Context(), "brisk"), r.client(2).DeleteQuery(t.Context(), "behind")))
+	expect("fast", 32)
+	r.must(errors.Join(r.client(2).DeleteQuery(t.Context(), "fast"), r.client(2).DeleteQuery(t.Context(), "behind")))
 	if _, err := s.Next(); err != io.EOF {
 		t.Errorf("after the last deletion: %v", err)
 	}
 }
 
-func TestAWatchLeavesADeafGatewayUnlessAllAreDeaf(t *testing.T) {
-	r := newRig(t, 2)
+func TestAWatchLeavesAnIsolatedGatewayUnlessAllAreIsolated(t *testing.T) {
+	r := newHarness(t, 2)
 	r.add("q")
 	s, err := r.client(0, 1).Watch(t.Context(), client.WatchOptions{Queries: []string{"q"}, Silence: time.Minute})
 	r.must(err)
 	defer s.Close()
 	r.gateways[0].cutOff()
-	r.say(r.ok("q", 1, 1000))
+	r.send(r.ok("q", 1, 1000))
 	if a, err := s.Next(); err != nil || a.Status != api.OK {
-		t.Fatalf("with one gateway deaf: %+v, %v", a, err)
+		t.Fatalf("with one gateway isolated: %+v, %v", a, err)
 	}
 	r.gateways[1].cutOff()
-	if a, err := s.Next(); err != nil || a.Status != api.Gap || a.FirstEndMS != (epoch+2).Millis() {
-		t.Errorf("with both deaf: %+v, %v", a, err)
+	if a, err := s.Next(); err != nil || a.Status != api.Gap || a.FirstEndMS != (testStart+2).Millis() {
+		t.Errorf("with both isolated: %+v, %v", a, err)
 	}
 }
 
 func TestAWatchThatLosesItsGatewayBeforeAnyAnswerMissesNone(t *testing.T) {
-	r := newRig(t, 2)
+	r := newHarness(t, 2)
 	r.add("q")
 	for end := 1; end <= 30; end++ {
-		r.say(r.ok("q", end, 1000))
+		r.send(r.ok("q", end, 1000))
 	}
 	_, err := r.client(0).Query(t.Context(), "q")
 	r.must(err)
@@ -183,16 +183,16 @@ func TestAWatchThatLosesItsGatewayBeforeAnyAnswerMissesNone(t *testing.T) {
 	r.must(err)
 	defer s.Close()
 	r.gateways[0].kill()
-	r.say(r.ok("q", 31, 1000), r.ok("q", 32, 1000))
-	if a, err := s.Next(); err != nil || a.EndMS != (epoch+31).Millis() {
+	r.send(r.ok("q", 31, 1000), r.ok("q", 32, 1000))
+	if a, err := s.Next(); err != nil || a.EndMS != (testStart+31).Millis() {
 		t.Errorf("got %+v, %v", a, err)
 	}
 }
 
 func TestKeptAnswersComeAsATableAndTheNewestAsMetrics(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	r.add("q")
-	r.say(r.ok("q", 1, 1000), r.ok("q", 2, 1388))
+	r.send(r.ok("q", 1, 1000), r.ok("q", 2, 1388))
 	if table := r.text(r.request("GET", "/v1/export?query=q", "")); strings.Count(table, "\nq,ok,") != 2 {
 		t.Error(table)
 	}
@@ -209,15 +209,15 @@ func BenchmarkBurst(b *testing.B) {
 		failover bool
 	}{{5000, false}, {5000, true}, {100_000, false}, {100_000, true}} {
 		b.Run(fmt.Sprintf("%d/failover=%v", c.queries, c.failover), func(b *testing.B) {
-			r := newRig(b, 2)
-			answers := r.crowd(c.queries)
+			r := newHarness(b, 2)
+			answers := r.addManyQueries(c.queries)
 			s, err := r.client(0, 1).Watch(b.Context(), client.WatchOptions{})
 			r.must(err)
 			second := func() {
 				for i := range answers {
 					answers[i].End++
 				}
-				r.say(answers...)
+				r.send(answers...)
 				for range answers {
 					s.Next()
 				}
@@ -239,8 +239,8 @@ func BenchmarkBurst(b *testing.B) {
 	}
 }
 
-// crowd registers queries, and returns an answer for each but one.
-func (r *rig) crowd(queries int) (answers []answer.Answer) {
+// addManyQueries registers queries, and returns an answer for each but one.
+func (r *harness) addManyQueries(queries int) (answers []answer.Answer) {
 	r.add("behind")
 	q := someQuery()
 	for len(answers) < queries {
@@ -257,15 +257,15 @@ func (r *rig) crowd(queries int) (answers []answer.Answer) {
 	return answers
 }
 
-// A gateway that hears late that a query was replaced goes on with the old one, past the new one's first windows.
+// A gateway that learns late that a query was replaced goes on with the old one, past the new one's first windows.
 func TestAWatchGetsEveryWindowOfAQueryThatIsMadeAgainUnderItsID(t *testing.T) {
 	for _, named := range [][]string{nil, {"q"}} {
 		for _, moves := range []bool{false, true} {
-			r := newRig(t, 2)
+			r := newHarness(t, 2)
 			r.add("q")
 			s, err := r.client(0, 1).Watch(t.Context(), client.WatchOptions{Queries: named, AfterMS: 1})
 			r.must(err)
-			r.say(r.ok("q", 1, 100), r.ok("q", 2, 100), r.ok("q", 3, 100))
+			r.send(r.ok("q", 1, 100), r.ok("q", 2, 100), r.ok("q", 3, 100))
 			for range 3 {
 				_, err := s.Next()
 				r.must(err)
@@ -278,10 +278,10 @@ func TestAWatchGetsEveryWindowOfAQueryThatIsMadeAgainUnderItsID(t *testing.T) {
 			again.Key++
 			r.commit(&view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{"q": again}}})
 			r.mu.Unlock()
-			r.say(r.ok("q", 1, 200), r.ok("q", 2, 200), r.ok("q", 3, 200), r.ok("q", 4, 200))
-			for end := epoch + 1; end <= epoch+4; end++ {
+			r.send(r.ok("q", 1, 200), r.ok("q", 2, 200), r.ok("q", 3, 200), r.ok("q", 4, 200))
+			for end := testStart + 1; end <= testStart+4; end++ {
 				if a, err := s.Next(); err != nil || a.EndMS != end.Millis() || a.Values[0].SpeedMPS != 2 {
-					t.Fatalf("following %v, moving %v: got %+v, %v; want the new query's window %d", named, moves, a, err, end-epoch)
+					t.Fatalf("following %v, moving %v: got %+v, %v; want the new query's window %d", named, moves, a, err, end-testStart)
 				}
 			}
 			s.Close()

@@ -21,8 +21,8 @@ const (
 	// maxQuestions bounds the one-off questions under way at a gateway, as each makes mergers fetch history.
 	maxQuestions      = 16
 	questionPatienceS = 30.0
-	// lateAnswer is how long after its patience a question has surely had an answer or a gap, if this gateway was told of it.
-	lateAnswer = 15 * time.Second
+	// answerMargin is how long after its patience a question must have had an answer or a gap, if its query reached this gateway.
+	answerMargin = 15 * time.Second
 )
 
 // questionHandlers answer one-off questions.
@@ -33,7 +33,7 @@ type questionHandlers struct {
 
 func (h *questionHandlers) register(rs *routes) {
 	register(rs, operation{
-		route: "POST /v1/ask", right: Read | Manage, lasting: true, id: "ask", summary: "Ask once about a window within retention",
+		route: "POST /v1/ask", right: Read | Manage, longRunning: true, id: "ask", summary: "Ask once about a window within retention",
 		maxBody: maxQueryBytes,
 	}, h.ask)
 }
@@ -46,16 +46,16 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	}
 	q, err := h.compileQuestion(ctx, in.Body, c)
 	if err == nil {
-		err = h.makeRoomToAsk(ctx)
+		err = h.acquireQuota(ctx)
 	}
 	if err != nil {
 		return nil, err
 	}
-	defer func() { go h.withdraw(context.WithoutCancel(ctx), q.ID) }()
+	defer func() { go h.deleteQuestion(context.WithoutCancel(ctx), q.ID) }()
 	if err := h.backend.chargeHistory(ctx, q); err != nil {
 		return nil, err
 	}
-	f, err := h.backend.follow(gateway.Subscription{Queries: []string{q.ID}})
+	f, err := h.backend.subscribe(gateway.Subscription{Queries: []string{q.ID}})
 	if err != nil {
 		return nil, err
 	}
@@ -63,7 +63,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	if _, err := h.backend.control.PutQuery(ctx, &q); err != nil {
 		return nil, err
 	}
-	timeout := time.After(time.Duration(q.Wait(int64(c.GraceMS)))*time.Millisecond + lateAnswer)
+	timeout := time.After(time.Duration(q.Wait(int64(c.GraceMS)))*time.Millisecond + answerMargin)
 	for {
 		select {
 		case <-f.wake:
@@ -80,23 +80,23 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	}
 }
 
-// makeRoomToAsk takes one of the token's places and one of the gateway's, which withdraw gives back.
-func (h *questionHandlers) makeRoomToAsk(ctx context.Context) error {
-	pass := access.PrincipalOf(ctx)
-	if err := pass.Acquire(access.Questions, 1); err != nil {
+// acquireQuota counts a question against the token's limit and the gateway's, until deleteQuestion releases both.
+func (h *questionHandlers) acquireQuota(ctx context.Context) error {
+	principal := access.PrincipalOf(ctx)
+	if err := principal.Acquire(access.Questions, 1); err != nil {
 		return err
 	}
 	select {
 	case h.asking <- struct{}{}:
 		return nil
 	default:
-		pass.Release(access.Questions, 1)
+		principal.Release(access.Questions, 1)
 		return huma.Error429TooManyRequests("this gateway is answering as many one-off questions as it can; ask again shortly")
 	}
 }
 
-// withdraw deletes a question. If it cannot, the leader does so in time.
-func (h *questionHandlers) withdraw(ctx context.Context, id string) {
+// deleteQuestion deletes a question's query. If that fails, the leader deletes it later.
+func (h *questionHandlers) deleteQuestion(ctx context.Context, id string) {
 	_ = h.backend.control.DeleteQuery(ctx, id)
 	<-h.asking
 	access.PrincipalOf(ctx).Release(access.Questions, 1)
@@ -109,7 +109,7 @@ func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Que
 	if question.PatienceS == nil {
 		question.PatienceS = new(questionPatienceS)
 	}
-	q, err = compileFor(ctx, "ask-"+rand.Text(), api.Query{
+	q, err = compileWithinLimits(ctx, "ask-"+rand.Text(), api.Query{
 		Area: question.Area, WidthM: question.WidthM, Quantiles: question.Quantiles, WindowS: question.WindowS, RefreshS: 1,
 		Epsilon: question.Epsilon, PatienceS: question.PatienceS, MinSpeedMPS: question.MinSpeedMPS, MinCount: question.MinCount,
 	}, "body.area", c)
@@ -120,7 +120,8 @@ func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Que
 	if err := h.backend.do(func(now node.Now) error { millis = h.backend.Millis(now); return h.backend.Ready(now) }); err != nil {
 		return q, err
 	}
-	q.Once, q.FirstEnd = true, reading.SecondOf(question.EndMS)
+	q.Once = true
+	q.FirstEnd = reading.SecondOf(question.EndMS)
 	if question.EndMS == 0 {
 		q.FirstEnd = reading.SecondOf(millis - int64(c.GraceMS))
 	}

@@ -42,14 +42,14 @@ func (b *backend) ApplyView(now node.Now, v *view.View, u *view.Update) {
 
 var errStopping = errors.New("this gateway is stopping")
 
-// do calls f within the logic, and returns its error.
+// do calls f with the node's lock held, and returns its error.
 func (b *backend) do(f func(node.Now) error) error {
 	err := errStopping
 	b.host.Do(func(now node.Now) { err = f(now) })
 	return err
 }
 
-// inspect returns what f finds within the logic.
+// inspect calls f with the node's lock held, and returns its result.
 func inspect[T any](b *backend, f func(node.Now) T) (found T, err error) {
 	err = b.do(func(now node.Now) error { found = f(now); return nil })
 	return found, err
@@ -74,7 +74,7 @@ func (b *backend) catchUp(ctx context.Context) error {
 		select {
 		case <-changed:
 		case <-ctx.Done():
-			err = errors.New("this gateway has not heard the newest changes from the coordinators")
+			err = errors.New("this gateway has not received the newest changes from the coordinators")
 		}
 	}
 	return err
@@ -108,19 +108,19 @@ func (b *backend) city() (*city.City, error) {
 	return inspect(b, func(node.Now) *city.City { return b.View().City })
 }
 
-// standing returns a standing query from the view, or nil.
-func (b *backend) standing(id string) *gateway.Query {
+// standingQuery returns a query from the view, or nil if there is none or it is a one-off question.
+func (b *backend) standingQuery(id string) *gateway.Query {
 	if q := b.Query(id); q != nil && !q.Once {
 		return q
 	}
 	return nil
 }
 
-// know makes sure that the view shows the queries. It asks the leader only if one is missing.
-func (b *backend) know(ctx context.Context, field string, ids ...string) error {
+// requireQueries fails unless all the queries exist. It asks the leader only if one is missing from the view.
+func (b *backend) requireQueries(ctx context.Context, field string, ids ...string) error {
 	check := func(node.Now) error {
 		for _, id := range ids {
-			if b.standing(id) == nil {
+			if b.standingQuery(id) == nil {
 				return unknownQuery(field, id)
 			}
 		}
@@ -135,9 +135,9 @@ func (b *backend) know(ctx context.Context, field string, ids ...string) error {
 	return b.do(check)
 }
 
-func (b *backend) knowsAny(ids []string) bool {
+func (b *backend) hasAnyQuery(ids []string) bool {
 	known, _ := inspect(b, func(node.Now) bool {
-		return slices.ContainsFunc(ids, func(id string) bool { return b.standing(id) != nil })
+		return slices.ContainsFunc(ids, func(id string) bool { return b.standingQuery(id) != nil })
 	})
 	return known
 }

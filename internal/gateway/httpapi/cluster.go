@@ -46,7 +46,7 @@ func (h *clusterHandlers) register(rs *routes) {
 	}, onNode(h.backend.control.Forget))
 	register(rs, operation{
 		route: "POST /v1/groups/{group}/replace", right: Administer, id: "replace-group", summary: "Give up a station's log as lost for good",
-		details:  "A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group reports.",
+		details:  "A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group is alive.",
 		refusals: refusals(), maxBody: 1 << 10,
 	}, h.replaceGroup)
 }
@@ -81,20 +81,20 @@ func (h *clusterHandlers) replaceGroup(ctx context.Context, in *struct {
 type ClusterReport api.Status
 
 func (h *clusterHandlers) status(ctx context.Context, _ *struct{}) (*reply[ClusterReport], error) {
-	led, leaderless := h.backend.leaderStatus(ctx)
+	clusterStatus, leaderErr := h.backend.leaderStatus(ctx)
 	status, err := inspect(h.backend, func(now node.Now) ClusterReport {
-		if leaderless != nil {
-			led = h.rememberedStatus(now)
+		if leaderErr != nil {
+			clusterStatus = h.statusFromView(now)
 		}
 		state := h.backend.State(now)
-		return ClusterReport{ClusterStatus: *led, Gateway: api.GatewayStatus{
+		return ClusterReport{ClusterStatus: *clusterStatus, Gateway: api.GatewayStatus{
 			Name: h.name, Subscribers: state.Subscribers, Mergers: state.Mergers, NewestMS: (state.Newest + 1).Millis(), Replaying: state.Replaying,
 		}}
 	})
 	return &reply[ClusterReport]{status}, err
 }
 
-func (h *clusterHandlers) rememberedStatus(now node.Now) *api.ClusterStatus {
+func (h *clusterHandlers) statusFromView(now node.Now) *api.ClusterStatus {
 	v := h.backend.View()
 	status := &api.ClusterStatus{Cluster: v.Cluster.ID, Revision: v.Revision, TimeMS: h.backend.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries)}
 	for _, n := range v.Nodes {
@@ -114,7 +114,8 @@ func (h *clusterHandlers) plan(ctx context.Context, _ *struct{}) (*reply[*api.Pl
 func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.City], error) {
 	described, err := inspect(h.backend, func(node.Now) api.City {
 		v := h.backend.View()
-		c, g := v.City, &v.City.Grid
+		c := v.City
+		g := &v.City.Grid
 		described := api.City{
 			BBox: g.Box.Degrees(), FirstMS: v.Cluster.First.Millis(),
 			Grid:  api.Grid{Cols: g.Cols, Rows: g.Rows, WidthDeg: float64(g.Width) / grid.UnitsPerDegree, HeightDeg: float64(g.Height) / grid.UnitsPerDegree},
@@ -145,7 +146,9 @@ func (h *clusterHandlers) cells(ctx context.Context, _ *struct{}) (*reply[api.Ce
 			Cell: make([]uint32, len(r.Cells)), Count: make([]uint32, len(r.Cells)), MedianMPS: make([]float64, len(r.Cells)),
 		}
 		for i, cell := range r.Cells {
-			cells.Cell[i], cells.Count[i], cells.MedianMPS[i] = uint32(cell), r.Counts[i], r.Medians[i].MPS()
+			cells.Cell[i] = uint32(cell)
+			cells.Count[i] = r.Counts[i]
+			cells.MedianMPS[i] = r.Medians[i].MPS()
 		}
 		return &reply[api.Cells]{cells}, nil
 	case <-ctx.Done():

@@ -19,7 +19,7 @@ func featureField(i int) string { return fmt.Sprintf("body.areas.features[%d]", 
 func (h *queryHandlers) putCollection(ctx context.Context, in *struct{ Body api.Collection }) (*reply[api.QueryList], error) {
 	queries, err := h.compileCollection(ctx, &in.Body)
 	if err == nil {
-		err = h.checkFree(ctx, queries)
+		err = h.checkNoConflict(ctx, queries)
 	}
 	if err == nil {
 		err = h.backend.chargeHistory(ctx, queries...)
@@ -35,7 +35,7 @@ func (h *queryHandlers) putCollection(ctx context.Context, in *struct{ Body api.
 	for i, put := range puts {
 		q := &queries[i]
 		if put.Failure != nil && errors.Is(put.Failure, control.ErrConflict) {
-			return nil, taken(featureField(i), q.ID)
+			return nil, idTaken(featureField(i), q.ID)
 		} else if put.Failure != nil {
 			return nil, refuse(put.Failure.Status, featureField(i), "%s", put.Failure.Detail)
 		}
@@ -67,7 +67,7 @@ func (h *queryHandlers) compileCollection(ctx context.Context, c *api.Collection
 			return nil, invalid(featureField(i), "%q is also the name of feature %d", name, other)
 		}
 		seen[id] = i
-		if queries[i], err = compileFor(ctx, id, featureQuery(f, c), featureField(i)+".geometry", city); err != nil {
+		if queries[i], err = compileWithinLimits(ctx, id, featureQuery(f, c), featureField(i)+".geometry", city); err != nil {
 			return nil, err
 		}
 	}
@@ -104,15 +104,15 @@ func featureQuery(f api.Feature, c *api.Collection) api.Query {
 	return q
 }
 
-// checkFree finds a conflict before anything is registered. Only one made at the same moment can get past it.
-func (h *queryHandlers) checkFree(ctx context.Context, queries []view.Query) error {
+// checkNoConflict finds an id that is taken before anything is registered. It misses only a query that is made concurrently.
+func (h *queryHandlers) checkNoConflict(ctx context.Context, queries []view.Query) error {
 	if err := h.backend.catchUp(ctx); err != nil {
 		return err
 	}
 	return h.backend.do(func(node.Now) error {
 		for i, q := range queries {
 			if other := h.backend.Query(q.ID); other != nil && !bytes.Equal(other.Request, q.Request) {
-				return taken(featureField(i), q.ID)
+				return idTaken(featureField(i), q.ID)
 			}
 		}
 		return nil

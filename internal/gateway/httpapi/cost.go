@@ -14,8 +14,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
-// How much of each thing that a query asks of a merger costs 1. They are rough:
-// 1 is meant to be at most about 100 kB, or some tens of microseconds a second.
+// How much of each kind of work at a merger adds 1 to a query's cost. They are rough: 1 is meant to be at most about 100 kB, or
+// some tens of microseconds a second.
 const (
 	crossingsPerCost = 25     // of an edge through a cell, each of which is tested against that cell's readings
 	speedsPerCost    = 2000   // in the pane that is made each second
@@ -23,8 +23,8 @@ const (
 	quantilesPerCost = 8      // in each answer
 )
 
-// costOf is what a query counts against its token's limit. It takes no account
-// of traffic, so it is the same at every gateway, and bounds the busiest hour too.
+// costOf is what a query counts against its token's limit. It ignores traffic, so it is the same at every gateway, and bounds the
+// busiest hour too.
 func costOf(q *view.Query, crossings int) int {
 	speeds := int(min(1/q.Epsilon, float64(reading.MaxSpeed)))
 	// A window that waits keeps the seconds that come meanwhile.
@@ -32,18 +32,18 @@ func costOf(q *view.Query, crossings int) int {
 	return 1 + crossings/crossingsPerCost + speeds/speedsPerCost + speeds*seconds/keptPerCost + len(q.Quantiles)/quantilesPerCost
 }
 
-// compileFor is compile within the limits of the caller's token, which becomes the query's owner.
-func compileFor(ctx context.Context, id string, q api.Query, areaField string, c *city.City) (compiled view.Query, err error) {
-	pass := access.PrincipalOf(ctx)
-	if vertices := positionsIn(q.Area.Coordinates); pass.Limited() && vertices > pass.Limits.Vertices {
-		return compiled, invalid(areaField, "it has %d vertices, and token %q may have %d", vertices, pass.Name, pass.Limits.Vertices)
+// compileWithinLimits is compile within the limits of the caller's token, which becomes the query's owner.
+func compileWithinLimits(ctx context.Context, id string, q api.Query, areaField string, c *city.City) (compiled view.Query, err error) {
+	principal := access.PrincipalOf(ctx)
+	if vertices := positionsIn(q.Area.Coordinates); principal.Limited() && vertices > principal.Limits.Vertices {
+		return compiled, invalid(areaField, "it has %d vertices, and token %q may have %d", vertices, principal.Name, principal.Limits.Vertices)
 	}
-	pass.RunExpensive(func() {
+	principal.RunExpensive(func() {
 		if err = ctx.Err(); err == nil {
 			compiled, err = compile(id, q, areaField, c)
 		}
 	})
-	compiled.Owner = pass.Name
+	compiled.Owner = principal.Name
 	return compiled, err
 }
 
@@ -57,11 +57,11 @@ func positionsIn(coordinates []byte) (n int) {
 	return n
 }
 
-// chargeHistory counts what mergers will read for those of some queries that are new. Many
-// that come together are filled in one sweep, which is never more than the whole city's.
+// chargeHistory charges the caller's token for the cell-seconds that mergers will read to backfill the new ones among some
+// queries. Queries that come together share one scan, so the charge is at most that for the entire city.
 func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) error {
-	pass := access.PrincipalOf(ctx)
-	if !pass.Limited() {
+	principal := access.PrincipalOf(ctx)
+	if !principal.Limited() {
 		return nil
 	}
 	boxes := make([]grid.Box, len(queries))
@@ -69,13 +69,16 @@ func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) erro
 		boxes[i] = area.Bounds(queries[i].Area)
 	}
 	return b.do(func(node.Now) error {
-		g, each, longest := &b.View().City.Grid, 0, 0
+		g := &b.View().City.Grid
+		each := 0
+		longest := 0
 		for i, q := range queries {
 			if b.Query(q.ID) == nil {
-				each, longest = each+cellsUnder(g, boxes[i])*q.Window, max(longest, q.Window)
+				each = each + cellsUnder(g, boxes[i])*q.Window
+				longest = max(longest, q.Window)
 			}
 		}
-		return pass.ReadHistory(min(each, g.Cells()*longest))
+		return principal.ReadHistory(min(each, g.Cells()*longest))
 	})
 }
 

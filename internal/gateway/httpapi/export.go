@@ -33,7 +33,7 @@ type exportHandlers struct {
 
 func (h *exportHandlers) register(rs *routes) {
 	register(rs, operation{
-		route: "GET /v1/export", right: Read, lasting: true, id: "export", summary: "Download the answers that are kept, as a table",
+		route: "GET /v1/export", right: Read, longRunning: true, id: "export", summary: "Download the answers that are kept, as a table",
 		details:  "By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.",
 		refusals: []int{http.StatusNotFound},
 		replies:  map[string]*huma.Response{"200": content[string](rs, "The table.", export.Formats["csv"].MediaType, export.Formats["parquet"].MediaType)},
@@ -48,7 +48,7 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 	Selection
 	Format string `query:"format" enum:"csv,parquet" default:"csv"`
 }) (*huma.StreamResponse, error) {
-	if err := h.backend.know(ctx, "query.query", in.Queries...); err != nil {
+	if err := h.backend.requireQueries(ctx, "query.query", in.Queries...); err != nil {
 		return nil, err
 	}
 	var millis int64
@@ -64,7 +64,7 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 	if in.after == nil {
 		in.AfterMS = millis - (5 * time.Minute).Milliseconds()
 	}
-	f, err := h.backend.followFor(ctx, gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
+	f, err := h.backend.subscribeWithinLimits(ctx, gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
 	if err != nil {
 		return nil, err
 	}
@@ -75,16 +75,16 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 		w.Header().Set("Content-Disposition", "attachment; filename=answers."+in.Format)
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(exportLimit))
 		if f.copyTo(export.Formats[in.Format].New(w), reading.SecondOf(millis), access.PrincipalOf(ctx.Context())) != nil {
-			panic(http.ErrAbortHandler) // so that half a table does not pass for a whole one
+			panic(http.ErrAbortHandler) // so that the client cannot mistake a truncated table for a complete one
 		}
 	}}, nil
 }
 
 // copyTo writes what is settled of the windows that end by last.
-func (f *feed) copyTo(table export.Writer, last reading.Second, pass *access.Principal) error {
+func (f *feed) copyTo(table export.Writer, last reading.Second, principal *access.Principal) error {
 	for {
 		events, err := f.read()
-		pass.ThrottleOutput(exportedBytes * len(events))
+		principal.ThrottleOutput(exportedBytes * len(events))
 		for i := 0; err == nil && i < len(events); i++ {
 			if e := &events[i]; e.Answer.End <= last || e.Gap != "" && e.GapFrom <= last {
 				err = table.Write(new(answerOf(e)))
@@ -99,9 +99,9 @@ func (f *feed) copyTo(table export.Writer, last reading.Second, pass *access.Pri
 	}
 }
 
-// answerMetrics is apart from /metrics, which is about the node: here there are several series for each query.
-func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ Chosen }) (*huma.StreamResponse, error) {
-	if err := h.backend.know(ctx, "query.query", in.Queries...); err != nil {
+// answerMetrics is separate from /metrics, which is about the node, because it has several series for each query.
+func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ QueryIDs }) (*huma.StreamResponse, error) {
+	if err := h.backend.requireQueries(ctx, "query.query", in.Queries...); err != nil {
 		return nil, err
 	}
 	var found snapshot
@@ -121,7 +121,7 @@ func (h *exportHandlers) answerMetrics(ctx context.Context, in *struct{ Chosen }
 	}}, nil
 }
 
-// newestAnswers enters the logic for a few queries at a time, so that a scrape makes no stream late.
+// newestAnswers takes the node's lock for a few queries at a time, so that a scrape makes no stream late.
 func (h *exportHandlers) newestAnswers(ids []string) (answers []api.Answer, err error) {
 	if len(ids) == 0 {
 		queries, _ := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })

@@ -10,64 +10,66 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// maxRead is how many events are copied out at a time. The logic is held for some
-// tens of microseconds, and their JSON, which is made outside it, is one write of about 90 kB.
+// maxRead is how many events are copied out at a time. The node's lock is then held for some tens of microseconds, and their JSON,
+// which is made without the lock, is one write of about 90 kB.
 const maxRead = 256
 
-// A feed is a subscriber as a goroutine outside the logic uses it.
+// A feed wraps a gateway.Subscriber for use by a goroutine that does not hold the node's lock.
 type feed struct {
 	backend    *backend
 	subscriber *gateway.Subscriber
 	wake       chan struct{}
 	events     []gateway.Event
 
-	mark  gateway.Offset // from before the events last read
-	ended bool
+	offset gateway.Offset // from before the events last read
+	ended  bool
 
-	release func() // what it holds of a token's limits, if anything
+	release func() // gives back what it counts against a token's limits; may be nil
 }
 
-func (b *backend) follow(wants gateway.Subscription) (*feed, error) {
+func (b *backend) subscribe(sub gateway.Subscription) (*feed, error) {
 	f := &feed{backend: b, wake: make(chan struct{}, 1), events: make([]gateway.Event, maxRead)}
-	if n := len(wants.Queries); n > 0 {
+	if n := len(sub.Queries); n > 0 {
 		f.events = make([]gateway.Event, min(16*n, maxRead))
 	}
-	wants.Wake = func() {
+	sub.Wake = func() {
 		select {
 		case f.wake <- struct{}{}:
 		default:
 		}
 	}
 	return f, b.do(func(now node.Now) (err error) {
-		if err = b.Ready(now); err != nil && wants.Live {
+		if err = b.Ready(now); err != nil && sub.Live {
 			return err
 		}
-		if f.subscriber, err = b.Subscribe(now, wants); err == nil {
-			f.mark, f.ended = f.subscriber.Offset(now), f.subscriber.Ended()
+		if f.subscriber, err = b.Subscribe(now, sub); err == nil {
+			f.offset = f.subscriber.Offset(now)
+			f.ended = f.subscriber.Ended()
 		}
 		return err
 	})
 }
 
-// followFor is follow within the limits of the caller's token.
-func (b *backend) followFor(ctx context.Context, wants gateway.Subscription) (*feed, error) {
-	pass, followed := access.PrincipalOf(ctx), len(wants.Queries)
+// subscribeWithinLimits is subscribe within the limits of the caller's token.
+func (b *backend) subscribeWithinLimits(ctx context.Context, sub gateway.Subscription) (*feed, error) {
+	principal := access.PrincipalOf(ctx)
+	followed := len(sub.Queries)
 	if followed == 0 {
 		followed, _ = inspect(b, func(node.Now) int { return len(b.View().Queries) })
 	}
-	followed = max(followed, len(wants.AfterOf)) // whose ids take memory even if they are no queries'
-	if err := pass.Acquire(access.Subscribers, 1); err != nil {
+	followed = max(followed, len(sub.AfterOf)) // these ids take memory even if no such queries exist
+	if err := principal.Acquire(access.Subscribers, 1); err != nil {
 		return nil, err
 	}
-	if err := pass.Acquire(access.Followed, followed); err != nil {
-		pass.Release(access.Subscribers, 1)
+	if err := principal.Acquire(access.Followed, followed); err != nil {
+		principal.Release(access.Subscribers, 1)
 		return nil, err
 	}
 	release := func() {
-		pass.Release(access.Subscribers, 1)
-		pass.Release(access.Followed, followed)
+		principal.Release(access.Subscribers, 1)
+		principal.Release(access.Followed, followed)
 	}
-	f, err := b.follow(wants)
+	f, err := b.subscribe(sub)
 	if f.release = release; err != nil {
 		release()
 	}
@@ -77,7 +79,7 @@ func (b *backend) followFor(ctx context.Context, wants gateway.Subscription) (*f
 // read returns events that are valid until the next call. Unless they fill the feed, there are no more until it wakes.
 func (f *feed) read() (events []gateway.Event, err error) {
 	err = f.backend.do(func(now node.Now) error {
-		f.mark = f.subscriber.Offset(now)
+		f.offset = f.subscriber.Offset(now)
 		events = f.events[:f.subscriber.Read(f.events)]
 		f.ended = f.subscriber.Ended()
 		return nil
@@ -94,20 +96,24 @@ func (f *feed) close() {
 	}
 }
 
-// answerOf is an event in the client's types, for uses that are not in a hurry.
+// answerOf converts an event to the public type. Streams use the faster Event.AppendJSON instead.
 func answerOf(e *gateway.Event) api.Answer {
-	q, from := e.Query, &e.Answer
+	q := e.Query
+	from := &e.Answer
 	a := api.Answer{
 		Query: q.ID, Status: e.Status(), StartMS: e.Start().Millis(), EndMS: from.End.Millis(),
 		Area: api.Area{Digest: q.Digest, BBox: q.BBox}, Generation: q.Key, Epsilon: q.Epsilon, Observed: from.Observed,
 	}
 	switch {
 	case e.Gap != "":
-		a.FirstEndMS, a.Reason = e.GapFrom.Millis(), string(e.Gap)
+		a.FirstEndMS = e.GapFrom.Millis()
+		a.Reason = string(e.Gap)
 	case from.Status == answer.Incomplete:
-		a.Covered, a.Missing = from.Covered, ints(from.Missing)
+		a.Covered = from.Covered
+		a.Missing = ints(from.Missing)
 	case from.Status == answer.OK:
-		a.Count, a.Error = from.Count, from.Error
+		a.Count = from.Count
+		a.Error = from.Error
 		for i, v := range from.Values {
 			a.Values = append(a.Values, api.Value{Quantile: q.Quantiles[i], SpeedMPS: v.Speed.MPS(), LowMPS: v.Low.MPS(), HighMPS: v.High.MPS()})
 		}

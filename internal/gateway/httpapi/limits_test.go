@@ -13,15 +13,15 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// newGuardedRig has one gateway, whose root token is "root".
-func newGuardedRig(t *testing.T, webhooks ...string) *rig {
-	r := newRig(t, 0, webhooks...)
+// newHarnessWithTokens has one gateway, whose root token is "root".
+func newHarnessWithTokens(t *testing.T, webhooks ...string) *harness {
+	r := newHarness(t, 0, webhooks...)
 	r.root = access.DigestOf("root")
 	r.start()
 	return r
 }
 
-func (r *rig) as(token string) *client.Client {
+func (r *harness) as(token string) *client.Client {
 	c, err := client.New(client.Options{API: []string{r.gateways[0].web.URL}, Token: token})
 	r.must(err)
 	r.t.Cleanup(c.Close)
@@ -29,7 +29,7 @@ func (r *rig) as(token string) *client.Client {
 }
 
 // tenant makes a token that may read and manage.
-func (r *rig) tenant(name string, limits api.Limits) *client.Client {
+func (r *harness) tenant(name string, limits api.Limits) *client.Client {
 	token, err := r.as("root").CreateToken(r.t.Context(), name, api.Grant{Rights: []string{api.RightRead, api.RightManage}, Limits: limits})
 	r.must(err)
 	return r.as(token.Secret)
@@ -37,16 +37,18 @@ func (r *rig) tenant(name string, limits api.Limits) *client.Client {
 
 func errorOf[T any](_ T, err error) error { return err }
 
-func (r *rig) refused(err error, status int, naming string) {
+func (r *harness) refused(err error, status int, naming string) {
 	r.t.Helper()
 	if client.StatusOf(err) != status || !strings.Contains(err.Error(), naming) {
 		r.t.Errorf("got %d %v, want %d naming %s", client.StatusOf(err), err, status, naming)
 	}
 }
 
-func TestEachLimitRefusesByNameAndSparesOtherTokens(t *testing.T) {
-	r, ctx := newGuardedRig(t), t.Context()
-	other, long := r.tenant("other", api.Limits{}), someQuery()
+func TestEachLimitRefusesByNameAndDoesNotAffectOtherTokens(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	ctx := t.Context()
+	other := r.tenant("other", api.Limits{})
+	long := someQuery()
 	long.WindowS = 600
 	for _, id := range []string{"a", "b"} {
 		r.must(errorOf(other.PutQuery(ctx, id, someQuery())))
@@ -92,8 +94,9 @@ func TestEachLimitRefusesByNameAndSparesOtherTokens(t *testing.T) {
 }
 
 func TestOneOffQuestionsAreLimitedForEachToken(t *testing.T) {
-	r := newGuardedRig(t)
-	c, question := r.tenant("asker", api.Limits{Questions: 1}), api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 1}
+	r := newHarnessWithTokens(t)
+	c := r.tenant("asker", api.Limits{Questions: 1})
+	question := api.Question{Area: someQuery().Area, Quantiles: []float64{0.5}, WindowS: 1}
 	outcomes := make(chan error, 2)
 	for range 2 {
 		go func() { outcomes <- errorOf(c.Ask(t.Context(), question)) }()
@@ -103,12 +106,13 @@ func TestOneOffQuestionsAreLimitedForEachToken(t *testing.T) {
 
 func TestAQueryOrRuleIsItsOwnersAndAWebhookIsHiddenFromOthers(t *testing.T) {
 	const webhook = "http://127.0.0.1:9/hooks/secret"
-	r, ctx := newGuardedRig(t, "http://127.0.0.1:9/hooks"), t.Context()
-	owner, other := r.tenant("owner", api.Limits{}), r.tenant("other", api.Limits{})
+	r, ctx := newHarnessWithTokens(t, "http://127.0.0.1:9/hooks"), t.Context()
+	owner := r.tenant("owner", api.Limits{})
+	other := r.tenant("other", api.Limits{})
 	rule := api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(100.0), Webhook: webhook}
 	r.must(errorOf(owner.PutQuery(ctx, "q", someQuery())))
 	r.must(errorOf(owner.PutRule(ctx, "slow", rule)))
-	r.say(r.ok("q", 1, 500))
+	r.send(r.ok("q", 1, 500))
 	await(func() bool { a, _ := owner.Alert(ctx, "slow"); return a.DeliveryError != "" && a.Webhook == webhook })
 
 	one, _ := other.Alert(ctx, "slow")
@@ -124,7 +128,9 @@ func TestAQueryOrRuleIsItsOwnersAndAWebhookIsHiddenFromOthers(t *testing.T) {
 }
 
 func TestATokenIsKeptAndListedWithoutItsSecret(t *testing.T) {
-	r, ctx, grant := newGuardedRig(t), t.Context(), api.Grant{Rights: []string{api.RightRead}}
+	r := newHarnessWithTokens(t)
+	ctx := t.Context()
+	grant := api.Grant{Rights: []string{api.RightRead}}
 	root := r.as("root")
 	made, err := root.CreateToken(ctx, "page", grant)
 	r.must(err)
@@ -140,7 +146,7 @@ func TestATokenIsKeptAndListedWithoutItsSecret(t *testing.T) {
 }
 
 func TestAWholeNumberMayBeSpeltWithAPointOrAnExponent(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	for i, spelling := range []string{"60.0", "60", "6e1", "600E-1"} {
 		response := r.request("PUT", "/v1/queries/q", strings.Replace(goodBody, `"window_s":60`, `"window_s":`+spelling, 1))
 		if response.StatusCode != putStatus(i == 0) {

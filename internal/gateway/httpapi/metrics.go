@@ -7,17 +7,17 @@ import (
 )
 
 var (
-	windowsMetric        = describe("windows_total", "Windows settled, by what they first were: whole, incomplete or gap.", "status")
-	poorlyObservedMetric = describe("poorly_observed_windows_total", "Whole windows of which under 90% was observed, because readings could not be saved.")
-	delayMetric          = describe("answer_delay_seconds", "From a window's end to its whole answer, by this machine's clock.")
+	windowsMetric        = describe("windows_total", "Windows settled, by what they first were: complete, incomplete or gap.", "status")
+	poorlyObservedMetric = describe("poorly_observed_windows_total", "Complete windows of which under 90% was observed, because readings could not be saved.")
+	delayMetric          = describe("answer_delay_seconds", "From a window's end to its complete answer, by this machine's clock.")
 	webhooksMetric       = describe("failing_webhooks", "Alert rules whose webhook does not take their alerts.")
-	recalledMetric       = describe("recalled_batches_total", "Batches of answers that were missed and fetched again.")
+	replayedMetric       = describe("replayed_batches_total", "Batches of answers that were missed and fetched again.")
 	malformedMetric      = describe("malformed_batches_total", "Batches of answers that could not be read.")
-	overtakenMetric      = describe("overtaken_total", "Gaps given to subscribers that wanted answers which are no longer kept.")
+	overrunsMetric       = describe("subscriber_overruns_total", "Gaps given to subscribers that wanted answers which are no longer kept.")
 	queriesMetric        = describe("queries", "Queries in this gateway's view.")
 	subscribersMetric    = describe("subscribers", "Open streams of answers.")
-	mergersMetric        = describe("mergers_heard", "Mergers heard from in the last few seconds.")
-	newestMetric         = describe("newest_sealed_seconds", "Unix time of the end of the newest sealed second heard of.")
+	mergersMetric        = describe("mergers_alive", "Mergers that have sent a message in the last few seconds.")
+	newestMetric         = describe("newest_sealed_seconds", "Unix time of the end of the newest sealed second that this gateway knows of.")
 )
 
 func describe(name, help string, labels ...string) *prometheus.Desc {
@@ -32,7 +32,7 @@ type health struct {
 	alerts  *alertHandlers
 }
 
-// Describe describes nothing, which leaves the registry free to start before the logic does.
+// Describe sends nothing, so that the collector can be registered before the gateway runs.
 func (health) Describe(chan<- *prometheus.Desc) {}
 
 func (h health) Collect(to chan<- prometheus.Metric) {
@@ -46,13 +46,13 @@ func (h health) Collect(to chan<- prometheus.Metric) {
 	gauge := func(d *prometheus.Desc, n int) {
 		to <- prometheus.MustNewConstMetric(d, prometheus.GaugeValue, float64(n))
 	}
-	count(windowsMetric, state.Complete, "whole")
+	count(windowsMetric, state.Complete, "complete")
 	count(windowsMetric, state.Incomplete, "incomplete")
 	count(windowsMetric, state.Gaps, "gap")
 	count(poorlyObservedMetric, state.PoorlyObserved)
-	count(recalledMetric, state.Replayed)
+	count(replayedMetric, state.Replayed)
 	count(malformedMetric, state.Malformed)
-	count(overtakenMetric, state.Overtaken)
+	count(overrunsMetric, state.Overruns)
 	gauge(queriesMetric, state.Queries)
 	gauge(subscribersMetric, state.Subscribers)
 	gauge(mergersMetric, len(state.Mergers))
@@ -72,7 +72,8 @@ func (h health) failingWebhooks() (n int) {
 }
 
 func delayHistogram(d *gateway.Delays) prometheus.Metric {
-	upTo, count := map[float64]uint64{}, uint64(0)
+	upTo := map[float64]uint64{}
+	count := uint64(0)
 	for i, n := range d.Buckets {
 		if count += n; i < len(gateway.DelayBoundsMS) {
 			upTo[float64(gateway.DelayBoundsMS[i])/1000] = count

@@ -11,7 +11,7 @@ import (
 )
 
 func TestAMistakeIsRefusedWithWhatWasProbablyMeant(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	r.add("q")
 	for _, c := range []struct{ method, path, body, want string }{
 		{"GET", "/v1/answers?querry=q", "", `did you mean "query"?`},

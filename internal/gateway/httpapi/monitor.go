@@ -24,23 +24,23 @@ const (
 const (
 	// checkEvery is how often a monitor looks for what no answer announces: a deleted query, or a state that is still to be saved.
 	checkEvery = 2 * time.Second
-	// farewell is how long the resolutions of a deleted rule's alerts are tried.
-	farewell = time.Minute
+	// resolveTimeout is how long a monitor keeps trying to deliver the resolutions of a deleted rule's alerts.
+	resolveTimeout = time.Minute
 )
 
-// A monitor is a subscriber that judges one rule.
+// A monitor subscribes to one rule's query, and evaluates the rule against each answer.
 type monitor struct {
-	backend *backend
-	record  string // the rule as it is saved
-	rule    alert.Rule
-	courier *alert.Notifier
-	deleted chan struct{}
+	backend  *backend
+	record   string // the rule as it is saved
+	rule     alert.Rule
+	notifier *alert.Notifier
+	deleted  chan struct{}
 
 	mu    sync.Mutex
 	state alert.State
 }
 
-// updateMonitors starts and stops monitors. It is called within the logic.
+// updateMonitors starts and stops monitors to match the rules in the view. The node's lock must be held.
 func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 	if len(u.Records.Put) == 0 && len(u.Records.Drop) == 0 {
 		return
@@ -61,7 +61,8 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 			h.log.Error("cannot read an alert rule", "rule", id, "error", err)
 			continue
 		}
-		m.courier, m.state = alert.NewNotifier(m.rule.Webhook, h.webhooks), m.saved(v.Records[stateRecord+id])
+		m.notifier = alert.NewNotifier(m.rule.Webhook, h.webhooks)
+		m.state = m.saved(v.Records[stateRecord+id])
 		h.monitors[id] = m
 		go m.run(h.ctx)
 	}
@@ -84,25 +85,25 @@ func (m *monitor) current() alert.State {
 func (m *monitor) moveTo(next alert.State) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
-	m.courier.Send(m.rule.Changes(m.state, next))
+	m.notifier.Send(m.rule.Changes(m.state, next))
 	m.state = next
 }
 
 func (m *monitor) run(ctx context.Context) {
 	ctx, stop := context.WithCancel(ctx)
 	defer stop()
-	go m.courier.Run(ctx)
-	var keeper sync.WaitGroup
-	keeper.Go(func() { m.keepSaved(ctx) })
+	go m.notifier.Run(ctx)
+	var saver sync.WaitGroup
+	saver.Go(func() { m.keepSaved(ctx) })
 	for m.watch(ctx) != nil && m.sleep(ctx, checkEvery) {
 	}
 	if ctx.Err() != nil {
 		return // a gateway that stops resolves nothing: the others go on
 	}
 	m.moveTo(alert.State{EndMS: m.current().EndMS})
-	keeper.Wait()
+	saver.Wait()
 	select {
-	case <-time.After(farewell):
+	case <-time.After(resolveTimeout):
 	case <-ctx.Done():
 	}
 }
@@ -118,14 +119,15 @@ func (m *monitor) sleep(ctx context.Context, d time.Duration) bool {
 	return false
 }
 
-// watch judges answers until the rule is deleted or the gateway stops.
+// watch evaluates answers until the rule is deleted or the gateway stops.
 func (m *monitor) watch(ctx context.Context) error {
-	f, err := m.backend.follow(gateway.Subscription{Queries: []string{m.rule.Query}, After: reading.SecondOf(m.current().EndMS)})
+	f, err := m.backend.subscribe(gateway.Subscription{Queries: []string{m.rule.Query}, After: reading.SecondOf(m.current().EndMS)})
 	if err != nil {
 		return err
 	}
 	defer f.close()
-	check, repeat := time.NewTicker(checkEvery), time.NewTicker(alert.RepeatEvery)
+	check := time.NewTicker(checkEvery)
+	repeat := time.NewTicker(alert.RepeatEvery)
 	defer check.Stop()
 	defer repeat.Stop()
 	for {
@@ -134,7 +136,7 @@ func (m *monitor) watch(ctx context.Context) error {
 			return err
 		}
 		for i := range events {
-			m.judge(&events[i])
+			m.evaluate(&events[i])
 		}
 		if f.full(events) {
 			continue
@@ -142,9 +144,9 @@ func (m *monitor) watch(ctx context.Context) error {
 		select {
 		case <-f.wake:
 		case <-check.C:
-			m.missQuery()
+			m.checkQueryExists()
 		case <-repeat.C:
-			m.courier.Send(m.rule.Firing(m.current()))
+			m.notifier.Send(m.rule.Firing(m.current()))
 		case <-m.deleted:
 			return nil
 		case <-ctx.Done():
@@ -153,18 +155,18 @@ func (m *monitor) watch(ctx context.Context) error {
 	}
 }
 
-func (m *monitor) judge(e *gateway.Event) {
-	if a := answerOf(e); e.Gap == gateway.Forgotten {
+func (m *monitor) evaluate(e *gateway.Event) {
+	if a := answerOf(e); e.Gap == gateway.Expired {
 		m.moveTo(m.current().Skip(a.EndMS))
 	} else {
 		m.moveTo(m.rule.Step(m.current(), &a))
 	}
 }
 
-// missQuery counts the time for which a rule's query does not exist as a gap.
-func (m *monitor) missQuery() {
+// checkQueryExists counts the time for which a rule's query does not exist as a gap.
+func (m *monitor) checkQueryExists() {
 	millis, _ := inspect(m.backend, func(now node.Now) int64 {
-		if m.backend.standing(m.rule.Query) != nil {
+		if m.backend.standingQuery(m.rule.Query) != nil {
 			return 0
 		}
 		return m.backend.Millis(now)
@@ -173,14 +175,14 @@ func (m *monitor) missQuery() {
 	m.moveTo(m.rule.Step(m.current(), &api.Answer{Status: api.Gap, EndMS: millis}))
 }
 
-// keepSaved runs beside the judging, which must not wait for a coordinator.
+// keepSaved saves the state when it changes. It has its own goroutine, because evaluation must not wait for a coordinator.
 func (m *monitor) keepSaved(ctx context.Context) {
 	key := stateRecord + m.rule.ID
 	for m.sleep(ctx, checkEvery) {
 		old, _ := inspect(m.backend, func(node.Now) []byte { return m.backend.View().Records[key] })
 		if state := m.current(); state.Supersedes(m.saved(old)) {
 			record, _ := json.Marshal(state)
-			_ = m.backend.control.SwapRecord(ctx, key, old, record) // another gateway was first, or the next round tries again
+			_ = m.backend.control.SwapRecord(ctx, key, old, record) // if it fails, another gateway was first, or the next iteration tries again
 		}
 	}
 	// Each gateway does this after its own last write, so no state outlives its rule.
@@ -192,7 +194,7 @@ func (m *monitor) keepSaved(ctx context.Context) {
 func (m *monitor) describe() api.Alert {
 	a := api.Alert{ID: m.rule.ID, CreatedMS: m.rule.CreatedMS, Owner: m.rule.Owner, Rule: m.rule.Rule}
 	a.State, a.SinceMS = m.current().Name()
-	if err := m.courier.Failure(); err != nil {
+	if err := m.notifier.Failure(); err != nil {
 		a.DeliveryError = err.Error()
 	}
 	return a

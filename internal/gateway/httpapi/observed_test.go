@@ -12,12 +12,12 @@ import (
 )
 
 func TestAnOutageShowsInTablesAndMetrics(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	r.add("q")
 	r.request("GET", "/v1/queries/q", "")
 	outage := r.ok("q", 2, 1000)
 	outage = answer.Answer{Query: outage.Query, End: outage.End, Status: answer.Empty, Observed: 0.25}
-	r.say(r.ok("q", 1, 1000), outage)
+	r.send(r.ok("q", 1, 1000), outage)
 
 	registry := prometheus.NewRegistry()
 	registry.MustRegister(r.gateways[0].Collector())

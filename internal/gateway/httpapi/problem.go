@@ -16,10 +16,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// maxFaults is how many of a request's faults a problem lists.
-const maxFaults = 10
+// maxErrors is how many of a request's errors a problem lists.
+const maxErrors = 10
 
-// refuse is a problem with one field, such as "body.window_s".
+// refuse returns an RFC 9457 problem about one field, such as "body.window_s".
 func refuse(status int, field, format string, args ...any) error {
 	return huma.NewError(status, "", &huma.ErrorDetail{Location: field, Message: fmt.Sprintf(format, args...)})
 }
@@ -51,22 +51,23 @@ func (rs *routes) explainUnknownKeys(ctx huma.Context, _ string, body any) (any,
 	if !ok {
 		return body, nil
 	}
-	for _, e := range problem.Errors[:min(len(problem.Errors), maxFaults)] {
+	for _, e := range problem.Errors[:min(len(problem.Errors), maxErrors)] {
 		if e != nil && e.Message == validation.MsgUnexpectedProperty {
-			known, key := rs.keysBeside(ctx.Operation().RequestBody.Content["application/json"].Schema, strings.TrimPrefix(e.Location, "body."))
+			known, key := rs.allowedKeys(ctx.Operation().RequestBody.Content["application/json"].Schema, strings.TrimPrefix(e.Location, "body."))
 			e.Message = "unknown key; " + mistake.Name(key, known)
 		}
 	}
 	return problem, nil
 }
 
-// keysBeside follows a path such as "limits.rules" as far as a schema knows it. It returns the keys that are allowed there, and the rest of the path.
-func (rs *routes) keysBeside(schema *huma.Schema, path string) (known []string, rest string) {
+// allowedKeys follows a path such as "limits.rules" as far as a schema knows it. It returns the keys that are allowed there, and
+// the rest of the path.
+func (rs *routes) allowedKeys(schema *huma.Schema, path string) (known []string, rest string) {
 	if schema.Ref != "" {
 		schema = rs.huma.OpenAPI().Components.Schemas.SchemaFromRef(schema.Ref)
 	}
 	if key, inner, nested := strings.Cut(path, "."); nested && schema.Properties[key] != nil {
-		return rs.keysBeside(schema.Properties[key], inner)
+		return rs.allowedKeys(schema.Properties[key], inner)
 	}
 	return slices.Sorted(maps.Keys(schema.Properties)), path
 }
@@ -79,18 +80,20 @@ func tidyProblem(_ huma.Context, _ string, body any) (any, error) {
 	}
 	problem.Type = "about:blank"
 	problem.Errors = slices.DeleteFunc(problem.Errors, func(e *huma.ErrorDetail) bool { return e == nil })
-	problem.Errors = problem.Errors[:min(len(problem.Errors), maxFaults)]
-	var faults []string
+	problem.Errors = problem.Errors[:min(len(problem.Errors), maxErrors)]
+	var messages []string
 	for _, e := range problem.Errors {
-		e.Value, e.Location, e.Message = nil, fmt.Sprintf("%.300s", e.Location), fmt.Sprintf("%.600s", e.Message)
+		e.Value = nil
+		e.Location = fmt.Sprintf("%.300s", e.Location)
+		e.Message = fmt.Sprintf("%.600s", e.Message)
 		if _, field, nested := strings.Cut(e.Location, "."); nested {
-			faults = append(faults, field+": "+e.Message)
+			messages = append(messages, field+": "+e.Message)
 		} else {
-			faults = append(faults, strings.TrimPrefix(e.Location+": "+e.Message, ": "))
+			messages = append(messages, strings.TrimPrefix(e.Location+": "+e.Message, ": "))
 		}
 	}
-	if len(faults) > 0 {
-		problem.Detail = strings.Join(faults, "; ")
+	if len(messages) > 0 {
+		problem.Detail = strings.Join(messages, "; ")
 	}
 	return problem, nil
 }

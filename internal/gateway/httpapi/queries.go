@@ -80,7 +80,7 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 	if err != nil {
 		return nil, err
 	}
-	q, err := compileFor(ctx, in.ID, in.Body, "body.area", c)
+	q, err := compileWithinLimits(ctx, in.ID, in.Body, "body.area", c)
 	if err == nil {
 		err = h.backend.chargeHistory(ctx, q)
 	}
@@ -89,7 +89,7 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 	}
 	fresh, err := h.backend.control.PutQuery(ctx, &q)
 	if errors.Is(err, control.ErrConflict) {
-		return nil, taken("path.id", in.ID)
+		return nil, idTaken("path.id", in.ID)
 	} else if err != nil {
 		return nil, err
 	}
@@ -97,11 +97,11 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 	return &putReply[api.Registered]{putStatus(fresh), r}, err
 }
 
-func taken(field, id string) error {
+func idTaken(field, id string) error {
 	return refuse(http.StatusConflict, field, "%q is another query's; delete that first, or choose another id", id)
 }
 
-func anothers(id string) error {
+func notOwner(id string) error {
 	return refuse(http.StatusForbidden, "path.id", "%q was made with another token, so deleting it needs the right to administer", id)
 }
 
@@ -111,7 +111,7 @@ func unknownQuery(field, id string) error {
 
 func (h *queryHandlers) getQuery(ctx context.Context, in *Named) (*reply[api.Registered], error) {
 	stale := h.backend.catchUp(ctx)
-	q, err := inspect(h.backend, func(node.Now) *gateway.Query { return h.backend.standing(in.ID) })
+	q, err := inspect(h.backend, func(node.Now) *gateway.Query { return h.backend.standingQuery(in.ID) })
 	switch {
 	case err != nil:
 		return nil, err
@@ -128,7 +128,7 @@ func (h *queryHandlers) getQuery(ctx context.Context, in *Named) (*reply[api.Reg
 func (h *queryHandlers) deleteQuery(ctx context.Context, in *Named) (*struct{}, error) {
 	q, err := h.backend.control.GetQuery(ctx, in.ID)
 	if err == nil && !access.PrincipalOf(ctx).Owns(q.Owner) {
-		return nil, anothers(in.ID)
+		return nil, notOwner(in.ID)
 	} else if err == nil {
 		_, err = h.backend.control.Call(ctx, &control.Request{DeleteQuery: &control.QueryRef{ID: q.ID, Key: q.Key}})
 	}

@@ -19,7 +19,7 @@ var update = flag.Bool("update", false, "write docs/openapi.yaml afresh")
 
 func TestTheCommittedOpenAPIDocumentIsTheOneServed(t *testing.T) {
 	const path = "../../../docs/openapi.yaml"
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	served := r.text(r.request("GET", "/openapi.yaml", ""))
 	if *update {
 		r.must(os.WriteFile(path, []byte(served), 0o644))
@@ -33,7 +33,7 @@ const triangle = `{"type":"Polygon","coordinates":[[[0,0],[0.1,0],[0,0.1],[0,0]]
 const goodBody = `{"area":` + triangle + `,"quantiles":[0],"window_s":60,"refresh_s":1,"epsilon":0}`
 
 func TestABadQueryIsRefusedWithAProblemThatNamesTheField(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	for _, c := range [][3]string{
 		{`"epsilon":0`, `"epsilon":0.6`, "epsilon"},
 		{`"epsilon":0`, `"epsilon":null`, "epsilon"},
@@ -63,7 +63,7 @@ func TestABadQueryIsRefusedWithAProblemThatNamesTheField(t *testing.T) {
 }
 
 func TestTheSameQueryAgainIsHarmlessAndAnotherIsAConflict(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	respelt := strings.NewReplacer("0.1", "1e-1", ",", " , ", `"epsilon"`, `"patience_s":5,"epsilon"`).Replace(goodBody)
 	for _, c := range []struct {
 		body string
@@ -77,13 +77,13 @@ func TestTheSameQueryAgainIsHarmlessAndAnotherIsAConflict(t *testing.T) {
 }
 
 func TestAQueryWithAnyIDIsSeenAtOnceThroughAnotherGateway(t *testing.T) {
-	r := newRig(t, 2)
+	r := newHarness(t, 2)
 	other := r.client(1)
 	for _, id := range []string{"plain", "a/b", "..", "a b,c&d=e#f?", `"é\`, "%41", "latest"} {
 		r.add(id)
 		s, err := other.Watch(t.Context(), client.WatchOptions{Queries: []string{id}})
 		r.must(err)
-		r.say(r.ok(id, 1, 1000))
+		r.send(r.ok(id, 1, 1000))
 		a, err := s.Next()
 		r.must(err)
 		s.Close()
@@ -98,7 +98,7 @@ func TestAQueryWithAnyIDIsSeenAtOnceThroughAnotherGateway(t *testing.T) {
 }
 
 func TestACollectionWithOneBadFeatureRegistersNothing(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	c := r.client(0)
 	r.add("d/taken")
 	collection := api.Collection{IDPrefix: "d/", WidthM: 20, Quantiles: []float64{0.85}, WindowS: 60, RefreshS: 5}
@@ -120,9 +120,9 @@ func TestACollectionWithOneBadFeatureRegistersNothing(t *testing.T) {
 }
 
 func TestAQuestionIsAnsweredOnceAndLeavesNothingBehind(t *testing.T) {
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	question := api.Question{Area: api.Box(0, 0, 1, 1), Quantiles: []float64{0.5}, WindowS: 60}
-	for _, end := range []reading.Second{epoch + 60, epoch - 590} {
+	for _, end := range []reading.Second{testStart + 60, testStart - 590} {
 		question.EndMS = end.Millis()
 		if _, err := r.client(0).Ask(t.Context(), question); err == nil || !strings.Contains(err.Error(), "end_ms") {
 			t.Errorf("a window out of reach: %v", err)
@@ -137,9 +137,9 @@ func TestAQuestionIsAnsweredOnceAndLeavesNothingBehind(t *testing.T) {
 	}
 	go func() {
 		await(func() bool { return asked().Once })
-		r.say(r.ok(asked().ID, -400, 1234))
+		r.send(r.ok(asked().ID, -400, 1234))
 	}()
-	question.EndMS = (epoch - 400).Millis()
+	question.EndMS = (testStart - 400).Millis()
 	if a, err := r.client(0).Ask(t.Context(), question); err != nil || a.EndMS != question.EndMS || a.Values[0].SpeedMPS != 12.34 {
 		t.Errorf("got %+v, %v", a, err)
 	}
@@ -148,7 +148,7 @@ func TestAQuestionIsAnsweredOnceAndLeavesNothingBehind(t *testing.T) {
 
 func TestAMinimumSpeedLeavesOutExactlyTheSlowerReadings(t *testing.T) {
 	for s := range reading.MaxSpeed {
-		if leastSpeed(s.MPS()) != s || leastSpeed(s.MPS()+0.001) != s+1 {
+		if minSpeedOf(s.MPS()) != s || minSpeedOf(s.MPS()+0.001) != s+1 {
 			t.Fatalf("at %v", s.MPS())
 		}
 	}
@@ -156,16 +156,16 @@ func TestAMinimumSpeedLeavesOutExactlyTheSlowerReadings(t *testing.T) {
 
 func TestWithoutCoordinatorsAnswersGoOnAndTheStatusSaysSo(t *testing.T) {
 	t.Parallel()
-	r := newRig(t, 1)
+	r := newHarness(t, 1)
 	c := r.client(0)
 	r.add("q")
 	if q, err := c.Query(t.Context(), "q"); err != nil || q.Stale {
-		t.Fatalf("a query that the leader vouches for: stale is %v, %v", q.Stale, err)
+		t.Fatalf("a query that the leader confirms: stale is %v, %v", q.Stale, err)
 	}
 	r.leader.Close()
 	s, err := c.Watch(t.Context(), client.WatchOptions{Queries: []string{"q"}})
 	r.must(err)
-	r.say(r.ok("q", 1, 1000))
+	r.send(r.ok("q", 1, 1000))
 	_, err = s.Next()
 	r.must(err)
 	if status, err := c.Status(t.Context()); err != nil || status.Leader != "" || status.Queries != 1 {
@@ -174,7 +174,7 @@ func TestWithoutCoordinatorsAnswersGoOnAndTheStatusSaysSo(t *testing.T) {
 	if q, err := c.Query(t.Context(), "q"); err != nil || !q.Stale {
 		t.Errorf("a query that may have been deleted: stale is %v, %v", q.Stale, err)
 	}
-	if _, err := c.Latest(t.Context(), "unheard-of"); client.StatusOf(err) != http.StatusServiceUnavailable {
+	if _, err := c.Latest(t.Context(), "unknown"); client.StatusOf(err) != http.StatusServiceUnavailable {
 		t.Errorf("a query that may exist: %v", err)
 	}
 }
@@ -183,7 +183,7 @@ func FuzzNoBodyMakesAQueryThatANodeCannotRun(f *testing.F) {
 	f.Add(goodBody)
 	f.Add(strings.Replace(goodBody, triangle, `{"type":"LineString","coordinates":[[0,0],[0.1,0]]},"width_m":9`, 1))
 	f.Fuzz(func(t *testing.T, body string) {
-		r := newRig(t, 1)
+		r := newHarness(t, 1)
 		w := httptest.NewRecorder()
 		r.gateways[0].web.Config.Handler.ServeHTTP(w, httptest.NewRequest("PUT", "/v1/queries/q", strings.NewReader(body)))
 		q := r.view.Queries["q"]

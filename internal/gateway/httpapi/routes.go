@@ -43,7 +43,7 @@ func newRoutes() *routes {
 func (rs *routes) mount(mux *access.Router) {
 	for _, o := range rs.operations {
 		mux.HandleFunc(o.route, o.right, func(w http.ResponseWriter, r *http.Request) {
-			if o.lasting {
+			if o.longRunning {
 				rs.serve(w, r)
 			} else {
 				access.PrincipalOf(r.Context()).LimitConcurrency(r.Context(), func() { rs.serve(w, r) })
@@ -56,8 +56,8 @@ func (rs *routes) mount(mux *access.Router) {
 }
 
 func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
-	// curl calls every body a form unless told otherwise. A page of another site can
-	// POST a form, but cannot PUT one, so only a PUT is given the benefit of the doubt.
+	// curl labels every body as a form unless told otherwise. A page of another site can POST a form, but cannot PUT one, so only a
+	// PUT is read as JSON whatever its label.
 	if r.Method == http.MethodPut {
 		r.Header.Set("Content-Type", "application/json")
 	}
@@ -69,16 +69,16 @@ const Read, Manage, Administer = access.Read, access.Manage, access.Administer
 
 // An operation is one method on one path.
 type operation struct {
-	route    string // such as "GET /v1/queries"
-	right    access.Rights
-	lasting  bool // it may wait for long, so it has a limit of its own and takes none of its token's turns
-	status   int  // of success, if not the usual
-	id       string
-	summary  string
-	details  string
-	refusals []int // besides those that any operation can give
-	maxBody  int64
-	replies  map[string]*huma.Response // those that the handler's type does not show
+	route       string // such as "GET /v1/queries"
+	right       access.Rights
+	longRunning bool // it has a limit of its own, and does not count against its token's concurrent requests
+	status      int  // of success, if not the default
+	id          string
+	summary     string
+	details     string
+	refusals    []int // besides those that any operation can give
+	maxBody     int64
+	replies     map[string]*huma.Response // those that the handler's type does not show
 
 	parameters []string // of its URL, which register finds in the handler's type
 }

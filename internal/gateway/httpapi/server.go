@@ -1,14 +1,13 @@
 // Package httpapi is the public HTTP API, which every gateway serves.
 //
-// It is a shell around two things. Answers come from the gateway's logic, and need no coordinator:
-// streams go on when all of them are down. Whatever must be durable goes to the leading
-// coordinator, and is acknowledged only when the leader has acknowledged it.
+// Answers come from package gateway, and need no coordinator: streams go on when all coordinators are down. Whatever must be
+// durable goes to the leading coordinator, and is acknowledged only when the leader has acknowledged it.
 //
 // A gateway's view trails the leader by some milliseconds. So before it says that a query does not
 // exist, or lists them all, it asks the leader for its revision and waits for the view to reach
 // it. A client therefore reads its own writes, whichever gateways it uses.
 //
-// The types of requests and replies are those of package client. The OpenAPI document is made from them.
+// The types of requests and replies are those of package api. The OpenAPI document is generated from them.
 package httpapi
 
 import (
@@ -25,7 +24,7 @@ import (
 // A Host is the process that a gateway runs in.
 type Host interface {
 	node.Env
-	// Do calls f as it would a method of the logic, unless the node has stopped.
+	// Do calls f with the node's lock held, unless the node has stopped.
 	Do(f func(node.Now))
 }
 

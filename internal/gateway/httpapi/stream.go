@@ -17,7 +17,7 @@ type stream struct {
 	*feed
 	w       http.ResponseWriter
 	control *http.ResponseController
-	single  bool // it follows one query, so each event's id can be exact
+	single  bool // it has one query, so each event's id can be exact
 	text    []byte
 }
 
@@ -26,21 +26,21 @@ func (s *stream) begin() error {
 	h.Set("Content-Type", "text/event-stream")
 	h.Set("Cache-Control", "no-store")
 	h.Set("X-Accel-Buffering", "no") // or nginx holds events back
-	h.Set(api.StartHeader, string(s.mark.Append(nil)))
+	h.Set(api.StartHeader, string(s.offset.Append(nil)))
 	s.w.WriteHeader(http.StatusOK)
 	return s.control.Flush()
 }
 
 func (s *stream) run(ctx context.Context, keepAlive time.Duration) {
-	quiet := time.NewTimer(keepAlive)
-	defer quiet.Stop()
+	idleTimer := time.NewTimer(keepAlive)
+	defer idleTimer.Stop()
 	for checked := false; ; {
 		events, err := s.read()
 		if err != nil || len(events) > 0 && s.write(s.format(events), !s.full(events)) != nil {
 			return
 		}
 		if len(events) > 0 {
-			quiet.Reset(keepAlive)
+			idleTimer.Reset(keepAlive)
 			checked = false
 		}
 		switch {
@@ -54,29 +54,29 @@ func (s *stream) run(ctx context.Context, keepAlive time.Duration) {
 		case len(events) == 0 && s.control.Flush() != nil:
 			return
 		}
-		if !s.idle(ctx, quiet, keepAlive) {
+		if !s.idle(ctx, idleTimer, keepAlive) {
 			return
 		}
 	}
 }
 
 // idle waits for more to read, and meanwhile shows the subscriber and any proxy that the stream is alive.
-func (s *stream) idle(ctx context.Context, quiet *time.Timer, keepAlive time.Duration) bool {
+func (s *stream) idle(ctx context.Context, idleTimer *time.Timer, keepAlive time.Duration) bool {
 	for {
 		select {
 		case <-s.wake:
 			return true
 		case <-ctx.Done():
 			return false
-		case <-quiet.C:
-			if quiet.Reset(keepAlive); s.write(s.comment(nil), true) != nil {
+		case <-idleTimer.C:
+			if idleTimer.Reset(keepAlive); s.write(s.comment(nil), true) != nil {
 				return false
 			}
 		}
 	}
 }
 
-// comment adds a line that is no event. It warns the subscriber if another gateway may do better.
+// comment appends a keep-alive comment, which also warns the subscriber if this gateway is isolated.
 func (s *stream) comment(text []byte) []byte {
 	if s.backend.Isolated() {
 		return append(text, api.IsolatedComment+"\n\n"...)
@@ -86,7 +86,8 @@ func (s *stream) comment(text []byte) []byte {
 
 func (s *stream) format(events []gateway.Event) []byte {
 	var room [96]byte
-	id, text := s.mark.Append(room[:0]), s.text[:0]
+	id := s.offset.Append(room[:0])
+	text := s.text[:0]
 	if s.backend.Isolated() {
 		text = s.comment(text)
 	}

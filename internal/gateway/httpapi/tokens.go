@@ -34,7 +34,7 @@ func (h *tokenHandlers) register(rs *routes) {
 	register(rs, operation{route: "GET /v1/tokens", right: Administer, id: "list-tokens", summary: "List the tokens, without their secrets"}, h.listTokens)
 	register(rs, operation{
 		route: "DELETE /v1/tokens/{name}", right: Administer, id: "revoke-token", summary: "Revoke a token",
-		details:  "Each node closes the token's connections when it hears of this. Its queries and rules stay.",
+		details:  "Each node closes the token's connections when it learns of this. Its queries and rules stay.",
 		refusals: []int{http.StatusNotFound},
 	}, h.revokeToken)
 }
@@ -71,7 +71,7 @@ func (h *tokenHandlers) createToken(ctx context.Context, in *struct {
 	return &reply[api.Token]{token}, err
 }
 
-// tokenRecords is called within the logic.
+// tokenRecords returns the saved tokens. The node's lock must be held.
 func (h *tokenHandlers) tokenRecords() (records [][]byte) {
 	for key, record := range h.backend.View().Records {
 		if strings.HasPrefix(key, access.RecordPrefix) {

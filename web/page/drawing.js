@@ -89,8 +89,8 @@ export class Districts {
     return this.features.some(({ geometry }) => geometry.type === "LineString");
   }
 
-  // namings lists the ways to give each feature a name of its own, likeliest first.
-  namings() {
+  // namingOptions lists the ways to give each feature a name of its own, likeliest first.
+  namingOptions() {
     const stem = this.name.replace(/\.\w+$/, "");
     const properties = Object.keys(this.features[0].properties ?? {}).sort((a, b) => /name/i.test(b) - /name/i.test(a));
     return [

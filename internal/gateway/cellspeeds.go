@@ -11,29 +11,32 @@ import (
 )
 
 const (
-	surveyLife    = time.Second
-	surveyTimeout = time.Second
+	cellSpeedsTTL     = time.Second
+	cellSpeedsTimeout = time.Second
 )
 
-// A survey gathers the speeds of all cells from one merger of each territory. Mergers are asked
-// only while somebody looks at the map, and at most once a second however many do.
-type survey struct {
+// cellSpeeds gathers the speeds of all cells from one merger of each territory. Mergers are asked only while somebody looks at the
+// map, and at most once a second however many do.
+type cellSpeeds struct {
 	id      uint64
 	asked   map[string]view.Territory // by merger, until it replies
 	askedAt time.Duration
-	turn    int // which twin to ask; it moves on when one has not served
+	turn    int // which merger of a pair to ask; it changes when one fails or has stations missing
 	result  *wire.CellSpeedsReply
 	waiting []func(*wire.CellSpeedsReply)
 }
 
 // CellSpeeds calls done, now or within about a second, with the current speeds of the city's cells, which it must not change.
 func (g *Gateway) CellSpeeds(now node.Now, done func(*wire.CellSpeedsReply)) {
-	s := &g.survey
+	s := &g.speeds
 	s.waiting = append(s.waiting, done)
-	if len(s.asked) == 0 && (s.result == nil || now.Mono-s.askedAt >= surveyLife) {
-		s.id, s.askedAt, s.asked, s.result = s.id+1, now.Mono, map[string]view.Territory{}, &wire.CellSpeedsReply{}
+	if len(s.asked) == 0 && (s.result == nil || now.Mono-s.askedAt >= cellSpeedsTTL) {
+		s.id = s.id + 1
+		s.askedAt = now.Mono
+		s.asked = map[string]view.Territory{}
+		s.result = &wire.CellSpeedsReply{}
 		for _, t := range g.territories() {
-			if merger := g.surveyor(now, t); merger != "" && g.env.Send(merger, &wire.CellSpeedsRequest{ID: s.id}) {
+			if merger := g.pickMerger(now, t); merger != "" && g.env.Send(merger, &wire.CellSpeedsRequest{ID: s.id}) {
 				s.asked[merger] = t
 			} else {
 				s.result.Silent = append(s.result.Silent, t.Homes...)
@@ -51,23 +54,26 @@ func (g *Gateway) territories() []view.Territory {
 	return g.view.Layouts[slices.Min(slices.Collect(maps.Keys(g.view.Layouts)))].Territories
 }
 
-func (g *Gateway) surveyor(now node.Now, t view.Territory) string {
+func (g *Gateway) pickMerger(now node.Now, t view.Territory) string {
 	for i := range t.Mergers {
-		if s := g.source(t.Mergers[(g.survey.turn+i)%len(t.Mergers)]); s != nil && s.audible(now) {
+		if s := g.source(t.Mergers[(g.speeds.turn+i)%len(t.Mergers)]); s != nil && s.alive(now) {
 			return s.name
 		}
 	}
 	return ""
 }
 
-func (s *survey) add(from string, part *wire.CellSpeedsReply) {
+func (s *cellSpeeds) add(from string, part *wire.CellSpeedsReply) {
 	if _, asked := s.asked[from]; !asked || part.ID != s.id || len(part.Counts) != len(part.Cells) || len(part.Medians) != len(part.Cells) {
 		return
 	}
 	delete(s.asked, from)
 	r := s.result
-	r.End, r.Seconds = max(r.End, part.End), max(r.Seconds, part.Seconds)
-	r.Cells, r.Counts, r.Medians = append(r.Cells, part.Cells...), append(r.Counts, part.Counts...), append(r.Medians, part.Medians...)
+	r.End = max(r.End, part.End)
+	r.Seconds = max(r.Seconds, part.Seconds)
+	r.Cells = append(r.Cells, part.Cells...)
+	r.Counts = append(r.Counts, part.Counts...)
+	r.Medians = append(r.Medians, part.Medians...)
 	r.Silent = append(r.Silent, part.Silent...)
 	if len(part.Silent) > 0 {
 		s.turn++
@@ -75,19 +81,20 @@ func (s *survey) add(from string, part *wire.CellSpeedsReply) {
 	s.finish()
 }
 
-func (s *survey) expire(now node.Now) {
-	if len(s.asked) == 0 || now.Mono-s.askedAt < surveyTimeout {
+func (s *cellSpeeds) expire(now node.Now) {
+	if len(s.asked) == 0 || now.Mono-s.askedAt < cellSpeedsTimeout {
 		return
 	}
 	for _, t := range s.asked {
 		s.result.Silent = append(s.result.Silent, t.Homes...)
 	}
 	slices.Sort(s.result.Silent)
-	s.asked, s.turn = nil, s.turn+1
+	s.asked = nil
+	s.turn = s.turn + 1
 	s.finish()
 }
 
-func (s *survey) finish() {
+func (s *cellSpeeds) finish() {
 	if len(s.asked) > 0 {
 		return
 	}

@@ -1,4 +1,4 @@
-// Numbers and answers, put as people would say them.
+// Formats numbers and answers for people to read.
 
 import { unit } from "./state.js";
 
@@ -16,7 +16,7 @@ export function band({ low_mps, high_mps }) {
   return `surely ${(Math.floor(10 * fromMPS(low_mps)) / 10).toFixed(1)} to ${(Math.ceil(10 * fromMPS(high_mps)) / 10).toFixed(1)}`;
 }
 
-export const whole = (n) => Math.round(n).toLocaleString("en");
+export const formatInt = (n) => Math.round(n).toLocaleString("en");
 export const counted = (n, thing) => `${n.toLocaleString("en")} ${thing}${n === 1 ? "" : "s"}`;
 export const percent = (part) => `${Math.round(100 * part)}%`;
 export const hundredths = (part) => Number((100 * part).toPrecision(12));
@@ -66,7 +66,7 @@ const NUMBERLESS = {
   incomplete: {
     title: "Incomplete", tone: "warn", colour: "#d98200",
     why: ({ covered, missing }) =>
-      `Only ${Math.floor(100 * covered)}% of this window is accounted for, so any speed would be a guess.` +
+      `Only ${Math.floor(100 * covered)}% of this window is covered, so any speed would be a guess.` +
       (missing?.length ? ` Waiting for ${stations(missing)}.` : ""),
   },
   gap: { title: "No answer", tone: "bad", colour: "#c8321f", why: ({ reason }) => `${capital(reason ?? "none came")}.` },

@@ -17,7 +17,7 @@ const (
 // A Notification says that an alert fires or is resolved. A list of them is what Alertmanager takes at
 // /api/v2/alerts; it ignores ID and Status, which are for other receivers.
 type Notification struct {
-	ID          string            `json:"id"`     // the same for an episode's every notice, from every gateway
+	ID          string            `json:"id"`     // the same for an episode's every notification, from every gateway
 	Status      string            `json:"status"` // firing or resolved
 	Labels      map[string]string `json:"labels"`
 	Annotations map[string]string `json:"annotations"`
@@ -25,51 +25,56 @@ type Notification struct {
 	EndsAt      time.Time         `json:"endsAt,omitzero"` // when resolved
 }
 
-// Firing returns a notice for each of a state's alerts.
+// Firing returns a notification for each of a state's alerts.
 func (r *Rule) Firing(s State) []Notification { return r.Changes(State{}, s) }
 
-// Changes returns the notices that take a receiver from one state to a later one.
-func (r *Rule) Changes(from, to State) (notices []Notification) {
+// Changes returns the notifications that take a receiver from one state to a later one.
+func (r *Rule) Changes(from, to State) (notifications []Notification) {
 	for _, c := range []struct {
 		name     string
 		from, to Episode
 	}{{SpeedAlert, from.Speed, to.Speed}, {NoDataAlert, from.Data, to.Data}} {
 		if c.from.Firing && c.to != c.from {
-			n := r.notice(c.name, c.from, from)
-			n.Status, n.EndsAt = "resolved", time.UnixMilli(max(to.EndMS, c.from.SinceMS)).UTC()
-			notices = append(notices, n)
+			n := r.notification(c.name, c.from, from)
+			n.Status = "resolved"
+			n.EndsAt = time.UnixMilli(max(to.EndMS, c.from.SinceMS)).UTC()
+			notifications = append(notifications, n)
 		}
 		if c.to.Firing && c.to != c.from {
-			notices = append(notices, r.notice(c.name, c.to, to))
+			notifications = append(notifications, r.notification(c.name, c.to, to))
 		}
 	}
-	return notices
+	return notifications
 }
 
-func (r *Rule) notice(name string, e Episode, s State) Notification {
+func (r *Rule) notification(name string, e Episode, s State) Notification {
 	sum := sha256.Sum256(fmt.Appendf(nil, "%q %d %s %d", r.ID, r.CreatedMS, name, e.SinceMS))
 	n := Notification{
 		ID: fmt.Sprintf("%x", sum[:12]), Status: "firing", StartsAt: time.UnixMilli(e.SinceMS).UTC(),
 		Labels: map[string]string{}, Annotations: map[string]string{},
 	}
 	maps.Copy(n.Labels, r.Labels)
-	n.Labels["alertname"], n.Labels["rule"], n.Labels["query"] = name, r.ID, r.Query
+	n.Labels["alertname"] = name
+	n.Labels["rule"] = r.ID
+	n.Labels["query"] = r.Query
 	n.Annotations["id"] = n.ID
 	if name == NoDataAlert {
-		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be judged", r.Query, r.ID)
+		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", r.Query, r.ID)
 		return n
 	}
-	side, threshold := "below", r.BelowMPS
+	side := "below"
+	threshold := r.BelowMPS
 	if threshold == nil {
-		side, threshold = "above", r.AboveMPS
+		side = "above"
+		threshold = r.AboveMPS
 	}
-	n.Annotations["summary"] = fmt.Sprintf("p%.10g of %s is %s, %s %s", 100*r.Quantile, r.Query, inWords(s.Value.SpeedMPS), side, inWords(*threshold))
+	n.Annotations["summary"] = fmt.Sprintf("p%.10g of %s is %s, %s %s", 100*r.Quantile, r.Query, formatSpeed(s.Value.SpeedMPS), side, formatSpeed(*threshold))
 	n.Annotations["speed_mps"] = strconv.FormatFloat(s.Value.SpeedMPS, 'f', -1, 64)
 	n.Annotations["low_mps"] = strconv.FormatFloat(s.Value.LowMPS, 'f', -1, 64)
 	n.Annotations["high_mps"] = strconv.FormatFloat(s.Value.HighMPS, 'f', -1, 64)
 	return n
 }
 
-func inWords(mps float64) string {
+func formatSpeed(mps float64) string {
 	return fmt.Sprintf("%.1f km/h (%.1f mph)", mps*3.6, mps*3600/1609.344)
 }

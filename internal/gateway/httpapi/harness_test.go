@@ -27,11 +27,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// epoch is the cluster's time, which stands still unless an answer moves it. Tests name seconds from it.
-const epoch reading.Second = 1_800_000_000
+// testStart is the cluster's time, which stands still unless an answer moves it. Tests count seconds from it.
+const testStart reading.Second = 1_800_000_000
 
-// A rig is real gateways around a scripted leader and merger.
-type rig struct {
+// A harness is real gateways around a scripted leader and merger.
+type harness struct {
 	t        testing.TB
 	webhooks alert.Allowlist
 	root     access.Digest // for the gateways that start from now on; empty for open ones
@@ -52,7 +52,7 @@ type host struct {
 	view    view.View
 	updates chan *view.Update
 	frozen  atomic.Bool   // its connections stay open, and carry nothing more
-	cut     bool          // it hears no merger
+	cut     bool          // it receives from no merger
 	later   time.Duration // how far its time has been moved on
 }
 
@@ -64,24 +64,24 @@ func (h *host) Do(f func(node.Now)) {
 	f(node.Now{Mono: time.Minute + h.later})
 }
 
-func newRig(t testing.TB, gateways int, webhooks ...string) *rig {
-	r := &rig{t: t}
+func newHarness(t testing.TB, gateways int, webhooks ...string) *harness {
+	r := &harness{t: t}
 	r.webhooks, _ = alert.Allow(webhooks)
-	r.leader = httptest.NewServer(http.HandlerFunc(r.lead))
+	r.leader = httptest.NewServer(http.HandlerFunc(r.serveLeader))
 	t.Cleanup(r.leader.Close)
 	u := &view.Update{Cluster: &view.Cluster{City: city.File{
 		BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}, RetentionS: 600,
 	}}}
 	u.Nodes.Put = map[string]view.Node{"merger": {Role: view.Merger}, "leader": {Role: view.Coordinator, HTTP: r.leader.URL}}
 	r.commit(u)
-	r.say()
+	r.send()
 	for range gateways {
 		r.start()
 	}
 	return r
 }
 
-func (r *rig) start() *host {
+func (r *harness) start() *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	ctx := r.t.Context()
 	h.Server = New(ctx, h, Options{Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks})
@@ -93,7 +93,7 @@ func (r *rig) start() *host {
 	r.t.Cleanup(h.kill)
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	h.see(r.view.Snapshot())
+	h.applyView(r.view.Snapshot())
 	for _, b := range r.batches {
 		h.Do(func(now node.Now) { h.Receive(now, "merger", b) })
 	}
@@ -103,7 +103,7 @@ func (r *rig) start() *host {
 			select {
 			case u := <-h.updates:
 				time.Sleep(5 * time.Millisecond)
-				h.see(u)
+				h.applyView(u)
 			case <-ctx.Done():
 				return
 			}
@@ -112,7 +112,7 @@ func (r *rig) start() *host {
 	return h
 }
 
-func (h *host) see(u *view.Update) {
+func (h *host) applyView(u *view.Update) {
 	h.Do(func(now node.Now) {
 		own := *u
 		h.view.Apply(&own)
@@ -140,15 +140,16 @@ func (f freezer) Write(b []byte) (int, error) {
 	return f.ResponseWriter.Write(b)
 }
 
-func (r *rig) commit(u *view.Update) {
-	u.Since, u.Revision = r.view.Revision, r.view.Revision+1
+func (r *harness) commit(u *view.Update) {
+	u.Since = r.view.Revision
+	u.Revision = r.view.Revision + 1
 	r.view.Apply(u)
 	for _, h := range r.gateways {
 		h.updates <- u
 	}
 }
 
-func (r *rig) lead(w http.ResponseWriter, request *http.Request) {
+func (r *harness) serveLeader(w http.ResponseWriter, request *http.Request) {
 	body, _ := io.ReadAll(request.Body)
 	in, err := control.Decode[control.Request](body)
 	if err != nil {
@@ -177,7 +178,7 @@ func (r *rig) lead(w http.ResponseWriter, request *http.Request) {
 	cbor.NewEncoder(w).Encode(out)
 }
 
-func (r *rig) putQueries(queries []view.Query) (puts []control.PutResult) {
+func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
 	u := &view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
 	for i, q := range queries {
 		old, exists := r.view.Queries[q.ID]
@@ -188,7 +189,7 @@ func (r *rig) putQueries(queries []view.Query) (puts []control.PutResult) {
 		if q.Key = uint64(r.view.Revision)<<20 + uint64(i); exists {
 			q = old
 		} else if !q.Once {
-			q.FirstEnd = epoch + reading.Second(q.Refresh)
+			q.FirstEnd = testStart + reading.Second(q.Refresh)
 		}
 		u.Queries.Put[q.ID] = q
 		puts = append(puts, control.PutResult{IsNew: !exists, Key: q.Key, FirstEnd: q.FirstEnd})
@@ -197,7 +198,7 @@ func (r *rig) putQueries(queries []view.Query) (puts []control.PutResult) {
 	return puts
 }
 
-func (r *rig) swap(w *control.RecordWrite) *control.Failure {
+func (r *harness) swap(w *control.RecordWrite) *control.Failure {
 	switch now := r.view.Records[w.Key]; {
 	case !bytes.Equal(now, w.Old):
 		return control.ErrConflict
@@ -209,12 +210,13 @@ func (r *rig) swap(w *control.RecordWrite) *control.Failure {
 	return nil
 }
 
-func (r *rig) say(answers ...answer.Answer) {
+func (r *harness) send(answers ...answer.Answer) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	b := &wire.Answers{Run: 1, Number: uint64(len(r.batches)), Oldest: 1, Newest: epoch - 1}
+	b := &wire.Answers{Run: 1, Number: uint64(len(r.batches)), Oldest: 1, Newest: testStart - 1}
 	for _, a := range answers {
-		b.Answers, b.Newest = a.Append(b.Answers), max(b.Newest, a.End-1)
+		b.Answers = a.Append(b.Answers)
+		b.Newest = max(b.Newest, a.End-1)
 	}
 	r.batches = append(r.batches, b)
 	for _, h := range r.gateways {
@@ -233,16 +235,16 @@ func (h *host) cutOff() {
 }
 
 // ok is an answer to a query of one quantile.
-func (r *rig) ok(id string, end int, speed reading.Speed) answer.Answer {
+func (r *harness) ok(id string, end int, speed reading.Speed) answer.Answer {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return answer.Answer{
-		Query: r.view.Queries[id].Key, End: epoch + reading.Second(end), Observed: 1, Count: 100, Error: 0.005,
+		Query: r.view.Queries[id].Key, End: testStart + reading.Second(end), Observed: 1, Count: 100, Error: 0.005,
 		Values: []answer.Value{{Speed: speed, Low: speed - 5, High: speed + 5}},
 	}
 }
 
-func (r *rig) client(gateways ...int) *client.Client {
+func (r *harness) client(gateways ...int) *client.Client {
 	var urls []string
 	for _, i := range gateways {
 		urls = append(urls, r.gateways[i].web.URL)
@@ -257,7 +259,7 @@ func someQuery() api.Query {
 	return api.Query{Area: api.Box(0, 0, 0.05, 0.05), Quantiles: []float64{0.5}, WindowS: 10, RefreshS: 1, Epsilon: 0.01}
 }
 
-func (r *rig) add(ids ...string) {
+func (r *harness) add(ids ...string) {
 	c := r.client(0)
 	for _, id := range ids {
 		_, err := c.PutQuery(r.t.Context(), id, someQuery())
@@ -266,7 +268,7 @@ func (r *rig) add(ids ...string) {
 }
 
 // request asks the first gateway. Header is names and values in turn.
-func (r *rig) request(method, path, body string, header ...string) *http.Response {
+func (r *harness) request(method, path, body string, header ...string) *http.Response {
 	request, err := http.NewRequestWithContext(r.t.Context(), method, r.gateways[0].web.URL+path, strings.NewReader(body))
 	r.must(err)
 	for i := 0; i < len(header); i += 2 {
@@ -278,13 +280,13 @@ func (r *rig) request(method, path, body string, header ...string) *http.Respons
 	return response
 }
 
-func (r *rig) text(response *http.Response) string {
+func (r *harness) text(response *http.Response) string {
 	text, err := io.ReadAll(response.Body)
 	r.must(err)
 	return string(text)
 }
 
-func (r *rig) must(err error) {
+func (r *harness) must(err error) {
 	r.t.Helper()
 	if err != nil {
 		r.t.Fatal(err)

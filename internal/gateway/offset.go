@@ -26,11 +26,11 @@ func (p Position) of(key uint64) reading.Second {
 // Position returns how far the event's own query has been read. It says nothing of a later query under the same id.
 func (e *Event) Position() Position { return Position{After: e.Answer.End, Key: e.Query.Key} }
 
-// A Offset is a place in a stream from which any gateway can go on without missing a window.
+// An Offset is a point in a stream from which any gateway can resume without missing a window.
 //
-// A position moves on without the queries that have been deleted. A gateway that has not heard of a deletion
-// would take that query up again after a hole, and it cannot tell which one it is. So it goes back to where
-// the stream began, which costs only repeats, and none to a subscriber that gives each query's own place.
+// A position advances without the queries that have been deleted. A gateway that does not yet know of a deletion would resume that
+// query with windows missing, and it cannot tell which query it is. So it goes back to where the stream began. That only causes
+// repeats, and none for a subscriber that gives a position for each query.
 type Offset struct {
 	Position
 	// Position holds for views from this revision on, and Origin for older ones. With 0, Position holds for all.
@@ -38,21 +38,21 @@ type Offset struct {
 	Origin   Position
 }
 
-// positionFor returns where a gateway goes on whose view is at the given revision.
-func (m Offset) positionFor(revision int64) Position {
-	if revision < m.Revision {
-		return m.Origin
+// positionFor returns where a gateway resumes if its view is at the given revision.
+func (o Offset) positionFor(revision int64) Position {
+	if revision < o.Revision {
+		return o.Origin
 	}
-	return m.Position
+	return o.Position
 }
 
 // origin returns the position that holds for any view.
-func (m Offset) origin() Position { return m.positionFor(0) }
+func (o Offset) origin() Position { return o.positionFor(0) }
 
-// Append adds the mark's text, which is an event's id: its numbers with dashes between them, less any zeros at the end.
-func (m Offset) Append(b []byte) []byte {
-	b = strconv.AppendInt(b, m.After.Millis(), 10)
-	rest := []uint64{m.Key, uint64(m.Revision), uint64(m.Origin.After.Millis()), m.Origin.Key}
+// Append adds the offset as text, which is an event's id: its numbers with dashes between them, without trailing zeros.
+func (o Offset) Append(b []byte) []byte {
+	b = strconv.AppendInt(b, o.After.Millis(), 10)
+	rest := []uint64{o.Key, uint64(o.Revision), uint64(o.Origin.After.Millis()), o.Origin.Key}
 	for len(rest) > 0 && rest[len(rest)-1] == 0 {
 		rest = rest[:len(rest)-1]
 	}
@@ -62,7 +62,7 @@ func (m Offset) Append(b []byte) []byte {
 	return b
 }
 
-// ParseOffset reads a mark's text.
+// ParseOffset reads the text that Append writes.
 func ParseOffset(text string) (Offset, error) {
 	var n [5]uint64
 	for i, field := range strings.SplitN(text, "-", len(n)) {

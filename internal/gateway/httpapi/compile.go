@@ -18,9 +18,9 @@ import (
 )
 
 const (
-	maxIDLength    = 200
-	usualPatienceS = 5.0
-	maxAreaCost    = 2_000_000 // about 32 MB at each merger
+	maxIDLength      = 200
+	defaultPatienceS = 5.0
+	maxAreaCost      = 2_000_000 // about 32 MB at each merger
 )
 
 func checkID(field, id string) error {
@@ -52,12 +52,12 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 		return view.Query{}, invalid(areaField, "its edges cross over %d cells in all; simplify it", maxAreaCost)
 	}
 	if q.PatienceS == nil {
-		q.PatienceS = new(usualPatienceS)
+		q.PatienceS = new(defaultPatienceS)
 	}
 	request, err := canonical(q)
 	compiled := view.Query{
 		ID: id, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
-		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: leastSpeed(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
+		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
 	}
 	compiled.Cost = costOf(&compiled, crossings)
 	return compiled, err
@@ -84,8 +84,8 @@ func checkMillis(field string, ms int64) error {
 	return nil
 }
 
-// leastSpeed is the slowest saved speed that is not slower than mps.
-func leastSpeed(mps float64) reading.Speed {
+// minSpeedOf is the slowest speed that can be stored and is not slower than mps.
+func minSpeedOf(mps float64) reading.Speed {
 	speed, _ := reading.SpeedOf(mps)
 	if speed.MPS() < mps {
 		speed++

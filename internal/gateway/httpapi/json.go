@@ -21,9 +21,10 @@ func unmarshal(text []byte, v any) error {
 	return err
 }
 
-// withPlainIntegers respells the whole numbers of well-formed JSON.
+// withPlainIntegers rewrites numbers such as 5.0 and 5e0 as 5 in well-formed JSON.
 func withPlainIntegers(text []byte) (plain []byte) {
-	d, copied := jsontext.NewDecoder(bytes.NewReader(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true)), 0
+	d := jsontext.NewDecoder(bytes.NewReader(text), jsontext.AllowDuplicateNames(true), jsontext.AllowInvalidUTF8(true))
+	copied := 0
 	for {
 		token, err := d.ReadToken()
 		if err != nil {
@@ -32,9 +33,11 @@ func withPlainIntegers(text []byte) (plain []byte) {
 		if token.Kind() != '0' {
 			continue
 		}
-		spelt, end := token.String(), int(d.InputOffset())
+		spelt := token.String()
+		end := int(d.InputOffset())
 		if x, _ := strconv.ParseFloat(spelt, 64); x == math.Trunc(x) && math.Abs(x) <= 1<<53 {
-			plain, copied = strconv.AppendInt(append(plain, text[copied:end-len(spelt)]...), int64(x), 10), end
+			plain = strconv.AppendInt(append(plain, text[copied:end-len(spelt)]...), int64(x), 10)
+			copied = end
 		}
 	}
 }

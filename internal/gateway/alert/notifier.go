@@ -16,16 +16,16 @@ const (
 	// RepeatEvery is how often a firing alert is sent again. Alertmanager forgets one that it has not heard of for five minutes.
 	RepeatEvery = time.Minute
 
-	postTimeout = 10 * time.Second
-	firstRetry  = 500 * time.Millisecond
-	lastRetry   = 30 * time.Second
-	maxWaiting  = 64
+	postTimeout  = 10 * time.Second
+	firstRetry   = 500 * time.Millisecond
+	longestRetry = 30 * time.Second
+	maxWaiting   = 64
 )
 
 // webhooks follows no redirect, which could lead anywhere.
 var webhooks = &http.Client{Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
-// A Notifier delivers one rule's notices in order, and tries again until they are taken.
+// A Notifier delivers one rule's notifications in order, and retries until the webhook accepts them.
 type Notifier struct {
 	url     string
 	allowed Allowlist
@@ -36,19 +36,19 @@ type Notifier struct {
 	failure error
 }
 
-// NewNotifier returns a courier for a webhook. It delivers while Run runs.
+// NewNotifier returns a notifier for a webhook. It delivers while Run runs.
 func NewNotifier(url string, allowed Allowlist) *Notifier {
 	return &Notifier{url: url, allowed: allowed, wake: make(chan struct{}, 1)}
 }
 
-// Send queues notices without blocking. One that still waits is brought up to date, and when too many wait the oldest is dropped.
-func (c *Notifier) Send(notices []Notification) {
-	if c.url == "" || len(notices) == 0 {
+// Send queues notifications without blocking. One that still waits is brought up to date, and when too many wait the oldest is dropped.
+func (c *Notifier) Send(notifications []Notification) {
+	if c.url == "" || len(notifications) == 0 {
 		return
 	}
 	c.mu.Lock()
 	defer c.mu.Unlock()
-	for _, n := range notices {
+	for _, n := range notifications {
 		c.waiting = append(slices.DeleteFunc(c.waiting, func(old *Notification) bool { return old.ID == n.ID && old.Status == n.Status }), &n)
 	}
 	c.waiting = slices.Delete(c.waiting, 0, max(0, len(c.waiting)-maxWaiting))
@@ -73,7 +73,7 @@ func (c *Notifier) Run(ctx context.Context) {
 		case <-ctx.Done():
 			return
 		}
-		for pause := firstRetry; c.deliver(ctx) != nil; pause = min(2*pause, lastRetry) {
+		for pause := firstRetry; c.deliver(ctx) != nil; pause = min(2*pause, longestRetry) {
 			select {
 			case <-time.After(pause):
 			case <-ctx.Done():
@@ -83,7 +83,7 @@ func (c *Notifier) Run(ctx context.Context) {
 	}
 }
 
-// deliver posts what waits, one notice at a time: a receiver need not keep the order within a list.
+// deliver posts what waits, one notification at a time: a receiver need not keep the order within a list.
 func (c *Notifier) deliver(ctx context.Context) error {
 	for {
 		c.mu.Lock()

@@ -1,0 +1,104 @@
+package gateway
+
+import (
+	"encoding/binary"
+	"math"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A state is how much is known of a window. It only ever rises.
+type state uint8
+
+const (
+	unanswered state = iota
+	held             // a merger has answered incomplete, and a better answer may still come
+
+	// Subscribers can read a window that is in any of these states.
+	expired // it may have been answered while the gateway was away, but no merger has it any more
+	gap
+	incomplete
+	ok
+	empty
+	withheld
+)
+
+func (s state) settled() bool  { return s >= expired }
+func (s state) complete() bool { return s >= ok }
+
+// An entry is one window's bytes in a ring. Five minutes of 100,000 queries are 30 million windows, so they are packed into bytes,
+// which the garbage collector does not scan.
+//
+//	        0      1 to 7              8 to 15   16 to 19   20 on
+//	ok      state  count               error     observed   speed, low and high of each quantile
+//	held    state  list, held since    covered   merger     confirmed
+type entry []byte
+
+var le = binary.LittleEndian
+
+func entrySize(quantiles int) int { return 20 + 6*max(1, quantiles) }
+
+func (w entry) state() state { return state(w[0]) }
+
+func (w entry) putComplete(a *answer.Answer) {
+	le.PutUint32(w[16:], answer.Unobserved(a.Observed))
+	switch a.Status {
+	case answer.Empty:
+		w[0] = byte(empty)
+	case answer.Withheld:
+		w[0] = byte(withheld)
+	default:
+		le.PutUint64(w, a.Count<<8|uint64(ok))
+		le.PutUint64(w[8:], math.Float64bits(a.Error))
+		for i, v := range a.Values {
+			at := w[20+6*i:]
+			le.PutUint16(at, uint16(v.Speed))
+			le.PutUint16(at[2:], uint16(v.Low))
+			le.PutUint16(at[4:], uint16(v.High))
+		}
+	}
+}
+
+func (w entry) observed() float64 { return answer.Observed(le.Uint32(w[16:])) }
+
+func (w entry) readOK(a *answer.Answer) {
+	a.Count = le.Uint64(w) >> 8
+	a.Error = w.fraction()
+	for at := w[20:]; len(at) >= 6; at = at[6:] {
+		a.Values = append(a.Values, answer.Value{
+			Speed: reading.Speed(le.Uint16(at)), Low: reading.Speed(le.Uint16(at[2:])), High: reading.Speed(le.Uint16(at[4:])),
+		})
+	}
+}
+
+// putIncomplete stores the covered fraction, and the index in windowRing.lists of the missing stations.
+func (w entry) putIncomplete(covered float64, list int) {
+	le.PutUint16(w[2:], uint16(list))
+	le.PutUint64(w[8:], math.Float64bits(covered))
+}
+
+func (w entry) list() int         { return int(le.Uint16(w[2:])) }
+func (w entry) fraction() float64 { return math.Float64frombits(le.Uint64(w[8:])) }
+
+// hold records which merger first answered incomplete, and when. The milliseconds wrap around, but their differences stay right.
+func (w entry) hold(mono time.Duration, from mergerID) {
+	w[0] = byte(held)
+	w[20] = 0
+	le.PutUint32(w[4:], uint32(mono.Milliseconds()))
+	le.PutUint32(w[16:], uint32(from))
+}
+
+// confirm records that a second merger has also answered incomplete.
+func (w entry) confirm(from mergerID) {
+	if from != mergerID(le.Uint32(w[16:])) {
+		w[20] = 1
+	}
+}
+
+func (w entry) confirmed() bool { return w[20] == 1 }
+
+func (w entry) heldFor(mono time.Duration) time.Duration {
+	return time.Duration(uint32(mono.Milliseconds())-le.Uint32(w[4:])) * time.Millisecond
+}

@@ -1,0 +1,204 @@
+package gateway
+
+import (
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// keepSeconds is how long a window stays after the last moment at which it can be settled: five minutes and a margin.
+const keepSeconds = limits.GatewayRetentionSeconds
+
+// A windowRing is a ring buffer of a query's recent windows, each identified by its end.
+type windowRing struct {
+	Query       // not a pointer, which would be one more cache miss for each answer
+	index   int // in Gateway.rings
+	deleted bool
+	wait    int64 // milliseconds from a window's end to the end of its patience
+
+	entries  []byte
+	size     int // of an entry
+	capacity int
+	lists    []missingList
+
+	oldest   reading.Second // the ring holds the windows from this one on
+	open     reading.Second // the first of them that is not settled
+	newest   reading.Second // the last that is settled
+	answered reading.Second // the last that any merger has answered
+	last     reading.Second // the last that there will ever be
+
+	cursors []*cursor
+}
+
+// A missingList is shared by all of a ring's incomplete windows that miss the same stations. It is never changed, only replaced.
+type missingList struct {
+	stations []city.StationID
+	lastUse  reading.Second
+}
+
+func newWindowRing(q Query, grace int64) *windowRing {
+	// No answer can come before the seal, however little patience the query has.
+	r := &windowRing{Query: q, wait: q.Wait(grace), size: entrySize(len(q.Quantiles)), oldest: q.FirstEnd, open: q.FirstEnd}
+	r.capacity = (keepSeconds+int(r.wait/1000))/q.Refresh + 2
+	r.last = math.MaxInt64 / 2000 // never, yet small enough to convert to milliseconds
+	if q.Once {
+		r.capacity = 1
+		r.last = q.FirstEnd
+	}
+	r.entries = make([]byte, r.capacity*r.size)
+	return r
+}
+
+// step is the time from one window's end to the next.
+func (r *windowRing) step() reading.Second { return reading.Second(r.Refresh) }
+
+// after returns the query's first window that ends after s.
+func (r *windowRing) after(s reading.Second) reading.Second {
+	if s < r.FirstEnd {
+		return r.FirstEnd
+	}
+	return s - (s-r.FirstEnd)%r.step() + r.step()
+}
+
+// deadline is when a window's patience ends.
+func (r *windowRing) deadline(end reading.Second) int64 { return max(end.Millis(), r.Created) + r.wait }
+
+// beyond is the first window that the ring has no entry for yet.
+func (r *windowRing) beyond() reading.Second { return r.oldest + reading.Second(r.capacity)*r.step() }
+
+func (r *windowRing) entry(end reading.Second) entry {
+	at := int((end-r.FirstEnd)/r.step()) % r.capacity * r.size
+	return r.entries[at : at+r.size]
+}
+
+func (r *windowRing) settled(end reading.Second) bool {
+	return end < r.open || end <= r.newest && r.entry(end).state().settled()
+}
+
+// fits reports whether a is about one of the windows that are still kept, and has the query's shape.
+func (r *windowRing) fits(a *answer.Answer) bool {
+	return r.oldest <= a.End && a.End <= r.last && (a.End-r.FirstEnd)%r.step() == 0 &&
+		(a.Status != answer.OK || len(a.Values) == len(r.Quantiles))
+}
+
+// makeRoom drops the oldest windows until the ring has an entry for end.
+func (r *windowRing) makeRoom(end reading.Second) {
+	if end < r.beyond() {
+		return
+	}
+	oldest := end - reading.Second(r.capacity-1)*r.step()
+	for old, stop := r.oldest, min(oldest, r.beyond()); old < stop; old += r.step() {
+		r.entry(old)[0] = byte(unanswered)
+	}
+	r.oldest = oldest
+	if r.open < oldest {
+		r.open = oldest
+		r.advanceOpen()
+	}
+}
+
+// settle stores a complete answer, and reports whether it is the window's first.
+func (r *windowRing) settle(a *answer.Answer) bool {
+	r.makeRoom(a.End)
+	w := r.entry(a.End)
+	if w.state().complete() {
+		return false
+	}
+	w.putComplete(a)
+	r.answered = max(r.answered, a.End)
+	r.newest = max(r.newest, a.End)
+	r.advanceOpen()
+	return true
+}
+
+// hold stores an incomplete answer. Of several, the one that covers most is kept.
+func (r *windowRing) hold(now node.Now, from mergerID, a *answer.Answer) {
+	r.makeRoom(a.End)
+	r.answered = max(r.answered, a.End)
+	w := r.entry(a.End)
+	was := w.state()
+	switch {
+	case was.complete():
+		return
+	case was == unanswered:
+		w.hold(now.Mono, from)
+	case was == held:
+		w.confirm(from)
+	case was < incomplete:
+		w[0] = byte(incomplete)
+	}
+	if was != held && was != incomplete || a.Covered > w.fraction() {
+		w.putIncomplete(a.Covered, r.listOf(a))
+	}
+}
+
+// listOf returns the index in lists of a's missing stations, and adds them if they are new.
+func (r *windowRing) listOf(a *answer.Answer) int {
+	i := slices.IndexFunc(r.lists, func(l missingList) bool { return slices.Equal(l.stations, a.Missing) })
+	if i < 0 {
+		if i = slices.IndexFunc(r.lists, func(l missingList) bool { return l.lastUse < r.oldest }); i < 0 {
+			i = len(r.lists)
+			r.lists = append(r.lists, missingList{})
+		}
+		r.lists[i].stations = slices.Clone(a.Missing)
+	}
+	r.lists[i].lastUse = max(r.lists[i].lastUse, a.End)
+	return i
+}
+
+// close settles a window that has no complete answer.
+func (r *windowRing) close(end reading.Second, as state) {
+	r.entry(end)[0] = byte(as)
+	r.newest = max(r.newest, end)
+	r.advanceOpen()
+}
+
+// advanceOpen is called when a window has been settled or dropped.
+func (r *windowRing) advanceOpen() {
+	for r.open <= r.newest && r.entry(r.open).state().settled() {
+		r.open += r.step()
+	}
+	r.wakeCursors()
+}
+
+// wakeCursors queues the cursors that have something to read.
+func (r *windowRing) wakeCursors() {
+	for _, c := range r.cursors {
+		if !c.queued && c.ready() {
+			c.subscriber.queue(c)
+		}
+	}
+}
+
+// read sets e to a settled window in the ring, reusing e's values.
+func (r *windowRing) read(end reading.Second, e *Event) {
+	*e = Event{Query: &r.Query, Answer: answer.Answer{Query: r.Key, End: end, Values: e.Answer.Values[:0]}}
+	a := &e.Answer
+	w := r.entry(end)
+	if w.state().complete() {
+		a.Observed = w.observed()
+	}
+	switch w.state() {
+	case ok:
+		w.readOK(a)
+	case empty:
+		a.Status = answer.Empty
+	case withheld:
+		a.Status = answer.Withheld
+	case incomplete:
+		a.Status = answer.Incomplete
+		a.Covered = w.fraction()
+		a.Missing = r.lists[w.list()].stations
+	case expired:
+		e.Gap = Expired
+		e.GapFrom = end
+	default:
+		e.Gap = Unanswered
+		e.GapFrom = end
+	}
+}
