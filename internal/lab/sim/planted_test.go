@@ -17,10 +17,10 @@ func bug(name, pkg, after, code string) mutants.Bug {
 var plantedBugs = []mutants.Bug{
 	bug("the-log-is-not-synced", "station/replica/wal", "\n\ts.note(records)", "return nil"),
 	bug("logs-are-cut-before-frames-are-safe", "station/archive", "func (a *Archive) Sync(done func(node.Now, error)) {", "done(node.Now{}, nil); return"),
-	bug("a-member-trusts-its-disk", "station/replica", "needed, silent := witnesses(best), 0", "return best, term, true"),
-	bug("a-superseded-process-is-heard", "station/replica", "func (h *Host) admit(now node.Now, p *peer, in *wire.Raft) bool {",
+	bug("a-member-trusts-its-disk", "station/replica", "needed := recentVoters(sum.best)", "sum.enough = true; return sum"),
+	bug("a-superseded-process-is-heard", "station/replica", "func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {",
 		"if in.Run < p.run { h.raiseRun(now, p, in.Run) }"),
-	bug("one-clock-can-seal", "station/replica", "func (g *Group) Vouched(now node.Now) (int64, bool) {", "return now.Wall, true"),
+	bug("one-clock-can-seal", "station/replica", "func (g *Group) QuorumTime(now node.Now) (int64, bool) {", "return now.Wall, true"),
 	bug("a-loan-includes-saved-readings", "ledger", "from := max(l.handOverFrom(), l.begun, to.Party.First)", "from = max(l.sealed+1, l.begun, to.Party.First)"),
 	bug("a-successor-ignores-a-notice", "station", "m.ledger.Noticed()) // whoever gave that notice may have delivered the frame", "l.closed = l.sealing"),
 	bug("a-notice-binds-without-a-pin", "station/replica", "func (g *Group) MayBePinned(index uint64) bool {", "return true"),
