@@ -22,9 +22,9 @@ import (
 )
 
 type benchCommand struct {
-	Whole    benchRunCommand      `cmd:"" name:"run" default:"withargs" help:"Start a cluster on this machine and measure it. This is the default; see \"bench run --help\" for its flags."`
+	Local    benchRunCommand      `cmd:"" name:"run" default:"withargs" help:"Start a cluster on this machine and measure it. This is the default; see \"bench run --help\" for its flags."`
 	CityFile benchCityFileCommand `cmd:"" help:"Print a made-up city file, for a cluster on many machines."`
-	Part     benchPartCommand     `cmd:"" help:"Play one part of a run against a cluster that is running, and write its record."`
+	Part     benchPartCommand     `cmd:"" help:"Run one part of a run against a cluster that is running, and write its record."`
 	Combine  benchCombineCommand  `cmd:"" help:"Check the records of all parts, and report."`
 }
 
@@ -54,7 +54,7 @@ type loadFlags struct {
 	Rate      int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
 	Queries   int        `group:"Changing the load" help:"Number of standing queries."`
 	Seconds   int        `group:"Changing the load" default:"120" help:"Length of the run."`
-	Churn     int        `group:"Changing the load" default:"2" help:"Queries that come, and that go, each second."`
+	Churn     int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
 	AreaCells float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
 	Window    flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
 	Epsilon   *float64   `group:"Changing the load" help:"Give every query this bound."`
@@ -75,13 +75,13 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	return p, p.Validate()
 }
 
-// reportFlags say how a report is given.
+// reportFlags say how a report is printed.
 type reportFlags struct {
 	JSON bool `help:"Print the report as one line of JSON, and nothing after it."`
 }
 
-// give prints a report, and returns an error if the run is void.
-func (f reportFlags) give(r *bench.Report) error {
+// print prints a report, and returns an error if the run is void.
+func (f reportFlags) print(r *bench.Report) error {
 	if !f.JSON {
 		r.Print(os.Stdout)
 		return r.Err()
@@ -114,7 +114,7 @@ type benchRunCommand struct {
 	Gateways       int               `group:"Changing the cluster" default:"2" help:"Number of gateways."`
 	Plan           string            `group:"Changing the cluster" enum:",off,fractions,full" default:"" help:"What the planner may do for a hot station: off, fractions or full."`
 	RollingRestart bool              `group:"Changing the cluster" help:"Stop and start every node in turn during the run."`
-	StationCores   []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are dealt to the stations in turn."`
+	StationCores   []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are assigned to the stations in turn."`
 	StationMbit    []float64         `group:"Changing the cluster" placeholder:"MBIT" help:"Limit each station's uplink, likewise."`
 	TLS            bool              `group:"Changing the cluster" help:"Use TLS on every connection."`
 	NoTokens       bool              `group:"Changing the cluster" help:"Ask for no tokens, which an older --node-binary may not know of."`
@@ -139,7 +139,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	defer cleanUp()
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
-		Roadside: bench.Roadside{Cores: c.StationCores, Mbit: c.StationMbit}, Roll: c.RollingRestart,
+		StationLimits: bench.StationLimits{Cores: c.StationCores, Mbit: c.StationMbit}, RollingRestart: c.RollingRestart,
 		Cluster: cluster.Config{
 			City: place, Dir: c.Dir, Mergers: c.Mergers, Gateways: c.Gateways, Binary: c.NodeBinary, Args: c.nodeArgs,
 			Security: cluster.Security{TLS: c.TLS, NoTokens: c.NoTokens},
@@ -148,7 +148,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.give(report)
+	return c.print(report)
 }
 
 func (c *benchRunCommand) nodeArgs(n cluster.Node) []string {
@@ -170,9 +170,9 @@ func (c *benchCityFileCommand) Run() error {
 }
 
 type benchPartCommand struct {
-	Profile string `default:"city" enum:"town,city,stadium,crash,region" help:"The load. With crash, the faults are yours to make."`
+	Profile string `default:"city" enum:"town,city,stadium,crash,region" help:"The load. With crash, the faults are yours to inject."`
 	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts and new for each run."`
-	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" deals them, and follow that part of the queries. Without it, only watch the nodes in --dir."`
+	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" divides them, and subscribe to that part of the queries. Without it, only watch the nodes in --dir."`
 	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`
 	Used    bool   `help:"The cluster has older readings, so check only windows that lie within the run."`
 	loadFlags
@@ -180,50 +180,50 @@ type benchPartCommand struct {
 }
 
 func (c *benchPartCommand) Run(ctx context.Context) (err error) {
-	player, began := &bench.Player{Progress: os.Stdout}, time.Now()
-	if err := c.cast(ctx, player); err != nil {
+	runner, began := &bench.Runner{Progress: os.Stdout}, time.Now()
+	if err := c.configure(ctx, runner); err != nil {
 		return err
 	}
-	defer player.Close()
-	if err := player.Prepare(ctx); err != nil {
+	defer runner.Close()
+	if err := runner.Prepare(ctx); err != nil {
 		return err
 	}
 	fmt.Printf("Ready after %.1f s, and waiting for the other parts.\n", time.Since(began).Seconds())
-	start, err := player.Muster(ctx)
+	start, err := runner.AwaitStart(ctx)
 	if err != nil {
 		return err
 	}
 	fmt.Printf("The run starts at %s.\n", time.UnixMilli(start.Millis()).Format(time.TimeOnly))
-	record, err := player.Play(ctx, start)
+	record, err := runner.Run(ctx, start)
 	if err != nil {
 		return err
 	}
-	defer player.Tidy(ctx)
+	defer runner.DeleteQueries(ctx)
 	return record.Write(c.Out)
 }
 
-// cast tells a player what the flags say.
-func (c *benchPartCommand) cast(ctx context.Context, player *bench.Player) (err error) {
+// configure sets up a runner from the flags.
+func (c *benchPartCommand) configure(ctx context.Context, runner *bench.Runner) (err error) {
 	if manifest, err := cluster.ReadManifest(c.Dir); err == nil {
-		player.Nodes = manifest.Nodes
+		runner.Nodes = manifest.Nodes
 	} else if c.Part == "" || !errors.Is(err, fs.ErrNotExist) {
 		return fmt.Errorf("finding the nodes to watch: %w", err)
 	}
 	stations := city.GroupSize
-	if player.Cluster, err = c.Options(); err != nil {
+	if runner.Cluster, err = c.Options(); err != nil {
 		return err
 	}
-	if part := &player.Part; c.Part != "" {
+	if part := &runner.Part; c.Part != "" {
 		if _, err := fmt.Sscanf(c.Part, "%d/%d", &part.Index, &part.Count); err != nil || part.Index < 0 || part.Index >= part.Count {
 			return errors.New("--part: want I/N with I from 0 to N-1, such as 3/40")
 		}
-		if player.Target, err = bench.Discover(ctx, player.Cluster); err != nil {
+		if runner.Target, err = bench.Discover(ctx, runner.Cluster); err != nil {
 			return err
 		}
-		stations = len(player.Target.URLs)
+		stations = len(runner.Target.URLs)
 	}
-	player.Profile, err = c.profile(c.Profile, stations, c.Seed)
-	player.Profile.Used = c.Used
+	runner.Profile, err = c.profile(c.Profile, stations, c.Seed)
+	runner.Profile.Used = c.Used
 	return err
 }
 
@@ -249,5 +249,5 @@ func (c *benchCombineCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	return c.give(report)
+	return c.print(report)
 }

@@ -19,12 +19,12 @@ const smallCity = " --stations 4 --grace-ms 1500 "
 
 const briefLoad = " --rate 4000 --queries 30 --seconds 5 --seed 1 "
 
-// sound checks all of a report that does not depend on the machine's speed.
-func sound(t *testing.T, r *bench.Report) {
+// checkReport checks all of a report that does not depend on the machine's speed.
+func checkReport(t *testing.T, r *bench.Report) {
 	t.Helper()
 	died := slices.ContainsFunc(r.VoidBecause, func(why string) bool { return strings.Contains(why, "died") })
-	if r.Wrong > 0 || r.Checked == 0 || r.Fates.Saved == 0 || died {
-		t.Errorf("checked %d, saved %d, void because %q: %v", r.Checked, r.Fates.Saved, r.VoidBecause, r.Result.Err())
+	if r.Wrong > 0 || r.Checked == 0 || r.Outcomes.Saved == 0 || died {
+		t.Errorf("checked %d, saved %d, void because %q: %v", r.Checked, r.Outcomes.Saved, r.VoidBecause, r.Result.Err())
 	}
 	if runtime.GOOS == "linux" && (r.Cores.Total == 0 || r.MemoryMB.Stations == 0 || r.StoredBytesPerReading == 0) {
 		t.Errorf("costs are missing: %+v, %+v", r.Cores, r.MemoryMB)
@@ -36,28 +36,28 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 	var report bench.Report
 	run := harness.Launch(t, "bench --json --dir "+t.TempDir()+smallCity+briefLoad)
 	run.LastLine(t, &report)
-	if sound(t, &report); report.Fates.Readings != 20_000 || report.Void == run.ProcessState.Success() {
-		t.Errorf("%d readings; void is %v, with %v", report.Fates.Readings, report.Void, run.ProcessState)
+	if checkReport(t, &report); report.Outcomes.Readings != 20_000 || report.Void == run.ProcessState.Success() {
+		t.Errorf("%d readings; void is %v, with %v", report.Outcomes.Readings, report.Void, run.ProcessState)
 	}
 }
 
 func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 	t.Parallel()
-	town, records := harness.Up(t, ""), t.TempDir()
+	testCluster, records := harness.Up(t, ""), t.TempDir()
 	part := fmt.Sprintf("bench part --profile stadium --checks 0 %s --rate 400", briefLoad)
 	var parts []*harness.Program
 	for i := range 2 {
-		parts = append(parts, harness.Launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(town.API, ","), town.Token, records, i)))
+		parts = append(parts, harness.Launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(testCluster.API, ","), testCluster.Token, records, i)))
 	}
-	for _, p := range append(parts, harness.Launch(t, fmt.Sprintf("%s --dir %s --out %s/nodes", part, town.Dir, records))) {
+	for _, p := range append(parts, harness.Launch(t, fmt.Sprintf("%s --dir %s --out %s/nodes", part, testCluster.Dir, records))) {
 		p.MustSucceed(t)
 	}
 	var report bench.Report
-	harness.Launch(t, fmt.Sprintf("bench combine --json --city %s %s/0 %[2]s/1 %[2]s/nodes", town.CityFile, records)).LastLine(t, &report)
-	if sound(t, &report); report.Parts != 2 || report.Fates.Readings <= 2000 {
-		t.Errorf("%d parts sent %d readings, with a surge", report.Parts, report.Fates.Readings)
+	harness.Launch(t, fmt.Sprintf("bench combine --json --city %s %s/0 %[2]s/1 %[2]s/nodes", testCluster.CityFile, records)).LastLine(t, &report)
+	if checkReport(t, &report); report.Parts != 2 || report.Outcomes.Readings <= 2000 {
+		t.Errorf("%d parts sent %d readings, with a surge", report.Parts, report.Outcomes.Readings)
 	}
-	short := harness.Launch(t, fmt.Sprintf("bench combine --city %s %s/0", town.CityFile, records))
+	short := harness.Launch(t, fmt.Sprintf("bench combine --city %s %s/0", testCluster.CityFile, records))
 	if <-short.Ended; short.ProcessState.Success() || !strings.Contains(short.Errors.String(), "missing") {
 		t.Error("a report was made without one part's record")
 	}
@@ -78,7 +78,7 @@ func oneFrameInFour(change string) []mutants.Edit {
 
 var tooMuchThinning = mutants.Edit{Package: "internal/quantile/sketch", After: "func Budget(count uint64, epsilon float64) uint64 {", Code: "epsilon *= 4"}
 
-var plantedBugs = map[audit.Kind][]mutants.Bug{
+var mutantBugs = map[audit.Kind][]mutants.Bug{
 	audit.WrongCount: {
 		{Name: "dropped-frame", Edits: oneFrameInFour("")},
 		{Name: "doubled-frame", Edits: oneFrameInFour(`
@@ -106,13 +106,13 @@ var plantedBugs = map[audit.Kind][]mutants.Bug{
 	},
 }
 
-func TestBenchCatchesPlantedBugs(t *testing.T) {
+func TestBenchCatchesMutants(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the program is built again, and run five times")
 	}
 	programs := t.TempDir()
-	check(t, mutants.Build(t.Context(), programs, slices.Concat(plantedBugs[audit.WrongCount], plantedBugs[audit.WrongRank])...))
-	for kind, bugs := range plantedBugs {
+	check(t, mutants.Build(t.Context(), programs, slices.Concat(mutantBugs[audit.WrongCount], mutantBugs[audit.WrongRank])...))
+	for kind, bugs := range mutantBugs {
 		for _, bug := range bugs {
 			t.Run(bug.Name, func(t *testing.T) {
 				t.Parallel()
@@ -120,9 +120,9 @@ func TestBenchCatchesPlantedBugs(t *testing.T) {
 				run := harness.Launch(t, "bench --json --dir "+t.TempDir()+" --node-binary "+filepath.Join(programs, bug.Name)+smallCity+briefLoad)
 				run.LastLine(t, &report)
 				if report.Kinds[kind] == 0 || !report.Void || run.ProcessState.Success() {
-					t.Fatalf("no fault of kind %s made the run void: %v, %v", kind, report.Kinds, run.ProcessState)
+					t.Fatalf("no violation of kind %s made the run void: %v, %v", kind, report.Kinds, run.ProcessState)
 				}
-				t.Logf("%d faults in %d answers, such as %v", report.Wrong, report.Checked, report.Examples[0])
+				t.Logf("%d violations in %d answers, such as %v", report.Wrong, report.Checked, report.Examples[0])
 			})
 		}
 	}

@@ -7,9 +7,9 @@ type faultsCommand struct {
 	Seed     uint64   `help:"Seed of the traffic and the faults. By default a new one."`
 	Only     []string `placeholder:"NAME" help:"Inject only these faults. A * stands for anything, as in 'kill-*' or '*-leader'."`
 	List     bool     `help:"List the faults, and stop."`
-	Together int      `default:"3" help:"The most faults that strike at once."`
-	Timed    bool     `help:"Inject faults one at a time, and check the promises of speed too. The machine needs cores to spare."`
-	JSON     bool     `help:"Print the report as one line of JSON, and the story to standard error."`
+	Together int      `default:"3" help:"The most faults that are injected at once."`
+	Timed    bool     `help:"Inject faults one at a time, and check the latency guarantees too. The machine needs cores to spare."`
+	JSON     bool     `help:"Print the report as one line of JSON, and the progress to standard error."`
 
 	Stations int  `group:"Changing the cluster" default:"9" help:"Number of stations."`
 	Mergers  int  `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
@@ -21,7 +21,7 @@ type faultsCommand struct {
 }
 
 func (*faultsCommand) Help() string {
-	return "Starts a cluster of its own, puts it under load, and kills, pauses and cuts off its nodes, takes their power, and spoils " +
+	return "Starts a cluster of its own, puts it under load, and kills, pauses and cuts off its nodes, cuts their power, and damages " +
 		"their disks and clocks. All that clients send and get is recorded, and checked against each promise in docs/guarantees.md. " +
 		"It needs Linux with user namespaces, /dev/fuse and /dev/net/tun, and touches nothing outside its own namespaces."
 }

@@ -32,19 +32,19 @@ func (c *faultsCommand) Run(ctx context.Context) error {
 	}
 	o := faults.Options{
 		Seed: cmp.Or(c.Seed, 1+rand.Uint64N(1e6)), Faults: c.Faults, Together: c.Together, Only: c.Only, Timed: c.Timed,
-		Stations: c.Stations, Mergers: c.Mergers, Rate: c.Rate, TLS: c.TLS, Binary: c.NodeBinary, Dir: c.Dir, Keep: c.Keep, Story: os.Stdout,
+		Stations: c.Stations, Mergers: c.Mergers, Rate: c.Rate, TLS: c.TLS, Binary: c.NodeBinary, Dir: c.Dir, Keep: c.Keep, Progress: os.Stdout,
 	}
 	if c.Timed {
 		o.Together = 1
 	}
 	if c.JSON {
-		o.Story = os.Stderr
+		o.Progress = os.Stderr
 	}
 	report, err := faults.Run(ctx, o)
 	if err != nil {
 		return err
 	}
-	if report.Print(o.Story); c.JSON {
+	if report.Print(o.Progress); c.JSON {
 		err = json.NewEncoder(os.Stdout).Encode(report)
 	}
 	if report.Wrong > 0 {

@@ -12,7 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/mutants"
 )
 
-var planted = flag.Bool("planted", false, "also show that the faults command catches planted bugs, which takes some minutes")
+var withMutants = flag.Bool("mutants", false, "also show that the faults command catches mutants, which takes some minutes")
 
 func injectFaults(t *testing.T, flags string) (report faults.Report, succeeded bool) {
 	t.Helper()
@@ -31,12 +31,12 @@ func TestPromisesAreKeptThroughFaults(t *testing.T) {
 	// The second blackout strikes files that were made in recovering from the first.
 	report, succeeded := injectFaults(t, "--faults 9 --together 5 --only "+
 		"blackout,blackout,lose-two,empty-disk-station,mute-station,clock-station,pause-leader,kill-merger,power-gateway")
-	if !succeeded || report.Faults != 9 || report.Checked == 0 || report.Fates.Saved == 0 || report.HistorySeconds == 0 {
-		t.Errorf("%d faults, %d readings saved, %d answers checked: %v", report.Faults, report.Fates.Saved, report.Checked, report.Err())
+	if !succeeded || report.Faults != 9 || report.Checked == 0 || report.Outcomes.Saved == 0 || report.HistorySeconds == 0 {
+		t.Errorf("%d faults, %d readings saved, %d answers checked: %v", report.Faults, report.Outcomes.Saved, report.Checked, report.Err())
 	}
 }
 
-// Each bug that faults bring out, the faults that do, and the ways in which it may show.
+// Each bug that only faults expose, the faults that do, and the violations that it may cause.
 var bugsUnderFaults = []struct {
 	mutants.Bug
 	faults string
@@ -66,9 +66,9 @@ var bugsUnderFaults = []struct {
 	},
 }
 
-func TestFaultsBringOutPlantedBugs(t *testing.T) {
-	if !*planted {
-		t.Skip("go test ./cmd/gridline-lab -run FaultsBringOut -planted -v")
+func TestFaultsExposeMutants(t *testing.T) {
+	if !*withMutants {
+		t.Skip("go test ./cmd/gridline-lab -run FaultsExposeMutants -mutants -v")
 	}
 	var bugs []mutants.Bug
 	for _, b := range bugsUnderFaults {

@@ -34,8 +34,8 @@ var openRoutes = []string{
 
 var allRights = []string{api.RightSend, api.RightRead, api.RightManage, api.RightAdminister}
 
-// A visitor tries a cluster's doors.
-type visitor struct {
+// An accessTest tries to reach a cluster's routes and ports, with and without the right credentials.
+type accessTest struct {
 	*harness.Launcher
 	client.Options
 	web     *http.Client
@@ -44,8 +44,8 @@ type visitor struct {
 	without map[string]string // and one with all the others
 }
 
-func knock(t *testing.T, flags string) *visitor {
-	v := &visitor{Launcher: harness.Up(t, "--mqtt "+flags), only: map[string]string{}, without: map[string]string{}}
+func newAccessTest(t *testing.T, flags string) *accessTest {
+	v := &accessTest{Launcher: harness.Up(t, "--mqtt "+flags), only: map[string]string{}, without: map[string]string{}}
 	v.Options, v.root = v.ClientOptions(), v.Connect(t)
 	v.web = &http.Client{Transport: &http.Transport{TLSClientConfig: v.TLS, DisableKeepAlives: true}}
 	for i, right := range allRights {
@@ -55,7 +55,7 @@ func knock(t *testing.T, flags string) *visitor {
 	return v
 }
 
-func (v *visitor) newToken(t *testing.T, name string, rights ...string) string {
+func (v *accessTest) newToken(t *testing.T, name string, rights ...string) string {
 	return strings.TrimSpace(string(harness.Launch(t, "token create --dir "+v.Dir+" "+name+" --rights "+strings.Join(rights, ",")).MustSucceed(t)))
 }
 
@@ -84,19 +84,19 @@ func TestWithoutTLS(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the same is tried with TLS")
 	}
-	knock(t, "").tryTokens(t)
+	newAccessTest(t, "").tryTokens(t)
 }
 
 func TestWithTLS(t *testing.T) {
 	t.Parallel()
-	v := knock(t, "--tls")
+	v := newAccessTest(t, "--tls")
 	v.tryTokens(t)
 	t.Run("only a probe on this machine may do without", v.tryPlainHTTP)
 	t.Run("a node needs its own certificate", v.tryToJoin)
 	t.Run("only coordinators reach etcd, and only gateways control", v.tryCoordinators)
 }
 
-func (v *visitor) tryTokens(t *testing.T) {
+func (v *accessTest) tryTokens(t *testing.T) {
 	t.Run("every route wants its rights", v.tryEveryRoute)
 	t.Run("MQTT wants the right to send", v.tryMQTT)
 	t.Run("revoking a token ends its connections", v.tryRevoking)
@@ -104,7 +104,7 @@ func (v *visitor) tryTokens(t *testing.T) {
 }
 
 // tryEveryRoute asks the nodes what they serve, so a new route is tried without being named here.
-func (v *visitor) tryEveryRoute(t *testing.T) {
+func (v *accessTest) tryEveryRoute(t *testing.T) {
 	var tries sync.WaitGroup
 	defer tries.Wait()
 	for _, n := range slices.Concat(nodesOf(v.Launcher, view.Coordinator), nodesOf(v.Launcher, view.Gateway)[:1], nodesOf(v.Launcher, view.Merger)[:1], nodesOf(v.Launcher, view.Station)[:1]) {
@@ -119,7 +119,7 @@ func (v *visitor) tryEveryRoute(t *testing.T) {
 	}
 }
 
-func (v *visitor) tryRoute(t *testing.T, n cluster.Node, route access.Route) {
+func (v *accessTest) tryRoute(t *testing.T, n cluster.Node, route access.Route) {
 	var tries sync.WaitGroup
 	defer tries.Wait()
 	methods, path := []string{"GET", "POST", "PUT", "DELETE"}, route.Pattern
@@ -157,7 +157,7 @@ func (v *visitor) tryRoute(t *testing.T, n cluster.Node, route access.Route) {
 }
 
 // dialMQTT returns a connection, and the code with which it was greeted.
-func (v *visitor) dialMQTT(t *testing.T, token string) (net.Conn, byte) {
+func (v *accessTest) dialMQTT(t *testing.T, token string) (net.Conn, byte) {
 	conn, err := net.Dial("tcp", nodesOf(v.Launcher, view.Station)[0].MQTT)
 	check(t, err)
 	t.Cleanup(func() { conn.Close() })
@@ -173,7 +173,7 @@ func (v *visitor) dialMQTT(t *testing.T, token string) (net.Conn, byte) {
 	return conn, reply.(*mqtt.ConnackPacket).ReturnCode
 }
 
-func (v *visitor) tryMQTT(t *testing.T) {
+func (v *accessTest) tryMQTT(t *testing.T) {
 	for token, want := range map[string]byte{
 		"": mqtt.ErrRefusedBadUsernameOrPassword, access.NewSecret(): mqtt.ErrRefusedBadUsernameOrPassword,
 		v.without[api.RightSend]: mqtt.ErrRefusedNotAuthorised, v.only[api.RightSend]: mqtt.Accepted,
@@ -186,7 +186,7 @@ func (v *visitor) tryMQTT(t *testing.T) {
 	}
 }
 
-func (v *visitor) tryRevoking(t *testing.T) {
+func (v *accessTest) tryRevoking(t *testing.T) {
 	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
 	defer cancel()
 	options := v.Options
@@ -225,7 +225,7 @@ func (v *visitor) tryRevoking(t *testing.T) {
 	}
 }
 
-func (v *visitor) searchForSecrets(t *testing.T) {
+func (v *accessTest) searchForSecrets(t *testing.T) {
 	for _, secret := range []string{v.Options.Token, v.only[api.RightRead]} {
 		for _, n := range v.Nodes {
 			if found := append(filesWith(n.DataDir, []byte(secret)), filesWith(n.Log, []byte(secret))...); len(found) > 0 || strings.Contains(strings.Join(n.Argv, " "), secret) {
@@ -238,7 +238,7 @@ func (v *visitor) searchForSecrets(t *testing.T) {
 	}
 }
 
-func (v *visitor) tryPlainHTTP(t *testing.T) {
+func (v *accessTest) tryPlainHTTP(t *testing.T) {
 	for _, n := range v.Nodes {
 		for path, want := range map[string]int{"/healthz": 200, "/metrics": 200, access.RoutesPath: 400} {
 			harness.Await(t, n.Name+" answers "+path+" as it should", func() bool {

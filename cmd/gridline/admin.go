@@ -80,7 +80,7 @@ func (c *forgetCommand) Run(ctx context.Context) error {
 	return c.say(map[string]string{"node": c.Node, "state": "forgotten"}, "%s is forgotten.", c.Node)
 }
 
-// awaitSilence gives the leader the few seconds that it takes to miss a node which has only just been stopped.
+// awaitSilence waits the few seconds that the leader needs to notice that a node has stopped.
 func (c *forgetCommand) awaitSilence(ctx context.Context, apiClient *client.Client) {
 	for range 20 {
 		s, _ := apiClient.Status(ctx)

@@ -17,10 +17,10 @@ type alertCommand struct {
 
 type alertAddCommand struct {
 	ID         string            `arg:"" help:"The rule's id."`
-	Query      string            `short:"q" required:"" placeholder:"ID" help:"The query to judge."`
+	Query      string            `short:"q" required:"" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
 	Percentile percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
-	Below      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is surely below this."`
-	Above      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is surely above this."`
+	Below      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is certainly below this."`
+	Above      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is certainly above this."`
 	Hold       flags.Span        `default:"60s" help:"How long that, or a lack of data, must last."`
 	Webhook    string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
 	Label      map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`

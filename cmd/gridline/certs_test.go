@@ -22,14 +22,14 @@ import (
 
 func flagOf(n cluster.Node, flag string) string { return n.Argv[slices.Index(n.Argv, flag)+1] }
 
-// showing returns the settings of a caller that shows a certificate whether or not it is wanted, and checks none.
-func showing(t *testing.T, secrets trust.Secrets, name string) *tls.Config {
+// presenting returns the TLS settings of a caller that presents a certificate whether or not it is asked for, and verifies none.
+func presenting(t *testing.T, secrets trust.Secrets, name string) *tls.Config {
 	pair, err := tls.LoadX509KeyPair(secrets.Of(name).Cert, secrets.Of(name).Key)
 	check(t, err)
 	return &tls.Config{InsecureSkipVerify: true, GetClientCertificate: func(*tls.CertificateRequestInfo) (*tls.Certificate, error) { return &pair, nil }}
 }
 
-func (v *visitor) secrets() trust.Secrets { return trust.Secrets(filepath.Dir(v.CA)) }
+func (v *accessTest) secrets() trust.Secrets { return trust.Secrets(filepath.Dir(v.CA)) }
 
 // foreign makes certificates with the right names, from another authority.
 func foreign(t *testing.T) trust.Secrets {
@@ -52,7 +52,7 @@ func greet(t *testing.T, n cluster.Node, security *tls.Config, name string) {
 	io.Copy(io.Discard, conn)
 }
 
-func (v *visitor) tryToJoin(t *testing.T) {
+func (v *accessTest) tryToJoin(t *testing.T) {
 	n := nodesOf(v.Launcher, view.Merger)[0]
 	spare := t.TempDir()
 	harness.Launch(t, "certs node station-99 --host 127.0.0.1 --authority "+string(v.secrets())+" --out "+spare).MustSucceed(t)
@@ -67,9 +67,9 @@ func (v *visitor) tryToJoin(t *testing.T) {
 	}{
 		{"no TLS", "coordinator-1", nil},
 		{"no certificate", "coordinator-1", &tls.Config{InsecureSkipVerify: true}},
-		{"a foreign certificate", "coordinator-1", showing(t, foreign(t), "coordinator-1")},
-		{"a station's certificate", "coordinator-1", showing(t, trust.Secrets(spare), "station-99")},
-		{"another station's certificate", "station-98", showing(t, trust.Secrets(spare), "station-99")},
+		{"a foreign certificate", "coordinator-1", presenting(t, foreign(t), "coordinator-1")},
+		{"a station's certificate", "coordinator-1", presenting(t, trust.Secrets(spare), "station-99")},
+		{"another station's certificate", "station-98", presenting(t, trust.Secrets(spare), "station-99")},
 	} {
 		before, _ := counts()
 		greet(t, n, c.security, c.name)
@@ -78,13 +78,13 @@ func (v *visitor) tryToJoin(t *testing.T) {
 			t.Fatalf("%s was heard with %s", c.name, c.who)
 		}
 	}
-	greet(t, n, showing(t, trust.Secrets(spare), "station-99"), "station-99")
+	greet(t, n, presenting(t, trust.Secrets(spare), "station-99"), "station-99")
 	if _, heard := counts(); heard == 0 {
 		t.Error("a node with its own certificate was not heard")
 	}
 }
 
-func (v *visitor) tryCoordinators(t *testing.T) {
+func (v *accessTest) tryCoordinators(t *testing.T) {
 	n := nodesOf(v.Launcher, view.Coordinator)[0]
 	etcd, others := flagOf(n, "--etcd-listen"), foreign(t)
 	for _, c := range []struct {
@@ -93,11 +93,11 @@ func (v *visitor) tryCoordinators(t *testing.T) {
 		etcd, control bool
 	}{
 		{"no certificate", &tls.Config{InsecureSkipVerify: true}, false, false},
-		{"a foreign coordinator's", showing(t, others, "coordinator-1"), false, false},
-		{"a foreign gateway's", showing(t, others, "gateway-0"), false, false},
-		{"a station's", showing(t, v.secrets(), "station-0"), false, false},
-		{"a gateway's", showing(t, v.secrets(), "gateway-0"), false, true},
-		{"a coordinator's", showing(t, v.secrets(), "coordinator-1"), true, false},
+		{"a foreign coordinator's", presenting(t, others, "coordinator-1"), false, false},
+		{"a foreign gateway's", presenting(t, others, "gateway-0"), false, false},
+		{"a station's", presenting(t, v.secrets(), "station-0"), false, false},
+		{"a gateway's", presenting(t, v.secrets(), "gateway-0"), false, true},
+		{"a coordinator's", presenting(t, v.secrets(), "coordinator-1"), true, false},
 	} {
 		web := &http.Client{Transport: &http.Transport{TLSClientConfig: c.security, DisableKeepAlives: true}}
 		if status, _ := request(t, web, "GET", "https://"+etcd+"/gridline/image", "", ""); (status != 0) != c.etcd {
@@ -159,7 +159,7 @@ func TestACoordinatorLeadsThroughAnOutsideEtcdOverMutualTLS(t *testing.T) {
 		_, text := request(t, http.DefaultClient, "GET", "http://"+clients+"/healthz", "", "")
 		return strings.Contains(string(text), "waiting to bootstrap")
 	})
-	for _, security := range []*tls.Config{{InsecureSkipVerify: true}, showing(t, theirs, "gateway-0")} {
+	for _, security := range []*tls.Config{{InsecureSkipVerify: true}, presenting(t, theirs, "gateway-0")} {
 		if status, _ := request(t, &http.Client{Transport: &http.Transport{TLSClientConfig: security}}, "GET", etcd+"/version", "", ""); status != 0 {
 			t.Errorf("etcd answers a stranger with %d", status)
 		}

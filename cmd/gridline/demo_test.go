@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
-// startDemo returns once the demo that was asked to use dir is serving in wantDir, and its stations are being heard.
+// startDemo returns once the demo that was asked to use dir is serving in wantDir, and its stations are receiving readings.
 func startDemo(t *testing.T, dir, wantDir string) *harness.Launcher {
 	t.Helper()
 	if testing.Short() {

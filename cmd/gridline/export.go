@@ -56,7 +56,7 @@ func (c *exportCommand) Run(ctx context.Context) error {
 	return c.say(map[string]any{"file": c.Out, "answers": written}, "Wrote %d answers to %s.", written, c.Out)
 }
 
-// open tries the stream first, so that a misspelt id or a wrong token neither makes a file nor costs one.
+// open tries the stream first, so that a misspelt id or a wrong token neither creates a file nor overwrites one.
 func (c *exportCommand) open(ctx context.Context) (*export.Recording, error) {
 	trial, err := c.subscribe(ctx, nil)
 	if err != nil {

@@ -23,49 +23,49 @@ func TestAStationThatWasGivenUpStopsWhenItComesBackAndNoReadingIsLost(t *testing
 // comeBackAfterReplacement leaves readings with one station and the replacement of another, and then lets the
 // replaced process meet the third. All three logs are on these stations, so it is a leader as well as a follower.
 func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
-	const keeper, replaced, laggard = "station-0", "station-1", "station-2"
-	town := harness.Start(t, harness.City(3), nil)
-	town.Signal(replaced, syscall.SIGSTOP)
+	const upToDate, replaced, lagging = "station-0", "station-1", "station-2"
+	testCluster := harness.Start(t, harness.City(3), nil)
+	testCluster.Signal(replaced, syscall.SIGSTOP)
 	folder, address := t.TempDir(), harness.FreeAddress(t)
 	if copyFolder {
-		check(t, os.CopyFS(folder, os.DirFS(town.Node(replaced).DataDir)))
+		check(t, os.CopyFS(folder, os.DirFS(testCluster.Node(replaced).DataDir)))
 	}
-	replacement, err := town.Duplicate(replaced, map[string]string{"--dir": folder, "--http": address, "--listen": "127.0.0.1:0"})
+	replacement, err := testCluster.Duplicate(replaced, map[string]string{"--dir": folder, "--http": address, "--listen": "127.0.0.1:0"})
 	check(t, err)
 	t.Cleanup(func() { replacement.Kill(replaced) })
 	check(t, replacement.AwaitHealthy(t.Context(), replaced))
 
-	town.Signal(laggard, syscall.SIGSTOP)
+	testCluster.Signal(lagging, syscall.SIGSTOP)
 	var saved []client.Reading
-	town.Await("readings to be saved", func() bool {
-		saved = savedBy(t, town, keeper, readingsAtEveryStation(t, town, 1000))
+	testCluster.Await("readings to be saved", func() bool {
+		saved = savedBy(t, testCluster, upToDate, readingsAtEveryStation(t, testCluster, 1000))
 		return len(saved) > 0
 	})
 
 	// Only its peers can tell the old process that it was replaced.
-	signalAll(town, view.Coordinator, syscall.SIGSTOP)
-	town.Kill(keeper)
+	signalAll(testCluster, view.Coordinator, syscall.SIGSTOP)
+	testCluster.Kill(upToDate)
 	replacement.Kill(replaced)
-	town.Signal(replaced, syscall.SIGCONT)
-	town.Signal(laggard, syscall.SIGCONT)
+	testCluster.Signal(replaced, syscall.SIGCONT)
+	testCluster.Signal(lagging, syscall.SIGCONT)
 	resent := make(chan int, 1)
-	go func() { resent <- len(savedBy(t, town, laggard, saved)) }()
-	town.Await("the old process to stop", func() bool { return !town.Running(replaced) || len(resent) > 0 })
-	if town.Running(replaced) || !strings.Contains(town.ExitReason(replaced), "superseded") {
+	go func() { resent <- len(savedBy(t, testCluster, lagging, saved)) }()
+	testCluster.Await("the old process to stop", func() bool { return !testCluster.Running(replaced) || len(resent) > 0 })
+	if testCluster.Running(replaced) || !strings.Contains(testCluster.ExitReason(replaced), "superseded") {
 		t.Error("the old process did not stop and say why")
 	}
 
-	signalAll(town, view.Coordinator, syscall.SIGCONT)
-	check(t, town.Restart(keeper))
+	signalAll(testCluster, view.Coordinator, syscall.SIGCONT)
+	check(t, testCluster.Restart(upToDate))
 	check(t, replacement.Restart(replaced))
 	if again := <-resent; again != len(saved) {
 		t.Fatalf("of %d saved readings, %d are still saved when they are sent again", len(saved), again)
 	}
-	box := town.Target.City.BBox
+	box := testCluster.Target.City.BBox
 	question := api.Question{Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1, EndMS: (saved[0].Second() + 1).Millis()}
 	var a api.Answer
-	town.Await("a whole answer", func() bool {
-		a, _ = town.Gateways.Ask(t.Context(), question)
+	testCluster.Await("a complete answer", func() bool {
+		a, _ = testCluster.Gateways.Ask(t.Context(), question)
 		return a.Status == api.OK || a.Status == api.Empty
 	})
 	if int(a.Count) != len(saved) {
@@ -93,15 +93,15 @@ func readingsAtEveryStation(t *testing.T, b *harness.Cluster, n int) (readings [
 	return readings
 }
 
-// savedBy sends readings to one station until each has a verdict, and returns those that are saved.
+// savedBy sends readings to one station until each has a status, and returns those that are saved.
 func savedBy(t *testing.T, b *harness.Cluster, station string, readings []client.Reading) (saved []client.Reading) {
 	sender, err := client.NewSender([]string{b.Node(station).HTTP}, client.SendOptions{Token: b.ClientOptions().Token})
 	if err != nil {
 		return nil
 	}
 	defer sender.Close()
-	verdicts, _ := sender.Send(t.Context(), readings)
-	for i, v := range verdicts {
+	statuses, _ := sender.Send(t.Context(), readings)
+	for i, v := range statuses {
 		if v == client.Saved {
 			saved = append(saved, readings[i])
 		}

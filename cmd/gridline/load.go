@@ -26,7 +26,7 @@ type loadCommand struct {
 	Rate       int         `group:"Made-up vehicles" help:"Readings a second. By default 1,000 for each station."`
 	Seconds    flags.Span  `group:"Made-up vehicles" placeholder:"SPAN" help:"How long to send for. By default until interrupted."`
 	Seed       uint64      `group:"Made-up vehicles" help:"Seed of the streets and the traffic. By default a new one."`
-	SurgeAfter *flags.Span `group:"Made-up vehicles" placeholder:"SPAN" help:"Empty the stadium after so long. SIGUSR1 does so at any time."`
+	SurgeAfter *flags.Span `group:"Made-up vehicles" placeholder:"SPAN" help:"Start a surge, as when a stadium empties, after so long. SIGUSR1 does so at any time."`
 	SurgeFor   flags.Span  `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
 
 	Replay   string `group:"Replay" type:"existingfile" placeholder:"FILE" help:"Send a CSV or Parquet file in real time. Its columns: vehicle, t_ms, lon, lat, speed_mps, and perhaps station and send_ms. Times are offsets."`
@@ -83,7 +83,7 @@ func (c *loadCommand) Run(ctx context.Context) error {
 		summary.Ack.P50, summary.Ack.P99, summary.OriginMS))
 }
 
-// soon is the first second that there is time to get ready for.
+// soon is the first second that leaves time to get ready.
 func soon() reading.Second { return reading.SecondOf(time.Now().UnixMilli()) + 2 }
 
 func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *loadSummary) (load.Load, error) {
@@ -141,11 +141,11 @@ func (c *loadCommand) listUnsaved(work *load.Load) (finish func() error, err err
 	}
 	out := bufio.NewWriter(file)
 	fmt.Fprintln(out, "vehicle,time_ms,lon,lat,speed_mps,status")
-	work.Done = func(lot *load.StationSecond) {
-		for i, r := range lot.Readings {
-			if verdict, sent := load.Outcome(lot.Statuses[i]); sent && verdict != client.Saved {
+	work.Done = func(batch *load.StationSecond) {
+		for i, r := range batch.Readings {
+			if ack, sent := load.Outcome(batch.Statuses[i]); sent && ack != client.Saved {
 				lon, lat := r.Position.Degrees()
-				fmt.Fprintf(out, "%d,%d,%.7f,%.7f,%.2f,%v\n", r.Vehicle, r.Time, lon, lat, r.Speed.MPS(), verdict)
+				fmt.Fprintf(out, "%d,%d,%.7f,%.7f,%.2f,%v\n", r.Vehicle, r.Time, lon, lat, r.Speed.MPS(), ack)
 			}
 		}
 	}
@@ -155,8 +155,8 @@ func (c *loadCommand) listUnsaved(work *load.Load) (finish func() error, err err
 func sendWithProgress(ctx context.Context, sender *load.Sender, work load.Load) load.Totals {
 	const every = 5 * time.Second
 	running, done := context.WithCancel(ctx)
-	var showing sync.WaitGroup
-	showing.Go(func() {
+	var reporting sync.WaitGroup
+	reporting.Go(func() {
 		for passed := every; load.SleepUntil(running, time.UnixMilli(work.First.Millis()).Add(passed)); passed += every {
 			t := sender.Totals()
 			fmt.Fprintf(os.Stderr, "%8v   %11d saved %8d not %8d resent   acknowledged in %v (p99)\n",
@@ -165,6 +165,6 @@ func sendWithProgress(ctx context.Context, sender *load.Sender, work load.Load) 
 	})
 	sender.Run(ctx, work)
 	done()
-	showing.Wait()
+	reporting.Wait()
 	return sender.Totals()
 }

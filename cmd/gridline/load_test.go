@@ -11,10 +11,10 @@ import (
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
-func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
+func TestAReplayReportsEachRowsStatusAndIsCountedOnce(t *testing.T) {
 	t.Parallel()
-	town, w := harness.Up(t, ""), &harness.Recorder{}
-	c := town.Connect(t)
+	testCluster, w := harness.Up(t, ""), &harness.Recorder{}
+	c := testCluster.Connect(t)
 	w.Register(t, c, "all", api.Query{Area: api.Box(-4, 53, -3, 54), Quantiles: []float64{1}, WindowS: 600, RefreshS: 1})
 	file, unsaved := filepath.Join(t.TempDir(), "trips.csv"), filepath.Join(t.TempDir(), "unsaved.csv")
 	check(t, os.WriteFile(file, []byte(strings.Join([]string{
@@ -28,7 +28,7 @@ func TestAReplayReportsEachRowsFateAndIsCountedOnce(t *testing.T) {
 	}, "\n")), 0o600))
 
 	var summary loadSummary
-	harness.Launch(t, fmt.Sprintf("load --json --dir %s --replay %s --unsaved %s", town.Dir, file, unsaved)).LastLine(t, &summary)
+	harness.Launch(t, fmt.Sprintf("load --json --dir %s --replay %s --unsaved %s", testCluster.Dir, file, unsaved)).LastLine(t, &summary)
 	if summary.Readings != 6 || summary.Saved != 3 || summary.Late != 1 || summary.Invalid != 2 {
 		t.Errorf("%+v", summary.Outcomes)
 	}

@@ -17,8 +17,8 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-// A lossDrill is a town in which all the members of one group are about to lose data.
-type lossDrill struct {
+// A diskLossTest is a cluster in which all the members of one group are about to lose data.
+type diskLossTest struct {
 	*harness.Cluster
 	t        *testing.T
 	members  []string
@@ -26,8 +26,8 @@ type lossDrill struct {
 	vehicles *client.Sender
 }
 
-func startLossDrill(t *testing.T) *lossDrill {
-	d := &lossDrill{t: t, Cluster: harness.Start(t, harness.SmallCity(), nil)}
+func startDiskLossTest(t *testing.T) *diskLossTest {
+	d := &diskLossTest{t: t, Cluster: harness.Start(t, harness.SmallCity(), nil)}
 	d.home = d.Target.City.Stations[0]
 	status := d.AwaitStatus("the groups", func(s api.Status) bool { return len(s.Groups) > 0 })
 	for _, id := range status.Groups[0].Members {
@@ -40,14 +40,14 @@ func startLossDrill(t *testing.T) *lossDrill {
 	return d
 }
 
-func (d *lossDrill) offer(r client.Reading) client.ReadingStatus {
-	verdicts, err := d.vehicles.Send(d.t.Context(), []client.Reading{r})
+func (d *diskLossTest) offer(r client.Reading) client.ReadingStatus {
+	statuses, err := d.vehicles.Send(d.t.Context(), []client.Reading{r})
 	check(d.t, err)
-	return verdicts[0]
+	return statuses[0]
 }
 
 // save sends fresh readings until one is saved.
-func (d *lossDrill) save() (r client.Reading) {
+func (d *diskLossTest) save() (r client.Reading) {
 	d.Await("a reading to be saved", func() bool {
 		r, _ = client.NewReading("bus", time.Now(), d.home.Lon, d.home.Lat, 10)
 		return d.offer(r) == client.Saved
@@ -55,7 +55,7 @@ func (d *lossDrill) save() (r client.Reading) {
 	return r
 }
 
-func (d *lossDrill) askAbout(r client.Reading, patience time.Duration) api.Answer {
+func (d *diskLossTest) askAbout(r client.Reading, patience time.Duration) api.Answer {
 	area := api.Box(d.home.Lon-1e-4, d.home.Lat-1e-4, d.home.Lon+1e-4, d.home.Lat+1e-4)
 	a, err := d.Gateways.Ask(d.t.Context(), api.Question{
 		Area: area, Quantiles: []float64{0.5}, WindowS: 1, EndMS: (r.Second() + 1).Millis(), PatienceS: new(patience.Seconds()),
@@ -65,12 +65,12 @@ func (d *lossDrill) askAbout(r client.Reading, patience time.Duration) api.Answe
 }
 
 // restart kills some nodes, does something to their folders, and starts them again.
-func (d *lossDrill) restart(names []string, harm func(i int, dir string)) {
+func (d *diskLossTest) restart(names []string, damage func(i int, dir string)) {
 	for _, name := range names {
 		d.Kill(name)
 	}
 	for i, name := range names {
-		harm(i, d.Node(name).DataDir)
+		damage(i, d.Node(name).DataDir)
 		check(d.t, d.Restart(name))
 	}
 	for _, name := range names {
@@ -78,7 +78,7 @@ func (d *lossDrill) restart(names []string, harm func(i int, dir string)) {
 	}
 }
 
-func (d *lossDrill) reportsLoss() bool {
+func (d *diskLossTest) reportsLoss() bool {
 	return slices.ContainsFunc(d.Nodes(), func(n cluster.Node) bool {
 		request, _ := http.NewRequest(http.MethodGet, n.HTTP+"/metrics", nil)
 		request.Header.Set("Authorization", "Bearer "+d.ClientOptions().Token)
@@ -95,7 +95,7 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 	for name, oldCopies := range map[string]int{"emptied": 0, "put back from copies": city.GroupSize} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d, copies := startLossDrill(t), t.TempDir()
+			d, copies := startDiskLossTest(t), t.TempDir()
 			d.save()
 			for _, name := range d.members[:oldCopies] {
 				check(t, os.CopyFS(filepath.Join(copies, name), os.DirFS(d.Node(name).DataDir)))
@@ -119,8 +119,8 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 			if a := d.askAbout(lost, 2*time.Second); a.Status != api.Incomplete {
 				t.Errorf("the lost second is %s, with count %d", a.Status, a.Count)
 			}
-			if verdict := d.offer(lost); verdict != client.Expired {
-				t.Errorf("a resend of the lost reading is %v", verdict)
+			if ack := d.offer(lost); ack != client.Expired {
+				t.Errorf("a resend of the lost reading is %v", ack)
 			}
 			if !d.reportsLoss() {
 				t.Error("no metric shows the loss")
@@ -131,7 +131,7 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 
 func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 	t.Parallel()
-	d, found := startLossDrill(t), filepath.Join(t.TempDir(), "found")
+	d, found := startDiskLossTest(t), filepath.Join(t.TempDir(), "found")
 	lost := d.save()
 	d.Await("the frame to be on disk", func() bool {
 		files, _ := filepath.Glob(filepath.Join(d.Node(d.members[0]).DataDir, "frames", "*"))
@@ -158,7 +158,7 @@ func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 
 func TestStationsStopRatherThanJoinCoordinatorsWhoseDisksWereAllEmptied(t *testing.T) {
 	t.Parallel()
-	d, coordinators := startLossDrill(t), []string{"coordinator-0", "coordinator-1", "coordinator-2"}
+	d, coordinators := startDiskLossTest(t), []string{"coordinator-0", "coordinator-1", "coordinator-2"}
 	d.save()
 	for _, name := range coordinators {
 		d.Kill(name)
@@ -169,8 +169,8 @@ func TestStationsStopRatherThanJoinCoordinatorsWhoseDisksWereAllEmptied(t *testi
 	}
 	for _, name := range d.members {
 		d.Await(name+" to stop", func() bool { return !d.Running(name) })
-		if words := d.ExitReason(name); !strings.Contains(words, "belongs to cluster") {
-			t.Errorf("%s does not say why it stops: %s", name, words)
+		if reason := d.ExitReason(name); !strings.Contains(reason, "belongs to cluster") {
+			t.Errorf("%s does not say why it stops: %s", name, reason)
 		}
 	}
 }

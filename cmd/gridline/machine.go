@@ -21,7 +21,7 @@ type partFlags struct {
 	Coordinators []string         `required:"" placeholder:"HOST" help:"The coordinators' hosts, in the same order on every machine. A machine that is listed runs one."`
 	Host         string           `help:"The name or address by which others reach this machine. By default its host name."`
 	Zone         string           `help:"This machine's zone. Copies are kept in different zones where that is possible."`
-	Part         string           `placeholder:"I/N" help:"Run part I (from 0) of the city's stations, dealt among N machines."`
+	Part         string           `placeholder:"I/N" help:"Run part I (from 0) of the city's stations, divided among N machines."`
 	Stations     []city.StationID `placeholder:"ID" help:"Run these stations. An id that the city file lacks adds a spare one."`
 	Mergers      int              `help:"Number of mergers to run here."`
 	Gateways     int              `help:"Number of gateways to run here, from port 8410."`
@@ -44,7 +44,7 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config.Dir, config.APIPort, config.MQTT = c.Dir, usualAPIPort, c.MQTT
+	config.Dir, config.APIPort, config.MQTT = c.Dir, defaultAPIPort, c.MQTT
 	config.Secrets, config.Insecure = trust.Secrets(c.Secrets), c.InsecureNetwork
 	config.Args = func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) }
 	config.Waiting = func(node string, why error) { slog.Info("not ready yet", "node", node, "why", why) }

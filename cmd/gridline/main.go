@@ -22,23 +22,23 @@ type commands struct {
 	Up      upCommand      `cmd:"" group:"Running a cluster" help:"Start a whole cluster on this machine, each node a process."`
 	Machine machineCommand `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die."`
 
-	// Using one.
-	Query  queryCommand  `cmd:"" group:"Using one" help:"Add, list, show and remove standing queries, or ask once."`
-	Watch  watchCommand  `cmd:"" group:"Using one" help:"Print answers as they come."`
-	Alert  alertCommand  `cmd:"" group:"Using one" help:"Add, list and remove alert rules."`
-	Export exportCommand `cmd:"" group:"Using one" help:"Record answers in a CSV or Parquet file."`
-	Status statusCommand `cmd:"" group:"Using one" help:"Show the nodes, their load and their lag."`
-	Plan   planCommand   `cmd:"" group:"Using one" help:"Show the cells that are split or thinned, and why."`
+	// Using a cluster.
+	Query  queryCommand  `cmd:"" group:"Using a cluster" help:"Add, list, show and remove standing queries, or ask once."`
+	Watch  watchCommand  `cmd:"" group:"Using a cluster" help:"Print answers as they come."`
+	Alert  alertCommand  `cmd:"" group:"Using a cluster" help:"Add, list and remove alert rules."`
+	Export exportCommand `cmd:"" group:"Using a cluster" help:"Record answers in a CSV or Parquet file."`
+	Status statusCommand `cmd:"" group:"Using a cluster" help:"Show the nodes, their load and their lag."`
+	Plan   planCommand   `cmd:"" group:"Using a cluster" help:"Show the cells that are split or thinned, and why."`
 
-	// Looking after one.
-	Token        tokenCommand        `cmd:"" group:"Looking after one" help:"Make, list and revoke tokens."`
-	Certs        certsCommand        `cmd:"" group:"Looking after one" help:"Make the certificates and the root token of a cluster on several machines."`
-	Drain        drainCommand        `cmd:"" group:"Looking after one" help:"Move a node's work to others, so that it can be stopped."`
-	Forget       forgetCommand       `cmd:"" group:"Looking after one" help:"Remove a node that is drained and stopped."`
-	Backup       backupCommand       `cmd:"" group:"Looking after one" help:"Save the queries and alert rules in a file."`
-	Restore      restoreCommand      `cmd:"" group:"Looking after one" help:"Register the queries and alert rules of a backup."`
-	ReplaceGroup replaceGroupCommand `cmd:"" group:"Looking after one" help:"Give up a station's log as lost for good, and start a new one."`
-	GTFS         gtfsCommand         `cmd:"" name:"gtfs" group:"Using one" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
+	// Administering a cluster.
+	Token        tokenCommand        `cmd:"" group:"Administering a cluster" help:"Make, list and revoke tokens."`
+	Certs        certsCommand        `cmd:"" group:"Administering a cluster" help:"Make the certificates and the root token of a cluster on several machines."`
+	Drain        drainCommand        `cmd:"" group:"Administering a cluster" help:"Move a node's work to others, so that it can be stopped."`
+	Forget       forgetCommand       `cmd:"" group:"Administering a cluster" help:"Remove a node that is drained and stopped."`
+	Backup       backupCommand       `cmd:"" group:"Administering a cluster" help:"Save the queries and alert rules in a file."`
+	Restore      restoreCommand      `cmd:"" group:"Administering a cluster" help:"Register the queries and alert rules of a backup."`
+	ReplaceGroup replaceGroupCommand `cmd:"" group:"Administering a cluster" help:"Give up a station's log as lost for good, and start a new one."`
+	GTFS         gtfsCommand         `cmd:"" name:"gtfs" group:"Using a cluster" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
 
 	// Testing.
 	Load loadCommand `cmd:"" group:"Testing" help:"Send made-up vehicles, or replay a file, to a running cluster."`

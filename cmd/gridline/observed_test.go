@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
-func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) {
+func TestAnOutageAndTheTimeBeforeTheClusterAreNotObserved(t *testing.T) {
 	b := harness.Start(t, harness.City(3), nil) // so every group has the same members
 	box := b.Target.City.File.BBox
 	observed := func(fromMS, endMS int64) float64 {
@@ -32,11 +32,11 @@ func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) 
 		return fromMS
 	}
 
-	firstMS := b.AwaitStatus("the founding", func(api.Status) bool { return true }).FirstMS
+	firstMS := b.AwaitStatus("the bootstrap", func(api.Status) bool { return true }).FirstMS
 	if got := observed(firstMS-60_000, firstMS); got != 0 {
 		t.Errorf("of the minute before the cluster began, %v is observed", got)
 	}
-	wellMS := awaitObserved()
+	normalMS := awaitObserved()
 
 	down := []string{"station-1", "station-2"}
 	for _, name := range down {
@@ -51,8 +51,8 @@ func TestAnOutageAndTheTimeBeforeTheClusterDoNotPassForEmptyRoads(t *testing.T) 
 	if got := observed(fromMS, untilMS); got != 0 {
 		t.Errorf("of the seconds in which two of three were down, %v is observed", got)
 	}
-	seconds := float64(untilMS-wellMS) / 1000
-	if got := observed(wellMS, untilMS) * seconds; got < 0.999 || got > seconds-3.999 {
+	seconds := float64(untilMS-normalMS) / 1000
+	if got := observed(normalMS, untilMS) * seconds; got < 0.999 || got > seconds-3.999 {
 		t.Errorf("of %v s, of which the first was normal and the last 4 an outage, %v are observed", seconds, got)
 	}
 	awaitObserved()

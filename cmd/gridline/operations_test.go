@@ -19,55 +19,55 @@ import (
 
 func TestARollingRestartOfEveryNodeMissesNoWindow(t *testing.T) {
 	t.Parallel()
-	town := harness.StartUnderLoad(t)
-	for _, n := range town.Nodes() {
-		town.Terminate(n.Name)
-		town.AwaitAnswers()
-		check(t, town.Restart(n.Name))
-		check(t, town.AwaitHealthy(t.Context(), n.Name))
+	testCluster := harness.StartUnderLoad(t)
+	for _, n := range testCluster.Nodes() {
+		testCluster.Terminate(n.Name)
+		testCluster.AwaitAnswers()
+		check(t, testCluster.Restart(n.Name))
+		check(t, testCluster.AwaitHealthy(t.Context(), n.Name))
 	}
-	town.CheckAnswers()
+	testCluster.CheckAnswers()
 }
 
 func TestNodesAreAddedAndDrainedWithoutMissingAWindow(t *testing.T) {
 	t.Parallel()
-	town := harness.StartUnderLoad(t)
-	town.AddNode("merger-0", "--name", "merger-2")
-	town.AddNode("merger-0", "--name", "merger-3")
-	town.AddNode("gateway-0", "--name", "gateway-2")
-	spare := town.AddNode("station-0", "--id", "9")
-	status := town.AwaitStatus("two territories and a fifth group", func(s api.Status) bool {
+	testCluster := harness.StartUnderLoad(t)
+	testCluster.AddNode("merger-0", "--name", "merger-2")
+	testCluster.AddNode("merger-0", "--name", "merger-3")
+	testCluster.AddNode("gateway-0", "--name", "gateway-2")
+	spare := testCluster.AddNode("station-0", "--id", "9")
+	status := testCluster.AwaitStatus("two territories and a fifth group", func(s api.Status) bool {
 		return len(s.Layouts) == 1 && len(s.Layouts[0].Territories) == 2 && len(s.Groups) == 5 && len(s.Groups[4].Voting) == city.GroupSize
 	})
-	town.AwaitAnswers()
+	testCluster.AwaitAnswers()
 
 	leaving := []string{"merger-0", "merger-1", "gateway-0", "station-1"}
 	var drains []*harness.Program
 	for _, name := range leaving {
-		drains = append(drains, town.Command("drain --wait "+name))
+		drains = append(drains, testCluster.Command("drain --wait "+name))
 	}
 	for i, name := range leaving {
 		drains[i].MustSucceed(t)
-		town.Terminate(name)
+		testCluster.Terminate(name)
 	}
 	// The drained station is in no group, so the cluster can still lose any other.
 	spare.Process.Signal(syscall.SIGKILL)
-	town.AwaitAnswers()
+	testCluster.AwaitAnswers()
 	for _, name := range leaving {
-		town.Command("forget " + name).MustSucceed(t)
+		testCluster.Command("forget " + name).MustSucceed(t)
 	}
-	town.AwaitStatus("the nodes to be forgotten", func(s api.Status) bool {
+	testCluster.AwaitStatus("the nodes to be forgotten", func(s api.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return slices.Contains(leaving, n.Name) })
 	})
 
 	// The new gateway has every answer too, with those of the mergers that are gone.
 	added := status.Nodes[slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == "gateway-2" })]
-	newcomer, err := client.New(client.Options{API: []string{added.HTTP}, Token: town.ClientOptions().Token})
+	newGateway, err := client.New(client.Options{API: []string{added.HTTP}, Token: testCluster.ClientOptions().Token})
 	check(t, err)
-	defer newcomer.Close()
+	defer newGateway.Close()
 	now := time.Now().UnixMilli()
-	town.Listen(t, newcomer, 1, func(a api.Answer) bool { town.MustBeComplete(a); return a.EndMS >= now })
-	town.CheckAnswers()
+	testCluster.Listen(t, newGateway, 1, func(a api.Answer) bool { testCluster.MustBeComplete(a); return a.EndMS >= now })
+	testCluster.CheckAnswers()
 }
 
 func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {

@@ -13,17 +13,17 @@ import (
 
 func TestNoNodeOutlivesAKilledLauncher(t *testing.T) {
 	t.Parallel()
-	town := &harness.Launcher{Dir: t.TempDir(), CityFile: harness.WriteCity(t, traffic.NewCity(16, 1))}
-	town.Up(t)
-	check(t, town.Process.Kill())
+	testCluster := &harness.Launcher{Dir: t.TempDir(), CityFile: harness.WriteCity(t, traffic.NewCity(16, 1))}
+	testCluster.Up(t)
+	check(t, testCluster.Process.Kill())
 	t.Cleanup(func() {
-		for _, n := range town.Nodes {
+		for _, n := range testCluster.Nodes {
 			if t.Failed() && alive(n.PID) {
 				syscall.Kill(n.PID, syscall.SIGKILL)
 			}
 		}
 	})
-	for _, n := range town.Nodes {
+	for _, n := range testCluster.Nodes {
 		harness.Await(t, n.Name+" has ended", func() bool { return !alive(n.PID) })
 	}
 }

@@ -16,8 +16,8 @@ import (
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
-// A visit is somebody at the demo's page.
-type visit struct {
+// A pageTest is a browser on the demo's page.
+type pageTest struct {
 	browser
 	demo      *harness.Launcher
 	apiClient *client.Client
@@ -25,7 +25,7 @@ type visit struct {
 
 func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	b, dir := openBrowser(t), filepath.Join(t.TempDir(), "data")
-	v := visit{browser: b, demo: startDemo(t, dir, dir)}
+	v := pageTest{browser: b, demo: startDemo(t, dir, dir)}
 	v.apiClient = v.demo.Connect(t)
 	v.arrive()
 	v.drawAnArea()
@@ -40,7 +40,7 @@ func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	}
 }
 
-func (v visit) arrive() {
+func (v pageTest) arrive() {
 	v.do(chromedp.Navigate(v.demo.API[0]))
 	v.sees("#token-dialog", "needs a token")
 	v.fill("#token-dialog input", "a guess")
@@ -56,21 +56,21 @@ func (v visit) arrive() {
 	v.run("window.confirm = () => true")
 }
 
-func (v visit) draw(button string, points ...[2]float64) {
+func (v pageTest) draw(button string, points ...[2]float64) {
 	v.click(button)
 	for _, p := range points {
 		v.do(chromedp.MouseClickXY(p[0], p[1]))
 	}
 }
 
-func (v visit) query(id string) api.Registered {
+func (v pageTest) query(id string) api.Registered {
 	v.t.Helper()
 	q, err := v.apiClient.Query(v.t.Context(), id)
 	check(v.t, err)
 	return q
 }
 
-func (v visit) drawAnArea() {
+func (v pageTest) drawAnArea() {
 	const name = "<img src=x> a/b?" // which must be neither markup nor part of a URL
 	v.draw("#draw-area", [2]float64{700, 200}, [2]float64{900, 220}, [2]float64{720, 400}, [2]float64{880, 420})
 	v.fill("#query-form [name=name]", name)
@@ -88,7 +88,7 @@ func (v visit) drawAnArea() {
 	}
 }
 
-func (v visit) drawARoadInMPH() {
+func (v pageTest) drawARoadInMPH() {
 	v.click("#units button:last-child")
 	v.sees("#readout", "mph")
 	v.draw("#draw-road", [2]float64{700, 300}, [2]float64{900, 350})
@@ -102,7 +102,7 @@ func (v visit) drawARoadInMPH() {
 	}
 }
 
-func (v visit) loadDistricts() {
+func (v pageTest) loadDistricts() {
 	load := func(text string) {
 		file := filepath.Join(v.t.TempDir(), "wards.geojson")
 		check(v.t, os.WriteFile(file, []byte(text), 0o600))
@@ -123,7 +123,7 @@ func (v visit) loadDistricts() {
 	v.sees("#query-list", `East End\s+[\d.]+ mph.*West End\s+[\d.]+ mph`)
 }
 
-func (v visit) addAnAlertAndRemoveItsQuery() {
+func (v pageTest) addAnAlertAndRemoveItsQuery() {
 	v.click("#add-alert")
 	v.fill("#alert-dialog [name=speed]", "200")
 	v.fill("#alert-dialog [name=hold]", "0")
@@ -134,7 +134,7 @@ func (v visit) addAnAlertAndRemoveItsQuery() {
 	v.sees("#alert-list li", "West End-slow.*No data")
 }
 
-func (v visit) lookBackBeforeTheClusterBegan() {
+func (v pageTest) lookBackBeforeTheClusterBegan() {
 	long := v.query("stadium").Query
 	long.WindowS = 900
 	_, err := v.apiClient.PutQuery(v.t.Context(), "long", long)
@@ -151,7 +151,7 @@ func (v visit) lookBackBeforeTheClusterBegan() {
 	}
 }
 
-func (v visit) emptyTheStadium() {
+func (v pageTest) emptyTheStadium() {
 	v.click("#surge")
 	v.sees("#demo", `moved \d+ cells`)
 	v.sees("#alert-list li", "stadium-jam.*Firing")
@@ -160,7 +160,7 @@ func (v visit) emptyTheStadium() {
 	v.click("#surge")
 }
 
-func (v visit) killTwoStations() {
+func (v pageTest) killTwoStations() {
 	v.run(`location.hash = "view=cluster&query=stadium"`)
 	v.sees("#chosen-name", "stadium")
 	v.click("#kill")

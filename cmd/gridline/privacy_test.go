@@ -48,19 +48,19 @@ func spellings(vehicle string) [][]byte {
 
 func TestAVehicleIsNamedNowhereButInTheLogsOfStationsAndLeavesThose(t *testing.T) {
 	t.Parallel() // it mostly waits
-	town := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "city.json")}
-	check(t, os.WriteFile(town.CityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
+	testCluster := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "city.json")}
+	check(t, os.WriteFile(testCluster.CityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
 		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`), 0o600))
-	town.Up(t)
-	_, err := town.Connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
+	testCluster.Up(t)
+	_, err := testCluster.Connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
 	check(t, err)
 
-	t.Run("idle", func(t *testing.T) { traceVehicle(t, town, "WVWZZZ1KZ6W123456") })
-	harness.Launch(t, "load --rate 2000 --dir "+town.Dir)
-	t.Run("busy", func(t *testing.T) { traceVehicle(t, town, "14627333968358193854") })
+	t.Run("idle", func(t *testing.T) { traceVehicle(t, testCluster, "WVWZZZ1KZ6W123456") })
+	harness.Launch(t, "load --rate 2000 --dir "+testCluster.Dir)
+	t.Run("busy", func(t *testing.T) { traceVehicle(t, testCluster, "14627333968358193854") })
 }
 
-// traceVehicle sends readings of every fate from one vehicle, and looks for it until it is gone.
+// traceVehicle sends readings that get every status from one vehicle, and looks for it until it is gone.
 func traceVehicle(t *testing.T, r *harness.Launcher, vehicle string) {
 	var shown []byte
 	harness.Await(t, "a reading is saved", func() bool {

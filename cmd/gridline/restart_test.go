@@ -14,9 +14,9 @@ import (
 )
 
 func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
-	town := harness.Up(t, "")
-	c := town.Connect(t)
-	target, err := load.Discover(t.Context(), town.ClientOptions())
+	testCluster := harness.Up(t, "")
+	c := testCluster.Connect(t)
+	target, err := load.Discover(t.Context(), testCluster.ClientOptions())
 	check(t, err)
 	model, w := traffic.New(target.City, 2000, 1), &harness.Recorder{}
 	for n := range 12 {
@@ -24,7 +24,7 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 		q.Refresh = 1
 		w.Register(t, c, q.ID, q.Request())
 	}
-	sender := load.NewSender(target, client.SendOptions{Token: town.Token})
+	sender := load.NewSender(target, client.SendOptions{Token: testCluster.Token})
 	defer sender.Close()
 	check(t, sender.Connect(nil))
 	first := soon()
@@ -35,25 +35,25 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 	})
 	w.Listen(t, c, 1, func(a api.Answer) bool { return a.EndMS >= (first + 2).Millis() })
 
-	town.Process.Kill()
-	for _, n := range town.Nodes {
+	testCluster.Process.Kill()
+	for _, n := range testCluster.Nodes {
 		syscall.Kill(n.PID, syscall.SIGKILL)
 	}
-	<-town.Ended
+	<-testCluster.Ended
 	killedMS := time.Now().UnixMilli()
-	town.Up(t)
+	testCluster.Up(t)
 
 	if back, err := c.Queries(t.Context()); err != nil || len(back) != len(w.Queries) {
 		t.Fatalf("%d of %d queries are back: %v", len(back), len(w.Queries), err)
 	}
-	// Every window from before the kill is owed again, and the last one holds all the readings.
+	// Every window from before the kill must come again, and the last one holds all the readings.
 	w.Listen(t, c, (first + 2).Millis(), func(a api.Answer) bool {
 		return a.EndMS > max(killedMS, (first+12).Millis()) && (a.Status == api.OK || a.Status == api.Empty)
 	})
 	sending.Wait()
-	result, fates := w.Check(t.Context()), sender.Totals().Outcomes
-	t.Logf("%+v; %d answers checked", fates, result.Checked)
-	if check(t, result.Err()); result.Undecided > 0 || fates.Saved == 0 {
+	result, outcomes := w.Check(t.Context()), sender.Totals().Outcomes
+	t.Logf("%+v; %d answers checked", outcomes, result.Checked)
+	if check(t, result.Err()); result.Undecided > 0 || outcomes.Saved == 0 {
 		t.Errorf("%d answers could not be checked", result.Undecided)
 	}
 }

@@ -35,7 +35,7 @@ func (c *statusCommand) Run(ctx context.Context) error {
 	return c.print(s, func(w *tabwriter.Writer) {
 		if s.Leader == "" {
 			fmt.Fprintf(w, "No coordinator leads. Readings and standing queries go on, but nothing can be changed.\n")
-			fmt.Fprintf(w, "%s knows %d queries and hears %d mergers.\n", s.Gateway.Name, s.Queries, len(s.Gateway.Mergers))
+			fmt.Fprintf(w, "%s knows %d queries and is connected to %d mergers.\n", s.Gateway.Name, s.Queries, len(s.Gateway.Mergers))
 			return
 		}
 		summarise(w, &s)

@@ -15,15 +15,15 @@ import (
 )
 
 type tokenCommand struct {
-	Create tokenCreateCommand `cmd:"" help:"Make a token, and print its secret, which cannot be had again."`
+	Create tokenCreateCommand `cmd:"" help:"Make a token, and print its secret, which is shown only once."`
 	List   tokenListCommand   `cmd:"" help:"List the tokens. With --json, their limits too."`
 	Revoke tokenRevokeCommand `cmd:"" help:"End a token, and its connections. Its queries and rules stay."`
 }
 
 type tokenCreateCommand struct {
-	Name   string         `arg:"" help:"Whose or what for it is."`
+	Name   string         `arg:"" help:"Who or what the token is for."`
 	Rights []string       `required:"" enum:"send,read,manage,administer" placeholder:"RIGHT" help:"Any of send, read, manage and administer."`
-	Limit  map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the usual, such as connections=5000. docs/security.md lists them."`
+	Limit  map[string]int `mapsep:"," placeholder:"NAME=N" help:"Limits other than the defaults, such as connections=5000. docs/security.md lists them."`
 	jsonFlag
 	flags.Cluster
 }

@@ -21,7 +21,7 @@ import (
 //	LANGUAGE NAME   a file
 var fenced = regexp.MustCompile("(?ms)^```(\\w+) ?(\\S*)\n(.*?)^```$")
 
-// secondTerminal does what a reader does: Ctrl-C, the next command, and a wait for its welcome.
+// secondTerminal does what a reader does: Ctrl-C, the next command, and a wait for its first message.
 const secondTerminal = `
 [ -z "$second" ] || { kill $second; wait $second; }
 %[1]s >%[2]s & second=$!

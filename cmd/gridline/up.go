@@ -13,8 +13,8 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// usualAPIPort is the first gateway's port when it is free.
-const usualAPIPort = 8410
+// defaultAPIPort is the first gateway's port when it is free.
+const defaultAPIPort = 8410
 
 type upCommand struct {
 	City         string `required:"" type:"path" help:"The city file: its box, its stations and any settings."`
@@ -23,7 +23,7 @@ type upCommand struct {
 	Mergers      int    `default:"2" help:"Number of mergers. Each pair has a territory."`
 	Gateways     int    `default:"2" help:"Number of gateways."`
 	MQTT         bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
-	TLS          bool   `help:"Use TLS on every connection, with an authority of the cluster's own. The folder then keeps to it."`
+	TLS          bool   `help:"Use TLS on every connection, with a certificate authority of the cluster's own. The folder then always uses TLS."`
 
 	WebhookAllow []string `placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
 	jsonFlag
@@ -38,7 +38,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	running, err := startCluster(ctx, cluster.Config{
-		City: place, Dir: c.Dir, APIPort: usualAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
+		City: place, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
 		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, Args: c.nodeFlags,
 	})
 	if err != nil {

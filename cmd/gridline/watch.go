@@ -103,7 +103,7 @@ func (f unitFlag) describe(a *api.Answer) string {
 	return fmt.Sprintf("%s%d readings%s", &text, a.Count, observedNote(a))
 }
 
-// observedNote keeps an outage from passing for a quiet road. It rounds down, so it never says 100%.
+// observedNote tells an outage apart from a quiet road. It rounds down, so it never says 100%.
 func observedNote(a *api.Answer) string {
 	if a.Observed >= 1 {
 		return ""

@@ -126,7 +126,7 @@ func (w *simCluster) start(self view.Node, cluster string) *host {
 func (w *simCluster) kill(name string) { w.Host(name).Kill() }
 
 // cut silently drops all messages on the given links.
-func (w *simCluster) cut(ways sim.Ways) (heal func()) {
+func (w *simCluster) cut(ways sim.Links) (heal func()) {
 	return w.Impair(ways, sim.Conditions{Loses: 1})
 }
 

@@ -49,8 +49,8 @@ func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 		w.hosts["coordinator-0"].Skew, w.hosts["coordinator-1"].Skew = skew, skew
 		w.startAll()
 		w.Run(3 * time.Second)
-		if first := w.view().Cluster.First.Millis(); first < sim.Dawn.Millis() || first > sim.Dawn.Millis()+3000 {
-			t.Errorf("the cluster began %d ms after its nodes", first-sim.Dawn.Millis())
+		if first := w.view().Cluster.First.Millis(); first < sim.StartTime.Millis() || first > sim.StartTime.Millis()+3000 {
+			t.Errorf("the cluster began %d ms after its nodes", first-sim.StartTime.Millis())
 		}
 		w.kill("coordinator-0")
 		w.elect("coordinator-1")

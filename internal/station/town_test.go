@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	founded  = sim.Dawn + 3
+	founded  = sim.StartTime + 3
 	townSize = 6 // and one more station, which is not in the city file
 	merger   = "merger-0"
 )
@@ -92,7 +92,7 @@ func (w *town) overhear(_, to string, m wire.Message) {
 }
 
 // age is the time since the cluster's first second began.
-func (w *town) age() time.Duration { return w.Elapsed() - time.Duration(founded-sim.Dawn)*time.Second }
+func (w *town) age() time.Duration { return w.Elapsed() - time.Duration(founded-sim.StartTime)*time.Second }
 
 // runTo runs until the next time that is so far into a second.
 func (w *town) runTo(phase time.Duration) {

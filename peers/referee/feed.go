@@ -78,7 +78,7 @@ func (w *workload) send(ctx context.Context, to io.Writer, start reading.Second)
 func (w *workload) prepare(ctx context.Context, prepared chan<- *[batches]batch, start reading.Second) {
 	defer close(prepared)
 	var buffers [4][batches]batch
-	var reports []traffic.Report
+	var reports []traffic.Reception
 	for i := range w.Seconds {
 		second, dealt := start+reading.Second(i), &buffers[i%len(buffers)]
 		for station := range w.Stations {

@@ -5,8 +5,8 @@
 //
 // There are three checks, which can be used apart:
 //
-//   - An acks.Set gathers the statuses on one reading, and says whether it counts.
-//   - A Follower takes a query's answers as a subscriber got them, and checks all that needs no
+//   - An acks.Set gathers the statuses of one reading, and says whether it counts.
+//   - A StreamChecker takes a query's answers as a subscriber got them, and checks all that needs no
 //     readings: order, presence, and that each answer is well formed and about what was asked.
 //   - Verify counts the saved readings in the window and area of each answer, and checks its
 //     count, its rank errors and its bands.
@@ -22,7 +22,7 @@ import (
 // A Kind is a way to break the contract.
 type Kind string
 
-// The kinds of fault.
+// The kinds of violation.
 const (
 	Contradiction Kind = "contradiction" // one reading was called both saved and never counted
 	Missing       Kind = "missing"       // a window had neither an answer nor a gap
@@ -33,41 +33,41 @@ const (
 	WrongBand     Kind = "band"          // the exact percentile is outside the band
 )
 
-// A Fault is one breach of the contract.
-type Fault struct {
+// A Violation is one breach of the contract.
+type Violation struct {
 	Kind   Kind   `json:"kind"`
 	Query  string `json:"query,omitempty"`
 	EndMS  int64  `json:"end_ms,omitempty"`
 	Detail string `json:"detail"`
 }
 
-func (f Fault) String() string {
+func (f Violation) String() string {
 	if f.Query == "" {
 		return fmt.Sprintf("%s: %s", f.Kind, f.Detail)
 	}
 	return fmt.Sprintf("%s: query %s, window ending %d: %s", f.Kind, f.Query, f.EndMS, f.Detail)
 }
 
-// examples is how many faults of each kind a Result spells out.
+// examples is how many violations of each kind a Result spells out.
 const examples = 5
 
 // A Result is the outcome of some checks. The zero Result is that of none.
 type Result struct {
-	Checked   int `json:"checked"`   // answers held against the exact readings
-	Undecided int `json:"undecided"` // answers that could be checked only loosely, for readings of unknown fate
+	Checked   int `json:"checked"`   // answers compared with the exact readings
+	Undecided int `json:"undecided"` // answers that could be checked only loosely, because some readings may or may not have been saved
 
 	// WorstErrorOverBound is the greatest true rank error, as a part of its query's epsilon.
 	WorstErrorOverBound float64 `json:"worst_error_over_bound"`
 
-	Wrong    int          `json:"wrong"` // faults of all kinds; an answer has at most one from each check
+	Wrong    int          `json:"wrong"` // violations of all kinds; an answer has at most one from each check
 	Kinds    map[Kind]int `json:"wrong_by_kind,omitempty"`
-	Examples []Fault      `json:"faults,omitempty"`
+	Examples []Violation  `json:"faults,omitempty"`
 }
 
-// Add notes a fault, unless it is nil.
-func (r *Result) Add(f *Fault) {
+// Add records a violation, unless it is nil.
+func (r *Result) Add(f *Violation) {
 	if f != nil {
-		r.Merge(Result{Wrong: 1, Kinds: map[Kind]int{f.Kind: 1}, Examples: []Fault{*f}})
+		r.Merge(Result{Wrong: 1, Kinds: map[Kind]int{f.Kind: 1}, Examples: []Violation{*f}})
 	}
 }
 
@@ -99,7 +99,7 @@ func (r *Result) examplesOf(kind Kind) (n int) {
 	return n
 }
 
-// Err describes the faults, or is nil if there are none.
+// Err describes the violations, or is nil if there are none.
 func (r *Result) Err() error {
 	if r.Wrong == 0 {
 		return nil

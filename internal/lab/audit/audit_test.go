@@ -79,8 +79,8 @@ func TestTheIndexFindsWhatTestingEveryReadingFinds(t *testing.T) {
 				want[i] = 1
 			}
 		}
-		l := newLattice(pointOf(readings[0].Position), pointOf(readings[len(want)-1].Position), rapid.IntRange(1, 3000).Draw(t, "buckets"))
-		x, got := index{lattice: &l}, make([]uint32, len(want))
+		l := newBucketGrid(pointOf(readings[0].Position), pointOf(readings[len(want)-1].Position), rapid.IntRange(1, 3000).Draw(t, "buckets"))
+		x, got := index{bucketGrid: &l}, make([]uint32, len(want))
 		x.fill(readings)
 		if x.count(l.footprint(a), got); !slices.Equal(got, want) {
 			t.Fatal("the index lost, doubled or added a reading")
@@ -99,16 +99,16 @@ func TestNearestRankIsThatOfTheDecimal(t *testing.T) {
 	}
 }
 
-// A story is six seconds of readings, and the answers that sorting them gives.
-type story struct {
+// A fixture is six seconds of readings, and the answers that sorting them gives.
+type fixture struct {
 	Record
 	query    *Query
 	readings []client.Reading
 	answers  []api.Answer
 }
 
-func newStory() *story {
-	s := &story{}
+func newFixture() *fixture {
+	s := &fixture{}
 	asked := api.Query{Area: harbor, Quantiles: []float64{0, 0.5, 0.99, 1}, WindowS: 2, RefreshS: 1, Epsilon: 0.01}
 	s.query, _ = NewQuery(asked, api.Registered{ID: "harbor", FirstEndMS: 10_000, Digest: "d"})
 	random := rand.New(rand.NewPCG(1, 2))
@@ -116,13 +116,13 @@ func newStory() *story {
 		r := client.Reading{Vehicle: uint64(i), Time: 10_000 + random.Int64N(6000), Speed: client.Speed(max(0, random.IntN(3000)-1000)),
 			Position: client.Position{X: random.Int32N(320) - 10, Y: random.Int32N(120) - 10}}
 		if i%50 == 0 {
-			s.Verdict(r, client.Unknown)
-			s.Verdict(r, client.Late)
+			s.Ack(r, client.Unknown)
+			s.Ack(r, client.Late)
 			continue
 		}
 		s.readings = append(s.readings, r)
 		for range 1 + i%2 {
-			s.Verdict(r, client.Saved)
+			s.Ack(r, client.Saved)
 		}
 	}
 	for end := int64(10_000); end <= 16_000; end += 1000 {
@@ -131,7 +131,7 @@ func newStory() *story {
 	return s
 }
 
-func (s *story) sorted(end int64) api.Answer {
+func (s *fixture) sorted(end int64) api.Answer {
 	var speeds []float64
 	for _, r := range s.readings {
 		if end-2000 <= r.Time && r.Time < end && s.query.Area.Contains(r.Position) {
@@ -150,17 +150,17 @@ func (s *story) sorted(end int64) api.Answer {
 	return a
 }
 
-func (s *story) check(t *testing.T) Result {
+func (s *fixture) check(t *testing.T) Result {
 	stream := s.Subscribe(s.query, 0)
 	for _, a := range s.answers {
 		stream.Got(a)
 	}
-	stream.Owed(16_000)
+	stream.Due(16_000)
 	return s.Check(t.Context())
 }
 
 func TestTrueAnswersPass(t *testing.T) {
-	s := newStory()
+	s := newFixture()
 	s.answers[3].Values[1].SpeedMPS += 0.1
 	s.answers[3].Error = 0.01
 	s.answers[4] = api.Answer{Query: "harbor", Status: api.Gap, FirstEndMS: 14_000, EndMS: 15_000, Reason: "no merger"}
@@ -171,7 +171,7 @@ func TestTrueAnswersPass(t *testing.T) {
 }
 
 func TestRankErrorIsMeasuredEvenWhereTheCountIsWrong(t *testing.T) {
-	s := newStory()
+	s := newFixture()
 	miscounted, misplaced := s.sorted(13_000), s.sorted(14_000)
 	miscounted.Count++
 	misplaced.Count++
@@ -182,31 +182,31 @@ func TestRankErrorIsMeasuredEvenWhereTheCountIsWrong(t *testing.T) {
 	}
 }
 
-func TestEachBreachIsCaught(t *testing.T) {
+func TestEachViolationIsCaught(t *testing.T) {
 	for name, c := range map[string]struct {
 		kind   Kind
-		breach func(*story, *api.Answer)
+		breach func(*fixture, *api.Answer)
 	}{
-		"one reading too many":      {WrongCount, func(_ *story, a *api.Answer) { a.Count++ }},
-		"one reading too few":       {WrongCount, func(_ *story, a *api.Answer) { a.Count-- }},
-		"empty though it is not":    {WrongCount, func(_ *story, a *api.Answer) { a.Status, a.Count, a.Values = api.Empty, 0, nil }},
-		"withheld for no reason":    {WrongCount, func(_ *story, a *api.Answer) { a.Status, a.Values = api.Withheld, nil }},
-		"further off than it says":  {WrongRank, func(_ *story, a *api.Answer) { a.Values[1].SpeedMPS += 0.1 }},
-		"says more than its bound":  {WrongRank, func(_ *story, a *api.Answer) { a.Error = 0.011 }},
-		"a band that is too high":   {WrongBand, func(_ *story, a *api.Answer) { a.Values[1].LowMPS += 0.01; a.Values[1].HighMPS++ }},
-		"a band that is too low":    {WrongBand, func(_ *story, a *api.Answer) { a.Values[1].HighMPS -= 0.01; a.Values[1].LowMPS-- }},
-		"another window":            {Malformed, func(_ *story, a *api.Answer) { a.StartMS += 1000 }},
-		"another bound":             {Malformed, func(_ *story, a *api.Answer) { a.Epsilon = 0.05 }},
-		"another area":              {Malformed, func(_ *story, a *api.Answer) { a.Area.BBox[2] += 1e-7 }},
-		"a quantile left out":       {Malformed, func(_ *story, a *api.Answer) { a.Values = a.Values[:3] }},
-		"incomplete, with a number": {Malformed, func(_ *story, a *api.Answer) { a.Status = api.Incomplete }},
-		"incomplete, yet covered":   {Malformed, func(_ *story, a *api.Answer) { a.Status, a.Values, a.Covered = api.Incomplete, nil, 1 }},
-		"a window skipped":          {Missing, func(s *story, _ *api.Answer) { s.answers = slices.Delete(s.answers, 3, 4) }},
-		"the last window withheld":  {Missing, func(s *story, _ *api.Answer) { s.answers = s.answers[:6] }},
-		"a window twice":            {Disorder, func(s *story, a *api.Answer) { s.answers = slices.Insert(s.answers, 3, *a) }},
-		"saved, and then late":      {Contradiction, func(s *story, _ *api.Answer) { s.Verdict(s.readings[0], client.Late) }},
+		"one reading too many":      {WrongCount, func(_ *fixture, a *api.Answer) { a.Count++ }},
+		"one reading too few":       {WrongCount, func(_ *fixture, a *api.Answer) { a.Count-- }},
+		"empty though it is not":    {WrongCount, func(_ *fixture, a *api.Answer) { a.Status, a.Count, a.Values = api.Empty, 0, nil }},
+		"withheld for no reason":    {WrongCount, func(_ *fixture, a *api.Answer) { a.Status, a.Values = api.Withheld, nil }},
+		"further off than it says":  {WrongRank, func(_ *fixture, a *api.Answer) { a.Values[1].SpeedMPS += 0.1 }},
+		"says more than its bound":  {WrongRank, func(_ *fixture, a *api.Answer) { a.Error = 0.011 }},
+		"a band that is too high":   {WrongBand, func(_ *fixture, a *api.Answer) { a.Values[1].LowMPS += 0.01; a.Values[1].HighMPS++ }},
+		"a band that is too low":    {WrongBand, func(_ *fixture, a *api.Answer) { a.Values[1].HighMPS -= 0.01; a.Values[1].LowMPS-- }},
+		"another window":            {Malformed, func(_ *fixture, a *api.Answer) { a.StartMS += 1000 }},
+		"another bound":             {Malformed, func(_ *fixture, a *api.Answer) { a.Epsilon = 0.05 }},
+		"another area":              {Malformed, func(_ *fixture, a *api.Answer) { a.Area.BBox[2] += 1e-7 }},
+		"a quantile left out":       {Malformed, func(_ *fixture, a *api.Answer) { a.Values = a.Values[:3] }},
+		"incomplete, with a number": {Malformed, func(_ *fixture, a *api.Answer) { a.Status = api.Incomplete }},
+		"incomplete, yet covered":   {Malformed, func(_ *fixture, a *api.Answer) { a.Status, a.Values, a.Covered = api.Incomplete, nil, 1 }},
+		"a window skipped":          {Missing, func(s *fixture, _ *api.Answer) { s.answers = slices.Delete(s.answers, 3, 4) }},
+		"the last window withheld":  {Missing, func(s *fixture, _ *api.Answer) { s.answers = s.answers[:6] }},
+		"a window twice":            {Disorder, func(s *fixture, a *api.Answer) { s.answers = slices.Insert(s.answers, 3, *a) }},
+		"saved, and then late":      {Contradiction, func(s *fixture, _ *api.Answer) { s.Ack(s.readings[0], client.Late) }},
 	} {
-		s := newStory()
+		s := newFixture()
 		c.breach(s, &s.answers[3])
 		if r := s.check(t); r.Wrong != 1 || r.Kinds[c.kind] != 1 {
 			t.Errorf("%s: want one fault of kind %s, got %v", name, c.kind, r.Err())
@@ -214,10 +214,10 @@ func TestEachBreachIsCaught(t *testing.T) {
 	}
 }
 
-func TestAReadingOfUnknownFateMayCountOnceOrNot(t *testing.T) {
+func TestAReadingWithStatusUnknownMayCountOnceOrNot(t *testing.T) {
 	for extra, wrong := range []int{0, 0, 1} {
-		s := newStory()
-		s.Verdict(client.Reading{Vehicle: 1 << 40, Time: 15_500, Position: client.Position{X: 5, Y: 5}}, client.Unknown)
+		s := newFixture()
+		s.Ack(client.Reading{Vehicle: 1 << 40, Time: 15_500, Position: client.Position{X: 5, Y: 5}}, client.Unknown)
 		s.answers[6].Count += uint64(extra)
 		if r := s.check(t); r.Wrong != wrong || r.Undecided != 1 || len(s.Unsettled()) != 1 {
 			t.Errorf("counted %d times: %+v", extra, r)

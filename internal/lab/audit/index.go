@@ -6,16 +6,16 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// A lattice cuts a box into square buckets, row by row. It only saves work: a reading in any
-// bucket that an edge comes near is tested exactly.
-type lattice struct {
+// A bucketGrid divides a box into square buckets, row by row. It only saves work: a reading in any bucket that an edge comes near is
+// tested exactly.
+type bucketGrid struct {
 	origin        point
 	shift         uint // a bucket's side is 1<<shift
 	columns, rows int64
 }
 
-func newLattice(low, high point, mostBuckets int) lattice {
-	for l := (lattice{origin: low, shift: 4}); ; l.shift++ {
+func newBucketGrid(low, high point, mostBuckets int) bucketGrid {
+	for l := (bucketGrid{origin: low, shift: 4}); ; l.shift++ {
 		l.columns, l.rows = l.column(high.x)+1, l.row(high.y)+1
 		if l.columns*l.rows <= int64(mostBuckets) {
 			return l
@@ -23,12 +23,12 @@ func newLattice(low, high point, mostBuckets int) lattice {
 	}
 }
 
-func (l *lattice) column(x int64) int64 { return (x - l.origin.x) >> l.shift }
-func (l *lattice) row(y int64) int64    { return (y - l.origin.y) >> l.shift }
+func (l *bucketGrid) column(x int64) int64 { return (x - l.origin.x) >> l.shift }
+func (l *bucketGrid) row(y int64) int64    { return (y - l.origin.y) >> l.shift }
 
 // An index is some readings in order of bucket.
 type index struct {
-	*lattice
+	*bucketGrid
 	starts    []uint32 // by bucket, and one more
 	positions []client.Position
 	speeds    []client.Speed
@@ -96,7 +96,7 @@ type run struct {
 	edges       []edge // all that reach the row; nil if the whole run is in the area
 }
 
-func (l *lattice) footprint(a *Area) footprint {
+func (l *bucketGrid) footprint(a *Area) footprint {
 	var f footprint
 	bottom, top := max(0, l.row(a.min.y)), min(l.rows-1, l.row(a.max.y))
 	if bottom > top {
@@ -117,7 +117,7 @@ func (l *lattice) footprint(a *Area) footprint {
 
 // appendRuns adds the runs of one row. No edge comes between neighbouring buckets
 // that none crosses, so one corner says whether all of them are in the area.
-func (l *lattice) appendRuns(f footprint, row int64, edges []edge, crossed []bool) footprint {
+func (l *bucketGrid) appendRuns(f footprint, row int64, edges []edge, crossed []bool) footprint {
 	south := l.origin.y + row<<l.shift
 	clear(crossed)
 	for _, e := range edges {

@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/load/acks"
 )
 
-// A Record is a whole run written down: every verdict that senders got, and every answer
+// A Record is a whole run written down: every ack that senders got, and every answer
 // that subscribers got. The zero Record is empty. It is safe for concurrent use.
 type Record struct {
 	mu       sync.Mutex
@@ -29,17 +29,17 @@ type identity struct {
 }
 
 type entry struct {
-	speed  client.Speed
-	fate   acks.Set
-	rivals bool // copies differed in speed, and a sender cannot know which was saved first
+	speed        client.Speed
+	statuses     acks.Set
+	speedsDiffer bool // copies differed in speed, and a sender cannot know which was saved first
 }
 
 // fastest is the greatest speed that a station accepts.
 const fastest client.Speed = 16380
 
-// Verdict notes what a sender was told of a reading. Note Unknown before
-// sending it, if there is any chance that no verdict will be noted afterwards.
-func (r *Record) Verdict(sent client.Reading, v client.ReadingStatus) {
+// Ack records the status that a sender got for a reading. Record Unknown before sending it, if there is any chance that no status will
+// be recorded afterwards.
+func (r *Record) Ack(sent client.Reading, v client.ReadingStatus) {
 	if v == client.Invalid && sent.Speed > fastest {
 		return // that says nothing about a copy with a better speed
 	}
@@ -50,7 +50,7 @@ func (r *Record) Verdict(sent client.Reading, v client.ReadingStatus) {
 	}
 	id := identity{sent.Vehicle, sent.Time, sent.Position}
 	e, known := r.readings[id]
-	r.readings[id] = entry{sent.Speed, e.fate.With(v), e.rivals || known && e.speed != sent.Speed}
+	r.readings[id] = entry{sent.Speed, e.statuses.With(v), e.speedsDiffer || known && e.speed != sent.Speed}
 }
 
 // Unsettled returns, in order of time, the readings that must be resent before every answer can be checked exactly.
@@ -59,7 +59,7 @@ func (r *Record) Unsettled() []client.Reading {
 	defer r.mu.Unlock()
 	var readings []client.Reading
 	for id, e := range r.readings {
-		if e.fate.Doubtful() {
+		if e.statuses.Doubtful() {
 			readings = append(readings, id.with(e.speed))
 		}
 	}
@@ -85,7 +85,7 @@ type Stream struct {
 	answers   []api.Answer
 }
 
-// Subscribe starts the record of a subscriber that is owed the query's windows that end after afterMS.
+// Subscribe starts the record of a subscriber that must get the query's windows that end after afterMS.
 func (r *Record) Subscribe(q *Query, afterMS int64) *Stream {
 	r.mu.Lock()
 	defer r.mu.Unlock()
@@ -101,21 +101,21 @@ func (s *Stream) Got(a api.Answer) {
 	s.answers = append(s.answers, a)
 }
 
-// Owed notes that the subscriber has waited long enough for every window that ends at or before throughMS.
-func (s *Stream) Owed(throughMS int64) {
+// Due records that every window that ends at or before throughMS must have arrived by now.
+func (s *Stream) Due(throughMS int64) {
 	s.record.mu.Lock()
 	defer s.record.mu.Unlock()
 	s.throughMS = throughMS
 }
 
-// Check makes every check on every verdict and answer.
+// Check makes every check on every ack and answer.
 func (r *Record) Check(ctx context.Context) Result {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	var result Result
 	var claims []Claim
 	for _, s := range r.streams {
-		f := s.query.Follow(s.afterMS)
+		f := s.query.CheckStream(s.afterMS)
 		for _, a := range s.answers {
 			result.Add(f.Take(&a))
 			claims = append(claims, Claim{s.query, a})
@@ -125,26 +125,26 @@ func (r *Record) Check(ctx context.Context) Result {
 	var certain, doubtful, contradictory []client.Reading
 	for id, e := range r.readings {
 		switch {
-		case e.fate.Doubtful(), e.fate.Saved() && e.rivals:
+		case e.statuses.Doubtful(), e.statuses.Saved() && e.speedsDiffer:
 			doubtful = append(doubtful, id.with(e.speed))
-		case e.fate.Saved():
+		case e.statuses.Saved():
 			certain = append(certain, id.with(e.speed))
 		}
-		if e.fate.Contradictory() {
+		if e.statuses.Contradictory() {
 			contradictory = append(contradictory, id.with(e.speed))
 		}
 	}
 	slices.SortFunc(contradictory, inOrder)
 	for _, c := range contradictory {
-		result.Add(Contradicted(c, r.readings[identity{c.Vehicle, c.Time, c.Position}].fate))
+		result.Add(Contradicted(c, r.readings[identity{c.Vehicle, c.Time, c.Position}].statuses))
 	}
 	result.Merge(Verify(ctx, claims, TruthOf(certain, doubtful)))
 	return result
 }
 
-// Contradicted is the fault of a reading with a contradictory fate.
-func Contradicted(r client.Reading, f acks.Set) *Fault {
-	return &Fault{Kind: Contradiction, Detail: fmt.Sprintf("the reading at %d from %d, %d was called %s", r.Time, r.Position.X, r.Position.Y, f)}
+// Contradicted is the violation of a reading that got contradictory statuses.
+func Contradicted(r client.Reading, f acks.Set) *Violation {
+	return &Violation{Kind: Contradiction, Detail: fmt.Sprintf("the reading at %d from %d, %d was called %s", r.Time, r.Position.X, r.Position.Y, f)}
 }
 
 // TruthOf is the truth of lists of different readings: those that were saved, and those that may have been.
@@ -161,18 +161,18 @@ func TruthOf(saved, doubtful []client.Reading) Truth {
 	for kind, readings := range [][]client.Reading{saved, doubtful} {
 		for _, r := range readings {
 			second := int64(math.Floor(float64(r.Time) / 1000))
-			lot := lots[second]
-			lot[kind] = append(lot[kind], r)
-			lots[second] = lot
-			t.First, t.End, t.Rate = min(t.First, second), max(t.End, second+1), max(t.Rate, len(lot[kind]))
+			batch := lots[second]
+			batch[kind] = append(batch[kind], r)
+			lots[second] = batch
+			t.First, t.End, t.Rate = min(t.First, second), max(t.End, second+1), max(t.Rate, len(batch[kind]))
 			t.SouthWest = client.Position{X: min(t.SouthWest.X, r.Position.X), Y: min(t.SouthWest.Y, r.Position.Y)}
 			t.NorthEast = client.Position{X: max(t.NorthEast.X, r.Position.X), Y: max(t.NorthEast.Y, r.Position.Y)}
 		}
 	}
 	t.Second = func(second int64, take func([]client.Reading, bool)) {
-		for kind, lot := range lots[second] {
-			if len(lot) > 0 {
-				take(lot, kind == 1)
+		for kind, batch := range lots[second] {
+			if len(batch) > 0 {
+				take(batch, kind == 1)
 			}
 		}
 	}

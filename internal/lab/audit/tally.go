@@ -9,18 +9,18 @@ import (
 )
 
 // roundOff allows for the floating point in which an answer's error is worked out and sent.
-// It is less than one rank in any count below a million million.
+// It is less than one rank in any count below 10^12.
 const roundOff = 1e-12
 
-// A tally is what must be known of the readings to judge one answer.
+// A tally is what must be known of the readings to check one answer.
 type tally struct {
 	answer          *api.Answer
 	count, doubtful uint64
-	marks           [][4]mark // for each value
+	rankCounts      [][4]rankCount // for each value
 }
 
-// A mark counts the readings that are no faster than a speed, in units of 0.01 m/s.
-type mark struct {
+// A rankCount counts the readings that are no faster than a speed, in units of 0.01 m/s.
+type rankCount struct {
 	speed int
 	upto  uint64
 }
@@ -33,9 +33,9 @@ const (
 )
 
 func newTally(a *api.Answer) tally {
-	t := tally{answer: a, marks: make([][4]mark, len(a.Values))}
+	t := tally{answer: a, rankCounts: make([][4]rankCount, len(a.Values))}
 	for i, v := range a.Values {
-		t.marks[i] = [4]mark{
+		t.rankCounts[i] = [4]rankCount{
 			belowValue: {speed: speedBelow(v.SpeedMPS)},
 			uptoValue:  {speed: speedUpto(v.SpeedMPS)},
 			belowLow:   {speed: speedBelow(v.LowMPS)},
@@ -59,67 +59,67 @@ func (t *tally) add(upto []uint32, doubtful bool) {
 		return
 	}
 	t.count += uint64(upto[last])
-	for i := range t.marks {
-		for j := range t.marks[i] {
-			if m := &t.marks[i][j]; m.speed >= 0 {
+	for i := range t.rankCounts {
+		for j := range t.rankCounts[i] {
+			if m := &t.rankCounts[i][j]; m.speed >= 0 {
 				m.upto += uint64(upto[min(m.speed, last)])
 			}
 		}
 	}
 }
 
-func (t *tally) judge(q *Query, result *Result) {
-	fault := t.judgeCount(q)
+func (t *tally) verify(q *Query, result *Result) {
+	violation := t.verifyCount(q)
 	if t.doubtful > 0 {
 		result.Undecided++
-		result.Add(fault)
+		result.Add(violation)
 		return
 	}
 	result.Checked++
-	for i := 0; i < len(t.marks) && fault == nil && t.count > 0; i++ {
+	for i := 0; i < len(t.rankCounts) && violation == nil && t.count > 0; i++ {
 		if q.Asked.Epsilon > 0 {
 			result.WorstErrorOverBound = max(result.WorstErrorOverBound, t.rankError(i)/q.Asked.Epsilon)
 		}
-		fault = t.judgeValue(q, i)
+		violation = t.verifyValue(q, i)
 	}
-	result.Add(fault)
+	result.Add(violation)
 }
 
-func (t *tally) judgeCount(q *Query) *Fault {
+func (t *tally) verifyCount(q *Query) *Violation {
 	a := t.answer
 	switch {
 	case a.Status == api.Withheld:
 		if t.count >= q.Asked.MinCount {
-			return q.fault(WrongCount, a.EndMS, "is withheld, but %d readings were saved", t.count)
+			return q.violation(WrongCount, a.EndMS, "is withheld, but %d readings were saved", t.count)
 		}
 	case a.Count < t.count || a.Count > t.count+t.doubtful:
-		return q.fault(WrongCount, a.EndMS, "is %s with a count of %d, but %d readings were saved and %d more may have been", a.Status, a.Count, t.count, t.doubtful)
+		return q.violation(WrongCount, a.EndMS, "is %s with a count of %d, but %d readings were saved and %d more may have been", a.Status, a.Count, t.count, t.doubtful)
 	case a.Status == api.OK && a.Count < q.Asked.MinCount:
-		return q.fault(WrongCount, a.EndMS, "is over only %d readings, but was not withheld", a.Count)
+		return q.violation(WrongCount, a.EndMS, "is over only %d readings, but was not withheld", a.Count)
 	}
 	return nil
 }
 
 func (t *tally) rankError(value int) float64 {
-	n, quantile, marks := float64(t.count), t.answer.Values[value].Quantile, &t.marks[value]
-	return max(0, float64(marks[belowValue].upto)/n-quantile, quantile-float64(marks[uptoValue].upto)/n)
+	n, quantile, rankCounts := float64(t.count), t.answer.Values[value].Quantile, &t.rankCounts[value]
+	return max(0, float64(rankCounts[belowValue].upto)/n-quantile, quantile-float64(rankCounts[uptoValue].upto)/n)
 }
 
-func (t *tally) judgeValue(q *Query, value int) *Fault {
-	a, v, marks := t.answer, t.answer.Values[value], &t.marks[value]
+func (t *tally) verifyValue(q *Query, value int) *Violation {
+	a, v, rankCounts := t.answer, t.answer.Values[value], &t.rankCounts[value]
 	if off := t.rankError(value); off > min(a.Error, q.Asked.Epsilon)+roundOff {
-		return q.fault(WrongRank, a.EndMS, "%v for quantile %v is off by %v of %d readings; it claims %v, within %v",
+		return q.violation(WrongRank, a.EndMS, "%v for quantile %v is off by %v of %d readings; it claims %v, within %v",
 			v.SpeedMPS, v.Quantile, off, t.count, a.Error, q.Asked.Epsilon)
 	}
-	if rank := nearestRank(v.Quantile, t.count); marks[belowLow].upto >= rank || marks[uptoHigh].upto < rank {
-		return q.fault(WrongBand, a.EndMS, "%v to %v holds ranks %d to %d of %d, but quantile %v is rank %d",
-			v.LowMPS, v.HighMPS, marks[belowLow].upto+1, marks[uptoHigh].upto, t.count, v.Quantile, rank)
+	if rank := nearestRank(v.Quantile, t.count); rankCounts[belowLow].upto >= rank || rankCounts[uptoHigh].upto < rank {
+		return q.violation(WrongBand, a.EndMS, "%v to %v holds ranks %d to %d of %d, but quantile %v is rank %d",
+			v.LowMPS, v.HighMPS, rankCounts[belowLow].upto+1, rankCounts[uptoHigh].upto, t.count, v.Quantile, rank)
 	}
 	return nil
 }
 
 // nearestRank is the least rank from 1 that is at least quantile × n. The quantile is taken
-// as the decimal that was written: 0.07 of 100 is rank 7, though floating point makes it a hair more.
+// as the decimal that was written: 0.07 of 100 is rank 7, though floating point makes it slightly more.
 func nearestRank(quantile float64, n uint64) uint64 {
 	exact, _ := new(big.Rat).SetString(strconv.FormatFloat(quantile, 'f', -1, 64))
 	rank, rest := new(big.Int).SetUint64(n), new(big.Int)

@@ -13,34 +13,34 @@ import (
 	"github.com/gridline/gridline/client"
 )
 
-// Truth is the readings of a run, by the senders' account. There were no others.
+// Truth is the readings of a run, as the senders recorded them. There were no others.
 type Truth struct {
 	First, End           int64           // Unix seconds: every reading is in [First, End)
 	SouthWest, NorthEast client.Position // and in this box
 	Rate                 int             // roughly how many there are in a second, to size an index
 
-	// Second hands the readings of one second to take, in as many lots as it likes, each reading once.
-	// A doubtful lot is of readings that may or may not have been counted. Take does not keep the slice.
+	// Second hands the readings of one second to take, in as many batches as it likes, each reading once.
+	// A doubtful batch is of readings that may or may not have been counted. Take does not keep the slice.
 	// Second is called for several seconds at once, and only for those that some answer depends on.
-	Second func(second int64, take func(lot []client.Reading, doubtful bool))
+	Second func(second int64, take func(batch []client.Reading, doubtful bool))
 }
 
-// A Claim is an answer to be held against the truth.
+// A Claim is an answer to be checked against the truth.
 type Claim struct {
 	Query  *Query
 	Answer api.Answer
 }
 
 // Verify checks claims exactly, on all cores. Those that claim nothing about readings (incomplete
-// answers and gaps) are passed over. It stops early, with a useless result, if ctx ends.
+// answers and gaps) are skipped. It stops early, with a useless result, if ctx ends.
 //
 // It goes through the readings once. Each second is indexed, counted by speed for every query
-// with a claim that includes it, and at once reduced to the few ranks that those claims turn on.
+// with a claim that includes it, and at once reduced to the few ranks that those claims depend on.
 func Verify(ctx context.Context, claims []Claim, truth Truth) Result {
 	var result Result
 	for _, c := range countAll(ctx, claims, truth) {
 		for i := range c.tallies {
-			c.tallies[i].judge(c.query, &result)
+			c.tallies[i].verify(c.query, &result)
 		}
 	}
 	return result
@@ -58,14 +58,14 @@ func (m Measurement) BreaksBound() bool {
 	return m.RankError > m.Query.Asked.Epsilon+roundOff || (m.Count == 0) != (len(m.Answer.Values) == 0)
 }
 
-// Measure counts as Verify does, but passes no judgement. It is for the answers of other
+// Measure counts as Verify does, but reports no violations. It is for the answers of other
 // systems, which state no band and may miscount, and whose rank errors are wanted all the same.
 func Measure(ctx context.Context, claims []Claim, truth Truth) []Measurement {
 	var measurements []Measurement
 	for _, c := range countAll(ctx, claims, truth) {
 		for _, t := range c.tallies {
 			m := Measurement{Claim: Claim{c.query, *t.answer}, Count: t.count}
-			for i := 0; i < len(t.marks) && t.count > 0; i++ {
+			for i := 0; i < len(t.rankCounts) && t.count > 0; i++ {
 				m.RankError = max(m.RankError, t.rankError(i))
 			}
 			measurements = append(measurements, m)
@@ -77,12 +77,12 @@ func Measure(ctx context.Context, claims []Claim, truth Truth) []Measurement {
 // countAll tallies the readings for every claim.
 func countAll(ctx context.Context, claims []Claim, truth Truth) []*queryCase {
 	cases := casesOf(claims)
-	grid := newLattice(pointOf(truth.SouthWest), pointOf(truth.NorthEast), max(64, min(truth.Rate/4, 4<<20)))
+	grid := newBucketGrid(pointOf(truth.SouthWest), pointOf(truth.NorthEast), max(64, min(truth.Rate/4, 4<<20)))
 	inParallel(ctx, int64(len(cases)), func() func(int64) {
 		return func(i int64) { cases[i].footprint = grid.footprint(cases[i].query.Area) }
 	})
 	inParallel(ctx, truth.End-truth.First, func() func(int64) {
-		c := &counter{index: index{lattice: &grid}}
+		c := &counter{index: index{bucketGrid: &grid}}
 		return func(i int64) { c.countSecond(cases, truth, truth.First+i) }
 	})
 	return cases
@@ -151,8 +151,8 @@ func (c *counter) countSecond(cases []*queryCase, truth Truth, second int64) {
 	if len(cases) == 0 {
 		return
 	}
-	truth.Second(second, func(lot []client.Reading, doubtful bool) {
-		c.fill(lot)
+	truth.Second(second, func(batch []client.Reading, doubtful bool) {
+		c.fill(batch)
 		for _, qc := range cases {
 			if !c.mayHold(qc.query.Area) {
 				continue

@@ -22,11 +22,11 @@ const start reading.Second = 1_798_761_600
 func TestTwoQueriesComeAndTwoGoEverySecond(t *testing.T) {
 	for _, name := range []string{"town", "stadium"} {
 		p, _ := Named(name)
-		stays := p.stays()
+		lifetimes := p.lifetimes()
 		for second := 1; second < p.Seconds; second++ {
 			came, went, present := 0, 0, 0
-			for _, s := range stays {
-				if s.newcomer && s.comes == second {
+			for _, s := range lifetimes {
+				if s.isNew && s.comes == second {
 					came++
 				}
 				if s.goes == second {
@@ -45,11 +45,11 @@ func TestTwoQueriesComeAndTwoGoEverySecond(t *testing.T) {
 
 // scored returns the record of a ten-second run in which one query got an answer of each
 // given status, 600 ms after each window. An empty status is a window that never came.
-func scored(s stay, statuses ...string) Heard {
+func scored(s lifetime, statuses ...string) Answers {
 	p := Profile{Queries: 1, Seconds: 10}
 	asked := api.Query{Area: api.Box(0, 0, 1, 1), WindowS: 1, RefreshS: 1}
 	q, _ := audit.NewQuery(asked, api.Registered{ID: "q", FirstEndMS: (start + 1).Millis()})
-	f := &followed{stay: s, answered: make(chan struct{}), finished: make(chan struct{})}
+	f := &trackedQuery{lifetime: s, answered: make(chan struct{}), finished: make(chan struct{})}
 	score := newScore(p)
 	score.begin(start, nil)
 	score.admit(f, q, time.UnixMilli(start.Millis()), time.UnixMilli(start.Millis()+10), false)
@@ -61,11 +61,11 @@ func scored(s stay, statuses ...string) Heard {
 		}
 	}
 	score.close(f)
-	return score.heard
+	return score.seen
 }
 
 func TestAWindowThatIsNotCompleteIsInfinitelyLate(t *testing.T) {
-	h := scored(stay{goes: 10}, api.Incomplete, api.Empty, api.Gap, "", api.Empty, api.Empty, api.Empty, api.Empty)
+	h := scored(lifetime{goes: 10}, api.Incomplete, api.Empty, api.Gap, "", api.Empty, api.Empty, api.Empty, api.Empty)
 	if s := h.Latency.Summary(); s.Count != 10 || s.Endless != 5 || s.P50 != 600 || s.P99 != latency.Endless {
 		t.Errorf("%+v", s)
 	}
@@ -74,14 +74,14 @@ func TestAWindowThatIsNotCompleteIsInfinitelyLate(t *testing.T) {
 	}
 }
 
-func TestANewcomersWindowsCountFromItsFirstCompleteAnswer(t *testing.T) {
-	h := scored(stay{newcomer: true, goes: 5}, api.Incomplete, api.Incomplete, api.Empty, api.Incomplete, api.Empty, api.Empty)
+func TestANewQuerysWindowsCountFromItsFirstCompleteAnswer(t *testing.T) {
+	h := scored(lifetime{isNew: true, goes: 5}, api.Incomplete, api.Incomplete, api.Empty, api.Incomplete, api.Empty, api.Empty)
 	if s, first := h.Latency.Summary(), h.First.Summary(); s.Count != 3 || s.Endless != 1 || first.Max != 3600 || h.Audit.Wrong > 0 {
 		t.Errorf("windows: %+v; first answer: %+v; %v", s, first, h.Audit.Err())
 	}
-	h = scored(stay{newcomer: true, goes: 2}, api.Incomplete, api.Incomplete)
+	h = scored(lifetime{isNew: true, goes: 2}, api.Incomplete, api.Incomplete)
 	if first := h.First.Summary(); first.Endless != 1 || len(h.Latency) > 0 {
-		t.Errorf("a newcomer that was never answered: %+v", first)
+		t.Errorf("a new query that was never answered: %+v", first)
 	}
 }
 
@@ -94,21 +94,21 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 	p := Profile{Stations: 4, Rate: 200, Queries: 1, Seconds: 4, Surge: true}
 	r, m = &Record{Profile: p, Start: start, Part: Part{0, 1}, Sent: Sent{Saved: make([]uint64, p.Seconds)}}, traffic.New(c, p.Rate, 1)
 	for n := range 4 * p.Seconds {
-		lot := &load.StationSecond{Station: n % 4, Second: start + reading.Second(n/4)}
-		load.Synthetic(m, func() traffic.Surge { return p.surge(start) })(lot)
-		for i, sent := range lot.Readings {
-			verdict := client.Saved
+		batch := &load.StationSecond{Station: n % 4, Second: start + reading.Second(n/4)}
+		load.Synthetic(m, func() traffic.Surge { return p.surge(start) })(batch)
+		for i, sent := range batch.Readings {
+			ack := client.Saved
 			switch {
 			case n == 5 || i == 0 || sent.Vehicle%7 == 0:
-				verdict = client.Late
+				ack = client.Late
 			case sent.Vehicle%11 == 0:
-				verdict, doubtful = client.Unknown, append(doubtful, sent)
+				ack, doubtful = client.Unknown, append(doubtful, sent)
 			default:
 				saved = append(saved, sent)
 			}
-			lot.Statuses = append(lot.Statuses, acks.Set(0).With(verdict))
+			batch.Statuses = append(batch.Statuses, acks.Set(0).With(ack))
 		}
-		r.Sent.note(lot, start)
+		r.Sent.note(batch, start)
 	}
 	return r, m, saved, doubtful
 }
@@ -122,7 +122,7 @@ func TestARecordOfExceptionsGivesBackExactlyTheSavedReadings(t *testing.T) {
 	}
 	got, truth := map[bool][]client.Reading{}, r.truth(m)
 	for second := truth.First; second < truth.End; second++ {
-		truth.Second(second, func(lot []client.Reading, doubtful bool) { got[doubtful] = append(got[doubtful], lot...) })
+		truth.Second(second, func(batch []client.Reading, doubtful bool) { got[doubtful] = append(got[doubtful], batch...) })
 	}
 	if !slices.Equal(got[false], saved) || !slices.Equal(got[true], doubtful) {
 		t.Errorf("%d saved and %d doubtful, want %d and %d", len(got[false]), len(got[true]), len(saved), len(doubtful))
@@ -139,7 +139,7 @@ func TestRefusingWorkOrCheckingTooLittleMakesARunVoid(t *testing.T) {
 		{"city", 0, 1999, true}, {"town", 0, 19_999, true}} {
 		r := Report{UnsavedFraction: c.unsaved, Result: audit.Result{Checked: c.checked}, Latency: latency.Summary{Count: 20_000}}
 		r.Profile, _ = Named(c.profile)
-		if r.judge(); r.Void != c.void {
+		if r.checkValidity(); r.Void != c.void {
 			t.Errorf("%+v: %v", c, r.Err())
 		}
 	}
@@ -150,7 +150,7 @@ func FuzzRecord(f *testing.F) {
 	encoded, _ := r.encode()
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, file []byte) {
-		for at := range places(file).below(100) {
+		for at := range indexList(file).below(100) {
 			if at < 0 || at >= 100 {
 				t.Errorf("place %d", at)
 			}

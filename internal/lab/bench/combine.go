@@ -18,7 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Combine adds up the records of all the parts of a run in a city, checks the answers that they drew, and reports.
+// Combine adds up the records of all the parts of a run, checks the answers that they sampled, and reports.
 func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, error) {
 	whole, err := addUp(records)
 	if err != nil {
@@ -38,7 +38,7 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 	for _, c := range whole.Sent.Contradictions {
 		checked.Add(audit.Contradicted(c.Reading, c.Statuses))
 	}
-	checked.Merge(whole.Heard.Audit)
+	checked.Merge(whole.Answers.Audit)
 
 	var machines []Machine
 	for _, r := range records {
@@ -56,14 +56,14 @@ func addUp(records []*Record) (*Record, error) {
 		return nil, errors.New("no record is of a part that sent readings")
 	}
 	p := records[first].Profile
-	whole := &Record{Profile: p, Start: records[first].Start, Part: Part{Count: records[first].Part.Count}, Heard: newHeard(p.Seconds)}
+	whole := &Record{Profile: p, Start: records[first].Start, Part: Part{Count: records[first].Part.Count}, Answers: newAnswers(p.Seconds)}
 	whole.Sent.Saved, whole.Sent.Acks, whole.Sent.Lag = make([]uint64, p.Seconds), latency.Histogram{}, latency.Histogram{}
 	present := map[int]bool{}
 	for _, r := range records {
 		if r.Start != whole.Start || r.Profile.Seconds != p.Seconds {
 			return nil, errors.New("the records are of different runs: their starts or lengths differ")
 		}
-		whole.Relief = cmp.Or(whole.Relief, r.Relief)
+		whole.PlanResponse = cmp.Or(whole.PlanResponse, r.PlanResponse)
 		whole.Notes, whole.Void = append(whole.Notes, r.Notes...), append(whole.Void, r.Void...)
 		if r.Part.Count == 0 {
 			continue
@@ -73,7 +73,7 @@ func addUp(records []*Record) (*Record, error) {
 		}
 		present[r.Part.Index] = true
 		whole.Sent.merge(&r.Sent)
-		whole.Heard.merge(&r.Heard)
+		whole.Answers.merge(&r.Answers)
 	}
 	for i := range whole.Part.Count {
 		if !present[i] {
@@ -97,8 +97,8 @@ func (s *Sent) merge(other *Sent) {
 
 func (r *Record) claims(m *traffic.Model) ([]audit.Claim, error) {
 	queries := map[int]*audit.Query{}
-	claims := make([]audit.Claim, len(r.Heard.Samples))
-	for i, s := range r.Heard.Samples {
+	claims := make([]audit.Claim, len(r.Answers.Samples))
+	for i, s := range r.Answers.Samples {
 		if queries[s.Query] == nil {
 			var err error
 			q := r.Profile.query(m, s.Query)
@@ -111,25 +111,25 @@ func (r *Record) claims(m *traffic.Model) ([]audit.Claim, error) {
 	return claims, nil
 }
 
-// truth is the readings that the senders made, less those that they recorded as not saved.
+// truth regenerates the readings that were sent, and leaves out those that were recorded as not saved.
 func (r *Record) truth(m *traffic.Model) audit.Truth {
-	const lotSize = 1 << 21
+	const batchSize = 1 << 21
 	exceptions := map[[2]int]Exception{}
 	for _, e := range r.Sent.Exceptions {
 		exceptions[[2]int{e.Station, e.Second}] = e
 	}
-	sieves := sync.Pool{New: func() any { return new(sieve) }}
+	sorters := sync.Pool{New: func() any { return new(readingSorter) }}
 	box := m.City.Grid.Box
 	return audit.Truth{
 		First: int64(r.Start), End: int64(r.Start) + int64(r.Profile.Seconds),
 		SouthWest: box.Min, NorthEast: box.Max, Rate: r.Profile.Rate,
 		Second: func(unix int64, take func([]client.Reading, bool)) {
-			s, second := sieves.Get().(*sieve), reading.Second(unix)
-			defer sieves.Put(s)
+			s, second := sorters.Get().(*readingSorter), reading.Second(unix)
+			defer sorters.Put(s)
 			for station := range m.City.Stations {
-				s.heard = m.Received(s.heard[:0], station, second, r.Profile.surge(r.Start).Crowd(second))
-				s.sift(exceptions[[2]int{station, int(second - r.Start)}])
-				if len(s.saved) > lotSize || station == len(m.City.Stations)-1 {
+				s.seen = m.Received(s.seen[:0], station, second, r.Profile.surge(r.Start).Crowd(second))
+				s.sortReadings(exceptions[[2]int{station, int(second - r.Start)}])
+				if len(s.saved) > batchSize || station == len(m.City.Stations)-1 {
 					s.empty(take)
 				}
 			}
@@ -137,30 +137,30 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 	}
 }
 
-// A sieve sorts what stations heard by its fate.
-type sieve struct {
-	heard           []traffic.Reception
+// A readingSorter sorts a station's readings into the saved and the doubtful.
+type readingSorter struct {
+	seen            []traffic.Reception
 	saved, doubtful []client.Reading
 }
 
-func (s *sieve) sift(e Exception) {
-	for i := range e.Doubtful.below(len(s.heard)) {
-		s.doubtful = append(s.doubtful, s.heard[i].Reading)
+func (s *readingSorter) sortReadings(e Exception) {
+	for i := range e.Doubtful.below(len(s.seen)) {
+		s.doubtful = append(s.doubtful, s.seen[i].Reading)
 	}
 	next := 0
 	keepUntil := func(end int) {
 		for ; next < end; next++ {
-			s.saved = append(s.saved, s.heard[next].Reading)
+			s.saved = append(s.saved, s.seen[next].Reading)
 		}
 		next = end + 1
 	}
-	for i := range e.Unsaved.below(len(s.heard)) {
+	for i := range e.Unsaved.below(len(s.seen)) {
 		keepUntil(i)
 	}
-	keepUntil(len(s.heard))
+	keepUntil(len(s.seen))
 }
 
-func (s *sieve) empty(take func([]client.Reading, bool)) {
+func (s *readingSorter) empty(take func([]client.Reading, bool)) {
 	if take(s.saved, false); len(s.doubtful) > 0 {
 		take(s.doubtful, true)
 	}

@@ -38,7 +38,7 @@ func (b *ByRole) merge(o ByRole) {
 	*b = ByRole{b.Stations + o.Stations, b.Mergers + o.Mergers, b.Coordinators + o.Coordinators, b.Gateways + o.Gateways, b.Total + o.Total}
 }
 
-// A Machine is what one machine's nodes cost over the steady part of a run, by the operating system's account.
+// A Machine is what one machine's nodes cost over the steady part of a run, as the operating system measures it.
 type Machine struct {
 	Name     string `json:"name"`
 	CPUs     int    `json:"cpus"`
@@ -73,7 +73,7 @@ type meter struct {
 	seen      map[int]*process // by process id; nil for one that is no node
 }
 
-// A process is one life of a node. Its counters start at 0, and keep their last values when it dies.
+// A process is one run of a node. Its counters start at 0, and keep their last values when it dies.
 type process struct {
 	procfs.Proc
 	node        cluster.Node
@@ -104,16 +104,16 @@ func (m *meter) run(ctx context.Context, start reading.Second, p Profile) *Machi
 	if len(m.nodes) == 0 {
 		return nil
 	}
-	// Figures are read at a time of the second when no answers are on their way, and the dear ones seldom.
-	const phase, dearEvery = 50 * time.Millisecond, 30
+	// Figures are read at a time of the second when no answers are on their way, and the expensive ones seldom.
+	const phase, expensiveEvery = 50 * time.Millisecond, 30
 	machine := &Machine{CPUs: runtime.NumCPU(), Nodes: len(m.nodes)}
 	machine.Name, _ = os.Hostname()
-	var began, last moment
+	var began, last machineCounters
 	for second := 0; second <= p.Seconds; second++ {
 		if !load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(second)).Millis()).Add(phase)) {
 			return nil
 		}
-		now := m.look()
+		now := m.readCounters()
 		if second > 0 {
 			machine.CoresBySecond = append(machine.CoresBySecond, float32((now.nodes-last.nodes)/now.at.Sub(last.at).Seconds()))
 			machine.PrivateBySecond = append(machine.PrivateBySecond, float32(now.privateMB))
@@ -123,7 +123,7 @@ func (m *meter) run(ctx context.Context, start reading.Second, p Profile) *Machi
 			m.scrape(ctx, "")
 			m.beginSteady()
 			began = now
-		} else if steadyFor > 0 && steadyFor%dearEvery == 0 || second == p.Seconds {
+		} else if steadyFor > 0 && steadyFor%expensiveEvery == 0 || second == p.Seconds {
 			m.scrape(ctx, "")
 			if memory := m.memory(); memory.Total > machine.MemoryMB.Total {
 				machine.MemoryMB = memory
@@ -134,20 +134,20 @@ func (m *meter) run(ctx context.Context, start reading.Second, p Profile) *Machi
 	return machine
 }
 
-// A moment holds counters since the machine started, of CPU seconds unless it says otherwise.
-type moment struct {
+// A machineCounters holds counters since the machine started, in CPU seconds unless it says otherwise.
+type machineCounters struct {
 	at                 time.Time
 	nodes, self, whole float64
 	privateMB          float64
 	disks              uint64 // bytes written
 }
 
-// look reads the cheap counters.
-func (m *meter) look() moment {
+// readCounters reads the cheap counters.
+func (m *meter) readCounters() machineCounters {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	m.find()
-	now := moment{at: time.Now(), disks: writtenTo(m.disks)}
+	now := machineCounters{at: time.Now(), disks: writtenTo(m.disks)}
 	for _, p := range m.processes {
 		if !p.dead {
 			now.privateMB += p.read()
@@ -262,7 +262,7 @@ func (m *meter) memory() (mb ByRole) {
 	return mb
 }
 
-func (m *meter) sumUp(machine *Machine, began, ended moment) {
+func (m *meter) sumUp(machine *Machine, began, ended machineCounters) {
 	m.mu.Lock()
 	defer m.mu.Unlock()
 	seconds := ended.at.Sub(began.at).Seconds()

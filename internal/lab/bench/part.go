@@ -14,8 +14,8 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Player is one part of a run against a cluster that is already serving.
-type Player struct {
+// A Runner runs one part of the benchmark against a cluster that is already serving.
+type Runner struct {
 	Profile  Profile
 	Part     Part
 	Cluster  client.Options
@@ -23,72 +23,72 @@ type Player struct {
 	Nodes    []cluster.Node // those on this machine, if this part is the one to watch them
 	Progress io.Writer
 
-	model    *traffic.Model
-	stations []int
-	sender   *load.Sender
-	audience *audience
-	meter    *meter
-	leave    context.CancelFunc // ends the standing queries' subscriptions
+	model       *traffic.Model
+	stations    []int
+	sender      *load.Sender
+	queryLoad   *queryLoad
+	meter       *meter
+	unsubscribe context.CancelFunc // ends the standing queries' subscriptions
 }
 
 // callsAtOnce keeps the calls of all parts together within what the coordinators can queue.
-func (p *Player) callsAtOnce() int { return max(2, min(64, 1024/p.Part.Count)) }
+func (p *Runner) callsAtOnce() int { return max(2, min(64, 1024/p.Part.Count)) }
 
 // Prepare connects to the stations, and registers and subscribes to the part's queries. Close must follow.
-func (p *Player) Prepare(ctx context.Context) (err error) {
+func (p *Runner) Prepare(ctx context.Context) (err error) {
 	p.meter = newMeter(p.Nodes, p.Cluster)
 	if p.Part.Count == 0 {
 		return nil
 	}
 	p.model = traffic.New(p.Target.City, p.Profile.Rate, p.Profile.Seed)
 	p.stations = []int{}
-	for i := p.Part.Index; i < len(p.Target.URLs); i += p.Part.Count { // as city.Part deals them
+	for i := p.Part.Index; i < len(p.Target.URLs); i += p.Part.Count { // as city.Part assigns them
 		p.stations = append(p.stations, i)
 	}
 	p.sender = load.NewSender(p.Target, client.SendOptions{Token: p.Cluster.Token, TLS: p.Cluster.TLS})
 	if err := p.sender.Connect(p.stations); err != nil {
 		return err
 	}
-	if p.audience, err = newAudience(p.Profile, p.Part, p.model, p.Cluster); err != nil {
+	if p.queryLoad, err = newQueryLoad(p.Profile, p.Part, p.model, p.Cluster); err != nil {
 		return err
 	}
-	ctx, p.leave = context.WithCancel(ctx)
-	return p.audience.gather(ctx, p.callsAtOnce())
+	ctx, p.unsubscribe = context.WithCancel(ctx)
+	return p.queryLoad.registerInitial(ctx, p.callsAtOnce())
 }
 
 // Discover asks a cluster about its city, and allows for gateways that are busy with other parts.
 func Discover(ctx context.Context, options client.Options) (target *load.Target, err error) {
-	err = persist(ctx, func() (err error) {
+	err = retry(ctx, func() (err error) {
 		target, err = load.Discover(ctx, options)
 		return err
 	})
 	return target, err
 }
 
-// Play sends and listens from a second on, and returns the part's record.
-func (p *Player) Play(ctx context.Context, start reading.Second) (*Record, error) {
+// Run sends readings and receives answers from a second on, and returns the part's record.
+func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error) {
 	r := &Record{Profile: p.Profile, Start: start, Part: p.Part}
 	if late := time.Since(time.UnixMilli((start - 1).Millis())); late > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("part %d was ready %.1f s too late for the start", p.Part.Index, late.Seconds()))
 	}
 	var playing sync.WaitGroup
 	playing.Go(func() { r.Machine = p.meter.run(ctx, start, p.Profile) })
-	attending, leave := context.WithCancel(ctx)
+	churning, unsubscribe := context.WithCancel(ctx)
 	if p.Part.Count > 0 {
 		playing.Go(func() { p.send(ctx, r) })
-		playing.Go(func() { p.audience.attend(attending, start) })
+		playing.Go(func() { p.queryLoad.runChurn(churning, start) })
 		playing.Go(func() { p.showProgress(ctx, start) })
 	}
 	playing.Wait()
-	if leave(); p.Part.Count > 0 {
-		p.leave()
-		p.audience.listening.Wait()
-		r.Fingerprint, r.Heard, r.Notes = p.model.Fingerprint(), p.audience.score.heard, append(r.Notes, p.audience.score.notes...)
+	if unsubscribe(); p.Part.Count > 0 {
+		p.unsubscribe()
+		p.queryLoad.listening.Wait()
+		r.Fingerprint, r.Answers, r.Notes = p.model.Fingerprint(), p.queryLoad.score.seen, append(r.Notes, p.queryLoad.score.notes...)
 	}
 	return r, ctx.Err()
 }
 
-func (p *Player) send(ctx context.Context, r *Record) {
+func (p *Runner) send(ctx context.Context, r *Record) {
 	surge := p.Profile.surge(r.Start)
 	r.Sent.Saved = make([]uint64, p.Profile.Seconds)
 	p.sender.Run(ctx, load.Load{
@@ -96,40 +96,40 @@ func (p *Player) send(ctx context.Context, r *Record) {
 		Stations: p.stations,
 		First:    r.Start,
 		End:      r.Start + reading.Second(p.Profile.Seconds),
-		Done:     func(lot *load.StationSecond) { r.Sent.note(lot, r.Start) },
+		Done:     func(batch *load.StationSecond) { r.Sent.note(batch, r.Start) },
 	})
 	r.Sent.Totals = p.sender.Totals()
 }
 
-func (p *Player) showProgress(ctx context.Context, start reading.Second) {
+func (p *Runner) showProgress(ctx context.Context, start reading.Second) {
 	const every, behind = 5, 2 // seconds; the newest windows are still on their way
 	for second := every; second <= p.Profile.Seconds && p.Progress != nil; second += every {
 		if !load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(second)).Millis())) {
 			return
 		}
 		fates := p.sender.Totals().Outcomes
-		windows, wrong := p.audience.score.lately(second-behind-every, second-behind)
-		fmt.Fprintf(p.Progress, "%4d s   %11d saved %8d not   %6d windows: p50 %v, p99 %v   %d faults\n",
+		windows, wrong := p.queryLoad.score.recent(second-behind-every, second-behind)
+		fmt.Fprintf(p.Progress, "%4d s   %11d saved %8d not   %6d windows: p50 %v, p99 %v   %d violations\n",
 			second, fates.Saved, fates.Readings-fates.Saved, windows.Count, windows.P50, windows.P99, wrong)
 	}
 }
 
-// Tidy deletes the part's queries, so that the cluster can be used again.
-func (p *Player) Tidy(ctx context.Context) {
-	if p.audience != nil {
-		p.audience.disperse(ctx, p.callsAtOnce())
+// DeleteQueries deletes the part's queries, so that the cluster can be used again.
+func (p *Runner) DeleteQueries(ctx context.Context) {
+	if p.queryLoad != nil {
+		p.queryLoad.deleteAll(ctx, p.callsAtOnce())
 	}
 	if p.leads() {
-		_ = p.audience.client(0).DeleteQuery(ctx, p.signalID()) // if it stays, it costs next to nothing
+		_ = p.queryLoad.client(0).DeleteQuery(ctx, p.startQueryID()) // if it stays, it costs next to nothing
 	}
 }
 
 // Close drops the part's connections.
-func (p *Player) Close() {
-	if p.leave != nil {
-		p.leave()
-		p.audience.listening.Wait()
-		for _, c := range p.audience.clients {
+func (p *Runner) Close() {
+	if p.unsubscribe != nil {
+		p.unsubscribe()
+		p.queryLoad.listening.Wait()
+		for _, c := range p.queryLoad.clients {
 			c.Close()
 		}
 	}

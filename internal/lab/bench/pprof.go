@@ -19,7 +19,7 @@ import (
 
 // takeProfiles writes a CPU profile of the steady part and a heap profile for every node, and a CPU
 // profile of the benchmark itself. A station gives few samples: hand all of theirs to pprof together.
-func takeProfiles(ctx context.Context, dir string, player *Player, start reading.Second) error {
+func takeProfiles(ctx context.Context, dir string, runner *Runner, start reading.Second) error {
 	if err := os.MkdirAll(dir, 0o755); err != nil {
 		return err
 	}
@@ -28,18 +28,18 @@ func takeProfiles(ctx context.Context, dir string, player *Player, start reading
 		return err
 	}
 	defer own.Close()
-	p := player.Profile
+	p := runner.Profile
 	load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(p.steadyFrom())).Millis()))
 	if err := pprof.StartCPUProfile(own); err != nil {
 		return err
 	}
 	defer pprof.StopCPUProfile()
 
-	web := &http.Client{Transport: &http.Transport{TLSClientConfig: player.Cluster.TLS, DisableKeepAlives: true}}
+	web := &http.Client{Transport: &http.Transport{TLSClientConfig: runner.Cluster.TLS, DisableKeepAlives: true}}
 	var fetching errgroup.Group
-	for _, n := range player.Nodes {
+	for _, n := range runner.Nodes {
 		fetch := func(path, ending string) error {
-			response, err := get(ctx, web, n.HTTP+"/debug/pprof/"+path, player.Cluster.Token)
+			response, err := get(ctx, web, n.HTTP+"/debug/pprof/"+path, runner.Cluster.Token)
 			if err != nil {
 				return err
 			}

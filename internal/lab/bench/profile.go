@@ -1,7 +1,7 @@
 // Package bench measures the main job: how long after a window's end its subscriber holds the
 // complete answer, and how many cores that takes.
 //
-// A run is made of parts. Each sends the traffic of some stations, follows some of the queries,
+// A run is made of parts. Each sends the traffic of some stations, subscribes to some of the queries,
 // watches the nodes on its own machine, and leaves a Record. Parts share a profile and a start
 // time, and never talk. Combine adds their records up and checks the answers. A record is small
 // because it holds no readings: it lists those that were not saved, and Combine makes all the others
@@ -34,7 +34,7 @@ type Profile struct {
 	Churn int         `json:"churn"` // queries that come, and that go, each second
 	Mix   traffic.Mix `json:"mix,omitzero"`
 
-	// Checks is about how many answers are drawn to be checked exactly. With 0, all are.
+	// Checks is about how many answers are sampled to be checked exactly. With 0, all are.
 	Checks int `json:"checks"`
 	// Used says that the cluster has readings from before the run, so that windows which reach back to them cannot be checked.
 	Used bool `json:"used_cluster,omitempty"`
@@ -101,34 +101,34 @@ func (p Profile) outage() (from, until int) {
 	return from, from + min(15, p.Seconds/8)
 }
 
-// A stay is the time that one query spends in a run, in seconds from the start.
-type stay struct {
-	number   int // in the model's sequence of queries; the stadium's are numbered -1, -2, ...
-	newcomer bool
-	comes    int // if it is a newcomer
-	goes     int // its last window ends no later; the run's length if it stays to the end
+// A lifetime is the time for which one query exists in a run, in seconds from the start.
+type lifetime struct {
+	number int // in the model's sequence of queries; the stadium's are numbered -1, -2, ...
+	isNew  bool
+	comes  int // for a query that is added during the run
+	goes   int // its last window ends no later; the run's length if it stays to the end
 }
 
-// stays lists every query of a run. The oldest of a small pool leave and newcomers take
-// their places, so most queries stand from start to end, and long windows fill.
-func (p Profile) stays() []stay {
-	var stays []stay
+// lifetimes lists every query of a run. The oldest of a small pool are deleted and new ones take their places, so most queries last
+// from start to end, and long windows fill.
+func (p Profile) lifetimes() []lifetime {
+	var lifetimes []lifetime
 	for n := range p.StadiumQueries {
-		stays = append(stays, stay{number: -1 - n, goes: p.Seconds})
+		lifetimes = append(lifetimes, lifetime{number: -1 - n, goes: p.Seconds})
 	}
 	pool := min(60*p.Churn, p.Queries/2)
 	firstToGo := p.Queries - pool
 	for n := range p.Queries {
-		stays = append(stays, stay{number: n, goes: p.Seconds})
+		lifetimes = append(lifetimes, lifetime{number: n, goes: p.Seconds})
 	}
 	for i := 0; pool > 0 && 1+i/p.Churn < p.Seconds; i++ {
-		stays[p.StadiumQueries+firstToGo+i].goes = 1 + i/p.Churn
-		stays = append(stays, stay{number: p.Queries + i, newcomer: true, comes: 1 + i/p.Churn, goes: p.Seconds})
+		lifetimes[p.StadiumQueries+firstToGo+i].goes = 1 + i/p.Churn
+		lifetimes = append(lifetimes, lifetime{number: p.Queries + i, isNew: true, comes: 1 + i/p.Churn, goes: p.Seconds})
 	}
-	return stays
+	return lifetimes
 }
 
-// query returns the query with a stay's number. Its id differs from those of runs with other seeds.
+// query returns the query with a lifetime's number. Its id differs from those of runs with other seeds.
 func (p Profile) query(m *traffic.Model, number int) traffic.Query {
 	var q traffic.Query
 	if number < 0 {

@@ -27,15 +27,15 @@ type Record struct {
 	Part        Part
 	Fingerprint uint64 // of the traffic model
 
-	Sent    Sent
-	Heard   Heard
-	Machine *Machine // nil if the part watched no nodes
-	Relief  *Relief  // nil unless stations were made small for a surge
-	Notes   []string // things that a reader of the report should know
-	Void    []string // and those that make it worthless
+	Sent         Sent
+	Answers      Answers
+	Machine      *Machine      // nil if the part watched no nodes
+	PlanResponse *PlanResponse // nil unless the stations were limited and there was a surge
+	Notes        []string      // things that a reader of the report should know
+	Void         []string      // reasons why the run is invalid
 }
 
-// A Part is one of Count shares of the stations and of the queries. The zero Part has none of either.
+// A Part is one of Count subsets of the stations and of the queries. The zero Part has none of either.
 type Part struct{ Index, Count int }
 
 // Sent is the senders' record.
@@ -45,17 +45,17 @@ type Sent struct {
 	Exceptions []Exception
 }
 
-// An Exception lists the readings of one lot that were not saved, by their places in it.
+// An Exception lists the readings of one station and second that were not saved, by their indexes.
 type Exception struct {
 	_                 struct{} `cbor:",toarray"`
 	Station, Second   int      // the second is counted from the run's start
-	Unsaved, Doubtful places
+	Unsaved, Doubtful indexList
 }
 
-// places is rising numbers, each written as its distance from the one before.
-type places []byte
+// An indexList is ascending indexes, each encoded as its distance from the one before.
+type indexList []byte
 
-func placesOf(fates []acks.Set, wanted func(acks.Set) bool) (p places) {
+func indexesOf(fates []acks.Set, wanted func(acks.Set) bool) (p indexList) {
 	last := 0
 	for i, fate := range fates {
 		if wanted(fate) {
@@ -65,8 +65,8 @@ func placesOf(fates []acks.Set, wanted func(acks.Set) bool) (p places) {
 	return p
 }
 
-// below yields the places that are less than a limit.
-func (p places) below(limit int) iter.Seq[int] {
+// below yields the indexes that are less than a limit.
+func (p indexList) below(limit int) iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for at := 0; len(p) > 0; {
 			step, size := binary.Uvarint(p)
@@ -80,47 +80,47 @@ func (p places) below(limit int) iter.Seq[int] {
 	}
 }
 
-func (s *Sent) note(lot *load.StationSecond, start reading.Second) {
-	second, saved := int(lot.Second-start), 0
-	for _, fate := range lot.Statuses {
+func (s *Sent) note(batch *load.StationSecond, start reading.Second) {
+	second, saved := int(batch.Second-start), 0
+	for _, fate := range batch.Statuses {
 		if fate.Saved() {
 			saved++
 		}
 	}
 	s.Saved[second] += uint64(saved)
-	if saved < len(lot.Statuses) {
+	if saved < len(batch.Statuses) {
 		s.Exceptions = append(s.Exceptions, Exception{
-			Station: lot.Station, Second: second,
-			Unsaved:  placesOf(lot.Statuses, func(f acks.Set) bool { return !f.Saved() }),
-			Doubtful: placesOf(lot.Statuses, acks.Set.Doubtful),
+			Station: batch.Station, Second: second,
+			Unsaved:  indexesOf(batch.Statuses, func(f acks.Set) bool { return !f.Saved() }),
+			Doubtful: indexesOf(batch.Statuses, acks.Set.Doubtful),
 		})
 	}
 }
 
-// Heard is the subscribers' record.
-type Heard struct {
-	Latency, Far        latency.Histogram
-	BySecond            []latency.Histogram // of the windows that end with each second of the run
-	First, FirstOfBrisk latency.Histogram   // until a newcomer's first complete answer
-	Incomplete, Gaps    int                 // windows
-	Moves               int                 // of subscriptions from one gateway to another
-	Audit               audit.Result        // of order, presence and form
-	Samples             []Sample
+// Answers is the subscribers' record.
+type Answers struct {
+	Latency, Far              latency.Histogram
+	BySecond                  []latency.Histogram // of the windows that end with each second of the run
+	First, FirstOfEverySecond latency.Histogram   // until a new query's first complete answer; of all, and of those that refresh each second
+	Incomplete, Gaps          int                 // windows
+	Moves                     int                 // of subscriptions from one gateway to another
+	Audit                     audit.Result        // of order, presence and form
+	Samples                   []Sample
 }
 
-func newHeard(seconds int) Heard {
-	h := Heard{Latency: latency.Histogram{}, Far: latency.Histogram{}, First: latency.Histogram{}, FirstOfBrisk: latency.Histogram{}}
+func newAnswers(seconds int) Answers {
+	h := Answers{Latency: latency.Histogram{}, Far: latency.Histogram{}, First: latency.Histogram{}, FirstOfEverySecond: latency.Histogram{}}
 	for range seconds {
 		h.BySecond = append(h.BySecond, latency.Histogram{})
 	}
 	return h
 }
 
-func (h *Heard) merge(other *Heard) {
+func (h *Answers) merge(other *Answers) {
 	h.Latency.Merge(other.Latency)
 	h.Far.Merge(other.Far)
 	h.First.Merge(other.First)
-	h.FirstOfBrisk.Merge(other.FirstOfBrisk)
+	h.FirstOfEverySecond.Merge(other.FirstOfEverySecond)
 	for i := range min(len(h.BySecond), len(other.BySecond)) {
 		h.BySecond[i].Merge(other.BySecond[i])
 	}
@@ -129,7 +129,7 @@ func (h *Heard) merge(other *Heard) {
 	h.Samples = append(h.Samples, other.Samples...)
 }
 
-// A Sample is an answer that was drawn to be checked exactly.
+// A Sample is an answer that was sampled to be checked exactly.
 type Sample struct {
 	Query  int // its number
 	Answer api.Answer

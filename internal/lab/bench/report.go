@@ -16,9 +16,9 @@ import (
 // A Report is the outcome of a run. docs/benchmark.md says how each figure is measured.
 // The figures come last in its JSON, so that they are what the end of a log shows.
 type Report struct {
-	Series   Series    `json:"by_second"`
-	Machines []Machine `json:"machines"`
-	Relief   *Relief   `json:"relief,omitempty"`
+	Series       Series        `json:"by_second"`
+	Machines     []Machine     `json:"machines"`
+	PlanResponse *PlanResponse `json:"plan_response,omitempty"`
 
 	Profile  Profile `json:"profile"`
 	Cells    int     `json:"cells"`
@@ -27,13 +27,13 @@ type Report struct {
 	Parts    int     `json:"parts"`
 	StartMS  int64   `json:"start_ms"`
 
-	Fates             load.Outcomes   `json:"fates"`
-	Resent            uint64          `json:"resent"`
-	IncompleteWindows int             `json:"incomplete_windows"`
-	GapWindows        int             `json:"gap_windows"`
-	GatewayMoves      int             `json:"gateway_moves"`
-	SendLag           latency.Summary `json:"send_lag_ms"`
-	BriskFirstAnswer  latency.Summary `json:"brisk_first_answer_ms"`
+	Outcomes                 load.Outcomes   `json:"outcomes"`
+	Resent                   uint64          `json:"resent"`
+	IncompleteWindows        int             `json:"incomplete_windows"`
+	GapWindows               int             `json:"gap_windows"`
+	GatewayMoves             int             `json:"gateway_moves"`
+	SendLag                  latency.Summary `json:"send_lag_ms"`
+	FirstAnswerOfEverySecond latency.Summary `json:"first_answer_1s_refresh_ms"`
 
 	Latency          latency.Summary `json:"latency_ms"`
 	FarLatency       latency.Summary `json:"far_latency_ms"`
@@ -66,14 +66,14 @@ type Series struct {
 }
 
 func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Result) *Report {
-	sent, heard := &whole.Sent, &whole.Heard
+	sent, seen := &whole.Sent, &whole.Answers
 	r := &Report{
-		Series: newSeries(whole, machines), Machines: machines, Relief: whole.Relief,
+		Series: newSeries(whole, machines), Machines: machines, PlanResponse: whole.PlanResponse,
 		Profile: whole.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: whole.Part.Count, StartMS: whole.Start.Millis(),
-		Fates: sent.Outcomes, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
-		IncompleteWindows: heard.Incomplete, GapWindows: heard.Gaps, GatewayMoves: heard.Moves,
-		Latency: heard.Latency.Summary(), FarLatency: heard.Far.Summary(),
-		FirstAnswer: heard.First.Summary(), BriskFirstAnswer: heard.FirstOfBrisk.Summary(),
+		Outcomes: sent.Outcomes, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
+		IncompleteWindows: seen.Incomplete, GapWindows: seen.Gaps, GatewayMoves: seen.Moves,
+		Latency: seen.Latency.Summary(), FarLatency: seen.Far.Summary(),
+		FirstAnswer: seen.First.Summary(), FirstAnswerOfEverySecond: seen.FirstOfEverySecond.Summary(),
 		SavedPerS:       math.Round(float64(sent.Outcomes.Saved) / float64(whole.Profile.Seconds)),
 		UnsavedFraction: ratio(sent.Outcomes.Readings-sent.Outcomes.Saved, sent.Outcomes.Readings),
 		Result:          checked, Notes: whole.Notes, VoidBecause: whole.Void,
@@ -83,7 +83,7 @@ func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Re
 		r.Notes = append(r.Notes, "the senders fell behind, which happens on a machine that is too busy")
 	}
 	r.addCosts()
-	r.judge()
+	r.checkValidity()
 	return r
 }
 
@@ -97,7 +97,7 @@ func (b ByRole) rounded() ByRole {
 
 func newSeries(whole *Record, machines []Machine) Series {
 	s := Series{Saved: whole.Sent.Saved}
-	for second, h := range whole.Heard.BySecond {
+	for second, h := range whole.Answers.BySecond {
 		windows, cores, memory := h.Summary(), 0.0, 0.0
 		for _, m := range machines {
 			if second < min(len(m.CoresBySecond), len(m.PrivateBySecond)) {
@@ -125,14 +125,14 @@ func (r *Report) addCosts() {
 	}
 	r.Cores, r.MemoryMB = r.Cores.rounded(), r.MemoryMB.rounded()
 	r.DiskBytesPerReading, r.NetworkBytesPerReading = rounded(ratio(written, steady)), rounded(ratio(sent, steady))
-	r.StoredBytesPerReading = rounded(ratio(stored, r.Fates.Saved))
+	r.StoredBytesPerReading = rounded(ratio(stored, r.Outcomes.Saved))
 	if r.Cores.Stations == 0 || r.Cores.Mergers == 0 {
 		r.Notes = append(r.Notes, "the costs leave out nodes that no part could watch")
 	}
 }
 
-// judge says whether the run is void.
-func (r *Report) judge() {
+// checkValidity decides whether the run is void, that is, whether its figures must not be used.
+func (r *Report) checkValidity() {
 	voidIf := func(broken bool, format string, args ...any) {
 		if broken {
 			r.VoidBecause = append(r.VoidBecause, fmt.Sprintf(format, args...))
@@ -170,7 +170,7 @@ func (r *Report) Print(w io.Writer) {
 	}
 	waits("acknowledgement", r.Ack)
 	waits("first answer", r.FirstAnswer)
-	waits("  refresh 1 s, window to 60 s", r.BriskFirstAnswer)
+	waits("  refresh 1 s, window to 60 s", r.FirstAnswerOfEverySecond)
 	waits("senders' own lag", r.SendLag)
 
 	fmt.Fprint(t, "\n\tstations\tmergers\tcoordinators\tgateways\ttotal\n")
@@ -186,8 +186,8 @@ func (r *Report) Print(w io.Writer) {
 		r.DiskBytesPerReading, r.StoredBytesPerReading, r.NetworkBytesPerReading)
 	fmt.Fprintf(w, "Windows:   %.6g%% complete, %d incomplete, %d in gaps\n", 100*r.CompleteFraction, r.IncompleteWindows, r.GapWindows)
 	fmt.Fprintf(w, "Checked:   %d answers exactly, %d wrong; the worst rank error was %.3f of its bound\n", r.Checked, r.Wrong, r.WorstErrorOverBound)
-	if r.Relief != nil {
-		r.Relief.print(w)
+	if r.PlanResponse != nil {
+		r.PlanResponse.print(w)
 	}
 	if len(r.Machines) == 1 {
 		m := r.Machines[0]

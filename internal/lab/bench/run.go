@@ -20,10 +20,10 @@ import (
 
 // Options describe a run on one machine.
 type Options struct {
-	Profile  Profile
-	Cluster  cluster.Config // its Dir is the parent of the run's own folder; by default the system's temporary one
-	Roadside Roadside
-	Roll     bool // restart every node in turn during the run
+	Profile        Profile
+	Cluster        cluster.Config // its Dir is the parent of the run's own folder; by default the system's temporary one
+	StationLimits  StationLimits
+	RollingRestart bool // restart every node in turn during the run
 
 	Keep        bool   // the run's folder, with the nodes' data and logs
 	CPUProfiles string // a folder for profiles of the nodes
@@ -36,12 +36,12 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 	if o.Cluster.Dir, err = os.MkdirTemp(o.Cluster.Dir, "gridline-bench-"); err != nil {
 		return nil, err
 	}
-	defer func() { o.clearUp(ctx.Err() == nil && (err != nil || report.Void)) }()
+	defer func() { o.cleanUp(ctx.Err() == nil && (err != nil || report.Void)) }()
 	record, err := o.record(ctx)
 	if err != nil {
 		return nil, err
 	}
-	fmt.Fprintf(o.Progress, "Checking %d answers against the senders' record ...\n", len(record.Heard.Samples))
+	fmt.Fprintf(o.Progress, "Checking %d answers against the senders' record ...\n", len(record.Answers.Samples))
 	return Combine(ctx, o.Cluster.City, []*Record{record})
 }
 
@@ -49,7 +49,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	p := o.Profile
 	fmt.Fprintf(o.Progress, "Profile %s, seed %d: %d stations, %d cells, %d readings/s, %d queries, %d s.\n",
 		p.Name, p.Seed, p.Stations, o.Cluster.City.Grid.Cells(), p.Rate, p.Queries+p.StadiumQueries, p.Seconds)
-	release, err := o.Roadside.limit(&o.Cluster)
+	release, err := o.StationLimits.limit(&o.Cluster)
 	if err != nil {
 		return nil, err
 	}
@@ -63,12 +63,12 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	fmt.Fprintf(o.Progress, "%d nodes are serving after %.1f s, in %s.\n", len(running.Nodes()), time.Since(began).Seconds(), running.Dir())
 
 	manifest := running.Manifest()
-	player := &Player{Profile: p, Part: Part{0, 1}, Nodes: manifest.Nodes, Progress: o.Progress}
-	if player.Cluster, err = manifest.Options(); err != nil {
+	runner := &Runner{Profile: p, Part: Part{0, 1}, Nodes: manifest.Nodes, Progress: o.Progress}
+	if runner.Cluster, err = manifest.Options(); err != nil {
 		return nil, err
 	}
-	defer player.Close()
-	if err := o.prepare(ctx, player); err != nil {
+	defer runner.Close()
+	if err := o.prepare(ctx, runner); err != nil {
 		return nil, err
 	}
 	start := reading.SecondOf(time.Now().UnixMilli()+100) + 2
@@ -77,25 +77,25 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	var crashNote string
 	var crashErr, profileErr error
 	if p.Crash {
-		beside.Go(func() { crashNote, crashErr = crash(ctx, running, player, start) })
+		beside.Go(func() { crashNote, crashErr = crash(ctx, running, runner, start) })
 	}
 	if o.CPUProfiles != "" {
-		beside.Go(func() { profileErr = takeProfiles(ctx, o.CPUProfiles, player, start) })
+		beside.Go(func() { profileErr = takeProfiles(ctx, o.CPUProfiles, runner, start) })
 	}
 	var rollErr error
-	if o.Roll {
-		beside.Go(func() { rollErr = roll(ctx, running, p, start) })
+	if o.RollingRestart {
+		beside.Go(func() { rollErr = rollingRestart(ctx, running, p, start) })
 	}
-	var relief *Relief
-	if p.Surge && len(o.Roadside.Cores)+len(o.Roadside.Mbit) > 0 {
+	var planResponse *PlanResponse
+	if p.Surge && len(o.StationLimits.Cores)+len(o.StationLimits.Mbit) > 0 {
 		beside.Go(func() {
-			relief = watchRelief(ctx, player, start)
-			relief.Stations = o.Roadside
+			planResponse = watchPlan(ctx, runner, start)
+			planResponse.Stations = o.StationLimits
 		})
 	}
-	record, err := player.Play(ctx, start)
+	record, err := runner.Run(ctx, start)
 	beside.Wait()
-	record.Relief = relief
+	record.PlanResponse = planResponse
 	if rollErr != nil {
 		record.Void = append(record.Void, "the rolling restart failed: "+rollErr.Error())
 	}
@@ -118,25 +118,25 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	return record, err
 }
 
-func (o *Options) prepare(ctx context.Context, player *Player) (err error) {
+func (o *Options) prepare(ctx context.Context, runner *Runner) (err error) {
 	began := time.Now()
-	if player.Target, err = Discover(ctx, player.Cluster); err != nil {
+	if runner.Target, err = Discover(ctx, runner.Cluster); err != nil {
 		return err
 	}
-	if err := player.Prepare(ctx); err != nil {
+	if err := runner.Prepare(ctx); err != nil {
 		return err
 	}
 	ctx, cancel := context.WithTimeout(ctx, 2*time.Minute)
 	defer cancel()
-	if err := player.audience.awaitAnswers(ctx); err != nil {
+	if err := runner.queryLoad.awaitAnswers(ctx); err != nil {
 		return err
 	}
 	fmt.Fprintf(o.Progress, "The queries are being answered after %.1f s.\n", time.Since(began).Seconds())
 	return nil
 }
 
-// clearUp removes the run's folder, but for the logs of a run that failed.
-func (o *Options) clearUp(failed bool) {
+// cleanUp removes the run's folder, but for the logs of a run that failed.
+func (o *Options) cleanUp(failed bool) {
 	if o.Keep {
 		return
 	}
@@ -152,24 +152,24 @@ func (o *Options) clearUp(failed bool) {
 }
 
 // crash kills a hot station, a merger, a gateway and the leading coordinator at the peak of the surge, and later starts them again.
-func crash(ctx context.Context, running *cluster.Cluster, player *Player, start reading.Second) (note string, err error) {
-	from, until := player.Profile.outage()
+func crash(ctx context.Context, running *cluster.Cluster, runner *Runner, start reading.Second) (note string, err error) {
+	from, until := runner.Profile.outage()
 	// The seed picks the moment within the second, since what is lost depends on how near the seal is.
-	phase := time.Duration(player.Profile.Seed%1000) * time.Millisecond
+	phase := time.Duration(runner.Profile.Seed%1000) * time.Millisecond
 	at := func(second int) time.Time {
 		return time.UnixMilli((start + reading.Second(second)).Millis()).Add(phase)
 	}
 	load.SleepUntil(ctx, at(from).Add(-100*time.Millisecond))
-	status, err := player.audience.client(0).Status(ctx)
+	status, err := runner.queryLoad.client(0).Status(ctx)
 	if err != nil || status.Leader == "" {
 		return "", fmt.Errorf("no leading coordinator was found: %v", err)
 	}
-	_, hot := player.model.Stadium()
+	_, hot := runner.model.Stadium()
 	victims := []string{city.StationID(hot[0]).Name(), firstOf(running, view.Merger), firstOf(running, view.Gateway), status.Leader}
 	for _, name := range victims {
-		player.meter.scrape(ctx, name)
+		runner.meter.scrape(ctx, name)
 	}
-	player.meter.look()
+	runner.meter.readCounters()
 	load.SleepUntil(ctx, at(from))
 	var killing sync.WaitGroup
 	for _, name := range victims {
@@ -187,8 +187,8 @@ func crash(ctx context.Context, running *cluster.Cluster, player *Player, start 
 	return fmt.Sprintf("%v were killed after %.3f s, and started again %d s later", victims, float64(from)+phase.Seconds(), until-from), nil
 }
 
-// roll stops and starts every node, each as soon as the one before is healthy.
-func roll(ctx context.Context, running *cluster.Cluster, p Profile, start reading.Second) error {
+// rollingRestart stops and starts every node, each as soon as the one before is healthy.
+func rollingRestart(ctx context.Context, running *cluster.Cluster, p Profile, start reading.Second) error {
 	load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(p.steadyFrom())).Millis()))
 	ctx, cancel := context.WithDeadlineCause(ctx, time.UnixMilli((start + reading.Second(p.Seconds)).Millis()), errors.New("the run is too short"))
 	defer cancel()

@@ -19,22 +19,22 @@ import (
 func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 	p, _ := Named("region")
 	random := rand.New(rand.NewPCG(1, 1))
-	r := &Record{Profile: p, Start: start, Heard: newHeard(p.Seconds), Sent: Sent{Saved: make([]uint64, p.Seconds)}}
+	r := &Record{Profile: p, Start: start, Answers: newAnswers(p.Seconds), Sent: Sent{Saved: make([]uint64, p.Seconds)}}
 	r.Sent.Acks = latency.Histogram{}
 	for second := range p.Seconds {
 		// A bad run: as much is unsaved as any profile allows, at random, and waits are all over the place.
 		for station := range p.Stations / 1000 {
-			lot := &load.StationSecond{Station: station, Second: start + reading.Second(second), Statuses: make([]acks.Set, p.Rate/p.Stations)}
-			for i := range lot.Statuses {
+			batch := &load.StationSecond{Station: station, Second: start + reading.Second(second), Statuses: make([]acks.Set, p.Rate/p.Stations)}
+			for i := range batch.Statuses {
 				if random.IntN(100) > 0 {
-					lot.Statuses[i] = lot.Statuses[i].With(client.Saved)
+					batch.Statuses[i] = batch.Statuses[i].With(client.Saved)
 				}
 			}
-			r.Sent.note(lot, start)
+			r.Sent.note(batch, start)
 		}
 		for range p.Queries / 1000 {
 			wait := time.Duration(500+random.IntN(1000)) * time.Millisecond
-			for _, h := range []latency.Histogram{r.Heard.Latency, r.Heard.Far, r.Heard.BySecond[second], r.Sent.Acks} {
+			for _, h := range []latency.Histogram{r.Answers.Latency, r.Answers.Far, r.Answers.BySecond[second], r.Sent.Acks} {
 				h.Add(wait, 1)
 			}
 		}
@@ -52,7 +52,7 @@ func unchecked(b *testing.B, profile string) (*Record, *traffic.Model, []audit.C
 	r, m, random := &Record{Profile: p, Start: start}, traffic.New(c, p.Rate, 1), rand.New(rand.NewPCG(1, 1))
 	for range p.Checks {
 		end := start + 1 + reading.Second(random.IntN(p.Seconds))
-		r.Heard.Samples = append(r.Heard.Samples, Sample{random.IntN(p.Queries), api.Answer{Status: api.OK, EndMS: end.Millis(), Values: make([]api.Value, 3)}})
+		r.Answers.Samples = append(r.Answers.Samples, Sample{random.IntN(p.Queries), api.Answer{Status: api.OK, EndMS: end.Millis(), Values: make([]api.Value, 3)}})
 	}
 	claims, err := r.claims(m)
 	if err != nil {

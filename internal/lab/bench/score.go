@@ -17,10 +17,10 @@ import (
 // mostNotes bounds the notes of one part.
 const mostNotes = 10
 
-// A followed query is one that a part asks. The score's lock guards what changes.
-type followed struct {
-	stay
-	*audit.Follower // nil until the query is acknowledged
+// A trackedQuery is one that a part registers and subscribes to. The score's lock guards what changes.
+type trackedQuery struct {
+	lifetime
+	*audit.StreamChecker // nil until the query is acknowledged
 
 	askedAt  time.Time
 	near     bool          // it touches a surging cell
@@ -40,40 +40,40 @@ type score struct {
 
 	mu      sync.Mutex
 	startMS int64 // far off until the start is known
-	heard   Heard
+	seen    Answers
 	notes   []string
 }
 
 func newScore(p Profile) *score {
-	s := &score{profile: p, drawn: 1, startMS: math.MaxInt64 / 2, heard: newHeard(p.Seconds)}
+	s := &score{profile: p, drawn: 1, startMS: math.MaxInt64 / 2, seen: newAnswers(p.Seconds)}
 	if p.Checks > 0 {
 		s.drawn = float64(p.Checks) / float64((p.Queries+p.StadiumQueries)*p.Seconds)
 	}
 	return s
 }
 
-func (s *score) begin(start reading.Second, queries []*followed) {
+func (s *score) begin(start reading.Second, queries []*trackedQuery) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	s.startMS = start.Millis()
 	for _, f := range queries {
-		if f.Follower != nil {
+		if f.StreamChecker != nil {
 			s.finishIfDone(f)
 		}
 	}
 }
 
-func (s *score) admit(f *followed, q *audit.Query, askedAt, ackedAt time.Time, near bool) {
+func (s *score) admit(f *trackedQuery, q *audit.Query, askedAt, ackedAt time.Time, near bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f.Follower, f.askedAt, f.near = q.Follow(0), askedAt, near
-	s.heard.Audit.Add(q.CheckFirstEnd(askedAt.UnixMilli(), ackedAt.UnixMilli()))
+	f.StreamChecker, f.askedAt, f.near = q.CheckStream(0), askedAt, near
+	s.seen.Audit.Add(q.CheckFirstEnd(askedAt.UnixMilli(), ackedAt.UnixMilli()))
 	s.finishIfDone(f)
 }
 
-func (s *score) lastEndMS(f *followed) int64 { return s.startMS + int64(f.goes)*1000 }
+func (s *score) lastEndMS(f *trackedQuery) int64 { return s.startMS + int64(f.goes)*1000 }
 
-func (s *score) finishIfDone(f *followed) {
+func (s *score) finishIfDone(f *trackedQuery) {
 	if f.NextEndMS > s.lastEndMS(f) && !isClosed(f.finished) {
 		close(f.finished)
 	}
@@ -89,23 +89,23 @@ func isClosed(c chan struct{}) bool {
 }
 
 // take scores an answer that the subscriber held at the given time.
-func (s *score) take(f *followed, a *api.Answer, at time.Time) {
+func (s *score) take(f *trackedQuery, a *api.Answer, at time.Time) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if f == nil {
-		s.heard.Audit.Add(&audit.Fault{Kind: audit.Malformed, Query: a.Query, EndMS: a.EndMS, Detail: "was not subscribed to"})
+		s.seen.Audit.Add(&audit.Violation{Kind: audit.Malformed, Query: a.Query, EndMS: a.EndMS, Detail: "was not subscribed to"})
 		return
 	}
 	if f.closed {
 		return
 	}
-	s.heard.Audit.Add(f.Take(a))
+	s.seen.Audit.Add(f.Take(a))
 	defer s.finishIfDone(f)
 	if a.Status == api.Incomplete || a.Status == api.Gap {
 		if missed := s.miss(f, a.EndMS); a.Status == api.Gap {
-			s.heard.Gaps += missed
+			s.seen.Gaps += missed
 		} else {
-			s.heard.Incomplete += missed
+			s.seen.Incomplete += missed
 		}
 		return
 	}
@@ -113,7 +113,7 @@ func (s *score) take(f *followed, a *api.Answer, at time.Time) {
 	if !f.counting {
 		f.counting = true
 		close(f.answered)
-		s.welcome(f, func(h latency.Histogram) { h.Add(at.Sub(f.askedAt), 1) })
+		s.firstAnswer(f, func(h latency.Histogram) { h.Add(at.Sub(f.askedAt), 1) })
 	}
 	if a.EndMS > max(s.startMS, f.scoredToMS) && a.EndMS <= s.lastEndMS(f) {
 		f.scoredToMS = a.EndMS
@@ -121,13 +121,13 @@ func (s *score) take(f *followed, a *api.Answer, at time.Time) {
 	}
 	if s.draws(f, a) {
 		a.Query, a.Area = "", api.Area{}
-		s.heard.Samples = append(s.heard.Samples, Sample{f.number, *a})
+		s.seen.Samples = append(s.seen.Samples, Sample{f.number, *a})
 	}
 }
 
 // miss scores as never answered the windows up to a time that are not yet scored, and returns how many were due.
-func (s *score) miss(f *followed, throughMS int64) (missed int) {
-	if !f.newcomer || f.counting {
+func (s *score) miss(f *trackedQuery, throughMS int64) (missed int) {
+	if !f.isNew || f.counting {
 		next := (max(s.startMS, f.scoredToMS)/f.RefreshMS() + 1) * f.RefreshMS()
 		for end := next; end <= min(throughMS, s.lastEndMS(f)); end += f.RefreshMS() {
 			s.window(f, end, func(h latency.Histogram) { h.AddEndless(1) })
@@ -139,63 +139,63 @@ func (s *score) miss(f *followed, throughMS int64) (missed int) {
 }
 
 // window adds to each histogram in which a window belongs.
-func (s *score) window(f *followed, endMS int64, add func(latency.Histogram)) {
-	add(s.heard.Latency)
-	add(s.heard.BySecond[(endMS-s.startMS-1)/1000])
+func (s *score) window(f *trackedQuery, endMS int64, add func(latency.Histogram)) {
+	add(s.seen.Latency)
+	add(s.seen.BySecond[(endMS-s.startMS-1)/1000])
 	if !f.near {
-		add(s.heard.Far)
+		add(s.seen.Far)
 	}
 }
 
-// welcome adds to each histogram in which the wait for a query's first answer belongs.
-func (s *score) welcome(f *followed, add func(latency.Histogram)) {
-	if f.newcomer {
-		add(s.heard.First)
+// firstAnswer adds to each histogram in which the wait for a query's first answer belongs.
+func (s *score) firstAnswer(f *trackedQuery, add func(latency.Histogram)) {
+	if f.isNew {
+		add(s.seen.First)
 		if f.Asked.RefreshS == 1 && f.Asked.WindowS <= 60 {
-			add(s.heard.FirstOfBrisk)
+			add(s.seen.FirstOfEverySecond)
 		}
 	}
 }
 
 // draws decides by the seed whether an answer is to be checked exactly.
-func (s *score) draws(f *followed, a *api.Answer) bool {
+func (s *score) draws(f *trackedQuery, a *api.Answer) bool {
 	if s.profile.Used && a.StartMS < s.startMS {
 		return false
 	}
 	if s.drawn >= 1 {
 		return true
 	}
-	lot := rand.NewPCG(s.profile.Seed, uint64(f.number)<<32|uint64(uint32(a.EndMS-s.startMS)))
-	lot.Uint64()
-	return a.EndMS > s.startMS && rand.New(lot).Float64() < s.drawn
+	batch := rand.NewPCG(s.profile.Seed, uint64(f.number)<<32|uint64(uint32(a.EndMS-s.startMS)))
+	batch.Uint64()
+	return a.EndMS > s.startMS && rand.New(batch).Float64() < s.drawn
 }
 
 // close ends the wait for a query's windows.
-func (s *score) close(f *followed) {
+func (s *score) close(f *trackedQuery) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	f.closed = true
-	s.heard.Audit.Add(f.Finish(s.lastEndMS(f)))
+	s.seen.Audit.Add(f.Finish(s.lastEndMS(f)))
 	s.miss(f, s.lastEndMS(f))
 	if !f.counting && f.FirstEndMS <= s.lastEndMS(f) {
-		s.welcome(f, func(h latency.Histogram) { h.AddEndless(1) })
+		s.firstAnswer(f, func(h latency.Histogram) { h.AddEndless(1) })
 	}
 }
 
-// turnedAway scores a newcomer that could not be registered or followed.
-func (s *score) turnedAway(why error) {
+// failedToAdd scores a new query that could not be registered or subscribed to.
+func (s *score) failedToAdd(why error) {
 	s.note("%v", why)
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.heard.First.AddEndless(1)
+	s.seen.First.AddEndless(1)
 }
 
-// moved counts a subscription's leaving a gateway, unless that is because its queries are over.
-func (s *score) moved(queries []*followed) {
+// moved counts a subscription's move to another gateway, unless its queries have ended.
+func (s *score) moved(queries []*trackedQuery) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	if slices.ContainsFunc(queries, func(f *followed) bool { return !f.closed }) {
-		s.heard.Moves++
+	if slices.ContainsFunc(queries, func(f *trackedQuery) bool { return !f.closed }) {
+		s.seen.Moves++
 	}
 }
 
@@ -207,13 +207,13 @@ func (s *score) note(format string, args ...any) {
 	}
 }
 
-// lately sums up the windows that ended in some seconds of the run, as far as they are scored.
-func (s *score) lately(from, until int) (windows latency.Summary, wrong int) {
+// recent sums up the windows that ended in some seconds of the run, as far as they are scored.
+func (s *score) recent(from, until int) (windows latency.Summary, wrong int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	sum := latency.Histogram{}
-	for _, h := range s.heard.BySecond[max(0, from):until] {
+	for _, h := range s.seen.BySecond[max(0, from):until] {
 		sum.Merge(h)
 	}
-	return sum.Summary(), s.heard.Audit.Wrong
+	return sum.Summary(), s.seen.Audit.Wrong
 }

@@ -14,26 +14,27 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// rounding is how far a share of an area may be from the one that is worked out here.
+// rounding is how far a covered fraction may be from the one that is computed here.
 const rounding = 0.002
 
-// An outage is a time in which some groups have lost two members, so that what answers must say of it can be worked out.
+// An outage is a period in which some groups have lost two members. The coverage that answers must report can be computed from it.
 type outage struct {
-	city   *city.City
-	down   []string
-	groups []int              // that are lost
-	lent   map[grid.Cell]bool // cells of which any station may own any part
-	// Seconds before the first of these were sealed and delivered, if the cluster was on time. Those from the second on were not.
+	city        *city.City
+	down        []string
+	groups      []int              // that are lost
+	transferred map[grid.Cell]bool // cells of which any station may own any part
+	// Seconds before the first of these times were sealed and delivered, if the cluster was on time. Seconds from the second time on were
+	// not.
 	maybeFromMS, surelyFromMS int64
 }
 
 // loseTwo takes two members from a group, and checks the answers of the next few windows.
-func (s *scene) loseTwo() outage {
+func (s *injection) loseTwo() outage {
 	before, _ := s.status(s.ctx)
-	o := outage{city: s.city, lent: map[grid.Cell]bool{}}
+	o := outage{city: s.city, transferred: map[grid.Cell]bool{}}
 	members := namesOf(pick(s.random, s.before.Groups).Members)
 	o.down = without(members, pick(s.random, members))
-	o.maybeFromMS = s.newestWholeMS()
+	o.maybeFromMS = s.newestCompleteMS()
 	s.powerOff(o.down...)
 	o.surelyFromMS = time.Now().UnixMilli()/1000*1000 + 1000
 	after, _ := s.status(s.ctx)
@@ -55,9 +56,9 @@ func (s *scene) loseTwo() outage {
 	return o
 }
 
-// newestWholeMS is a time up to which the regulars have had the whole city.
-func (t *town) newestWholeMS() (endMS int64) {
-	for _, h := range t.heardSince(time.Now().Add(-time.Minute)) {
+// newestCompleteMS is a time up to which the steady subscribers have had complete answers for the whole city.
+func (t *workload) newestCompleteMS() (endMS int64) {
+	for _, h := range t.receivedSince(time.Now().Add(-time.Minute)) {
 		if h.Query == t.standing[0].ID && complete(&h.Answer) {
 			endMS = max(endMS, h.EndMS)
 		}
@@ -71,21 +72,21 @@ func sameSettledGroups(a, b api.Status) bool {
 	})
 }
 
-func (s *scene) checkCoverage(o *outage, through time.Time) {
-	const loanLingers = 30 * time.Second // after it has left the plan, in windows that are still open
-	s.town.mu.Lock()
-	for cell, at := range s.lent {
-		o.lent[cell] = time.Since(at) < loanLingers
+func (s *injection) checkCoverage(o *outage, through time.Time) {
+	const transferLingers = 30 * time.Second // after it has left the plan, in windows that are still open
+	s.workload.mu.Lock()
+	for cell, at := range s.transferred {
+		o.transferred[cell] = time.Since(at) < transferLingers
 	}
-	s.town.mu.Unlock()
+	s.workload.mu.Unlock()
 	checked, incomplete := 0, 0
-	for _, h := range s.heardSince(time.UnixMilli(o.surelyFromMS)) {
+	for _, h := range s.receivedSince(time.UnixMilli(o.surelyFromMS)) {
 		if h.EndMS <= o.surelyFromMS || h.EndMS > through.UnixMilli() {
 			continue
 		}
-		q := s.standing[slices.IndexFunc(s.standing, func(q *standing) bool { return q.ID == h.Query })]
+		q := s.standing[slices.IndexFunc(s.standing, func(q *standingQuery) bool { return q.ID == h.Query })]
 		if err := o.check(q, &h.Answer); err != nil {
-			s.breach(Coverage, "with groups %v lost, query %s, window ending %d: %v", o.groups, q.ID, h.EndMS, err)
+			s.violation(Coverage, "with groups %v lost, query %s, window ending %d: %v", o.groups, q.ID, h.EndMS, err)
 		}
 		if checked++; h.Status == api.Incomplete {
 			incomplete++
@@ -95,9 +96,9 @@ func (s *scene) checkCoverage(o *outage, through time.Time) {
 	s.report.CoverageChecked += checked
 }
 
-// check holds an answer against the cells that are surely out of reach, and those that may be.
-func (o *outage) check(q *standing, a *api.Answer) error {
-	surely, maybe, touches := o.lostShares(q)
+// check compares an answer with the cells that are certainly unavailable, and those that may be.
+func (o *outage) check(q *standingQuery, a *api.Answer) error {
+	surely, maybe, touches := o.lostFractions(q)
 	switch {
 	case a.Status == api.Gap:
 		return fmt.Errorf("is a gap: %s", a.Reason)
@@ -119,18 +120,19 @@ func (o *outage) check(q *standing, a *api.Answer) error {
 	return nil
 }
 
-// lostShares returns the parts of a rectangle's area that are surely and maybe lost, and whether any area touches such a cell.
-func (o *outage) lostShares(q *standing) (surely, maybe float64, touches bool) {
+// lostFractions returns the fractions of a rectangle's area that are certainly and possibly lost, and whether the query touches any
+// such cell.
+func (o *outage) lostFractions(q *standingQuery) (surely, maybe float64, touches bool) {
 	g := &o.city.Grid
 	for cell := range grid.Cell(g.Cells()) {
 		bounds, homeless := g.Bounds(cell), slices.Contains(o.groups, int(o.city.Home(cell)))
-		if !homeless && !o.lent[cell] {
+		if !homeless && !o.transferred[cell] {
 			continue
 		}
 		touches = touches || q.Area.Touches(bounds.Min, bounds.Max)
 		if q.box != nil {
 			share := overlap(bounds, *q.box) / overlap(*q.box, *q.box)
-			if maybe += share; !o.lent[cell] {
+			if maybe += share; !o.transferred[cell] {
 				surely += share
 			}
 		}

@@ -15,8 +15,9 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// duplicate starts a paused node again on other ports, and then wakes it. The two run side by side until the old one stops.
-func duplicate(s *scene) {
+// duplicate pauses a node, starts a second process under its name on other ports, and resumes the first. Both run until the old one
+// stops itself.
+func duplicate(s *injection) {
 	s.cluster.Signal(s.victim, syscall.SIGSTOP)
 	s.say("%s is paused", s.victim)
 	s.hold()
@@ -29,7 +30,7 @@ func duplicate(s *scene) {
 		return
 	}
 	if s.hold(); !successor.Running(s.victim) {
-		s.breach(Crash, "the new %s stopped: %s", s.victim, successor.ExitReason(s.victim))
+		s.violation(Crash, "the new %s stopped: %s", s.victim, successor.ExitReason(s.victim))
 	}
 	successor.Kill(s.victim)
 	s.restart(s.victim)
@@ -37,7 +38,7 @@ func duplicate(s *scene) {
 
 // duplicateCoordinator gives a paused coordinator's address to a new machine, and leaves new queries with that one
 // and a second coordinator alone. Both then die, and the old process meets the third, which has not seen the queries either.
-func duplicateCoordinator(s *scene) {
+func duplicateCoordinator(s *injection) {
 	s.victim = pick(s.random, s.named(view.Coordinator))
 	s.cluster.Signal(s.victim, syscall.SIGSTOP)
 	giveBack, err := s.network.MoveAddress(s.victim)
@@ -52,36 +53,36 @@ func duplicateCoordinator(s *scene) {
 	}
 	status, _ := s.status(s.ctx)
 	others := without(s.named(view.Coordinator), s.victim)
-	laggard := without(others, status.Leader)[0]
-	keeper := without(others, laggard)[0]
-	s.cluster.Signal(laggard, syscall.SIGSTOP)
-	s.say("%s is paused", laggard)
+	lagging := without(others, status.Leader)[0]
+	upToDate := without(others, lagging)[0]
+	s.cluster.Signal(lagging, syscall.SIGSTOP)
+	s.say("%s is paused", lagging)
 	// Without the cut it would find the queries in its sockets.
-	mend := s.network.Impose(network.Rule{From: s.named(view.Coordinator), To: []string{laggard}, Loss: 1})
-	s.rush()
+	restore := s.network.Impose(network.Rule{From: s.named(view.Coordinator), To: []string{lagging}, Loss: 1})
+	s.burstOfQueries()
 	sleep(s.ctx, 3*time.Second)
 
-	s.powerOff(keeper)
+	s.powerOff(upToDate)
 	successor.Kill(s.victim)
 	giveBack()
-	mend()
+	restore()
 	s.say("the new %s is killed, and the old one has its address back", s.victim)
 	s.cluster.Signal(s.victim, syscall.SIGCONT)
-	s.cluster.Signal(laggard, syscall.SIGCONT)
+	s.cluster.Signal(lagging, syscall.SIGCONT)
 	stopped := s.awaitSuperseded()
-	s.powerOn(keeper, nil)
-	if s.restart(keeper); stopped {
+	s.powerOn(upToDate, nil)
+	if s.restart(upToDate); stopped {
 		s.restart(s.victim)
 	}
 }
 
 // duplicateStation starts a paused station again on other ports, and leaves a group's newest readings with that
 // process and a second member alone. Both then die, and the old process meets the third, out of the coordinators' reach.
-func duplicateStation(s *scene) {
+func duplicateStation(s *injection) {
 	members := namesOf(pick(s.random, s.before.Groups).Members)
 	s.victim = pick(s.random, members)
-	laggard := pick(s.random, without(members, s.victim))
-	keeper := without(members, s.victim, laggard)[0]
+	lagging := pick(s.random, without(members, s.victim))
+	upToDate := without(members, s.victim, lagging)[0]
 	s.cluster.Signal(s.victim, syscall.SIGSTOP)
 	s.say("%s is paused", s.victim)
 	host := s.network.Address(s.victim)
@@ -90,26 +91,26 @@ func duplicateStation(s *scene) {
 	if s.stuck {
 		return
 	}
-	mend := s.network.Impose(network.Rule{From: []string{s.victim, keeper}, To: []string{laggard}, Loss: 1})
-	s.say("%s hears neither %s nor %s", laggard, s.victim, keeper)
+	restore := s.network.Impose(network.Rule{From: []string{s.victim, upToDate}, To: []string{lagging}, Loss: 1})
+	s.say("%s receives nothing from %s or %s", lagging, s.victim, upToDate)
 	sleep(s.ctx, 3*time.Second)
 
-	s.powerOff(keeper)
+	s.powerOff(upToDate)
 	successor.Kill(s.victim)
 	s.say("the new %s is killed", s.victim)
-	mend()
+	restore()
 	reconnect := s.network.Impose(network.Rule{From: s.named(view.Coordinator), To: []string{s.victim}, Loss: 1})
 	s.cluster.Signal(s.victim, syscall.SIGCONT)
 	stopped := s.awaitSuperseded()
 	reconnect()
-	s.powerOn(keeper, nil)
-	if s.restart(keeper); stopped {
+	s.powerOn(upToDate, nil)
+	if s.restart(upToDate); stopped {
 		s.restart(s.victim)
 	}
 }
 
 // startDuplicate starts a second process as the victim, with an empty folder, and waits until it is healthy.
-func (s *scene) startDuplicate(flags map[string]string) (successor *cluster.Cluster, end func()) {
+func (s *injection) startDuplicate(flags map[string]string) (successor *cluster.Cluster, end func()) {
 	folder, err := os.MkdirTemp(s.Dir, "duplicate-")
 	if err == nil {
 		flags["--dir"] = folder
@@ -128,15 +129,15 @@ func (s *scene) startDuplicate(flags map[string]string) (successor *cluster.Clus
 }
 
 // awaitSuperseded waits for the victim's old process to stop itself, and to say why.
-func (s *scene) awaitSuperseded() bool {
-	s.say("the old %s is woken", s.victim)
+func (s *injection) awaitSuperseded() bool {
+	s.say("the old %s is resumed", s.victim)
 	return s.need(s.await(s.ctx, func(context.Context) error {
 		if s.cluster.Running(s.victim) {
 			return fmt.Errorf("the old %s still runs", s.victim)
 		}
-		words := s.cluster.ExitReason(s.victim)
-		if s.say("the old %s stopped itself: %s", s.victim, words); !s.cluster.Superseded(s.victim) {
-			s.breach(Crash, "%s stopped: %s", s.victim, words)
+		reason := s.cluster.ExitReason(s.victim)
+		if s.say("the old %s stopped itself: %s", s.victim, reason); !s.cluster.Superseded(s.victim) {
+			s.violation(Crash, "%s stopped: %s", s.victim, reason)
 		}
 		return nil
 	}))

@@ -16,51 +16,51 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// episode plays some cards at once, and reports whether the cluster came out of it whole.
-func (r *run) episode(ctx context.Context, cards []card) bool {
+// episode injects some faults at once, and reports whether the cluster recovered from them.
+func (r *run) episode(ctx context.Context, faults []faultType) bool {
 	e := Episode{Began: time.Now()}
 	status, _ := r.status(ctx)
-	var scenes []*scene
+	var injections []*injection
 	var taken []string
-	for _, c := range cards {
-		s := &scene{run: r, ctx: ctx, before: status, random: rand.New(rand.NewPCG(r.random.Uint64(), 0))}
+	for _, c := range faults {
+		s := &injection{run: r, ctx: ctx, before: status, random: rand.New(rand.NewPCG(r.random.Uint64(), 0))}
 		if c.role != "" {
 			s.victim = s.choose(c.role, taken)
 		}
-		scenes, taken, e.Faults = append(scenes, s), append(taken, s.victim), append(e.Faults, c.name)
+		injections, taken, e.Faults = append(injections, s), append(taken, s.victim), append(e.Faults, c.name)
 	}
-	r.report.Faults += len(cards)
-	r.tell("[%d/%d] %s", r.report.Faults, r.Faults, strings.Join(e.Faults, " + "))
-	var playing sync.WaitGroup
-	for i, s := range scenes {
-		playing.Go(func() {
+	r.report.Faults += len(faults)
+	r.logf("[%d/%d] %s", r.report.Faults, r.Faults, strings.Join(e.Faults, " + "))
+	var injecting sync.WaitGroup
+	for i, s := range injections {
+		injecting.Go(func() {
 			// Faults strike at every phase of a second, and do not all begin together.
-			if sleep(ctx, between(s.random, 0, time.Duration(len(cards))*time.Second)) {
-				cards[i].play(s)
+			if sleep(ctx, between(s.random, 0, time.Duration(len(faults))*time.Second)) {
+				faults[i].execute(s)
 			}
 		})
 	}
-	playing.Wait()
-	lifted := time.Now()
-	whole := !slices.ContainsFunc(scenes, func(s *scene) bool { return s.stuck }) && r.awaitWhole(ctx)
-	e.RecoveryMS = time.Since(lifted).Milliseconds()
-	if r.reckon(&e); whole {
-		r.tell("  whole after %.1f s. Of %d answers, %d incomplete, %d gaps, the slowest after %d ms.",
+	injecting.Wait()
+	removedAt := time.Now()
+	recovered := !slices.ContainsFunc(injections, func(s *injection) bool { return s.stuck }) && r.awaitRecovery(ctx)
+	e.RecoveryMS = time.Since(removedAt).Milliseconds()
+	if r.measureCost(&e); recovered {
+		r.logf("  recovered after %.1f s. Of %d answers, %d incomplete, %d gaps, the slowest after %d ms.",
 			float64(e.RecoveryMS)/1000, e.Answers, e.Incomplete, e.Gaps, e.SlowestMS)
 	}
 	if len(e.Missing) > 0 {
-		r.tell("  The incomplete ones lacked stations %v.", e.Missing)
+		r.logf("  The incomplete ones were missing stations %v.", e.Missing)
 	}
-	if r.Timed && len(cards) == 1 {
-		r.holdToTime(&e, cards[0])
+	if r.Timed && len(faults) == 1 {
+		r.checkLatency(&e, faults[0])
 	}
 	r.report.Episodes = append(r.report.Episodes, e)
-	return whole
+	return recovered
 }
 
-// reckon notes what an episode cost the regular subscribers.
-func (r *run) reckon(e *Episode) {
-	for _, h := range r.heardSince(e.Began) {
+// measureCost records how an episode affected the steady subscribers.
+func (r *run) measureCost(e *Episode) {
+	for _, h := range r.receivedSince(e.Began) {
 		e.Answers++
 		e.SlowestMS = max(e.SlowestMS, h.delay().Milliseconds())
 		switch h.Status {
@@ -71,15 +71,15 @@ func (r *run) reckon(e *Episode) {
 			e.Gaps++
 		}
 	}
-	r.town.mu.Lock()
-	e.Loans = r.lastLoan.After(e.Began)
-	r.town.mu.Unlock()
+	r.workload.mu.Lock()
+	e.Transfers = r.lastTransfer.After(e.Began)
+	r.workload.mu.Unlock()
 }
 
-// usualMS is the median time from a window's end to its answer.
-func (r *run) usualMS() int64 {
+// medianMS is the median time from a window's end to its answer.
+func (r *run) medianMS() int64 {
 	delays := []int64{0}
-	for _, h := range r.heardSince(r.began) {
+	for _, h := range r.receivedSince(r.began) {
 		if complete(&h.Answer) { // a long outage's gaps would raise it, and with it every limit
 			delays = append(delays, h.delay().Milliseconds())
 		}
@@ -88,13 +88,13 @@ func (r *run) usualMS() int64 {
 	return delays[len(delays)/2]
 }
 
-// holdToTime checks what is promised of a fault that comes alone.
-func (r *run) holdToTime(e *Episode, c card) {
-	if c.within == nil {
+// checkLatency checks the latency guarantee of a fault that was injected alone.
+func (r *run) checkLatency(e *Episode, c faultType) {
+	if c.latencyLimit == nil {
 		return
 	}
-	if limit := c.within(r.usualMS()); e.SlowestMS > limit || e.Incomplete+e.Gaps > 0 {
-		r.breach(Slow, "%s made %d answers incomplete, %d gaps, and one take %d ms; none and %d ms are allowed", c.name, e.Incomplete, e.Gaps, e.SlowestMS, limit)
+	if limit := c.latencyLimit(r.medianMS()); e.SlowestMS > limit || e.Incomplete+e.Gaps > 0 {
+		r.violation(Slow, "%s made %d answers incomplete, %d gaps, and one take %d ms; none and %d ms are allowed", c.name, e.Incomplete, e.Gaps, e.SlowestMS, limit)
 	}
 }
 
@@ -107,13 +107,14 @@ func (r *run) status(ctx context.Context) (s api.Status, err error) {
 	return s, errors.Join(errors.New("no coordinator leads"), err)
 }
 
-// awaitWhole waits until every node but those that are away is at work, every log has its three copies, and every query is answered in full.
-func (r *run) awaitWhole(ctx context.Context, away ...string) bool {
+// awaitRecovery waits until every node but those that are away is healthy, every log has its three copies, and every query has a
+// complete answer.
+func (r *run) awaitRecovery(ctx context.Context, away ...string) bool {
 	from := time.Now()
-	whole := r.await(ctx, func(ctx context.Context) error {
+	recovered := r.await(ctx, func(ctx context.Context) error {
 		for _, name := range without(r.names, away...) {
 			if !r.cluster.Running(name) {
-				r.breach(Crash, "%s stopped: %s", name, r.cluster.ExitReason(name))
+				r.violation(Crash, "%s stopped: %s", name, r.cluster.ExitReason(name))
 			}
 		}
 		for _, name := range without(r.names, away...) {
@@ -128,23 +129,23 @@ func (r *run) awaitWhole(ctx context.Context, away ...string) bool {
 		if err != nil {
 			return err
 		}
-		return wanting(status, without(r.names, away...), time.Since(from))
+		return checkRecovered(status, without(r.names, away...), time.Since(from))
 	})
-	if whole {
-		r.town.mu.Lock()
-		r.owedMS = from.UnixMilli()
-		r.town.mu.Unlock()
+	if recovered {
+		r.workload.mu.Lock()
+		r.dueMS = from.UnixMilli()
+		r.workload.mu.Unlock()
 	}
-	return whole
+	return recovered
 }
 
-// wanting says what a status lacks, if only the present nodes are to have work, and only recent reports count.
-func wanting(s api.Status, present []string, recent time.Duration) error {
+// checkRecovered returns an error unless a status shows the present nodes alive, by recent heartbeats, and all work assigned to them.
+func checkRecovered(s api.Status, present []string, recent time.Duration) error {
 	for _, name := range present {
 		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
 			return n.Name == name && n.Alive && (n.SilentMS < recent.Milliseconds() || n.Role == view.Coordinator)
 		}) {
-			return fmt.Errorf("the leader does not hear %s", name)
+			return fmt.Errorf("the leader has no recent heartbeat from %s", name)
 		}
 	}
 	for _, g := range s.Groups {

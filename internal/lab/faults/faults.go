@@ -6,11 +6,11 @@
 // namespace (package network) and a disk (package drive) of its own, and its clock is moved from outside
 // (package clock). All of that needs no privileges, since a run first enters a user namespace.
 //
-// A run is a series of episodes. In each, faults are dealt from a shuffled deck and strike together; then
-// they are lifted, and the cluster must become whole again. Meanwhile vehicles report and resend, a stadium
-// empties again and again so that slots are on loan, queries come and go, and subscribers listen. They use
-// only the public API, and all that they send and are told is written down. The verdict comes from that record
-// alone (package audit). The seed fixes the traffic and the deck, though not how processes interleave.
+// A run is a series of episodes. In each, a few faults are drawn from a shuffled schedule and injected together; then they are
+// removed, and the cluster must recover fully. Meanwhile vehicles send and resend readings, recurring surges cause slot transfers,
+// queries are created and deleted, and subscribers receive answers. These clients use only the public API, and all that they send and
+// receive is recorded. The result comes from that record alone (package audit). The seed fixes the traffic and the schedule, though
+// not how processes interleave.
 //
 // docs/guarantees.md says what is promised, and under which faults.
 package faults
@@ -35,7 +35,7 @@ type Options struct {
 	Faults   int      // how many to inject
 	Together int      // the most that strike at once
 	Only     []string // patterns of the faults' names; none means all
-	// Timed also holds the cluster to its promises of speed, which only a machine with cores to spare can show.
+	// Timed also checks the latency guarantees, which needs a machine with cores to spare.
 	Timed bool
 
 	Stations, Mergers int
@@ -44,14 +44,14 @@ type Options struct {
 	Binary            string
 	Dir               string // where to make the folder for the nodes' logs
 	Keep              bool   // the logs, even of a run that finds nothing
-	Story             io.Writer
+	Progress          io.Writer
 }
 
 // A run is the cluster, its clients, and what has been found so far.
 type run struct {
 	Options
-	*rig
-	*town
+	*testCluster
+	*workload
 	random *rand.Rand
 	began  time.Time
 
@@ -63,16 +63,16 @@ type run struct {
 // The error says that the run could not be made; broken promises are in the report.
 func Run(ctx context.Context, o Options) (*Report, error) {
 	r := &run{Options: o, random: rand.New(rand.NewPCG(o.Seed, 0)), began: time.Now(), report: Report{Seed: o.Seed}}
-	deck, err := newDeck(o.Only)
+	schedule, err := newSchedule(o.Only)
 	if err != nil {
 		return nil, err
 	}
 	if r.Dir, err = os.MkdirTemp(o.Dir, "gridline-faults-"); err != nil {
 		return nil, err
 	}
-	if err = r.play(ctx, deck); err == nil {
-		r.tell("Checking the record.")
-		r.judge(ctx)
+	if err = r.execute(ctx, schedule); err == nil {
+		r.logf("Checking the record.")
+		r.checkRecord(ctx)
 	}
 	if err == nil && r.report.Wrong == 0 && !o.Keep || ctx.Err() != nil {
 		os.RemoveAll(r.Dir)
@@ -82,49 +82,49 @@ func Run(ctx context.Context, o Options) (*Report, error) {
 	return &r.report, errors.Join(err, ctx.Err())
 }
 
-func (r *run) play(ctx context.Context, deck *deck) (err error) {
-	r.rig, err = newRig(ctx, r.Options)
-	defer r.rig.close()
+func (r *run) execute(ctx context.Context, schedule *schedule) (err error) {
+	r.testCluster, err = newTestCluster(ctx, r.Options)
+	defer r.testCluster.close()
 	if err != nil {
 		return err
 	}
-	r.tell("Seed %d: %d nodes serve %d readings/s. Their logs are in %s.", r.Seed, len(r.names), r.Rate, r.Dir)
-	r.town = newTown(r)
-	defer r.town.close()
-	if err := r.town.open(ctx); err != nil {
+	r.logf("Seed %d: %d nodes serve %d readings/s. Their logs are in %s.", r.Seed, len(r.names), r.Rate, r.Dir)
+	r.workload = newWorkload(r)
+	defer r.workload.close()
+	if err := r.workload.open(ctx); err != nil {
 		return err
 	}
-	whole := r.awaitWhole(ctx)
-	for whole && r.report.Faults < r.Faults {
-		whole = r.episode(ctx, deck.deal(r.random, min(1+r.random.IntN(r.Together), r.Faults-r.report.Faults)))
+	recovered := r.awaitRecovery(ctx)
+	for recovered && r.report.Faults < r.Faults {
+		recovered = r.episode(ctx, schedule.draw(r.random, min(1+r.random.IntN(r.Together), r.Faults-r.report.Faults)))
 	}
-	if whole && r.awaitObserved(ctx) {
+	if recovered && r.awaitObserved(ctx) {
 		r.auditHistory(ctx)
 	}
 	return nil
 }
 
-// tell adds a line to the story.
-func (r *run) tell(format string, args ...any) {
+// logf prints one line of the run's progress.
+func (r *run) logf(format string, args ...any) {
 	r.mu.Lock()
 	defer r.mu.Unlock()
-	fmt.Fprintf(r.Story, "%s %s\n", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
+	fmt.Fprintf(r.Progress, "%s %s\n", time.Now().Format("15:04:05.000"), fmt.Sprintf(format, args...))
 }
 
-// breach notes a broken promise that is seen while the run goes on.
-func (r *run) breach(kind audit.Kind, format string, args ...any) {
-	fault := &audit.Fault{Kind: kind, Detail: fmt.Sprintf(format, args...)}
+// violation records a broken guarantee that is seen during the run.
+func (r *run) violation(kind audit.Kind, format string, args ...any) {
+	fault := &audit.Violation{Kind: kind, Detail: fmt.Sprintf(format, args...)}
 	r.mu.Lock()
 	r.report.Add(fault)
-	news := r.report.Kinds[kind] <= 3
+	amongFirst := r.report.Kinds[kind] <= 3
 	r.mu.Unlock()
-	if news {
-		r.tell("  BROKEN %v", fault)
+	if amongFirst {
+		r.logf("  BROKEN %v", fault)
 	}
 }
 
-// spoilt reports whether something has gone so wrong that there is no point in going on.
-func (r *run) spoilt() bool {
+// hasFailed reports whether a guarantee other than latency is broken, so that there is no point in going on.
+func (r *run) hasFailed() bool {
 	r.mu.Lock()
 	defer r.mu.Unlock()
 	return r.report.Wrong > r.report.Kinds[Slow]
@@ -140,20 +140,20 @@ func sleep(ctx context.Context, d time.Duration) bool {
 	}
 }
 
-// patience is how long a cluster without faults is given for anything. It is far more than even a starved machine needs.
-const patience = 90 * time.Second
+// recoveryTimeout is how long a cluster without faults is given for anything. It is far more than even an overloaded machine needs.
+const recoveryTimeout = 90 * time.Second
 
 // await repeats a test until it passes, and otherwise notes that the cluster is stuck.
 func (r *run) await(ctx context.Context, test func(context.Context) error) bool {
-	for giveUp := time.Now().Add(patience); ; {
-		try, cancel := context.WithTimeout(ctx, patience/3)
+	for giveUp := time.Now().Add(recoveryTimeout); ; {
+		try, cancel := context.WithTimeout(ctx, recoveryTimeout/3)
 		err := test(try)
 		cancel()
 		switch {
-		case err == nil || r.spoilt():
-			return !r.spoilt()
+		case err == nil || r.hasFailed():
+			return !r.hasFailed()
 		case time.Now().After(giveUp):
-			r.breach(Stuck, "after %v, %v", patience, err)
+			r.violation(Stuck, "after %v, %v", recoveryTimeout, err)
 			r.dumpStacks(ctx)
 			return false
 		case !sleep(ctx, 200*time.Millisecond):

@@ -17,13 +17,13 @@ const historySlice = 10 // seconds in one question
 // The mergers are restarted first, so the answers can come only from what the stations' disks still hold.
 func (r *run) auditHistory(ctx context.Context) {
 	const sliceMS = historySlice * 1000
-	r.tell("Restarting the mergers, and asking again for every reading since %s.", time.UnixMilli(r.historyMS).Format(time.TimeOnly))
+	r.logf("Restarting the mergers, and asking again for every reading since %s.", time.UnixMilli(r.historyMS).Format(time.TimeOnly))
 	for _, name := range r.named(view.Merger) {
 		r.cluster.Kill(name)
 		r.cluster.Restart(name)
 	}
 	until := time.Now().UnixMilli()
-	if !r.awaitWhole(ctx) {
+	if !r.awaitRecovery(ctx) {
 		return
 	}
 	for ; r.historyMS < until && ctx.Err() == nil; r.historyMS += sliceMS {
@@ -33,7 +33,7 @@ func (r *run) auditHistory(ctx context.Context) {
 			break
 		}
 		if err := r.askPast(ctx, r.historyMS+int64(seconds)*1000, seconds); err != nil && ctx.Err() == nil {
-			r.breach(LostReadings, "the %d s from %d: %v", seconds, r.historyMS, err)
+			r.violation(LostReadings, "the %d s from %d: %v", seconds, r.historyMS, err)
 			return
 		}
 		r.report.HistorySeconds += seconds

@@ -10,18 +10,18 @@ import (
 )
 
 // loseDisks takes the power from all three members of a group. The given number of them come back with old copies of
-// their disks, and the rest with empty ones. With no operator, the town must be whole again, and never wrong about the past.
-func loseDisks(oldCopies int) func(*scene) {
-	return func(s *scene) {
-		s.auditHistory(s.ctx) // while there still is one
+// their disks, and the rest with empty ones. With no operator, the cluster must recover, and never wrong about the past.
+func loseDisks(oldCopies int) func(*injection) {
+	return func(s *injection) {
+		s.auditHistory(s.ctx) // before the history is lost
 		members := namesOf(pick(s.random, s.before.Groups).Members)
-		harms := []drive.Harm{drive.Empty, drive.Empty, drive.Empty}
+		harms := []drive.Damage{drive.Empty, drive.Empty, drive.Empty}
 		for i := range oldCopies {
 			harms[i] = s.drives[members[i]].Backup(s.random)
 		}
 		// A copy is known to be old once the coordinators have heard of a later entry.
 		sleep(s.ctx, between(s.random, 3*time.Second, 8*time.Second))
-		if !s.need(s.awaitWhole(s.ctx)) {
+		if !s.need(s.awaitRecovery(s.ctx)) {
 			return
 		}
 		s.vehicles.givenUpMS.Store(math.MaxInt64)
@@ -31,13 +31,13 @@ func loseDisks(oldCopies int) func(*scene) {
 			s.powerOn(name, harms[i])
 		}
 		s.restart(members...)
-		if !s.need(s.awaitWhole(s.ctx)) {
+		if !s.need(s.awaitRecovery(s.ctx)) {
 			return
 		}
 		s.historyMS = time.Now().UnixMilli()
 		s.vehicles.givenUpMS.Store(s.historyMS)
 		s.auditHistory(s.ctx) // which restarts the mergers, so that they remember nothing of the lost time
-		// An incomplete answer is an error here and is as it should be. A whole one goes into the record, to be checked.
+		// An incomplete answer is an error here and is as it should be. A complete one goes into the record, to be checked.
 		if err := s.askPast(s.ctx, lostMS, historySlice); err != nil {
 			s.say("the last %d s before the loss %v", historySlice, err)
 		}

@@ -15,8 +15,8 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// operate runs one of the program's own commands, as an operator would, until it succeeds.
-func (s *scene) operate(args ...string) bool {
+// operate runs a gridline command, as an operator would, until it succeeds.
+func (s *injection) operate(args ...string) bool {
 	return s.need(s.await(s.ctx, func(ctx context.Context) error {
 		output, err := exec.CommandContext(ctx, s.Binary, append(args, "--dir", s.Dir)...).CombinedOutput()
 		lines := bytes.Split(bytes.TrimSpace(output), []byte("\n"))
@@ -29,30 +29,30 @@ func (s *scene) operate(args ...string) bool {
 	}))
 }
 
-// stayAway keeps a station down until others have taken all its seats, with no operator.
-func stayAway(s *scene) {
+// stayDown keeps a station down until other stations have replaced it in all its groups, with no operator.
+func stayDown(s *injection) {
 	s.victim = s.choose(view.Station, nil)
 	s.powerOff(s.victim)
-	if s.need(s.awaitWhole(s.ctx, s.victim)) {
+	if s.need(s.awaitRecovery(s.ctx, s.victim)) {
 		s.say("every log has three copies without %s", s.victim)
 	}
-	s.powerOn(s.victim, pick(s.random, []drive.Harm{nil, drive.Empty}))
+	s.powerOn(s.victim, pick(s.random, []drive.Damage{nil, drive.Empty}))
 	s.restart(s.victim)
 }
 
-// drain retires a station or a merger in good order, and then brings in a new one of the same name.
-func drain(s *scene) {
+// drain drains and removes a station or a merger, and then starts a new one of the same name.
+func drain(s *injection) {
 	s.victim = s.choose(pick(s.random, []view.Role{view.Station, view.Station, view.Merger}), nil)
 	if !s.operate("drain", "--wait", s.victim) {
 		return
 	}
 	s.powerOff(s.victim)
-	_ = s.operate("forget", s.victim) && s.need(s.awaitWhole(s.ctx, s.victim))
+	_ = s.operate("forget", s.victim) && s.need(s.awaitRecovery(s.ctx, s.victim))
 	s.powerOn(s.victim, drive.Empty)
 	s.restart(s.victim)
 }
 
-func loseTwo(s *scene) {
+func loseTwo(s *injection) {
 	o := s.loseTwo()
 	endedMS := time.Now().UnixMilli()
 	for _, name := range o.down {
@@ -62,11 +62,11 @@ func loseTwo(s *scene) {
 	s.checkUnobserved(&o, endedMS)
 }
 
-// loseTwoForGood has the operator give up the lost logs. The town must be answered in full without the two,
-// and stay right when they turn up after all, one of them with its old disk.
-func loseTwoForGood(s *scene) {
-	s.auditHistory(s.ctx) // while there still is one
-	if !s.need(s.awaitWhole(s.ctx)) {
+// loseTwoForGood has the operator give up the lost logs. Answers must be complete without the two stations, and stay right when those
+// return after all, one of them with its old disk.
+func loseTwoForGood(s *injection) {
+	s.auditHistory(s.ctx) // before the history is lost
+	if !s.need(s.awaitRecovery(s.ctx)) {
 		return
 	}
 	o := s.loseTwo()
@@ -77,7 +77,7 @@ func loseTwoForGood(s *scene) {
 			return
 		}
 	}
-	_ = s.need(s.awaitWhole(s.ctx, o.down...)) && s.operate("forget", o.down[0])
+	_ = s.need(s.awaitRecovery(s.ctx, o.down...)) && s.operate("forget", o.down[0])
 	s.historyMS = time.Now().UnixMilli()
 	s.vehicles.givenUpMS.Store(s.historyMS)
 	s.powerOn(o.down[0], drive.Empty)

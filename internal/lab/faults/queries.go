@@ -20,31 +20,31 @@ import (
 
 const (
 	drawnQueries, stadiumQueries = 16, 6
-	newcomerEvery                = 400 * time.Millisecond
-	maxVisiting                  = 100
+	shortQueryEvery              = 400 * time.Millisecond
+	maxShortQueries              = 100
 )
 
 // Windows are short, so that each episode's windows are soon past.
 var windows = []int{1, 2, 5, 8}
 
-// A standing query is there from a run's start to its end.
-type standing struct {
+// A standingQuery exists from a run's start to its end.
+type standingQuery struct {
 	*audit.Query
 	box *grid.Box // its area, if that is a rectangle
 }
 
-// askStanding registers exact queries of the whole city, of a part of it and of each station's
-// own cell, whose covered fractions can be worked out, and some of the usual mix.
-func (t *town) askStanding() error {
+// addStandingQueries registers exact queries of the whole city, of a part of it and of each station's
+// own cell, whose covered fractions can be worked out, and some of the default mix.
+func (t *workload) addStandingQueries() error {
 	g := &t.run.city.Grid
 	part := g.Box
 	part.Min.X, part.Max.Y = part.Min.X+(part.Max.X-part.Min.X)*3/7, part.Max.Y-(part.Max.Y-part.Min.Y)*2/7
-	errs := []error{t.standBox("city-1s", g.Box, 1), t.standBox("city-8s", g.Box, 8), t.standBox("part", part, 2)}
+	errs := []error{t.addStandingBox("city-1s", g.Box, 1), t.addStandingBox("city-8s", g.Box, 8), t.addStandingBox("part", part, 2)}
 	for _, s := range t.run.city.Stations {
 		cells := t.run.city.CellsOf(s.ID)
 		inner := g.Bounds(cells[len(cells)/2])
 		inner.Min.X, inner.Min.Y, inner.Max.X, inner.Max.Y = inner.Min.X+9, inner.Min.Y+9, inner.Max.X-9, inner.Max.Y-9
-		errs = append(errs, t.standBox("at-"+s.ID.Name(), inner, 1))
+		errs = append(errs, t.addStandingBox("at-"+s.ID.Name(), inner, 1))
 	}
 	for n := range drawnQueries + stadiumQueries {
 		draw := t.model.Query
@@ -53,30 +53,30 @@ func (t *town) askStanding() error {
 		}
 		q := draw(n, traffic.Mix{Window: windows[n%len(windows)]})
 		q.Refresh = min(q.Refresh, 2)
-		errs = append(errs, t.stand(q.ID, q.Request(), nil))
+		errs = append(errs, t.addStanding(q.ID, q.Request(), nil))
 	}
 	return errors.Join(errs...)
 }
 
-func (t *town) standBox(id string, box grid.Box, window int) error {
-	return t.stand(id, api.Query{Area: geometryOf(box), Quantiles: []float64{0, 0.5, 0.99, 1}, WindowS: window, RefreshS: 1}, &box)
+func (t *workload) addStandingBox(id string, box grid.Box, window int) error {
+	return t.addStanding(id, api.Query{Area: geometryOf(box), Quantiles: []float64{0, 0.5, 0.99, 1}, WindowS: window, RefreshS: 1}, &box)
 }
 
 func geometryOf(b grid.Box) api.Geometry {
 	return api.Box(float64(b.Min.X)/1e7, float64(b.Min.Y)/1e7, float64(b.Max.X)/1e7, float64(b.Max.Y)/1e7)
 }
 
-func (t *town) stand(id string, asked api.Query, box *grid.Box) error {
-	ctx, cancel := context.WithTimeout(t.leave, patience)
+func (t *workload) addStanding(id string, asked api.Query, box *grid.Box) error {
+	ctx, cancel := context.WithTimeout(t.clientContext, recoveryTimeout)
 	defer cancel()
 	q, _, err := t.register(ctx, id, asked)
-	t.standing = append(t.standing, &standing{q, box})
+	t.standing = append(t.standing, &standingQuery{q, box})
 	return err
 }
 
-// persist makes a call of one gateway after another until it succeeds or is refused for good.
-// Unless it was clean, an earlier try may still be on its way somewhere.
-func (t *town) persist(ctx context.Context, call func(*client.Client) error) (clean bool, err error) {
+// retry calls one gateway after another until the call succeeds or is permanently refused. clean is false if an earlier attempt failed
+// and may still take effect.
+func (t *workload) retry(ctx context.Context, call func(*client.Client) error) (clean bool, err error) {
 	for tries, at := 0, rand.IntN(len(t.single)); ; tries++ {
 		err := call(t.single[(at+tries)%len(t.single)])
 		if status := client.StatusOf(err); err == nil || status/100 == 4 && status != http.StatusTooManyRequests {
@@ -88,10 +88,10 @@ func (t *town) persist(ctx context.Context, call func(*client.Client) error) (cl
 	}
 }
 
-func (t *town) register(ctx context.Context, id string, asked api.Query) (q *audit.Query, clean bool, err error) {
+func (t *workload) register(ctx context.Context, id string, asked api.Query) (q *audit.Query, clean bool, err error) {
 	var ack api.Registered
 	began := time.Now()
-	clean, err = t.persist(ctx, func(c *client.Client) (err error) {
+	clean, err = t.retry(ctx, func(c *client.Client) (err error) {
 		ack, err = c.PutQuery(ctx, id, asked)
 		return err
 	})
@@ -102,42 +102,42 @@ func (t *town) register(ctx context.Context, id string, asked api.Query) (q *aud
 		return nil, false, err
 	}
 	if fault := q.CheckFirstEnd(began.UnixMilli(), time.Now().UnixMilli()); fault != nil {
-		t.run.breach(fault.Kind, "query %s: %d %s", id, fault.EndMS, fault.Detail)
+		t.run.violation(fault.Kind, "query %s: %d %s", id, fault.EndMS, fault.Detail)
 	}
 	return q, clean, nil
 }
 
-func (t *town) welcomeNewcomers() {
-	for sleep(t.leave, rand.N(2*newcomerEvery)) {
-		t.welcome()
+func (t *workload) startShortQueries() {
+	for sleep(t.clientContext, rand.N(2*shortQueryEvery)) {
+		t.startShortQuery()
 	}
 }
 
-// welcome starts the visit of one more query, if there is room.
-func (t *town) welcome() {
+// startShortQuery starts one more short-lived query, unless there are too many.
+func (t *workload) startShortQuery() {
 	t.mu.Lock()
 	defer t.mu.Unlock()
-	if t.visiting == maxVisiting {
+	if t.shortRunning == maxShortQueries {
 		return
 	}
-	n := drawnQueries + t.newcomers
-	t.newcomers++
-	t.visiting++
+	n := drawnQueries + t.shortStarted
+	t.shortStarted++
+	t.shortRunning++
 	t.present.Go(func() {
-		if err := t.visit(n); err != nil && t.leave.Err() == nil {
-			t.run.breach(LostQuery, "%v", err)
+		if err := t.runShortQuery(n); err != nil && t.clientContext.Err() == nil {
+			t.run.violation(LostQuery, "%v", err)
 		}
 		t.mu.Lock()
 		defer t.mu.Unlock()
-		t.visiting--
+		t.shortRunning--
 	})
 }
 
-// visit registers a query, follows it for a while, sees that it is still as it was acknowledged, and deletes it.
-func (t *town) visit(n int) error {
+// runShortQuery registers a query, subscribes for a while, checks that the query is still as it was acknowledged, and deletes it.
+func (t *workload) runShortQuery(n int) error {
 	drawn := t.model.Query(n, traffic.Mix{Window: windows[n%len(windows)]})
 	drawn.Refresh = min(drawn.Refresh, 3)
-	q, clean, err := t.register(t.leave, drawn.ID, drawn.Request())
+	q, clean, err := t.register(t.clientContext, drawn.ID, drawn.Request())
 	if err != nil {
 		return err
 	}
@@ -149,20 +149,20 @@ func (t *town) visit(n int) error {
 	if err != nil || kept.FirstEndMS != q.FirstEndMS {
 		return fmt.Errorf("query %s was acknowledged with the first window %d, and now has %d: %v", q.ID, q.FirstEndMS, kept.FirstEndMS, err)
 	}
-	once, err := t.persist(t.leave, func(c *client.Client) error { return c.DeleteQuery(t.leave, q.ID) })
+	once, err := t.retry(t.clientContext, func(c *client.Client) error { return c.DeleteQuery(t.clientContext, q.ID) })
 	if err != nil && (once || client.StatusOf(err) != http.StatusNotFound) {
 		return fmt.Errorf("deleting query %s: %w", q.ID, err)
 	}
-	sleep(t.leave, time.Duration(n%8)*time.Second)
+	sleep(t.clientContext, time.Duration(n%8)*time.Second)
 	if _, err := t.lookUp(q.ID); err == nil && clean {
 		return fmt.Errorf("query %s was deleted, and is back", q.ID)
 	}
 	return nil
 }
 
-func (t *town) lookUp(id string) (kept api.Registered, err error) {
-	_, err = t.persist(t.leave, func(c *client.Client) (err error) {
-		if kept, err = c.Query(t.leave, id); kept.Stale {
+func (t *workload) lookUp(id string) (kept api.Registered, err error) {
+	_, err = t.retry(t.clientContext, func(c *client.Client) (err error) {
+		if kept, err = c.Query(t.clientContext, id); kept.Stale {
 			return errors.New("the gateway says that it may be out of date")
 		}
 		return err
@@ -170,16 +170,16 @@ func (t *town) lookUp(id string) (kept api.Registered, err error) {
 	return kept, err
 }
 
-// listen subscribes to queries, and records their answers for as long as more says so.
-// If the run ends first, the subscriber is owed all that the regulars got.
-func (t *town) listen(c *client.Client, queries []*audit.Query, afterMS int64, more func(*api.Answer) bool) error {
+// listen subscribes to queries, and records their answers until more returns false. If the run ends first, the subscriber must have
+// all that the steady subscribers got.
+func (t *workload) listen(c *client.Client, queries []*audit.Query, afterMS int64, more func(*api.Answer) bool) error {
 	options, streams := client.WatchOptions{AfterMS: max(afterMS, 1)}, map[string]*audit.Stream{}
 	for _, q := range queries {
 		options.Queries, streams[q.ID] = append(options.Queries, q.ID), t.record.Subscribe(q, afterMS)
 	}
 	var answers *client.Subscription
-	_, err := t.persist(t.leave, func(*client.Client) (err error) {
-		answers, err = c.Watch(t.leave, options)
+	_, err := t.retry(t.clientContext, func(*client.Client) (err error) {
+		answers, err = c.Watch(t.clientContext, options)
 		return err
 	})
 	for err == nil {
@@ -195,7 +195,7 @@ func (t *town) listen(c *client.Client, queries []*audit.Query, afterMS int64, m
 		}
 	}
 	for _, s := range streams {
-		s.Owed(t.owed())
+		s.Due(t.due())
 	}
 	if err == io.EOF {
 		err = errors.New("it ended as if they had been deleted")

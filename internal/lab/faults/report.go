@@ -17,13 +17,13 @@ import (
 
 // The ways to break a promise that only a run with faults can show.
 const (
-	LostReadings  audit.Kind = "lost readings"  // the stations can no longer account for some past second
-	ForgottenFate audit.Kind = "forgotten fate" // a reading was called expired within the resend horizon
-	LostQuery     audit.Kind = "lost query"     // an acknowledged creation or deletion was undone, or a good one refused
-	Coverage      audit.Kind = "coverage"       // an answer is incomplete without need, or misstates how much it covers
-	Slow          audit.Kind = "slow"           // a fault that should cost no time did
-	Stuck         audit.Kind = "stuck"          // the cluster did not recover when the faults were lifted
-	Crash         audit.Kind = "crash"          // a node stopped, though its disk worked
+	LostReadings    audit.Kind = "lost readings"    // the stations can no longer account for some past second
+	ForgottenStatus audit.Kind = "forgotten status" // a reading was called expired within the resend horizon
+	LostQuery       audit.Kind = "lost query"       // an acknowledged creation or deletion was undone, or a good one refused
+	Coverage        audit.Kind = "coverage"         // an answer is incomplete without need, or misstates how much it covers
+	Slow            audit.Kind = "slow"             // a fault that should cost no time did
+	Stuck           audit.Kind = "stuck"            // the cluster did not recover when the faults were removed
+	Crash           audit.Kind = "crash"            // a node stopped, though its disk worked
 )
 
 // A Promise is one of docs/guarantees.md, and how often it was broken.
@@ -34,11 +34,11 @@ type Promise struct {
 }
 
 var promises = []Promise{
-	{Text: "An acknowledged reading is counted exactly once", kinds: []audit.Kind{audit.Contradiction, audit.WrongCount, LostReadings, ForgottenFate}},
-	{Text: "An answer is within its bound, or says how much it lacks", kinds: []audit.Kind{audit.WrongRank, audit.WrongBand, audit.Malformed, Coverage}},
+	{Text: "An acknowledged reading is counted exactly once", kinds: []audit.Kind{audit.Contradiction, audit.WrongCount, LostReadings, ForgottenStatus}},
+	{Text: "An answer is within its bound, or says how much is missing", kinds: []audit.Kind{audit.WrongRank, audit.WrongBand, audit.Malformed, Coverage}},
 	{Text: "Answers come in order, and normally on time", kinds: []audit.Kind{audit.Disorder, Slow}},
-	{Text: "An acknowledged query lasts, and no window is passed over", kinds: []audit.Kind{audit.Missing, LostQuery}},
-	{Text: "The cluster is whole again once the faults are lifted", kinds: []audit.Kind{Stuck, Crash}},
+	{Text: "An acknowledged query lasts, and no window is skipped", kinds: []audit.Kind{audit.Missing, LostQuery}},
+	{Text: "The cluster recovers once the faults are removed", kinds: []audit.Kind{Stuck, Crash}},
 }
 
 // A Report is the outcome of a run.
@@ -49,11 +49,11 @@ type Report struct {
 	Promises []Promise `json:"promises"`
 	audit.Result
 
-	Fates           load.Outcomes `json:"fates"`
+	Outcomes        load.Outcomes `json:"outcomes"`
 	Queries         int           `json:"queries"`
 	CoverageChecked int           `json:"coverage_checked"`
 	HistorySeconds  int           `json:"history_seconds"` // that were asked for again after the faults
-	UsualMS         int64         `json:"usual_ms"`        // the median time from a window's end to its answer
+	MedianMS        int64         `json:"median_ms"`       // the median time from a window's end to its answer
 	Episodes        []Episode     `json:"episodes"`
 	Logs            string        `json:"logs,omitempty"`
 }
@@ -62,13 +62,13 @@ type Report struct {
 type Episode struct {
 	Faults     []string  `json:"faults"`
 	Began      time.Time `json:"began"`
-	Loans      bool      `json:"loans"` // slots were on loan meanwhile
+	Transfers  bool      `json:"transfers"` // some slots were transferred meanwhile
 	Answers    int       `json:"answers"`
 	Incomplete int       `json:"incomplete"`
 	Missing    []int     `json:"missing,omitempty"` // the stations that incomplete answers named
 	Gaps       int       `json:"gaps"`
 	SlowestMS  int64     `json:"slowest_ms"`
-	RecoveryMS int64     `json:"recovery_ms"` // from the lifting of the last fault until the cluster was seen to be whole
+	RecoveryMS int64     `json:"recovery_ms"` // from the removal of the last fault until the cluster was seen to have recovered
 }
 
 // Print writes the report for people.
@@ -76,17 +76,17 @@ func (r *Report) Print(w io.Writer) {
 	table := tabwriter.NewWriter(w, 0, 0, 2, ' ', 0)
 	defer table.Flush()
 	r.printCosts(table)
-	onLoan := len(slices.DeleteFunc(slices.Clone(r.Episodes), func(e Episode) bool { return !e.Loans }))
-	fmt.Fprintf(table, "\nSeed %d: %d faults in %d episodes and %d s, %d of the episodes with slots on loan.\n", r.Seed, r.Faults, len(r.Episodes), r.Seconds, onLoan)
-	fmt.Fprintf(table, "%d readings: %d saved, %d late. %d queries. An answer usually took %d ms.\n", r.Fates.Readings, r.Fates.Saved, r.Fates.Late, r.Queries, r.UsualMS)
+	withTransfers := len(slices.DeleteFunc(slices.Clone(r.Episodes), func(e Episode) bool { return !e.Transfers }))
+	fmt.Fprintf(table, "\nSeed %d: %d faults in %d episodes and %d s, %d of the episodes with slot transfers.\n", r.Seed, r.Faults, len(r.Episodes), r.Seconds, withTransfers)
+	fmt.Fprintf(table, "%d readings: %d saved, %d late. %d queries. An answer usually took %d ms.\n", r.Outcomes.Readings, r.Outcomes.Saved, r.Outcomes.Late, r.Queries, r.MedianMS)
 	fmt.Fprintf(table, "%d answers were checked exactly, %d only loosely, and %d for their coverage. %d s of history were read back.\n\n",
 		r.Checked, r.Undecided, r.CoverageChecked, r.HistorySeconds)
 	for _, p := range r.Promises {
-		verdict := "kept"
+		outcome := "kept"
 		if p.Broken > 0 {
-			verdict = fmt.Sprintf("BROKEN %d times", p.Broken)
+			outcome = fmt.Sprintf("BROKEN %d times", p.Broken)
 		}
-		fmt.Fprintf(table, "%s\t%s\n", p.Text, verdict)
+		fmt.Fprintf(table, "%s\t%s\n", p.Text, outcome)
 	}
 	for _, f := range r.Examples {
 		fmt.Fprintf(table, "  %v\n", f)
@@ -115,12 +115,12 @@ func (r *Report) printCosts(w io.Writer) {
 	}
 }
 
-// judge checks the record, once every client has gone home.
-func (r *run) judge(ctx context.Context) {
+// checkRecord checks the record, once every client has stopped.
+func (r *run) checkRecord(ctx context.Context) {
 	report := &r.report
 	report.Merge(r.record.Check(ctx))
-	report.Seconds, report.UsualMS = int(time.Since(r.began).Seconds()), r.usualMS()
-	report.Fates, report.Queries = r.vehicles.sender.Totals().Outcomes, len(r.standing)+r.newcomers
+	report.Seconds, report.MedianMS = int(time.Since(r.began).Seconds()), r.medianMS()
+	report.Outcomes, report.Queries = r.vehicles.sender.Totals().Outcomes, len(r.standing)+r.shortStarted
 	for _, p := range promises {
 		for _, kind := range p.kinds {
 			p.Broken += report.Kinds[kind]

@@ -1,8 +1,8 @@
-// Package formats has only tests. They keep a specimen of each format that crosses a disk or a
+// Package formats has only tests. They keep a golden file of each format that crosses a disk or a
 // wire, and check that this program reads it as it reads what it would write today.
 //
-// A specimen is never rewritten once a release has made it. A change that fails one needs a new
-// version of the format, a reader for both or a clear refusal of the old, and a new specimen:
+// A golden file is never rewritten once a release has made it. A change that fails one needs a new
+// version of the format, a reader for both or a clear refusal of the old, and a new golden file:
 //
 //	go test ./internal/lab/formats -add
 //

@@ -11,8 +11,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A message may gain fields, so its specimen need only lose none. The view's rows
-// are in a Briefing in the form in which the coordinators store them.
+// A message may gain fields, so its golden file need only lose none. The view's rows
+// are in a ViewUpdate in the form in which the coordinators store them.
 func TestNoMessageLosesAField(t *testing.T) {
 	var today [][]byte
 	for kind := range 256 {
@@ -23,7 +23,7 @@ func TestNoMessageLosesAField(t *testing.T) {
 		}
 	}
 	var old [][]byte
-	if err := cbor.Unmarshal(kept(t, "messages.2", must(cbor.Marshal(today))), &old); err != nil {
+	if err := cbor.Unmarshal(golden(t, "messages.2", must(cbor.Marshal(today))), &old); err != nil {
 		t.Fatal(err)
 	}
 	for _, b := range old {

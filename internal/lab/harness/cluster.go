@@ -135,7 +135,7 @@ func (c *Cluster) AwaitAnswers() {
 			defer c.mu.Unlock()
 			return c.newest[id] > now
 		})
-		s.Owed(now)
+		s.Due(now)
 	}
 }
 
@@ -150,9 +150,9 @@ func (c *Cluster) AwaitStatus(what string, done func(api.Status) bool) (s api.St
 func (c *Cluster) CheckAnswers() {
 	c.AwaitAnswers()
 	c.stopTraffic()
-	result, fates := c.Check(c.t.Context()), c.sender.Totals().Outcomes
-	c.t.Logf("%+v; %d answers checked, %d undecided", fates, result.Checked, result.Undecided)
-	if Check(c.t, result.Err()); result.Checked <= result.Undecided || fates.Saved == 0 {
+	result, outcomes := c.Check(c.t.Context()), c.sender.Totals().Outcomes
+	c.t.Logf("%+v; %d answers checked, %d undecided", outcomes, result.Checked, result.Undecided)
+	if Check(c.t, result.Err()); result.Checked <= result.Undecided || outcomes.Saved == 0 {
 		c.t.Error("too little was checked")
 	}
 }

@@ -52,11 +52,11 @@ func (rec *Recorder) Listen(t *testing.T, c *client.Client, afterMS int64, enoug
 }
 
 // NoteAcks records what the stations replied about some readings.
-func (rec *Recorder) NoteAcks(lot *load.StationSecond) {
-	for i, r := range lot.Readings {
+func (rec *Recorder) NoteAcks(batch *load.StationSecond) {
+	for i, r := range batch.Readings {
 		for v := range client.ReadingStatus(8) {
-			if lot.Statuses[i].Has(v) {
-				rec.Verdict(r, v)
+			if batch.Statuses[i].Has(v) {
+				rec.Ack(r, v)
 			}
 		}
 	}

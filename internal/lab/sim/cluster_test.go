@@ -1,13 +1,13 @@
 package sim_test
 
-// A seed is one life of a small cluster of the real stations, mergers, gateways and coordinators:
+// Each seed is one run of a small cluster of the real stations, mergers, gateways and coordinators:
 //
-//   - It is founded, with a shape and settings that the seed chooses (this file).
-//   - Senders offer readings and resend until they know their fate (senders_test.go). Queries come
-//     and go (queries_test.go), and subscribers follow them from gateway to gateway (subscribers_test.go).
-//   - Meanwhile things go wrong (faults_test.go, disks_test.go, ambush_test.go), in one of a few plots (plots_test.go).
-//   - Everything heals. The cluster must become whole and prompt again, and all that its
-//     clients were ever told is held against the promises (promises_test.go).
+//   - It is bootstrapped, with a shape and settings that the seed chooses (this file).
+//   - Senders offer readings and resend until they have a final status (senders_test.go). Queries come
+//     and go (queries_test.go), and subscribers receive their answers, moving between gateways (subscribers_test.go).
+//   - Meanwhile things go wrong (faults_test.go, disks_test.go, targeted_test.go), in one of a few scenarios (scenarios_test.go).
+//   - Everything heals. The cluster must again give complete answers on time, and all that its
+//     clients were ever told is checked against the guarantees (promises_test.go).
 
 import (
 	"cmp"
@@ -47,21 +47,21 @@ type cluster struct {
 	senders
 	queries     []*query
 	subscribers []*subscriber
-	harm
-	witness
-	story
+	faultState
+	observer
+	eventLog
 }
 
 // A machine is a host with its role, and all that outlasts its processes.
 type machine struct {
 	*sim.Host
 	self    view.Node
-	cluster string // the mark on its folder
+	cluster string // the cluster id in its folder
 
 	disk     *memdisk.Disk
 	capacity float64 // how much work a station can do in a second
 	lost     bool    // nothing will start it again
-	retired  bool    // likewise, with the cluster's consent
+	retired  bool    // likewise, but it was drained first
 	failing  bool    // its disk may stop it
 
 	attached    *node.Attached
@@ -71,9 +71,9 @@ type machine struct {
 }
 
 func newCluster(seed uint64) *cluster {
-	c := &cluster{World: sim.New(seed), witness: newWitness(), story: story{tally: tally{}}}
+	c := &cluster{World: sim.New(seed), observer: newObserver(), eventLog: eventLog{tally: tally{}}}
 	c.Delay = pick(c, 100*time.Microsecond, ms, 10*ms)
-	c.Jitter, c.Tap = c.Delay/2, c.overhear
+	c.Jitter, c.Tap = c.Delay/2, c.observe
 	c.replaceAfter = pick(c, 3*s, 5*s, 10*s, 30*s)
 	c.city = c.drawCity()
 	for range 3 {
@@ -88,7 +88,7 @@ func newCluster(seed uint64) *cluster {
 		c.After(c.Between(0, 500*ms), func() { c.start(m) })
 	}
 	c.Every(100*ms, c.campaign)
-	c.tell("%d stations, %d cells, %d mergers; grace %d ms, commit %d ms, horizon %d s, retention %d s, replace after %v, links of %v",
+	c.logf("%d stations, %d cells, %d mergers; grace %d ms, commit %d ms, horizon %d s, retention %d s, replace after %v, links of %v",
 		len(c.city.Stations), c.city.Grid.Cells(), len(c.all(view.Merger)), c.city.GraceMS, c.city.CommitMS, c.city.ResendHorizonS, c.city.RetentionS, c.replaceAfter, c.Delay)
 	return c
 }
@@ -193,7 +193,7 @@ func (c *cluster) role(m *machine, env node.Env) node.Role {
 	return &metered{Role: m.station, machine: m, sent: m.Sent}
 }
 
-// metered adds to a station's reports what the operating system would know. Its CPU is a model; its uplink is real.
+// metered adds to a station's heartbeats what the operating system would measure. Its CPU is a model; its uplink is simulated.
 type metered struct {
 	node.Role
 	*machine
@@ -214,8 +214,8 @@ func (m *metered) FillHeartbeat(now node.Now, r *wire.Heartbeat) {
 	}
 }
 
-// An election plays etcd's part. A coordinator can write while it is in touch with another. When it has
-// not been for a lease, another is elected, and it may be a while before it hears of that.
+// An election stands in for etcd's. A coordinator can write while it is in touch with another. When it has not been for the length of
+// a lease, another is elected, and it may be a while before the first learns of that.
 type election struct {
 	store   memstore.Store
 	term    *memstore.Term
@@ -251,7 +251,7 @@ func (c *cluster) elect(m *machine) {
 	state, err := coordinator.Load(rows)
 	must(err)
 	c.term, c.holder, c.starts, c.renewed = term, m, m.Starts(), c.Elapsed()
-	c.tell("%s leads", m.Name)
+	c.logf("%s leads", m.Name)
 	m.Do(func(now node.Now) { m.coordinator.Lead(now, quorumTerm{term, c, m}, state) })
 }
 

@@ -18,8 +18,8 @@ const (
 
 const (
 	retransmitAfter = 200 * time.Millisecond
-	// longestDetour is how much later than its successors a stray message may arrive.
-	longestDetour = 1500 * time.Millisecond
+	// maxReorderDelay is how much later than its successors a reordered message may arrive.
+	maxReorderDelay = 1500 * time.Millisecond
 )
 
 // A socket is one process's end of a connection.
@@ -31,7 +31,7 @@ type socket struct {
 
 	queue     []packet      // sent, and not yet arrived
 	busyUntil time.Duration // when the last of them leaves the host
-	moving    bool          // the head of the queue has an appointment
+	moving    bool          // the arrival of the queue's head is scheduled
 }
 
 // A packet is one message, or without any bytes the news that its socket is closed.
@@ -88,7 +88,7 @@ func (p *process) open(peer string) *socket {
 func (s *socket) dial(deadline time.Duration) {
 	p, host := s.owner, s.owner.Host(s.peer)
 	p.After(p.conditions(p.host.Name, s.peer).Delay+p.conditions(s.peer, p.host.Name).Delay, func() {
-		reached := p.Reaches(p.host.Name, s.peer) && !host.dark
+		reached := p.Reaches(p.host.Name, s.peer) && !host.offline
 		switch {
 		case s.closed || s.other != nil:
 		case reached && host.Awake():
@@ -164,11 +164,11 @@ func (s *socket) move() {
 	}
 }
 
-// arrive hands over all that is due, unless the way is cut. It then tries again, until the deadline.
+// arrive delivers all that is due, unless the link is cut. It then tries again, until the deadline.
 func (s *socket) arrive(deadline time.Duration) {
 	p := s.owner
 	c := p.conditions(p.host.Name, s.peer)
-	stalled := c.Cut || s.other.owner.host.dark
+	stalled := c.Cut || s.other.owner.host.offline
 	switch {
 	case len(s.queue) == 0:
 	case stalled && p.now < deadline:
@@ -194,7 +194,7 @@ func (s *socket) deliver(c Conditions) {
 		}
 		reordered := p.Chance(c.Reorders)
 		if reordered || p.Chance(c.Repeats) {
-			p.After(p.Between(0, longestDetour), func() { s.other.receive(bytes) })
+			p.After(p.Between(0, maxReorderDelay), func() { s.other.receive(bytes) })
 		}
 		if !reordered && !p.Chance(c.Loses) {
 			arrived = append(arrived, bytes)

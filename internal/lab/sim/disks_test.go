@@ -46,18 +46,18 @@ func badDisk(c *cluster, m *machine) func() {
 
 // stopped is told when a node has stopped itself.
 func (c *cluster) stopped(m *machine, err error) {
-	if c.tell("%s stops: %v", m.Name, err); !m.failing {
-		c.breach("%s stops for no fault of its disk: %v", m.Name, err)
+	if c.logf("%s stops: %v", m.Name, err); !m.failing {
+		c.violation("%s stops for no fault of its disk: %v", m.Name, err)
 	}
 }
 
-// forgetfulDisk loses data that was synced. That may happen to only one station at a time.
-func forgetfulDisk(c *cluster, m *machine) func() {
+// lossyDisk loses data that was synced. That may happen to only one station at a time.
+func lossyDisk(c *cluster, m *machine) func() {
 	if m.disk == nil || m.lost {
 		return nil
 	}
-	m = cmp.Or(c.forgetful, m)
-	c.forgetful = m
+	m = cmp.Or(c.lostData, m)
+	c.lostData = m
 	heal := c.powerOff(m)
 	switch c.Random.IntN(4) {
 	case 0:
@@ -75,9 +75,9 @@ func forgetfulDisk(c *cluster, m *machine) func() {
 	return heal
 }
 
-// amnesia leaves a group's newest entries with one member that is cut off and one that has forgotten
-// them. The third never had them, so it and the forgetful one must not go on by themselves.
-func amnesia(c *cluster, _ *machine) func() {
+// loseNewestEntries leaves a group's newest entries with one member that is cut off and one whose disk has lost them. The third never
+// had them, so it and the one that lost them must not go on by themselves.
+func loseNewestEntries(c *cluster, _ *machine) func() {
 	members := c.view.Groups[pick(c, c.city.Stations...).ID].Members
 	if len(members) == 0 {
 		return nil
@@ -86,31 +86,31 @@ func amnesia(c *cluster, _ *machine) func() {
 	member := func(i int) *machine { return c.machine(members[order[i]].Name()) }
 	c.announce("%s is to fall behind, and %s to forget", member(0).Name, member(1).Name)
 	behind := c.Between(s, 3*s)
-	c.inflict(cutOff, member(0), behind)
+	c.inject(cutOff, member(0), behind)
 	c.later(behind, func() {
-		c.inflict(forgetfulDisk, member(1), c.Between(0, 300*ms))
-		c.inflict(cutOff, member(2), c.Between(2*s, 5*s))
+		c.inject(lossyDisk, member(1), c.Between(0, 300*ms))
+		c.inject(cutOff, member(2), c.Between(2*s, 5*s))
 	})
 	return func() {}
 }
 
-// keepWatch takes backups now and then, and sees when a forgetful disk has had time to be repaired.
-func (c *cluster) keepWatch() {
+// watchDisks takes backups now and then, and notices when a disk that lost data has had time to be repaired.
+func (c *cluster) watchDisks() {
 	if m := pick(c, c.all(view.Station)...); c.backups[m] == nil || c.Chance(0.3) {
 		c.backups[m] = m.disk.Snapshot()
 	}
-	if len(c.lostLenders) > 0 && !c.healed {
-		c.wholeFrom = max(c.wholeFrom, c.Second()+3)
+	if len(c.lostSources) > 0 && !c.healed {
+		c.completeFrom = max(c.completeFrom, c.Second()+3)
 	}
-	if c.unhealed > 0 || c.unwell() != nil {
-		c.wellSince = c.Elapsed()
-	} else if c.Elapsed()-c.wellSince > 3*s {
-		c.forgetful, c.wrongClock = nil, nil
+	if c.unhealed > 0 || c.unhealthy() != nil {
+		c.healthySince = c.Elapsed()
+	} else if c.Elapsed()-c.healthySince > 3*s {
+		c.lostData, c.wrongClock = nil, nil
 	}
 }
 
-// unwell returns why some station is not serving all its groups.
-func (c *cluster) unwell() (err error) {
+// unhealthy returns why some station is not serving all its groups.
+func (c *cluster) unhealthy() (err error) {
 	for _, m := range c.all(view.Station) {
 		m.Do(func(now node.Now) {
 			if why := m.station.Healthy(now); why != nil {

@@ -15,24 +15,24 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// harm is what is wrong at the moment, and what keeps the faults within those that the cluster claims to survive.
-type harm struct {
-	healed     bool // for good
-	unhealed   int
-	impatient  bool     // queries may have any patience
-	wrongClock *machine // its clock is far off, or lately was
-	forgetful  *machine // it has lost data, and not yet caught up
-	disksLost  bool     // several of one group
-	wellSince  time.Duration
-	backups    map[*machine]memdisk.Image
-	ambushes   []func(from, to string, m wire.Message) bool // each is shown messages until it has struck
+// faultState is what is wrong at the moment. It keeps the faults within those that the cluster claims to survive.
+type faultState struct {
+	healed       bool // for good
+	unhealed     int
+	impatient    bool     // queries may have any patience
+	wrongClock   *machine // its clock is far off, or lately was
+	lostData     *machine // it has lost data, and not yet caught up
+	disksLost    bool     // several of one group
+	healthySince time.Duration
+	backups      map[*machine]memdisk.Image
+	triggers     []func(from, to string, m wire.Message) bool // each is shown messages until it has injected its fault
 }
 
-// A fault does its harm to a machine, and returns what heals it. It returns nil if it cannot be done now.
+// A fault acts on a machine, and returns a function that heals it. It returns nil if it cannot be injected now.
 type fault func(c *cluster, m *machine) (heal func())
 
-// inflict has a fault last for a while.
-func (c *cluster) inflict(f fault, m *machine, lasting time.Duration) {
+// inject makes a fault last for a while.
+func (c *cluster) inject(f fault, m *machine, lasting time.Duration) {
 	told := len(c.lines)
 	heal := f(c, m)
 	if heal == nil {
@@ -45,10 +45,10 @@ func (c *cluster) inflict(f fault, m *machine, lasting time.Duration) {
 	c.After(lasting, func() { c.unhealed--; heal() })
 }
 
-// announce tells of a fault, and counts it by its form of words.
+// announce logs a fault, and counts it under its format string.
 func (c *cluster) announce(format string, args ...any) {
 	c.tally["fault: "+format]++
-	c.tell(format, args...)
+	c.logf(format, args...)
 }
 
 func crash(c *cluster, m *machine) func() {
@@ -77,7 +77,7 @@ func (c *cluster) startAll(machines []*machine) {
 	}
 }
 
-// later does something that is part of a healing.
+// later schedules a step of healing a fault.
 func (c *cluster) later(d time.Duration, do func()) {
 	c.unhealed++
 	c.After(d, func() { c.unhealed--; do() })
@@ -102,8 +102,8 @@ func duplicate(c *cluster, _ *machine) func() {
 	}
 	c.announce("%s is paused, and another process is started in its name", m.Name)
 	wake := m.Supersede(func(err error) {
-		if c.tell("the old %s stops: %v", m.Name, err); !strings.Contains(err.Error(), "superseded") {
-			c.breach("the old %s stops for another reason: %v", m.Name, err)
+		if c.logf("the old %s stops: %v", m.Name, err); !strings.Contains(err.Error(), "superseded") {
+			c.violation("the old %s stops for another reason: %v", m.Name, err)
 		}
 	})
 	c.start(m)
@@ -120,28 +120,29 @@ func (c *cluster) oneWay() sim.Conditions {
 	return pick(c, sim.Conditions{Cut: true}, sim.Conditions{Loses: 1})
 }
 
-func deaf(c *cluster, m *machine) func() {
-	c.announce("%s hears nothing", m.Name)
+func dropIncoming(c *cluster, m *machine) func() {
+	c.announce("%s receives nothing", m.Name)
 	return c.Impair(sim.To(m.Name), c.oneWay())
 }
 
-func mute(c *cluster, m *machine) func() {
-	c.announce("%s is not heard", m.Name)
+func dropOutgoing(c *cluster, m *machine) func() {
+	c.announce("%s can send nothing", m.Name)
 	return c.Impair(sim.From(m.Name), c.oneWay())
 }
 
-func estranged(c *cluster, m *machine) func() {
+func cutPair(c *cluster, m *machine) func() {
 	other := pick(c, c.machines...)
 	c.announce("%s and %s are cut apart", m.Name, other.Name)
 	return c.Impair(sim.Across(m.Name, other.Name), sim.Conditions{Cut: true})
 }
 
-// snubbed breaks the connections between a node and its own kind, who replace it at once, while it still reaches the rest.
-func snubbed(c *cluster, m *machine) func() {
+// cutFromPeers breaks the connections between a node and those of its own role, which replace it at once, while it still reaches the
+// rest.
+func cutFromPeers(c *cluster, m *machine) func() {
 	c.announce("%s loses its connections to every other %s", m.Name, m.self.Role)
-	fellows := names(c.all(m.self.Role)...)
+	samePeers := names(c.all(m.self.Role)...)
 	return c.Impair(func(from, to string) bool {
-		return sim.Around(m.Name)(from, to) && slices.Contains(fellows, from) && slices.Contains(fellows, to)
+		return sim.Around(m.Name)(from, to) && slices.Contains(samePeers, from) && slices.Contains(samePeers, to)
 	}, sim.Conditions{Breaks: 1})
 }
 
@@ -179,8 +180,8 @@ func blackout(c *cluster, _ *machine) func() {
 	return func() { c.onSaved = nil; c.startAll(victims) }
 }
 
-// massacre kills all the nodes of a role.
-func massacre(c *cluster, m *machine) func() {
+// killRole kills all the nodes of a role.
+func killRole(c *cluster, m *machine) func() {
 	c.announce("every %s is killed", m.self.Role)
 	victims := c.all(m.self.Role)
 	for _, m := range victims {
@@ -196,13 +197,13 @@ func failedCreation(c *cluster, _ *machine) func() {
 	if leader := c.leader(); c.term.Holds() && c.Chance(0.4) {
 		c.term.Tear(c.Random.IntN(3))
 	} else {
-		c.later(c.Between(0, 3*ms+c.Delay), func() { c.inflict(pick(c, crash, pause, cutOff), leader, c.Between(s, 6*s)) })
+		c.later(c.Between(0, 3*ms+c.Delay), func() { c.inject(pick(c, crash, pause, cutOff), leader, c.Between(s, 6*s)) })
 	}
 	return func() {}
 }
 
-// crowd creates so many queries at once that mergers fill them together, or asks about the past.
-func crowd(c *cluster, _ *machine) func() {
+// burstOfQueries creates so many queries at once that mergers backfill them in one scan, or asks about the past.
+func burstOfQueries(c *cluster, _ *machine) func() {
 	if len(c.queries) > 30 {
 		return nil
 	}
@@ -213,7 +214,7 @@ func crowd(c *cluster, _ *machine) func() {
 		c.create(question, c.Second()-reading.Second(c.Random.IntN(15)))
 		return func() {}
 	}
-	c.announce("a crowd of queries is created")
+	c.announce("a burst of queries is created")
 	for range 35 {
 		c.create(c.drawQuery(), 0)
 	}
@@ -260,7 +261,7 @@ func growth(c *cluster, _ *machine) func() {
 	return func() {}
 }
 
-// overload makes a cell so hot that the planner lends it, and thins it if its station's uplink is narrow.
+// overload makes a cell so hot that the planner splits it, and thins it if its station's uplink is narrow.
 func overload(c *cluster, _ *machine) func() {
 	if len(c.surges) > 1 {
 		return nil

@@ -15,41 +15,41 @@ import (
 // lastOfGrace is the end of the grace that a change of leader may cost: the pin's lead, and the clocks' differences.
 const lastOfGrace = 50*ms + 10*ms
 
-// graces is what a witness needs in order to tell whether a reading is rightly called late.
+// graces is what the observer needs in order to tell whether a reading is rightly called late.
 type graces struct {
-	foundedAt  reading.Second
-	graceLeft  map[handing]time.Duration
-	recovering map[seat]bool
-	pinsLostAt map[city.StationID]int64
+	bootstrappedAt reading.Second
+	graceLeft      map[forwarding]time.Duration
+	recovering     map[replicaID]bool
+	pinsLostAt     map[city.StationID]int64
 }
 
 func newGraces() graces {
-	return graces{graceLeft: map[handing]time.Duration{}, recovering: map[seat]bool{}, pinsLostAt: map[city.StationID]int64{}}
+	return graces{graceLeft: map[forwarding]time.Duration{}, recovering: map[replicaID]bool{}, pinsLostAt: map[city.StationID]int64{}}
 }
 
-// A handing is a parcel that one station has forwarded to another.
-type handing struct {
-	hearer, leader string
-	parcel         uint64
+// A forwarding is a batch that one station has forwarded to another.
+type forwarding struct {
+	router, leader string
+	batchID        uint64
 }
 
-// overhearForward notes how much of its grace each parcel has left. Of several copies the last counts, since the verdict may be for that.
-func (c *cluster) overhearForward(from, to string, m *wire.Forward) {
+// observeForward notes how much of its grace each batch has left. Of several copies the last counts, since the ack may be for that.
+func (c *cluster) observeForward(from, to string, m *wire.Forward) {
 	for _, p := range m.Batches {
 		second := packed.Batch(p.Batch).Second()
 		seal := (second + 1).Millis() + int64(c.city.GraceMS)
 		left := time.Duration(seal-c.Millis()) * ms
-		beforeTheLog := second < max(c.foundedAt, c.replacedAt)
+		beforeTheLog := second < max(c.bootstrappedAt, c.replacedAt)
 		if beforeTheLog || c.pinsLostAt[p.Group] >= seal-int64(c.city.CommitMS) {
 			left = 0
 		}
-		c.graceLeft[handing{from, to, p.ID}] = left
+		c.graceLeft[forwarding{from, to, p.ID}] = left
 	}
 }
 
-// overhearRaft notes when a group loses track of its pins, after which a notice binds whether it was pinned or not.
-// That is when its roster changes, or a member recovers on the word of another that has just started too.
-func (c *cluster) overhearRaft(from, to string, m *wire.Raft) {
+// observeRaft notes when a group loses track of its pins, after which a seal intent binds whether it was pinned or not.
+// That is when its membership changes, or a member recovers from the log status of another that has just started too.
+func (c *cluster) observeRaft(from, to string, m *wire.Raft) {
 	for _, step := range m.Messages {
 		if slices.ContainsFunc(step.Entries, func(e wire.Entry) bool { return e.Change }) {
 			c.pinsLostAt[step.Group] = c.Millis()
@@ -57,37 +57,37 @@ func (c *cluster) overhearRaft(from, to string, m *wire.Raft) {
 	}
 	for _, standing := range m.Statuses {
 		recovering := standing.Pin == nil
-		c.recovering[seat{from, standing.Group}] = recovering
-		if recovering && c.recovering[seat{to, standing.Group}] {
+		c.recovering[replicaID{from, standing.Group}] = recovering
+		if recovering && c.recovering[replicaID{to, standing.Group}] {
 			c.pinsLostAt[standing.Group] = c.Millis()
 		}
 	}
 }
 
-// A seat is one station's place in one group.
-type seat struct {
+// A replicaID names one station's copy of one group's log.
+type replicaID struct {
 	station string
 	group   city.StationID
 }
 
-// overhearVerdicts checks that a leader calls no reading late that reached it inside the grace.
-func (c *cluster) overhearVerdicts(from, to string, m *wire.Acks) {
+// observeAcks checks that a leader calls no reading late that reached it inside the grace.
+func (c *cluster) observeAcks(from, to string, m *wire.Acks) {
 	for _, v := range m.Others {
-		if left := c.graceLeft[handing{to, from, v.ID}]; left > lastOfGrace && slices.Contains(v.Statuses, reading.Late) {
-			c.breach("%s calls a reading late that reached it %v before the end of its grace", from, left)
+		if left := c.graceLeft[forwarding{to, from, v.ID}]; left > lastOfGrace && slices.Contains(v.Statuses, reading.Late) {
+			c.violation("%s calls a reading late that reached it %v before the end of its grace", from, left)
 		}
 	}
 }
 
-// lostAfterDraft strikes a leader between a draft and its seal, while more readings of that second are coming.
-func lostAfterDraft(c *cluster, _ *machine) func() {
-	c.announce("a leader is about to be lost after a draft")
-	c.ambushes = append(c.ambushes, func(from, _ string, m wire.Message) bool {
-		draft, is := m.(*wire.SpeculativeFrame)
+// lostAfterSpeculation strikes a leader between a speculative frame and its seal, while more readings of that second are coming.
+func lostAfterSpeculation(c *cluster, _ *machine) func() {
+	c.announce("a leader is about to be lost after a speculative frame")
+	c.triggers = append(c.triggers, func(from, _ string, m wire.Message) bool {
+		speculative, is := m.(*wire.SpeculativeFrame)
 		if !is {
 			return false
 		}
-		f, err := frame.Decode(draft.Frame)
+		f, err := frame.Decode(speculative.Frame)
 		must(err)
 		if len(f.Shares) == 0 {
 			return false
@@ -97,13 +97,13 @@ func lostAfterDraft(c *cluster, _ *machine) func() {
 		left = max(left, 0)
 		strike := pick(c, c.Between(0, left), max(0, left-c.Between(0, lastOfGrace)))
 		c.later(strike, func() {
-			c.tally["leaders lost after a draft"]++
-			c.inflict(pick(c, crash, snubbed, snubbed), c.machine(from), c.Between(0, 3*s))
+			c.tally["leaders lost after a speculative frame"]++
+			c.inject(pick(c, crash, cutFromPeers, cutFromPeers), c.machine(from), c.Between(0, 3*s))
 		})
 		for range 6 {
 			c.later(c.Between(strike, left), func() {
 				r := reading.Reading{Vehicle: c.Random.Uint64N(5000), Time: f.Second.Millis() + 999, Position: c.pointIn(cell)}
-				c.record.Verdict(r, reading.Unknown)
+				c.record.Ack(r, reading.Unknown)
 				c.send(pick(c, c.all(view.Station)...), []reading.Reading{r}, false)
 			})
 		}

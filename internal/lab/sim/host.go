@@ -30,7 +30,7 @@ type Host struct {
 	world      *World
 	process    *process // nil while none runs
 	superseded []*process
-	dark       bool // it has no power, so nothing answers for it
+	offline    bool // it has no power, so nothing answers for it
 	starts     int
 	uplink     int // bytes a second; 0 is no limit
 }
@@ -65,7 +65,7 @@ type process struct {
 func (h *Host) Start(open func(node.Env) node.Logic) {
 	h.Kill()
 	p := &process{World: h.world, host: h, born: h.world.now, wake: never, suspended: never, unreachable: map[string]time.Duration{}}
-	h.process, h.dark = p, false
+	h.process, h.offline = p, false
 	h.starts++
 	p.logic = open(p)
 	p.sleep(0)
@@ -101,14 +101,14 @@ func (p *process) closeSockets() {
 	}
 }
 
-// PowerOff ends the process without a word to its peers. The disk is the caller's to deal with.
+// PowerOff ends the process without notifying its peers. The disk is the caller's to deal with.
 func (h *Host) PowerOff() {
 	if p := h.process; p != nil {
 		for _, s := range slices.Clone(p.sockets) {
 			s.vanish()
 		}
 	}
-	h.process, h.dark = nil, true
+	h.process, h.offline = nil, true
 }
 
 // Pause freezes the process. Its clocks run on, and its connections take what is sent.
@@ -178,7 +178,7 @@ func (p *process) call(f func(node.Now)) {
 		p.run(func() { p.call(f) })
 		return
 	}
-	now := node.Now{Wall: Dawn.Millis() + (p.now + p.host.Skew).Milliseconds(), Mono: p.now - p.born}
+	now := node.Now{Wall: StartTime.Millis() + (p.now + p.host.Skew).Milliseconds(), Mono: p.now - p.born}
 	if p.alive() {
 		f(now)
 	}
@@ -202,7 +202,7 @@ func (p *process) sleep(d time.Duration) {
 	})
 }
 
-// Background implements node.Env. The process may die before the work, or between the work and its sequel.
+// Background implements node.Env. The process may die before the work, or between the work and its callback.
 func (p *process) Background(work func(), then func(node.Now)) {
 	took := p.host.WorkTime + p.Between(0, p.Jitter)
 	done := p.Between(0, took)

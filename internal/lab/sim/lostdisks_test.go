@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
-// lossReport is what the leading coordinator logs. It is a breach unless several disks were lost.
+// lossReport is what the leading coordinator logs. It is a violation unless several disks were lost.
 const lossReport = "saved readings are lost, so the group begins a new log"
 
 // A diskLoss says what the nth member of a group finds on its disk, given an old copy and what was there.
@@ -31,8 +31,8 @@ func withoutFolder(image memdisk.Image, folder string) memdisk.Image {
 	return image
 }
 
-// loseDisks harms the disks of all the members of a group, often while slots are on loan, and sometimes in a
-// power cut that takes every other node too. The past may then be incomplete, but no answer or verdict wrong.
+// loseDisks damages the disks of all the members of a group, often while slots are transferred, and sometimes in a
+// power cut that takes every other node too. The past may then be incomplete, but no answer or ack wrong.
 func (c *cluster) loseDisks(name string) {
 	c.Run(2 * s)
 	c.steady()
@@ -49,7 +49,7 @@ func (c *cluster) loseDisks(name string) {
 	}
 	c.Run(max(0, age-8*s))
 	for range c.Random.IntN(3) {
-		c.inflict(overload, nil, c.Between(8*s, 20*s))
+		c.inject(overload, nil, c.Between(8*s, 20*s))
 	}
 	c.Run(min(age, 8*s))
 
@@ -59,7 +59,7 @@ func (c *cluster) loseDisks(name string) {
 		m.disk.Rollback(diskLosses[name](n, copies[n], m.disk.Snapshot()))
 	}
 	c.disksLost = true
-	c.wholeFrom = c.Second() + 1
+	c.completeFrom = c.Second() + 1
 	c.Run(c.Between(0, 4*s))
 	heal()
 	c.Run(s)
@@ -71,19 +71,19 @@ func (c *cluster) reported(message string) bool {
 	return slices.ContainsFunc(c.lines, func(line string) bool { return strings.Contains(line, message) })
 }
 
-func TestLosingAllOfAGroupsDisksGivesNoWrongAnswerOrVerdict(t *testing.T) {
+func TestLosingAllOfAGroupsDisksGivesNoWrongAnswerOrAck(t *testing.T) {
 	for _, name := range slices.Sorted(maps.Keys(diskLosses)) {
 		for i := range seeds(1, 8) {
 			seed := *firstSeed + i
 			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
 				t.Parallel()
 				c := newCluster(seed)
-				c.liveThrough(func(c *cluster) { c.loseDisks(name) })
+				c.runScenario(func(c *cluster) { c.loseDisks(name) })
 				if logKept := name == "frames deleted"; c.reported(lossReport) == logKept {
-					c.breach("the loss of a log is reported: %v", logKept)
+					c.violation("the loss of a log is reported: %v", logKept)
 				}
-				if c.breached != "" {
-					t.Errorf("%s\n%s", c.breached, strings.Join(c.lines, "\n"))
+				if c.violated != "" {
+					t.Errorf("%s\n%s", c.violated, strings.Join(c.lines, "\n"))
 				}
 			})
 		}

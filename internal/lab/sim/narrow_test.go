@@ -29,21 +29,21 @@ func TestEveryWindowIsSettledInTimeBehindANarrowLink(t *testing.T) {
 		}, sim.Conditions{PerByte: 10 * ms})
 		c.After(100*s, func() {
 			for _, m := range c.all(view.Gateway) {
-				c.inflict(crash, m, 0)
+				c.inject(crash, m, 0)
 			}
 		})
-		for end := c.Elapsed() + 150*s; c.Elapsed() < end && c.breached == ""; c.Run(s) {
+		for end := c.Elapsed() + 150*s; c.Elapsed() < end && c.violated == ""; c.Run(s) {
 			for _, q := range c.standing() {
 				for _, sub := range c.subscribers {
 					due := max(q.row.FirstEnd, sub.lastOf(q)+reading.Second(q.row.Refresh))
-					if waited := c.Millis() - due.Millis(); sub.follows(q) && waited > limit(q, int64(c.city.GraceMS)) {
-						c.breach("the window of %s that ends at %.0f has not come after %d ms", q.row.ID, at(due.Millis()), waited)
+					if waited := c.Millis() - due.Millis(); sub.subscribesTo(q) && waited > limit(q, int64(c.city.GraceMS)) {
+						c.violation("the window of %s that ends at %.0f has not come after %d ms", q.row.ID, at(due.Millis()), waited)
 					}
 				}
 			}
 		}
-		if c.breached != "" {
-			t.Errorf("seed %d: %s", seed, c.breached)
+		if c.violated != "" {
+			t.Errorf("seed %d: %s", seed, c.violated)
 		} else if c.tally["answers: incomplete"] == 0 {
 			t.Errorf("seed %d: the link was wide enough", seed)
 		}

@@ -5,7 +5,7 @@ import (
 	"time"
 )
 
-// Conditions are what is wrong with the way from one host to another. Probabilities are for each message.
+// Conditions are what is wrong with the link from one host to another. Probabilities are for each message.
 type Conditions struct {
 	// Cut holds back all that is sent, until it heals or the connection is given up. No new one can be made.
 	Cut           bool
@@ -14,44 +14,44 @@ type Conditions struct {
 	// PerByte is how long each byte takes a connection, so that a queue builds up on a narrow link.
 	PerByte time.Duration
 
-	// These cannot happen within one connection, but every conversation claims to survive them.
+	// These cannot happen within one connection, but every protocol claims to survive them.
 	Loses, Repeats, Reorders float64
 }
 
-// Ways selects some of the ways between hosts.
-type Ways func(from, to string) bool
+// Links selects some of the one-way links between hosts.
+type Links func(from, to string) bool
 
-// Everywhere is all ways.
+// Everywhere is all links.
 func Everywhere(_, _ string) bool { return true }
 
-// From is the ways that lead out of a set of hosts.
-func From(hosts ...string) Ways {
+// From is the links that lead out of a set of hosts.
+func From(hosts ...string) Links {
 	return func(from, to string) bool { return slices.Contains(hosts, from) && !slices.Contains(hosts, to) }
 }
 
-// To is the ways that lead into a set of hosts.
-func To(hosts ...string) Ways {
+// To is the links that lead into a set of hosts.
+func To(hosts ...string) Links {
 	return func(from, to string) bool { return !slices.Contains(hosts, from) && slices.Contains(hosts, to) }
 }
 
-// Around is the ways into and out of a set of hosts.
-func Around(hosts ...string) Ways {
+// Around is the links into and out of a set of hosts.
+func Around(hosts ...string) Links {
 	return func(from, to string) bool { return slices.Contains(hosts, from) != slices.Contains(hosts, to) }
 }
 
-// Across is both ways between two hosts.
-func Across(a, b string) Ways {
+// Across is both links between two hosts.
+func Across(a, b string) Links {
 	return func(from, to string) bool { return from == a && to == b || from == b && to == a }
 }
 
 type impairment struct {
 	Conditions
-	ways Ways
+	links Links
 }
 
-// Impair adds conditions to whatever else is wrong with some ways, until heal is called.
-func (w *World) Impair(ways Ways, c Conditions) (heal func()) {
-	added := &impairment{c, ways}
+// Impair adds conditions to whatever else is wrong with some links, until heal is called.
+func (w *World) Impair(links Links, c Conditions) (heal func()) {
+	added := &impairment{c, links}
 	w.impairments = append(w.impairments, added)
 	return func() {
 		w.impairments = slices.DeleteFunc(w.impairments, func(other *impairment) bool { return other == added })
@@ -64,7 +64,7 @@ func (w *World) Reaches(a, b string) bool { return !w.conditions(a, b).Cut && !w
 func (w *World) conditions(from, to string) Conditions {
 	sum := Conditions{Delay: w.Delay, Jitter: w.Jitter}
 	for _, c := range w.impairments {
-		if c.ways(from, to) {
+		if c.links(from, to) {
 			sum = Conditions{
 				sum.Cut || c.Cut, sum.Delay + c.Delay, sum.Jitter + c.Jitter, sum.Breaks + c.Breaks, sum.PerByte + c.PerByte,
 				sum.Loses + c.Loses, sum.Repeats + c.Repeats, sum.Reorders + c.Reorders,

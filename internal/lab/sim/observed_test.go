@@ -15,20 +15,20 @@ func (s span) partOf(a *api.Answer) float64 {
 	return float64(max(0, min(s.until, a.EndMS)-max(s.from, a.StartMS))) / float64(a.EndMS-a.StartMS)
 }
 
-// misobserved says what is wrong with a whole answer's observed share.
-func (c *cluster) misobserved(q *query, a *api.Answer) string {
+// checkObserved says what is wrong with a complete answer's observed fraction.
+func (c *cluster) checkObserved(q *query, a *api.Answer) string {
 	if a.Observed < 1 {
-		c.tally["answers not wholly observed"]++
-		if slices.ContainsFunc(c.harmless, func(s span) bool { return s.partOf(a) == 1 }) {
+		c.tally["answers not fully observed"]++
+		if slices.ContainsFunc(c.faultFree, func(s span) bool { return s.partOf(a) == 1 }) {
 			return "though nothing kept a reading from being saved"
 		}
 	}
-	g := c.groundOf(q)
-	var inCity, dark float64
+	g := c.footprintOf(q)
+	var inCity, offline float64
 	for _, cell := range g.near {
 		inCity += g.parts[cell]
-		if slices.Contains(c.dark, c.city.Home(cell)) && c.borrowers[cell] == nil {
-			dark += g.parts[cell]
+		if slices.Contains(c.offline, c.city.Home(cell)) && c.destinations[cell] == nil {
+			offline += g.parts[cell]
 		}
 	}
 	if inCity == 0 {
@@ -38,17 +38,17 @@ func (c *cluster) misobserved(q *query, a *api.Answer) string {
 		return fmt.Sprintf("though %.3f of it was before the cluster began", before)
 	}
 	// The member that is left may still log the second in which the others were lost.
-	during := span{c.darkFrom/1000*1000 + 1000, c.darkUntil}.partOf(a)
-	if least := (dark - groundError) * during; least > 0 && a.Observed > 1-least {
-		return fmt.Sprintf("though groups %v, with %.3f of its area, could save nothing for %.3f of it", c.dark, dark, during)
+	during := span{c.offlineFrom/1000*1000 + 1000, c.offlineUntil}.partOf(a)
+	if least := (offline - footprintError) * during; least > 0 && a.Observed > 1-least {
+		return fmt.Sprintf("though groups %v, with %.3f of its area, could save nothing for %.3f of it", c.offline, offline, during)
 	}
 	return ""
 }
 
-// expectNoHarm holds every window from now on to being wholly observed, until the result is called.
-func (c *cluster) expectNoHarm() (end func()) {
+// expectFullyObserved requires every window from now on to be fully observed, until the returned function is called.
+func (c *cluster) expectFullyObserved() (end func()) {
 	const sealing = 500 // a fault can cost the seconds that are not sealed when it strikes
-	i := len(c.harmless)
-	c.harmless = append(c.harmless, span{c.Millis(), 1 << 62})
-	return func() { c.harmless[i].until = c.Millis() - int64(c.city.GraceMS) - sealing }
+	i := len(c.faultFree)
+	c.faultFree = append(c.faultFree, span{c.Millis(), 1 << 62})
+	return func() { c.faultFree[i].until = c.Millis() - int64(c.city.GraceMS) - sealing }
 }

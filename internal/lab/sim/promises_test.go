@@ -18,81 +18,81 @@ const (
 	// After the last fault has healed, the cluster has this long to stop failing its clients in any way.
 	recoveryLimit = 20 * s
 	// A replaced group's past spoils windows for as long as the longest lasts, and then for the longest patience and grace.
-	mourning = (12 + 9 + 3 + 2) * s
-	// The cluster must then stay well for this long, and until it has taken back all its loans and retired its old layouts.
-	calmSpan  = 6 * s
-	tidyLimit = 5 * time.Minute
+	afterLoss = (12 + 9 + 3 + 2) * s
+	// The cluster must then stay well for this long, and until it has undone all its slot transfers and retired its old layouts.
+	calmSpan     = 6 * s
+	cleanupLimit = 5 * time.Minute
 
 	// When all is well, an answer is at its subscriber this long after the grace.
-	usualDelay = 250 * ms
+	normalDelay = 250 * ms
 )
 
-// trouble notes something that is no breach while there are faults, but must end when they do.
-func (c *cluster) trouble(format string, args ...any) {
-	c.troubleAt, c.lastTrouble = c.Elapsed(), func() string { return fmt.Sprintf(format, args...) }
+// symptom records something that is allowed while there are faults, but must end when they do.
+func (c *cluster) symptom(format string, args ...any) {
+	c.symptomAt, c.lastSymptom = c.Elapsed(), func() string { return fmt.Sprintf(format, args...) }
 	if *verbose {
-		c.tell("        (%s)", c.lastTrouble())
+		c.logf("        (%s)", c.lastSymptom())
 	}
 }
 
-// judge checks of an answer what depends on when it came. The audit does the rest.
-func (c *cluster) judge(q *query, a *api.Answer, sub *subscriber) {
+// checkTiming checks the properties of an answer that depend on when it arrived. The audit does the rest.
+func (c *cluster) checkTiming(q *query, a *api.Answer, sub *subscriber) {
 	c.tally[strings.TrimSpace("answers: "+a.Status+" "+a.Reason)]++
 	what := func() string {
 		return fmt.Sprintf("%s is %s at %s for the window ending %.0f", a.Query, a.Status, sub.at.Name, at(a.EndMS))
 	}
 	if a.Status == api.Incomplete {
-		if why := c.implausible(q, a); why != "" {
-			c.breach("%s, covers %.3f and misses %v, %s", what(), a.Covered, a.Missing, why)
+		if why := c.checkIncomplete(q, a); why != "" {
+			c.violation("%s, covers %.3f and misses %v, %s", what(), a.Covered, a.Missing, why)
 		}
 	}
 	if a.Status != api.Incomplete && a.Status != api.Gap {
-		if why := c.misobserved(q, a); why != "" {
-			c.breach("%s, of which %.3f is observed, %s", what(), a.Observed, why)
+		if why := c.checkObserved(q, a); why != "" {
+			c.violation("%s, of which %.3f is observed, %s", what(), a.Observed, why)
 		}
 	}
 	if patience := a.EndMS + q.row.Patience - 20; c.Millis() < patience && (a.Status == api.Incomplete || a.Status == api.Gap) {
-		c.breach("%s, before its patience has ended", what())
+		c.violation("%s, before its patience has ended", what())
 	}
 	if q.row.Once {
 		return
 	}
-	excused := c.excused == nil || c.excused(q)
+	mayBeIncomplete := c.mayBeIncomplete == nil || c.mayBeIncomplete(q)
 	delay := time.Duration(c.Millis()-a.EndMS) * ms
 	switch grace := time.Duration(c.city.GraceMS) * ms; {
-	case (a.Status == api.Incomplete || a.Status == api.Gap) && !excused:
-		c.breach("%s, and no fault excuses that: %v%s", what(), a.Missing, a.Reason)
+	case (a.Status == api.Incomplete || a.Status == api.Gap) && !mayBeIncomplete:
+		c.violation("%s, and no fault justifies that: %v%s", what(), a.Missing, a.Reason)
 	case a.Status == api.Incomplete || a.Status == api.Gap:
-		c.trouble("%s: %v%s", what(), a.Missing, a.Reason)
-	case !excused && c.promptFrom != 0 && a.EndMS >= c.promptFrom && q.acked != nil && q.ackedAt < c.promptFrom && delay > grace+c.promptWithin:
-		c.breach("%s only after %v", what(), delay)
-	case delay > grace+usualDelay:
-		c.trouble("%s after %v", what(), delay)
+		c.symptom("%s: %v%s", what(), a.Missing, a.Reason)
+	case !mayBeIncomplete && c.promptFrom != 0 && a.EndMS >= c.promptFrom && q.acked != nil && q.ackedAt < c.promptFrom && delay > grace+c.promptWithin:
+		c.violation("%s only after %v", what(), delay)
+	case delay > grace+normalDelay:
+		c.symptom("%s after %v", what(), delay)
 	}
 }
 
-// recuperate waits for the faults to heal, and then for the cluster to be as good as new.
-func (c *cluster) recuperate() {
+// awaitRecovery waits for the faults to heal, and then for the cluster to recover fully.
+func (c *cluster) awaitRecovery() {
 	if !c.await(10*time.Minute, func() bool { return c.unhealed == 0 }) {
-		c.breach("an operator's request is never carried out")
+		c.violation("an operator's request is never carried out")
 	}
 	c.replaceLostGroups()
-	c.tell("all has healed")
+	c.logf("all has healed")
 	c.healed = true
 	healed := c.Elapsed()
 	limit := recoveryLimit + c.replaceAfter*time.Duration(min(1, len(c.lostMachines())))
-	c.troubleAt = healed
-	calm := c.await(tidyLimit, func() bool {
-		c.lookForTrouble()
-		if c.troubleAt > max(healed+limit, time.Duration(c.wholeFrom-sim.Dawn)*s+mourning) {
-			c.breach("%v after healing, %s", (c.troubleAt - healed).Round(s), c.lastTrouble())
+	c.symptomAt = healed
+	calm := c.await(cleanupLimit, func() bool {
+		c.lookForSymptoms()
+		if c.symptomAt > max(healed+limit, time.Duration(c.completeFrom-sim.StartTime)*s+afterLoss) {
+			c.violation("%v after healing, %s", (c.symptomAt - healed).Round(s), c.lastSymptom())
 		}
-		return c.Elapsed()-c.troubleAt >= calmSpan && c.untidy() == ""
+		return c.Elapsed()-c.symptomAt >= calmSpan && c.pendingCleanup() == ""
 	})
-	if !calm && c.breached == "" {
-		c.breach("%v after healing, %s", tidyLimit, c.untidy())
+	if !calm && c.violated == "" {
+		c.violation("%v after healing, %s", cleanupLimit, c.pendingCleanup())
 	}
-	c.tally[fmt.Sprintf("seeds well within %2.0f s of healing", ((c.troubleAt-healed)/(5*s)*5*s+5*s).Seconds())]++
+	c.tally[fmt.Sprintf("seeds well within %2.0f s of healing", ((c.symptomAt-healed)/(5*s)*5*s+5*s).Seconds())]++
 }
 
 // newestSealed is the newest second that should be sealed by now.
@@ -104,27 +104,27 @@ func (c *cluster) lostMachines() []*machine {
 	return slices.DeleteFunc(slices.Clone(c.machines), func(m *machine) bool { return !m.lost })
 }
 
-// lookForTrouble finds the troubles that consist of something not happening.
-func (c *cluster) lookForTrouble() {
-	if err := c.unwell(); err != nil {
-		c.trouble("%v", err)
+// lookForSymptoms finds the symptoms that consist of something not happening.
+func (c *cluster) lookForSymptoms() {
+	if err := c.unhealthy(); err != nil {
+		c.symptom("%v", err)
 	}
 	for _, q := range c.queries {
 		if q.acked == nil {
-			c.trouble("%s is not acknowledged", q.row.ID)
+			c.symptom("%s is not acknowledged", q.row.ID)
 		}
 	}
 	for _, q := range c.standing() {
 		for _, sub := range c.subscribers {
-			if due := max(q.row.FirstEnd, sub.lastOf(q)+reading.Second(q.row.Refresh)); sub.follows(q) && due < c.newestSealed()-1 {
-				c.trouble("a subscriber waits for the window of %s that ends at %.0f", q.row.ID, at(due.Millis()))
+			if due := max(q.row.FirstEnd, sub.lastOf(q)+reading.Second(q.row.Refresh)); sub.subscribesTo(q) && due < c.newestSealed()-1 {
+				c.symptom("a subscriber waits for the window of %s that ends at %.0f", q.row.ID, at(due.Millis()))
 			}
 		}
 	}
 }
 
-// untidy says what the coordinators have yet to put in order.
-func (c *cluster) untidy() string {
+// pendingCleanup says what the coordinators have yet to put back to normal.
+func (c *cluster) pendingCleanup() string {
 	switch {
 	case len(c.view.Plan) > 0:
 		return fmt.Sprintf("the plan is still %v", c.view.Plan)
@@ -140,19 +140,19 @@ func (c *cluster) untidy() string {
 	return ""
 }
 
-// recall asks fresh mergers for all of history, exactly, so that every saved reading has to come off a disk.
-func (c *cluster) recall() {
-	if c.breached != "" {
+// rereadHistory asks fresh mergers for all of history, exactly, so that every saved reading has to come off a disk.
+func (c *cluster) rereadHistory() {
+	if c.violated != "" {
 		return
 	}
-	c.parked, c.excused, c.owedThrough = true, nil, c.newestSealed()-1
-	endCalm := c.expectNoHarm()
+	c.sendingStopped, c.mayBeIncomplete, c.dueThrough = true, nil, c.newestSealed()-1
+	endCalm := c.expectFullyObserved()
 	c.Run(6 * s)
 	endCalm()
-	c.tell("everything is started again, and asked about the past")
+	c.logf("everything is started again, and asked about the past")
 	c.powerOff(c.machines...)()
 	var questions []*query
-	kept := max(sim.Dawn-10, c.Second()+10-reading.Second(c.city.RetentionS))
+	kept := max(sim.StartTime-10, c.Second()+10-reading.Second(c.city.RetentionS))
 	span := 2 + (c.Second()-kept)/8
 	for end := c.newestSealed(); end-span >= kept; end -= span {
 		questions = append(questions, c.create(api.Query{
@@ -160,7 +160,7 @@ func (c *cluster) recall() {
 		}, end))
 	}
 	answerTo := func(q *query) []api.Answer {
-		if i := slices.IndexFunc(c.subscribers, func(sub *subscriber) bool { return sub.follows(q) }); i >= 0 {
+		if i := slices.IndexFunc(c.subscribers, func(sub *subscriber) bool { return sub.subscribesTo(q) }); i >= 0 {
 			return c.subscribers[i].got[q]
 		}
 		return nil
@@ -169,24 +169,24 @@ func (c *cluster) recall() {
 	for _, q := range questions {
 		switch a := answerTo(q); {
 		case len(a) == 0:
-			c.breach("the question about the window ending %.0f is not answered", at(q.row.FirstEnd.Millis()))
-		case a[0].Status == api.Gap, a[0].Status == api.Incomplete && a[0].StartMS >= c.wholeFrom.Millis():
-			c.breach("the window ending %.0f is %s for ever: %v%s", at(a[0].EndMS), a[0].Status, a[0].Missing, a[0].Reason)
+			c.violation("the question about the window ending %.0f is not answered", at(q.row.FirstEnd.Millis()))
+		case a[0].Status == api.Gap, a[0].Status == api.Incomplete && a[0].StartMS >= c.completeFrom.Millis():
+			c.violation("the window ending %.0f is %s for ever: %v%s", at(a[0].EndMS), a[0].Status, a[0].Missing, a[0].Reason)
 		}
 	}
 }
 
-// audit holds every verdict and answer against the others.
+// audit checks all acks and answers against each other.
 func (c *cluster) audit() {
 	for _, q := range c.queries {
 		if q.acked == nil {
 			continue
 		}
 		if kept := c.view.Queries[q.row.ID]; !q.deleted && !q.row.Once && (kept.Key != q.row.Key || kept.FirstEnd != q.row.FirstEnd) {
-			c.breach("%s was acknowledged with key %d, and is now %+v", q.row.ID, q.row.Key, kept)
+			c.violation("%s was acknowledged with key %d, and is now %+v", q.row.ID, q.row.Key, kept)
 		}
 		for _, sub := range c.subscribers {
-			if !sub.follows(q) {
+			if !sub.subscribesTo(q) {
 				continue
 			}
 			stream := c.record.Subscribe(q.acked, 0)
@@ -194,14 +194,14 @@ func (c *cluster) audit() {
 				stream.Got(a)
 			}
 			if !q.deleted && !q.row.Once {
-				stream.Owed(c.owedThrough.Millis())
+				stream.Due(c.dueThrough.Millis())
 			}
 		}
 	}
 	result := c.record.Check(context.Background())
 	c.tally["answers checked exactly"] += result.Checked
-	c.tally["answers checked loosely, for readings of unknown fate"] += result.Undecided
+	c.tally["answers checked loosely, for readings with status unknown"] += result.Undecided
 	for _, fault := range result.Examples {
-		c.breach("%s: %s, window ending %.0f: %s", fault.Kind, fault.Query, at(max(fault.EndMS, sim.Dawn.Millis())), fault.Detail)
+		c.violation("%s: %s, window ending %.0f: %s", fault.Kind, fault.Query, at(max(fault.EndMS, sim.StartTime.Millis())), fault.Detail)
 	}
 }

@@ -16,12 +16,12 @@ import (
 
 // A query is what was asked, in both its forms, and what became of it.
 type query struct {
-	row     view.Query
-	asked   api.Query
-	acked   *audit.Query // nil until it is acknowledged
-	ackedAt int64
-	deleted bool // or about to be
-	ground  *ground
+	row       view.Query
+	asked     api.Query
+	acked     *audit.Query // nil until it is acknowledged
+	ackedAt   int64
+	deleted   bool // or about to be
+	footprint *footprint
 }
 
 // call puts a request to one coordinator after another, as a gateway would, until one gives a definite reply.
@@ -106,10 +106,10 @@ func (c *cluster) acknowledge(q *query, put control.PutResult, askedAt int64) {
 	var err error
 	q.acked, err = audit.NewQuery(q.asked, api.Registered{ID: q.row.ID, FirstEndMS: put.FirstEnd.Millis()})
 	must(err)
-	c.tell("%s is acknowledged: %d s every %d s from %.0f, bound %v, patience %v s",
+	c.logf("%s is acknowledged: %d s every %d s from %.0f, bound %v, patience %v s",
 		q.row.ID, q.row.Window, q.row.Refresh, at(q.acked.FirstEndMS), q.row.Epsilon, *q.asked.PatienceS)
 	if fault := q.acked.CheckFirstEnd(askedAt, c.Millis()); fault != nil && !q.row.Once {
-		c.breach("%v", fault)
+		c.violation("%v", fault)
 	}
 	if q.row.Once || c.Chance(0.5) {
 		c.subscribe(q.row.ID)
@@ -126,12 +126,12 @@ func (c *cluster) deleteAny() {
 func (c *cluster) delete(q *query, then func()) {
 	q.deleted = true
 	c.call(control.Request{DeleteQuery: &control.QueryRef{ID: q.row.ID, Key: q.row.Key}}, func(*control.Reply) {
-		c.tell("%s is deleted", q.row.ID)
+		c.logf("%s is deleted", q.row.ID)
 		then()
 	})
 }
 
-// standing returns the acknowledged queries that are owed answers for ever.
+// standing returns the acknowledged queries that must go on getting answers.
 func (c *cluster) standing() []*query {
 	return slices.DeleteFunc(slices.Clone(c.queries), func(q *query) bool { return q.acked == nil || q.deleted || q.row.Once })
 }

@@ -14,34 +14,34 @@ import (
 )
 
 var (
-	firstSeed = flag.Uint64("seed", 0, "the first seed to play")
-	seedCount = flag.Uint64("seeds", 0, "how many seeds to play; with 1, its story is told even if it passes")
-	verbose   = flag.Bool("logs", false, "add the nodes' logs, and all that clients suffer, to stories")
-	messages  = flag.Bool("messages", false, "add every message to stories")
+	firstSeed = flag.Uint64("seed", 0, "the first seed to run")
+	seedCount = flag.Uint64("seeds", 0, "how many seeds to run; with 1, its event log is printed even if it passes")
+	verbose   = flag.Bool("logs", false, "add the nodes' logs, and every symptom that clients see, to event logs")
+	messages  = flag.Bool("messages", false, "add every message to event logs")
 )
 
-// play runs one seed. A panic anywhere in the cluster is one more breach.
-func play(seed uint64) (c *cluster) {
+// simulate runs one seed. A panic anywhere in the cluster is one more violation.
+func simulate(seed uint64) (c *cluster) {
 	c = newCluster(seed)
 	defer func() {
 		if cause := recover(); cause != nil {
-			c.breach("panic: %v\n%s", cause, debug.Stack())
+			c.violation("panic: %v\n%s", cause, debug.Stack())
 		}
 		c.tally["seconds of cluster time"] = int(c.Elapsed().Seconds())
 	}()
-	c.live()
+	c.runSeed()
 	return c
 }
 
-// playAll plays seeds on all cores, and hands over their outcomes one at a time until take returns false.
-func playAll(first, count uint64, take func(seed uint64, c *cluster) bool) {
+// simulateAll runs seeds on all cores, and hands over their outcomes one at a time until take returns false.
+func simulateAll(first, count uint64, take func(seed uint64, c *cluster) bool) {
 	var next atomic.Uint64
 	var turn sync.Mutex
-	var players sync.WaitGroup
+	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
-		players.Go(func() {
+		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				c := play(first + i)
+				c := simulate(first + i)
 				turn.Lock()
 				if !take(first+i, c) {
 					next.Store(count)
@@ -50,49 +50,49 @@ func playAll(first, count uint64, take func(seed uint64, c *cluster) bool) {
 			}
 		})
 	}
-	players.Wait()
+	workers.Wait()
 }
 
-func seeds(short, usual uint64) uint64 {
+func seeds(short, normal uint64) uint64 {
 	switch {
 	case *seedCount > 0:
 		return *seedCount
 	case testing.Short():
 		return short
 	}
-	return usual
+	return normal
 }
 
-// mustHappen is what a few hundred seeds are sure to bring about, unless the simulation has lost its bite.
+// mustHappen lists events that a few hundred seeds are sure to cause. If one is absent, the simulation has stopped exercising it.
 var mustHappen = []string{
-	"answers checked exactly", "answers: incomplete", "answers: gap " + string(gateway.Unanswered), "verdicts: late", "verdicts: unknown",
-	"answers not wholly observed",
-	"hand-overs", "ambushes at an offer of slots", "ambushes at a change of a roster",
-	"leaders lost after a draft", "stations stopped by a peer as superseded",
+	"answers checked exactly", "answers: incomplete", "answers: gap " + string(gateway.Unanswered), "acks: late", "acks: unknown",
+	"answers not fully observed",
+	"slot transfers", "targeted faults at a transfer's offer", "targeted faults at a change of a membership",
+	"leaders lost after a speculative frame", "stations stopped by a peer as superseded",
 	"queries made again under their ids",
-	"confirmed drafts", "extracts", "thinned deliveries", "panes between territories", "frames repaired",
+	"confirmed speculative frames", "extracts", "thinned deliveries", "panes between territories", "frames repaired",
 	"coordinator: changing a group", "coordinator: replacing a lost group", "coordinator: retiring a layout",
 }
 
 func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
-	const usual, mostStories = 270, 3
-	count, total := seeds(4, usual), tally{}
-	playAll(*firstSeed, count, func(seed uint64, c *cluster) bool {
+	const normal, maxEventLogs = 270, 3
+	count, total := seeds(4, normal), tally{}
+	simulateAll(*firstSeed, count, func(seed uint64, c *cluster) bool {
 		for name, n := range c.tally {
 			total[name] += n
 		}
-		if c.breached != "" {
+		if c.violated != "" {
 			total["seeds that failed"]++
-			t.Errorf("seed %d: %s", seed, c.breached)
+			t.Errorf("seed %d: %s", seed, c.violated)
 		}
-		if count == 1 || c.breached != "" && total["seeds that failed"] <= mostStories {
+		if count == 1 || c.violated != "" && total["seeds that failed"] <= maxEventLogs {
 			t.Logf("go test ./internal/lab/sim -run Promises -v -seeds 1 -seed %d [-logs] [-messages]\n%s", seed, strings.Join(c.lines, "\n"))
 		}
 		return !t.Failed() || flag.Lookup("test.failfast").Value.String() != "true"
 	})
 	t.Logf("%d seeds:%v", count, total)
 	for _, name := range mustHappen {
-		if count >= usual && total[name] == 0 && !t.Failed() {
+		if count >= normal && total[name] == 0 && !t.Failed() {
 			t.Errorf("no seed led to any %q", name)
 		}
 	}
@@ -101,8 +101,8 @@ func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	defer func(was bool) { *verbose = was }(*verbose)
 	*verbose = false
-	playAll(*firstSeed, seeds(2, 12), func(seed uint64, c *cluster) bool {
-		again := play(seed)
+	simulateAll(*firstSeed, seeds(2, 12), func(seed uint64, c *cluster) bool {
+		again := simulate(seed)
 		if c.Trace() != again.Trace() || !slices.Equal(c.lines, again.lines) {
 			t.Errorf("seed %d: the trace is %x, and then %x", seed, c.Trace(), again.Trace())
 		}

@@ -16,10 +16,10 @@ const replyTimeout = 6 * s
 
 // senders are the city's vehicles, and the record of what they were told.
 type senders struct {
-	record  audit.Record
-	surges  []*surge
-	parked  bool // no more readings are made
-	onSaved func()
+	record         audit.Record
+	surges         []*surge
+	sendingStopped bool // no more readings are made
+	onSaved        func()
 }
 
 // A surge is many readings in one cell.
@@ -32,7 +32,7 @@ const trafficTick = 130 * ms
 
 // drive makes some readings near each of a few points, and more wherever there is a surge.
 func (c *cluster) drive() {
-	if c.parked {
+	if c.sendingStopped {
 		return
 	}
 	for range 3 {
@@ -52,7 +52,7 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 			Vehicle: c.Random.Uint64N(5000), Time: c.Millis() - (age + c.Between(0, 50*ms)).Milliseconds(),
 			Position: c.pointIn(cell), Speed: reading.Speed(pick(c, 0, 1389, c.Random.IntN(3000), c.Random.IntN(3000))),
 		}
-		c.record.Verdict(batch[i], reading.Unknown)
+		c.record.Ack(batch[i], reading.Unknown)
 	}
 	stations := c.all(view.Station)
 	first := stations[c.city.Home(cell)]
@@ -60,7 +60,7 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 		first = pick(c, stations...)
 	}
 	c.send(first, batch, age <= 0 && c.hasRoundToSpare(batch))
-	// Another station overhears the batch, or the sender asks again long after it knows.
+	// Another station receives the batch too, or the sender asks again long after it knows.
 	if c.Chance(0.2) {
 		later := pick(c, 0, c.Between(0, 2*s), c.Between(0, time.Duration(c.city.ResendHorizonS+3)*s))
 		c.After(later, func() { c.send(pick(c, stations...), batch, false) })
@@ -109,39 +109,39 @@ func (c *cluster) send(to *machine, batch []reading.Reading, fresh bool) {
 	}
 	c.After(replyTimeout, func() {
 		if waiting {
-			c.trouble("%s does not answer a sender", to.Name)
+			c.symptom("%s does not answer a sender", to.Name)
 		}
 		resend(batch)
 	})
 	to.Do(func(now node.Now) {
-		to.station.Offer(now, batch, func(verdicts []reading.Status) {
+		to.station.Offer(now, batch, func(statuses []reading.Status) {
 			if answered {
-				c.breach("%s answers a batch twice", to.Name)
+				c.violation("%s answers a batch twice", to.Name)
 			}
 			answered = true
-			resend(c.takeVerdicts(to, batch, verdicts, fresh))
+			resend(c.takeAcks(to, batch, statuses, fresh))
 		})
 	})
 }
 
-// takeVerdicts returns the readings that are still unsettled.
-func (c *cluster) takeVerdicts(from *machine, batch []reading.Reading, verdicts []reading.Status, fresh bool) (rest []reading.Reading) {
-	for i, v := range verdicts {
+// takeAcks returns the readings that are still unsettled.
+func (c *cluster) takeAcks(from *machine, batch []reading.Reading, statuses []reading.Status, fresh bool) (rest []reading.Reading) {
+	for i, v := range statuses {
 		r := batch[i]
-		c.record.Verdict(r, v)
-		c.tally["verdicts: "+v.String()]++
+		c.record.Ack(r, v)
+		c.tally["acks: "+v.String()]++
 		if v == reading.Unknown || v == reading.Early || v == reading.Expired && from == c.wrongClock {
 			rest = append(rest, r)
 		}
 		within := c.Millis()-r.Time < 1000*int64(c.city.ResendHorizonS-1)
 		switch {
 		case v == reading.Expired && within && c.wrongClock != from && !c.lostWithGroup(r):
-			c.breach("%s calls a reading of %.3f expired", from.Name, at(r.Time))
+			c.violation("%s calls a reading of %.3f expired", from.Name, at(r.Time))
 		case v == reading.Unknown || fresh && v != reading.Saved:
-			c.trouble("%s calls a reading of %.3f %v", from.Name, at(r.Time), v)
+			c.symptom("%s calls a reading of %.3f %v", from.Name, at(r.Time), v)
 		}
 	}
-	if saved := c.onSaved; saved != nil && slices.Contains(verdicts, reading.Saved) {
+	if saved := c.onSaved; saved != nil && slices.Contains(statuses, reading.Saved) {
 		c.onSaved = nil
 		c.After(0, saved)
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // mergerOutage takes away every merger, or all of one pair, for up to two minutes. A query whose
-// patience outlasts that must get every window whole, and all must be prompt again soon afterwards.
+// patience outlasts that must get every window complete, and all must be prompt again soon afterwards.
 func (c *cluster) mergerOutage() {
 	c.Run(2 * s)
 	c.steady()
@@ -24,7 +24,7 @@ func (c *cluster) mergerOutage() {
 		c.After(c.Between(0, pick(c, s, lasting)), func() { c.create(q, 0) })
 	}
 	c.Run(c.Between(3*s, 40*s))
-	c.excused = func(q *query) bool { return q.row.Patience < (lasting + recoveryLimit).Milliseconds() }
+	c.mayBeIncomplete = func(q *query) bool { return q.row.Patience < (lasting + recoveryLimit).Milliseconds() }
 	mergers := c.all(view.Merger)
 	if c.Chance(0.5) {
 		territories := c.view.Layouts[slices.Max(slices.Collect(maps.Keys(c.view.Layouts)))].Territories
@@ -32,11 +32,11 @@ func (c *cluster) mergerOutage() {
 		mergers = slices.DeleteFunc(mergers, func(m *machine) bool { return !slices.Contains(pair, m.Name) })
 	}
 	for _, m := range mergers {
-		c.inflict(pick(c, crash, crash, powerLoss, pause, cutOff), m, lasting)
+		c.inject(pick(c, crash, crash, powerLoss, pause, cutOff), m, lasting)
 	}
 	for _, m := range c.all(view.Gateway) {
 		if c.Chance(0.3) {
-			c.later(c.Between(0, lasting), func() { c.inflict(crash, m, c.Between(0, 3*s)) })
+			c.later(c.Between(0, lasting), func() { c.inject(crash, m, c.Between(0, 3*s)) })
 		}
 	}
 }
@@ -50,9 +50,9 @@ func missedDeletion(c *cluster, _ *machine) func() {
 	}
 	q, behind := pick(c, standing...), pick(c, c.all(view.Gateway)...)
 	c.announce("%s is about to miss the deletion of %s", behind.Name, q.row.ID)
-	var mends []func()
+	var restores []func()
 	for _, m := range c.all(view.Coordinator) {
-		mends = append(mends, c.Impair(sim.Across(behind.Name, m.Name), sim.Conditions{Cut: true}))
+		restores = append(restores, c.Impair(sim.Across(behind.Name, m.Name), sim.Conditions{Cut: true}))
 	}
 	c.delete(q, func() {
 		if c.Chance(0.5) {
@@ -66,8 +66,8 @@ func missedDeletion(c *cluster, _ *machine) func() {
 		}
 	}
 	return func() {
-		for _, mend := range mends {
-			c.later(10*s, mend) // by when it has given gaps for the old query
+		for _, restore := range restores {
+			c.later(10*s, restore) // by when it has given gaps for the old query
 		}
 	}
 }

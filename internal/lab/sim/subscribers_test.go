@@ -12,23 +12,23 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A subscriber follows one query, or all, from their first windows, and moves on when its gateway fails it.
+// A subscriber receives the answers of one query, or all, from their first windows, and moves on when its gateway fails it.
 type subscriber struct {
-	queries []string
-	byMark  bool // it resumes by Last-Event-ID alone, and drops repeats
-	stalled bool
+	queries  []string
+	byOffset bool // it resumes by Last-Event-ID alone, and drops repeats
+	stalled  bool
 
 	at     *machine
 	starts int // the gateway's, when it subscribed
 	feed   *gateway.Subscriber
 
-	mark gateway.Offset
-	last map[string]gateway.Position // by id, which is all that a gateway is told
-	got  map[*query][]api.Answer
+	offset gateway.Offset
+	last   map[string]gateway.Position // by id, which is all that a gateway is told
+	got    map[*query][]api.Answer
 }
 
 func (c *cluster) subscribe(queries ...string) {
-	sub := &subscriber{queries: queries, byMark: c.Chance(0.5), last: map[string]gateway.Position{}, got: map[*query][]api.Answer{}}
+	sub := &subscriber{queries: queries, byOffset: c.Chance(0.5), last: map[string]gateway.Position{}, got: map[*query][]api.Answer{}}
 	c.subscribers = append(c.subscribers, sub)
 	c.connect(sub)
 	c.Every(100*ms, func() {
@@ -52,14 +52,14 @@ func (c *cluster) connect(sub *subscriber) {
 		return
 	}
 	m := pick(c, serving...)
-	wants := gateway.Subscription{Queries: sub.queries, Offset: sub.mark, Wake: func() { c.After(c.Delay, func() { c.read(sub) }) }}
-	if !sub.byMark {
+	wants := gateway.Subscription{Queries: sub.queries, Offset: sub.offset, Wake: func() { c.After(c.Delay, func() { c.read(sub) }) }}
+	if !sub.byOffset {
 		wants.AfterOf = maps.Clone(sub.last)
 	}
 	m.Do(func(now node.Now) {
 		feed, err := m.gateway.Subscribe(now, wants)
 		must(err)
-		sub.at, sub.starts, sub.feed, sub.mark = m, m.Starts(), feed, feed.Offset(now)
+		sub.at, sub.starts, sub.feed, sub.offset = m, m.Starts(), feed, feed.Offset(now)
 	})
 }
 
@@ -80,24 +80,24 @@ func (c *cluster) read(sub *subscriber) {
 			must(json.Unmarshal(events[i].AppendJSON(nil), &a))
 			c.take(sub, c.query(events[i].Query.Request), a)
 		}
-		if sub.mark = sub.feed.Offset(now); n == len(events) {
+		if sub.offset = sub.feed.Offset(now); n == len(events) {
 			c.After(c.Delay, func() { c.read(sub) })
 		}
 	})
 }
 
-// take drops what a client must: repeats if it resumes by mark, and the answers of a query that a later one has replaced.
+// take drops what a client must: repeats if it resumes by offset, and the answers of a query that a later one has replaced.
 func (c *cluster) take(sub *subscriber, q *query, a api.Answer) {
 	last := sub.lastOf(q).Millis()
-	if a.Generation < sub.last[a.Query].Key || sub.byMark && a.EndMS <= last {
+	if a.Generation < sub.last[a.Query].Key || sub.byOffset && a.EndMS <= last {
 		return
 	}
-	if sub.byMark && a.Status == api.Gap && a.FirstEndMS <= last {
+	if sub.byOffset && a.Status == api.Gap && a.FirstEndMS <= last {
 		a.FirstEndMS = last + 1000*int64(q.row.Refresh)
 	}
 	sub.last[a.Query] = gateway.Position{After: reading.SecondOf(a.EndMS), Key: a.Generation}
 	sub.got[q] = append(sub.got[q], a)
-	c.judge(q, &a, sub)
+	c.checkTiming(q, &a, sub)
 }
 
 // lastOf returns the end of the last window that a subscriber got of a query, or 0.
@@ -108,7 +108,7 @@ func (sub *subscriber) lastOf(q *query) reading.Second {
 	return 0
 }
 
-// follows reports whether a subscriber is owed a query's answers.
-func (sub *subscriber) follows(q *query) bool {
+// subscribesTo reports whether a subscriber must get a query's answers.
+func (sub *subscriber) subscribesTo(q *query) bool {
 	return len(sub.queries) == 0 && !q.row.Once || len(sub.queries) > 0 && sub.queries[0] == q.row.ID
 }

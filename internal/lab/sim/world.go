@@ -9,8 +9,8 @@
 // Everything happens on the caller's goroutine, and all chance comes from one seed. So a seed
 // replays exactly, as long as the logic keeps the rules of package node. Trace shows whether it did.
 //
-// The package's own tests build a whole cluster of the real roles in such a world, harm it, and
-// hold what its clients were told against the promises. They begin at cluster_test.go.
+// The package's own tests build a whole cluster of the real roles in such a world, inject faults, and check what its clients received
+// against the guarantees. They begin at cluster_test.go.
 package sim
 
 import (
@@ -25,8 +25,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Dawn is the true time at which every world begins.
-const Dawn reading.Second = 1_800_000_000
+// StartTime is the true time at which every world begins.
+const StartTime reading.Second = 1_800_000_000
 
 // A World is some hosts, the network between them, and all that is yet to happen.
 type World struct {
@@ -37,7 +37,7 @@ type World struct {
 	Tap func(from, to string, m wire.Message)
 
 	now         time.Duration
-	agenda      agenda
+	eventQueue  eventQueue
 	scheduled   uint64
 	hosts       map[string]*Host
 	impairments []*impairment
@@ -49,11 +49,11 @@ func New(seed uint64) *World {
 	return &World{Random: rand.New(rand.NewPCG(seed, 0)), Delay: time.Millisecond, hosts: map[string]*Host{}, trace: xxhash.New()}
 }
 
-// Elapsed is the time since Dawn.
+// Elapsed is the time since StartTime.
 func (w *World) Elapsed() time.Duration { return w.now }
 
 // Millis is the true time in Unix milliseconds.
-func (w *World) Millis() int64 { return Dawn.Millis() + w.now.Milliseconds() }
+func (w *World) Millis() int64 { return StartTime.Millis() + w.now.Milliseconds() }
 
 // Second is the second that is truly under way.
 func (w *World) Second() reading.Second { return reading.SecondOf(w.Millis()) }
@@ -69,7 +69,7 @@ func (w *World) Chance(p float64) bool { return p > 0 && w.Random.Float64() < p 
 // After has something done later. Things that are due together are done in the order of asking.
 func (w *World) After(d time.Duration, do func()) {
 	w.scheduled++
-	heap.Push(&w.agenda, &event{w.now + max(d, 0), w.scheduled, do})
+	heap.Push(&w.eventQueue, &event{w.now + max(d, 0), w.scheduled, do})
 }
 
 // Every has something done again and again, for the first time after one period.
@@ -80,8 +80,8 @@ func (w *World) Every(period time.Duration, do func()) {
 // Run lets some time pass.
 func (w *World) Run(d time.Duration) {
 	end := w.now + d
-	for len(w.agenda) > 0 && w.agenda[0].at <= end {
-		e := heap.Pop(&w.agenda).(*event)
+	for len(w.eventQueue) > 0 && w.eventQueue[0].at <= end {
+		e := heap.Pop(&w.eventQueue).(*event)
 		w.now = e.at
 		e.do()
 	}
@@ -112,16 +112,16 @@ type event struct {
 	do    func()
 }
 
-// An agenda is a heap of events, the soonest on top.
-type agenda []*event
+// An eventQueue is a heap of events, the soonest on top.
+type eventQueue []*event
 
-func (a agenda) Len() int      { return len(a) }
-func (a agenda) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
-func (a agenda) Less(i, j int) bool {
+func (a eventQueue) Len() int      { return len(a) }
+func (a eventQueue) Swap(i, j int) { a[i], a[j] = a[j], a[i] }
+func (a eventQueue) Less(i, j int) bool {
 	return a[i].at < a[j].at || a[i].at == a[j].at && a[i].order < a[j].order
 }
-func (a *agenda) Push(e any) { *a = append(*a, e.(*event)) }
-func (a *agenda) Pop() (e any) {
+func (a *eventQueue) Push(e any) { *a = append(*a, e.(*event)) }
+func (a *eventQueue) Pop() (e any) {
 	e, *a = (*a)[len(*a)-1], (*a)[:len(*a)-1]
 	return e
 }

@@ -11,7 +11,7 @@ import (
 	"time"
 )
 
-// TestMain is also a child that tells its two clocks whenever it is sent a line.
+// TestMain is also a child that prints its two clocks whenever it is sent a line.
 func TestMain(m *testing.M) {
 	if os.Getenv("TELL_THE_TIME") == "" {
 		os.Exit(m.Run())

@@ -27,14 +27,14 @@ type Drive struct {
 	dir    string
 	server *fuse.Server
 
-	mu      sync.Mutex
-	root    *file
-	ailment Ailment
-	off     bool
+	mu          sync.Mutex
+	root        *file
+	malfunction Malfunction
+	off         bool
 }
 
-// An Ailment is something wrong with a drive that is in use. The zero Ailment is none.
-type Ailment struct {
+// A Malfunction is something wrong with a drive that is in use. The zero value is none.
+type Malfunction struct {
 	Full      bool          // nothing can be made or grow
 	FailSyncs bool          // as on Linux, what a failed sync did not save can still be read, and no later sync saves it
 	SyncTime  time.Duration // how long each sync takes
@@ -65,11 +65,11 @@ func (d *Drive) mount() (err error) {
 // Close unmounts the drive, and its contents are gone.
 func (d *Drive) Close() error { return d.server.Unmount() }
 
-// Afflict replaces the drive's ailment.
-func (d *Drive) Afflict(a Ailment) {
+// SetMalfunction replaces the drive's malfunction.
+func (d *Drive) SetMalfunction(a Malfunction) {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	d.ailment = a
+	d.malfunction = a
 }
 
 // PowerOff makes every write and sync fail from this instant. It returns how many bytes were not yet synced.
@@ -81,31 +81,31 @@ func (d *Drive) PowerOff() (unsynced int) {
 }
 
 // PowerOn follows PowerOff, once no process uses the drive. Half the time, some sectors of the unsynced writes
-// turn out to have reached the disk; otherwise none has. Harm, if not nil, is done first, and its account returned.
-func (d *Drive) PowerOn(random *rand.Rand, harm Harm) (account string, err error) {
+// turn out to have reached the disk; otherwise none has. If damage is not nil, it is applied first, and its description returned.
+func (d *Drive) PowerOn(random *rand.Rand, damage Damage) (description string, err error) {
 	if err := d.Close(); err != nil {
 		return "", err
 	}
 	d.mu.Lock()
-	d.root, d.off, d.ailment = d.root.survivor(random, max(0, 2*random.Float64()-1)), false, Ailment{}
-	if harm != nil {
-		account = harm(d.root, random)
+	d.root, d.off, d.malfunction = d.root.survivor(random, max(0, 2*random.Float64()-1)), false, Malfunction{}
+	if damage != nil {
+		description = damage(d.root, random)
 	}
 	d.mu.Unlock()
-	return account, d.mount()
+	return description, d.mount()
 }
 
-// A Harm changes what is on a drive, and says how.
-type Harm func(root *file, random *rand.Rand) string
+// A Damage changes what is on a drive, and returns a description of the change.
+type Damage func(root *file, random *rand.Rand) string
 
-// Empty is the harm of a new disk.
+// Empty is the damage of replacing the disk by a new one.
 func Empty(root *file, _ *rand.Rand) string {
 	*root = *newFolder()
 	return "its disk is empty"
 }
 
-// Backup copies the drive, and returns the harm of putting that copy back. It can be done once.
-func (d *Drive) Backup(random *rand.Rand) Harm {
+// Backup copies the drive, and returns the damage of restoring that copy. It can be applied once.
+func (d *Drive) Backup(random *rand.Rand) Damage {
 	d.mu.Lock()
 	defer d.mu.Unlock()
 	copied, at := d.root.survivor(random, 0), time.Now()
@@ -115,7 +115,7 @@ func (d *Drive) Backup(random *rand.Rand) Harm {
 	}
 }
 
-// The harms that strike files.
+// The kinds of damage to single files.
 var (
 	FlipBits = toFiles(func(p place, random *rand.Rand) string {
 		f := p.file()
@@ -138,24 +138,24 @@ var (
 	})
 )
 
-// toFiles strikes one file, and each of the others with a chance of one in four.
-func toFiles(strike func(place, *rand.Rand) string) Harm {
+// toFiles damages one file, and each of the others with a chance of one in four.
+func toFiles(apply func(place, *rand.Rand) string) Damage {
 	return func(root *file, random *rand.Rand) string {
 		places := root.places("")
 		if len(places) == 0 {
 			return "it had no files"
 		}
 		random.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
-		account, others := strike(places[0], random), 0
+		description, others := apply(places[0], random), 0
 		for _, p := range places[1:] {
 			if random.IntN(4) == 0 {
-				strike(p, random)
+				apply(p, random)
 				others++
 			}
 		}
 		if others > 0 {
-			account += fmt.Sprintf(", and so for %d more files", others)
+			description += fmt.Sprintf(", and so for %d more files", others)
 		}
-		return account
+		return description
 	}
 }

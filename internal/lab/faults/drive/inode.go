@@ -58,7 +58,7 @@ func (d *Drive) refusal(grows bool) syscall.Errno {
 	switch {
 	case d.off:
 		return syscall.EIO
-	case grows && d.ailment.Full:
+	case grows && d.malfunction.Full:
 		return syscall.ENOSPC
 	}
 	return 0
@@ -187,14 +187,14 @@ func (n *inode) Allocate(_ context.Context, _ fs.FileHandle, at, size uint64, mo
 func (n *inode) Fsync(context.Context, fs.FileHandle, uint32) syscall.Errno {
 	d := n.drive
 	defer n.lock()()
-	for began := time.Now(); !d.off && time.Since(began) < d.ailment.SyncTime; d.mu.Lock() {
+	for began := time.Now(); !d.off && time.Since(began) < d.malfunction.SyncTime; d.mu.Lock() {
 		d.mu.Unlock()
 		time.Sleep(5 * time.Millisecond)
 	}
 	switch {
 	case d.off:
 		return syscall.EIO
-	case d.ailment.FailSyncs:
+	case d.malfunction.FailSyncs:
 		n.file.unsynced = nil
 		return syscall.EIO
 	}

@@ -87,7 +87,7 @@ func (f *file) unsyncedBytes() (n int) {
 	return n
 }
 
-// A place is where a file is.
+// A place is a file's path and folder.
 type place struct {
 	folder *file
 	path   string

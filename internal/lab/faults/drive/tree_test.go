@@ -33,16 +33,16 @@ func TestATornWriteArrivesInWholeSectors(t *testing.T) {
 	}
 }
 
-func TestEachHarmChangesTheDiskForGood(t *testing.T) {
-	for _, harm := range []Harm{Empty, FlipBits, TearTails, LoseFiles} {
+func TestEachDamageChangesTheDiskPermanently(t *testing.T) {
+	for _, damage := range []Damage{Empty, FlipBits, TearTails, LoseFiles} {
 		root, f, random := newFolder(), &file{}, rand.New(rand.NewPCG(1, 1))
 		root.entries["log"] = f
 		f.change(change{0, []byte("entries")})
 		f.sync()
 		root.sync()
-		account := harm(root, random)
+		description := damage(root, random)
 		if left := root.survivor(random, 0).entries["log"]; left != nil && string(left.data) == "entries" {
-			t.Errorf("nothing has changed, though %s", account)
+			t.Errorf("nothing has changed, though %s", description)
 		}
 	}
 }

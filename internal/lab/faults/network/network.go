@@ -33,7 +33,7 @@ type Network struct {
 	rules     []*Rule
 }
 
-// A Rule spoils the packets from some hosts to some others.
+// A Rule drops or delays the packets from some hosts to some others.
 type Rule struct {
 	From, To []string
 	Loss     float64       // from 0 to 1, which is a cut
@@ -60,7 +60,7 @@ func (n *Network) plugIn(name string, address netip.Addr) error {
 	n.mu.Lock()
 	defer n.mu.Unlock()
 	n.byName[name], n.byAddress[address] = h, h
-	go n.carry(h)
+	go n.forward(h)
 	return nil
 }
 
@@ -82,7 +82,7 @@ func (n *Network) Unplug(name string) { n.host(name).close() }
 // Replug brings an unplugged host back, knowing nothing of its old connections.
 func (n *Network) Replug(name string) error { return n.plugIn(name, n.host(name).address) }
 
-// MoveAddress gives a host's name and address to a new one. The old host keeps its connections, and hears nothing until giveBack.
+// MoveAddress gives a host's name and address to a new one. The old host keeps its connections, and receives nothing until giveBack.
 func (n *Network) MoveAddress(name string) (giveBack func(), _ error) {
 	old := n.host(name)
 	return func() {
@@ -115,8 +115,8 @@ func (n *Network) Close() {
 	}
 }
 
-// carry delivers what a host sends, until it is unplugged.
-func (n *Network) carry(from *host) {
+// forward delivers what a host sends, until it is unplugged.
+func (n *Network) forward(from *host) {
 	buf := make([]byte, mtu)
 	for {
 		size, err := from.device.Read(buf)

@@ -28,69 +28,69 @@ func NewQuery(asked api.Query, ack api.Registered) (*Query, error) {
 // RefreshMS is the time from one window's end to the next.
 func (q *Query) RefreshMS() int64 { return int64(q.Asked.RefreshS) * 1000 }
 
-func (q *Query) fault(kind Kind, endMS int64, format string, args ...any) *Fault {
-	return &Fault{kind, q.ID, endMS, fmt.Sprintf(format, args...)}
+func (q *Query) violation(kind Kind, endMS int64, format string, args ...any) *Violation {
+	return &Violation{kind, q.ID, endMS, fmt.Sprintf(format, args...)}
 }
 
 // CheckFirstEnd checks that the first window ends within one refresh and 2 s of an
 // acknowledgement, which was given at some time from askedMS to ackedMS.
-func (q *Query) CheckFirstEnd(askedMS, ackedMS int64) *Fault {
+func (q *Query) CheckFirstEnd(askedMS, ackedMS int64) *Violation {
 	slack := q.RefreshMS() + 2000
 	if q.FirstEndMS%q.RefreshMS() != 0 || q.FirstEndMS < askedMS-slack || q.FirstEndMS > ackedMS+slack {
-		return q.fault(Malformed, q.FirstEndMS, "is no first window for a query acknowledged from %d to %d", askedMS, ackedMS)
+		return q.violation(Malformed, q.FirstEndMS, "is no first window for a query acknowledged from %d to %d", askedMS, ackedMS)
 	}
 	return nil
 }
 
-// A Follower checks the answers that one subscriber gets for one query.
-type Follower struct {
+// A StreamChecker checks the answers that one subscriber gets for one query.
+type StreamChecker struct {
 	*Query
 	NextEndMS int64 // of the window that must come next
 }
 
-// Follow expects the query's windows that end after afterMS: with 0, all of them.
-func (q *Query) Follow(afterMS int64) *Follower {
-	return &Follower{q, max(q.FirstEndMS, (afterMS/q.RefreshMS()+1)*q.RefreshMS())}
+// CheckStream expects the query's windows that end after afterMS: with 0, all of them.
+func (q *Query) CheckStream(afterMS int64) *StreamChecker {
+	return &StreamChecker{q, max(q.FirstEndMS, (afterMS/q.RefreshMS()+1)*q.RefreshMS())}
 }
 
-// Take checks the next answer. After a fault it carries on from the newest window that it has seen.
-func (f *Follower) Take(a *api.Answer) *Fault {
+// Take checks the next answer. After a violation it carries on from the newest window that it has seen.
+func (f *StreamChecker) Take(a *api.Answer) *Violation {
 	first, due := a.EndMS, f.NextEndMS
 	if a.Status == api.Gap {
 		first = a.FirstEndMS
 	}
 	if a.EndMS%f.RefreshMS() != 0 || first%f.RefreshMS() != 0 || first > a.EndMS {
-		return f.fault(Disorder, a.EndMS, "is not a window of a query that refreshes every %d s", f.Asked.RefreshS)
+		return f.violation(Disorder, a.EndMS, "is not a window of a query that refreshes every %d s", f.Asked.RefreshS)
 	}
 	f.NextEndMS = max(due, a.EndMS+f.RefreshMS())
 	switch {
 	case first < due:
-		return f.fault(Disorder, first, "came when the one ending %d was due", due)
+		return f.violation(Disorder, first, "came when the one ending %d was due", due)
 	case first > due:
-		return f.fault(Missing, due, "was skipped: the next to come ends %d", first)
+		return f.violation(Missing, due, "was skipped: the next to come ends %d", first)
 	}
 	return f.CheckForm(a)
 }
 
 // Finish checks that every window has come that ends at or before throughMS.
-func (f *Follower) Finish(throughMS int64) *Fault {
+func (f *StreamChecker) Finish(throughMS int64) *Violation {
 	if f.NextEndMS <= throughMS {
-		return f.fault(Missing, f.NextEndMS, "never came, nor did the %d after it", (throughMS-f.NextEndMS)/f.RefreshMS())
+		return f.violation(Missing, f.NextEndMS, "never came, nor did the %d after it", (throughMS-f.NextEndMS)/f.RefreshMS())
 	}
 	return nil
 }
 
 // CheckForm checks all of an answer that can be checked without other answers or any readings.
-func (q *Query) CheckForm(a *api.Answer) *Fault {
+func (q *Query) CheckForm(a *api.Answer) *Violation {
 	why := q.misstated(a)
 	if why == "" {
 		why = q.forbidden(a)
 	}
 	if why != "" {
-		return q.fault(Malformed, a.EndMS, "%s", why)
+		return q.violation(Malformed, a.EndMS, "%s", why)
 	}
 	if a.Status == api.OK && !(0 <= a.Error && a.Error <= q.Asked.Epsilon) {
-		return q.fault(WrongRank, a.EndMS, "admits an error of %v, over the bound of %v", a.Error, q.Asked.Epsilon)
+		return q.violation(WrongRank, a.EndMS, "admits an error of %v, over the bound of %v", a.Error, q.Asked.Epsilon)
 	}
 	return nil
 }

@@ -25,8 +25,8 @@ import (
 // replaceAfter is so short that some ordinary faults outlast it, and a node returns in the middle of being replaced.
 const replaceAfter = 6 * time.Second
 
-// A rig is a cluster whose every wire and disk is in our hands.
-type rig struct {
+// A testCluster is a cluster whose network and disks this process controls.
+type testCluster struct {
 	city    *city.City
 	names   []string
 	cluster *cluster.Cluster
@@ -35,9 +35,9 @@ type rig struct {
 	drives  map[string]*drive.Drive
 }
 
-// newRig returns a rig that must be closed, even with an error.
-func newRig(ctx context.Context, o Options) (r *rig, err error) {
-	r = &rig{drives: map[string]*drive.Drive{}}
+// newTestCluster returns a rig that must be closed, even with an error.
+func newTestCluster(ctx context.Context, o Options) (r *testCluster, err error) {
+	r = &testCluster{drives: map[string]*drive.Drive{}}
 	if r.city, err = city.New(traffic.NewCity(o.Stations, o.Seed)); err != nil {
 		return r, err
 	}
@@ -64,7 +64,7 @@ func newRig(ctx context.Context, o Options) (r *rig, err error) {
 }
 
 // get makes a request with the cluster's token. Its connection is closed when ctx ends.
-func (r *rig) get(ctx context.Context, url string) (io.Reader, error) {
+func (r *testCluster) get(ctx context.Context, url string) (io.Reader, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, url, nil)
 	if err != nil {
 		return nil, err
@@ -90,7 +90,8 @@ func (o Options) nodeFlags(n cluster.Node) []string {
 	case n.Role == view.Coordinator:
 		flags = append(flags, "--replace-after", replaceAfter.String())
 	case n.Role == view.Station && !o.Timed:
-		// The uplink is nearly what a station needs to keep all that it hears at the surge's peak, so the planner must lend.
+		// The uplink is slightly less than a station needs to keep all that it receives at the surge's peak, so the planner must transfer
+		// slots.
 		const bitsPerReading = 380
 		flags = append(flags, "--uplink-mbit", fmt.Sprint(float64(traffic.SurgeFactor*o.Rate/o.Stations*bitsPerReading)/1e6))
 	}
@@ -98,7 +99,7 @@ func (o Options) nodeFlags(n cluster.Node) []string {
 }
 
 // named returns the nodes of a role.
-func (r *rig) named(role view.Role) []string {
+func (r *testCluster) named(role view.Role) []string {
 	return slices.DeleteFunc(slices.Clone(r.names), func(name string) bool { return !strings.HasPrefix(name, string(role)) })
 }
 
@@ -107,7 +108,7 @@ func without(names []string, out ...string) []string {
 }
 
 // dumpStacks saves what each node's goroutines are doing beside its log.
-func (r *rig) dumpStacks(ctx context.Context) {
+func (r *testCluster) dumpStacks(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, 5*time.Second)
 	defer cancel()
 	for _, n := range r.cluster.Nodes() {
@@ -118,9 +119,9 @@ func (r *rig) dumpStacks(ctx context.Context) {
 	}
 }
 
-func (r *rig) close() {
+func (r *testCluster) close() {
 	for _, d := range r.drives {
-		d.Afflict(drive.Ailment{})
+		d.SetMalfunction(drive.Malfunction{})
 	}
 	if r.cluster != nil {
 		for _, name := range r.names {

@@ -10,21 +10,22 @@ import (
 	"github.com/gridline/gridline/internal/platform/cgroup"
 )
 
-// Roadside makes stations small. Each list is dealt to the stations in turn, by id, and an empty one is no limit.
-type Roadside struct {
+// StationLimits limits the stations' CPU and uplink. Each list is assigned to the stations in turn, by id, and an empty one is no
+// limit.
+type StationLimits struct {
 	Cores []float64 `json:"cores,omitempty"` // enforced by the kernel, and found out by the station
 	Mbit  []float64 `json:"mbit,omitempty"`  // of what it sends to other nodes
 }
 
 // limit has a cluster's stations limited as they start. Release is to be called once they have stopped.
-func (r Roadside) limit(c *cluster.Config) (release func() error, err error) {
+func (r StationLimits) limit(c *cluster.Config) (release func() error, err error) {
 	if slices.ContainsFunc(slices.Concat(r.Cores, r.Mbit), func(limit float64) bool { return !(limit >= 0.01) }) {
 		return nil, errors.New("--station-cores and --station-mbit must be at least 0.01")
 	}
 	if others := c.Args; len(r.Mbit) > 0 {
 		c.Args = func(n cluster.Node) (args []string) {
 			if n.Role == view.Station {
-				args = []string{"--uplink-mbit", fmt.Sprint(dealt(r.Mbit, n))}
+				args = []string{"--uplink-mbit", fmt.Sprint(assigned(r.Mbit, n))}
 			}
 			if others != nil {
 				args = append(args, others(n)...)
@@ -43,11 +44,11 @@ func (r Roadside) limit(c *cluster.Config) (release func() error, err error) {
 		if n.Role != view.Station {
 			return nil
 		}
-		return pen.Limit(n.Name, n.PID, dealt(r.Cores, n))
+		return pen.Limit(n.Name, n.PID, assigned(r.Cores, n))
 	}
 	return pen.Close, nil
 }
 
-func dealt(limits []float64, station cluster.Node) float64 {
+func assigned(limits []float64, station cluster.Node) float64 {
 	return limits[int(*station.Station)%len(limits)]
 }

@@ -13,16 +13,16 @@ import (
 )
 
 const (
-	// startLead leaves every part time to hear the signal, subscribe, and catch up with its answers.
+	// startLead leaves every part time to learn the start, subscribe, and catch up with its answers.
 	startLead = 15
 
-	musterTimeout = 15 * time.Minute
+	barrierTimeout = 15 * time.Minute
 )
 
-// Muster agrees on a start with the other parts, through the cluster itself. The first part waits until
-// all have registered their queries, and then registers one more, whose first window everyone can look up.
-func (p *Player) Muster(ctx context.Context) (reading.Second, error) {
-	ctx, cancel := context.WithTimeout(ctx, musterTimeout)
+// AwaitStart is a barrier by which the parts agree on a start, through the cluster itself. The first part waits until all have
+// registered their queries, and then registers one more, whose first window everyone can look up.
+func (p *Runner) AwaitStart(ctx context.Context) (reading.Second, error) {
+	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
 	c, err := client.New(p.Cluster)
 	if err != nil {
@@ -30,21 +30,21 @@ func (p *Player) Muster(ctx context.Context) (reading.Second, error) {
 	}
 	defer c.Close()
 	if p.leads() {
-		if err := p.giveSignal(ctx, c); err != nil {
+		if err := p.announceStart(ctx, c); err != nil {
 			return 0, err
 		}
 	}
-	signal, err := awaitQuery(ctx, c, p.signalID())
+	signal, err := awaitQuery(ctx, c, p.startQueryID())
 	return reading.SecondOf(signal.FirstEndMS) + startLead, err
 }
 
-func (p *Player) leads() bool { return p.Part.Count > 0 && p.Part.Index == 0 }
+func (p *Runner) leads() bool { return p.Part.Count > 0 && p.Part.Index == 0 }
 
-func (p *Player) signalID() string { return fmt.Sprintf("%016x-start", p.Profile.Seed) }
+func (p *Runner) startQueryID() string { return fmt.Sprintf("%016x-start", p.Profile.Seed) }
 
-func (p *Player) giveSignal(ctx context.Context, c *client.Client) error {
-	// Parts are dealt the standing queries in turn and register them in order, so the last few are each one's last.
-	standing := p.Profile.stays()[:p.Profile.StadiumQueries+p.Profile.Queries]
+func (p *Runner) announceStart(ctx context.Context, c *client.Client) error {
+	// The standing queries are assigned to the parts in turn and registered in order, so the last few are each part's last.
+	standing := p.Profile.lifetimes()[:p.Profile.StadiumQueries+p.Profile.Queries]
 	for _, last := range standing[max(0, len(standing)-p.Part.Count):] {
 		if _, err := awaitQuery(ctx, c, p.Profile.query(p.model, last.number).ID); err != nil {
 			return err
@@ -52,8 +52,8 @@ func (p *Player) giveSignal(ctx context.Context, c *client.Client) error {
 	}
 	signal := p.Profile.query(p.model, 0).Request()
 	signal.WindowS, signal.RefreshS = 1, 1
-	return persist(ctx, func() error {
-		_, err := c.PutQuery(ctx, p.signalID(), signal)
+	return retry(ctx, func() error {
+		_, err := c.PutQuery(ctx, p.startQueryID(), signal)
 		return err
 	})
 }

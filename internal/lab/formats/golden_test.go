@@ -43,8 +43,8 @@ func must[T any](v T, err error) T {
 	return v
 }
 
-// kept returns the specimen with a name. Today's bytes become it if there is none and -add is given.
-func kept(t *testing.T, name string, today []byte) []byte {
+// golden returns the golden file with a name. Today's bytes become it if there is none and -add is given.
+func golden(t *testing.T, name string, today []byte) []byte {
 	t.Helper()
 	path := filepath.Join("testdata", name)
 	b, err := os.ReadFile(path)
@@ -59,7 +59,7 @@ func kept(t *testing.T, name string, today []byte) []byte {
 
 func readsAlike[T any](t *testing.T, name string, today []byte, read func([]byte) (T, error)) {
 	t.Helper()
-	old, err := read(kept(t, name, today))
+	old, err := read(golden(t, name, today))
 	if want := must(read(today)); err != nil || !reflect.DeepEqual(old, want) {
 		t.Errorf("%s is read as\n%+v, %v\nand not as\n%+v", name, old, err, want)
 	}
@@ -88,13 +88,13 @@ func TestFrames(t *testing.T) {
 	mustRefuse(t, err, "format 9")
 }
 
-func TestBatchesAndVerdicts(t *testing.T) {
+func TestBatchesAndAcks(t *testing.T) {
 	sent := []reading.Reading{{Vehicle: 90817, Time: second.Millis() + 250, Position: grid.Point{X: -30596614, Y: 533271872}, Speed: 1388}}
 	for name, today := range map[string][]byte{
 		"batch.1":   batch.Append(nil, 7, sent),
 		"verdict.1": batch.AppendAck(nil, 7, []reading.Status{reading.Saved, reading.Saved, reading.Late, reading.Early, reading.Invalid, reading.Unknown, reading.Expired}),
 	} {
-		if !bytes.Equal(kept(t, name, today), today) {
+		if !bytes.Equal(golden(t, name, today), today) {
 			t.Errorf("%s has changed, and other people's senders have not", name)
 		}
 	}

@@ -1,7 +1,7 @@
-// Package mutants builds the program with bugs in it, so that tests can show that a checker finds them.
+// Package mutants does mutation testing: it builds the program with bugs in it, so that tests can show that a checker finds them.
 //
 // The bugs are in no source file of the program. They are added to copies, which the compiler is
-// handed as an overlay. One build holds any number of them, each of which wakes only when the
+// handed as an overlay. One build holds any number of them, each of which is active only when the
 // program is run under that bug's name.
 package mutants
 
@@ -36,7 +36,7 @@ import (
 	"path/filepath"
 )
 
-var planted = filepath.Base(os.Args[0])
+var mutant = filepath.Base(os.Args[0])
 `
 
 // Build leaves a program for each bug in dir, under the bug's name. It must be run from within the module.
@@ -58,7 +58,7 @@ func compile(ctx context.Context, dir string, verb []string, pkg string, bugs []
 	for _, bug := range bugs {
 		for _, edit := range bug.Edits {
 			if err := sources.add(root, bug.Name, edit); err != nil {
-				return fmt.Errorf("planting %s: %w", bug.Name, err)
+				return fmt.Errorf("adding the bug %s: %w", bug.Name, err)
 			}
 		}
 	}
@@ -88,7 +88,7 @@ func (s sources) add(root, name string, edit Edit) error {
 	if err != nil {
 		return err
 	}
-	s[filepath.Join(pkg.Dir, "planted.go")] = fmt.Sprintf(switchFile, pkg.Name)
+	s[filepath.Join(pkg.Dir, "mutant.go")] = fmt.Sprintf(switchFile, pkg.Name)
 	found := 0
 	for _, file := range pkg.GoFiles {
 		path := filepath.Join(pkg.Dir, file)
@@ -100,7 +100,7 @@ func (s sources) add(root, name string, edit Edit) error {
 			s[path] = string(text)
 		}
 		found += strings.Count(s[path], edit.After)
-		s[path] = strings.ReplaceAll(s[path], edit.After, fmt.Sprintf("%s\nif planted == %q {\n%s\n}\n", edit.After, name, edit.Code))
+		s[path] = strings.ReplaceAll(s[path], edit.After, fmt.Sprintf("%s\nif mutant == %q {\n%s\n}\n", edit.After, name, edit.Code))
 	}
 	if found != 1 {
 		return fmt.Errorf("%q occurs %d times in %s: if the code has changed, move the bug with it", edit.After, found, edit.Package)

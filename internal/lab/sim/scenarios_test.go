@@ -12,16 +12,16 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
-// live plays a seed from the founding to the audit.
-func (c *cluster) live() {
-	plot := pick(c, (*cluster).oneAtATime, (*cluster).oneAtATime, (*cluster).outage, (*cluster).turnover, (*cluster).mergerOutage,
-		(*cluster).storm, (*cluster).storm, (*cluster).storm, (*cluster).storm, (*cluster).storm)
-	c.liveThrough(plot)
+// runSeed runs a seed from the bootstrap to the audit.
+func (c *cluster) runSeed() {
+	scenario := pick(c, (*cluster).oneAtATime, (*cluster).oneAtATime, (*cluster).outage, (*cluster).turnover, (*cluster).mergerOutage,
+		(*cluster).overlappingFaults, (*cluster).overlappingFaults, (*cluster).overlappingFaults, (*cluster).overlappingFaults, (*cluster).overlappingFaults)
+	c.runScenario(scenario)
 }
 
-func (c *cluster) liveThrough(plot func(*cluster)) {
+func (c *cluster) runScenario(scenario func(*cluster)) {
 	c.backups = map[*machine]memdisk.Image{}
-	c.Every(500*ms, c.keepWatch)
+	c.Every(500*ms, c.watchDisks)
 	c.Run(pick(c, 0, 2*s, 2*s))
 	c.Every(trafficTick, c.drive)
 	c.subscribe()
@@ -29,13 +29,13 @@ func (c *cluster) liveThrough(plot func(*cluster)) {
 	for range 4 {
 		c.create(c.drawQuery(), 0)
 	}
-	plot(c)
-	c.recuperate()
-	c.recall()
+	scenario(c)
+	c.awaitRecovery()
+	c.rereadHistory()
 	c.audit()
 	for _, m := range c.machines {
 		if m.Superseded() > 0 && !m.lost { // On a machine without power, nothing can tell it.
-			c.breach("a superseded process of %s still runs", m.Name)
+			c.violation("a superseded process of %s still runs", m.Name)
 		}
 	}
 }
@@ -50,7 +50,7 @@ func (c *cluster) victim() *machine {
 // await lets time pass until something is so, and reports whether it came to be within the limit.
 func (c *cluster) await(limit time.Duration, so func() bool) bool {
 	for end := c.Elapsed() + limit; !so(); c.Run(250 * ms) {
-		if c.Elapsed() >= end || c.breached != "" {
+		if c.Elapsed() >= end || c.violated != "" {
 			return false
 		}
 	}
@@ -59,33 +59,32 @@ func (c *cluster) await(limit time.Duration, so func() bool) bool {
 
 // steady waits until nothing is broken, and all stations have been well for a moment.
 func (c *cluster) steady() {
-	if !c.await(time.Minute, func() bool { return c.unhealed == 0 && c.Elapsed()-c.wellSince > 2*s }) {
-		c.breach("the stations do not recover: %v", c.unwell())
+	if !c.await(time.Minute, func() bool { return c.unhealed == 0 && c.Elapsed()-c.healthySince > 2*s }) {
+		c.violation("the stations do not recover: %v", c.unhealthy())
 	}
 }
 
-// oneAtATime harms one node, and waits until the cluster is well before it harms the next.
-// No window may then be incomplete, or take over two seconds with the usual grace. The death of a merger,
-// a gateway or a coordinator may hardly show.
+// oneAtATime injects a fault into one node, and waits until the cluster is healthy before the next. No window may then be incomplete,
+// or take over two seconds with the default grace. The death of a merger, a gateway or a coordinator may add only a little latency.
 func (c *cluster) oneAtATime() {
-	c.tell("faults come one at a time")
+	c.logf("faults come one at a time")
 	c.Run(2 * s)
 	c.steady()
-	c.excused = func(*query) bool { return false }
+	c.mayBeIncomplete = func(*query) bool { return false }
 	for range 5 {
-		f, victim := pick[fault](c, powerLoss, pause, cutOff, slowDisk, wrongClock, badDisk, forgetfulDisk, drain, growth, overload), c.victim()
-		endCalm := c.expectNoHarm()
+		f, victim := pick[fault](c, powerLoss, pause, cutOff, slowDisk, wrongClock, badDisk, lossyDisk, drain, growth, overload), c.victim()
+		endCalm := c.expectFullyObserved()
 		c.Run(3 * s)
 		c.promptFrom, c.promptWithin = c.Millis(), 1500*ms
 		if c.Chance(0.3) {
 			if f = crash; victim.self.Role != view.Station {
-				c.promptWithin = usualDelay + 150*ms
+				c.promptWithin = normalDelay + 150*ms
 			}
 		} else {
 			endCalm()
 			endCalm = func() {} // a crash alone costs no reading
 		}
-		c.inflict(f, victim, c.Between(200*ms, 8*s))
+		c.inject(f, victim, c.Between(200*ms, 8*s))
 		c.After(c.Between(0, 3*s), func() { c.create(c.drawQuery(), 0) })
 		c.Run(s)
 		c.steady()
@@ -115,7 +114,7 @@ func (c *cluster) outage() {
 	c.expectOutage(members)
 	heal := c.powerOff(victims...)
 	c.Run(c.Between(8*s, 20*s))
-	if c.darkUntil = c.Millis(); forGood {
+	if c.offlineUntil = c.Millis(); forGood {
 		c.abandon(victims...)
 		c.replaceLostGroups()
 	} else {
@@ -134,8 +133,8 @@ func (c *cluster) outage() {
 func (c *cluster) turnover() {
 	c.Run(c.Between(4*s, 20*s))
 	c.steady()
-	c.excused = func(*query) bool { return false }
-	defer c.expectNoHarm()()
+	c.mayBeIncomplete = func(*query) bool { return false }
+	defer c.expectFullyObserved()()
 	var old []*machine
 	for _, id := range c.view.Groups[pick(c, c.city.Stations...).ID].Members {
 		old = append(old, c.machine(id.Name()))
@@ -151,7 +150,7 @@ func (c *cluster) turnover() {
 			c.call(control.Request{Drain: &m.Name}, func(*control.Reply) { c.retire(m) })
 		}
 		if !c.await(2*time.Minute, func() bool { return !slices.ContainsFunc(batch, (*machine).Running) }) {
-			c.breach("%v are never drained", names(batch...))
+			c.violation("%v are never drained", names(batch...))
 		}
 	}
 }
@@ -162,38 +161,38 @@ func (c *cluster) retire(m *machine) {
 			c.After(200*ms, func() { c.retire(m) })
 			return
 		}
-		c.tell("%s is drained, and taken away", m.Name)
+		c.logf("%s is drained, and taken away", m.Name)
 		m.Kill()
 		m.retired = true
 		c.later(5*s, func() { c.call(control.Request{Forget: &m.Name}, func(*control.Reply) {}) })
 	})
 }
 
-var stormFaults = []fault{
-	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, deaf, mute, estranged, snubbed, partition, badLinks, badLinks,
-	slowDisk, wrongClock, badDisk, forgetfulDisk, forgetfulDisk, amnesia, amnesia, comeback, comeback, blackout, massacre, failedCreation, missedDeletion, stalledSubscriber,
-	crowd, drain, growth, overload, overload, ambush, ambush, duplicate,
-	lostAfterDraft, lostAfterDraft,
+var overlappingKinds = []fault{
+	crash, crash, powerLoss, powerLoss, pause, pause, cutOff, dropIncoming, dropOutgoing, cutPair, cutFromPeers, partition, badLinks, badLinks,
+	slowDisk, wrongClock, badDisk, lossyDisk, lossyDisk, loseNewestEntries, loseNewestEntries, zombieStation, zombieStation, blackout, killRole, failedCreation, missedDeletion, stalledSubscriber,
+	burstOfQueries, drain, growth, overload, overload, targetedFault, targetedFault, duplicate,
+	lostAfterSpeculation, lostAfterSpeculation,
 }
 
-// storm piles faults on each other. Each seed uses only some kinds, so that rare pairs meet more often.
-func (c *cluster) storm() {
-	c.tell("a storm begins")
+// overlappingFaults injects many faults at once. Each seed uses only some kinds, so that rare pairs meet more often.
+func (c *cluster) overlappingFaults() {
+	c.logf("overlapping faults begin")
 	c.impatient = true
-	faults := []fault{pick(c, stormFaults...)}
+	faults := []fault{pick(c, overlappingKinds...)}
 	for range c.Random.IntN(12) {
-		faults = append(faults, pick(c, stormFaults...))
+		faults = append(faults, pick(c, overlappingKinds...))
 	}
 	if c.Chance(0.35) {
-		faults = append(faults, overload, ambush, ambush)
-		c.inflict(overload, nil, c.Between(8*s, 20*s))
+		faults = append(faults, overload, targetedFault, targetedFault)
+		c.inject(overload, nil, c.Between(8*s, 20*s))
 	}
 	if len(c.city.Stations) >= 5 && c.Chance(0.25) {
 		c.later(c.Between(3*s, 20*s), pick(c, c.loseStations, c.loseGroup))
 	}
 	if c.Chance(0.04) { // longer than anything is remembered
 		c.After(c.Between(5*s, 25*s), func() {
-			c.inflict(pick(c, massacre, partition, pause, stalledSubscriber), pick(c, c.machines...), pick(c, 80*s, 80*s, 340*s))
+			c.inject(pick(c, killRole, partition, pause, stalledSubscriber), pick(c, c.machines...), pick(c, 80*s, 80*s, 340*s))
 		})
 	}
 	gap, victim := pick(c, 700*ms, 1500*ms, 3*s, 7*s), c.victim
@@ -203,8 +202,8 @@ func (c *cluster) storm() {
 			return c.machine(pick(c, append([]city.StationID{group}, c.view.Groups[group].Members...)...).Name())
 		}
 	}
-	for end := c.Elapsed() + c.Between(25*s, 40*s); c.Elapsed() < end && c.breached == ""; {
-		c.inflict(pick(c, faults...), victim(), c.Between(0, pick(c, s, 2*gap, 4*gap, 14*s)))
+	for end := c.Elapsed() + c.Between(25*s, 40*s); c.Elapsed() < end && c.violated == ""; {
+		c.inject(pick(c, faults...), victim(), c.Between(0, pick(c, s, 2*gap, 4*gap, 14*s)))
 		switch {
 		case c.Chance(0.2) && len(c.standing()) < 12:
 			c.create(c.drawQuery(), 0)
@@ -213,7 +212,7 @@ func (c *cluster) storm() {
 		}
 		c.Run(c.Between(0, gap))
 	}
-	c.ambushes = nil
+	c.triggers = nil
 }
 
 // loseStations takes away a station or two for good.
@@ -230,11 +229,11 @@ func (c *cluster) loseStations() {
 // That is safe if the members have never changed, for then those two are surely a majority.
 func (c *cluster) loseGroup() {
 	id := pick(c, c.city.Stations...).ID
-	founders := c.view.Groups[id].InitialMembers
-	if len(founders) == 0 || c.regrouped[id] {
+	initialMembers := c.view.Groups[id].InitialMembers
+	if len(initialMembers) == 0 || c.regrouped[id] {
 		return
 	}
-	victims := []*machine{c.machine(founders[c.Random.IntN(2)].Name()), c.machine(founders[2].Name())}
+	victims := []*machine{c.machine(initialMembers[c.Random.IntN(2)].Name()), c.machine(initialMembers[2].Name())}
 	c.announce("%v are lost, and group %d is to be replaced", names(victims...), id)
 	comeBack := c.powerOff(victims...)
 	c.abandon(victims...)
@@ -285,7 +284,7 @@ func (c *cluster) replaceLostGroups() {
 		for _, id := range lost {
 			c.call(control.Request{ReplaceGroup: &control.GroupRef{Group: id, Epoch: c.view.Groups[id].Epoch}}, func(reply *control.Reply) {
 				if reply.Failure != nil {
-					c.tell("group %d is not replaced: %v", id, reply.Failure)
+					c.logf("group %d is not replaced: %v", id, reply.Failure)
 				}
 			})
 		}
@@ -295,6 +294,6 @@ func (c *cluster) replaceLostGroups() {
 		return len(lost) == 0
 	})
 	if !replaced {
-		c.breach("groups %v have no leader, and cannot be replaced", c.lostGroups())
+		c.violation("groups %v have no leader, and cannot be replaced", c.lostGroups())
 	}
 }

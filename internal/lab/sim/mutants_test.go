@@ -13,8 +13,8 @@ func bug(name, pkg, after, code string) mutants.Bug {
 	return mutants.Bug{Name: name, Edits: []mutants.Edit{{Package: "internal/" + pkg, After: after, Code: code}}}
 }
 
-// Each of these bugs needs a fault or an overload to do harm.
-var plantedBugs = []mutants.Bug{
+// Each of these bugs needs a fault or an overload to show.
+var mutantBugs = []mutants.Bug{
 	bug("the-log-is-not-synced", "station/replica/wal", "\n\ts.note(records)", "return nil"),
 	bug("logs-are-cut-before-frames-are-safe", "station/archive", "func (a *Archive) Sync(done func(node.Now, error)) {", "done(node.Now{}, nil); return"),
 	bug("a-member-trusts-its-disk", "station/replica", "needed := recentVoters(sum.best)", "sum.enough = true; return sum"),
@@ -35,23 +35,23 @@ var plantedBugs = []mutants.Bug{
 		"if p, placed := s.wants.AfterOf[t.ID]; placed { return t.after(p.After) }"),
 }
 
-var firstBreach = regexp.MustCompile(`seed \d+: .*`)
+var firstViolation = regexp.MustCompile(`seed \d+: .*`)
 
-func TestTheSimulationFindsPlantedBugs(t *testing.T) {
+func TestTheSimulationCatchesMutants(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the tests are built again, with bugs in the cluster")
 	}
 	programs := t.TempDir()
-	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", plantedBugs...); err != nil {
+	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", mutantBugs...); err != nil {
 		t.Fatal(err)
 	}
-	for _, b := range plantedBugs {
+	for _, b := range mutantBugs {
 		t.Run(b.Name, func(t *testing.T) {
 			output, _ := exec.CommandContext(t.Context(), filepath.Join(programs, b.Name), "-test.run=Promises", "-test.failfast", "-seeds=1000").CombinedOutput()
-			if !firstBreach.Match(output) {
+			if !firstViolation.Match(output) {
 				t.Fatalf("no seed failed:\n%s", output)
 			}
-			t.Logf("%.200s", firstBreach.Find(output))
+			t.Logf("%.200s", firstViolation.Find(output))
 		})
 	}
 }

@@ -17,8 +17,8 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// A scene is one fault, from when it strikes until it is lifted.
-type scene struct {
+// An injection is one fault, from when it is injected until it is removed.
+type injection struct {
 	*run
 	ctx    context.Context
 	random *rand.Rand
@@ -27,8 +27,8 @@ type scene struct {
 	stuck  bool // the run cannot go on
 }
 
-// choose returns a node that is not taken. Half the time a station is one of the stadium's, which lend their slots.
-func (s *scene) choose(role view.Role, taken []string) string {
+// choose returns a node that is not taken. Half the time a station is one of those with the surge, which transfer slots to others.
+func (s *injection) choose(role view.Role, taken []string) string {
 	switch _, hot := s.model.Stadium(); {
 	case role == leader && s.before.Leader != "":
 		return s.before.Leader
@@ -51,10 +51,10 @@ func namesOf(stations []city.StationID) (names []string) {
 
 func list(names []string) string { return cmp.Or(strings.Join(names, ", "), "no node") }
 
-func (s *scene) say(format string, args ...any) { s.tell("  "+format, args...) }
+func (s *injection) say(format string, args ...any) { s.logf("  "+format, args...) }
 
-// hold lets a fault last: mostly beyond every timeout and term, and sometimes hardly at all.
-func (s *scene) hold() {
+// hold lets a fault last: mostly longer than every timeout and lease, and sometimes hardly at all.
+func (s *injection) hold() {
 	if s.random.IntN(4) == 0 {
 		sleep(s.ctx, between(s.random, 0, time.Second))
 	} else {
@@ -62,21 +62,21 @@ func (s *scene) hold() {
 	}
 }
 
-// must ends the run if the rig itself fails.
-func (s *scene) must(err error) {
+// must ends the run if the fault injector itself fails.
+func (s *injection) must(err error) {
 	if err != nil {
-		s.breach(Stuck, "the fault could not be made or lifted: %v", err)
+		s.violation(Stuck, "the fault could not be injected or removed: %v", err)
 		s.stuck = true
 	}
 }
 
-// need ends the run unless the cluster did what it was waited for.
-func (s *scene) need(done bool) bool {
+// need ends the run if a wait for the cluster failed, and returns its argument.
+func (s *injection) need(done bool) bool {
 	s.stuck = s.stuck || !done
 	return done
 }
 
-func (s *scene) kill(names ...string) {
+func (s *injection) kill(names ...string) {
 	var killing sync.WaitGroup
 	for _, name := range names {
 		killing.Go(func() { s.cluster.Kill(name) })
@@ -84,15 +84,15 @@ func (s *scene) kill(names ...string) {
 	killing.Wait()
 }
 
-func (s *scene) restart(names ...string) {
+func (s *injection) restart(names ...string) {
 	for _, name := range names {
 		s.must(s.cluster.Restart(name))
 	}
 	s.say("%s started", list(names))
 }
 
-// powerOff stops the disks first, so that whatever a node still gets out is about what it had synced before.
-func (s *scene) powerOff(names ...string) {
+// powerOff stops the disks first, so that any message that a node still sends concerns only data that it had already synced.
+func (s *injection) powerOff(names ...string) {
 	unsynced := 0
 	for _, name := range names {
 		unsynced += s.drives[name].PowerOff()
@@ -109,21 +109,21 @@ func (s *scene) powerOff(names ...string) {
 }
 
 // powerOn does not start the node.
-func (s *scene) powerOn(name string, harm drive.Harm) {
-	account, err := s.drives[name].PowerOn(s.random, harm)
-	if s.must(err); account != "" {
-		s.say("%s: %s", name, account)
+func (s *injection) powerOn(name string, damage drive.Damage) {
+	description, err := s.drives[name].PowerOn(s.random, damage)
+	if s.must(err); description != "" {
+		s.say("%s: %s", name, description)
 	}
 	s.must(s.network.Replug(name))
 }
 
-// endure imposes rules on the network for a while.
-func (s *scene) endure(rules ...network.Rule) {
+// impairNetwork applies rules to the network for a while.
+func (s *injection) impairNetwork(rules ...network.Rule) {
 	for _, rule := range rules {
 		defer s.network.Impose(rule)()
 	}
 	s.hold()
-	s.say("the network is mended")
+	s.say("the network is restored")
 }
 
 func bothWays(r network.Rule) []network.Rule {

@@ -13,21 +13,21 @@ import (
 	"github.com/gridline/gridline/internal/station/replica"
 )
 
-// comeback gives a station up while it is paused, starts another in its name, and lets the first wake.
-// The replacement's disk is empty or a copy, so it counts as the one disk that may forget.
-func comeback(c *cluster, m *machine) func() {
-	m = cmp.Or(c.forgetful, m)
+// zombieStation pauses a station, starts another process under its name, and resumes the first. The replacement's disk is empty or a
+// copy, so it counts as the one disk that may lose data.
+func zombieStation(c *cluster, m *machine) func() {
+	m = cmp.Or(c.lostData, m)
 	peers := c.groupPeers(m)
 	if len(peers) < 2 || !m.healthy() || m.failing || m.Superseded() > 0 {
 		return nil
 	}
-	c.forgetful = m
+	c.lostData = m
 	wake := m.Supersede(func(err error) {
-		c.tell("the old %s stops: %v", m.Name, err)
+		c.logf("the old %s stops: %v", m.Name, err)
 		if errors.Is(err, replica.ErrSuperseded) {
 			c.tally["stations stopped by a peer as superseded"]++
 		} else if !strings.Contains(err.Error(), "superseded") {
-			c.breach("the old %s stops for another reason: %v", m.Name, err)
+			c.violation("the old %s stops for another reason: %v", m.Name, err)
 		}
 	})
 	replacement := memdisk.New(c.Random.Uint64())
@@ -43,23 +43,23 @@ func comeback(c *cluster, m *machine) func() {
 	if c.Chance(0.3) {
 		return wake
 	}
-	c.later(c.Between(500*ms, 3*s), func() { c.tempt(wake, m, peers[0], peers[1]) })
+	c.later(c.Between(500*ms, 3*s), func() { c.exposeToZombie(wake, m, peers[0], peers[1]) })
 	return func() {}
 }
 
-// tempt leaves a group's newest entries with the replacement and one peer, and takes both away. The old
-// process then wakes beside the member that lacks those entries, and no coordinator can warn it.
-func (c *cluster) tempt(wake func(), replacement, keeper, laggard *machine) {
+// exposeToZombie leaves a group's newest entries with the replacement and one peer, and takes both away. The old process then resumes
+// beside the member that lacks those entries, and no coordinator can warn it.
+func (c *cluster) exposeToZombie(wake func(), replacement, upToDate, lagging *machine) {
 	behind := c.Between(s, 2*s)
-	c.inflict(cutOff, laggard, behind)
+	c.inject(cutOff, lagging, behind)
 	c.later(behind, func() {
 		alone := c.Between(2*s, 6*s)
-		c.inflict(crash, keeper, alone)
-		c.inflict(crash, replacement, alone)
+		c.inject(crash, upToDate, alone)
+		c.inject(crash, replacement, alone)
 		for _, coordinator := range c.all(view.Coordinator) {
 			c.later(alone, c.Impair(sim.Across(replacement.Name, coordinator.Name), sim.Conditions{Cut: true}))
 		}
-		c.tell("the old process of %s wakes", replacement.Name)
+		c.logf("the old process of %s wakes", replacement.Name)
 		wake()
 	})
 }

@@ -24,26 +24,26 @@ const (
 	// Standing queries are spread over subscriptions, and those over the gateways, as they would be among users.
 	queriesPerSubscription = 320
 
-	// lastCall is how long after a window's end anything about it is waited for. It is far beyond a query's patience.
-	lastCall = 30 * time.Second
+	// answerTimeout is how long after a window's end its answer is waited for. It is far beyond a query's patience.
+	answerTimeout = 30 * time.Second
 
-	// persistence is how long a call of the API is repeated for, while no gateway or coordinator can serve it.
-	persistence = 30 * time.Second
+	// retryTimeout is how long an API call is retried while no gateway or coordinator can serve it.
+	retryTimeout = 30 * time.Second
 )
 
-// An audience is the people who ask one part's queries and wait for the answers.
-type audience struct {
+// A queryLoad registers one part's queries and subscribes to their answers.
+type queryLoad struct {
 	profile Profile
 	model   *traffic.Model
 	clients []*client.Client // each starts with another gateway
 	score   *score
-	queries []*followed
+	queries []*trackedQuery
 
 	listening sync.WaitGroup
 }
 
-func newAudience(p Profile, part Part, m *traffic.Model, options client.Options) (*audience, error) {
-	a := &audience{profile: p, model: m, score: newScore(p)}
+func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options) (*queryLoad, error) {
+	a := &queryLoad{profile: p, model: m, score: newScore(p)}
 	for i := range options.API {
 		rotated, first := options, (i+part.Index)%len(options.API)
 		rotated.API = slices.Concat(options.API[first:], options.API[:first])
@@ -53,17 +53,17 @@ func newAudience(p Profile, part Part, m *traffic.Model, options client.Options)
 		}
 		a.clients = append(a.clients, c)
 	}
-	for i, s := range p.stays() {
+	for i, s := range p.lifetimes() {
 		if i%part.Count == part.Index {
-			a.queries = append(a.queries, &followed{stay: s, answered: make(chan struct{}), finished: make(chan struct{})})
+			a.queries = append(a.queries, &trackedQuery{lifetime: s, answered: make(chan struct{}), finished: make(chan struct{})})
 		}
 	}
 	return a, nil
 }
 
-// gather registers the queries that are there from the start, and subscribes to them until ctx ends.
-func (a *audience) gather(ctx context.Context, callsAtOnce int) error {
-	standing := slices.DeleteFunc(slices.Clone(a.queries), func(f *followed) bool { return f.newcomer })
+// registerInitial registers the queries that are there from the start, and subscribes to them until ctx ends.
+func (a *queryLoad) registerInitial(ctx context.Context, callsAtOnce int) error {
+	standing := slices.DeleteFunc(slices.Clone(a.queries), func(f *trackedQuery) bool { return f.isNew })
 	asking, failed := errgroup.WithContext(ctx)
 	asking.SetLimit(callsAtOnce)
 	for i, f := range standing {
@@ -82,12 +82,12 @@ func (a *audience) gather(ctx context.Context, callsAtOnce int) error {
 	return nil
 }
 
-func (a *audience) client(i int) *client.Client { return a.clients[i%len(a.clients)] }
+func (a *queryLoad) client(i int) *client.Client { return a.clients[i%len(a.clients)] }
 
 // awaitAnswers waits until every standing query that refreshes each second has had a complete answer.
-func (a *audience) awaitAnswers(ctx context.Context) error {
+func (a *queryLoad) awaitAnswers(ctx context.Context) error {
 	for _, f := range a.queries {
-		if f.newcomer || f.Asked.RefreshS > 1 {
+		if f.isNew || f.Asked.RefreshS > 1 {
 			continue
 		}
 		select {
@@ -100,11 +100,11 @@ func (a *audience) awaitAnswers(ctx context.Context) error {
 }
 
 // ask registers a query.
-func (a *audience) ask(ctx context.Context, c *client.Client, f *followed) error {
+func (a *queryLoad) ask(ctx context.Context, c *client.Client, f *trackedQuery) error {
 	q := a.profile.query(a.model, f.number)
 	asked, began := q.Request(), time.Now()
 	var ack api.Registered
-	err := persist(ctx, func() (err error) {
+	err := retry(ctx, func() (err error) {
 		ack, err = c.PutQuery(ctx, q.ID, asked)
 		return err
 	})
@@ -118,7 +118,7 @@ func (a *audience) ask(ctx context.Context, c *client.Client, f *followed) error
 	return err
 }
 
-func (a *audience) touchesSurge(area *audit.Area) bool {
+func (a *queryLoad) touchesSurge(area *audit.Area) bool {
 	for _, cell := range a.model.SurgeCells() {
 		if box := a.model.City.Grid.Bounds(cell); area.Touches(box.Min, box.Max) {
 			return true
@@ -127,15 +127,15 @@ func (a *audience) touchesSurge(area *audit.Area) bool {
 	return false
 }
 
-// subscribe follows some queries from their first windows, in the background.
-func (a *audience) subscribe(ctx context.Context, c *client.Client, queries []*followed) error {
+// subscribe receives some queries' answers from their first windows, in the background.
+func (a *queryLoad) subscribe(ctx context.Context, c *client.Client, queries []*trackedQuery) error {
 	options := client.WatchOptions{AfterMS: queries[0].FirstEndMS - 1, Moved: func(string, error) { a.score.moved(queries) }}
-	byID := map[string]*followed{}
+	byID := map[string]*trackedQuery{}
 	for _, f := range queries {
 		byID[f.ID], options.Queries, options.AfterMS = f, append(options.Queries, f.ID), min(options.AfterMS, f.FirstEndMS-1)
 	}
 	var answers *client.Subscription
-	err := persist(ctx, func() (err error) {
+	err := retry(ctx, func() (err error) {
 		answers, err = c.Watch(ctx, options)
 		return err
 	})
@@ -158,35 +158,35 @@ func (a *audience) subscribe(ctx context.Context, c *client.Client, queries []*f
 	return nil
 }
 
-// attend makes queries come and go on time, and returns when every window that is due has come or been waited for.
-func (a *audience) attend(ctx context.Context, start reading.Second) {
+// runChurn adds and deletes queries on schedule, and returns when every window that is due has arrived or timed out.
+func (a *queryLoad) runChurn(ctx context.Context, start reading.Second) {
 	a.score.begin(start, a.queries)
-	var attending sync.WaitGroup
+	var churning sync.WaitGroup
 	for i, f := range a.queries {
-		attending.Go(func() { a.attendTo(ctx, a.client(i), f, start) })
+		churning.Go(func() { a.runQuery(ctx, a.client(i), f, start) })
 	}
-	attending.Wait()
+	churning.Wait()
 }
 
-func (a *audience) attendTo(ctx context.Context, c *client.Client, f *followed, start reading.Second) {
+func (a *queryLoad) runQuery(ctx context.Context, c *client.Client, f *trackedQuery, start reading.Second) {
 	at := func(second int) time.Time { return time.UnixMilli((start + reading.Second(second)).Millis()) }
-	if f.newcomer {
-		// Newcomers arrive at all phases of a second, since the wait for a first answer depends on that.
+	if f.isNew {
+		// New queries arrive at all phases of a second, since the wait for a first answer depends on that.
 		if !load.SleepUntil(ctx, at(f.comes).Add(time.Duration(f.number*382%1000)*time.Millisecond)) {
 			return
 		}
 		err := a.ask(ctx, c, f)
 		if err == nil {
-			err = a.subscribe(ctx, c, []*followed{f})
+			err = a.subscribe(ctx, c, []*trackedQuery{f})
 		}
 		if err != nil {
-			a.score.turnedAway(err)
+			a.score.failedToAdd(err)
 			return
 		}
 	}
 	select {
 	case <-f.finished:
-	case <-time.After(time.Until(at(f.goes).Add(lastCall))):
+	case <-time.After(time.Until(at(f.goes).Add(answerTimeout))):
 	case <-ctx.Done():
 		return
 	}
@@ -197,8 +197,8 @@ func (a *audience) attendTo(ctx context.Context, c *client.Client, f *followed, 
 	}
 }
 
-func (a *audience) remove(ctx context.Context, c *client.Client, f *followed) {
-	err := persist(ctx, func() error {
+func (a *queryLoad) remove(ctx context.Context, c *client.Client, f *trackedQuery) {
+	err := retry(ctx, func() error {
 		if err := c.DeleteQuery(ctx, f.ID); client.StatusOf(err) != http.StatusNotFound {
 			return err
 		}
@@ -209,12 +209,12 @@ func (a *audience) remove(ctx context.Context, c *client.Client, f *followed) {
 	}
 }
 
-// disperse deletes the queries that are left, so that the cluster can be used again.
-func (a *audience) disperse(ctx context.Context, callsAtOnce int) {
+// deleteAll deletes the queries that are left, so that the cluster can be used again.
+func (a *queryLoad) deleteAll(ctx context.Context, callsAtOnce int) {
 	var removing errgroup.Group
 	removing.SetLimit(callsAtOnce)
 	for i, f := range a.queries {
-		if f.Follower != nil && f.goes == a.profile.Seconds {
+		if f.StreamChecker != nil && f.goes == a.profile.Seconds {
 			removing.Go(func() error {
 				a.remove(ctx, a.client(i), f)
 				return nil
@@ -224,9 +224,9 @@ func (a *audience) disperse(ctx context.Context, callsAtOnce int) {
 	removing.Wait()
 }
 
-// persist repeats a call until it succeeds or is refused for good.
-func persist(ctx context.Context, call func() error) error {
-	for giveUp := time.Now().Add(persistence); ; {
+// retry repeats a call until it succeeds or is permanently refused.
+func retry(ctx context.Context, call func() error) error {
+	for giveUp := time.Now().Add(retryTimeout); ; {
 		err := call()
 		refused := client.StatusOf(err)/100 == 4 && client.StatusOf(err) != http.StatusTooManyRequests
 		if err == nil || refused || time.Now().After(giveUp) {

@@ -17,10 +17,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A story is what happened in one seed, for whoever has to find out why it failed.
-type story struct {
+// An eventLog is what happened in one seed, for whoever has to find out why it failed.
+type eventLog struct {
 	lines    []string
-	breached string
+	violated string
 	tally    tally
 }
 
@@ -35,35 +35,35 @@ func (t tally) String() string {
 	return text.String()
 }
 
-func (c *cluster) tell(format string, args ...any) {
-	if c.breached == "" {
+func (c *cluster) logf(format string, args ...any) {
+	if c.violated == "" {
 		c.lines = append(c.lines, fmt.Sprintf("%8.3f  ", c.Elapsed().Seconds())+fmt.Sprintf(format, args...))
 	}
 }
 
-// breach notes a broken promise. The first ends the story, and the rest of the seed is hurried through.
-func (c *cluster) breach(format string, args ...any) {
-	c.tell("BREACH "+format, args...)
-	c.breached = cmp.Or(c.breached, fmt.Sprintf(format, args...))
+// violation records a broken guarantee. The first one ends the event log, and the rest of the seed is cut short.
+func (c *cluster) violation(format string, args ...any) {
+	c.logf("VIOLATION "+format, args...)
+	c.violated = cmp.Or(c.violated, fmt.Sprintf(format, args...))
 }
 
-// at is a time in Unix milliseconds as the story gives it.
-func at(millis int64) float64 { return float64(millis-sim.Dawn.Millis()) / 1000 }
+// at is a time in Unix milliseconds as the event log gives it.
+func at(millis int64) float64 { return float64(millis-sim.StartTime.Millis()) / 1000 }
 
-// logOf returns a node's log. The coordinators' decisions are part of any story, and the rest of a verbose one.
-func (c *cluster) logOf(m *machine) *slog.Logger { return slog.New(logbook{cluster: c, machine: m}) }
+// logOf returns a node's logger. The coordinators' decisions always go to the event log, and other nodes' lines only with -logs.
+func (c *cluster) logOf(m *machine) *slog.Logger { return slog.New(logHandler{cluster: c, machine: m}) }
 
-type logbook struct {
+type logHandler struct {
 	cluster *cluster
 	machine *machine
 	attrs   []slog.Attr
 }
 
-func (l logbook) Enabled(_ context.Context, level slog.Level) bool {
+func (l logHandler) Enabled(_ context.Context, level slog.Level) bool {
 	return *verbose || level >= slog.LevelError || l.machine.self.Role == view.Coordinator
 }
 
-func (l logbook) Handle(_ context.Context, r slog.Record) error {
+func (l logHandler) Handle(_ context.Context, r slog.Record) error {
 	r = r.Clone()
 	r.AddAttrs(l.attrs...)
 	line := l.machine.Name + ": " + r.Message
@@ -72,9 +72,9 @@ func (l logbook) Handle(_ context.Context, r slog.Record) error {
 	}
 	switch {
 	case r.Level >= slog.LevelError && l.machine.self.Role != view.Station && !(r.Message == lossReport && l.cluster.disksLost):
-		l.cluster.breach("%s", line)
+		l.cluster.violation("%s", line)
 	case r.Message != "leading" || l.machine.self.Role != view.Coordinator:
-		l.cluster.tell("    %s", line)
+		l.cluster.logf("    %s", line)
 	}
 	if l.machine.self.Role == view.Coordinator {
 		l.cluster.tally["coordinator: "+r.Message]++
@@ -82,19 +82,19 @@ func (l logbook) Handle(_ context.Context, r slog.Record) error {
 	return nil
 }
 
-func (l logbook) WithAttrs(attrs []slog.Attr) slog.Handler {
+func (l logHandler) WithAttrs(attrs []slog.Attr) slog.Handler {
 	l.attrs = slices.Concat(l.attrs, attrs)
 	return l
 }
 
-func (l logbook) WithGroup(string) slog.Handler { return l }
+func (l logHandler) WithGroup(string) slog.Handler { return l }
 
 func describePlan(plan map[grid.Cell]view.CellPlan) string {
 	var cells []string
 	for _, cell := range slices.Sorted(maps.Keys(plan)) {
 		text := fmt.Sprint("cell ", cell)
-		for _, loan := range plan[cell].Transfers {
-			text += fmt.Sprintf(" %.2f to %d", loan.Slots.Fraction(), loan.To)
+		for _, transfer := range plan[cell].Transfers {
+			text += fmt.Sprintf(" %.2f to %d", transfer.Slots.Fraction(), transfer.To)
 		}
 		if plan[cell].ErrorBudget > 0 {
 			text += " thinned"

@@ -1,0 +1,275 @@
+package sim_test
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// An observer sees every message on the network, which no client can. That tells which incomplete answers the faults justify.
+type observer struct {
+	view              view.View                      // the newest that any gateway was sent
+	destinations      map[grid.Cell][]city.StationID // that any plan has named
+	regrouped         map[city.StationID]bool        // its members have changed
+	epochs            map[city.StationID]uint32      // the newest of each group
+	ledAt             map[control.GroupRef]time.Duration
+	voters            map[control.GroupRef][]city.StationID
+	shares            map[cellSecond][]frame.Share
+	unobserved        map[shareSecond]bool
+	speculativeFrames map[uint64][]byte
+	completeFrom      reading.Second // earlier seconds may have been lost with a group
+	replacedAt        reading.Second // the newest first second of a successor
+	// Lost groups that had transferred slots out. Their next epochs begin only when the destinations can be reached.
+	lostSources map[city.StationID]bool
+
+	mayBeIncomplete func(*query) bool // whether a query's answers may be incomplete; nil allows it for all
+	promptWithin    time.Duration     // of their grace
+	promptFrom      int64             // unless 0, windows that end from then on must be answered in time
+	dueThrough      reading.Second
+
+	offline                   []city.StationID // groups that had no majority
+	offlineFrom, offlineUntil int64
+	faultFree                 []span // in which no fault may cost a reading
+
+	graces
+
+	symptomAt   time.Duration
+	lastSymptom func() string
+}
+
+type cellSecond struct {
+	cell   grid.Cell
+	second reading.Second
+}
+
+type shareSecond struct {
+	cellSecond
+	slots reading.Slots
+}
+
+func newObserver() observer {
+	return observer{
+		destinations: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
+		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{}, speculativeFrames: map[uint64][]byte{},
+		unobserved: map[shareSecond]bool{}, epochs: map[city.StationID]uint32{},
+		regrouped: map[city.StationID]bool{}, lostSources: map[city.StationID]bool{},
+		graces: newGraces(),
+	}
+}
+
+func (c *cluster) observe(from, to string, m wire.Message) {
+	if i := slices.IndexFunc(c.triggers, func(strikes func(_, _ string, _ wire.Message) bool) bool { return strikes(from, to, m) }); i >= 0 {
+		c.triggers = slices.Delete(c.triggers, i, i+1)
+	}
+	if *messages {
+		c.logf("            %s to %s: %s", from, to, describe(m))
+	}
+	switch m := m.(type) {
+	case *wire.ViewUpdate:
+		if m.Update != nil {
+			c.observeUpdate(*m.Update, c.machine(to).self.Role)
+		}
+	case *wire.Heartbeat:
+		if m.Station != nil {
+			c.observeLoad(m.Station)
+		}
+	case *wire.Delivery:
+		c.observeFrames(from, m.Frame)
+		c.tally["thinned deliveries"] += min(1, len(m.Thinned))
+	case *wire.SpeculativeFrame:
+		c.speculativeFrames[m.Sum()] = m.Frame
+		c.tally["thinned speculative frames"] += min(1, len(m.Thinned))
+	case *wire.ConfirmFrame:
+		if speculative, arrived := c.speculativeFrames[m.Sum]; arrived {
+			c.observeFrames(from, speculative)
+			c.tally["confirmed speculative frames"]++
+		}
+	case *wire.FetchReply:
+		c.observeFrames(from, m.Frames...)
+		c.tally["extracts"] += len(m.Extracts)
+	case *wire.Forward:
+		c.observeForward(from, to, m)
+	case *wire.Raft:
+		c.observeRaft(from, to, m)
+	case *wire.Acks:
+		c.observeAcks(from, to, m)
+	case *wire.TransferReply:
+		c.tally["slot transfers"]++
+	case *wire.Panes:
+		c.tally["panes between territories"]++
+	case *wire.RepairReply:
+		c.tally["frames repaired"] += len(m.Frames)
+	}
+}
+
+func (c *cluster) observeUpdate(u view.Update, to view.Role) {
+	if u.Cluster != nil {
+		c.bootstrappedAt = u.Cluster.First
+	}
+	for cell, plan := range u.Plan.Put {
+		for _, transfer := range plan.Transfers {
+			if !slices.Contains(c.destinations[cell], transfer.To) {
+				c.destinations[cell] = append(c.destinations[cell], transfer.To)
+			}
+		}
+	}
+	for id, g := range u.Groups.Put {
+		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.InitialMembers)
+		if g.Epoch > c.epochs[id] {
+			c.epochs[id] = g.Epoch
+			c.completeFrom, c.replacedAt = max(c.completeFrom, g.First), max(c.replacedAt, g.First)
+			if slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.destinations[cell] != nil }) {
+				c.lostSources[id] = true
+			}
+		}
+	}
+	if to != view.Station && u.Since <= c.view.Revision && u.Revision > c.view.Revision {
+		must(c.view.Apply(&u))
+		if len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
+			c.logf("    the plan: %s", describePlan(c.view.Plan))
+		}
+	}
+}
+
+// lostWithGroup reports whether replacing a group can have lost a reading's status. The wait for transfer destinations affects only
+// the source's own cells.
+func (c *cluster) lostWithGroup(r reading.Reading) bool {
+	cell, _, _ := c.city.Grid.Locate(r.Position)
+	return r.Second() < c.replacedAt || r.Second() < c.completeFrom && c.lostSources[c.city.Home(cell)]
+}
+
+func (c *cluster) observeLoad(load *wire.StationLoad) {
+	for _, g := range load.Groups {
+		if ref := (control.GroupRef{Group: g.Group, Epoch: g.Epoch}); g.Leading {
+			c.ledAt[ref], c.voters[ref] = c.Elapsed(), g.Members
+		}
+	}
+}
+
+// observeFrames checks that no two stations ever send different data for one slot in one second.
+func (c *cluster) observeFrames(from string, frames ...[]byte) {
+	for _, encoded := range frames {
+		f, err := frame.Decode(encoded)
+		must(err)
+		if early := (f.Second + 1).Millis() + int64(c.city.GraceMS) - c.Millis(); early > 10 {
+			c.violation("%s has sealed second %.0f of group %d, %d ms early", from, at(f.Second.Millis()), f.Group, early)
+		}
+		for _, share := range f.Shares {
+			where := cellSecond{share.Cell, f.Second}
+			which := shareSecond{where, share.Slots}
+			if was, heard := c.unobserved[which]; heard && was != f.Unobserved {
+				c.violation("%s disagrees on whether cell %d was observed in second %.0f", from, share.Cell, at(f.Second.Millis()))
+			}
+			c.unobserved[which] = f.Unobserved
+			switch i := slices.IndexFunc(c.shares[where], func(old frame.Share) bool { return old.Slots&share.Slots != 0 }); {
+			case i < 0:
+				c.shares[where] = append(c.shares[where], frame.Share{Slots: share.Slots, Speeds: slices.Clone(share.Speeds)})
+			case c.shares[where][i].Slots != share.Slots || !slices.Equal(c.shares[where][i].Speeds, share.Speeds):
+				c.violation("%s gives different data for cell %d in second %.0f, for group %d", from, share.Cell, at(f.Second.Millis()), f.Group)
+			}
+		}
+	}
+}
+
+// A footprint is how a query's area falls on the cells, found by trying points.
+type footprint struct {
+	parts map[grid.Cell]float64 // which add up to 1
+	near  []grid.Cell           // all that its box touches
+}
+
+// footprintError is how far off the sum of some parts can be.
+const footprintError = 0.06
+
+func (c *cluster) footprintOf(q *query) *footprint {
+	if q.footprint != nil {
+		return q.footprint
+	}
+	shape, err := audit.NewArea(q.asked.Area)
+	must(err)
+	box := area.Bounds(q.row.Area).Degrees()
+	low, _ := grid.PointAt(max(box[0], west), max(box[1], south))
+	high, _ := grid.PointAt(min(box[2], west+side), min(box[3], south+side))
+	const steps = 60
+	counts, total := map[grid.Cell]int{}, 0
+	for i := range int32(steps * steps) {
+		p := grid.Point{X: low.X + (high.X-low.X)*(2*(i%steps)+1)/(2*steps), Y: low.Y + (high.Y-low.Y)*(2*(i/steps)+1)/(2*steps)}
+		if shape.Contains(p) {
+			cell, _, _ := c.city.Grid.Locate(p)
+			counts[cell]++
+			total++
+		}
+	}
+	q.footprint = &footprint{parts: map[grid.Cell]float64{}}
+	for cell := range grid.Cell(c.city.Grid.Cells()) {
+		if b := c.city.Grid.Bounds(cell); b.Min.X <= high.X+1 && low.X <= b.Max.X+1 && b.Min.Y <= high.Y+1 && low.Y <= b.Max.Y+1 {
+			q.footprint.near, q.footprint.parts[cell] = append(q.footprint.near, cell), float64(counts[cell])/float64(max(1, total))
+		}
+	}
+	return q.footprint
+}
+
+// fractionOf returns how much of a footprint some groups can have owned, and whether they can have owned any.
+func (c *cluster) fractionOf(g *footprint, groups ...city.StationID) (part float64, any bool) {
+	for _, cell := range g.near {
+		if slices.ContainsFunc(groups, func(id city.StationID) bool {
+			return id == c.city.Home(cell) || slices.Contains(c.destinations[cell], id)
+		}) {
+			part, any = part+g.parts[cell], true
+		}
+	}
+	return part, any
+}
+
+// checkIncomplete says what is wrong with the coverage and the missing stations that an incomplete answer states.
+func (c *cluster) checkIncomplete(q *query, a *api.Answer) string {
+	g := c.footprintOf(q)
+	var missing []city.StationID
+	for _, id := range a.Missing {
+		missing = append(missing, city.StationID(id))
+		if _, needed := c.fractionOf(g, city.StationID(id)); !needed {
+			return fmt.Sprintf("but does not need station %d", id)
+		}
+	}
+	absent, _ := c.fractionOf(g, missing...)
+	if len(missing) == 0 || 1-a.Covered > absent+footprintError {
+		return fmt.Sprintf("but those have only %.3f of it", absent)
+	}
+	if c.offline == nil || c.mayBeIncomplete == nil {
+		return ""
+	}
+	if slices.ContainsFunc(missing, func(id city.StationID) bool { return !slices.Contains(c.offline, id) }) {
+		return fmt.Sprintf("but only %v have no majority", c.offline)
+	}
+	if absent, _ := c.fractionOf(g, c.offline...); a.StartMS > c.offlineFrom && c.Millis() < c.offlineUntil && math.Abs(1-a.Covered-absent) > footprintError {
+		return fmt.Sprintf("but the lost stations have %.3f of it", absent)
+	}
+	return ""
+}
+
+// expectOutage requires complete data from all groups but those that some stations' loss leaves without a majority.
+func (c *cluster) expectOutage(lost []city.StationID) {
+	for id, g := range c.view.Groups {
+		if !slices.ContainsFunc(lost, func(m city.StationID) bool { return !slices.Contains(g.Members, m) }) {
+			c.offline = append(c.offline, id)
+		}
+	}
+	slices.Sort(c.offline)
+	c.offlineFrom, c.offlineUntil = c.Millis(), math.MaxInt64
+	c.promptFrom, c.promptWithin = c.Millis(), 1500*ms
+	c.mayBeIncomplete = func(q *query) bool {
+		_, needs := c.fractionOf(c.footprintOf(q), c.offline...)
+		return needs
+	}
+}
