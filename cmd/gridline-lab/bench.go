@@ -45,7 +45,9 @@ func (f *cityFlags) city() (*city.City, error) {
 	}
 	f.Seed = cmp.Or(f.Seed, 1+rand.Uint64N(1e9))
 	file := traffic.NewCity(f.Stations, f.Seed)
-	file.CommitMS, file.GraceMS, file.RetentionS = f.CommitMS, f.GraceMS, int(f.Retention)
+	file.CommitMS = f.CommitMS
+	file.GraceMS = f.GraceMS
+	file.RetentionS = int(f.Retention)
 	return city.New(file)
 }
 
@@ -67,7 +69,11 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 		return p, err
 	}
 	p.Rate = cmp.Or(f.Rate, p.Rate/p.Stations*stations)
-	p.Seed, p.Stations, p.Queries, p.Seconds, p.Churn = seed, stations, cmp.Or(f.Queries, p.Queries), f.Seconds, f.Churn
+	p.Seed = seed
+	p.Stations = stations
+	p.Queries = cmp.Or(f.Queries, p.Queries)
+	p.Seconds = f.Seconds
+	p.Churn = f.Churn
 	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
 	if f.Checks != nil {
 		p.Checks = *f.Checks
@@ -180,7 +186,8 @@ type benchPartCommand struct {
 }
 
 func (c *benchPartCommand) Run(ctx context.Context) (err error) {
-	runner, began := &bench.Runner{Progress: os.Stdout}, time.Now()
+	runner := &bench.Runner{Progress: os.Stdout}
+	began := time.Now()
 	if err := c.configure(ctx, runner); err != nil {
 		return err
 	}

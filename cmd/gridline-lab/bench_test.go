@@ -43,21 +43,22 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 
 func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 	t.Parallel()
-	testCluster, records := harness.Up(t, ""), t.TempDir()
+	tc := harness.Up(t, "")
+	records := t.TempDir()
 	part := fmt.Sprintf("bench part --profile stadium --checks 0 %s --rate 400", briefLoad)
 	var parts []*harness.Program
 	for i := range 2 {
-		parts = append(parts, harness.Launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(testCluster.API, ","), testCluster.Token, records, i)))
+		parts = append(parts, harness.Launch(t, fmt.Sprintf("%s --part %d/2 --api %s --token=%s --out %s/%d", part, i, strings.Join(tc.API, ","), tc.Token, records, i)))
 	}
-	for _, p := range append(parts, harness.Launch(t, fmt.Sprintf("%s --dir %s --out %s/nodes", part, testCluster.Dir, records))) {
+	for _, p := range append(parts, harness.Launch(t, fmt.Sprintf("%s --dir %s --out %s/nodes", part, tc.Dir, records))) {
 		p.MustSucceed(t)
 	}
 	var report bench.Report
-	harness.Launch(t, fmt.Sprintf("bench combine --json --city %s %s/0 %[2]s/1 %[2]s/nodes", testCluster.CityFile, records)).LastLine(t, &report)
+	harness.Launch(t, fmt.Sprintf("bench combine --json --city %s %s/0 %[2]s/1 %[2]s/nodes", tc.CityFile, records)).LastLine(t, &report)
 	if checkReport(t, &report); report.Parts != 2 || report.Outcomes.Readings <= 2000 {
 		t.Errorf("%d parts sent %d readings, with a surge", report.Parts, report.Outcomes.Readings)
 	}
-	short := harness.Launch(t, fmt.Sprintf("bench combine --city %s %s/0", testCluster.CityFile, records))
+	short := harness.Launch(t, fmt.Sprintf("bench combine --city %s %s/0", tc.CityFile, records))
 	if <-short.Ended; short.ProcessState.Success() || !strings.Contains(short.Errors.String(), "missing") {
 		t.Error("a report was made without one part's record")
 	}

@@ -46,7 +46,8 @@ type accessTest struct {
 
 func newAccessTest(t *testing.T, flags string) *accessTest {
 	v := &accessTest{Launcher: harness.Up(t, "--mqtt "+flags), only: map[string]string{}, without: map[string]string{}}
-	v.Options, v.root = v.ClientOptions(), v.Connect(t)
+	v.Options = v.ClientOptions()
+	v.root = v.Connect(t)
 	v.web = &http.Client{Transport: &http.Transport{TLSClientConfig: v.TLS, DisableKeepAlives: true}}
 	for i, right := range allRights {
 		v.only[right] = v.newToken(t, "only-"+right, right)
@@ -122,9 +123,11 @@ func (v *accessTest) tryEveryRoute(t *testing.T) {
 func (v *accessTest) tryRoute(t *testing.T, n cluster.Node, route access.Route) {
 	var tries sync.WaitGroup
 	defer tries.Wait()
-	methods, path := []string{"GET", "POST", "PUT", "DELETE"}, route.Pattern
+	methods := []string{"GET", "POST", "PUT", "DELETE"}
+	path := route.Pattern
 	if method, rest, found := strings.Cut(route.Pattern, " "); found {
-		methods, path = []string{method}, rest
+		methods = []string{method}
+		path = rest
 	}
 	url := n.HTTP + regexp.MustCompile(`\{\w+\}`).ReplaceAllString(strings.TrimSuffix(path, "{$}"), "99") + "?seconds=1"
 	for _, method := range methods {

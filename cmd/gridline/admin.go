@@ -26,9 +26,13 @@ func (c *drainCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	act, state, next := apiClient.Drain, "draining", `"gridline status" says when it is drained.`
+	act := apiClient.Drain
+	state := "draining"
+	next := `"gridline status" says when it is drained.`
 	if c.Undo {
-		act, state, next = apiClient.Undrain, "working", ""
+		act = apiClient.Undrain
+		state = "working"
+		next = ""
 	}
 	if err := act(ctx, c.Node); err != nil {
 		return err
@@ -37,7 +41,8 @@ func (c *drainCommand) Run(ctx context.Context) error {
 		if err := c.awaitDrained(ctx, apiClient); err != nil {
 			return err
 		}
-		state, next = "drained", "It can be stopped, and then forgotten: gridline forget "+c.Node
+		state = "drained"
+		next = "It can be stopped, and then forgotten: gridline forget " + c.Node
 	}
 	return c.say(map[string]string{"node": c.Node, "state": state}, "%s is %s. %s", c.Node, state, next)
 }

@@ -54,9 +54,11 @@ func (c *alertAddCommand) Run(ctx context.Context) error {
 }
 
 func (f unitFlag) condition(r api.Rule) string {
-	side, threshold := "below", r.BelowMPS
+	side := "below"
+	threshold := r.BelowMPS
 	if threshold == nil {
-		side, threshold = "above", r.AboveMPS
+		side = "above"
+		threshold = r.AboveMPS
 	}
 	return fmt.Sprintf("%s of %s is %s %s for %d s", percentileName(r.Quantile), r.Query, side, f.speed(*threshold), r.HoldS)
 }

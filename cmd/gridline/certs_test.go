@@ -74,19 +74,20 @@ func (v *accessTest) tryToJoin(t *testing.T) {
 		before, _ := counts()
 		greet(t, n, c.security, c.name)
 		harness.Await(t, c.who+" is refused", func() bool { now, _ := counts(); return now != before })
-		if _, heard := counts(); heard > 0 {
-			t.Fatalf("%s was heard with %s", c.name, c.who)
+		if _, accepted := counts(); accepted > 0 {
+			t.Fatalf("%s was accepted with %s", c.name, c.who)
 		}
 	}
 	greet(t, n, presenting(t, trust.Secrets(spare), "station-99"), "station-99")
-	if _, heard := counts(); heard == 0 {
-		t.Error("a node with its own certificate was not heard")
+	if _, accepted := counts(); accepted == 0 {
+		t.Error("a node with its own certificate was not accepted")
 	}
 }
 
 func (v *accessTest) tryCoordinators(t *testing.T) {
 	n := nodesOf(v.Launcher, view.Coordinator)[0]
-	etcd, others := flagOf(n, "--etcd-listen"), foreign(t)
+	etcd := flagOf(n, "--etcd-listen")
+	others := foreign(t)
 	for _, c := range []struct {
 		who           string
 		security      *tls.Config
@@ -115,10 +116,12 @@ func (v *accessTest) tryCoordinators(t *testing.T) {
 func TestNothingListensBeyondLoopbackUnprotectedUnlessToldTo(t *testing.T) {
 	dir := t.TempDir()
 	harness.Launch(t, "certs node station-0 --host 127.0.0.1 --authority "+dir+" --out "+dir).MustSucceed(t)
-	secrets, city := trust.Secrets(dir), harness.WriteCity(t, harness.SmallCity())
+	secrets := trust.Secrets(dir)
+	city := harness.WriteCity(t, harness.SmallCity())
 	own := secrets.Of("station-0")
 	node := " --dir " + t.TempDir() + " --coordinators coordinator-0=127.0.0.1:1 "
-	station, coordinator := "station --id 0"+node, "coordinator --name coordinator-0 --city "+city+node
+	station := "station --id 0" + node
+	coordinator := "coordinator --name coordinator-0 --city " + city + node
 	for _, commandLine := range []string{
 		station + "--listen 0.0.0.0:0",
 		station + "--http :0",
@@ -144,7 +147,9 @@ func TestNothingListensBeyondLoopbackUnprotectedUnlessToldTo(t *testing.T) {
 
 func TestACoordinatorLeadsThroughAnOutsideEtcdOverMutualTLS(t *testing.T) {
 	t.Parallel()
-	city, etcd, clients := harness.WriteCity(t, harness.SmallCity()), "https://"+harness.FreeAddress(t), harness.FreeAddress(t)
+	city := harness.WriteCity(t, harness.SmallCity())
+	etcd := "https://" + harness.FreeAddress(t)
+	clients := harness.FreeAddress(t)
 	coordinator := func(secrets trust.Secrets, flags string) {
 		own := secrets.Of("coordinator-1")
 		harness.Launch(t, "coordinator --name coordinator-1 --coordinators coordinator-1=127.0.0.1:1 --city "+city+" --dir "+t.TempDir()+

@@ -24,7 +24,7 @@ type demoCommand struct {
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
-	testCluster, err := demo.NewTown()
+	town, err := demo.NewTown()
 	if err != nil {
 		return err
 	}
@@ -40,7 +40,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	defer os.RemoveAll(filepath.Dir(socket.Addr().String()))
 
 	running, err := startCluster(ctx, cluster.Config{
-		City: testCluster.City, Dir: folder.Path, APIPort: defaultAPIPort, MQTT: true,
+		City: town.City, Dir: folder.Path, APIPort: defaultAPIPort, MQTT: true,
 		Args: func(n cluster.Node) []string {
 			return map[view.Role][]string{
 				view.Station: {"--uplink-mbit", fmt.Sprint(demo.UplinkMbit)},
@@ -54,10 +54,10 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	}
 	defer running.Stop()
 	stadium := &load.Stadium{}
-	controls := &http.Server{Handler: demo.Controls(testCluster, stadium, running)}
+	controls := &http.Server{Handler: demo.Controls(town, stadium, running)}
 	go controls.Serve(socket)
 	defer controls.Close()
-	return unlessInterrupted(ctx, c.drive(ctx, testCluster, stadium, running))
+	return unlessInterrupted(ctx, c.drive(ctx, town, stadium, running))
 }
 
 // listenPrivately makes a socket that only this user can open. It is not in the demo's folder, since a socket's path must be short.
@@ -77,7 +77,7 @@ func unlessInterrupted(ctx context.Context, err error) error {
 }
 
 // drive registers the town's queries, and sends its traffic until ctx ends.
-func (c *demoCommand) drive(ctx context.Context, testCluster demo.Town, stadium *load.Stadium, running *cluster.Cluster) error {
+func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.Stadium, running *cluster.Cluster) error {
 	options, err := (&flags.Cluster{Dir: running.Dir()}).Options()
 	if err != nil {
 		return err
@@ -87,7 +87,7 @@ func (c *demoCommand) drive(ctx context.Context, testCluster demo.Town, stadium 
 		return err
 	}
 	defer apiClient.Close()
-	if err := testCluster.Ask(ctx, apiClient); err != nil {
+	if err := town.Ask(ctx, apiClient); err != nil {
 		return err
 	}
 	target, err := load.Discover(ctx, options)
@@ -103,7 +103,7 @@ func (c *demoCommand) drive(ctx context.Context, testCluster demo.Town, stadium 
 		return err
 	}
 	context.AfterFunc(ctx, sender.Close) // nobody needs the last acks
-	sender.Run(ctx, load.Load{Source: load.Synthetic(testCluster.Model, stadium.Surge), First: soon() - 1, End: load.Forever})
+	sender.Run(ctx, load.Load{Source: load.Synthetic(town.Model, stadium.Surge), First: soon() - 1, End: load.Forever})
 	return nil
 }
 
@@ -122,8 +122,9 @@ There you can draw an area, empty the stadium, or kill a station. Or, in another
 docs/tutorial.md goes on from here. Ctrl-C stops the demo and deletes its data.`
 
 func (c *demoCommand) welcome(running *cluster.Cluster) error {
-	serving, where := describeServing(running), ""
-	if usual, _ := filepath.Abs("gridline-data"); running.Dir() != usual {
+	serving := describeServing(running)
+	where := ""
+	if defaultDir, _ := filepath.Abs("gridline-data"); running.Dir() != defaultDir {
 		where = " --dir " + running.Dir()
 	}
 	token := running.Manifest().Token // which ends with the demo, so it may be printed anywhere

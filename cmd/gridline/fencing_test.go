@@ -24,48 +24,49 @@ func TestAStationThatWasGivenUpStopsWhenItComesBackAndNoReadingIsLost(t *testing
 // replaced process meet the third. All three logs are on these stations, so it is a leader as well as a follower.
 func comeBackAfterReplacement(t *testing.T, copyFolder bool) {
 	const upToDate, replaced, lagging = "station-0", "station-1", "station-2"
-	testCluster := harness.Start(t, harness.City(3), nil)
-	testCluster.Signal(replaced, syscall.SIGSTOP)
-	folder, address := t.TempDir(), harness.FreeAddress(t)
+	tc := harness.Start(t, harness.City(3), nil)
+	tc.Signal(replaced, syscall.SIGSTOP)
+	folder := t.TempDir()
+	address := harness.FreeAddress(t)
 	if copyFolder {
-		check(t, os.CopyFS(folder, os.DirFS(testCluster.Node(replaced).DataDir)))
+		check(t, os.CopyFS(folder, os.DirFS(tc.Node(replaced).DataDir)))
 	}
-	replacement, err := testCluster.Duplicate(replaced, map[string]string{"--dir": folder, "--http": address, "--listen": "127.0.0.1:0"})
+	replacement, err := tc.Duplicate(replaced, map[string]string{"--dir": folder, "--http": address, "--listen": "127.0.0.1:0"})
 	check(t, err)
 	t.Cleanup(func() { replacement.Kill(replaced) })
 	check(t, replacement.AwaitHealthy(t.Context(), replaced))
 
-	testCluster.Signal(lagging, syscall.SIGSTOP)
+	tc.Signal(lagging, syscall.SIGSTOP)
 	var saved []client.Reading
-	testCluster.Await("readings to be saved", func() bool {
-		saved = savedBy(t, testCluster, upToDate, readingsAtEveryStation(t, testCluster, 1000))
+	tc.Await("readings to be saved", func() bool {
+		saved = savedBy(t, tc, upToDate, readingsAtEveryStation(t, tc, 1000))
 		return len(saved) > 0
 	})
 
 	// Only its peers can tell the old process that it was replaced.
-	signalAll(testCluster, view.Coordinator, syscall.SIGSTOP)
-	testCluster.Kill(upToDate)
+	signalAll(tc, view.Coordinator, syscall.SIGSTOP)
+	tc.Kill(upToDate)
 	replacement.Kill(replaced)
-	testCluster.Signal(replaced, syscall.SIGCONT)
-	testCluster.Signal(lagging, syscall.SIGCONT)
+	tc.Signal(replaced, syscall.SIGCONT)
+	tc.Signal(lagging, syscall.SIGCONT)
 	resent := make(chan int, 1)
-	go func() { resent <- len(savedBy(t, testCluster, lagging, saved)) }()
-	testCluster.Await("the old process to stop", func() bool { return !testCluster.Running(replaced) || len(resent) > 0 })
-	if testCluster.Running(replaced) || !strings.Contains(testCluster.ExitReason(replaced), "superseded") {
+	go func() { resent <- len(savedBy(t, tc, lagging, saved)) }()
+	tc.Await("the old process to stop", func() bool { return !tc.Running(replaced) || len(resent) > 0 })
+	if tc.Running(replaced) || !strings.Contains(tc.ExitReason(replaced), "superseded") {
 		t.Error("the old process did not stop and say why")
 	}
 
-	signalAll(testCluster, view.Coordinator, syscall.SIGCONT)
-	check(t, testCluster.Restart(upToDate))
+	signalAll(tc, view.Coordinator, syscall.SIGCONT)
+	check(t, tc.Restart(upToDate))
 	check(t, replacement.Restart(replaced))
 	if again := <-resent; again != len(saved) {
 		t.Fatalf("of %d saved readings, %d are still saved when they are sent again", len(saved), again)
 	}
-	box := testCluster.Target.City.BBox
+	box := tc.Target.City.BBox
 	question := api.Question{Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1, EndMS: (saved[0].Second() + 1).Millis()}
 	var a api.Answer
-	testCluster.Await("a complete answer", func() bool {
-		a, _ = testCluster.Gateways.Ask(t.Context(), question)
+	tc.Await("a complete answer", func() bool {
+		a, _ = tc.Gateways.Ask(t.Context(), question)
 		return a.Status == api.OK || a.Status == api.Empty
 	})
 	if int(a.Count) != len(saved) {
@@ -83,7 +84,8 @@ func signalAll(b *harness.Cluster, role view.Role, signal syscall.Signal) {
 
 // readingsAtEveryStation are all of one second, which is a little ahead so that they outlast an election.
 func readingsAtEveryStation(t *testing.T, b *harness.Cluster, n int) (readings []client.Reading) {
-	at, stations := time.Now().Add(time.Second), b.Target.City.Stations
+	at := time.Now().Add(time.Second)
+	stations := b.Target.City.Stations
 	for i := range n {
 		near := stations[i%len(stations)]
 		r, err := client.NewReading(fmt.Sprint("bus-", i), at, near.Lon, near.Lat, 10)

@@ -76,7 +76,9 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	}
 	totals := sendWithProgress(ctx, sender, work)
 	summary.Outcomes.Merge(totals.Outcomes)
-	summary.Resent, summary.Ack, summary.SendLag = totals.Resent, totals.Acks.Summary(), totals.Lag.Summary()
+	summary.Resent = totals.Resent
+	summary.Ack = totals.Acks.Summary()
+	summary.SendLag = totals.Lag.Summary()
 	return errors.Join(finish(), totals.Err(), c.say(summary,
 		"%d readings: %d saved, %d late, %d early, %d invalid, %d unknown, %d expired, %d never sent.\nAcknowledged in %v (median) and %v (p99). Times count from %d.",
 		summary.Readings, summary.Saved, summary.Late, summary.Early, summary.Invalid, summary.Unknown, summary.Expired, summary.Unsent,
@@ -92,7 +94,8 @@ func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *
 	}
 	rate := cmp.Or(c.Rate, 1000*len(place.Stations))
 	summary.Seed = cmp.Or(c.Seed, 1+rand.Uint64N(1e9))
-	model, stadium := traffic.New(place, rate, summary.Seed), &load.Stadium{}
+	model := traffic.New(place, rate, summary.Seed)
+	stadium := &load.Stadium{}
 	work := load.Load{Source: load.Synthetic(model, stadium.Surge), First: soon(), End: load.Forever}
 	if c.Seconds > 0 {
 		work.End = work.First + reading.Second(c.Seconds)
@@ -125,7 +128,9 @@ func (c *loadCommand) replay(ctx context.Context, place *city.City, summary *loa
 		fmt.Fprintf(os.Stderr, "%d rows are invalid. In one, %s.\n", recording.Unusable, recording.Reason)
 	}
 	origin := cmp.Or(reading.SecondOf(c.OriginMS), soon()-recording.First)
-	summary.Readings, summary.Invalid, summary.OriginMS = uint64(recording.Unusable), uint64(recording.Unusable), origin.Millis()
+	summary.Readings = uint64(recording.Unusable)
+	summary.Invalid = uint64(recording.Unusable)
+	summary.OriginMS = origin.Millis()
 	fmt.Fprintf(os.Stderr, "Replaying %d rows over %d s, with offset 0 at %d.\n", recording.Rows, recording.End-recording.First, summary.OriginMS)
 	return recording.Replay(origin), ctx.Err()
 }

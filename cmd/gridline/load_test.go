@@ -13,10 +13,12 @@ import (
 
 func TestAReplayReportsEachRowsStatusAndIsCountedOnce(t *testing.T) {
 	t.Parallel()
-	testCluster, w := harness.Up(t, ""), &harness.Recorder{}
-	c := testCluster.Connect(t)
+	tc := harness.Up(t, "")
+	w := &harness.Recorder{}
+	c := tc.Connect(t)
 	w.Register(t, c, "all", api.Query{Area: api.Box(-4, 53, -3, 54), Quantiles: []float64{1}, WindowS: 600, RefreshS: 1})
-	file, unsaved := filepath.Join(t.TempDir(), "trips.csv"), filepath.Join(t.TempDir(), "unsaved.csv")
+	file := filepath.Join(t.TempDir(), "trips.csv")
+	unsaved := filepath.Join(t.TempDir(), "unsaved.csv")
 	check(t, os.WriteFile(file, []byte(strings.Join([]string{
 		"vehicle,t_ms,lon,lat,speed_mps,station,send_ms",
 		"bus-7,3000,-3.095,53.305,13.88,0,0", // held until its second begins, however slow the machine
@@ -28,7 +30,7 @@ func TestAReplayReportsEachRowsStatusAndIsCountedOnce(t *testing.T) {
 	}, "\n")), 0o600))
 
 	var summary loadSummary
-	harness.Launch(t, fmt.Sprintf("load --json --dir %s --replay %s --unsaved %s", testCluster.Dir, file, unsaved)).LastLine(t, &summary)
+	harness.Launch(t, fmt.Sprintf("load --json --dir %s --replay %s --unsaved %s", tc.Dir, file, unsaved)).LastLine(t, &summary)
 	if summary.Readings != 6 || summary.Saved != 3 || summary.Late != 1 || summary.Invalid != 2 {
 		t.Errorf("%+v", summary.Outcomes)
 	}

@@ -95,13 +95,14 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 	for name, oldCopies := range map[string]int{"emptied": 0, "put back from copies": city.GroupSize} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			d, copies := startDiskLossTest(t), t.TempDir()
+			d := startDiskLossTest(t)
+			copies := t.TempDir()
 			d.save()
 			for _, name := range d.members[:oldCopies] {
 				check(t, os.CopyFS(filepath.Join(copies, name), os.DirFS(d.Node(name).DataDir)))
 			}
 			lost := d.save()
-			d.AwaitStatus("the coordinators to hear of the seal", func(s api.Status) bool {
+			d.AwaitStatus("the coordinators to learn of the seal", func(s api.Status) bool {
 				return s.Groups[0].SealedMS > lost.Time
 			})
 
@@ -131,7 +132,8 @@ func TestReadingsLostWithAllOfAGroupsDisksAreIncompleteAndNewOnesAreSaved(t *tes
 
 func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 	t.Parallel()
-	d, found := startDiskLossTest(t), filepath.Join(t.TempDir(), "found")
+	d := startDiskLossTest(t)
+	found := filepath.Join(t.TempDir(), "found")
 	lost := d.save()
 	d.Await("the frame to be on disk", func() bool {
 		files, _ := filepath.Glob(filepath.Join(d.Node(d.members[0]).DataDir, "frames", "*"))
@@ -158,7 +160,8 @@ func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 
 func TestStationsStopRatherThanJoinCoordinatorsWhoseDisksWereAllEmptied(t *testing.T) {
 	t.Parallel()
-	d, coordinators := startDiskLossTest(t), []string{"coordinator-0", "coordinator-1", "coordinator-2"}
+	d := startDiskLossTest(t)
+	coordinators := []string{"coordinator-0", "coordinator-1", "coordinator-2"}
 	d.save()
 	for _, name := range coordinators {
 		d.Kill(name)

@@ -44,8 +44,11 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	config.Dir, config.APIPort, config.MQTT = c.Dir, defaultAPIPort, c.MQTT
-	config.Secrets, config.Insecure = trust.Secrets(c.Secrets), c.InsecureNetwork
+	config.Dir = c.Dir
+	config.APIPort = defaultAPIPort
+	config.MQTT = c.MQTT
+	config.Secrets = trust.Secrets(c.Secrets)
+	config.Insecure = c.InsecureNetwork
 	config.Args = func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) }
 	config.Waiting = func(node string, why error) { slog.Info("not ready yet", "node", node, "why", why) }
 	running, err := cluster.Launch(config)

@@ -34,7 +34,8 @@ func matches(pattern, text string) (found []string) {
 }
 
 func TestTheRunbookHasASectionForEachAlert(t *testing.T) {
-	alerts, sections := matches(`alert: (\w+)`, readText(t, rulesFile)), matches(`### (Gridline\w+)`, readText(t, "../../docs/runbook.md"))
+	alerts := matches(`alert: (\w+)`, readText(t, rulesFile))
+	sections := matches(`### (Gridline\w+)`, readText(t, "../../docs/runbook.md"))
 	if !slices.Equal(alerts, sections) {
 		t.Errorf("the alerts are\n%v\nand the sections\n%v", alerts, sections)
 	}

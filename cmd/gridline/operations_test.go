@@ -19,60 +19,62 @@ import (
 
 func TestARollingRestartOfEveryNodeMissesNoWindow(t *testing.T) {
 	t.Parallel()
-	testCluster := harness.StartUnderLoad(t)
-	for _, n := range testCluster.Nodes() {
-		testCluster.Terminate(n.Name)
-		testCluster.AwaitAnswers()
-		check(t, testCluster.Restart(n.Name))
-		check(t, testCluster.AwaitHealthy(t.Context(), n.Name))
+	tc := harness.StartUnderLoad(t)
+	for _, n := range tc.Nodes() {
+		tc.Terminate(n.Name)
+		tc.AwaitAnswers()
+		check(t, tc.Restart(n.Name))
+		check(t, tc.AwaitHealthy(t.Context(), n.Name))
 	}
-	testCluster.CheckAnswers()
+	tc.CheckAnswers()
 }
 
 func TestNodesAreAddedAndDrainedWithoutMissingAWindow(t *testing.T) {
 	t.Parallel()
-	testCluster := harness.StartUnderLoad(t)
-	testCluster.AddNode("merger-0", "--name", "merger-2")
-	testCluster.AddNode("merger-0", "--name", "merger-3")
-	testCluster.AddNode("gateway-0", "--name", "gateway-2")
-	spare := testCluster.AddNode("station-0", "--id", "9")
-	status := testCluster.AwaitStatus("two territories and a fifth group", func(s api.Status) bool {
+	tc := harness.StartUnderLoad(t)
+	tc.AddNode("merger-0", "--name", "merger-2")
+	tc.AddNode("merger-0", "--name", "merger-3")
+	tc.AddNode("gateway-0", "--name", "gateway-2")
+	spare := tc.AddNode("station-0", "--id", "9")
+	status := tc.AwaitStatus("two territories and a fifth group", func(s api.Status) bool {
 		return len(s.Layouts) == 1 && len(s.Layouts[0].Territories) == 2 && len(s.Groups) == 5 && len(s.Groups[4].Voting) == city.GroupSize
 	})
-	testCluster.AwaitAnswers()
+	tc.AwaitAnswers()
 
 	leaving := []string{"merger-0", "merger-1", "gateway-0", "station-1"}
 	var drains []*harness.Program
 	for _, name := range leaving {
-		drains = append(drains, testCluster.Command("drain --wait "+name))
+		drains = append(drains, tc.Command("drain --wait "+name))
 	}
 	for i, name := range leaving {
 		drains[i].MustSucceed(t)
-		testCluster.Terminate(name)
+		tc.Terminate(name)
 	}
 	// The drained station is in no group, so the cluster can still lose any other.
 	spare.Process.Signal(syscall.SIGKILL)
-	testCluster.AwaitAnswers()
+	tc.AwaitAnswers()
 	for _, name := range leaving {
-		testCluster.Command("forget " + name).MustSucceed(t)
+		tc.Command("forget " + name).MustSucceed(t)
 	}
-	testCluster.AwaitStatus("the nodes to be forgotten", func(s api.Status) bool {
+	tc.AwaitStatus("the nodes to be forgotten", func(s api.Status) bool {
 		return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return slices.Contains(leaving, n.Name) })
 	})
 
 	// The new gateway has every answer too, with those of the mergers that are gone.
 	added := status.Nodes[slices.IndexFunc(status.Nodes, func(n api.NodeStatus) bool { return n.Name == "gateway-2" })]
-	newGateway, err := client.New(client.Options{API: []string{added.HTTP}, Token: testCluster.ClientOptions().Token})
+	newGateway, err := client.New(client.Options{API: []string{added.HTTP}, Token: tc.ClientOptions().Token})
 	check(t, err)
 	defer newGateway.Close()
 	now := time.Now().UnixMilli()
-	testCluster.Listen(t, newGateway, 1, func(a api.Answer) bool { testCluster.MustBeComplete(a); return a.EndMS >= now })
-	testCluster.CheckAnswers()
+	tc.Listen(t, newGateway, 1, func(a api.Answer) bool { tc.MustBeComplete(a); return a.EndMS >= now })
+	tc.CheckAnswers()
 }
 
 func TestABackupRestoresQueriesAndRulesIntoAnotherCluster(t *testing.T) {
 	t.Parallel()
-	from, file, slow := harness.Up(t, ""), filepath.Join(t.TempDir(), "backup.json"), 3.0
+	from := harness.Up(t, "")
+	file := filepath.Join(t.TempDir(), "backup.json")
+	slow := 3.0
 	c := from.Connect(t)
 	place, err := c.City(t.Context())
 	check(t, err)

@@ -13,17 +13,17 @@ import (
 
 func TestNoNodeOutlivesAKilledLauncher(t *testing.T) {
 	t.Parallel()
-	testCluster := &harness.Launcher{Dir: t.TempDir(), CityFile: harness.WriteCity(t, traffic.NewCity(16, 1))}
-	testCluster.Up(t)
-	check(t, testCluster.Process.Kill())
+	tc := &harness.Launcher{Dir: t.TempDir(), CityFile: harness.WriteCity(t, traffic.NewCity(16, 1))}
+	tc.Up(t)
+	check(t, tc.Process.Kill())
 	t.Cleanup(func() {
-		for _, n := range testCluster.Nodes {
+		for _, n := range tc.Nodes {
 			if t.Failed() && alive(n.PID) {
 				syscall.Kill(n.PID, syscall.SIGKILL)
 			}
 		}
 	})
-	for _, n := range testCluster.Nodes {
+	for _, n := range tc.Nodes {
 		harness.Await(t, n.Name+" has ended", func() bool { return !alive(n.PID) })
 	}
 }

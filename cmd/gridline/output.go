@@ -30,7 +30,9 @@ func (f jsonFlag) say(v any, format string, args ...any) error {
 
 // showWaiting says every few seconds what is taking so long, until done is called.
 func showWaiting(what string) (done func()) {
-	began, ticker, ended := time.Now(), time.NewTicker(3*time.Second), make(chan struct{})
+	began := time.Now()
+	ticker := time.NewTicker(3 * time.Second)
+	ended := make(chan struct{})
 	go func() {
 		for {
 			select {

@@ -24,7 +24,8 @@ type pageTest struct {
 }
 
 func TestATrafficEngineerCanUseThePage(t *testing.T) {
-	b, dir := openBrowser(t), filepath.Join(t.TempDir(), "data")
+	b := openBrowser(t)
+	dir := filepath.Join(t.TempDir(), "data")
 	v := pageTest{browser: b, demo: startDemo(t, dir, dir)}
 	v.apiClient = v.demo.Connect(t)
 	v.arrive()

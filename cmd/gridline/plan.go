@@ -16,7 +16,7 @@ type planCommand struct {
 
 func (*planCommand) Help() string {
 	return "A cell's fractions say which stations process its readings; none is dropped or sampled. " +
-		"Its allowance is the part of each query's bound that those stations may spend to deliver it sooner."
+		"Its error budget is the part of each query's bound that those stations may spend to deliver it sooner."
 }
 
 func (c *planCommand) Run(ctx context.Context) error {
@@ -32,7 +32,7 @@ func (c *planCommand) Run(ctx context.Context) error {
 		return c.say(plan, "Every cell is processed exactly, by its nearest station. The planner's mode is %q.", plan.Mode)
 	}
 	return c.print(plan, func(w *tabwriter.Writer) {
-		fmt.Fprintln(w, "CELL\tLON, LAT\tREADINGS/S\tSTATION: FRACTION\tALLOWANCE\tREASON")
+		fmt.Fprintln(w, "CELL\tLON, LAT\tREADINGS/S\tSTATION: FRACTION\tERROR BUDGET\tREASON")
 		for _, cell := range plan.Cells {
 			var fractions []string
 			for _, f := range cell.Fractions {

@@ -34,35 +34,36 @@ func TestOneHotCellIsThinnedThenSplitAndComesHomeWithEveryBoundKept(t *testing.T
 		t.Skip("it takes half a minute")
 	}
 	t.Parallel()
-	testCluster := harness.Start(t, harness.City(6), func(n cluster.Node) []string {
+	tc := harness.Start(t, harness.City(6), func(n cluster.Node) []string {
 		return map[view.Role][]string{view.Station: {"--uplink-mbit", "2"}}[n.Role]
 	})
-	place := testCluster.Target.City
+	place := tc.Target.City
 	home, _ := grid.PointAt(place.Stations[0].Lon, place.Stations[0].Lat)
 	cell, _, _ := place.Grid.Locate(home)
 	box := place.Grid.Bounds(cell).Degrees()
 	whole := api.Query{Area: api.Box(place.BBox[0], place.BBox[1], place.BBox[2], place.BBox[3]), Quantiles: []float64{0.1, 0.5, 0.9}, WindowS: 2, Epsilon: 0.1}
 	half := whole
 	half.Area = api.Box(box[0], box[1], (box[0]+box[2])/2, box[3])
-	testCluster.AddQuery("whole", whole)
-	testCluster.AddQuery("half", half)
+	tc.AddQuery("whole", whole)
+	tc.AddQuery("half", half)
 	var rate atomic.Int32
-	testCluster.SubscribeToAll()
-	testCluster.Send(hotCell(place.Grid.Bounds(cell), &rate))
+	tc.SubscribeToAll()
+	tc.Send(hotCell(place.Grid.Bounds(cell), &rate))
 	at := func(readings int32, what string, planned func([]api.CellPlan) bool) {
 		rate.Store(readings)
-		testCluster.Await(what, func() bool { p, err := testCluster.Gateways.Plan(t.Context()); return err == nil && planned(p.Cells) })
-		testCluster.AwaitAnswers()
+		tc.Await(what, func() bool { p, err := tc.Gateways.Plan(t.Context()); return err == nil && planned(p.Cells) })
+		tc.AwaitAnswers()
 	}
 
 	at(2500, "an error budget", func(cells []api.CellPlan) bool { return len(cells) == 1 && cells[0].ErrorBudget > 0 })
-	half.Epsilon, whole.Epsilon = 0, 0.001
-	testCluster.AddQuery("exact", half)
-	testCluster.AddQuery("strict", whole)
-	testCluster.AwaitAnswers()
+	half.Epsilon = 0
+	whole.Epsilon = 0.001
+	tc.AddQuery("exact", half)
+	tc.AddQuery("strict", whole)
+	tc.AwaitAnswers()
 	at(6000, "a split", func(cells []api.CellPlan) bool {
 		return len(cells) == 1 && slices.ContainsFunc(cells[0].Fractions[1:], func(f api.Fraction) bool { return f.Readings > 0 && f.Held < 1 })
 	})
 	at(100, "the cell to come home", func(cells []api.CellPlan) bool { return len(cells) == 0 })
-	testCluster.CheckAnswers()
+	tc.CheckAnswers()
 }

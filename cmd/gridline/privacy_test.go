@@ -48,16 +48,16 @@ func spellings(vehicle string) [][]byte {
 
 func TestAVehicleIsNamedNowhereButInTheLogsOfStationsAndLeavesThose(t *testing.T) {
 	t.Parallel() // it mostly waits
-	testCluster := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "city.json")}
-	check(t, os.WriteFile(testCluster.CityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
+	tc := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "city.json")}
+	check(t, os.WriteFile(tc.CityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
 		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`), 0o600))
-	testCluster.Up(t)
-	_, err := testCluster.Connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
+	tc.Up(t)
+	_, err := tc.Connect(t).PutQuery(t.Context(), "all", api.Query{Area: api.Box(-1, -1, 1, 1), Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1})
 	check(t, err)
 
-	t.Run("idle", func(t *testing.T) { traceVehicle(t, testCluster, "WVWZZZ1KZ6W123456") })
-	harness.Launch(t, "load --rate 2000 --dir "+testCluster.Dir)
-	t.Run("busy", func(t *testing.T) { traceVehicle(t, testCluster, "14627333968358193854") })
+	t.Run("idle", func(t *testing.T) { traceVehicle(t, tc, "WVWZZZ1KZ6W123456") })
+	harness.Launch(t, "load --rate 2000 --dir "+tc.Dir)
+	t.Run("busy", func(t *testing.T) { traceVehicle(t, tc, "14627333968358193854") })
 }
 
 // traceVehicle sends readings that get every status from one vehicle, and looks for it until it is gone.
@@ -77,7 +77,8 @@ func traceVehicle(t *testing.T, r *harness.Launcher, vehicle string) {
 		}
 		return bytes.HasPrefix(reply, []byte(`{"saved":`)) && !bytes.HasPrefix(reply, []byte(`{"saved":0`))
 	})
-	saved, needles := time.Now(), spellings(vehicle)
+	saved := time.Now()
+	needles := spellings(vehicle)
 	if found := filesWith(r.Dir, needles...); len(found) < 2 {
 		t.Fatalf("the search is blind: a saved reading is on two disks, but was found in %v", found)
 	}

@@ -16,7 +16,10 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 	city, err := r.Connect(t).City(t.Context())
 	check(t, err)
 	files := t.TempDir()
-	west, south, east, north := city.BBox[0], city.BBox[1], city.BBox[2], city.BBox[3]
+	west := city.BBox[0]
+	south := city.BBox[1]
+	east := city.BBox[2]
+	north := city.BBox[3]
 	check(t, os.WriteFile(filepath.Join(files, "roads.geojson"), fmt.Appendf(nil, `{"type": "FeatureCollection", "features": [
 		{"type": "Feature", "properties": {"name": "rising"}, "geometry": {"type": "LineString", "coordinates": [[%[1]v, %[2]v], [%[3]v, %[4]v]]}},
 		{"type": "Feature", "id": 7, "properties": null, "geometry": {"type": "LineString", "coordinates": [[%[1]v, %[4]v], [%[3]v, %[2]v]]}}]}`,

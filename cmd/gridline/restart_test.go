@@ -14,17 +14,18 @@ import (
 )
 
 func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
-	testCluster := harness.Up(t, "")
-	c := testCluster.Connect(t)
-	target, err := load.Discover(t.Context(), testCluster.ClientOptions())
+	tc := harness.Up(t, "")
+	c := tc.Connect(t)
+	target, err := load.Discover(t.Context(), tc.ClientOptions())
 	check(t, err)
-	model, w := traffic.New(target.City, 2000, 1), &harness.Recorder{}
+	model := traffic.New(target.City, 2000, 1)
+	w := &harness.Recorder{}
 	for n := range 12 {
 		q := model.Query(n, traffic.Mix{Window: 600})
 		q.Refresh = 1
 		w.Register(t, c, q.ID, q.Request())
 	}
-	sender := load.NewSender(target, client.SendOptions{Token: testCluster.Token})
+	sender := load.NewSender(target, client.SendOptions{Token: tc.Token})
 	defer sender.Close()
 	check(t, sender.Connect(nil))
 	first := soon()
@@ -35,13 +36,13 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 	})
 	w.Listen(t, c, 1, func(a api.Answer) bool { return a.EndMS >= (first + 2).Millis() })
 
-	testCluster.Process.Kill()
-	for _, n := range testCluster.Nodes {
+	tc.Process.Kill()
+	for _, n := range tc.Nodes {
 		syscall.Kill(n.PID, syscall.SIGKILL)
 	}
-	<-testCluster.Ended
+	<-tc.Ended
 	killedMS := time.Now().UnixMilli()
-	testCluster.Up(t)
+	tc.Up(t)
 
 	if back, err := c.Queries(t.Context()); err != nil || len(back) != len(w.Queries) {
 		t.Fatalf("%d of %d queries are back: %v", len(back), len(w.Queries), err)
@@ -51,7 +52,8 @@ func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
 		return a.EndMS > max(killedMS, (first+12).Millis()) && (a.Status == api.OK || a.Status == api.Empty)
 	})
 	sending.Wait()
-	result, outcomes := w.Check(t.Context()), sender.Totals().Outcomes
+	result := w.Check(t.Context())
+	outcomes := sender.Totals().Outcomes
 	t.Logf("%+v; %d answers checked", outcomes, result.Checked)
 	if check(t, result.Err()); result.Undecided > 0 || outcomes.Saved == 0 {
 		t.Errorf("%d answers could not be checked", result.Undecided)

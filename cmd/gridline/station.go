@@ -36,7 +36,8 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	}
 	senders := ingest.New(p.Do, logic)
 	senders.Mount(p.Mux)
-	logic.Collect, senders.Backpressure = senders.Collect, logic.Backpressure
+	logic.Collect = senders.Collect
+	senders.Backpressure = logic.Backpressure
 	if c.MQTT != "" {
 		listener, err := p.ListenForClients("--mqtt", c.MQTT)
 		if err != nil {

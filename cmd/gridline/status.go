@@ -18,7 +18,7 @@ import (
 const listed = 10
 
 type statusCommand struct {
-	All bool `short:"a" help:"List every station, not only the busiest and those in trouble."`
+	All bool `short:"a" help:"List every station, not only the busiest and those with problems."`
 	jsonFlag
 	flags.Cluster
 }
@@ -59,15 +59,15 @@ func summarise(w io.Writer, s *api.Status) {
 			if all++; n.Alive {
 				up++
 			}
-			if trouble := troubleOf(n); trouble != "" && len(notes) < listed {
-				notes = append(notes, n.Name+" is "+trouble)
+			if problem := problemOf(n); problem != "" && len(notes) < listed {
+				notes = append(notes, n.Name+" is "+problem)
 			}
 		}
 		fmt.Fprintf(w, "%ss\t%d of %d up\t%s\n", role, up, all, strings.Join(notes, ", "))
 	}
 }
 
-func troubleOf(n api.NodeStatus) string {
+func problemOf(n api.NodeStatus) string {
 	switch {
 	case !n.Alive:
 		return fmt.Sprintf("silent for %d s", n.SilentMS/1000)
@@ -98,7 +98,8 @@ func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
 		var refused int
 		var cores float64
 		if load := nodes[g.Group.Name()].Load; load != nil {
-			refused, cores = load.Refused, load.CPU
+			refused = load.Refused
+			cores = load.CPU
 		}
 		fmt.Fprintf(w, "%d\t%d\t%d\t%.2f\t%s\t%d of %d\t%d\t%.1f s\n",
 			g.Group, g.Readings, refused, cores, cmp.Or(g.Leader, "nobody"), len(g.Voting), len(g.Members), g.Epoch, float64(g.LagMS)/1000)

@@ -37,7 +37,9 @@ func TestTheTutorialWorksAsWritten(t *testing.T) {
 	if testing.Short() {
 		t.Skip("the demo is too many processes for a short run")
 	}
-	dir, script, printed := t.TempDir(), "trap 'kill $(jobs -p); wait' EXIT\n", ""
+	dir := t.TempDir()
+	script := "trap 'kill $(jobs -p); wait' EXIT\n"
+	printed := ""
 	expected := map[string]string{} // by the file that has what was printed
 	for i, block := range fenced.FindAllStringSubmatch(readText(t, "../../docs/tutorial.md"), -1) {
 		switch language, name, text := block[1], block[2], block[3]; {
@@ -81,7 +83,8 @@ func runScript(t *testing.T, dir, script string) {
 	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Minute)
 	defer cancel()
 	shell := exec.CommandContext(ctx, "bash", "-exc", script)
-	shell.Dir, shell.Env = dir, append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
+	shell.Dir = dir
+	shell.Env = append(os.Environ(), "PATH="+bin+string(os.PathListSeparator)+os.Getenv("PATH"))
 	shell.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	shell.Cancel = func() error { return syscall.Kill(-shell.Process.Pid, syscall.SIGKILL) }
 	if trace, err := shell.CombinedOutput(); err != nil {

@@ -92,7 +92,9 @@ func (w *town) overhear(_, to string, m wire.Message) {
 }
 
 // age is the time since the cluster's first second began.
-func (w *town) age() time.Duration { return w.Elapsed() - time.Duration(founded-sim.StartTime)*time.Second }
+func (w *town) age() time.Duration {
+	return w.Elapsed() - time.Duration(founded-sim.StartTime)*time.Second
+}
 
 // runTo runs until the next time that is so far into a second.
 func (w *town) runTo(phase time.Duration) {

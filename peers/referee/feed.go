@@ -82,7 +82,7 @@ func (w *workload) prepare(ctx context.Context, prepared chan<- *[batches]batch,
 	for i := range w.Seconds {
 		second, dealt := start+reading.Second(i), &buffers[i%len(buffers)]
 		for station := range w.Stations {
-			reports = w.model.Heard(reports[:0], station, second, 0)
+			reports = w.model.Received(reports[:0], station, second, 0)
 			for j := range reports {
 				r := &reports[j]
 				dealt[(r.Time-second.Millis()+int64(r.Delay))/batchMS].add(&r.Reading)

@@ -29,7 +29,8 @@ func (m *Moment) UnmarshalText(text []byte) error {
 	now := time.Now()
 	at, err := time.Parse(time.RFC3339, string(text))
 	if ago, notSpan := time.ParseDuration(string(text)); notSpan == nil {
-		at, err = now.Add(-ago.Abs()), nil
+		at = now.Add(-ago.Abs())
+		err = nil
 	} else if err != nil {
 		at, err = time.ParseInLocation(time.DateTime, now.Format(time.DateOnly)+" "+string(text), time.Local)
 	}

@@ -70,7 +70,8 @@ func (a *Area) Contains(p client.Position) bool { return encloses(a.edges, point
 // encloses needs only the edges that reach p's latitude. It counts, part by part, those that a ray
 // from p to the east crosses. An edge has its low end and not its high one, so a vertex counts once.
 func encloses(edges []edge, p point) bool {
-	inside, part := false, 0
+	inside := false
+	part := 0
 	for i := range edges {
 		e := &edges[i]
 		if e.part != part {

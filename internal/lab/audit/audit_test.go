@@ -80,7 +80,8 @@ func TestTheIndexFindsWhatTestingEveryReadingFinds(t *testing.T) {
 			}
 		}
 		l := newBucketGrid(pointOf(readings[0].Position), pointOf(readings[len(want)-1].Position), rapid.IntRange(1, 3000).Draw(t, "buckets"))
-		x, got := index{bucketGrid: &l}, make([]uint32, len(want))
+		x := index{bucketGrid: &l}
+		got := make([]uint32, len(want))
 		x.fill(readings)
 		if x.count(l.footprint(a), got); !slices.Equal(got, want) {
 			t.Fatal("the index lost, doubled or added a reading")
@@ -144,7 +145,8 @@ func (s *fixture) sorted(end int64) api.Answer {
 	for _, q := range s.query.Asked.Quantiles {
 		if a.Count > 0 {
 			v := speeds[nearestRank(q, a.Count)-1]
-			a.Status, a.Values = api.OK, append(a.Values, api.Value{Quantile: q, SpeedMPS: v, LowMPS: v, HighMPS: v})
+			a.Status = api.OK
+			a.Values = append(a.Values, api.Value{Quantile: q, SpeedMPS: v, LowMPS: v, HighMPS: v})
 		}
 	}
 	return a
@@ -172,7 +174,8 @@ func TestTrueAnswersPass(t *testing.T) {
 
 func TestRankErrorIsMeasuredEvenWhereTheCountIsWrong(t *testing.T) {
 	s := newFixture()
-	miscounted, misplaced := s.sorted(13_000), s.sorted(14_000)
+	miscounted := s.sorted(13_000)
+	misplaced := s.sorted(14_000)
 	miscounted.Count++
 	misplaced.Count++
 	misplaced.Values[1].SpeedMPS += 3
@@ -184,13 +187,20 @@ func TestRankErrorIsMeasuredEvenWhereTheCountIsWrong(t *testing.T) {
 
 func TestEachViolationIsCaught(t *testing.T) {
 	for name, c := range map[string]struct {
-		kind   Kind
-		breach func(*fixture, *api.Answer)
+		kind    Kind
+		corrupt func(*fixture, *api.Answer)
 	}{
-		"one reading too many":      {WrongCount, func(_ *fixture, a *api.Answer) { a.Count++ }},
-		"one reading too few":       {WrongCount, func(_ *fixture, a *api.Answer) { a.Count-- }},
-		"empty though it is not":    {WrongCount, func(_ *fixture, a *api.Answer) { a.Status, a.Count, a.Values = api.Empty, 0, nil }},
-		"withheld for no reason":    {WrongCount, func(_ *fixture, a *api.Answer) { a.Status, a.Values = api.Withheld, nil }},
+		"one reading too many": {WrongCount, func(_ *fixture, a *api.Answer) { a.Count++ }},
+		"one reading too few":  {WrongCount, func(_ *fixture, a *api.Answer) { a.Count-- }},
+		"empty though it is not": {WrongCount, func(_ *fixture, a *api.Answer) {
+			a.Status = api.Empty
+			a.Count = 0
+			a.Values = nil
+		}},
+		"withheld for no reason": {WrongCount, func(_ *fixture, a *api.Answer) {
+			a.Status = api.Withheld
+			a.Values = nil
+		}},
 		"further off than it says":  {WrongRank, func(_ *fixture, a *api.Answer) { a.Values[1].SpeedMPS += 0.1 }},
 		"says more than its bound":  {WrongRank, func(_ *fixture, a *api.Answer) { a.Error = 0.011 }},
 		"a band that is too high":   {WrongBand, func(_ *fixture, a *api.Answer) { a.Values[1].LowMPS += 0.01; a.Values[1].HighMPS++ }},
@@ -200,14 +210,18 @@ func TestEachViolationIsCaught(t *testing.T) {
 		"another area":              {Malformed, func(_ *fixture, a *api.Answer) { a.Area.BBox[2] += 1e-7 }},
 		"a quantile left out":       {Malformed, func(_ *fixture, a *api.Answer) { a.Values = a.Values[:3] }},
 		"incomplete, with a number": {Malformed, func(_ *fixture, a *api.Answer) { a.Status = api.Incomplete }},
-		"incomplete, yet covered":   {Malformed, func(_ *fixture, a *api.Answer) { a.Status, a.Values, a.Covered = api.Incomplete, nil, 1 }},
-		"a window skipped":          {Missing, func(s *fixture, _ *api.Answer) { s.answers = slices.Delete(s.answers, 3, 4) }},
-		"the last window withheld":  {Missing, func(s *fixture, _ *api.Answer) { s.answers = s.answers[:6] }},
-		"a window twice":            {Disorder, func(s *fixture, a *api.Answer) { s.answers = slices.Insert(s.answers, 3, *a) }},
-		"saved, and then late":      {Contradiction, func(s *fixture, _ *api.Answer) { s.Ack(s.readings[0], client.Late) }},
+		"incomplete, yet covered": {Malformed, func(_ *fixture, a *api.Answer) {
+			a.Status = api.Incomplete
+			a.Values = nil
+			a.Covered = 1
+		}},
+		"a window skipped":         {Missing, func(s *fixture, _ *api.Answer) { s.answers = slices.Delete(s.answers, 3, 4) }},
+		"the last window withheld": {Missing, func(s *fixture, _ *api.Answer) { s.answers = s.answers[:6] }},
+		"a window twice":           {Disorder, func(s *fixture, a *api.Answer) { s.answers = slices.Insert(s.answers, 3, *a) }},
+		"saved, and then late":     {Contradiction, func(s *fixture, _ *api.Answer) { s.Ack(s.readings[0], client.Late) }},
 	} {
 		s := newFixture()
-		c.breach(s, &s.answers[3])
+		c.corrupt(s, &s.answers[3])
 		if r := s.check(t); r.Wrong != 1 || r.Kinds[c.kind] != 1 {
 			t.Errorf("%s: want one fault of kind %s, got %v", name, c.kind, r.Err())
 		}

@@ -47,9 +47,12 @@ func (x *index) fill(readings []client.Reading) {
 	x.positions = slices.Grow(x.positions[:0], len(readings))[:len(readings)]
 	x.speeds = slices.Grow(x.speeds[:0], len(readings))[:len(readings)]
 	clear(x.starts)
-	x.fastest, x.low, x.high = 0, point{1 << 32, 1 << 32}, point{-1 << 32, -1 << 32}
+	x.fastest = 0
+	x.low = point{1 << 32, 1 << 32}
+	x.high = point{-1 << 32, -1 << 32}
 	for i := range readings {
-		r, p := &readings[i], pointOf(readings[i].Position)
+		r := &readings[i]
+		p := pointOf(readings[i].Position)
 		x.starts[x.bucket(r.Position)+2]++
 		x.fastest = max(x.fastest, r.Speed)
 		x.low, x.high = point{min(x.low.x, p.x), min(x.low.y, p.y)}, point{max(x.high.x, p.x), max(x.high.y, p.y)}
@@ -59,7 +62,8 @@ func (x *index) fill(readings []client.Reading) {
 	}
 	for i := range readings {
 		next := &x.starts[x.bucket(readings[i].Position)+1]
-		x.positions[*next], x.speeds[*next] = readings[i].Position, readings[i].Speed
+		x.positions[*next] = readings[i].Position
+		x.speeds[*next] = readings[i].Speed
 		*next++
 	}
 }
@@ -98,7 +102,8 @@ type run struct {
 
 func (l *bucketGrid) footprint(a *Area) footprint {
 	var f footprint
-	bottom, top := max(0, l.row(a.min.y)), min(l.rows-1, l.row(a.max.y))
+	bottom := max(0, l.row(a.min.y))
+	top := min(l.rows-1, l.row(a.max.y))
 	if bottom > top {
 		return nil
 	}

@@ -157,20 +157,22 @@ func TruthOf(saved, doubtful []client.Reading) Truth {
 		SouthWest: client.Position{X: math.MaxInt32, Y: math.MaxInt32},
 		NorthEast: client.Position{X: math.MinInt32, Y: math.MinInt32},
 	}
-	lots := map[int64][2][]client.Reading{}
+	batches := map[int64][2][]client.Reading{}
 	for kind, readings := range [][]client.Reading{saved, doubtful} {
 		for _, r := range readings {
 			second := int64(math.Floor(float64(r.Time) / 1000))
-			batch := lots[second]
+			batch := batches[second]
 			batch[kind] = append(batch[kind], r)
-			lots[second] = batch
-			t.First, t.End, t.Rate = min(t.First, second), max(t.End, second+1), max(t.Rate, len(batch[kind]))
+			batches[second] = batch
+			t.First = min(t.First, second)
+			t.End = max(t.End, second+1)
+			t.Rate = max(t.Rate, len(batch[kind]))
 			t.SouthWest = client.Position{X: min(t.SouthWest.X, r.Position.X), Y: min(t.SouthWest.Y, r.Position.Y)}
 			t.NorthEast = client.Position{X: max(t.NorthEast.X, r.Position.X), Y: max(t.NorthEast.Y, r.Position.Y)}
 		}
 	}
 	t.Second = func(second int64, take func([]client.Reading, bool)) {
-		for kind, batch := range lots[second] {
+		for kind, batch := range batches[second] {
 			if len(batch) > 0 {
 				take(batch, kind == 1)
 			}

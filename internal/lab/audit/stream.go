@@ -55,7 +55,8 @@ func (q *Query) CheckStream(afterMS int64) *StreamChecker {
 
 // Take checks the next answer. After a violation it carries on from the newest window that it has seen.
 func (f *StreamChecker) Take(a *api.Answer) *Violation {
-	first, due := a.EndMS, f.NextEndMS
+	first := a.EndMS
+	due := f.NextEndMS
 	if a.Status == api.Gap {
 		first = a.FirstEndMS
 	}

@@ -101,12 +101,16 @@ func (t *tally) verifyCount(q *Query) *Violation {
 }
 
 func (t *tally) rankError(value int) float64 {
-	n, quantile, rankCounts := float64(t.count), t.answer.Values[value].Quantile, &t.rankCounts[value]
+	n := float64(t.count)
+	quantile := t.answer.Values[value].Quantile
+	rankCounts := &t.rankCounts[value]
 	return max(0, float64(rankCounts[belowValue].upto)/n-quantile, quantile-float64(rankCounts[uptoValue].upto)/n)
 }
 
 func (t *tally) verifyValue(q *Query, value int) *Violation {
-	a, v, rankCounts := t.answer, t.answer.Values[value], &t.rankCounts[value]
+	a := t.answer
+	v := t.answer.Values[value]
+	rankCounts := &t.rankCounts[value]
 	if off := t.rankError(value); off > min(a.Error, q.Asked.Epsilon)+roundOff {
 		return q.violation(WrongRank, a.EndMS, "%v for quantile %v is off by %v of %d readings; it claims %v, within %v",
 			v.SpeedMPS, v.Quantile, off, t.count, a.Error, q.Asked.Epsilon)
@@ -122,7 +126,8 @@ func (t *tally) verifyValue(q *Query, value int) *Violation {
 // as the decimal that was written: 0.07 of 100 is rank 7, though floating point makes it slightly more.
 func nearestRank(quantile float64, n uint64) uint64 {
 	exact, _ := new(big.Rat).SetString(strconv.FormatFloat(quantile, 'f', -1, 64))
-	rank, rest := new(big.Int).SetUint64(n), new(big.Int)
+	rank := new(big.Int).SetUint64(n)
+	rest := new(big.Int)
 	rank.QuoRem(rank.Mul(rank, exact.Num()), exact.Denom(), rest)
 	return max(1, rank.Uint64()+uint64(rest.Sign()))
 }

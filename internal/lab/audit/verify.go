@@ -116,7 +116,8 @@ func casesOf(claims []Claim) []*queryCase {
 	var cases []*queryCase
 	byQuery := map[*Query]*queryCase{}
 	for i := range claims {
-		q, a := claims[i].Query, &claims[i].Answer
+		q := claims[i].Query
+		a := &claims[i].Answer
 		if a.Status == api.Incomplete || a.Status == api.Gap {
 			continue
 		}

@@ -51,7 +51,8 @@ func (p *Runner) announceStart(ctx context.Context, c *client.Client) error {
 		}
 	}
 	signal := p.Profile.query(p.model, 0).Request()
-	signal.WindowS, signal.RefreshS = 1, 1
+	signal.WindowS = 1
+	signal.RefreshS = 1
 	return retry(ctx, func() error {
 		_, err := c.PutQuery(ctx, p.startQueryID(), signal)
 		return err

@@ -24,7 +24,9 @@ func TestTwoQueriesComeAndTwoGoEverySecond(t *testing.T) {
 		p, _ := Named(name)
 		lifetimes := p.lifetimes()
 		for second := 1; second < p.Seconds; second++ {
-			came, went, present := 0, 0, 0
+			came := 0
+			went := 0
+			present := 0
 			for _, s := range lifetimes {
 				if s.isNew && s.comes == second {
 					came++
@@ -92,7 +94,8 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 		t.Fatal(err)
 	}
 	p := Profile{Stations: 4, Rate: 200, Queries: 1, Seconds: 4, Surge: true}
-	r, m = &Record{Profile: p, Start: start, Part: Part{0, 1}, Sent: Sent{Saved: make([]uint64, p.Seconds)}}, traffic.New(c, p.Rate, 1)
+	r = &Record{Profile: p, Start: start, Part: Part{0, 1}, Sent: Sent{Saved: make([]uint64, p.Seconds)}}
+	m = traffic.New(c, p.Rate, 1)
 	for n := range 4 * p.Seconds {
 		batch := &load.StationSecond{Station: n % 4, Second: start + reading.Second(n/4)}
 		load.Synthetic(m, func() traffic.Surge { return p.surge(start) })(batch)
@@ -102,7 +105,8 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 			case n == 5 || i == 0 || sent.Vehicle%7 == 0:
 				ack = client.Late
 			case sent.Vehicle%11 == 0:
-				ack, doubtful = client.Unknown, append(doubtful, sent)
+				ack = client.Unknown
+				doubtful = append(doubtful, sent)
 			default:
 				saved = append(saved, sent)
 			}
@@ -120,7 +124,8 @@ func TestARecordOfExceptionsGivesBackExactlyTheSavedReadings(t *testing.T) {
 	if err != nil {
 		t.Fatal(err)
 	}
-	got, truth := map[bool][]client.Reading{}, r.truth(m)
+	got := map[bool][]client.Reading{}
+	truth := r.truth(m)
 	for second := truth.First; second < truth.End; second++ {
 		truth.Second(second, func(batch []client.Reading, doubtful bool) { got[doubtful] = append(got[doubtful], batch...) })
 	}

@@ -20,25 +20,25 @@ import (
 
 // Combine adds up the records of all the parts of a run, checks the answers that they sampled, and reports.
 func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, error) {
-	whole, err := addUp(records)
+	combined, err := addUp(records)
 	if err != nil {
 		return nil, err
 	}
-	model := traffic.New(c, whole.Profile.Rate, whole.Profile.Seed)
+	model := traffic.New(c, combined.Profile.Rate, combined.Profile.Seed)
 	for _, r := range records {
 		if r.Part.Count > 0 && r.Fingerprint != model.Fingerprint() {
 			return nil, fmt.Errorf("part %d made other traffic than is made here: is this the cluster's city file, and the same program?", r.Part.Index)
 		}
 	}
-	claims, err := whole.claims(model)
+	claims, err := combined.claims(model)
 	if err != nil {
 		return nil, err
 	}
-	checked := audit.Verify(ctx, claims, whole.truth(model))
-	for _, c := range whole.Sent.Contradictions {
+	checked := audit.Verify(ctx, claims, combined.truth(model))
+	for _, c := range combined.Sent.Contradictions {
 		checked.Add(audit.Contradicted(c.Reading, c.Statuses))
 	}
-	checked.Merge(whole.Answers.Audit)
+	checked.Merge(combined.Answers.Audit)
 
 	var machines []Machine
 	for _, r := range records {
@@ -46,7 +46,7 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 			machines = append(machines, *r.Machine)
 		}
 	}
-	return newReport(whole, c, machines, checked), ctx.Err()
+	return newReport(combined, c, machines, checked), ctx.Err()
 }
 
 // addUp makes one record of those of all parts. With any part missing the truth is unknown, so that is an error.
@@ -56,31 +56,34 @@ func addUp(records []*Record) (*Record, error) {
 		return nil, errors.New("no record is of a part that sent readings")
 	}
 	p := records[first].Profile
-	whole := &Record{Profile: p, Start: records[first].Start, Part: Part{Count: records[first].Part.Count}, Answers: newAnswers(p.Seconds)}
-	whole.Sent.Saved, whole.Sent.Acks, whole.Sent.Lag = make([]uint64, p.Seconds), latency.Histogram{}, latency.Histogram{}
+	combined := &Record{Profile: p, Start: records[first].Start, Part: Part{Count: records[first].Part.Count}, Answers: newAnswers(p.Seconds)}
+	combined.Sent.Saved = make([]uint64, p.Seconds)
+	combined.Sent.Acks = latency.Histogram{}
+	combined.Sent.Lag = latency.Histogram{}
 	present := map[int]bool{}
 	for _, r := range records {
-		if r.Start != whole.Start || r.Profile.Seconds != p.Seconds {
+		if r.Start != combined.Start || r.Profile.Seconds != p.Seconds {
 			return nil, errors.New("the records are of different runs: their starts or lengths differ")
 		}
-		whole.PlanResponse = cmp.Or(whole.PlanResponse, r.PlanResponse)
-		whole.Notes, whole.Void = append(whole.Notes, r.Notes...), append(whole.Void, r.Void...)
+		combined.PlanResponse = cmp.Or(combined.PlanResponse, r.PlanResponse)
+		combined.Notes = append(combined.Notes, r.Notes...)
+		combined.Void = append(combined.Void, r.Void...)
 		if r.Part.Count == 0 {
 			continue
 		}
-		if r.Part.Count != whole.Part.Count || !reflect.DeepEqual(r.Profile, p) || present[r.Part.Index] {
+		if r.Part.Count != combined.Part.Count || !reflect.DeepEqual(r.Profile, p) || present[r.Part.Index] {
 			return nil, fmt.Errorf("part %d/%d is given twice, or had other flags than the rest", r.Part.Index, r.Part.Count)
 		}
 		present[r.Part.Index] = true
-		whole.Sent.merge(&r.Sent)
-		whole.Answers.merge(&r.Answers)
+		combined.Sent.merge(&r.Sent)
+		combined.Answers.merge(&r.Answers)
 	}
-	for i := range whole.Part.Count {
+	for i := range combined.Part.Count {
 		if !present[i] {
-			return nil, fmt.Errorf("the records of %d parts are missing, such as %d/%d", whole.Part.Count-len(present), i, whole.Part.Count)
+			return nil, fmt.Errorf("the records of %d parts are missing, such as %d/%d", combined.Part.Count-len(present), i, combined.Part.Count)
 		}
 	}
-	return whole, nil
+	return combined, nil
 }
 
 func (s *Sent) merge(other *Sent) {
@@ -124,7 +127,8 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 		First: int64(r.Start), End: int64(r.Start) + int64(r.Profile.Seconds),
 		SouthWest: box.Min, NorthEast: box.Max, Rate: r.Profile.Rate,
 		Second: func(unix int64, take func([]client.Reading, bool)) {
-			s, second := sorters.Get().(*readingSorter), reading.Second(unix)
+			s := sorters.Get().(*readingSorter)
+			second := reading.Second(unix)
 			defer sorters.Put(s)
 			for station := range m.City.Stations {
 				s.seen = m.Received(s.seen[:0], station, second, r.Profile.surge(r.Start).Crowd(second))
@@ -164,5 +168,6 @@ func (s *readingSorter) empty(take func([]client.Reading, bool)) {
 	if take(s.saved, false); len(s.doubtful) > 0 {
 		take(s.doubtful, true)
 	}
-	s.saved, s.doubtful = s.saved[:0], s.doubtful[:0]
+	s.saved = s.saved[:0]
+	s.doubtful = s.doubtful[:0]
 }

@@ -136,10 +136,10 @@ func (m *meter) run(ctx context.Context, start reading.Second, p Profile) *Machi
 
 // A machineCounters holds counters since the machine started, in CPU seconds unless it says otherwise.
 type machineCounters struct {
-	at                 time.Time
-	nodes, self, whole float64
-	privateMB          float64
-	disks              uint64 // bytes written
+	at                   time.Time
+	nodes, self, machine float64
+	privateMB            float64
+	disks                uint64 // bytes written
 }
 
 // readCounters reads the cheap counters.
@@ -160,7 +160,7 @@ func (m *meter) readCounters() machineCounters {
 	}
 	if stat, err := m.proc.Stat(); err == nil {
 		cpu := stat.CPUTotal
-		now.whole = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
+		now.machine = cpu.User + cpu.Nice + cpu.System + cpu.IRQ + cpu.SoftIRQ + cpu.Steal
 	}
 	return now
 }
@@ -279,7 +279,7 @@ func (m *meter) sumUp(machine *Machine, began, ended machineCounters) {
 		machine.WrittenBytes = min(machine.WrittenBytes, taken)
 	}
 	machine.BenchCores = (ended.self - began.self) / seconds
-	machine.OtherCores = max(0, (ended.whole-began.whole)/seconds-machine.BenchCores-machine.Cores.Total)
+	machine.OtherCores = max(0, (ended.machine-began.machine)/seconds-machine.BenchCores-machine.Cores.Total)
 	for _, n := range m.nodes {
 		machine.StoredBytes += sizeOf(n.DataDir)
 	}

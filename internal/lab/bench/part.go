@@ -71,19 +71,21 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 	if late := time.Since(time.UnixMilli((start - 1).Millis())); late > 0 {
 		r.Notes = append(r.Notes, fmt.Sprintf("part %d was ready %.1f s too late for the start", p.Part.Index, late.Seconds()))
 	}
-	var playing sync.WaitGroup
-	playing.Go(func() { r.Machine = p.meter.run(ctx, start, p.Profile) })
+	var working sync.WaitGroup
+	working.Go(func() { r.Machine = p.meter.run(ctx, start, p.Profile) })
 	churning, unsubscribe := context.WithCancel(ctx)
 	if p.Part.Count > 0 {
-		playing.Go(func() { p.send(ctx, r) })
-		playing.Go(func() { p.queryLoad.runChurn(churning, start) })
-		playing.Go(func() { p.showProgress(ctx, start) })
+		working.Go(func() { p.send(ctx, r) })
+		working.Go(func() { p.queryLoad.runChurn(churning, start) })
+		working.Go(func() { p.showProgress(ctx, start) })
 	}
-	playing.Wait()
+	working.Wait()
 	if unsubscribe(); p.Part.Count > 0 {
 		p.unsubscribe()
 		p.queryLoad.listening.Wait()
-		r.Fingerprint, r.Answers, r.Notes = p.model.Fingerprint(), p.queryLoad.score.seen, append(r.Notes, p.queryLoad.score.notes...)
+		r.Fingerprint = p.model.Fingerprint()
+		r.Answers = p.queryLoad.score.seen
+		r.Notes = append(r.Notes, p.queryLoad.score.notes...)
 	}
 	return r, ctx.Err()
 }
@@ -107,10 +109,10 @@ func (p *Runner) showProgress(ctx context.Context, start reading.Second) {
 		if !load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(second)).Millis())) {
 			return
 		}
-		fates := p.sender.Totals().Outcomes
+		outcomes := p.sender.Totals().Outcomes
 		windows, wrong := p.queryLoad.score.recent(second-behind-every, second-behind)
 		fmt.Fprintf(p.Progress, "%4d s   %11d saved %8d not   %6d windows: p50 %v, p99 %v   %d violations\n",
-			second, fates.Saved, fates.Readings-fates.Saved, windows.Count, windows.P50, windows.P99, wrong)
+			second, outcomes.Saved, outcomes.Readings-outcomes.Saved, windows.Count, windows.P50, windows.P99, wrong)
 	}
 }
 

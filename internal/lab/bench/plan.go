@@ -49,7 +49,8 @@ func watchPlan(ctx context.Context, runner *Runner, start reading.Second) *PlanR
 	const looks = 10 // a second
 	w := planWatcher{surging: runner.model.SurgeCells(), split: map[grid.Cell]bool{}}
 	w.Refused = make([]int, runner.Profile.Seconds)
-	apiClient, surgeAt := runner.queryLoad.client(0), time.UnixMilli(runner.Profile.surge(start).Start.Millis())
+	apiClient := runner.queryLoad.client(0)
+	surgeAt := time.UnixMilli(runner.Profile.surge(start).Start.Millis())
 	for readCounters := range looks * runner.Profile.Seconds {
 		if !load.SleepUntil(ctx, time.UnixMilli(start.Millis()+int64(readCounters)*1000/looks)) {
 			break
@@ -82,10 +83,14 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 	} else {
 		w.ClearAt = cmp.Or(w.ClearAt, at)
 	}
-	split, transferred, total, thinned := map[grid.Cell]bool{}, map[city.StationID]int{}, 0, 0
+	split := map[grid.Cell]bool{}
+	transferred := map[city.StationID]int{}
+	total := 0
+	thinned := 0
 	for _, c := range cells {
 		for _, f := range c.Fractions[1:] {
-			split[c.Cell], w.SplitAt = true, cmp.Or(w.SplitAt, at)
+			split[c.Cell] = true
+			w.SplitAt = cmp.Or(w.SplitAt, at)
 			if f.Readings > 0 {
 				w.MovedAt = cmp.Or(w.MovedAt, at)
 			}
@@ -103,9 +108,11 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 		}
 	}
 	maps.Copy(w.split, split)
-	w.MostSplit, w.MostThin = max(w.MostSplit, len(split)), max(w.MostThin, thinned)
+	w.MostSplit = max(w.MostSplit, len(split))
+	w.MostThin = max(w.MostThin, thinned)
 	if total > w.transferred {
-		w.TransferredTo, w.transferred = transferred, total
+		w.TransferredTo = transferred
+		w.transferred = total
 	}
 }
 

@@ -45,12 +45,19 @@ func Named(name string) (Profile, error) {
 	p := Profile{Name: name, Stations: 400, Rate: 2_000_000, Queries: 5000, Seconds: 120, Churn: 2, Checks: 2 * leastChecks}
 	switch name {
 	case "town":
-		p.Stations, p.Rate, p.Queries, p.Checks = 16, 80_000, 200, 0
+		p.Stations = 16
+		p.Rate = 80_000
+		p.Queries = 200
+		p.Checks = 0
 	case "city":
 	case "stadium", "crash":
-		p.Surge, p.StadiumQueries, p.Crash = true, 200, name == "crash"
+		p.Surge = true
+		p.StadiumQueries = 200
+		p.Crash = name == "crash"
 	case "region":
-		p.Stations, p.Rate, p.Queries = 4000, 20_000_000, 100_000
+		p.Stations = 4000
+		p.Rate = 20_000_000
+		p.Queries = 100_000
 	default:
 		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash or region", name)
 	}

@@ -45,7 +45,8 @@ type queryLoad struct {
 func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options) (*queryLoad, error) {
 	a := &queryLoad{profile: p, model: m, score: newScore(p)}
 	for i := range options.API {
-		rotated, first := options, (i+part.Index)%len(options.API)
+		rotated := options
+		first := (i + part.Index) % len(options.API)
 		rotated.API = slices.Concat(options.API[first:], options.API[:first])
 		c, err := client.New(rotated)
 		if err != nil {
@@ -102,7 +103,8 @@ func (a *queryLoad) awaitAnswers(ctx context.Context) error {
 // ask registers a query.
 func (a *queryLoad) ask(ctx context.Context, c *client.Client, f *trackedQuery) error {
 	q := a.profile.query(a.model, f.number)
-	asked, began := q.Request(), time.Now()
+	asked := q.Request()
+	began := time.Now()
 	var ack api.Registered
 	err := retry(ctx, func() (err error) {
 		ack, err = c.PutQuery(ctx, q.ID, asked)
@@ -132,7 +134,9 @@ func (a *queryLoad) subscribe(ctx context.Context, c *client.Client, queries []*
 	options := client.WatchOptions{AfterMS: queries[0].FirstEndMS - 1, Moved: func(string, error) { a.score.moved(queries) }}
 	byID := map[string]*trackedQuery{}
 	for _, f := range queries {
-		byID[f.ID], options.Queries, options.AfterMS = f, append(options.Queries, f.ID), min(options.AfterMS, f.FirstEndMS-1)
+		byID[f.ID] = f
+		options.Queries = append(options.Queries, f.ID)
+		options.AfterMS = min(options.AfterMS, f.FirstEndMS-1)
 	}
 	var answers *client.Subscription
 	err := retry(ctx, func() (err error) {

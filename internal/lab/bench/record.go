@@ -55,11 +55,12 @@ type Exception struct {
 // An indexList is ascending indexes, each encoded as its distance from the one before.
 type indexList []byte
 
-func indexesOf(fates []acks.Set, wanted func(acks.Set) bool) (p indexList) {
+func indexesOf(statuses []acks.Set, wanted func(acks.Set) bool) (p indexList) {
 	last := 0
-	for i, fate := range fates {
-		if wanted(fate) {
-			p, last = binary.AppendUvarint(p, uint64(i-last)), i
+	for i, replies := range statuses {
+		if wanted(replies) {
+			p = binary.AppendUvarint(p, uint64(i-last))
+			last = i
 		}
 	}
 	return p
@@ -81,9 +82,10 @@ func (p indexList) below(limit int) iter.Seq[int] {
 }
 
 func (s *Sent) note(batch *load.StationSecond, start reading.Second) {
-	second, saved := int(batch.Second-start), 0
-	for _, fate := range batch.Statuses {
-		if fate.Saved() {
+	second := int(batch.Second - start)
+	saved := 0
+	for _, replies := range batch.Statuses {
+		if replies.Saved() {
 			saved++
 		}
 	}
@@ -124,7 +126,9 @@ func (h *Answers) merge(other *Answers) {
 	for i := range min(len(h.BySecond), len(other.BySecond)) {
 		h.BySecond[i].Merge(other.BySecond[i])
 	}
-	h.Incomplete, h.Gaps, h.Moves = h.Incomplete+other.Incomplete, h.Gaps+other.Gaps, h.Moves+other.Moves
+	h.Incomplete = h.Incomplete + other.Incomplete
+	h.Gaps = h.Gaps + other.Gaps
+	h.Moves = h.Moves + other.Moves
 	h.Audit.Merge(other.Audit)
 	h.Samples = append(h.Samples, other.Samples...)
 }

@@ -65,18 +65,19 @@ type Series struct {
 	PrivateMB []float64        `json:"private_mb"`
 }
 
-func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Result) *Report {
-	sent, seen := &whole.Sent, &whole.Answers
+func newReport(combined *Record, c *city.City, machines []Machine, checked audit.Result) *Report {
+	sent := &combined.Sent
+	seen := &combined.Answers
 	r := &Report{
-		Series: newSeries(whole, machines), Machines: machines, PlanResponse: whole.PlanResponse,
-		Profile: whole.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: whole.Part.Count, StartMS: whole.Start.Millis(),
+		Series: newSeries(combined, machines), Machines: machines, PlanResponse: combined.PlanResponse,
+		Profile: combined.Profile, Cells: c.Grid.Cells(), CommitMS: c.CommitMS, GraceMS: c.GraceMS, Parts: combined.Part.Count, StartMS: combined.Start.Millis(),
 		Outcomes: sent.Outcomes, Resent: sent.Resent, Ack: sent.Acks.Summary(), SendLag: sent.Lag.Summary(),
 		IncompleteWindows: seen.Incomplete, GapWindows: seen.Gaps, GatewayMoves: seen.Moves,
 		Latency: seen.Latency.Summary(), FarLatency: seen.Far.Summary(),
 		FirstAnswer: seen.First.Summary(), FirstAnswerOfEverySecond: seen.FirstOfEverySecond.Summary(),
-		SavedPerS:       math.Round(float64(sent.Outcomes.Saved) / float64(whole.Profile.Seconds)),
+		SavedPerS:       math.Round(float64(sent.Outcomes.Saved) / float64(combined.Profile.Seconds)),
 		UnsavedFraction: ratio(sent.Outcomes.Readings-sent.Outcomes.Saved, sent.Outcomes.Readings),
-		Result:          checked, Notes: whole.Notes, VoidBecause: whole.Void,
+		Result:          checked, Notes: combined.Notes, VoidBecause: combined.Void,
 	}
 	r.CompleteFraction = ratio(r.Latency.Count-r.Latency.Endless, r.Latency.Count)
 	if r.SendLag.P99 > 100 {
@@ -87,7 +88,7 @@ func newReport(whole *Record, c *city.City, machines []Machine, checked audit.Re
 	return r
 }
 
-func ratio(part, whole uint64) float64 { return float64(part) / float64(max(1, whole)) }
+func ratio(part, total uint64) float64 { return float64(part) / float64(max(1, total)) }
 
 func rounded(x float64) float64 { return math.Round(x*1000) / 1000 }
 
@@ -95,17 +96,23 @@ func (b ByRole) rounded() ByRole {
 	return ByRole{rounded(b.Stations), rounded(b.Mergers), rounded(b.Coordinators), rounded(b.Gateways), rounded(b.Total)}
 }
 
-func newSeries(whole *Record, machines []Machine) Series {
-	s := Series{Saved: whole.Sent.Saved}
-	for second, h := range whole.Answers.BySecond {
-		windows, cores, memory := h.Summary(), 0.0, 0.0
+func newSeries(combined *Record, machines []Machine) Series {
+	s := Series{Saved: combined.Sent.Saved}
+	for second, h := range combined.Answers.BySecond {
+		windows := h.Summary()
+		cores := 0.0
+		memory := 0.0
 		for _, m := range machines {
 			if second < min(len(m.CoresBySecond), len(m.PrivateBySecond)) {
-				cores, memory = cores+float64(m.CoresBySecond[second]), memory+float64(m.PrivateBySecond[second])
+				cores = cores + float64(m.CoresBySecond[second])
+				memory = memory + float64(m.PrivateBySecond[second])
 			}
 		}
-		s.P50, s.P99, s.Max = append(s.P50, windows.P50), append(s.P99, windows.P99), append(s.Max, windows.Max)
-		s.Cores, s.PrivateMB = append(s.Cores, rounded(cores)), append(s.PrivateMB, math.Round(memory))
+		s.P50 = append(s.P50, windows.P50)
+		s.P99 = append(s.P99, windows.P99)
+		s.Max = append(s.Max, windows.Max)
+		s.Cores = append(s.Cores, rounded(cores))
+		s.PrivateMB = append(s.PrivateMB, math.Round(memory))
 	}
 	return s
 }
@@ -119,12 +126,19 @@ func (r *Report) addCosts() {
 		m := &r.Machines[i]
 		r.Cores.merge(m.Cores)
 		r.MemoryMB.merge(m.MemoryMB)
-		written, stored, sent = written+m.WrittenBytes, stored+m.StoredBytes, sent+m.SentBytes
-		m.Cores, m.MemoryMB = m.Cores.rounded(), m.MemoryMB.rounded()
-		m.BusiestStationCores, m.BenchCores, m.OtherCores = rounded(m.BusiestStationCores), rounded(m.BenchCores), rounded(m.OtherCores)
+		written = written + m.WrittenBytes
+		stored = stored + m.StoredBytes
+		sent = sent + m.SentBytes
+		m.Cores = m.Cores.rounded()
+		m.MemoryMB = m.MemoryMB.rounded()
+		m.BusiestStationCores = rounded(m.BusiestStationCores)
+		m.BenchCores = rounded(m.BenchCores)
+		m.OtherCores = rounded(m.OtherCores)
 	}
-	r.Cores, r.MemoryMB = r.Cores.rounded(), r.MemoryMB.rounded()
-	r.DiskBytesPerReading, r.NetworkBytesPerReading = rounded(ratio(written, steady)), rounded(ratio(sent, steady))
+	r.Cores = r.Cores.rounded()
+	r.MemoryMB = r.MemoryMB.rounded()
+	r.DiskBytesPerReading = rounded(ratio(written, steady))
+	r.NetworkBytesPerReading = rounded(ratio(sent, steady))
 	r.StoredBytesPerReading = rounded(ratio(stored, r.Outcomes.Saved))
 	if r.Cores.Stations == 0 || r.Cores.Mergers == 0 {
 		r.Notes = append(r.Notes, "the costs leave out nodes that no part could watch")

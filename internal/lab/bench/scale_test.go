@@ -49,7 +49,9 @@ func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 func unchecked(b *testing.B, profile string) (*Record, *traffic.Model, []audit.Claim) {
 	p, _ := Named(profile)
 	c, _ := city.New(traffic.NewCity(p.Stations, 1))
-	r, m, random := &Record{Profile: p, Start: start}, traffic.New(c, p.Rate, 1), rand.New(rand.NewPCG(1, 1))
+	r := &Record{Profile: p, Start: start}
+	m := traffic.New(c, p.Rate, 1)
+	random := rand.New(rand.NewPCG(1, 1))
 	for range p.Checks {
 		end := start + 1 + reading.Second(random.IntN(p.Seconds))
 		r.Answers.Samples = append(r.Answers.Samples, Sample{random.IntN(p.Queries), api.Answer{Status: api.OK, EndMS: end.Millis(), Values: make([]api.Value, 3)}})
@@ -76,7 +78,8 @@ func BenchmarkCheckARun(b *testing.B) {
 func BenchmarkCheckWithoutAnIndex(b *testing.B) {
 	const one = 1000 // in so many readings is really tested
 	_, m, claims := unchecked(b, "city")
-	readings, cost := m.Readings(nil, start, 0), time.Duration(0)
+	readings := m.Readings(nil, start, 0)
+	cost := time.Duration(0)
 	for b.Loop() {
 		cost = 0
 		for _, c := range claims {

@@ -66,7 +66,9 @@ func (s *score) begin(start reading.Second, queries []*trackedQuery) {
 func (s *score) admit(f *trackedQuery, q *audit.Query, askedAt, ackedAt time.Time, near bool) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	f.StreamChecker, f.askedAt, f.near = q.CheckStream(0), askedAt, near
+	f.StreamChecker = q.CheckStream(0)
+	f.askedAt = askedAt
+	f.near = near
 	s.seen.Audit.Add(q.CheckFirstEnd(askedAt.UnixMilli(), ackedAt.UnixMilli()))
 	s.finishIfDone(f)
 }
@@ -120,7 +122,8 @@ func (s *score) take(f *trackedQuery, a *api.Answer, at time.Time) {
 		s.window(f, a.EndMS, func(h latency.Histogram) { h.Add(at.Sub(time.UnixMilli(a.EndMS)), 1) })
 	}
 	if s.draws(f, a) {
-		a.Query, a.Area = "", api.Area{}
+		a.Query = ""
+		a.Area = api.Area{}
 		s.seen.Samples = append(s.seen.Samples, Sample{f.number, *a})
 	}
 }

@@ -35,7 +35,7 @@ type testCluster struct {
 	drives  map[string]*drive.Drive
 }
 
-// newTestCluster returns a rig that must be closed, even with an error.
+// newTestCluster returns a cluster that must be closed, even with an error.
 func newTestCluster(ctx context.Context, o Options) (r *testCluster, err error) {
 	r = &testCluster{drives: map[string]*drive.Drive{}}
 	if r.city, err = city.New(traffic.NewCity(o.Stations, o.Seed)); err != nil {

@@ -79,7 +79,8 @@ func (s *injection) checkCoverage(o *outage, through time.Time) {
 		o.transferred[cell] = time.Since(at) < transferLingers
 	}
 	s.workload.mu.Unlock()
-	checked, incomplete := 0, 0
+	checked := 0
+	incomplete := 0
 	for _, h := range s.receivedSince(time.UnixMilli(o.surelyFromMS)) {
 		if h.EndMS <= o.surelyFromMS || h.EndMS > through.UnixMilli() {
 			continue
@@ -125,15 +126,16 @@ func (o *outage) check(q *standingQuery, a *api.Answer) error {
 func (o *outage) lostFractions(q *standingQuery) (surely, maybe float64, touches bool) {
 	g := &o.city.Grid
 	for cell := range grid.Cell(g.Cells()) {
-		bounds, homeless := g.Bounds(cell), slices.Contains(o.groups, int(o.city.Home(cell)))
-		if !homeless && !o.transferred[cell] {
+		bounds := g.Bounds(cell)
+		homeLost := slices.Contains(o.groups, int(o.city.Home(cell)))
+		if !homeLost && !o.transferred[cell] {
 			continue
 		}
 		touches = touches || q.Area.Touches(bounds.Min, bounds.Max)
 		if q.box != nil {
-			share := overlap(bounds, *q.box) / overlap(*q.box, *q.box)
-			if maybe += share; !o.transferred[cell] {
-				surely += share
+			fraction := overlap(bounds, *q.box) / overlap(*q.box, *q.box)
+			if maybe += fraction; !o.transferred[cell] {
+				surely += fraction
 			}
 		}
 	}

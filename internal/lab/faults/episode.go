@@ -27,7 +27,9 @@ func (r *run) episode(ctx context.Context, faults []faultType) bool {
 		if c.role != "" {
 			s.victim = s.choose(c.role, taken)
 		}
-		injections, taken, e.Faults = append(injections, s), append(taken, s.victim), append(e.Faults, c.name)
+		injections = append(injections, s)
+		taken = append(taken, s.victim)
+		e.Faults = append(e.Faults, c.name)
 	}
 	r.report.Faults += len(faults)
 	r.logf("[%d/%d] %s", r.report.Faults, r.Faults, strings.Join(e.Faults, " + "))

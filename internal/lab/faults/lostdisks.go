@@ -15,11 +15,11 @@ func loseDisks(oldCopies int) func(*injection) {
 	return func(s *injection) {
 		s.auditHistory(s.ctx) // before the history is lost
 		members := namesOf(pick(s.random, s.before.Groups).Members)
-		harms := []drive.Damage{drive.Empty, drive.Empty, drive.Empty}
+		damages := []drive.Damage{drive.Empty, drive.Empty, drive.Empty}
 		for i := range oldCopies {
-			harms[i] = s.drives[members[i]].Backup(s.random)
+			damages[i] = s.drives[members[i]].Backup(s.random)
 		}
-		// A copy is known to be old once the coordinators have heard of a later entry.
+		// A copy is known to be old once the coordinators have learnt of a later entry.
 		sleep(s.ctx, between(s.random, 3*time.Second, 8*time.Second))
 		if !s.need(s.awaitRecovery(s.ctx)) {
 			return
@@ -28,7 +28,7 @@ func loseDisks(oldCopies int) func(*injection) {
 		s.powerOff(members...)
 		lostMS := time.Now().UnixMilli() / 1000 * 1000
 		for i, name := range members {
-			s.powerOn(name, harms[i])
+			s.powerOn(name, damages[i])
 		}
 		s.restart(members...)
 		if !s.need(s.awaitRecovery(s.ctx)) {

@@ -43,7 +43,10 @@ func (t *workload) addStandingQueries() error {
 	for _, s := range t.run.city.Stations {
 		cells := t.run.city.CellsOf(s.ID)
 		inner := g.Bounds(cells[len(cells)/2])
-		inner.Min.X, inner.Min.Y, inner.Max.X, inner.Max.Y = inner.Min.X+9, inner.Min.Y+9, inner.Max.X-9, inner.Max.Y-9
+		inner.Min.X = inner.Min.X + 9
+		inner.Min.Y = inner.Min.Y + 9
+		inner.Max.X = inner.Max.X - 9
+		inner.Max.Y = inner.Max.Y - 9
 		errs = append(errs, t.addStandingBox("at-"+s.ID.Name(), inner, 1))
 	}
 	for n := range drawnQueries + stadiumQueries {
@@ -173,9 +176,11 @@ func (t *workload) lookUp(id string) (kept api.Registered, err error) {
 // listen subscribes to queries, and records their answers until more returns false. If the run ends first, the subscriber must have
 // all that the steady subscribers got.
 func (t *workload) listen(c *client.Client, queries []*audit.Query, afterMS int64, more func(*api.Answer) bool) error {
-	options, streams := client.WatchOptions{AfterMS: max(afterMS, 1)}, map[string]*audit.Stream{}
+	options := client.WatchOptions{AfterMS: max(afterMS, 1)}
+	streams := map[string]*audit.Stream{}
 	for _, q := range queries {
-		options.Queries, streams[q.ID] = append(options.Queries, q.ID), t.record.Subscribe(q, afterMS)
+		options.Queries = append(options.Queries, q.ID)
+		streams[q.ID] = t.record.Subscribe(q, afterMS)
 	}
 	var answers *client.Subscription
 	_, err := t.retry(t.clientContext, func(*client.Client) (err error) {

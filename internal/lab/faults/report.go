@@ -17,7 +17,7 @@ import (
 
 // The ways to break a promise that only a run with faults can show.
 const (
-	LostReadings    audit.Kind = "lost readings"    // the stations can no longer account for some past second
+	LostReadings    audit.Kind = "lost readings"    // the stations no longer have the data of some past second
 	ForgottenStatus audit.Kind = "forgotten status" // a reading was called expired within the resend horizon
 	LostQuery       audit.Kind = "lost query"       // an acknowledged creation or deletion was undone, or a good one refused
 	Coverage        audit.Kind = "coverage"         // an answer is incomplete without need, or misstates how much it covers
@@ -78,7 +78,7 @@ func (r *Report) Print(w io.Writer) {
 	r.printCosts(table)
 	withTransfers := len(slices.DeleteFunc(slices.Clone(r.Episodes), func(e Episode) bool { return !e.Transfers }))
 	fmt.Fprintf(table, "\nSeed %d: %d faults in %d episodes and %d s, %d of the episodes with slot transfers.\n", r.Seed, r.Faults, len(r.Episodes), r.Seconds, withTransfers)
-	fmt.Fprintf(table, "%d readings: %d saved, %d late. %d queries. An answer usually took %d ms.\n", r.Outcomes.Readings, r.Outcomes.Saved, r.Outcomes.Late, r.Queries, r.MedianMS)
+	fmt.Fprintf(table, "%d readings: %d saved, %d late. %d queries. The median answer took %d ms.\n", r.Outcomes.Readings, r.Outcomes.Saved, r.Outcomes.Late, r.Queries, r.MedianMS)
 	fmt.Fprintf(table, "%d answers were checked exactly, %d only loosely, and %d for their coverage. %d s of history were read back.\n\n",
 		r.Checked, r.Undecided, r.CoverageChecked, r.HistorySeconds)
 	for _, p := range r.Promises {
@@ -108,8 +108,10 @@ func (r *Report) printCosts(w io.Writer) {
 	for _, name := range slices.Sorted(maps.Keys(byName)) {
 		var worst Episode
 		for _, e := range byName[name] {
-			worst.Incomplete, worst.Gaps = worst.Incomplete+e.Incomplete, worst.Gaps+e.Gaps
-			worst.SlowestMS, worst.RecoveryMS = max(worst.SlowestMS, e.SlowestMS), max(worst.RecoveryMS, e.RecoveryMS)
+			worst.Incomplete = worst.Incomplete + e.Incomplete
+			worst.Gaps = worst.Gaps + e.Gaps
+			worst.SlowestMS = max(worst.SlowestMS, e.SlowestMS)
+			worst.RecoveryMS = max(worst.RecoveryMS, e.RecoveryMS)
 		}
 		fmt.Fprintf(w, "%s\t%d\t%d\t%d\t%d ms\t%d ms\n", name, len(byName[name]), worst.Incomplete, worst.Gaps, worst.SlowestMS, worst.RecoveryMS)
 	}
@@ -119,8 +121,10 @@ func (r *Report) printCosts(w io.Writer) {
 func (r *run) checkRecord(ctx context.Context) {
 	report := &r.report
 	report.Merge(r.record.Check(ctx))
-	report.Seconds, report.MedianMS = int(time.Since(r.began).Seconds()), r.medianMS()
-	report.Outcomes, report.Queries = r.vehicles.sender.Totals().Outcomes, len(r.standing)+r.shortStarted
+	report.Seconds = int(time.Since(r.began).Seconds())
+	report.MedianMS = r.medianMS()
+	report.Outcomes = r.vehicles.sender.Totals().Outcomes
+	report.Queries = len(r.standing) + r.shortStarted
 	for _, p := range promises {
 		for _, kind := range p.kinds {
 			p.Broken += report.Kinds[kind]

@@ -89,7 +89,8 @@ func allFaultTypes() []faultType {
 					c.latencyLimit = func(int64) int64 { return 2000 }
 				}
 			}
-			c.name, c.role = c.name+"-"+string(role), role
+			c.name = c.name + "-" + string(role)
+			c.role = role
 			faults = append(faults, c)
 		}
 	}

@@ -10,15 +10,17 @@ import (
 
 func TestAScheduleDrawsEveryFaultAndNeverTwoBadDisksAtOnce(t *testing.T) {
 	d, _ := newSchedule(nil)
-	random, undrawn := rand.New(rand.NewPCG(1, 1)), Names()
-	for dealt := 0; dealt < len(d.all); {
-		drawn, disks := d.draw(random, 3), 0
+	random := rand.New(rand.NewPCG(1, 1))
+	undrawn := Names()
+	for count := 0; count < len(d.all); {
+		drawn := d.draw(random, 3)
+		disks := 0
 		for _, c := range drawn {
 			if undrawn = without(undrawn, c.name); c.damages == "disk" {
 				disks++
 			}
 		}
-		if dealt += len(drawn); disks > 1 || len(drawn) > 1 && slices.ContainsFunc(drawn, func(c faultType) bool { return c.role == "" }) {
+		if count += len(drawn); disks > 1 || len(drawn) > 1 && slices.ContainsFunc(drawn, func(c faultType) bool { return c.role == "" }) {
 			t.Errorf("%v run together", drawn)
 		}
 	}

@@ -132,9 +132,10 @@ func (s *injection) recordAnswers(c *client.Client, queries []*audit.Query, last
 	return newest
 }
 
-// recordReplacement is like follow, for a subscription that begins with an earlier query of the same id.
+// recordReplacement is like recordAnswers, for a subscription that begins with an earlier query of the same id.
 func (s *injection) recordReplacement(answers *client.Subscription, q *audit.Query) *atomic.Int64 {
-	newest, stream := new(atomic.Int64), s.record.Subscribe(q, 0)
+	newest := new(atomic.Int64)
+	stream := s.record.Subscribe(q, 0)
 	s.present.Go(func() {
 		var earlier uint64
 		for a, err := answers.Next(); err == nil; a, err = answers.Next() {

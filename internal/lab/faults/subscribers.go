@@ -36,7 +36,8 @@ func (t *workload) newSteadySubscriber(c *client.Client) *steadySubscriber {
 		t.listenToAll(c, 0, func(a *api.Answer) bool {
 			r.mu.Lock()
 			defer r.mu.Unlock()
-			r.arrivals, r.newest[a.Query] = append(r.arrivals, arrival{*a, time.Now()}), *a
+			r.arrivals = append(r.arrivals, arrival{*a, time.Now()})
+			r.newest[a.Query] = *a
 			return true
 		})
 	})

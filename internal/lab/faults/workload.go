@@ -84,7 +84,8 @@ func (t *workload) watchTransfers() {
 		t.mu.Lock()
 		for _, c := range plan.Cells {
 			if len(c.Fractions) > 1 {
-				t.transferred[c.Cell], t.lastTransfer = time.Now(), time.Now()
+				t.transferred[c.Cell] = time.Now()
+				t.lastTransfer = time.Now()
 			}
 		}
 		t.mu.Unlock()

@@ -34,7 +34,7 @@ var add = flag.Bool("add", false, "write the specimens that are missing")
 
 const second reading.Second = 1_798_761_600
 
-var town = must(city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, CellM: 300, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}}))
+var sampleCity = must(city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, CellM: 300, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}}))
 
 func must[T any](v T, err error) T {
 	if err != nil {
@@ -49,7 +49,8 @@ func golden(t *testing.T, name string, today []byte) []byte {
 	path := filepath.Join("testdata", name)
 	b, err := os.ReadFile(path)
 	if errors.Is(err, fs.ErrNotExist) && *add {
-		b, err = today, os.WriteFile(path, today, 0o644)
+		b = today
+		err = os.WriteFile(path, today, 0o644)
 	}
 	if err != nil {
 		t.Fatalf("%v: a new format or message needs: go test ./internal/lab/formats -add", err)
@@ -75,7 +76,9 @@ func mustRefuse(t *testing.T, err error, words string) {
 func sampleFrame(readings int) []byte {
 	share := frame.Share{Cell: 0, Slots: 0xff0f}
 	for i := range readings {
-		share.Speeds, share.X, share.Y = append(share.Speeds, reading.Speed(7*i)), append(share.X, uint16(i*311%20000)), append(share.Y, uint16(i*977%20000))
+		share.Speeds = append(share.Speeds, reading.Speed(7*i))
+		share.X = append(share.X, uint16(i*311%20000))
+		share.Y = append(share.Y, uint16(i*977%20000))
 	}
 	return (&frame.Frame{Group: 2, Second: second, Unobserved: true, Shares: []frame.Share{share}, Transfers: []frame.Transfer{{Cell: 0, Slots: 0xf0, To: 1}}}).Encode()
 }
@@ -114,7 +117,7 @@ func TestAnswers(t *testing.T) {
 // Thinned shares hold panes, in the form in which they also cross between territories.
 func TestThinningOrdersAndThinnedShares(t *testing.T) {
 	corner := view.Query{Key: 5, Epsilon: 0.1, Area: [][][]grid.Point{{{{X: 0, Y: 0}, {X: 20000, Y: 0}, {X: 0, Y: 20000}}}}}
-	orders := thinning.AppendOrder(nil, 0, 0.5, []*pane.Query{pane.Compile(&town.Grid, &corner, nil)})
+	orders := thinning.AppendOrder(nil, 0, 0.5, []*pane.Query{pane.Compile(&sampleCity.Grid, &corner, nil)})
 	readsAlike(t, "orders.1", orders, thinning.ReadOrders)
 	_, thinned := must(thinning.ReadOrders(orders)).Apply(sampleFrame(400))
 	if len(thinned) == 0 {
@@ -131,17 +134,18 @@ func (*frames) Missed(packed.Batch)                     {}
 func (*frames) Moved(grid.Cell)                         {}
 func (f *frames) Framed(_ reading.Second, b []byte)     { *f = append(*f, must(frame.Decode(b))) }
 
-var ledgerConfig = ledger.Config{City: town, ClusterStart: second, Self: ownership.GroupEpoch{Group: 0, First: second}}
+var ledgerConfig = ledger.Config{City: sampleCity, ClusterStart: second, Self: ownership.GroupEpoch{Group: 0, First: second}}
 
 // sampleLog has an entry of every kind.
 func sampleLog() wal.Record {
-	self, other := ledgerConfig.Self, ownership.GroupEpoch{Group: 1, First: second}
-	_, block, record := packed.Pack(&town.Grid, &reading.Reading{Vehicle: 8, Time: second.Millis() + 5, Position: grid.Point{X: 70, Y: 90}, Speed: 1388}, second)
+	self := ledgerConfig.Self
+	other := ownership.GroupEpoch{Group: 1, First: second}
+	_, block, record := packed.Pack(&sampleCity.Grid, &reading.Reading{Vehicle: 8, Time: second.Millis() + 5, Position: grid.Point{X: 70, Y: 90}, Speed: 1388}, second)
 	r := wal.Record{Term: 3, Vote: 1, Commit: 2, Base: &wal.Base{Snapshot: &wire.Snapshot{}}}
 	for _, entry := range [][]byte{
 		append(ledger.BatchesEntry(nil), packed.NewBatch(nil, second, block).Append(record)...),
 		ledger.TransferOut{To: other, Parts: []ledger.CellSlots{{Cell: 0, Slots: 0xf0}}}.Entry(),
-		ledger.OfferEntry(ownership.TransferOffer{From: other, To: self, Releases: []ownership.Release{{Cell: town.Grid.At(town.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}),
+		ledger.OfferEntry(ownership.TransferOffer{From: other, To: self, Releases: []ownership.Release{{Cell: sampleCity.Grid.At(sampleCity.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}),
 		ledger.AckEntry(ownership.TransferAck{From: other, To: self, Adopted: 1}),
 		ledger.Begin{From: second}.Entry(),
 		ledger.Unobserved{From: second + 1, Through: second + 2}.Entry(),
@@ -154,7 +158,8 @@ func sampleLog() wal.Record {
 }
 
 func replay(entries []wire.Entry) (*ledger.Ledger, frames, error) {
-	l, made := ledger.New(ledgerConfig), frames{}
+	l := ledger.New(ledgerConfig)
+	made := frames{}
 	for _, e := range entries {
 		if err := l.Apply(e.Data, &made); err != nil {
 			return nil, nil, err

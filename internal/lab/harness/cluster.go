@@ -150,7 +150,8 @@ func (c *Cluster) AwaitStatus(what string, done func(api.Status) bool) (s api.St
 func (c *Cluster) CheckAnswers() {
 	c.AwaitAnswers()
 	c.stopTraffic()
-	result, outcomes := c.Check(c.t.Context()), c.sender.Totals().Outcomes
+	result := c.Check(c.t.Context())
+	outcomes := c.sender.Totals().Outcomes
 	c.t.Logf("%+v; %d answers checked, %d undecided", outcomes, result.Checked, result.Undecided)
 	if Check(c.t, result.Err()); result.Checked <= result.Undecided || outcomes.Saved == 0 {
 		c.t.Error("too little was checked")

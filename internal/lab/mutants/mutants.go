@@ -54,7 +54,8 @@ func compile(ctx context.Context, dir string, verb []string, pkg string, bugs []
 	if err != nil {
 		return fmt.Errorf("finding the module: %w", err)
 	}
-	root, sources := filepath.Dir(strings.TrimSpace(string(module))), sources{}
+	root := filepath.Dir(strings.TrimSpace(string(module)))
+	sources := sources{}
 	for _, bug := range bugs {
 		for _, edit := range bug.Edits {
 			if err := sources.add(root, bug.Name, edit); err != nil {

@@ -73,7 +73,8 @@ type machine struct {
 func newCluster(seed uint64) *cluster {
 	c := &cluster{World: sim.New(seed), observer: newObserver(), eventLog: eventLog{tally: tally{}}}
 	c.Delay = pick(c, 100*time.Microsecond, ms, 10*ms)
-	c.Jitter, c.Tap = c.Delay/2, c.observe
+	c.Jitter = c.Delay / 2
+	c.Tap = c.observe
 	c.replaceAfter = pick(c, 3*s, 5*s, 10*s, 30*s)
 	c.city = c.drawCity()
 	for range 3 {
@@ -120,9 +121,12 @@ func (c *cluster) add(role view.Role) *machine {
 	n := len(c.all(role))
 	name := fmt.Sprintf("%s-%d", role, n)
 	m := &machine{Host: c.Host(name), self: view.Node{Name: name, Role: role, Address: name, Machine: name}}
-	m.Skew, m.Failed = c.Between(-5*ms, 5*ms), func(err error) { c.stopped(m, err) }
+	m.Skew = c.Between(-5*ms, 5*ms)
+	m.Failed = func(err error) { c.stopped(m, err) }
 	if role == view.Station {
-		m.self.Station, m.disk, m.capacity = city.StationID(n), memdisk.New(c.Random.Uint64()), pick(c, 1500.0, 2500, 6000)
+		m.self.Station = city.StationID(n)
+		m.disk = memdisk.New(c.Random.Uint64())
+		m.capacity = pick(c, 1500.0, 2500, 6000)
 	}
 	c.machines = append(c.machines, m)
 	return m
@@ -208,9 +212,12 @@ func (m *metered) FillHeartbeat(now node.Now, r *wire.Heartbeat) {
 		for _, g := range load.Groups {
 			work += 2 * g.Readings
 		}
-		load.CPU, load.CPULimit = min(1, float64(work)/m.capacity), 1
-		load.Uplink, load.UplinkLimit = float64(m.Sent-m.sent)/max(now.Mono-m.at, 250*ms).Seconds(), float64(m.Uplink())
-		m.at, m.sent = now.Mono, m.Sent
+		load.CPU = min(1, float64(work)/m.capacity)
+		load.CPULimit = 1
+		load.Uplink = float64(m.Sent-m.sent) / max(now.Mono-m.at, 250*ms).Seconds()
+		load.UplinkLimit = float64(m.Uplink())
+		m.at = now.Mono
+		m.sent = m.Sent
 	}
 }
 
@@ -250,7 +257,10 @@ func (c *cluster) elect(m *machine) {
 	term, rows := c.store.Elect()
 	state, err := coordinator.Load(rows)
 	must(err)
-	c.term, c.holder, c.starts, c.renewed = term, m, m.Starts(), c.Elapsed()
+	c.term = term
+	c.holder = m
+	c.starts = m.Starts()
+	c.renewed = c.Elapsed()
 	c.logf("%s leads", m.Name)
 	m.Do(func(now node.Now) { m.coordinator.Lead(now, quorumTerm{term, c, m}, state) })
 }

@@ -86,7 +86,8 @@ func (p *process) open(peer string) *socket {
 
 // dial tries until the peer accepts, or its host refuses, or the deadline has passed.
 func (s *socket) dial(deadline time.Duration) {
-	p, host := s.owner, s.owner.Host(s.peer)
+	p := s.owner
+	host := s.owner.Host(s.peer)
 	p.After(p.conditions(p.host.Name, s.peer).Delay+p.conditions(s.peer, p.host.Name).Delay, func() {
 		reached := p.Reaches(p.host.Name, s.peer) && !host.offline
 		switch {
@@ -139,7 +140,8 @@ func (h *Host) SetUplink(bytesPerSecond int) {
 }
 
 func (s *socket) push(bytes []byte) {
-	p, h := s.owner, s.owner.host
+	p := s.owner
+	h := s.owner.host
 	h.Sent += len(bytes)
 	if s.busyUntil = max(s.busyUntil, p.now); h.uplink > 0 {
 		sharers := 1
@@ -149,7 +151,8 @@ func (s *socket) push(bytes []byte) {
 			}
 		}
 		alone := time.Second * time.Duration(len(bytes)) / time.Duration(h.uplink)
-		s.busyUntil, h.Sending = s.busyUntil+time.Duration(sharers)*alone, h.Sending+alone
+		s.busyUntil = s.busyUntil + time.Duration(sharers)*alone
+		h.Sending = h.Sending + alone
 	}
 	c := p.conditions(h.Name, s.peer)
 	s.busyUntil += c.PerByte * time.Duration(len(bytes))
@@ -222,7 +225,8 @@ func (s *socket) receive(messages ...[]byte) {
 
 // vanish ends the connection on this side alone.
 func (s *socket) vanish() {
-	s.closed, s.queue = true, nil
+	s.closed = true
+	s.queue = nil
 	s.owner.sockets = slices.DeleteFunc(s.owner.sockets, func(other *socket) bool { return other == s })
 }
 

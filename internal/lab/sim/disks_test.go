@@ -105,7 +105,8 @@ func (c *cluster) watchDisks() {
 	if c.unhealed > 0 || c.unhealthy() != nil {
 		c.healthySince = c.Elapsed()
 	} else if c.Elapsed()-c.healthySince > 3*s {
-		c.lostData, c.wrongClock = nil, nil
+		c.lostData = nil
+		c.wrongClock = nil
 	}
 }
 

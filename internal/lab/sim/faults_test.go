@@ -94,7 +94,7 @@ func pause(c *cluster, m *machine) func() {
 	return m.Resume
 }
 
-// duplicate starts a second process in the name of a merger or gateway that is paused, and later wakes the first.
+// duplicate starts a second process in the name of a merger or gateway that is paused, and later resumes the first.
 func duplicate(c *cluster, _ *machine) func() {
 	m := pick(c, c.all(view.Merger, view.Gateway)...)
 	if !m.Awake() || !m.attached.Started() || m.lost || m.retired {

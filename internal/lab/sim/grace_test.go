@@ -12,7 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// lastOfGrace is the end of the grace that a change of leader may cost: the pin's lead, and the clocks' differences.
+// lastOfGrace is how much of the end of the grace a change of leader may cost: how early a seal intent is pinned (see package
+// replica), plus the differences between clocks.
 const lastOfGrace = 50*ms + 10*ms
 
 // graces is what the observer needs in order to tell whether a reading is rightly called late.
@@ -50,16 +51,16 @@ func (c *cluster) observeForward(from, to string, m *wire.Forward) {
 // observeRaft notes when a group loses track of its pins, after which a seal intent binds whether it was pinned or not.
 // That is when its membership changes, or a member recovers from the log status of another that has just started too.
 func (c *cluster) observeRaft(from, to string, m *wire.Raft) {
-	for _, step := range m.Messages {
-		if slices.ContainsFunc(step.Entries, func(e wire.Entry) bool { return e.Change }) {
-			c.pinsLostAt[step.Group] = c.Millis()
+	for _, message := range m.Messages {
+		if slices.ContainsFunc(message.Entries, func(e wire.Entry) bool { return e.Change }) {
+			c.pinsLostAt[message.Group] = c.Millis()
 		}
 	}
-	for _, standing := range m.Statuses {
-		recovering := standing.Pin == nil
-		c.recovering[replicaID{from, standing.Group}] = recovering
-		if recovering && c.recovering[replicaID{to, standing.Group}] {
-			c.pinsLostAt[standing.Group] = c.Millis()
+	for _, status := range m.Statuses {
+		recovering := status.Pin == nil
+		c.recovering[replicaID{from, status.Group}] = recovering
+		if recovering && c.recovering[replicaID{to, status.Group}] {
+			c.pinsLostAt[status.Group] = c.Millis()
 		}
 	}
 }

@@ -65,7 +65,8 @@ type process struct {
 func (h *Host) Start(open func(node.Env) node.Logic) {
 	h.Kill()
 	p := &process{World: h.world, host: h, born: h.world.now, wake: never, suspended: never, unreachable: map[string]time.Duration{}}
-	h.process, h.offline = p, false
+	h.process = p
+	h.offline = false
 	h.starts++
 	p.logic = open(p)
 	p.sleep(0)
@@ -108,7 +109,8 @@ func (h *Host) PowerOff() {
 			s.vanish()
 		}
 	}
-	h.process, h.offline = nil, true
+	h.process = nil
+	h.offline = true
 }
 
 // Pause freezes the process. Its clocks run on, and its connections take what is sent.
@@ -121,7 +123,8 @@ func (h *Host) Pause() {
 // Suspend is like Pause, but the monotonic clock stands still as well, as that of a machine that sleeps does.
 func (h *Host) Suspend() {
 	if h.Awake() {
-		h.process.paused, h.process.suspended = true, h.world.now
+		h.process.paused = true
+		h.process.suspended = h.world.now
 	}
 }
 
@@ -134,10 +137,12 @@ func (h *Host) Resume() {
 
 func (p *process) resume() {
 	if p.suspended != never {
-		p.born, p.suspended = p.born+p.now-p.suspended, never
+		p.born = p.born + p.now - p.suspended
+		p.suspended = never
 	}
 	backlog := p.backlog
-	p.paused, p.backlog = false, nil
+	p.paused = false
+	p.backlog = nil
 	if p.Chance(0.5) {
 		p.call(func(node.Now) {})
 	}
@@ -147,7 +152,7 @@ func (p *process) resume() {
 }
 
 // Supersede pauses the process and leaves the host free to start another, which gets all new connections.
-// Once it is woken, the old process can still dial. It calls failed when it stops itself.
+// Once it is resumed, the old process can still dial. It calls failed when it stops itself.
 func (h *Host) Supersede(failed func(error)) (wake func()) {
 	p := h.process
 	p.paused = true

@@ -42,10 +42,12 @@ func (c *cluster) loseDisks(name string) {
 		members = append(members, c.machine(id.Name()))
 		copies = append(copies, c.machine(id.Name()).disk.Snapshot())
 	}
-	// An old copy is noticed once the coordinators have heard of a later entry, and in a power cut once they have recorded one.
-	victims, age := members, c.Between(3*s, 12*s)
+	// An old copy is noticed once the coordinators have learnt of a later entry, and in a power cut once they have recorded one.
+	victims := members
+	age := c.Between(3*s, 12*s)
 	if c.Chance(0.3) {
-		victims, age = c.machines, age+10*s
+		victims = c.machines
+		age = age + 10*s
 	}
 	c.Run(max(0, age-8*s))
 	for range c.Random.IntN(3) {

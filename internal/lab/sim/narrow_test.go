@@ -23,7 +23,8 @@ func TestEveryWindowIsSettledInTimeBehindANarrowLink(t *testing.T) {
 			c.create(c.drawQuery(), 0)
 		}
 		c.Run(8 * s)
-		stations, mergers := names(c.all(view.Station)...), names(c.all(view.Merger)...)
+		stations := names(c.all(view.Station)...)
+		mergers := names(c.all(view.Merger)...)
 		c.Impair(func(from, to string) bool {
 			return slices.Contains(stations, from) && slices.Contains(mergers, to)
 		}, sim.Conditions{PerByte: 10 * ms})

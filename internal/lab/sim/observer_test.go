@@ -129,7 +129,8 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.InitialMembers)
 		if g.Epoch > c.epochs[id] {
 			c.epochs[id] = g.Epoch
-			c.completeFrom, c.replacedAt = max(c.completeFrom, g.First), max(c.replacedAt, g.First)
+			c.completeFrom = max(c.completeFrom, g.First)
+			c.replacedAt = max(c.replacedAt, g.First)
 			if slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.destinations[cell] != nil }) {
 				c.lostSources[id] = true
 			}
@@ -153,7 +154,8 @@ func (c *cluster) lostWithGroup(r reading.Reading) bool {
 func (c *cluster) observeLoad(load *wire.StationLoad) {
 	for _, g := range load.Groups {
 		if ref := (control.GroupRef{Group: g.Group, Epoch: g.Epoch}); g.Leading {
-			c.ledAt[ref], c.voters[ref] = c.Elapsed(), g.Members
+			c.ledAt[ref] = c.Elapsed()
+			c.voters[ref] = g.Members
 		}
 	}
 }
@@ -169,7 +171,7 @@ func (c *cluster) observeFrames(from string, frames ...[]byte) {
 		for _, share := range f.Shares {
 			where := cellSecond{share.Cell, f.Second}
 			which := shareSecond{where, share.Slots}
-			if was, heard := c.unobserved[which]; heard && was != f.Unobserved {
+			if was, known := c.unobserved[which]; known && was != f.Unobserved {
 				c.violation("%s disagrees on whether cell %d was observed in second %.0f", from, share.Cell, at(f.Second.Millis()))
 			}
 			c.unobserved[which] = f.Unobserved
@@ -202,7 +204,8 @@ func (c *cluster) footprintOf(q *query) *footprint {
 	low, _ := grid.PointAt(max(box[0], west), max(box[1], south))
 	high, _ := grid.PointAt(min(box[2], west+side), min(box[3], south+side))
 	const steps = 60
-	counts, total := map[grid.Cell]int{}, 0
+	counts := map[grid.Cell]int{}
+	total := 0
 	for i := range int32(steps * steps) {
 		p := grid.Point{X: low.X + (high.X-low.X)*(2*(i%steps)+1)/(2*steps), Y: low.Y + (high.Y-low.Y)*(2*(i/steps)+1)/(2*steps)}
 		if shape.Contains(p) {
@@ -214,7 +217,8 @@ func (c *cluster) footprintOf(q *query) *footprint {
 	q.footprint = &footprint{parts: map[grid.Cell]float64{}}
 	for cell := range grid.Cell(c.city.Grid.Cells()) {
 		if b := c.city.Grid.Bounds(cell); b.Min.X <= high.X+1 && low.X <= b.Max.X+1 && b.Min.Y <= high.Y+1 && low.Y <= b.Max.Y+1 {
-			q.footprint.near, q.footprint.parts[cell] = append(q.footprint.near, cell), float64(counts[cell])/float64(max(1, total))
+			q.footprint.near = append(q.footprint.near, cell)
+			q.footprint.parts[cell] = float64(counts[cell]) / float64(max(1, total))
 		}
 	}
 	return q.footprint
@@ -226,7 +230,8 @@ func (c *cluster) fractionOf(g *footprint, groups ...city.StationID) (part float
 		if slices.ContainsFunc(groups, func(id city.StationID) bool {
 			return id == c.city.Home(cell) || slices.Contains(c.destinations[cell], id)
 		}) {
-			part, any = part+g.parts[cell], true
+			part = part + g.parts[cell]
+			any = true
 		}
 	}
 	return part, any
@@ -266,8 +271,10 @@ func (c *cluster) expectOutage(lost []city.StationID) {
 		}
 	}
 	slices.Sort(c.offline)
-	c.offlineFrom, c.offlineUntil = c.Millis(), math.MaxInt64
-	c.promptFrom, c.promptWithin = c.Millis(), 1500*ms
+	c.offlineFrom = c.Millis()
+	c.offlineUntil = math.MaxInt64
+	c.promptFrom = c.Millis()
+	c.promptWithin = 1500 * ms
 	c.mayBeIncomplete = func(q *query) bool {
 		_, needs := c.fractionOf(c.footprintOf(q), c.offline...)
 		return needs

@@ -17,7 +17,7 @@ import (
 const (
 	// After the last fault has healed, the cluster has this long to stop failing its clients in any way.
 	recoveryLimit = 20 * s
-	// A replaced group's past spoils windows for as long as the longest lasts, and then for the longest patience and grace.
+	// A replaced group's lost data can affect answers for the length of the longest window, plus the longest patience and the grace.
 	afterLoss = (12 + 9 + 3 + 2) * s
 	// The cluster must then stay well for this long, and until it has undone all its slot transfers and retired its old layouts.
 	calmSpan     = 6 * s
@@ -29,7 +29,8 @@ const (
 
 // symptom records something that is allowed while there are faults, but must end when they do.
 func (c *cluster) symptom(format string, args ...any) {
-	c.symptomAt, c.lastSymptom = c.Elapsed(), func() string { return fmt.Sprintf(format, args...) }
+	c.symptomAt = c.Elapsed()
+	c.lastSymptom = func() string { return fmt.Sprintf(format, args...) }
 	if *verbose {
 		c.logf("        (%s)", c.lastSymptom())
 	}
@@ -145,7 +146,9 @@ func (c *cluster) rereadHistory() {
 	if c.violated != "" {
 		return
 	}
-	c.sendingStopped, c.mayBeIncomplete, c.dueThrough = true, nil, c.newestSealed()-1
+	c.sendingStopped = true
+	c.mayBeIncomplete = nil
+	c.dueThrough = c.newestSealed() - 1
 	endCalm := c.expectFullyObserved()
 	c.Run(6 * s)
 	endCalm()

@@ -66,7 +66,9 @@ func (c *cluster) drawQuery() api.Query {
 var everywhere = api.Box(west-1, south-1, west+1, south+1)
 
 func (c *cluster) drawArea() api.Geometry {
-	x, y, r := west+side*c.Random.Float64(), south+side*c.Random.Float64(), side*pick(c, 0.04, 0.15, 0.3, 0.6)
+	x := west + side*c.Random.Float64()
+	y := south + side*c.Random.Float64()
+	r := side * pick(c, 0.04, 0.15, 0.3, 0.6)
 	ring := func(r float64) (ring [][2]float64) {
 		for i := range 7 {
 			sin, cos := math.Sincos(2 * math.Pi * float64(i) / 7)
@@ -102,7 +104,10 @@ func (c *cluster) acknowledge(q *query, put control.PutResult, askedAt int64) {
 	if put.Failure != nil {
 		panic(put.Failure)
 	}
-	q.row.Key, q.row.Created, q.row.FirstEnd, q.ackedAt = put.Key, put.Created, put.FirstEnd, c.Millis()
+	q.row.Key = put.Key
+	q.row.Created = put.Created
+	q.row.FirstEnd = put.FirstEnd
+	q.ackedAt = c.Millis()
 	var err error
 	q.acked, err = audit.NewQuery(q.asked, api.Registered{ID: q.row.ID, FirstEndMS: put.FirstEnd.Millis()})
 	must(err)

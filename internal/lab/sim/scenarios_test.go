@@ -72,10 +72,12 @@ func (c *cluster) oneAtATime() {
 	c.steady()
 	c.mayBeIncomplete = func(*query) bool { return false }
 	for range 5 {
-		f, victim := pick[fault](c, powerLoss, pause, cutOff, slowDisk, wrongClock, badDisk, lossyDisk, drain, growth, overload), c.victim()
+		f := pick[fault](c, powerLoss, pause, cutOff, slowDisk, wrongClock, badDisk, lossyDisk, drain, growth, overload)
+		victim := c.victim()
 		endCalm := c.expectFullyObserved()
 		c.Run(3 * s)
-		c.promptFrom, c.promptWithin = c.Millis(), 1500*ms
+		c.promptFrom = c.Millis()
+		c.promptWithin = 1500 * ms
 		if c.Chance(0.3) {
 			if f = crash; victim.self.Role != view.Station {
 				c.promptWithin = normalDelay + 150*ms
@@ -195,7 +197,8 @@ func (c *cluster) overlappingFaults() {
 			c.inject(pick(c, killRole, partition, pause, stalledSubscriber), pick(c, c.machines...), pick(c, 80*s, 80*s, 340*s))
 		})
 	}
-	gap, victim := pick(c, 700*ms, 1500*ms, 3*s, 7*s), c.victim
+	gap := pick(c, 700*ms, 1500*ms, 3*s, 7*s)
+	victim := c.victim
 	if c.Chance(0.3) {
 		group := pick(c, c.city.Stations...).ID
 		victim = func() *machine {

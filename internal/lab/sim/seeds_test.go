@@ -76,7 +76,8 @@ var mustHappen = []string{
 
 func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
 	const normal, maxEventLogs = 270, 3
-	count, total := seeds(4, normal), tally{}
+	count := seeds(4, normal)
+	total := tally{}
 	simulateAll(*firstSeed, count, func(seed uint64, c *cluster) bool {
 		for name, n := range c.tally {
 			total[name] += n

@@ -78,7 +78,8 @@ func (c *cluster) hasRoundToSpare(batch []reading.Reading) bool {
 
 // pointIn returns a point of a cell, now and then on its edge.
 func (c *cluster) pointIn(cell grid.Cell) grid.Point {
-	box, limit := c.city.Grid.Bounds(cell), c.city.Grid.Box.Max
+	box := c.city.Grid.Bounds(cell)
+	limit := c.city.Grid.Box.Max
 	within := func(least, most int32) int32 {
 		if c.Chance(0.05) {
 			return pick(c, least, most)
@@ -91,7 +92,8 @@ func (c *cluster) pointIn(cell grid.Cell) grid.Point {
 // send offers a batch, and whatever that leaves unsettled to other stations, until it is beyond the horizon.
 // A batch is fresh if it has a round to spare for a wrong guess at its owner. Only a fault can then stop it from being saved.
 func (c *cluster) send(to *machine, batch []reading.Reading, fresh bool) {
-	waiting, answered := true, false
+	waiting := true
+	answered := false
 	resend := func(rest []reading.Reading) {
 		if !waiting {
 			return

@@ -42,13 +42,14 @@ func (c *cluster) mergerOutage() {
 }
 
 // missedDeletion deletes a query, and may make another under its id, while a gateway
-// cannot hear of it. Subscribers meanwhile go to and fro between that gateway and the other.
+// cannot learn of it. Subscribers meanwhile move back and forth between that gateway and the other.
 func missedDeletion(c *cluster, _ *machine) func() {
 	standing := c.standing()
 	if len(standing) < 3 {
 		return nil
 	}
-	q, behind := pick(c, standing...), pick(c, c.all(view.Gateway)...)
+	q := pick(c, standing...)
+	behind := pick(c, c.all(view.Gateway)...)
 	c.announce("%s is about to miss the deletion of %s", behind.Name, q.row.ID)
 	var restores []func()
 	for _, m := range c.all(view.Coordinator) {

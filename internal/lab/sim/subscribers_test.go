@@ -59,7 +59,10 @@ func (c *cluster) connect(sub *subscriber) {
 	m.Do(func(now node.Now) {
 		feed, err := m.gateway.Subscribe(now, wants)
 		must(err)
-		sub.at, sub.starts, sub.feed, sub.offset = m, m.Starts(), feed, feed.Offset(now)
+		sub.at = m
+		sub.starts = m.Starts()
+		sub.feed = feed
+		sub.offset = feed.Offset(now)
 	})
 }
 

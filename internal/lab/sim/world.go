@@ -122,6 +122,7 @@ func (a eventQueue) Less(i, j int) bool {
 }
 func (a *eventQueue) Push(e any) { *a = append(*a, e.(*event)) }
 func (a *eventQueue) Pop() (e any) {
-	e, *a = (*a)[len(*a)-1], (*a)[:len(*a)-1]
+	e = (*a)[len(*a)-1]
+	*a = (*a)[:len(*a)-1]
 	return e
 }

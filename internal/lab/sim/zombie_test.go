@@ -59,7 +59,7 @@ func (c *cluster) exposeToZombie(wake func(), replacement, upToDate, lagging *ma
 		for _, coordinator := range c.all(view.Coordinator) {
 			c.later(alone, c.Impair(sim.Across(replacement.Name, coordinator.Name), sim.Conditions{Cut: true}))
 		}
-		c.logf("the old process of %s wakes", replacement.Name)
+		c.logf("the old process of %s resumes", replacement.Name)
 		wake()
 	})
 }

@@ -87,7 +87,9 @@ func (d *Drive) PowerOn(random *rand.Rand, damage Damage) (description string, e
 		return "", err
 	}
 	d.mu.Lock()
-	d.root, d.off, d.malfunction = d.root.survivor(random, max(0, 2*random.Float64()-1)), false, Malfunction{}
+	d.root = d.root.survivor(random, max(0, 2*random.Float64()-1))
+	d.off = false
+	d.malfunction = Malfunction{}
 	if damage != nil {
 		description = damage(d.root, random)
 	}
@@ -108,7 +110,8 @@ func Empty(root *file, _ *rand.Rand) string {
 func (d *Drive) Backup(random *rand.Rand) Damage {
 	d.mu.Lock()
 	defer d.mu.Unlock()
-	copied, at := d.root.survivor(random, 0), time.Now()
+	copied := d.root.survivor(random, 0)
+	at := time.Now()
 	return func(root *file, _ *rand.Rand) string {
 		*root = *copied
 		return fmt.Sprintf("its disk is as it was %.0f s ago", time.Since(at).Seconds())
@@ -146,7 +149,8 @@ func toFiles(apply func(place, *rand.Rand) string) Damage {
 			return "it had no files"
 		}
 		random.Shuffle(len(places), func(i, j int) { places[i], places[j] = places[j], places[i] })
-		description, others := apply(places[0], random), 0
+		description := apply(places[0], random)
+		others := 0
 		for _, p := range places[1:] {
 			if random.IntN(4) == 0 {
 				apply(p, random)

@@ -45,7 +45,9 @@ func (f *file) kind() uint32 {
 }
 
 func (f *file) describe(a *fuse.Attr) {
-	a.Mode, a.Size, a.Nlink = f.kind()|0o700, uint64(len(f.data)), 1
+	a.Mode = f.kind() | 0o700
+	a.Size = uint64(len(f.data))
+	a.Nlink = 1
 }
 
 func (n *inode) lock() (unlock func()) {

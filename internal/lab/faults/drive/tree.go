@@ -43,7 +43,8 @@ func (c change) applyTo(data []byte) []byte {
 }
 
 func (f *file) change(c change) {
-	f.data, f.unsynced = c.applyTo(f.data), append(f.unsynced, c)
+	f.data = c.applyTo(f.data)
+	f.unsynced = append(f.unsynced, c)
 }
 
 // sync does no more than POSIX promises: a file's sync does not save its name, nor a folder's the files in it.
@@ -51,7 +52,8 @@ func (f *file) sync() {
 	for _, c := range f.unsynced {
 		f.durableData = c.applyTo(f.durableData)
 	}
-	f.unsynced, f.durableEntries = nil, maps.Clone(f.entries)
+	f.unsynced = nil
+	f.durableEntries = maps.Clone(f.entries)
 }
 
 // survivor returns a copy of what a power loss would leave now. Each unsynced sector gets there with some chance.
@@ -63,7 +65,8 @@ func (f *file) survivor(random *rand.Rand, chance float64) *file {
 			if random.Float64() < chance {
 				s.data = change{c.at, c.data[:n]}.applyTo(s.data)
 			}
-			c.at, c.data = c.at+n, c.data[n:]
+			c.at = c.at + n
+			c.data = c.data[n:]
 		}
 	}
 	if f.entries != nil {
@@ -72,7 +75,8 @@ func (f *file) survivor(random *rand.Rand, chance float64) *file {
 			s.entries[name] = f.durableEntries[name].survivor(random, chance)
 		}
 	}
-	s.durableData, s.durableEntries = slices.Clone(s.data), maps.Clone(s.entries)
+	s.durableData = slices.Clone(s.data)
+	s.durableEntries = maps.Clone(s.entries)
 	return s
 }
 

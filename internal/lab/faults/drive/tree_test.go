@@ -9,7 +9,9 @@ import (
 )
 
 func TestAPowerLossKeepsOnlyWhatWasSynced(t *testing.T) {
-	root, named, nameless := newFolder(), &file{}, &file{}
+	root := newFolder()
+	named := &file{}
+	nameless := &file{}
 	root.entries["named"] = named
 	root.sync()
 	root.entries["nameless"] = nameless
@@ -35,7 +37,9 @@ func TestATornWriteArrivesInWholeSectors(t *testing.T) {
 
 func TestEachDamageChangesTheDiskPermanently(t *testing.T) {
 	for _, damage := range []Damage{Empty, FlipBits, TearTails, LoseFiles} {
-		root, f, random := newFolder(), &file{}, rand.New(rand.NewPCG(1, 1))
+		root := newFolder()
+		f := &file{}
+		random := rand.New(rand.NewPCG(1, 1))
 		root.entries["log"] = f
 		f.change(change{0, []byte("entries")})
 		f.sync()

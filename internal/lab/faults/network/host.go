@@ -28,7 +28,8 @@ type host struct {
 }
 
 func newHost(name string, address netip.Addr) (*host, error) {
-	h, made := &host{name: name, address: address}, make(chan error)
+	h := &host{name: name, address: address}
+	made := make(chan error)
 	go func() {
 		runtime.LockOSThread() // for good, so that the thread ends here and no other goroutine lands in the namespace
 		made <- h.build()

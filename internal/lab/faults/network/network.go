@@ -59,7 +59,8 @@ func (n *Network) plugIn(name string, address netip.Addr) error {
 	}
 	n.mu.Lock()
 	defer n.mu.Unlock()
-	n.byName[name], n.byAddress[address] = h, h
+	n.byName[name] = h
+	n.byAddress[address] = h
 	go n.forward(h)
 	return nil
 }
