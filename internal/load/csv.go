@@ -61,7 +61,9 @@ func readCSV(file *io.SectionReader, add func([]row) error) error {
 
 func parseCSV(block []byte, fields int, at [columnCount]int, linesBefore int) ([]row, error) {
 	in := csv.NewReader(bytes.NewReader(block))
-	in.FieldsPerRecord, in.ReuseRecord, in.TrimLeadingSpace = fields, true, true
+	in.FieldsPerRecord = fields
+	in.ReuseRecord = true
+	in.TrimLeadingSpace = true
 	var rows []row
 	for {
 		record, err := in.Read()

@@ -115,7 +115,7 @@ func nearest(stations []station, at place, except int) []int {
 	return found
 }
 
-// strongest picks the station that receives a place. Buildings shadow each signal by a different amount.
+// strongest picks the station that receives the readings from a place. Buildings shadow each signal by a different amount.
 func (r *radio) strongest(at place, random *rand.Rand) int {
 	best, least := 0, math.Inf(1)
 	for _, i := range r.squares[int(at.y/r.spacing)*r.columns+int(at.x/r.spacing)] {

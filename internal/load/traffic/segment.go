@@ -64,7 +64,7 @@ func (s *segment) appendReadings(receptions []Reception, second reading.Second, 
 	return receptions
 }
 
-// conditions returns the fraction of vehicles that stand still, in 65536ths, and the speed aaround which the others cluster.
+// conditions returns the fraction of vehicles that stand still, in 65536ths, and the speed around which the others cluster.
 func (s *segment) conditions(second reading.Second) (stopped, cruise uint32) {
 	const whole = 1 << 16
 	light := triangle(s.light + uint16(second)*(whole/70))

@@ -21,7 +21,7 @@ const (
 // A Surge is a time when the stadium empties. The zero Surge is never.
 type Surge struct{ Start, End reading.Second }
 
-// Crowd is how full the streets round the stadium are in a second, from 0 to 1.
+// Crowd is how full the streets around the stadium are in a second, from 0 to 1.
 func (s Surge) Crowd(second reading.Second) float64 {
 	if second < s.Start || second >= s.End {
 		return 0
@@ -36,7 +36,7 @@ type stadium struct {
 	cells    []grid.Cell
 }
 
-// Stadium returns the stadium's place, and the three stations that receive its crowd.
+// Stadium returns the stadium's place, and the three stations that receive its crowd's readings.
 func (m *Model) Stadium() (grid.Point, []int) {
 	return m.plane.pointOf(m.stadium.at), slices.Clone(m.stadium.stations)
 }
@@ -65,7 +65,7 @@ func (m *Model) buildStadium(lanes [][]piece, rate int, random *rand.Rand) {
 	m.stadium.cells = slices.Sorted(maps.Keys(cells))
 }
 
-// exitRoads returns the pieces nearest the stadium that a station receives, weighted by how much of the crowd they carry.
+// exitRoads returns the pieces nearest the stadium in a station's range, weighted by how much of the crowd they carry.
 func (m *Model) exitRoads(lanes [][]piece, station int) []piece {
 	const most = 48
 	var roads []piece

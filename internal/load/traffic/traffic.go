@@ -68,7 +68,7 @@ type Reception struct {
 }
 
 // Received appends what a station receives of one second, in no order of time.
-// Crowd is how full the streets round the stadium are, from 0 to 1: see Surge.
+// Crowd is how full the streets around the stadium are, from 0 to 1: see Surge.
 func (m *Model) Received(receptions []Reception, station int, second reading.Second, crowd float64) []Reception {
 	s := &m.stations[station]
 	salt := mix(m.seed ^ mix(uint64(second)))

@@ -49,7 +49,7 @@ func TestTrafficLooksLikeTraffic(t *testing.T) {
 		for station := range m.stations {
 			for _, r := range m.Received(nil, station, second, 0) {
 				if !m.City.Grid.Box.Contains(r.Position) || r.Second() != second || r.Delay > MaxDelay || vehicles[r.Vehicle] {
-					t.Fatalf("%+v is out of the city or its second, or is its vehicle's second appendReadings", r)
+					t.Fatalf("%+v is out of the city or its second, or is its vehicle's second reading", r)
 				}
 				cell, _, _ := m.City.Grid.Locate(r.Position)
 				vehicles[r.Vehicle], speeds[r.Speed], cells[uint32(cell)] = true, true, true

@@ -51,7 +51,7 @@ func TestATransferChangesWhichGroupIsMissingButBothAreAsked(t *testing.T) {
 	transfer := frame.Transfer{Cell: 0, Slots: 0xffff, To: 7}
 	a.Take(0, ^transfer.Slots)
 	if !a.RecordTransfer(transfer) || a.RecordTransfer(transfer) {
-		t.Error("a transfer must be news once")
+		t.Error("a transfer must be reported as new exactly once")
 	}
 	if missing := a.Missing(footprint); missing.Weight != all.Weight/4 || !slices.Equal(missing.Stations, []city.StationID{7}) {
 		t.Errorf("missing went from %+v to %+v", all, missing)
@@ -60,6 +60,6 @@ func TestATransferChangesWhichGroupIsMissingButBothAreAsked(t *testing.T) {
 		t.Errorf("sources are %v", a.Sources())
 	}
 	if a.Awaits(func(id city.StationID) bool { return id != 7 }) {
-		t.Error("a group other than the borrower is awaited")
+		t.Error("a group other than the transfer's destination is awaited")
 	}
 }

@@ -52,7 +52,8 @@ func (c *Client) PutQueries(ctx context.Context, queries []view.Query) ([]PutRes
 		if len(reply.Puts) != n {
 			return puts, ErrUnavailable.WithDetail("the leader answered for %d of %d queries", len(reply.Puts), n)
 		}
-		puts, queries = append(puts, reply.Puts...), queries[n:]
+		puts = append(puts, reply.Puts...)
+		queries = queries[n:]
 	}
 	return puts, nil
 }

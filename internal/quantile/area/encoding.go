@@ -15,10 +15,10 @@ type encodedHeader struct {
 }
 
 type encodedTerm struct {
-	Low, High  grid.Point
-	Foot, Head uint16
-	Closing    uint8
-	HasEdge    bool
+	Low, High   grid.Point
+	Bottom, Top uint16
+	Closing     uint8
+	HasEdge     bool
 }
 
 const encodedTermSize = 22
@@ -29,7 +29,7 @@ var errMalformed = errors.New("malformed clip")
 func (c Clip) Append(b []byte) []byte {
 	terms := make([]encodedTerm, len(c.terms))
 	for i, t := range c.terms {
-		terms[i] = encodedTerm{Foot: t.bottom, Head: t.top, Closing: uint8(t.closing), HasEdge: t.edge != noEdge}
+		terms[i] = encodedTerm{Bottom: t.bottom, Top: t.top, Closing: uint8(t.closing), HasEdge: t.edge != noEdge}
 		if terms[i].HasEdge {
 			terms[i].Low, terms[i].High = c.cover.edges[t.edge].low, c.cover.edges[t.edge].high
 		}
@@ -60,7 +60,9 @@ func ReadClip(b []byte) (c Clip, rest []byte, err error) {
 			cover.edges = append(cover.edges, edgeOf(encoded.Low, encoded.High))
 			t = cover.lineTerm(uint32(len(cover.edges)-1), header.Corner)
 		}
-		t.bottom, t.top, t.closing = encoded.Foot, encoded.Head, uint16(encoded.Closing)
+		t.bottom = encoded.Bottom
+		t.top = encoded.Top
+		t.closing = uint16(encoded.Closing)
 		if t.closing > endOfInvertedPart {
 			return Clip{}, nil, errMalformed
 		}
