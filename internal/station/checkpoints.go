@@ -6,81 +6,82 @@ import (
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/rounds"
 )
 
-// checkpoints are the places where a member could cut its log: one after each seal.
+// checkpoints are the places where a member could compact its log: one after each seal.
 //
-// A ledger that is restored from a checkpoint lacks some readings of the seconds that were open at
-// it. So the log is cut there only when nobody can ask about those seconds any more, and when
-// their frames, and all others that the entries before it made, are safe in the archive.
+// A ledger that is restored from a checkpoint is missing some readings of the seconds that were open at it.
+// So the log is compacted up to a checkpoint only when those seconds are beyond the resend horizon, and
+// when their frames, and all others that the entries before it made, are synced in the archive.
 type checkpoints struct {
 	applied uint64 // the index of the last entry
 	waiting []checkpoint
-	secured mark
+	synced  position // the archive has on disk all frames up to here
 }
 
 type checkpoint struct {
-	mark     // its second is the newest in which anything was saved or sealed
+	position // its second is the newest in which anything was saved or sealed
 	snapshot []byte
 }
 
-// A mark is a place in a log and a second.
-type mark struct {
+// A position is an index in a log, and a second.
+type position struct {
 	index  uint64
 	second reading.Second
 }
 
-// spareCheckpoints is how many may wait for the archive, beyond those that wait for the horizon.
-const spareCheckpoints = 300
+// extraCheckpoints is how many may wait for the archive, beyond those that wait for the resend horizon.
+const extraCheckpoints = 300
 
-// checkpoint is called after a seal. It adds a checkpoint, and cuts the log at the newest that is ripe.
+// checkpoint is called after a seal. It adds a checkpoint, and compacts the log up to the newest at which that is safe.
 func (m *member) checkpoint() {
 	c := &m.checkpoints
-	if len(c.waiting) < m.ledger.City.ResendHorizonS+spareCheckpoints {
-		c.waiting = append(c.waiting, checkpoint{mark{c.applied, m.ledger.Untouched() - 1}, m.ledger.Snapshot()})
+	if len(c.waiting) < m.ledger.City.ResendHorizonS+extraCheckpoints {
+		c.waiting = append(c.waiting, checkpoint{position{c.applied, m.ledger.Untouched() - 1}, m.ledger.Snapshot()})
 	}
-	ripe := 0
+	safe := 0
 	for _, at := range c.waiting {
-		if at.second >= m.ledger.Horizon() || at.second > c.secured.second || at.index > c.secured.index {
+		if at.second >= m.ledger.Horizon() || at.second > c.synced.second || at.index > c.synced.index {
 			break
 		}
-		ripe++
+		safe++
 	}
-	if ripe > 0 {
-		m.log.Compact(c.waiting[ripe-1].index, c.waiting[ripe-1].snapshot)
-		c.waiting = slices.Delete(c.waiting, 0, ripe)
+	if safe > 0 {
+		m.log.Compact(c.waiting[safe-1].index, c.waiting[safe-1].snapshot)
+		c.waiting = slices.Delete(c.waiting, 0, safe)
 	}
 }
 
-// secureEvery is short enough for the horizon, not the archive, to decide where logs are cut.
-func (s *Station) secureEvery() time.Duration {
+// syncEvery is short enough for the resend horizon, not the archive, to decide how far logs are compacted.
+func (s *Station) syncEvery() time.Duration {
 	return min(time.Duration(s.view.City.ResendHorizonS)*time.Second/2, 20*time.Second)
 }
 
-// secureFrames syncs the archive when that is due. Each station starts at a random time in the period.
-func (s *Station) secureFrames(now node.Now) {
-	if now.Mono < s.nextSecure {
+// syncArchive syncs the archive when that is due. Each station starts at a random time in the period.
+func (s *Station) syncArchive(now node.Now) {
+	if now.Mono < s.syncAt {
 		return
 	}
-	s.nextSecure = never
+	s.syncAt = rounds.Never
 	members := slices.Clone(s.members)
-	marks := make([]mark, len(members))
+	positions := make([]position, len(members))
 	for i, m := range members {
-		marks[i] = mark{m.checkpoints.applied, m.ledger.Sealed()}
+		positions[i] = position{m.checkpoints.applied, m.ledger.Sealed()}
 	}
 	s.archive.Sync(func(now node.Now, err error) {
-		s.nextSecure = now.Mono + s.secureEvery()
+		s.syncAt = now.Mono + s.syncEvery()
 		stats := s.archive.Stats()
 		if stats.Missing > s.metrics.archive.Missing {
 			s.Log.Warn("frames are missing, and are lost unless another station has them", "seconds", stats.Missing)
 		}
 		s.metrics.archived(stats)
 		if err != nil {
-			s.Log.Error("frames are not safe on disk, so logs are kept whole", "error", err)
+			s.Log.Error("frames are not safe on disk, so logs are not compacted", "error", err)
 			return
 		}
 		for i, m := range members {
-			m.checkpoints.secured = marks[i]
+			m.checkpoints.synced = positions[i]
 		}
 	})
 }

@@ -1,7 +1,6 @@
 package station
 
 import (
-	"bytes"
 	"cmp"
 	"iter"
 	"slices"
@@ -14,107 +13,87 @@ import (
 )
 
 const (
-	// After an outage, or a slow hand-over, this many seconds are delivered. Mergers fetch older ones at their own pace.
+	// After an outage or a slow slot transfer, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
 	deliveredBack = 10
-	// maxFollowers is far above the two mergers of each territory that a station's groups can reach into.
-	maxFollowers = 256
+	// maxSubscribers is far above the need: two mergers for each territory in which the station's groups own slots.
+	maxSubscribers = 256
 )
 
-// A follower is a merger that wants some groups' frames.
-type follower struct {
+// A subscriber is a merger that wants some groups' frames.
+type subscriber struct {
 	name   string
 	expiry time.Duration
-	orders map[city.StationID]*thinning.Orders // nil for exact frames
+	orders map[city.StationID]*thinning.Orders // by group; nil for exact frames
 }
 
-func (s *Station) takeFollow(now node.Now, from string, m *wire.SubscribeFrames) {
-	f := &follower{name: from, expiry: now.Mono + wire.FrameLeaseSeconds*time.Second, orders: map[city.StationID]*thinning.Orders{}}
+func (s *Station) subscribe(now node.Now, from string, m *wire.SubscribeFrames) {
+	sub := &subscriber{name: from, expiry: now.Mono + wire.FrameLeaseSeconds*time.Second, orders: map[city.StationID]*thinning.Orders{}}
 	for _, g := range m.Groups {
-		f.orders[g.Group] = nil
+		sub.orders[g.Group] = nil
 		if len(g.Thinning) == 0 {
 			continue
 		}
 		if orders, err := thinning.ReadOrders(g.Thinning); err != nil {
 			s.Log.Warn("delivering exact frames in place of thinned ones", "merger", from, "error", err)
 		} else {
-			f.orders[g.Group] = orders
+			sub.orders[g.Group] = orders
 		}
 	}
-	s.followers = slices.DeleteFunc(s.followers, func(old *follower) bool { return old.name == from || old.expiry <= now.Mono })
-	if len(s.followers) < maxFollowers {
-		s.followers = append(s.followers, f)
-		slices.SortFunc(s.followers, func(a, b *follower) int { return cmp.Compare(a.name, b.name) })
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(old *subscriber) bool { return old.name == from || old.expiry <= now.Mono })
+	if len(s.subscribers) < maxSubscribers {
+		s.subscribers = append(s.subscribers, sub)
+		slices.SortFunc(s.subscribers, func(a, b *subscriber) int { return cmp.Compare(a.name, b.name) })
 	}
 }
 
-func (s *Station) takeAmend(from string, m *wire.UpdateThinning) {
+func (s *Station) updateThinning(from string, m *wire.UpdateThinning) {
 	changes, err := thinning.ReadOrders(m.Thinning)
 	if err != nil {
-		s.Log.Warn("keeping the last orders for thinning", "merger", from, "error", err)
+		s.Log.Warn("ignoring a change to the thinning of frames", "merger", from, "error", err)
 		return
 	}
-	for _, f := range s.followers {
-		if orders, follows := f.orders[m.Group]; follows && f.name == from {
-			f.orders[m.Group] = orders.With(changes)
+	for _, sub := range s.subscribers {
+		if orders, subscribed := sub.orders[m.Group]; subscribed && sub.name == from {
+			sub.orders[m.Group] = orders.With(changes)
 		}
 	}
 }
 
-func (s *Station) dropFollower(name string) {
-	s.followers = slices.DeleteFunc(s.followers, func(f *follower) bool { return f.name == name })
-	for _, m := range s.members {
-		if m.leader != nil {
-			delete(m.leader.ahead.draft.confirms, name)
+func (s *Station) unsubscribe(name string) {
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub *subscriber) bool { return sub.name == name })
+	for l := range s.leaders {
+		delete(l.speculation.confirms, name)
+	}
+}
+
+// subscribersOf yields the name of each subscriber to a group, and how its frames are thinned.
+func (s *Station) subscribersOf(now node.Now, group city.StationID) iter.Seq2[string, *thinning.Orders] {
+	return func(yield func(string, *thinning.Orders) bool) {
+		for _, sub := range s.subscribers {
+			if orders, subscribed := sub.orders[group]; subscribed && now.Mono < sub.expiry && !yield(sub.name, orders) {
+				return
+			}
 		}
 	}
 }
 
-// deliver sends a frame to those who follow its group. One that is dropped on the way is fetched.
+// deliver sends a frame to the group's subscribers. A merger that does not get it will fetch it.
 func (l *leader) deliver(now node.Now, frame []byte) {
-	s, d := l.station, &l.ahead.draft
-	drafted := bytes.Equal(frame, d.frame)
-	for f, orders := range s.followersOf(now, l.log.ID) {
-		var m wire.Message = d.confirms[f.name]
+	s := l.station
+	for name, orders := range s.subscribersOf(now, l.log.ID) {
+		var m wire.Message
 		size := 0
-		if !drafted || d.confirms[f.name] == nil {
-			rest, thinned := orders.Apply(frame)
-			m, size = &wire.Delivery{Frame: rest, Thinned: thinned}, len(rest)+len(thinned)
+		if confirm := l.speculation.confirmation(name, frame); confirm != nil {
+			m = confirm
+		} else {
+			exact, thinned := orders.Apply(frame)
+			m = &wire.Delivery{Frame: exact, Thinned: thinned}
+			size = len(exact) + len(thinned)
 		}
-		if s.Env.Send(f.name, m) {
+		if s.Env.Send(name, m) {
 			s.metrics.delivered.Add(float64(size))
 		} else {
 			s.metrics.undelivered.Inc()
-		}
-	}
-}
-
-// A draft is a frame that was sent before its seal.
-type draft struct {
-	frame    []byte
-	confirms map[string]*wire.ConfirmFrame // for each follower that was sent it
-}
-
-func (l *leader) sendDraft(now node.Now) {
-	s, d := l.station, draft{l.ledger.SpeculativeFrame(), map[string]*wire.ConfirmFrame{}}
-	if d.frame == nil {
-		return
-	}
-	for f, orders := range s.followersOf(now, l.log.ID) {
-		var m wire.SpeculativeFrame
-		if m.Frame, m.Thinned = orders.Apply(d.frame); s.Env.Send(f.name, &m) {
-			d.confirms[f.name] = &wire.ConfirmFrame{Group: l.log.ID, Second: l.ledger.SealIntent(), Sum: m.Sum()}
-			s.metrics.delivered.Add(float64(len(m.Frame) + len(m.Thinned)))
-		}
-	}
-	l.ahead.draft = d
-}
-
-func (s *Station) followersOf(now node.Now, group city.StationID) iter.Seq2[*follower, *thinning.Orders] {
-	return func(yield func(*follower, *thinning.Orders) bool) {
-		for _, f := range s.followers {
-			if orders, follows := f.orders[group]; follows && now.Mono < f.expiry && !yield(f, orders) {
-				return
-			}
 		}
 	}
 }

@@ -17,23 +17,26 @@ func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing
 	}
 	for asker, ask := range asks {
 		t.Run(asker, func(t *testing.T) {
-			w := newTown(t, 1)
-			hot, history := w.sites[0], time.Duration(0)
+			w := newTestCluster(t, 1)
+			hot := w.nodes[0]
+			history := time.Duration(0)
 			hot.SetUplink(uplink)
-			hot.station.Usage = func(node.Now) node.Usage { return node.Usage{Uplink: hot.Sending - history, UplinkLimit: uplink} }
+			hot.station.admission.Usage = func(node.Now) node.Usage { return node.Usage{Uplink: hot.Sending - history, UplinkLimit: uplink} }
 			w.Every(100*ms, func() {
 				readings := make([]reading.Reading, 50)
 				for i := range readings {
 					readings[i] = w.reading(0, w.Millis())
 				}
-				if !w.quiet {
+				if !w.stopped {
 					hot.offer(readings...)
 				}
 			})
 			w.Run((past + 10) * time.Second)
 
-			next, last, began, took := founded, founded+past, w.Elapsed(), time.Duration(0)
-			askOn := func(through reading.Second) {
+			next, last := firstSecond, firstSecond+past
+			began := w.Elapsed()
+			var took time.Duration
+			askAfter := func(through reading.Second) {
 				if next = through + 1; next > last {
 					took = w.Elapsed() - began
 					return
@@ -43,33 +46,33 @@ func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing
 			w.Tap = func(from, to string, m wire.Message) {
 				switch m := m.(type) {
 				case *wire.FetchReply:
-					askOn(m.Through)
+					askAfter(m.Through)
 				case *wire.RepairReply:
-					askOn(m.Through)
+					askAfter(m.Through)
 				default:
-					w.overhear(from, to, m)
+					w.tap(from, to, m)
 					return
 				}
-				history += time.Duration(len(wire.EncodeOnce(m))) * time.Second / uplink // as a process leaves it out
+				history += time.Duration(len(wire.EncodeOnce(m))) * time.Second / uplink // a real process leaves this traffic out of its usage too
 			}
-			askOn(founded - 1)
+			askAfter(firstSecond - 1)
 			w.Run(30 * time.Second)
 
 			end := w.stop()
 			t.Logf("%d s of history took %v; the slowest frame %v; senders were told %v", past, took, w.slowestFrame(), w.told)
-			w.audit(founded, end)
+			w.audit(firstSecond, end)
 			w.mustHaveSavedAll()
 			w.mustBePrompt(time.Second)
 			if took == 0 {
-				t.Errorf("history came only up to second %d", next-founded)
+				t.Errorf("history came only up to second %d", next-firstSecond)
 			}
 		})
 	}
 }
 
-func (w *town) slowestFrame() (slowest time.Duration) {
-	for at, when := range w.wholeAt {
-		slowest = max(slowest, when-time.Duration(at.second+1-founded)*time.Second)
+func (w *testCluster) slowestFrame() (slowest time.Duration) {
+	for at, when := range w.completeAt {
+		slowest = max(slowest, when-time.Duration(at.second+1-firstSecond)*time.Second)
 	}
 	return slowest
 }

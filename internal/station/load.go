@@ -10,94 +10,97 @@ import (
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/router"
 )
 
 const (
-	// Work comes in rounds, so rates are not taken over less time than this. A report out of turn repeats the last ones.
-	leastSpan = 700 * time.Millisecond
-	// A load that has risen by half, and by this many readings a second, is reported after
-	// two rounds. A loan begins with a whole second, so a few tenths can bring it a second sooner.
+	// Work comes in rounds, so rates are not taken over less time than this. An earlier heartbeat repeats the last rates.
+	minSpan = 700 * time.Millisecond
+	// A load that has risen by half, and by this many readings a second, is reported after two rounds.
+	// A slot transfer begins with a whole second, so a few tenths can bring it a second sooner.
 	steepRise  = 10_000
 	urgentSpan = 450 * time.Millisecond
-	// busiestCells is how many cells of a group are reported, besides those with loans.
+	// busiestCells is how many cells of a group are reported, besides those with slot transfers.
 	busiestCells = 32
 )
 
-// load counts readings since the rates were last taken.
+// load counts readings since the rates were last taken. The router has its own counts.
 type load struct {
-	heard      int // from senders
-	refused    int // of those, for lack of room in the hearer
-	unheard    int // of those, for lack of CPU or uplink
-	redirected int
-	shed       int // by a leader, for lack of room in its log
-	followed   int
+	shed       int // refused by a leader, for lack of capacity
+	replicated int // logged for groups that other stations lead
 
 	since time.Duration
 	rates wire.StationLoad
 }
 
-func (l *load) soars(now node.Now) bool {
+func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 	span := now.Mono - l.since
-	return span >= urgentSpan && float64(l.heard-l.unheard)/span.Seconds() > 1.5*float64(l.rates.Received)+steepRise
+	return span >= urgentSpan && float64(routed.Received-routed.NotAdmitted)/span.Seconds() > 1.5*float64(l.rates.Received)+steepRise
 }
 
 // FillHeartbeat implements node.Role.
-func (s *Station) FillHeartbeat(now node.Now, r *wire.Heartbeat) {
+func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	if s.view == nil {
 		return
 	}
-	if span := now.Mono - s.load.since; span >= leastSpan || s.load.soars(now) {
+	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
 		s.takeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
-	report := s.load.rates
-	report.PendingHandoffs = s.archive.PendingHandoffs()
+	load := s.load.rates
+	load.PendingHandoffs = s.archive.PendingHandoffs()
 	for _, m := range s.members {
 		g := m.log.Load()
 		g.Sealed = m.ledger.Sealed()
 		if m.leader != nil {
-			g.Readings, g.Cells = m.leader.report.Readings, m.leader.report.Cells
+			g.Readings = m.leader.rates.Readings
+			g.Cells = m.leader.rates.Cells
 		}
-		report.Groups = append(report.Groups, g)
+		load.Groups = append(load.Groups, g)
 	}
-	r.Station = &report
+	h.Station = &load
 }
 
+// takeRates turns all counts into rates, and starts them again from zero.
 func (s *Station) takeRates(now node.Now, rate func(int) int) {
-	l := s.load
-	s.metrics.count(l)
-	s.load = load{since: now.Mono, rates: wire.StationLoad{Received: rate(l.heard), Refused: rate(l.refused + l.unheard + l.shed), RefusedUnread: rate(l.unheard), Replicated: rate(l.followed)}}
-	for _, m := range s.members {
-		if m.leader != nil {
-			m.leader.takeRates(rate)
-		}
+	routed := s.router.Counts
+	s.router.Counts = router.Counts{}
+	s.metrics.count(routed, s.load)
+	s.load = load{since: now.Mono, rates: wire.StationLoad{
+		Received:      rate(routed.Received),
+		Refused:       rate(routed.NoRoom + routed.NotAdmitted + s.load.shed),
+		RefusedUnread: rate(routed.NotAdmitted),
+		Replicated:    rate(s.load.replicated),
+	}}
+	for l := range s.leaders {
+		l.takeRates(rate)
 	}
 }
 
-// count notes a parcel as the group's load, unless its second is long sealed: no loan could take that away.
-func (l *leader) count(p packed.Batch) {
-	if p.Second() >= l.sealing {
-		l.offered.Add(p)
+// count adds a batch to the group's load, unless its second was sealed long ago: no slot transfer could move that load.
+func (l *leader) count(b packed.Batch) {
+	if b.Second() >= l.sealing {
+		l.offered.Add(b)
 	}
 }
 
 func (l *leader) takeRates(rate func(int) int) {
-	g := &l.ledger.City.Grid
-	counts, total := map[grid.Cell]int{}, 0
-	for cell, count := range l.offered.All(g) {
+	counts := map[grid.Cell]int{}
+	total := 0
+	for cell, count := range l.offered.All(&l.ledger.City.Grid) {
 		counts[cell] = count
 		total += count
 	}
 	clear(l.offered)
 
-	var cells, plain []wire.CellLoad
+	var transferred, others []wire.CellLoad
 	for cell := range l.ledger.Cells() {
 		load := wire.CellLoad{Cell: cell, Slots: l.ledger.Owned(cell, ownership.Forever-1), Readings: rate(counts[cell])}
-		if slices.ContainsFunc(l.ledger.Transfers(cell), func(loan ownership.Transfer) bool { return loan.Until > l.ledger.Sealed() }) {
-			cells = append(cells, load)
+		if slices.ContainsFunc(l.ledger.Transfers(cell), func(t ownership.Transfer) bool { return t.Until > l.ledger.Sealed() }) {
+			transferred = append(transferred, load)
 		} else if load.Readings > 0 && load.Slots != 0 {
-			plain = append(plain, load)
+			others = append(others, load)
 		}
 	}
-	slices.SortStableFunc(plain, func(a, b wire.CellLoad) int { return cmp.Compare(b.Readings, a.Readings) })
-	l.report = wire.GroupLoad{Readings: rate(total), Cells: append(cells, plain[:min(len(plain), busiestCells)]...)}
+	slices.SortStableFunc(others, func(a, b wire.CellLoad) int { return cmp.Compare(b.Readings, a.Readings) })
+	l.rates = wire.GroupLoad{Readings: rate(total), Cells: append(transferred, others[:min(len(others), busiestCells)]...)}
 }

@@ -11,9 +11,9 @@ import (
 
 func TestFramesThatNoMemberHasAreCountedAsMissing(t *testing.T) {
 	for _, harmed := range []int{city.GroupSize - 1, city.GroupSize} {
-		w := newTown(t, 1, func(f *city.File) { f.ResendHorizonS = 8 })
+		w := newTestCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 8 })
 		w.Run(40 * time.Second)
-		for _, s := range w.sites[:harmed] {
+		for _, s := range w.nodes[:harmed] {
 			s.kill()
 			image := s.disk.Snapshot()
 			maps.DeleteFunc(image, func(path string, _ map[string][]byte) bool { return strings.HasPrefix(path, "frames") })
@@ -21,7 +21,7 @@ func TestFramesThatNoMemberHasAreCountedAsMissing(t *testing.T) {
 			s.start()
 		}
 		w.Run(30 * time.Second)
-		if missing := w.sites[0].station.metrics.archive.Missing; (missing > 0) != (harmed == city.GroupSize) {
+		if missing := w.nodes[0].station.metrics.archive.Missing; (missing > 0) != (harmed == city.GroupSize) {
 			t.Errorf("%d members have lost their frames, and %d seconds are said to be missing", harmed, missing)
 		}
 	}

@@ -20,17 +20,17 @@ import (
 	"github.com/gridline/gridline/internal/station/replica"
 )
 
-// A member is the station's part in one group: the replica.Machine that applies its log to a ledger.
+// A member is the station's part in one group: the replica.StateMachine that applies its log to a ledger.
 type member struct {
 	station *Station
 	log     *replica.Group
 	ledger  *ledger.Ledger
 	leader  *leader // nil unless the station leads
 
-	noticeIndex uint64 // of the ledger's newest notice; 0 if that came in a snapshot
+	intentIndex uint64 // of the entry with the newest seal intent; 0 if that came in a snapshot
 	checkpoints checkpoints
 	recent      []sealedFrame            // those that a new leader delivers again
-	seekers     map[string]time.Duration // by station: until when it wants to hear of a new leader
+	watchers    map[string]time.Duration // the routers that want to be told of a new leader, and until when
 }
 
 type sealedFrame struct {
@@ -41,15 +41,15 @@ type sealedFrame struct {
 const (
 	// A new leader cannot know which frames the last one delivered. It repeats this many seconds.
 	redelivered = 2
-	// seekerMemory is how long a hearer's search is remembered.
-	seekerMemory = 10 * time.Second
+	// watchLease is how long a router's request for the leader is remembered.
+	watchLease = 10 * time.Second
 )
 
 func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
-	m := &member{station: s, log: g, seekers: map[string]time.Duration{}, ledger: ledger.New(ledger.Config{
+	m := &member{station: s, log: g, watchers: map[string]time.Duration{}, ledger: ledger.New(ledger.Config{
 		City:         s.view.City,
 		ClusterStart: s.view.Cluster.First,
-		Self:         s.party(g.ID),
+		Self:         s.epochOf(g.ID),
 		Salt:         xxhash.Sum64String(s.view.Cluster.ID) ^ s.Run,
 	})}
 	s.members = append(s.members, m)
@@ -57,8 +57,8 @@ func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
 	return m
 }
 
-// party returns the epoch of a group that is in the view.
-func (s *Station) party(id city.StationID) ownership.GroupEpoch {
+// epochOf returns the current epoch of a group that is in the view.
+func (s *Station) epochOf(id city.StationID) ownership.GroupEpoch {
 	g := s.view.Groups[id]
 	return ownership.GroupEpoch{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
 }
@@ -81,49 +81,61 @@ func (s *Station) leaderOf(id city.StationID) *leader {
 	return nil
 }
 
-// sought answers a hearer that has lost the group's leader, if there is news for it. Otherwise
-// it is told if this member takes the lead: asking again and again would add to an overload.
-func (m *member) sought(now node.Now, hearer string) {
-	s := m.station
-	m.seekers[hearer] = now.Mono + seekerMemory
-	if id, known := m.log.Leader(); m.leader != nil || known && id != s.ID && !slices.Contains(s.view.Groups[m.log.ID].Members, id) {
-		m.announce(hearer, id)
+// leaders yields the station's leader of each group that it leads.
+func (s *Station) leaders(yield func(*leader) bool) {
+	for _, m := range s.members {
+		if m.leader != nil && !yield(m.leader) {
+			return
+		}
 	}
 }
 
-func (m *member) announce(hearer string, leader city.StationID) {
-	reply := m.station.replies.to(hearer)
+// askedForLeader replies to a router if this member leads, or knows of a leader that the router cannot find in the view.
+// Otherwise the router is told if this member later takes the lead: asking again and again would add to an overload.
+func (m *member) askedForLeader(now node.Now, router string) {
+	s := m.station
+	m.watchers[router] = now.Mono + watchLease
+	if id, known := m.log.Leader(); m.leader != nil || known && id != s.ID && !slices.Contains(s.view.Groups[m.log.ID].Members, id) {
+		m.announce(router, id)
+	}
+}
+
+func (m *member) announce(router string, leader city.StationID) {
+	reply := m.station.acks.For(router)
 	reply.Leaders = append(reply.Leaders, wire.Leader{Group: m.log.ID, Station: leader})
 }
 
-// Restore implements replica.Machine.
+// Restore implements replica.StateMachine.
 func (m *member) Restore(_ node.Now, index uint64, snapshot []byte) {
 	restored, err := ledger.Restore(m.ledger.Config, snapshot)
 	if err != nil {
 		m.station.Env.Fail(fmt.Errorf("group %d: %w", m.log.ID, err))
 		return
 	}
-	m.ledger, m.checkpoints, m.recent = restored, checkpoints{applied: index}, nil
-	m.noticeIndex = 0
+	m.ledger = restored
+	m.checkpoints = checkpoints{applied: index}
+	m.recent = nil
+	m.intentIndex = 0
 }
 
-// Apply implements replica.Machine.
+// Apply implements replica.StateMachine.
 func (m *member) Apply(now node.Now, index uint64, entry []byte) {
-	a := application{member: m, now: now}
+	o := entryObserver{member: m, now: now}
 	if m.leader != nil {
-		a.proposal = m.leader.committed(now)
+		o.proposal = m.leader.committed(now)
 	}
-	sealed, noticed := m.ledger.Sealed(), m.ledger.SealIntent()
-	if err := m.ledger.Apply(entry, &a); err != nil {
+	sealed := m.ledger.Sealed()
+	intent := m.ledger.SealIntent()
+	if err := m.ledger.Apply(entry, &o); err != nil {
 		m.station.Env.Fail(fmt.Errorf("group %d, entry %d: %w", m.log.ID, index, err))
 		return
 	}
 	m.checkpoints.applied = index
-	if m.ledger.SealIntent() > noticed {
-		m.noticeIndex = index
+	if m.ledger.SealIntent() > intent {
+		m.intentIndex = index
 	}
-	if a.then != nil {
-		a.then(now)
+	if o.then != nil {
+		o.then(now)
 	}
 	if m.ledger.Sealed() > sealed {
 		m.recent = slices.DeleteFunc(m.recent, func(f sealedFrame) bool { return f.second <= m.ledger.Sealed()-redelivered })
@@ -131,81 +143,83 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	}
 }
 
-// Lead implements replica.Machine.
+// Lead implements replica.StateMachine.
 func (m *member) Lead(now node.Now, leading bool) {
 	s := m.station
 	if m.leader != nil {
-		m.leader.resign()
+		m.leader.stepDown()
 		m.leader = nil
 	}
-	if leading && !m.awaitsRecord() {
+	if leading && !m.awaitsBootstrap() {
 		m.leader = newLeader(now, m)
-		s.hearer.turn(now, s.hearer.laneTo(m.log.ID), s.name)
+		s.router.SetLeader(now, m.log.ID, s.name)
 		for _, f := range m.recent {
 			m.leader.deliver(now, f.encoded)
 		}
-		for _, hearer := range slices.Sorted(maps.Keys(m.seekers)) {
-			if now.Mono < m.seekers[hearer] {
-				m.announce(hearer, s.ID)
+		for _, router := range slices.Sorted(maps.Keys(m.watchers)) {
+			if now.Mono < m.watchers[router] {
+				m.announce(router, s.ID)
 			}
 		}
-		clear(m.seekers)
+		clear(m.watchers)
 	} else if leading && s.HeartbeatNow != nil {
 		s.HeartbeatNow()
 	}
 }
 
-// awaitsRecord reports whether the coordinators have yet to record that the log exists. An entry proves that they have.
-func (m *member) awaitsRecord() bool {
+// awaitsBootstrap reports whether the coordinators have yet to record that the log exists. An entry proves that they have.
+func (m *member) awaitsBootstrap() bool {
 	return m.checkpoints.applied == 0 && m.station.view.Groups[m.log.ID].Bootstrapping
 }
 
-// Close implements replica.Machine.
+// Close implements replica.StateMachine.
 func (m *member) Close(now node.Now) {
 	m.Lead(now, false)
 	m.station.members = slices.DeleteFunc(m.station.members, func(other *member) bool { return other == m })
 }
 
-// An application is the ledger.Observer of one entry. Its proposal is empty unless the station leads.
-type application struct {
+// An entryObserver is the ledger.Observer of one entry. Its proposal is empty unless the station leads.
+type entryObserver struct {
 	member *member
 	now    node.Now
 	proposal
 }
 
-func (a *application) Accepted(p packed.Batch, statuses []reading.Status) {
-	if len(a.claims) == 0 {
-		a.member.station.load.followed += p.Len()
+func (o *entryObserver) Accepted(b packed.Batch, statuses []reading.Status) {
+	if len(o.origins) == 0 {
+		o.member.station.load.replicated += b.Len()
 		return
 	}
-	a.member.leader.judge(a.claims[0], p, statuses)
-	a.claims = a.claims[1:]
+	o.member.leader.ack(o.origins[0], b, statuses)
+	o.origins = o.origins[1:]
 }
 
-func (a *application) Missed(p packed.Batch) {
-	if len(a.claims) > 0 {
-		a.Accepted(p, a.member.ledger.Lookup(p))
+func (o *entryObserver) Missed(b packed.Batch) {
+	if len(o.origins) > 0 {
+		o.Accepted(b, o.member.ledger.Lookup(b))
 	}
 }
 
-func (a *application) Framed(second reading.Second, encoded []byte) {
-	m, s := a.member, a.member.station
+func (o *entryObserver) Framed(second reading.Second, encoded []byte) {
+	m := o.member
+	s := m.station
 	age := m.ledger.Sealed() - second
-	if l := m.leader; l != nil && age < deliveredBack && !l.ahead.hasDelivered(second, encoded) {
-		l.deliver(a.now, encoded)
+	if l := m.leader; l != nil && age < deliveredBack && !l.speculation.hasDelivered(second, encoded) {
+		l.deliver(o.now, encoded)
 	}
 	if age < redelivered {
 		m.recent = append(m.recent, sealedFrame{second, encoded})
 	}
-	s.archive.Add(a.now, encoded)
+	s.archive.Add(o.now, encoded)
 }
 
-func (a *application) Moved(cell grid.Cell) {
-	m, s := a.member, a.member.station
+func (o *entryObserver) Moved(cell grid.Cell) {
+	m := o.member
+	s := m.station
 	if s.view.City.Home(cell) == m.log.ID {
-		s.hearer.routes.learn(cell, m.ledger.Transfers(cell))
+		s.router.LearnTransfers(cell, m.ledger.Transfers(cell))
 	}
 	if m.leader != nil {
-		m.leader.lending.untidy = true
+		m.leader.transfers.dirty = true
 	}
 }

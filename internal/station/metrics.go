@@ -9,13 +9,14 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/archive"
+	"github.com/gridline/gridline/internal/station/router"
 )
 
 type metrics struct {
-	readings               [reading.Expired + 1]prometheus.Counter
-	refused, unheard, shed prometheus.Counter
-	redirected, followed   prometheus.Counter
-	delivered, undelivered prometheus.Counter
+	readings                  [reading.Expired + 1]prometheus.Counter
+	noRoom, notAdmitted, shed prometheus.Counter
+	redirected, replicated    prometheus.Counter
+	delivered, undelivered    prometheus.Counter
 
 	ackDelay, sealDelay prometheus.Histogram
 
@@ -42,29 +43,29 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		return with.NewHistogram(prometheus.HistogramOpts{Name: prefix + name, Help: help, Buckets: prometheus.DefBuckets})
 	}
 
-	refusals := counters("refused_readings_total", "Readings turned away for lack of capacity, by the queue that was full.", "queue")
+	refusals := counters("refused_readings_total", "Readings refused for lack of capacity, by the queue that was full.", "queue")
 	m := &metrics{
-		refused:      refusals.WithLabelValues("forwarding"),
-		unheard:      refusals.WithLabelValues("admission"),
+		noRoom:       refusals.WithLabelValues("forwarding"),
+		notAdmitted:  refusals.WithLabelValues("admission"),
 		shed:         refusals.WithLabelValues("log"),
 		redirected:   counter("redirected_readings_total", "Readings that were forwarded again because a group did not own their slots."),
-		followed:     counter("followed_readings_total", "Readings logged for groups that other stations lead."),
+		replicated:   counter("replicated_readings_total", "Readings logged for groups that other stations lead."),
 		delivered:    counter("delivered_bytes_total", "Bytes of live frames sent to mergers."),
 		undelivered:  counter("undelivered_frames_total", "Live frames that could not be sent to a merger, which must fetch them."),
-		ackDelay:     delays("ack_delay_seconds", "From hearing a batch to answering its sender."),
+		ackDelay:     delays("ack_delay_seconds", "From receiving a request's readings to answering their sender."),
 		sealDelay:    delays("seal_delay_seconds", "From the end of a second's grace to its frame, at the leader."),
-		held:         gauge("held_readings", "Readings that were heard and are not yet settled."),
-		backlog:      gauge("backlog_bytes", "Parcels that wait to be committed in the groups that this station leads."),
+		held:         gauge("held_readings", "Readings that were received and have no status yet."),
+		backlog:      gauge("backlog_bytes", "Bytes of batches that wait to be committed in the groups that this station leads."),
 		sealLag:      gauge("seal_lag_seconds", "How long the most overdue seal of this station's groups has been due."),
 		groups:       gauge("groups", "Groups of which this station is a member."),
 		leading:      gauge("groups_led", "Groups that this station leads."),
-		archiveBytes: gauge("archive_bytes", "Frames that are kept."),
-		unwritten:    gauge("archive_unwritten_bytes", "Frames that wait in memory. It grows while the disk is full or failing."),
+		archiveBytes: gauge("archive_bytes", "Bytes of frames in the archive."),
+		unwritten:    gauge("archive_unwritten_bytes", "Bytes of frames that wait in memory. It grows while the disk is full or failing."),
 		damaged:      gauge("archive_damaged_frames", "Frames that could not be read and are not yet repaired."),
 		missing:      gauge("archive_missing_seconds", "Sealed seconds of this station's groups of which it has no frame."),
 		repaired:     counter("archive_repaired_frames_total", "Frames that were fetched from other stations."),
 	}
-	statuses := counters("readings_total", "Readings heard from senders, by what the sender was told.", "status")
+	statuses := counters("readings_total", "Readings received from senders, by what the sender was told.", "status")
 	for status := range m.readings {
 		m.readings[status] = statuses.WithLabelValues(reading.Status(status).String())
 	}
@@ -83,27 +84,28 @@ func (m *metrics) answered(statuses []reading.Status, delay time.Duration) {
 	m.ackDelay.Observe(delay.Seconds())
 }
 
-func (m *metrics) count(l load) {
-	m.refused.Add(float64(l.refused))
-	m.unheard.Add(float64(l.unheard))
+func (m *metrics) count(routed router.Counts, l load) {
+	m.noRoom.Add(float64(routed.NoRoom))
+	m.notAdmitted.Add(float64(routed.NotAdmitted))
+	m.redirected.Add(float64(routed.Redirected))
 	m.shed.Add(float64(l.shed))
-	m.redirected.Add(float64(l.redirected))
-	m.followed.Add(float64(l.followed))
+	m.replicated.Add(float64(l.replicated))
 }
 
 func (s *Station) publishGauges(now node.Now) {
 	var backlog, leading int
-	var lag int64
+	var lag time.Duration
 	for _, m := range s.members {
-		lag = max(lag, s.clock(now)-s.rounds.sealTime(m.ledger.Sealed()+1))
+		lag = max(lag, -s.schedule.UntilSeal(m.ledger.Sealed()+1, s.schedule.Clock(now)))
 		if m.leader != nil {
-			backlog += m.leader.backlogBytes + m.leader.window.flying
+			backlog += m.leader.backlogBytes + m.leader.inflight.bytes
 			leading++
 		}
 	}
-	s.metrics.held.Set(float64(s.hearer.held))
+	held, _ := s.router.Held()
+	s.metrics.held.Set(float64(held))
 	s.metrics.backlog.Set(float64(backlog))
-	s.metrics.sealLag.Set(millis(lag).Seconds())
+	s.metrics.sealLag.Set(lag.Seconds())
 	s.metrics.groups.Set(float64(len(s.members)))
 	s.metrics.leading.Set(float64(leading))
 }

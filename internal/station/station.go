@@ -1,18 +1,15 @@
 // Package station is the logic of a roadside station.
 //
-// A station plays two parts. As a hearer it takes readings from senders, packs them into parcels,
-// and forwards each parcel to the leader of the group that owns its slots (hear.go, routes.go,
-// forward.go). As a member of a few groups it applies their logs to ledgers and keeps their
-// frames (member.go); where it leads, it also commits parcels, seals seconds, delivers frames
-// and follows the coordinator's plan (lead.go, ahead.go, verdicts.go, deliver.go, loans.go).
+// A station has two jobs. Its router takes readings from senders, and forwards them in batches to the leaders
+// of the groups that own their slots (package router). And as a member of a few groups, it applies their
+// logs to ledgers and archives their frames (member.go, checkpoints.go). Where it leads a group, it also
+// commits batches and seals seconds (leader.go, acks.go), delivers frames to mergers (deliver.go,
+// speculative.go), and transfers slots as the coordinator's plan says (transfers.go).
 //
-// The two parts meet only in messages, even within one station. A hearer keeps nothing on disk,
-// and all that it believes about owners and leaders is a guess. It may send a parcel twice, or
-// to the wrong place: only a ledger says saved or late, and only from what is committed.
+// The router and the leaders exchange readings only in messages, even within one station.
 //
-// What a station costs is its wake-ups, messages and syncs, and hardly its readings. So all
-// stations work in rounds, a few each second and at the same instants (rounds.go). One that
-// is past its CPU or its uplink turns work away, so that its rounds stay on time (admission.go).
+// All this work is done in rounds, a few each second (package rounds). A station that is beyond
+// its CPU or its uplink refuses work, so that its rounds stay on time (package admission).
 package station
 
 import (
@@ -29,8 +26,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/archive"
+	"github.com/gridline/gridline/internal/station/outbox"
 	"github.com/gridline/gridline/internal/station/replica"
+	"github.com/gridline/gridline/internal/station/rounds"
+	"github.com/gridline/gridline/internal/station/router"
 )
 
 // Config is what a Station needs.
@@ -45,9 +46,9 @@ type Config struct {
 
 	// Collect, if set, is called at the start of each round, and may call Offer.
 	Collect func(node.Now)
-	// HeartbeatNow, if set, has the next report made at once.
+	// HeartbeatNow, if set, has the next heartbeat sent at once.
 	HeartbeatNow func()
-	// Usage, if set, lets the station turn away what it has no capacity for.
+	// Usage, if set, lets the station refuse what it has no capacity for.
 	Usage func(node.Now) node.Usage
 }
 
@@ -55,31 +56,28 @@ type Config struct {
 type Station struct {
 	Config
 	name    string
-	view    *view.View // nil until the first See
+	view    *view.View // nil until the first ApplyView, as are archive, schedule and router
 	host    *replica.Host
 	archive *archive.Archive
-	usage   usage
 	metrics *metrics
 
-	rounds     rounds
-	hearer     hearer
-	members    []*member // in order of group
-	replies    postbag[wire.Acks]
-	notes      []wire.Message // to itself
-	followers  []*follower    // in order of name
-	nextSecure time.Duration
-	load       load
-	admission  admission
-}
+	schedule  *rounds.Schedule
+	router    *router.Router
+	admission admission.Controller
 
-// never is a time on the monotonic clock that does not come.
-const never = time.Duration(1 << 62)
+	members     []*member     // in order of group
+	subscribers []*subscriber // in order of name
+	acks        outbox.Outbox[wire.Acks]
+	loopback    []wire.Message // sent by the station to itself
+	syncAt      time.Duration  // when the archive is next synced
+	load        load
+}
 
 // Open reads the station's disk.
 func Open(c Config) (*Station, error) {
 	s := &Station{Config: c, name: c.ID.Name(), metrics: newMetrics(c.Metrics)}
 	s.Log = cmp.Or(s.Log, slog.New(slog.DiscardHandler))
-	s.hearer = newHearer(s)
+	s.admission = admission.Controller{Usage: c.Usage, Unsent: s.unsent}
 	logs, err := c.Disk.Sub("logs")
 	if err != nil {
 		return nil, fmt.Errorf("folder for logs: %w", err)
@@ -103,13 +101,13 @@ func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 			return
 		}
 	}
-	s.hearer.routes.follow(u.Plan, s.second(now)+1)
+	s.router.ApplyPlan(now, u.Plan)
 	s.host.ApplyView(now, v, u)
 	if len(u.Plan.Put)+len(u.Plan.Drop)+len(u.Groups.Put)+len(u.Groups.Drop) > 0 {
 		for _, m := range s.members {
 			if m.leader != nil {
-				m.leader.reconsider(now)
-			} else if m.log.Leading() && !m.awaitsRecord() {
+				m.leader.reconcileSoon(now)
+			} else if m.log.Leading() && !m.awaitsBootstrap() {
 				m.Lead(now, true)
 			}
 		}
@@ -125,9 +123,19 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view = v
-	s.hearer.routes = newRoutes(v)
-	s.rounds = newRounds(now, v.City)
-	s.nextSecure = now.Mono + time.Duration(s.Run%uint64(s.secureEvery()))
+	s.schedule = rounds.New(now, v.City)
+	s.router = router.New(router.Config{
+		Self:         s.name,
+		Run:          s.Run,
+		Env:          s.Env,
+		View:         v,
+		Schedule:     s.schedule,
+		SealDelay:    commitDelay,
+		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
+		KnowsTime:    s.knowsTime,
+		Answered:     s.metrics.answered,
+	})
+	s.syncAt = now.Mono + time.Duration(s.Run%uint64(s.syncEvery()))
 	return nil
 }
 
@@ -138,23 +146,23 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	}
 	switch m := m.(type) {
 	case *wire.Forward:
-		s.takeForward(now, from, m)
+		s.receiveForward(now, from, m)
 	case *wire.Acks:
-		s.hearer.takeVerdicts(now, from, m)
+		s.router.ReceiveAcks(now, from, m)
 	case *wire.TransferRequest:
 		if l := s.leaderOf(m.Offer.To.Group); l != nil {
-			l.takeOffer(now, from, m)
+			l.receiveOffer(now, from, m)
 		}
 	case *wire.TransferReply:
 		if l := s.leaderOf(m.Ack.To.Group); l != nil {
-			l.takeReceipt(now, m.Ack)
+			l.receiveTransferAck(now, m.Ack)
 		}
 	case *wire.UpdateThinning:
-		s.takeAmend(from, m)
+		s.updateThinning(from, m)
 	case *wire.SubscribeFrames:
-		s.takeFollow(now, from, m)
+		s.subscribe(now, from, m)
 	default:
-		if _, fetch := m.(*wire.FetchRequest); fetch && s.strain(now) > fetchLimit {
+		if _, fetch := m.(*wire.FetchRequest); fetch && s.admission.Level(now) >= admission.RefuseFetches {
 			return // another member will be asked
 		}
 		if !s.archive.Receive(now, from, m) {
@@ -169,8 +177,8 @@ func (s *Station) Lost(now node.Now, peer string) {
 		return
 	}
 	s.host.Lost(now, peer)
-	s.hearer.lost(now, peer)
-	s.dropFollower(peer)
+	s.router.Lost(now, peer)
+	s.unsubscribe(peer)
 }
 
 // Advance implements node.Logic.
@@ -178,25 +186,21 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	if s.view == nil {
 		return time.Second
 	}
-	s.readNotes(now)
-	s.playRound(now)
-	s.hearer.advance(now)
-	for _, m := range s.members {
-		if m.leader != nil {
-			m.leader.advance(now)
-		}
+	s.receiveLoopback(now)
+	s.advanceRound(now)
+	s.router.Advance(now)
+	for l := range s.leaders {
+		l.advance(now)
 	}
 	sleep := s.host.Advance(now)
-	s.sendReplies(now)
+	s.sendAcks(now)
 	sleep = min(sleep, s.archive.Advance(now))
 
-	wake := min(s.rounds.forwardAt, s.rounds.commitAt, s.hearer.wake, s.hearer.doubtAt)
-	for _, m := range s.members {
-		if m.leader != nil {
-			wake = min(wake, m.leader.wake)
-		}
+	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.router.Wake())
+	for l := range s.leaders {
+		wake = min(wake, l.wake)
 	}
-	if len(s.notes) > 0 {
+	if len(s.loopback) > 0 {
 		return 0
 	}
 	return max(0, min(sleep, wake-now.Mono))
@@ -211,7 +215,7 @@ func (s *Station) Healthy(node.Now) error {
 		return err
 	}
 	for _, m := range s.members {
-		if m.awaitsRecord() {
+		if m.awaitsBootstrap() {
 			return fmt.Errorf("group %d: waiting for the coordinators to record its new log", m.log.ID)
 		}
 	}

@@ -6,12 +6,14 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/rounds"
+	"github.com/gridline/gridline/internal/station/router"
 )
 
 const ms = time.Millisecond
@@ -25,49 +27,51 @@ func expect(t *testing.T, got *[]reading.Status, want ...reading.Status) {
 	}
 }
 
-func TestReadingsHeardAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testing.T) {
+func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *testing.T) {
 	for _, delay := range []time.Duration{ms, 20 * ms} {
-		w := newTown(t, 1)
+		w := newTestCluster(t, 1)
 		w.Delay = delay
 		w.drive(everywhere...)
 		w.Run(10 * time.Second)
-		w.audit(founded, w.stop())
+		w.audit(firstSecond, w.stop())
 		w.mustHaveSavedAll()
 		w.mustBePrompt(525*ms + 3*delay)
-		if w.slowestAck > 250*ms+forwardMargin+hush+15*ms+4*delay { // the first is a round, and the 15 the log's wait for other groups
+		if w.slowestAck > 250*ms+rounds.ForwardMargin+commitDelay+15*ms+4*delay { // 250 ms is a round, and 15 ms the log's wait for other groups
 			t.Errorf("a batch was answered after %v", w.slowestAck)
 		}
-		for _, s := range w.sites {
-			if err := s.station.Healthy(node.Now{}); err != nil || s.station.hearer.held > 0 || len(s.station.hearer.parcels) > 0 {
-				t.Errorf("station %d holds %d readings; health: %v", s.id, s.station.hearer.held, err)
+		for _, s := range w.nodes {
+			held, batches := s.station.router.Held()
+			if err := s.station.Healthy(node.Now{}); err != nil || held > 0 || batches > 0 {
+				t.Errorf("station %d holds %d readings; health: %v", s.id, held, err)
 			}
 		}
 	}
 }
 
 func TestEachReadingOfABatchGetsItsOwnStatus(t *testing.T) {
-	w := newTown(t, 1, func(f *city.File) { f.ResendHorizonS = 8 })
+	w := newTestCluster(t, 1, func(f *city.File) { f.ResendHorizonS = 8 })
 	w.Run(5 * time.Second)
 	at := func(offset int64) reading.Reading { return w.reading(9, w.Millis()+offset) }
 	outside, fast := at(0), at(0)
-	outside.Position.Y, fast.Speed = -1, reading.MaxSpeed+1
-	got := w.sites[0].offer(at(0), at(-2000), at(-6000), at(-8001), at(5001), outside, fast, w.reading(9, math.MinInt64), w.reading(9, math.MaxInt64))
+	outside.Position.Y = -1
+	fast.Speed = reading.MaxSpeed + 1
+	got := w.nodes[0].offer(at(0), at(-2000), at(-6000), at(-8001), at(5001), outside, fast, w.reading(9, math.MinInt64), w.reading(9, math.MaxInt64))
 	w.Run(400 * ms)
 	expect(t, got, reading.Saved, reading.Late, reading.Late, reading.Expired, reading.Early, reading.Invalid, reading.Invalid, reading.Expired, reading.Early)
 }
 
 func TestAReadingStampedAheadIsHeldUntilItsSecondBegins(t *testing.T) {
-	w := newTown(t, 1)
-	got := w.sites[0].offer(w.reading(0, w.Millis()+4500), w.reading(9, w.Millis()+5000))
+	w := newTestCluster(t, 1)
+	got := w.nodes[0].offer(w.reading(0, w.Millis()+4500), w.reading(9, w.Millis()+5000))
 	w.Run(4900 * ms)
 	expect(t, got)
 	w.Run(500 * ms)
 	expect(t, got, reading.Saved, reading.Saved)
-	w.audit(founded, w.stop())
+	w.audit(firstSecond, w.stop())
 }
 
 func TestAReadingThatReachesAnyStationJustBeforeTheSealIsSaved(t *testing.T) {
-	w := newTown(t, 1)
+	w := newTestCluster(t, 1)
 	w.Delay = 20 * ms
 	w.Run(time.Second)
 	for _, c := range []struct {
@@ -75,106 +79,108 @@ func TestAReadingThatReachesAnyStationJustBeforeTheSealIsSaved(t *testing.T) {
 		want  reading.Status
 	}{{440 * ms, reading.Saved}, {470 * ms, reading.Saved}, {530 * ms, reading.Late}} {
 		w.runTo(c.phase)
-		got := w.sites[0].offer(w.reading(0, w.Millis()-1000), w.reading(9, w.Millis()-1000))
+		got := w.nodes[0].offer(w.reading(0, w.Millis()-1000), w.reading(9, w.Millis()-1000))
 		w.Run(400 * ms)
 		expect(t, got, c.want, c.want)
 	}
-	w.audit(founded, w.stop())
+	w.audit(firstSecond, w.stop())
 }
 
 func TestTheSealIsARoundWhateverTheSettings(t *testing.T) {
 	for _, c := range [][2]int{{50, 10}, {500, 1000}, {730, 300}, {3200, 250}} {
-		w := newTown(t, 1, func(f *city.File) { f.GraceMS, f.CommitMS = c[0], c[1] })
+		w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS, f.CommitMS = c[0], c[1] })
 		w.drive(everywhere...)
 		w.Run(3 * time.Second)
-		w.audit(founded, w.stop())
+		w.audit(firstSecond, w.stop())
 		w.mustBePrompt(time.Duration(c[0]+25) * ms)
 	}
 }
 
 func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
-	w := newTown(t, 1)
+	w := newTestCluster(t, 1)
 	// Nothing is resent: a resend into a sealed second is answered at once, in a message of its own.
 	w.Every(47*ms, func() {
 		var readings []reading.Reading
 		for cell := range grid.Cell(w.view.City.Grid.Cells()) {
 			readings = append(readings, w.reading(cell, w.Millis()))
 		}
-		w.sites[0].offer(readings...)
+		w.nodes[0].offer(readings...)
 	})
 	w.Run(2 * time.Second)
 	clear(w.sent)
 	w.Run(time.Second)
 	for _, kind := range []string{"*wire.Forward", "*wire.Acks"} {
-		if n := w.sent[kind]; n != 4*(townSize-1) {
-			t.Errorf("%d of %s in four rounds to %d peers", n, kind, townSize-1)
+		if n := w.sent[kind]; n != 4*(citySize-1) {
+			t.Errorf("%d of %s in four rounds to %d peers", n, kind, citySize-1)
 		}
 	}
 }
 
 // A resend into a sealed second is answered at once, so each Forward that carries one may cost one more message.
-func TestResendsCostAtMostOneMoreAnswerForEachForward(t *testing.T) {
+func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 	for seed := range uint64(20) {
-		w := newTown(t, seed)
+		w := newTestCluster(t, seed)
 		w.drive(0)
 		w.Run(2 * time.Second)
 		clear(w.sent)
 		withResends := 0
 		w.Tap = func(from, to string, m wire.Message) {
-			w.overhear(from, to, m)
+			w.tap(from, to, m)
 			if f, is := m.(*wire.Forward); is && slices.ContainsFunc(f.Batches, w.isPastItsGrace) {
 				withResends++
 			}
 		}
 		w.Run(time.Second)
-		const usual, most = 4 * (townSize - 1), 6 * (townSize - 1)
-		if forwards, answers := w.sent["*wire.Forward"], w.sent["*wire.Acks"]; forwards < usual || forwards > most || answers < usual || answers > forwards+withResends {
-			t.Errorf("seed %d: %d forwards, %d with resends, and %d answers in four rounds to %d peers", seed, forwards, withResends, answers, townSize-1)
+		const least, most = 4 * (citySize - 1), 6 * (citySize - 1)
+		if forwards, acks := w.sent["*wire.Forward"], w.sent["*wire.Acks"]; forwards < least || forwards > most || acks < least || acks > forwards+withResends {
+			t.Errorf("seed %d: %d forwards, %d with resends, and %d acks in four rounds to %d peers", seed, forwards, withResends, acks, citySize-1)
 		}
 	}
 }
 
-// isPastItsGrace reports whether a parcel that is sent now is too late for its second.
-func (w *town) isPastItsGrace(p wire.ForwardedBatch) bool {
-	return (packed.Batch(p.Batch).Second()+1).Millis()+int64(w.view.City.GraceMS) <= w.Millis()
+// isPastItsGrace reports whether a batch that is sent now is too late for its second.
+func (w *testCluster) isPastItsGrace(p wire.ForwardedBatch) bool {
+	return (p.Batch.Second()+1).Millis()+int64(w.view.City.GraceMS) <= w.Millis()
 }
 
 func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
-	w := newTown(t, 1)
-	w.sites[1].cut, w.sites[2].cut = true, true
-	hearer, stuck := w.sites[4], w.view.City.CellsOf(1)[0]
-	flood, unknown := make([]reading.Reading, 1<<14), 0
+	w := newTestCluster(t, 1)
+	w.nodes[1].isolated, w.nodes[2].isolated = true, true
+	receiver := w.nodes[4]
+	stuck := w.view.City.CellsOf(1)[0]
+	flood := make([]reading.Reading, 1<<14)
+	unknown := 0
 	for i := range flood {
 		flood[i] = w.reading(stuck, w.Millis())
 	}
 	const batches = 80
 	for range batches {
-		hearer.Do(func(now node.Now) {
-			hearer.station.Offer(now, flood, func(statuses []reading.Status) {
+		receiver.Do(func(now node.Now) {
+			receiver.station.Offer(now, flood, func(statuses []reading.Status) {
 				if !slices.ContainsFunc(statuses, func(s reading.Status) bool { return s != reading.Unknown }) {
 					unknown++
 				}
 			})
 		})
 	}
-	if held := hearer.station.hearer.held; held > maxHeldPerGroup {
+	if held, _ := receiver.station.router.Held(); held > router.MaxHeldPerGroup {
 		t.Errorf("%d readings are held", held)
 	}
-	got := hearer.offer(w.reading(w.view.City.CellsOf(3)[0], w.Millis()))
+	got := receiver.offer(w.reading(w.view.City.CellsOf(3)[0], w.Millis()))
 	w.Run(300 * ms)
 	expect(t, got, reading.Saved)
-	w.Run(patience)
-	if unknown != batches || hearer.station.hearer.held > 0 {
-		t.Errorf("%d of %d batches are unknown, and %d readings are held", unknown, batches, hearer.station.hearer.held)
+	w.Run(limits.RoutingTimeout)
+	if held, _ := receiver.station.router.Held(); unknown != batches || held > 0 {
+		t.Errorf("%d of %d batches are unknown, and %d readings are held", unknown, batches, held)
 	}
 }
 
-func TestAnOwnerThatIsOfferedTooMuchTurnsTheExcessAwayAndStillSeals(t *testing.T) {
-	w := newTown(t, 1)
-	hot := w.sites[0]
+func TestAnOwnerThatIsOfferedTooMuchRefusesTheExcessAndStillSeals(t *testing.T) {
+	w := newTestCluster(t, 1)
+	hot := w.nodes[0]
 	hot.SetUplink(1 << 20) // enough to replicate some 30,000 readings a second
 	w.Run(time.Second)
-	clear(w.wholeAt)
+	clear(w.completeAt)
 	for range 160 {
 		readings := make([]reading.Reading, 2000)
 		for i := range readings {
@@ -183,51 +189,28 @@ func TestAnOwnerThatIsOfferedTooMuchTurnsTheExcessAwayAndStillSeals(t *testing.T
 		hot.offer(readings...)
 		w.Run(25 * ms)
 	}
-	elsewhere := w.sites[4].offer(w.reading(9, w.Millis()))
+	elsewhere := w.nodes[4].offer(w.reading(9, w.Millis()))
 	w.audit(w.Second()+1, w.stop())
 	expect(t, elsewhere, reading.Saved)
 	w.mustBePrompt(2 * time.Second)
 	if saved := w.told[reading.Saved]; saved < 100_000 || w.told[reading.Unknown] == 0 {
 		t.Errorf("senders were told %v", w.told)
 	}
-	if l := hot.station.leaderOf(0); l == nil || l.backlogBytes != 0 || l.window.flying != 0 {
-		t.Errorf("the leader is not at rest: %+v", l)
+	if l := hot.station.leaderOf(0); l == nil || l.backlogBytes != 0 || l.inflight.bytes != 0 {
+		t.Errorf("the leader is not idle: %+v", l)
 	}
 }
 
-func TestAReportHasRatesByGroupAndByCell(t *testing.T) {
-	w := newTown(t, 1)
-	w.Every(10*ms, func() { w.sites[0].offer(w.reading(0, w.Millis()), w.reading(1, w.Millis()), w.reading(1, w.Millis())) })
+func TestAHeartbeatHasRatesByGroupAndByCell(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Every(10*ms, func() { w.nodes[0].offer(w.reading(0, w.Millis()), w.reading(1, w.Millis()), w.reading(1, w.Millis())) })
 	var r wire.Heartbeat
 	for range 3 {
 		w.Run(time.Second)
-		w.sites[0].Do(func(now node.Now) { w.sites[0].station.FillHeartbeat(now, &r) })
+		w.nodes[0].Do(func(now node.Now) { w.nodes[0].station.FillHeartbeat(now, &r) })
 	}
 	want := []wire.CellLoad{{Cell: 1, Slots: reading.AllSlots, Readings: 200}, {Cell: 0, Slots: reading.AllSlots, Readings: 100}}
 	if g := r.Station.Groups[0]; r.Station.Received != 300 || !g.Leading || g.Readings != 300 || !slices.Equal(g.Cells, want) {
-		t.Errorf("the report is %+v", *r.Station)
+		t.Errorf("the heartbeat has %+v", *r.Station)
 	}
-}
-
-// BenchmarkForwarding is a hearer's work for readings that others own, apart from sending them.
-func BenchmarkForwarding(b *testing.B) {
-	w := newTown(b, 1)
-	s, batch := w.sites[townSize].station, make([]reading.Reading, 1000)
-	for i := range batch {
-		batch[i] = w.reading(grid.Cell(w.Random.IntN(w.view.City.Grid.Cells())), w.Millis())
-	}
-	now := node.Now{Wall: w.Millis(), Mono: w.Elapsed()}
-	b.ReportAllocs()
-	for b.Loop() {
-		for range 10 {
-			s.Offer(now, batch, func([]reading.Status) {})
-		}
-		for _, l := range s.hearer.lanes {
-			for _, p := range l.parcels {
-				s.hearer.settle(now, p, reading.Saved, nil)
-			}
-			s.hearer.sweep(now, l)
-		}
-	}
-	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*10*len(batch)), "ns/reading")
 }

@@ -4,38 +4,36 @@ import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
 )
 
 const (
 	// A group can be without a leader for this long and lose nothing, since
-	// the stations that heard the readings hold them, and send them to the next.
-	longestBridged = patience - 400*time.Millisecond
-	// A leader that misses its rounds for this long seals seconds whose readings it has not read yet.
-	longestStall = time.Second
+	// routers hold their readings and send them to the next leader.
+	maxHarmlessOutage = limits.RoutingTimeout - 400*time.Millisecond
+	// A leader that misses its rounds for this long will seal seconds whose readings are still in its sockets.
+	maxHarmlessStall = time.Second
 )
 
 // unobserved is how a leader finds the seconds in which a reading that came on time may not have been
-// saved, so that their frames do not pass for empty roads. It logs them before it closes those seconds.
+// saved, so that their frames are not mistaken for empty roads. It logs those seconds before it closes them.
 type unobserved struct {
 	lastRound time.Duration
 	resumed   time.Duration // when it took the lead, or came out of a stall
 	stalled   bool
-	checked   bool // whether there was an outage before resumed
+	checked   bool // whether it has looked for an outage that ended at resumed
 
 	waiting []ledger.Unobserved // to be proposed
 	noted   []ledger.Unobserved // waiting or proposed, and not closed
 }
 
-// noteRound notices when the leader itself has been held up.
+// noteRound detects when the leader itself has been held up.
 func (l *leader) noteRound(now node.Now) {
 	u := &l.unobserved
-	if now.Mono-u.lastRound > millis(l.station.rounds.every)+longestStall {
+	if now.Mono-u.lastRound > l.schedule.Interval()+maxHarmlessStall {
 		u.resumed = now.Mono
 		u.stalled = true
 		u.checked = false
@@ -44,42 +42,32 @@ func (l *leader) noteRound(now node.Now) {
 }
 
 // noteOutage is called before each seal. The last seal in the log shows when the group last worked.
-// It goes by the time that a majority vouches for, so one wrong clock cannot mark the future.
-func (l *leader) noteOutage(now node.Now, vouched int64) {
+// It goes by the quorum time, so that one wrong clock cannot mark future seconds.
+func (l *leader) noteOutage(now node.Now, quorumTime int64) {
 	u := &l.unobserved
 	if u.checked {
 		return
 	}
-	resumed := vouched - (now.Mono - u.resumed).Milliseconds()
+	resumed := quorumTime - (now.Mono - u.resumed).Milliseconds()
 	neverWorked := l.sealing < l.ledger.Self.First
-	if u.stalled || neverWorked || millis(resumed-l.station.rounds.sealTime(l.sealing)) > longestBridged {
+	if u.stalled || neverWorked || -l.schedule.UntilSeal(l.sealing, resumed) > maxHarmlessOutage {
 		l.markUnobserved(l.sealing+1, reading.SecondOf(resumed-1))
 	}
 	u.checked = true
 }
 
-// noteRefusal is called when readings of a second were turned away for lack of room.
+// noteRefusal is called when readings of a second were refused for lack of room.
 // Those of a second that has not begun can still be sent again in time.
 func (l *leader) noteRefusal(now node.Now, second reading.Second) {
-	if second <= l.station.second(now) {
+	if second <= l.schedule.Second(now) {
 		l.markUnobserved(second, second)
-	}
-}
-
-// noteRefusals does so for the parcels of an entry that was not proposed, up to a second.
-func (l *leader) noteRefusals(now node.Now, p proposal, through reading.Second) {
-	parcels := p.entry[len(p.entry)-p.parcelBytes:]
-	for _, c := range p.claims {
-		if second := packed.Batch(parcels[:c.size]).Second(); second <= through {
-			l.noteRefusal(now, second)
-		}
-		parcels = parcels[c.size:]
 	}
 }
 
 // markUnobserved leaves out the seconds that are closed, whose frames may have been delivered.
 func (l *leader) markUnobserved(from, through reading.Second) {
-	u, run := &l.unobserved, ledger.Unobserved{From: max(from, l.closed+1), Through: through}
+	u := &l.unobserved
+	run := ledger.Unobserved{From: max(from, l.closed+1), Through: through}
 	u.noted = slices.DeleteFunc(u.noted, func(old ledger.Unobserved) bool { return old.Through <= l.closed })
 	known := slices.ContainsFunc(u.noted, func(old ledger.Unobserved) bool { return old.Has(run.From) && old.Has(run.Through) })
 	if run.From <= run.Through && !known {
@@ -96,37 +84,4 @@ func (l *leader) proposeUnobserved(now node.Now) bool {
 		}
 	}
 	return true
-}
-
-// turnAway notes a reading that the station has no capacity for, even to pack.
-func (h *hearer) turnAway(now node.Now, r *reading.Reading) {
-	if second := r.Second(); h.station.isOpen(now, second) {
-		cell, _, _ := h.station.view.City.Grid.Locate(r.Position)
-		h.noteRefusal(now, h.routes.owner(cell, r.Vehicle, second), second)
-	}
-}
-
-// noteRefusal remembers to tell a group's leader that readings were turned away before they reached it.
-func (h *hearer) noteRefusal(now node.Now, group city.StationID, second reading.Second) {
-	if l := h.laneTo(group); h.station.isOpen(now, second) && !slices.Contains(l.refused, second) {
-		l.refused = append(l.refused, second)
-	}
-}
-
-// reportRefusals puts them in the leader's message. While there is none, they wait until their seconds are over.
-func (h *hearer) reportRefusals(now node.Now, l *lane, forwards *postbag[wire.Forward]) {
-	if l.leader == "" {
-		l.refused = slices.DeleteFunc(l.refused, func(second reading.Second) bool { return !h.station.isOpen(now, second) })
-		return
-	}
-	for _, second := range l.refused {
-		f := forwards.to(l.leader)
-		f.Refused = append(f.Refused, wire.Refusal{Group: l.group, Second: second})
-	}
-	l.refused = l.refused[:0]
-}
-
-// isOpen reports whether a second has begun, and its grace is not over.
-func (s *Station) isOpen(now node.Now, second reading.Second) bool {
-	return s.rounds.sealable(s.clock(now)) < second && second <= s.second(now)
 }

@@ -13,7 +13,7 @@ import (
 )
 
 // unobservedOf returns the seconds in which some of a home's cells were not observed.
-func (w *town) unobservedOf(home city.StationID) (seconds []reading.Second) {
+func (w *testCluster) unobservedOf(home city.StationID) (seconds []reading.Second) {
 	for at := range w.unobserved {
 		if w.view.City.Home(at.cell) == home {
 			seconds = append(seconds, at.second)
@@ -23,20 +23,20 @@ func (w *town) unobservedOf(home city.StationID) (seconds []reading.Second) {
 	return slices.Compact(seconds)
 }
 
-func (w *town) mustHaveObservedAll() {
+func (w *testCluster) mustHaveObservedAll() {
 	w.t.Helper()
 	if len(w.unobserved) > 0 {
-		w.t.Fatalf("founded at %d, and not observed: %v", founded, slices.Collect(maps.Keys(w.unobserved)))
+		w.t.Fatalf("started at %d, and not observed: %v", firstSecond, slices.Collect(maps.Keys(w.unobserved)))
 	}
 }
 
-// mustHaveObservedOnlyWhatItSaved checks that no second passes for observed in which a reading was turned away.
-func (w *town) mustHaveObservedOnlyWhatItSaved() {
+// mustHaveObservedOnlyWhatItSaved checks that no second is marked observed in which a reading was refused.
+func (w *testCluster) mustHaveObservedOnlyWhatItSaved() {
 	w.t.Helper()
-	for r, fate := range w.fates {
+	for r, status := range w.statuses {
 		cell, _, _ := w.view.City.Grid.Locate(r.Position)
-		if fate != reading.Saved && !w.unobserved[cellSecond{cell, r.Second()}] {
-			w.t.Fatalf("a reading of cell %d in second %d is %v, but that second was observed", cell, r.Second()-founded, fate)
+		if status != reading.Saved && !w.unobserved[cellSecond{cell, r.Second()}] {
+			w.t.Fatalf("a reading of cell %d in second %d is %v, but that second was observed", cell, r.Second()-firstSecond, status)
 		}
 	}
 }
@@ -44,20 +44,20 @@ func (w *town) mustHaveObservedOnlyWhatItSaved() {
 func TestTheSecondsWithoutAMajorityAreUnobservedOnEveryMember(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += 170 * ms {
 		for _, down := range [][]int{{0, 1}, {1, 2}} { // with the leader, and without
-			w := newTown(t, uint64(phase))
+			w := newTestCluster(t, uint64(phase))
 			w.drive(3, 4, 5)
 			w.Run(2*time.Second + phase)
-			w.sites[down[0]].kill()
-			w.sites[down[1]].kill()
+			w.nodes[down[0]].kill()
+			w.nodes[down[1]].kill()
 			began := w.Second()
 			w.Run(8 * time.Second)
-			w.sites[down[0]].start()
-			w.sites[down[1]].start()
+			w.nodes[down[0]].start()
+			w.nodes[down[1]].start()
 			ended := w.Second()
 			w.Run(5 * time.Second)
 			last := w.stop()
 			w.fetch() // which fails if two members' frames differ
-			w.audit(founded, last)
+			w.audit(firstSecond, last)
 			w.mustHaveObservedOnlyWhatItSaved()
 			got := w.unobservedOf(0)
 			if n := len(got); n == 0 || got[0] < began-1 || got[0] > began+1 || got[n-1] < ended || got[n-1] > ended+2 || int(got[n-1]-got[0]) != n-1 {
@@ -71,13 +71,13 @@ func TestTheSecondsWithoutAMajorityAreUnobservedOnEveryMember(t *testing.T) {
 }
 
 func TestAnOutageWithoutTrafficIsUnobservedToo(t *testing.T) {
-	w := newTown(t, 1)
+	w := newTestCluster(t, 1)
 	w.Run(2 * time.Second)
-	for _, s := range w.sites {
+	for _, s := range w.nodes {
 		s.kill()
 	}
 	w.Run(6 * time.Second)
-	for _, s := range w.sites {
+	for _, s := range w.nodes {
 		s.start()
 	}
 	w.Run(5 * time.Second)
@@ -87,34 +87,34 @@ func TestAnOutageWithoutTrafficIsUnobservedToo(t *testing.T) {
 	}
 }
 
-func TestALeaderThatStandsStillMarksTheSecondsThatItMissed(t *testing.T) {
-	w := newTown(t, 1)
+func TestALeaderThatStallsMarksTheSecondsThatItMissed(t *testing.T) {
+	w := newTestCluster(t, 1)
 	w.Run(2 * time.Second)
 	w.runTo(600 * ms)
 	began := w.Second()
-	for _, s := range w.sites {
+	for _, s := range w.nodes {
 		s.Pause()
 	}
 	w.Run(1500 * ms)
-	for _, s := range w.sites {
+	for _, s := range w.nodes {
 		s.Resume()
 	}
 	w.Run(4 * time.Second)
 	if got := w.unobservedOf(0); !slices.Equal(got, []reading.Second{began, began + 1, began + 2}) {
-		t.Errorf("stood still from %d, and unobserved in %v", began, got)
+		t.Errorf("stalled from %d, and unobserved in %v", began, got)
 	}
 }
 
 func TestAChangeOfLeaderThatLosesNothingLeavesAllObserved(t *testing.T) {
 	for phase := time.Duration(0); phase < time.Second; phase += 130 * ms {
-		w := newTown(t, uint64(phase))
+		w := newTestCluster(t, uint64(phase))
 		w.drive(1, 2, 4, 5)
 		w.Run(2*time.Second + phase)
-		w.sites[0].kill()
-		w.sites[3].cut = true
+		w.nodes[0].kill()
+		w.nodes[3].isolated = true
 		w.Run(4 * time.Second)
-		w.sites[0].start()
-		w.sites[3].cut = false
+		w.nodes[0].start()
+		w.nodes[3].isolated = false
 		w.Run(6 * time.Second)
 		w.stop()
 		w.mustHaveSavedAll()
@@ -122,13 +122,13 @@ func TestAChangeOfLeaderThatLosesNothingLeavesAllObserved(t *testing.T) {
 	}
 }
 
-func TestAHandOverOfAQuietCellJustBeforeASealLeavesAllObserved(t *testing.T) {
+func TestASlotTransferOfAQuietCellJustBeforeASealLeavesAllObserved(t *testing.T) {
 	for phase := 470 * ms; phase <= 510*ms; phase += 2 * ms {
-		w := newTown(t, uint64(phase))
-		for _, loans := range [][]view.Transfer{{{To: 3, Slots: reading.AllSlots}}, nil} {
+		w := newTestCluster(t, uint64(phase))
+		for _, transfers := range [][]view.Transfer{{{To: 3, Slots: reading.AllSlots}}, nil} {
 			w.Run(2 * time.Second)
 			w.runTo(phase)
-			w.plan(0, loans...)
+			w.plan(0, transfers...)
 		}
 		w.Run(2 * time.Second)
 		w.mustHaveObservedAll()
@@ -136,17 +136,17 @@ func TestAHandOverOfAQuietCellJustBeforeASealLeavesAllObserved(t *testing.T) {
 }
 
 func TestReadingsRefusedForLackOfRoomMakeTheirSecondUnobserved(t *testing.T) {
-	for name, hearer := range map[string]int{"by the leader that hears them": 0, "by the leader that is sent them": 4, "by another hearer": 3} {
-		w := newTown(t, 1)
-		strained := w.sites[0]
-		if hearer == 3 {
-			strained = w.sites[3]
+	for name, receiver := range map[string]int{"by the leader that receives them": 0, "by the leader that is sent them": 4, "by another router": 3} {
+		w := newTestCluster(t, 1)
+		overloaded := w.nodes[0]
+		if receiver == 3 {
+			overloaded = w.nodes[3]
 		}
 		w.Run(2 * time.Second)
 		w.runTo(100 * ms)
-		strained.station.Usage = func(now node.Now) node.Usage { return node.Usage{Uplink: 2 * now.Mono} }
+		overloaded.station.admission.Usage = func(now node.Now) node.Usage { return node.Usage{Uplink: 2 * now.Mono} }
 		second := w.Second()
-		told := w.sites[hearer].offer(w.reading(w.view.City.CellsOf(0)[0], w.Millis()))
+		told := w.nodes[receiver].offer(w.reading(w.view.City.CellsOf(0)[0], w.Millis()))
 		w.Run(4 * time.Second)
 		w.fetch()
 		if !slices.Equal(*told, []reading.Status{reading.Unknown}) || !slices.Equal(w.unobservedOf(0), []reading.Second{second}) || w.unobservedOf(3) != nil {

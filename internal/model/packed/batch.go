@@ -4,6 +4,7 @@ package packed
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -104,6 +105,19 @@ func (b Batch) Len() int { return (len(b) - headerSize) / RecordSize }
 func (b Batch) At(i int) Record {
 	r := b[headerSize+RecordSize*i:][:RecordSize]
 	return Record{le.Uint64(r), le.Uint64(r[8:])}
+}
+
+// CellsWith returns, in order, the cells of the readings that have some status. Statuses has one for each record.
+func (b Batch) CellsWith(g *grid.Grid, statuses []reading.Status, want reading.Status) (cells []grid.Cell) {
+	for i, status := range statuses {
+		if status == want {
+			cell := b.At(i).Cell(g, b.Block())
+			if at, found := slices.BinarySearch(cells, cell); !found {
+				cells = slices.Insert(cells, at, cell)
+			}
+		}
+	}
+	return cells
 }
 
 var errLength = errors.New("batch is not as long as its header says")

@@ -106,6 +106,16 @@ type CellPlan struct {
 	Reason      string
 }
 
+// SlotsFor returns the slots that the plan transfers to a group.
+func (p CellPlan) SlotsFor(group city.StationID) (slots reading.Slots) {
+	for _, t := range p.Transfers {
+		if t.To == group {
+			slots |= t.Slots
+		}
+	}
+	return slots
+}
+
 // A Transfer gives some slots of a cell to another station's group.
 type Transfer struct {
 	To    city.StationID

@@ -1,0 +1,119 @@
+package station
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// An origin says where a batch came from, and so where its ack goes.
+type origin struct {
+	router string
+	id     uint64
+	size   int // of the batch, in bytes
+}
+
+// A pendingLookup is a batch whose second is closed, and which waits for the seal to be applied.
+type pendingLookup struct {
+	from  origin
+	batch packed.Batch
+}
+
+// receiveForward gives each of a router's batches to its group, or returns it if the station does not lead that group.
+func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
+	for _, b := range f.Batches {
+		from := origin{sender, b.ID, len(b.Batch)}
+		switch l := s.leaderOf(b.Group); {
+		case l == nil:
+			s.returnBatch(from)
+		case sender != s.name && b.Batch.Check() == nil && b.Batch.Second() < s.admitsFrom(now):
+			l.shed(now, from, b.Batch)
+		default:
+			l.admit(now, from, b.Batch)
+		}
+	}
+	for _, r := range f.Refused {
+		if l := s.leaderOf(r.Group); l != nil {
+			l.noteRefusal(now, r.Second)
+		}
+	}
+	for _, group := range f.Seeking {
+		if m := s.memberOf(group); m != nil {
+			m.askedForLeader(now, sender)
+		}
+	}
+}
+
+func (s *Station) sendAcks(now node.Now) {
+	acks := s.acks
+	s.acks = nil
+	for _, item := range acks {
+		if item.To == s.name {
+			s.router.ReceiveAcks(now, s.name, item.Message)
+		} else {
+			s.Env.Send(item.To, item.Message)
+		}
+	}
+}
+
+// lookUp answers a batch that has missed its seal, as soon as that seal is applied.
+// Logging it would change nothing, and would take the room of readings that can still be saved.
+func (l *leader) lookUp(from origin, b packed.Batch) {
+	if b.Second() <= l.ledger.Sealed() {
+		l.ack(from, b, l.ledger.Lookup(b))
+		return
+	}
+	l.lookups = append(l.lookups, pendingLookup{from, slices.Clone(b)})
+	l.backlogBytes += len(b)
+}
+
+func (l *leader) retryLookups() {
+	lookups := l.lookups
+	l.lookups = nil
+	for _, p := range lookups {
+		l.backlogBytes -= len(p.batch)
+		l.lookUp(p.from, p.batch)
+	}
+}
+
+// ack gives a router the statuses of a batch. Nil means that all its readings were saved.
+func (l *leader) ack(to origin, b packed.Batch, statuses []reading.Status) {
+	reply := l.station.acks.For(to.router)
+	if statuses == nil {
+		reply.Saved = append(reply.Saved, to.id)
+		return
+	}
+	ack := wire.Ack{ID: to.id, Statuses: statuses}
+	for _, cell := range b.CellsWith(&l.ledger.City.Grid, statuses, ownership.NotOwner) {
+		ack.Transfers = append(ack.Transfers, l.ledger.Transfers(cell)...)
+	}
+	reply.Others = append(reply.Others, ack)
+}
+
+// refuse tells a router that the status of a batch's readings is unknown.
+func (l *leader) refuse(to origin) {
+	reply := l.station.acks.For(to.router)
+	reply.Others = append(reply.Others, wire.Ack{ID: to.id})
+}
+
+// stepDown returns all the batches that have no ack. Some may yet be committed, and are then duplicates when they come again.
+func (l *leader) stepDown() {
+	for _, p := range slices.Concat(l.proposed, l.backlog) {
+		for _, from := range p.origins {
+			l.station.returnBatch(from)
+		}
+	}
+	for _, p := range l.lookups {
+		l.station.returnBatch(p.from)
+	}
+}
+
+// returnBatch tells a router to find the group's leader, and to send the batch there.
+func (s *Station) returnBatch(to origin) {
+	reply := s.acks.For(to.router)
+	reply.Returned = append(reply.Returned, to.id)
+}

@@ -1,0 +1,50 @@
+package station
+
+import (
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/router"
+)
+
+// A station goes by its own clock unless the median of its peers' clocks is further off than this.
+// Their clocks are known only as well as the links' delays are.
+const clockTolerance = 100 // ms
+
+// knowsTime reports whether the clock is reliable enough to tell a sender to give up on a reading.
+func (s *Station) knowsTime(now node.Now) bool {
+	return len(s.view.City.Stations) == 1 || s.host.ClocksAgree(now, s.schedule.Clock(now))
+}
+
+// advanceRound takes the steps of the round that are due.
+func (s *Station) advanceRound(now node.Now) {
+	if now.Mono >= s.schedule.ForwardAt {
+		if s.Collect != nil {
+			s.Collect(now)
+		}
+		s.schedule.Forwarded()
+		s.router.Dispatch(now, router.FlushRemote)
+	}
+	if now.Mono >= s.schedule.CommitAt {
+		s.commitRound(now)
+	}
+}
+
+// commitRound is a round's second step, and the periodic work that shares its wake-up.
+func (s *Station) commitRound(now node.Now) {
+	s.router.Dispatch(now, router.FlushLocal)
+	for l := range s.leaders {
+		l.startCommit(now)
+	}
+	s.syncArchive(now)
+	s.archive.Spare(s.admission.SpareUplink(now))
+	s.router.PruneTransfers(now)
+	s.publishGauges(now)
+	if s.HeartbeatNow != nil && s.load.risesSteeply(now, s.router.Counts) {
+		s.HeartbeatNow()
+	}
+
+	clock := now.Wall
+	if median := s.host.Clock(now); max(median-clock, clock-median) > clockTolerance {
+		clock = median
+	}
+	s.schedule.Next(now, clock)
+}

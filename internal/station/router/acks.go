@@ -1,0 +1,67 @@
+package router
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+// ReceiveAcks takes a station's reply to any number of this router's messages.
+func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
+	for _, id := range acks.Saved {
+		if b := r.batches[id]; b != nil && b.stage != filling {
+			r.finish(now, b, reading.Saved, nil)
+		}
+	}
+	for i := range acks.Others {
+		if b := r.batches[acks.Others[i].ID]; b != nil && b.stage != filling {
+			r.receiveStatuses(now, b, &acks.Others[i])
+		}
+	}
+	for _, id := range acks.Returned {
+		if b := r.batches[id]; b != nil && b.queue.leader == from {
+			r.SetLeader(now, b.group, "")
+		}
+	}
+	for _, leader := range acks.Leaders {
+		name := leader.Station.Name()
+		if name == from {
+			r.SetLeader(now, leader.Group, name)
+		} else if q := r.queueFor(leader.Group); q.leaderHint != name {
+			q.leaderHint = name
+			q.askAt = 0
+			r.wake = now.Mono
+		}
+	}
+	if !r.expectsAcks() {
+		r.overdueAt = rounds.Never
+	}
+}
+
+func (r *Router) expectsAcks() bool {
+	return slices.ContainsFunc(r.queues, func(q *sendQueue) bool {
+		return slices.ContainsFunc(q.batches, func(b *batch) bool { return b.stage == sent })
+	})
+}
+
+// receiveStatuses takes the ack of a batch in which not every reading was saved, and corrects the routes by it.
+func (r *Router) receiveStatuses(now node.Now, b *batch, ack *wire.Ack) {
+	undefined := func(s reading.Status) bool { return s > reading.Expired && s != ownership.NotOwner }
+	if len(ack.Statuses) == 0 || len(ack.Statuses) != len(b.positions) || slices.ContainsFunc(ack.Statuses, undefined) {
+		r.finish(now, b, reading.Unknown, nil)
+		return
+	}
+	c := r.View.City
+	for _, cell := range b.contents.CellsWith(&c.Grid, ack.Statuses, ownership.NotOwner) {
+		if c.Home(cell) == b.group {
+			r.LearnTransfers(cell, ack.Transfers)
+		} else {
+			r.routes.end(cell, b.group, b.second)
+		}
+	}
+	r.finish(now, b, reading.Unknown, ack.Statuses)
+}

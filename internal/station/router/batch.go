@@ -1,0 +1,192 @@
+package router
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// A batch of this many readings does not wait for a round.
+	fullBatch = 1 << 12
+	// maxPooled bounds the bytes of the batches that are kept for reuse.
+	maxPooled = 8 << 20
+)
+
+// A batchKey is what the readings of one batch have in common.
+type batchKey struct {
+	second reading.Second
+	group  city.StationID
+	block  packed.Block
+}
+
+func (k batchKey) hash() uint8 {
+	return uint8((uint64(k.second) + uint64(k.group)<<8 + uint64(k.block)<<32) * 0x9e3779b97f4a7c15 >> 56)
+}
+
+// A batch is packed readings on their way to a group, and the request that each of them came in.
+// Once it has been sent it never changes, so an ack for any copy of it will do.
+type batch struct {
+	batchKey
+	id        uint64
+	queue     *sendQueue
+	contents  packed.Batch
+	positions []int32 // of each reading in its request
+	runs      []run
+
+	stage    stage
+	sentAt   time.Duration
+	ackDue   time.Duration
+	resent   bool // to the same leader
+	deadline time.Duration
+}
+
+// A run is the readings of a batch that are from one request: from start to the next run's start.
+type run struct {
+	request *request
+	start   int
+}
+
+type stage uint8
+
+const (
+	filling stage = iota
+	ready         // to be sent as soon as its second has begun and its group has a leader
+	sent
+	done
+)
+
+// add puts a reading in the batch for its key, or calls it unknown if there is no room.
+func (r *Router) add(now node.Now, key batchKey, record packed.Record, req *request, position int32) {
+	b := r.cache[key.hash()]
+	if b == nil || b.batchKey != key {
+		b = r.batchFor(now, key)
+	}
+	if b == nil || b.queue.held >= MaxHeldPerGroup || r.held >= maxHeld {
+		req.statuses[position] = reading.Unknown
+		r.Counts.NoRoom++
+		r.noteRefusal(now, key.group, key.second)
+		return
+	}
+	if len(b.runs) == 0 || b.runs[len(b.runs)-1].request != req {
+		b.runs = append(b.runs, run{req, len(b.positions)})
+	}
+	b.contents = b.contents.Append(record)
+	b.positions = append(b.positions, position)
+	req.pending++
+	b.queue.held++
+	b.queue.added++
+	r.held++
+	if len(b.positions) == fullBatch {
+		r.close(b)
+		r.wake = now.Mono
+	}
+}
+
+// batchFor returns the batch that is being filled for a key, or nil if there is no room for one.
+func (r *Router) batchFor(now node.Now, key batchKey) *batch {
+	b := r.filling[key]
+	if b == nil {
+		q := r.queueFor(key.group)
+		untilBegun := time.Duration(max(0, key.second.Millis()-r.Schedule.Clock(now))) * time.Millisecond
+		if len(r.batches) >= maxBatches || len(q.batches) >= maxBatchesPerGroup ||
+			untilBegun > 0 && q.held > MaxHeldPerGroup/2 {
+			return nil
+		}
+		r.lastID++
+		b = r.pool.get()
+		*b = batch{
+			batchKey: key, id: r.lastID, queue: q, deadline: now.Mono + untilBegun + limits.RoutingTimeout,
+			contents: packed.NewBatch(b.contents, key.second, key.block), positions: b.positions[:0], runs: b.runs[:0],
+		}
+		r.batches[b.id] = b
+		r.filling[key] = b
+		q.batches = append(q.batches, b)
+		r.Schedule.Expedite(now, key.second)
+	}
+	r.cache[key.hash()] = b
+	return b
+}
+
+// close stops a batch from taking more readings.
+func (r *Router) close(b *batch) {
+	if b.stage == filling {
+		b.stage = ready
+		delete(r.filling, b.batchKey)
+		r.cache[b.hash()] = nil
+	}
+}
+
+// finish ends a batch with a status for each reading, or with the same for all if statuses is nil.
+// Readings that went to the wrong group are put in another batch.
+func (r *Router) finish(now node.Now, b *batch, all reading.Status, statuses []reading.Status) {
+	r.close(b)
+	b.stage = done
+	delete(r.batches, b.id)
+	b.queue.held -= len(b.positions)
+	r.held -= len(b.positions)
+
+	for i, run := range b.runs {
+		req := run.request
+		end := len(b.positions)
+		if i+1 < len(b.runs) {
+			end = b.runs[i+1].start
+		}
+		for j := run.start; j < end; j++ {
+			switch position := b.positions[j]; {
+			case statuses == nil:
+				req.statuses[position] = all
+			case statuses[j] == ownership.NotOwner:
+				r.redirect(now, b, j, req)
+			default:
+				req.statuses[position] = statuses[j]
+			}
+		}
+		req.pending -= end - run.start
+		r.answerIfDone(now, req)
+	}
+}
+
+// redirect puts a batch's i'th reading in a batch for the group that is now thought to own it.
+func (r *Router) redirect(now node.Now, b *batch, i int, req *request) {
+	if now.Mono-req.offered > limits.RoutingTimeout && r.Schedule.Clock(now)-b.second.Millis() > limits.RoutingTimeout.Milliseconds() {
+		req.statuses[b.positions[i]] = reading.Unknown
+		return
+	}
+	r.Counts.Redirected++
+	record := b.contents.At(i)
+	owner := r.routes.owner(record.Cell(&r.View.City.Grid, b.block), record.Vehicle, b.second)
+	r.add(now, batchKey{b.second, owner, b.block}, record, req, b.positions[i])
+}
+
+// A pool keeps batches that are done, so that their memory is used again.
+type pool struct {
+	free  []*batch
+	bytes int
+}
+
+func (p *pool) get() *batch {
+	if len(p.free) == 0 {
+		return new(batch)
+	}
+	b := p.free[len(p.free)-1]
+	p.free = p.free[:len(p.free)-1]
+	p.bytes -= b.memory()
+	return b
+}
+
+// put takes a batch to which nothing refers any more.
+func (p *pool) put(b *batch) {
+	clear(b.runs)
+	if p.bytes+b.memory() <= maxPooled {
+		p.free = append(p.free, b)
+		p.bytes += b.memory()
+	}
+}
+
+func (b *batch) memory() int { return 1024 + cap(b.contents) }

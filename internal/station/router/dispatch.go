@@ -1,0 +1,188 @@
+package router
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/outbox"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+const (
+	// This many readings for other stations do not wait for a round. A hot station's
+	// uplink could not carry a whole round's readings between the round's two steps.
+	burstSize = 1 << 13
+	// An ack is overdue this long after its commit, and the router then looks for a new leader.
+	// That leaves time to find one, and to send again, before the next round.
+	ackTimeout = 120 * time.Millisecond
+	// A batch goes to the same leader again after this much more than a round, in case it was lost.
+	resendAfter = 800 * time.Millisecond
+)
+
+// A sendQueue is the batches for one group, and what is known of its leader.
+type sendQueue struct {
+	group   city.StationID
+	batches []*batch // oldest first
+	held    int      // readings
+	added   int      // readings since the last flush
+
+	refused []reading.Second // in which readings were refused, and of which the leader is yet to be told
+
+	leader     string // empty if unknown
+	leaderHint string // a leader that some member has named, who may not be in the view yet
+	askAt      time.Duration
+}
+
+func (r *Router) queueFor(group city.StationID) *sendQueue {
+	at, found := slices.BinarySearchFunc(r.queues, group, func(q *sendQueue, g city.StationID) int { return cmp.Compare(q.group, g) })
+	if !found {
+		q := &sendQueue{group: group}
+		if members := r.View.Groups[group].Members; len(members) > 0 {
+			q.leader = members[0].Name()
+		}
+		r.queues = slices.Insert(r.queues, at, q)
+	}
+	return r.queues[at]
+}
+
+// Unsent returns about how many bytes the readings that wait for the next round will cost the uplink.
+// Each goes once to another leader, or from this one to two followers.
+func (r *Router) Unsent() (bytes int) {
+	for _, q := range r.queues {
+		bytes += q.added * packed.RecordSize
+		if q.leader == r.Self {
+			bytes += q.added * packed.RecordSize
+		}
+	}
+	return bytes
+}
+
+func (r *Router) hasBurst() bool {
+	added := 0
+	for _, q := range r.queues {
+		if q.leader != r.Self {
+			added += q.added
+		}
+	}
+	return added >= burstSize
+}
+
+// A Flush says for which groups even the batches that are not full must now be sent.
+type Flush uint8
+
+// A round flushes remote groups in its first step, and local ones in its second.
+const (
+	flushNone   Flush = iota
+	FlushRemote       // the groups that other stations lead
+	FlushLocal        // those that this station leads
+)
+
+// Wake returns when Advance next has something to do.
+func (r *Router) Wake() time.Duration { return min(r.wake, r.overdueAt) }
+
+// Advance does what cannot wait for a round.
+func (r *Router) Advance(now node.Now) {
+	switch {
+	case now.Mono < r.Wake():
+	case r.hasBurst():
+		r.Dispatch(now, FlushRemote)
+	default:
+		r.Dispatch(now, flushNone)
+	}
+}
+
+// Dispatch sends all that is due, in one message to each peer, and gives up on the batches that have timed out.
+func (r *Router) Dispatch(now node.Now, which Flush) {
+	r.wake = rounds.Never
+	r.overdueAt = rounds.Never
+	var out outbox.Outbox[wire.Forward]
+	for _, q := range slices.Clone(r.queues) { // a sender that is answered may offer more
+		r.expire(now, q)
+		local := q.leader == r.Self
+		flush := which == FlushLocal && local || which == FlushRemote && !local
+		if flush {
+			q.added = 0
+		}
+		r.sendRefusals(now, q, &out)
+		if len(q.batches) == 0 {
+			continue
+		}
+		if overdue := r.sendBatches(now, q, &out, flush); overdue || q.leader == "" {
+			r.askForLeader(now, q, &out)
+		}
+	}
+	for _, item := range out {
+		if item.To == r.Self {
+			r.ForwardLocal(now, item.Message)
+		} else if !r.Env.Send(item.To, item.Message) {
+			r.Lost(now, item.To)
+		}
+	}
+}
+
+// expire gives up on the batches that are past their deadline, and removes all that are done.
+func (r *Router) expire(now node.Now, q *sendQueue) {
+	for i := 0; i < len(q.batches); i++ {
+		if b := q.batches[i]; b.stage != done && now.Mono >= b.deadline {
+			r.finish(now, b, reading.Unknown, nil)
+		}
+	}
+	q.batches = slices.DeleteFunc(q.batches, func(b *batch) bool {
+		if b.stage == done {
+			r.pool.put(b)
+		}
+		return b.stage == done
+	})
+}
+
+// sendBatches puts the batches that are due in the leader's message. It reports whether any ack is overdue.
+func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward], flush bool) (overdue bool) {
+	queued := 0
+	if q.leader != r.Self && q.leader != "" {
+		queued = r.Env.Queued(q.leader)
+	}
+	room := limits.ForwardQueueBytes - queued // the rest wait here, where they can time out
+	// A batch is due if its second will have begun by the commit.
+	begun := reading.SecondOf(r.Schedule.Clock(now) + rounds.ForwardMargin.Milliseconds())
+	for _, b := range q.batches {
+		if b.second > begun {
+			continue
+		}
+		if flush {
+			r.close(b)
+		}
+		if b.stage == sent {
+			overdue = overdue || b.resent || now.Mono >= b.ackDue
+			if now.Mono-b.sentAt > r.Schedule.Interval()+resendAfter && queued == 0 {
+				b.stage = ready
+				b.resent = true
+			}
+		}
+		switch {
+		case b.stage != ready || q.leader == "":
+		case room <= 0:
+			r.wake = min(r.wake, now.Mono+rounds.ForwardMargin/5)
+		default:
+			f := out.For(q.leader)
+			f.Batches = append(f.Batches, wire.ForwardedBatch{ID: b.id, Group: q.group, Batch: b.contents})
+			room -= len(b.contents)
+			b.stage = sent
+			b.sentAt = now.Mono
+			b.ackDue = r.Schedule.CommitAt + ackTimeout
+			if r.Schedule.NextCommitSeals() {
+				b.ackDue += r.SealDelay
+			}
+		}
+		if b.stage == sent && b.ackDue > now.Mono {
+			r.overdueAt = min(r.overdueAt, b.ackDue)
+		}
+	}
+	return overdue
+}

@@ -1,0 +1,62 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/outbox"
+)
+
+// askEvery is how often a router asks for a group's leader, while it has none or its acks are overdue.
+const askEvery = 500 * time.Millisecond
+
+// askForLeader asks a group's other members to reply if they lead it, now or in the next few seconds.
+func (r *Router) askForLeader(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
+	if now.Mono < q.askAt {
+		return
+	}
+	q.askAt = now.Mono + askEvery
+	asked := []string{q.leaderHint}
+	for _, id := range r.View.Groups[q.group].Members {
+		asked = append(asked, id.Name())
+	}
+	for i, name := range asked {
+		if name != "" && name != q.leader && !slices.Contains(asked[:i], name) {
+			f := out.For(name)
+			f.Seeking = append(f.Seeking, q.group)
+		}
+	}
+}
+
+// SetLeader changes a group's leader, which is empty if unknown. What the last one had not acknowledged is sent again.
+func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
+	q := r.queueFor(group)
+	if q.leader == leader {
+		return
+	}
+	q.leader = leader
+	q.askAt = 0
+	r.wake = now.Mono
+	for _, b := range q.batches {
+		if b.stage == sent {
+			b.stage = ready
+			b.resent = false
+		}
+		// A round may have been missed, and a seal may be waiting.
+		if b.second <= r.Schedule.Second(now) {
+			r.close(b)
+		}
+	}
+}
+
+// Lost is called when the connection to a peer breaks.
+func (r *Router) Lost(now node.Now, peer string) {
+	for _, q := range r.queues {
+		if q.leader == peer {
+			r.SetLeader(now, q.group, "")
+		}
+	}
+}

@@ -1,0 +1,149 @@
+// Package router takes readings from senders, packs them into batches, and forwards each batch to the leader of
+// the group that owns its slots. It holds a reading until that leader has acknowledged it, or until a timeout.
+//
+// A router keeps nothing on disk, and all that it knows about owners and leaders is a guess. It may send a batch
+// twice, or to the wrong group. That is safe, since only a group's ledger calls a reading saved or late, and
+// only from entries that are committed.
+package router
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+const (
+	// MaxHeldPerGroup bounds the readings that wait for one group, so that a group in trouble cannot fill the router.
+	MaxHeldPerGroup    = 1 << 20
+	maxHeld            = 1 << 22
+	maxBatchesPerGroup = 1 << 13
+	maxBatches         = 1 << 16
+)
+
+// Config is what a Router needs.
+type Config struct {
+	Self     string // the station's name
+	Run      uint64 // random, and different each time that the station starts
+	Env      node.Env
+	View     *view.View
+	Schedule *rounds.Schedule
+
+	// SealDelay is how long after its round a leader may begin the commit that seals a second.
+	SealDelay time.Duration
+	// ForwardLocal is called in place of Env.Send for the groups that are led by this station.
+	ForwardLocal func(node.Now, *wire.Forward)
+	// KnowsTime reports whether the clock is reliable enough to call a reading early or expired.
+	KnowsTime func(node.Now) bool
+	// Answered is told the statuses of each request, and how long they took.
+	Answered func([]reading.Status, time.Duration)
+}
+
+// Counts are numbers of readings.
+type Counts struct {
+	Received    int // from senders
+	NoRoom      int // of those, refused because the router was full
+	NotAdmitted int // of those, refused by admission control
+	Redirected  int // forwarded again, to another group
+}
+
+// A Router is not safe for concurrent use.
+type Router struct {
+	Config
+	Counts Counts // the caller may reset them
+
+	routes    routes
+	queues    []*sendQueue // in order of group
+	wake      time.Duration
+	overdueAt time.Duration // when an ack is next overdue
+
+	batches map[uint64]*batch   // all that are not done
+	filling map[batchKey]*batch // those that can take more readings
+	cache   [256]*batch         // of those, the last to be found under each hash
+	lastID  uint64
+	held    int // readings
+	pool    pool
+}
+
+// A request is the readings of one call of Offer, while some of their statuses are pending.
+type request struct {
+	statuses []reading.Status
+	pending  int
+	offered  time.Duration
+	done     func([]reading.Status)
+}
+
+// New returns a router that holds no readings.
+func New(c Config) *Router {
+	return &Router{
+		Config:    c,
+		routes:    newRoutes(c.View),
+		wake:      rounds.Never,
+		overdueAt: rounds.Never,
+		batches:   map[uint64]*batch{},
+		filling:   map[batchKey]*batch{},
+		lastID:    c.Run, // an ack for a batch of an earlier run may still be on its way, and must match none of this run's
+	}
+}
+
+// Offer takes a sender's readings, and calls done exactly once with the status of each. It does not
+// keep the slice. Readings of seconds before admitFrom are refused, and their status is unknown.
+func (r *Router) Offer(now node.Now, readings []reading.Reading, admitFrom reading.Second, done func([]reading.Status)) {
+	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, done: done}
+	g := &r.View.City.Grid
+	clock := r.Schedule.Clock(now)
+	oldest, newest := max(0, clock-1000*int64(r.View.City.ResendHorizonS)), clock+limits.MaxReadingAheadMS
+	admitted := admitFrom.Millis()
+	for i := range readings {
+		switch in := &readings[i]; {
+		case !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed:
+			req.statuses[i] = reading.Invalid
+		case (in.Time > newest || in.Time < oldest) && !r.KnowsTime(now):
+			req.statuses[i] = reading.Unknown
+		case in.Time > newest:
+			req.statuses[i] = reading.Early
+		case in.Time < oldest:
+			req.statuses[i] = reading.Expired
+		case in.Time < admitted:
+			req.statuses[i] = reading.Unknown
+			r.Counts.NotAdmitted++
+			r.noteNotAdmitted(now, in)
+		default:
+			second := in.Second()
+			cell, block, record := packed.Pack(g, in, second)
+			r.add(now, batchKey{second, r.routes.owner(cell, in.Vehicle, second), block}, record, req, int32(i))
+		}
+	}
+	r.Counts.Received += len(readings)
+	if r.hasBurst() {
+		r.wake = now.Mono
+	}
+	r.answerIfDone(now, req)
+}
+
+func (r *Router) answerIfDone(now node.Now, req *request) {
+	if req.pending == 0 {
+		r.Answered(req.statuses, now.Mono-req.offered)
+		req.done(req.statuses)
+	}
+}
+
+// Held returns how many readings wait for their status, and in how many batches.
+func (r *Router) Held() (readings, batches int) { return r.held, len(r.batches) }
+
+// ApplyPlan expects changes to the plan to be in force from the next second on.
+func (r *Router) ApplyPlan(now node.Now, changes view.Changes[grid.Cell, view.CellPlan]) {
+	from := r.Schedule.Second(now) + 1
+	for cell := range changes.Put {
+		r.routes.expect(cell, from)
+	}
+	for _, cell := range changes.Drop {
+		r.routes.expect(cell, from)
+	}
+}

@@ -1,0 +1,46 @@
+package router
+
+import (
+	"math/rand/v2"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+// BenchmarkForwarding is a router's work for readings that other stations own, apart from sending them.
+func BenchmarkForwarding(b *testing.B) {
+	file := city.File{BBox: []float64{0, 0, 0.018, 0.001}, CellM: 112}
+	for id := range city.StationID(6) {
+		file.Stations = append(file.Stations, city.Station{ID: id, Lon: 0.0015 + 0.003*float64(id)})
+	}
+	c, err := city.New(file)
+	if err != nil {
+		b.Fatal(err)
+	}
+	now := node.Now{Wall: 1_800_000_000_000}
+	r := New(Config{Self: "station-6", View: &view.View{City: c}, Schedule: rounds.New(now, c), Answered: func([]reading.Status, time.Duration) {}})
+	random := rand.New(rand.NewPCG(1, 2))
+	readings := make([]reading.Reading, 1000)
+	for i := range readings {
+		readings[i] = reading.Reading{Vehicle: uint64(i), Time: now.Wall, Position: c.Grid.Bounds(grid.Cell(random.IntN(c.Grid.Cells()))).Min}
+	}
+	b.ReportAllocs()
+	for b.Loop() {
+		for range 10 {
+			r.Offer(now, readings, 0, func([]reading.Status) {})
+		}
+		for _, q := range r.queues {
+			for _, batch := range q.batches {
+				r.finish(now, batch, reading.Saved, nil)
+			}
+			r.expire(now, q)
+		}
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*10*len(readings)), "ns/reading")
+}

@@ -1,0 +1,202 @@
+package station
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+// transfers is a leader's work on slot transfers. The ledger makes each step safe. The leader
+// only chooses the steps that lead towards the plan, and repeats them until they are done.
+type transfers struct {
+	reconcileAt time.Duration
+	dirty       bool // the ledger may differ from the plan
+
+	// revision is the newest view on which another group has based an offer to this one. A leader
+	// whose view is older transfers nothing out, or it would only undo what that group did.
+	revision int64
+
+	pending    map[transferStep]bool                    // proposed, and not yet applied
+	unanswered map[city.StationID]bool                  // the groups that have not replied to an offer
+	acks       map[city.StationID]ownership.TransferAck // from each group, while a new epoch waits to begin
+}
+
+// A transferStep is a kind of entry and the other group in it. One of each is proposed at a time.
+type transferStep struct {
+	kind  int
+	group city.StationID
+}
+
+const (
+	stepRelease = iota
+	stepAdopt
+	stepConfirm
+	stepBegin
+)
+
+func newTransfers() transfers {
+	return transfers{pending: map[transferStep]bool{}, unanswered: map[city.StationID]bool{}, acks: map[city.StationID]ownership.TransferAck{}}
+}
+
+// reconcileSoon has the ledger compared with the plan without waiting for a round.
+func (l *leader) reconcileSoon(now node.Now) {
+	l.transfers.dirty = true
+	l.transfers.reconcileAt = now.Mono
+	l.wake = now.Mono
+}
+
+// reconcile releases the slots that the plan puts elsewhere, and repeats the offers that have no ack.
+func (l *leader) reconcile(now node.Now) {
+	t := &l.transfers
+	t.reconcileAt = rounds.Never
+	if t.dirty && l.station.view.Revision >= t.revision {
+		slots := l.slotsToRelease()
+		t.dirty = len(slots) > 0
+		for _, group := range slices.Sorted(maps.Keys(slots)) {
+			out := ledger.TransferOut{To: l.station.epochOf(group), Parts: slots[group]}
+			l.proposeStep(now, transferStep{stepRelease, group}, out.Entry(), func(node.Now) { l.sendOffersTo(group) })
+		}
+	}
+	for _, offer := range l.ledger.Offers() {
+		l.sendOffer(offer)
+	}
+	if !l.ledger.Begun() {
+		l.beginEpoch(now)
+	}
+}
+
+// slotsToRelease returns what the group should transfer out or back, by destination.
+// A destination with no slots has a new epoch, of which the ledger is yet to be told.
+func (l *leader) slotsToRelease() map[city.StationID][]ledger.CellSlots {
+	v := l.station.view
+	self := l.log.ID
+	result := map[city.StationID][]ledger.CellSlots{}
+	release := func(to city.StationID, cell grid.Cell, slots reading.Slots) {
+		if _, exists := v.Groups[to]; exists && to != self && slots != 0 {
+			result[to] = append(result[to], ledger.CellSlots{Cell: cell, Slots: slots})
+		}
+	}
+	for _, peer := range l.ledger.Peers() {
+		if v.Groups[peer.Group].Epoch > peer.Epoch {
+			result[peer.Group] = nil
+		}
+	}
+	for cell, home := range l.ledger.Cells() {
+		plan := v.Plan[cell]
+		owned := l.ledger.Owned(cell, ownership.Forever-1)
+		if !home {
+			release(v.City.Home(cell), cell, owned&^plan.SlotsFor(self))
+			continue
+		}
+		for _, t := range plan.Transfers {
+			release(t.To, cell, owned&t.Slots)
+		}
+	}
+	return result
+}
+
+// proposeStep proposes an entry unless one for the same step is pending. If it does not, the step is tried again later.
+func (l *leader) proposeStep(now node.Now, step transferStep, entry []byte, then func(node.Now)) {
+	if l.transfers.pending[step] || !l.mayMoveSlots(now) {
+		return
+	}
+	l.transfers.pending[step] = l.propose(now, proposal{entry: entry, then: func(now node.Now) {
+		delete(l.transfers.pending, step)
+		if then != nil {
+			then(now)
+		}
+	}})
+}
+
+func (l *leader) sendOffersTo(group city.StationID) {
+	for _, offer := range l.ledger.Offers() {
+		if offer.To.Group == group {
+			l.sendOffer(offer)
+		}
+	}
+}
+
+// sendOffer sends an offer to the destination's likeliest leader, and to all its members if the last offer got no reply.
+func (l *leader) sendOffer(offer ownership.TransferOffer) {
+	s := l.station
+	group := offer.To.Group
+	members := s.view.Groups[group].Members
+	if !l.transfers.unanswered[group] {
+		members = members[:min(1, len(members))]
+	}
+	l.transfers.unanswered[group] = true
+	for _, id := range members {
+		s.send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: s.view.Revision})
+	}
+}
+
+func (l *leader) receiveOffer(now node.Now, from string, m *wire.TransferRequest) {
+	l.transfers.revision = max(l.transfers.revision, m.Revision)
+	reply := func(node.Now) {
+		if ack, _ := l.ledger.Consider(m.Offer); ack != nil {
+			l.station.send(from, &wire.TransferReply{Ack: *ack})
+		}
+	}
+	if _, commit := l.ledger.Consider(m.Offer); commit {
+		l.proposeStep(now, transferStep{stepAdopt, m.Offer.From.Group}, ledger.OfferEntry(m.Offer), reply)
+	} else {
+		reply(now)
+	}
+}
+
+func (l *leader) receiveTransferAck(now node.Now, ack ownership.TransferAck) {
+	delete(l.transfers.unanswered, ack.From.Group)
+	if l.ledger.Awaits(ack) {
+		l.proposeStep(now, transferStep{stepConfirm, ack.From.Group}, ledger.AckEntry(ack), nil)
+	}
+	if !l.ledger.Begun() && ack.To.Epoch == l.log.Epoch {
+		l.transfers.acks[ack.From.Group] = ack
+	}
+}
+
+// beginEpoch tells every other group of a new epoch, and takes up the home cells once each has said from when it owns none of them.
+// A group that is not in this view owns none: the lost epoch could have known of it only from an older view.
+func (l *leader) beginEpoch(now node.Now) {
+	s := l.station
+	begin := ledger.Begin{From: l.ledger.Self.First}
+	allReplied := true
+	for _, group := range slices.Sorted(maps.Keys(s.view.Groups)) {
+		peer := s.epochOf(group)
+		if ack, ok := l.transfers.acks[group]; ok && ack.From.Epoch >= peer.Epoch {
+			begin.From = max(begin.From, ack.Clear)
+		} else if group != l.log.ID {
+			allReplied = false
+			l.sendOffer(ownership.TransferOffer{From: l.ledger.Self, To: peer})
+		}
+	}
+	if allReplied {
+		l.proposeStep(now, transferStep{kind: stepBegin}, begin.Entry(), l.reconcileSoon)
+	}
+}
+
+// send sends a message, which must not change, to a station that may be this one.
+func (s *Station) send(to string, m wire.Message) {
+	if to == s.name {
+		s.loopback = append(s.loopback, m)
+	} else {
+		s.Env.Send(to, m)
+	}
+}
+
+// receiveLoopback takes the messages that one of the station's groups has sent to another.
+func (s *Station) receiveLoopback(now node.Now) {
+	messages := s.loopback
+	s.loopback = nil
+	for _, m := range messages {
+		s.Receive(now, s.name, m)
+	}
+}
