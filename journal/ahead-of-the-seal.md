@@ -22,7 +22,7 @@ until the grace ends. If it then has nothing uncommitted that could change the f
 If it has, it commits and seals as before (`internal/station/ahead.go`).
 
 With the frame known a round early, the rest can move too. The leader sends it as a *draft*, and at the seal only 20 bytes that confirm it. The merger builds all panes
-from the drafts while the grace is running (`internal/merger/headstart.go`). That is only a cache: the merger itself checks that every drafted reading is in a frame that
+from the drafts while the grace is running (`internal/merger/speculative`). That is only a cache: the merger itself checks that every drafted reading is in a frame that
 its account has taken, and builds what is left over. What remains after the grace is 400 small messages, adding panes to windows, and the gateway.
 
 ## What it gave

@@ -1,7 +1,7 @@
 # When a merger stops waiting
 
 A second's frames come from 400 processes. On one machine they took about 60 ms from first to last
-(`gridline_merger_gathering_seconds` in `bench --profile city --seconds 25`), and one may never come. A query that waits for a station
+(`gridline_merger_build_wait_seconds` in `bench --profile city --seconds 25`), and one may never come. A query that waits for a station
 must delay no query that does not need it.
 
 ## Instalments

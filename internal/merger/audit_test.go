@@ -13,28 +13,28 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// audit plays the gateway, and holds each answer against the saved readings.
+// audit plays the gateway, and checks each answer against the saved readings.
 type audit struct {
 	records map[uint64]*record
 	others  []wire.Message // replies that are not batches
 	checked int
 }
 
-// A record is everything that was said of one query.
+// A record is every answer that was received for one query.
 type record struct {
 	view.Query
-	heard   []heard
-	inside  map[reading.Second][]reading.Speed
-	weights []float64 // by cell
+	received []received
+	inside   map[reading.Second][]reading.Speed
+	weights  []float64 // by cell
 }
 
-type heard struct {
+type received struct {
 	answer.Answer
 	from *host
 	late time.Duration // since the window's end
 }
 
-func (w *world) watch(q view.Query) *record {
+func (w *harness) watch(q view.Query) *record {
 	if w.records == nil {
 		w.records = map[uint64]*record{}
 	}
@@ -42,7 +42,7 @@ func (w *world) watch(q view.Query) *record {
 	return w.records[q.Key]
 }
 
-func (w *world) gatewayReceives(from *host, m wire.Message) {
+func (w *harness) gatewayReceives(from *host, m wire.Message) {
 	batch, ok := m.(*wire.Answers)
 	if !ok {
 		if s, ok := m.(*wire.CellSpeedsReply); ok {
@@ -53,19 +53,19 @@ func (w *world) gatewayReceives(from *host, m wire.Message) {
 	}
 	w.trace.Write(batch.Answers)
 	for rest := batch.Answers; len(rest) > 0; {
-		h := heard{from: from}
+		h := received{from: from}
 		var err error
 		if rest, err = h.Read(rest); err != nil {
 			w.t.Fatal(err)
 		}
-		h.late = w.now - time.Duration(h.End-epoch)*time.Second
+		h.late = w.now - time.Duration(h.End-origin)*time.Second
 		r := w.records[h.Query]
 		w.check(r, h)
-		r.heard = append(r.heard, h)
+		r.received = append(r.received, h)
 	}
 }
 
-func (w *world) check(r *record, h heard) {
+func (w *harness) check(r *record, h received) {
 	w.checked++
 	fail := func(why string, args ...any) {
 		w.t.Helper()
@@ -83,8 +83,9 @@ func (w *world) check(r *record, h heard) {
 	if want := w.observed(r, h.End); math.Abs(h.Observed-want) > 2e-6 || want == 1 && h.Observed != 1 {
 		fail("%v was observed", want)
 	}
-	speeds := w.truth(r, h.End)
-	n, want := uint64(len(speeds)), answer.OK
+	speeds := w.exactSpeeds(r, h.End)
+	n := uint64(len(speeds))
+	want := answer.OK
 	if n == 0 {
 		want = answer.Empty
 	} else if n < r.MinCount {
@@ -104,9 +105,9 @@ func (w *world) check(r *record, h heard) {
 	}
 }
 
-// truth returns a window's speeds in order.
-func (w *world) truth(r *record, end reading.Second) (speeds []reading.Speed) {
-	for s := max(epoch, end-reading.Second(r.Window)); s < end; s++ {
+// exactSpeeds returns a window's speeds in order.
+func (w *harness) exactSpeeds(r *record, end reading.Second) (speeds []reading.Speed) {
+	for s := max(origin, end-reading.Second(r.Window)); s < end; s++ {
 		inside, known := r.inside[s]
 		if !known {
 			for _, saved := range w.saved[s] {
@@ -127,7 +128,8 @@ func inConvex(ring []grid.Point, p grid.Point) bool {
 	for i, a := range ring {
 		b := ring[(i+1)%len(ring)]
 		side := int64(b.X-a.X)*int64(p.Y-a.Y) - int64(b.Y-a.Y)*int64(p.X-a.X)
-		left, right = left || side > 0, right || side < 0
+		left = left || side > 0
+		right = right || side < 0
 	}
 	return !left || !right
 }
@@ -144,37 +146,37 @@ var (
 	northEast  = rectangle(8.9, 8.9, 11.3, 11.3) // station 8 alone
 )
 
-// best returns the first whole answer for a window, or else the first incomplete one.
-func (r *record) best(end reading.Second) (best *heard) {
-	for i := range r.heard {
-		if h := &r.heard[i]; h.End == end && (best == nil || best.Status == answer.Incomplete && h.Status != answer.Incomplete) {
+// best returns the first complete answer for a window, or else the first incomplete one.
+func (r *record) best(end reading.Second) (best *received) {
+	for i := range r.received {
+		if h := &r.received[i]; h.End == end && (best == nil || best.Status == answer.Incomplete && h.Status != answer.Incomplete) {
 			best = h
 		}
 	}
 	return best
 }
 
-// wantWhole requires a whole answer, no later than given, for each window that ends from one time to another.
-func (w *world) wantWhole(r *record, from, to int, within time.Duration) {
+// wantComplete requires a complete answer, no later than given, for each window that ends from one time to another.
+func (w *harness) wantComplete(r *record, from, to int, within time.Duration) {
 	w.t.Helper()
-	for end := r.FirstEnd; end <= epoch+reading.Second(to) && (!r.Once || end == r.FirstEnd); end += reading.Second(r.Refresh) {
+	for end := r.FirstEnd; end <= origin+reading.Second(to) && (!r.Once || end == r.FirstEnd); end += reading.Second(r.Refresh) {
 		switch h := r.best(end); {
-		case end < epoch+reading.Second(from):
+		case end < origin+reading.Second(from):
 		case h == nil:
-			w.t.Fatalf("%s has no answer for the window that ends at %d", r.ID, end-epoch)
+			w.t.Fatalf("%s has no answer for the window that ends at %d", r.ID, end-origin)
 		case h.Status == answer.Incomplete || h.late > within:
-			w.t.Fatalf("%s (window %d), for the window that ends at %d: %+v after %v", r.ID, r.Window, end-epoch, h.Answer, h.late)
+			w.t.Fatalf("%s (window %d), for the window that ends at %d: %+v after %v", r.ID, r.Window, end-origin, h.Answer, h.late)
 		}
 	}
 }
 
 // wantInOrder requires each run to have answered consecutive windows, once each.
-func (w *world) wantInOrder(r *record) {
+func (w *harness) wantInOrder(r *record) {
 	w.t.Helper()
 	last := map[*host]reading.Second{}
-	for _, h := range r.heard {
+	for _, h := range r.received {
 		if before, ok := last[h.from]; ok && h.End != before+reading.Second(r.Refresh) {
-			w.t.Fatalf("%s answered %s at %d after %d", h.from.name, r.ID, h.End-epoch, before-epoch)
+			w.t.Fatalf("%s answered %s at %d after %d", h.from.name, r.ID, h.End-origin, before-origin)
 		}
 		last[h.from] = h.End
 	}

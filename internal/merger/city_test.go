@@ -35,7 +35,7 @@ var (
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
 	cityFetch   = flag.Int("city.fetch", 0, "the merger's rate of fetching, in MB a second")
 	cityHuge    = flag.Bool("city.huge", true, "ask for huge pages, as a merger does")
-	cityPlain   = flag.Bool("city.plain", false, "stations send neither drafts nor extracts")
+	cityPlain   = flag.Bool("city.plain", false, "stations send neither speculative frames nor extracts")
 	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
 	cityWindow  = flag.Int("city.window", 0, "give every query this window")
 	cityEpsilon = flag.Float64("city.epsilon", -1, "give every query this bound")
@@ -60,8 +60,9 @@ func BenchmarkCity(b *testing.B) {
 			c.late = 0
 		})
 	}
-	b.Run("newcomers", func(b *testing.B) {
-		c.waiting, c.waits = map[uint64]reading.Second{}, nil
+	b.Run("new-queries", func(b *testing.B) {
+		c.waiting = map[uint64]reading.Second{}
+		c.waits = nil
 		c.measure(b, func() { c.replaceQueries(2) })
 		for _, since := range c.waiting {
 			c.waits = append(c.waits, int(c.next-since))
@@ -74,11 +75,11 @@ func BenchmarkCity(b *testing.B) {
 	b.Run("restart", func(b *testing.B) {
 		c.start()
 		c.measure(b, func() {})
-		b.ReportMetric(float64(c.merger.engines[0].progress().Backfilling), "still-filling")
+		b.ReportMetric(float64(c.merger.engines[0].progress().Backfilling), "still-backfilling")
 	})
 }
 
-// A benchCity is a merger's node.Env. Its stations repeat a few seconds of traffic, and its time is make-believe.
+// A benchCity is a merger's node.Env. Its stations repeat a few seconds of traffic, and its time is simulated.
 type benchCity struct {
 	b        *testing.B
 	model    *traffic.Model
@@ -95,18 +96,19 @@ type benchCity struct {
 	late     int             // groups whose frames come after the others' have been built
 	latency  []time.Duration // from a second's first frame, or its first late one, until its answers are sent
 	fetched  int
-	stations time.Duration             // the time that they took over fetches
-	waiting  map[uint64]reading.Second // newcomers without a whole answer, and their first windows
-	waits    []int                     // seconds from then to the first whole answer
+	stations time.Duration             // CPU time that the stations spent on fetches
+	waiting  map[uint64]reading.Second // new queries without a complete answer, and their first windows
+	waits    []int                     // seconds from then to the first complete answer
 }
 
 func newBenchCity(b *testing.B) *benchCity {
-	c := &benchCity{b: b, next: epoch}
-	u := &view.Update{Revision: 1, Cluster: &view.Cluster{City: traffic.NewCity(400, 1), First: epoch}}
+	c := &benchCity{b: b, next: origin}
+	u := &view.Update{Revision: 1, Cluster: &view.Cluster{City: traffic.NewCity(400, 1), First: origin}}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	territory := view.Territory{Mergers: []string{"a"}}
 	for _, s := range u.Cluster.City.Stations {
-		u.Groups.Put[s.ID], territory.Homes = view.Group{Members: []city.StationID{s.ID}}, append(territory.Homes, s.ID)
+		u.Groups.Put[s.ID] = view.Group{Members: []city.StationID{s.ID}}
+		territory.Homes = append(territory.Homes, s.ID)
 	}
 	u.Layouts.Put = map[int64]view.Layout{1: {Territories: []view.Territory{territory}}}
 	if err := c.view.Apply(u); err != nil {
@@ -114,7 +116,7 @@ func newBenchCity(b *testing.B) *benchCity {
 	}
 	c.model = traffic.New(c.view.City, *cityRate, 1)
 	for s := range reading.Second(3) {
-		c.frames = append(c.frames, framesOf(c.view.City, c.model.Readings(nil, epoch+s, 0)))
+		c.frames = append(c.frames, framesOf(c.view.City, c.model.Readings(nil, origin+s, 0)))
 	}
 	c.start()
 	c.replaceQueries(*cityQueries)
@@ -131,7 +133,8 @@ func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
 	}
 	frames := make([]frame.Frame, len(c.Stations))
 	for cell, s := range shares {
-		s.Cell, s.Slots = grid.Cell(cell), reading.AllSlots
+		s.Cell = grid.Cell(cell)
+		s.Slots = reading.AllSlots
 		frames[c.Home(s.Cell)].Shares = append(frames[c.Home(s.Cell)].Shares, s)
 	}
 	for group, f := range frames {
@@ -155,7 +158,8 @@ func (c *benchCity) replaceQueries(n int) {
 	for range n {
 		q := c.model.Query(c.asked, mix)
 		c.asked++
-		id, refresh := fmt.Sprint(c.asked%*cityQueries), reading.Second(q.Refresh)
+		id := fmt.Sprint(c.asked % *cityQueries)
+		refresh := reading.Second(q.Refresh)
 		u.Queries.Put[id] = view.Query{ID: id, Key: uint64(c.asked), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window,
 			Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000, FirstEnd: (c.next/refresh + 1) * refresh}
 		if c.waiting != nil && q.Refresh == 1 {
@@ -169,7 +173,9 @@ func (c *benchCity) replaceQueries(n int) {
 }
 
 func (c *benchCity) measure(b *testing.B, before func()) {
-	c.latency, c.fetched, c.stations = nil, 0, 0
+	c.latency = nil
+	c.fetched = 0
+	c.stations = 0
 	start := cpu(unix.CLOCK_PROCESS_CPUTIME_ID)
 	for b.Loop() {
 		before()
@@ -192,7 +198,7 @@ func cpu(clock int32) time.Duration {
 	return time.Duration(used.Nano())
 }
 
-// second delivers one second's frames, and then runs all the background work that follows.
+// second delivers one second's frames, and then runs all the background work that subscriptions.
 func (c *benchCity) second() {
 	c.next++
 	groups := len(c.frames[0])
@@ -204,7 +210,7 @@ func (c *benchCity) second() {
 			frames[group] = &wire.ConfirmFrame{Group: group, Second: c.next - 1, Sum: xxhash.Sum64(encoded)}
 		}
 	}
-	c.now = time.Duration(c.next-epoch) * time.Second
+	c.now = time.Duration(c.next-origin) * time.Second
 	c.merger.Receive(c.clock(), "gateway", &wire.SubscribeAnswers{})
 	began := time.Now()
 	for i := range groups {
@@ -273,15 +279,17 @@ func (c *benchCity) serve(m *wire.FetchRequest) {
 	runtime.LockOSThread()
 	began := cpu(unix.CLOCK_THREAD_CPUTIME_ID)
 	reply := &wire.FetchReply{ID: m.ID, Through: min(m.To, c.next-1)}
-	recipe, err := thinning.ReadPushdown(m.Pushdown)
+	pushdown, err := thinning.ReadPushdown(m.Pushdown)
 	c.selected = c.selected[:0]
 	for s := m.From; s <= reply.Through; s++ {
-		start, whole := len(c.selected), c.frame(m.Group, s)
-		if c.selected, _ = frame.Select(c.selected, whole, m.Cells); *cityPlain || err != nil {
+		start := len(c.selected)
+		encoded := c.frame(m.Group, s)
+		if c.selected, _ = frame.Select(c.selected, encoded, m.Cells); *cityPlain || err != nil {
 			reply.Frames = append(reply.Frames, c.selected[start:])
 			continue
 		}
-		reply.Extracts, reply.Read = append(reply.Extracts, recipe.AppendExtract(nil, c.selected[start:])), reply.Read+len(whole)
+		reply.Extracts = append(reply.Extracts, pushdown.AppendExtract(nil, c.selected[start:]))
+		reply.Read += len(encoded)
 		c.selected = c.selected[:start]
 	}
 	c.buf.Reset()

@@ -10,7 +10,7 @@ import (
 )
 
 // sealAhead has group 0 do what two clocks that are an hour fast would make it do.
-func (w *world) sealAhead() {
+func (w *harness) sealAhead() {
 	w.silent[0] = true
 	w.after(time.Second, w.sealAhead)
 	f := frame.Frame{Group: 0, Second: w.second() + 3600}
@@ -19,12 +19,12 @@ func (w *world) sealAhead() {
 
 func TestAGroupThatSealsAnHourAheadHarmsNoQueryThatDoesNotNeedIt(t *testing.T) {
 	for _, from := range []float64{0, 5} {
-		w := newWorld(t, options{})
-		elsewhere := w.ask(view.Query{Area: northEast})
+		w := newHarness(t, options{})
+		elsewhere := w.addQuery(view.Query{Area: northEast})
 		w.run(from)
 		w.sealAhead()
 		w.run(15)
-		w.wantWhole(elsewhere, 3, 13, prompt)
+		w.wantComplete(elsewhere, 3, 13, prompt)
 		if newest := w.hosts["a"].merger.clock.Newest(w.hosts["a"].clock()); newest > w.second() {
 			t.Errorf("the merger's clock is %d s ahead", newest-w.second())
 		}

@@ -1,192 +1,132 @@
 package merger
 
 import (
-	"cmp"
-	"maps"
 	"math"
-	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/merger/backfill"
+	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
-	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/exchange"
+	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/merger/layout"
+	"github.com/gridline/gridline/internal/merger/outbox"
+	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/merger/speculative"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
-const (
-	// When time leaps by more seconds than this, the merger was paused. What it missed is history.
-	longestStep = 3
-	// usualReadings is about how many a cell has each second in a busy city.
-	usualReadings = 100
-)
-
-// An engine answers for one territory of one layout.
+// An engine runs one territory of one layout. The state is in its parts; the engine passes data between them.
 type engine struct {
-	*Merger
-	layout    *layout
-	place     int
-	atlas     *coverage.Territory
-	territory *pane.Territory
+	layout    *layout.Layout
+	index     int // of the territory, in the layout
+	territory *coverage.Territory
 	stopped   bool
 
-	keys       map[string]uint64 // of the queries that are, or may turn out to be, this territory's
-	uncompiled []view.Query
-	compiling  int
-	queries    []*standing // in order of key
-	set        *pane.Set   // those that need new seconds
-	founded    bool        // the queries that were in the view at the start have been admitted
+	// Shared with the merger's other engines.
+	env     node.Env
+	view    *view.View
+	clock   *clustertime.Merger
+	outbox  *outbox.Outbox
+	orders  *thinningOrders
+	metrics *metrics
+	workers int
 
-	opened   reading.Second // the newest second that has had its live claim; 0 until the clock is set
-	built    reading.Second // the newest second that has had an instalment
-	woke     int64          // when time last leapt, by the clock; patience counts from then
-	deadline int64          // no query's patience ends before this
-
-	headStart headStart
-
-	claimTable
-	builder
-	filler
-	exchange
+	queries    *query.Table
+	pending    *pending.Table
+	backfill   *backfill.Scheduler
+	precompute *speculative.Precomputer
+	live       *build.Live
+	background *build.Background
+	exchange   *exchange.Exchange
+	answers    *answerer
 }
 
-func newEngine(m *Merger, l *layout, place int) *engine {
-	g := &m.view.City.Grid
-	e := &engine{Merger: m, layout: l, place: place, atlas: l.atlases[place], keys: map[string]uint64{}}
-	e.territory = pane.NewTerritory(g, e.atlas.Cells())
-	e.set = pane.NewSet(g, m.config.Workers)
-	e.set.Reserve(usualReadings * e.atlas.Size())
-	e.claims = map[reading.Second][]*claim{}
-	e.post = make([]parcel, len(l.atlases))
-	e.see(view.Changes[string, view.Query]{Put: m.view.Queries})
+func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
+	territory := l.Territories[index]
+	workers := m.config.Workers
+	e := &engine{
+		layout: l, index: index, territory: territory,
+		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, orders: &m.orders, metrics: m.metrics, workers: workers,
+	}
+	e.queries = query.NewTable(l, index)
+	e.precompute = speculative.NewPrecomputer(m.speculative, territory, workers)
+	e.pending = pending.NewTable(pending.Config{Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Precomputed: e.precompute.Covers, Overlap: m.rejections.overlapping})
+	e.backfill = backfill.New(backfill.Config{View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache})
+	e.live = build.NewLive(&l.City.Grid, territory.Size(), workers)
+	e.background = build.NewBackground(m.env, &l.City.Grid, workers, e.builtInBackground)
+	e.exchange = exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries)
+	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
+	e.applyQueries(view.Changes[string, view.Query]{Put: m.view.Queries})
 	return e
 }
 
-// stop lets go of everything, also of what the supply is still asking for.
+// stop ends the engine's fetches, and makes it ignore the background work that is still running.
 func (e *engine) stop() {
 	e.stopped = true
-	for _, c := range e.open {
-		c.queries = nil
+	e.pending.Stop()
+}
+
+func (e *engine) applyQueries(changes view.Changes[string, view.Query]) {
+	for _, q := range e.queries.Apply(changes) {
+		e.removeFromLive(q)
 	}
 }
 
-func (e *engine) see(changes view.Changes[string, view.Query]) {
-	for _, id := range changes.Drop {
-		e.drop(id)
-	}
-	for _, id := range slices.Sorted(maps.Keys(changes.Put)) {
-		q := changes.Put[id]
-		if key, known := e.keys[id]; known && key == q.Key {
-			continue
-		}
-		e.drop(id)
-		if e.territory.Overlaps(e.layout.bounds(&q)) {
-			e.keys[id] = q.Key
-			e.uncompiled = append(e.uncompiled, q)
-		}
+func (e *engine) removeFromLive(q *query.State) {
+	if e.live.Remove(q) {
+		e.orders.invalidate(q)
 	}
 }
 
-func (e *engine) drop(id string) {
-	key, known := e.keys[id]
-	delete(e.keys, id)
-	if i, found := e.find(key); known && found {
-		e.leaveSet(e.queries[i])
-		e.queries[i].finish()
-		e.queries = slices.Delete(e.queries, i, i+1)
-	}
-}
-
-func (e *engine) find(key uint64) (int, bool) {
-	return slices.BinarySearchFunc(e.queries, key, func(q *standing, key uint64) int { return cmp.Compare(q.Key, key) })
-}
-
-func byKey(a, b *standing) int { return cmp.Compare(a.Key, b.Key) }
-
-func (e *engine) leaveSet(q *standing) {
-	if q.inSet {
-		q.inSet = false
-		e.set.Remove(q.Key)
-		e.orders.touch(q)
-	}
-}
-
-// compile lays all waiting queries over the grid, in the background. Those of a
-// restart are thus admitted together, and share their history.
-func (e *engine) compile() {
-	if e.compiling > 0 || len(e.uncompiled) == 0 {
-		e.founded = e.founded || e.compiling == 0
+// admit starts newly compiled queries: they are backfilled up to the newest second, and built live after it.
+func (e *engine) admit(now node.Now, compiled []*query.State) {
+	if e.stopped {
 		return
 	}
-	rows, compiled := e.uncompiled, make([]*standing, len(e.uncompiled))
-	e.uncompiled, e.compiling = nil, len(rows)
-	e.env.Background(func() {
-		spread(e.config.Workers, len(rows), func(i int) { compiled[i] = newStanding(e.layout, e.place, e.territory, rows[i]) })
-	}, func(now node.Now) {
-		if e.compiling = 0; !e.stopped {
-			e.admit(now, compiled)
+	e.openNewSeconds(now)
+	newest := e.pending.Newest()
+	admitted := e.queries.Admit(compiled, e.view.Cluster.First, newest, e.clock.Millis(now))
+	for _, q := range admitted {
+		e.backfill.Add(q, q.Start(), newest+1)
+		if q.NeedsFrom(newest + 1) {
+			e.live.Add(q)
+			e.orders.invalidate(q)
 		}
-	})
+	}
+	e.answers.answerDue(now, admitted, newest, nil)
+	e.answers.watchDeadlines(admitted)
 }
 
-func (e *engine) admit(now node.Now, compiled []*standing) {
-	e.keepTime(now)
-	compiled = slices.DeleteFunc(compiled, func(q *standing) bool {
-		if q == nil {
-			return true
-		}
-		key, wanted := e.keys[q.ID]
-		_, twice := e.find(q.Key)
-		return !wanted || key != q.Key || twice
-	})
-	slices.SortFunc(compiled, byKey)
-	compiled = slices.CompactFunc(compiled, func(a, b *standing) bool { return a.Key == b.Key })
-	for _, q := range compiled {
-		q.begin(e.view.Cluster.First, q.oldestOwed(e.opened))
-		q.since, q.founding = e.clock.Millis(now), !e.founded
-		e.needHistory(q, q.floor(), e.opened+1)
-		if q.wantsFrom(e.opened + 1) {
-			q.inSet = true
-			e.set.Add(q.compiled)
-			e.orders.touch(q)
-		}
-	}
-	e.queries = append(e.queries, compiled...)
-	if !slices.IsSortedFunc(e.queries, byKey) {
-		slices.SortFunc(e.queries, byKey)
-	}
-	e.founded = true
-	e.answer(now, compiled, nil)
-	for _, q := range compiled {
-		e.deadline = min(e.deadline, e.deadlineOf(q))
-	}
-}
-
-// keepTime opens the live claims of the seconds that should have been sealed by now.
-func (e *engine) keepTime(now node.Now) {
-	newest := e.clock.Newest(now)
-	if !e.clock.Known() || newest <= e.opened {
+// openNewSeconds opens a pending second for each second that should have been sealed by now.
+func (e *engine) openNewSeconds(now node.Now) {
+	opened, newest := e.pending.Newest(), e.clock.Newest(now)
+	if !e.clock.Known() || newest <= opened {
 		return
 	}
-	for _, q := range e.queries {
-		q.skipTo(q.oldestOwed(newest))
-		e.skipExpired(q, newest)
-		if !q.wantsFrom(newest - longestStep) {
-			e.leaveSet(q)
+	queries := e.queries.All()
+	for _, q := range queries {
+		q.SkipOld(newest)
+		e.answers.skipExpired(q, oldestRetained(e.view, newest))
+		if !q.NeedsFrom(newest - pending.LiveSeconds) {
+			e.removeFromLive(q)
 		}
 	}
-	if newest-e.opened > longestStep {
-		for _, q := range e.queries {
-			e.needHistory(q, e.opened+1, newest)
+	if newest-opened > pending.LiveSeconds { // The merger has just started, or was paused.
+		for _, q := range queries {
+			e.backfill.Add(q, opened+1, newest)
 		}
-		e.opened, e.woke = newest-1, e.clock.Millis(now)
+		e.answers.resumed = e.clock.Millis(now)
+		opened = newest - 1
 	}
-	e.sweep()
-	for e.opened < newest {
-		e.opened++
-		e.openClaim(now, e.opened, fetch.Live, e.queries, e.atlas.Everything(), nil)
+	e.pending.Sweep(oldestRetained(e.view, opened))
+	for s := opened + 1; s <= newest; s++ {
+		e.pending.OpenLive(now, s, queries)
 	}
 }
 
@@ -195,90 +135,118 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	if !e.clock.Known() {
 		return math.MaxInt64
 	}
-	e.keepTime(now)
-	e.compile()
+	e.openNewSeconds(now)
+	newest := e.pending.Newest()
+	e.queries.Compile(e.env, e.workers, e.admit)
 	wake := e.buildDue(now)
-	if e.fill(now, ticked) {
+	if e.backfill.Advance(now, ticked, oldestRetained(e.view, newest)) {
 		wake = e.buildDue(now)
 	}
-	wake = min(wake, e.startAhead(now))
+	if e.precompute.Due(newest) <= now.Mono {
+		e.precompute.Build(e.live, e.queries.All())
+		e.metrics.builds.WithLabelValues("speculative").Inc()
+	}
 	if ticked {
-		e.chaseLive(now)
-		e.chasePanes(now)
+		e.pending.FetchOverdue(now, e.clock.NewestFor(now, pending.FetchAfter))
+		e.exchange.Retry(now, e.overduePanes(now))
 	}
-	if e.clock.Millis(now) >= e.deadline {
-		e.losePatience(now)
-	}
-	e.sendPanes()
-	return min(wake, now.Mono+time.Duration(min(e.deadline-e.clock.Millis(now), 1000))*time.Millisecond)
+	deadline := e.answers.enforceDeadlines(now, e.queries.All(), newest)
+	e.exchange.Flush()
+	return min(wake, e.precompute.Due(newest), deadline)
 }
 
-// losePatience answers the windows that have waited long enough. It looks at every query, and
-// so it is not done more often than need be, however many different patiences there are.
-func (e *engine) losePatience(now node.Now) {
-	const leastGap = 20 // milliseconds
-	e.answer(now, e.queries, nil)
-	e.deadline = math.MaxInt64
-	for _, q := range e.queries {
-		e.deadline = min(e.deadline, e.deadlineOf(q))
-	}
-	e.deadline = max(e.deadline, e.clock.Millis(now)+leastGap)
+// buildDue starts the builds that are due, and returns when the next one will be.
+func (e *engine) buildDue(now node.Now) time.Duration {
+	wake := e.pending.BuildDue(now, e.build)
+	e.background.Start()
+	return wake
 }
 
-// deadlineOf returns when, by the clock, a query's next window must be answered even if it is not whole.
-// Data is not missing before it can have been sealed, nor before this merger has had time to ask for it.
-func (e *engine) deadlineOf(q *standing) int64 {
-	if q.done || q.home != e.place {
-		return math.MaxInt64
+// build builds a pending second, or queues it. It returns false if it has postponed some of the queries.
+func (e *engine) build(now node.Now, p *pending.Second) bool {
+	if !e.pending.IsLive(p) {
+		e.background.Enqueue(p)
+		return true
 	}
-	const least = 500 // milliseconds
-	return max(q.next.Millis()+max(q.Wait(e.clock.Grace), e.clock.Grace+least), e.askingSince(q)+max(q.timeToCatchUp(), least))
+	if complete, waiting := e.precompute.Split(now, p); complete != nil {
+		e.buildLive(now, complete)
+		p.Postpone(waiting)
+		return false
+	}
+	in := build.Take(p, e.workers)
+	if wasted := e.precompute.Consume(in); wasted {
+		e.metrics.wastedPrecomputes.Inc()
+	}
+	e.buildLive(now, in)
+	return true
 }
 
-// answer gives, for each of some queries, all the answers that are due. It first calls update, if there
-// is one, on the same goroutine, so that a query's window is brought into the cache only once.
-func (e *engine) answer(now node.Now, queries []*standing, update func(i int)) {
-	for len(e.sheets) < chunks(len(queries)) {
-		e.sheets = append(e.sheets, new(sheet))
+func (e *engine) buildLive(now node.Now, in *build.Increment) {
+	e.live.Build(in)
+	e.count(now, in)
+	e.outbox.Flush(now)
+	e.metrics.builds.WithLabelValues("live").Inc()
+	e.metrics.buildWait.Observe(in.Pending.Waited(now).Seconds())
+}
+
+func (e *engine) builtInBackground(now node.Now, in *build.Increment) {
+	e.metrics.builds.WithLabelValues("background").Inc()
+	if !e.stopped {
+		e.count(now, in)
 	}
-	millis := e.clock.Millis(now)
-	spreadQueries(e.config.Workers, len(queries), func(c, i int) {
-		if update != nil {
-			update(i)
+}
+
+// count adds an increment's panes to their queries, and sends the answers and panes that this completes.
+func (e *engine) count(now node.Now, in *build.Increment) {
+	s := in.Pending.Second()
+	e.answers.answerDue(now, in.Queries, e.pending.Newest(), in.Apply)
+	var remaining []*query.State
+	for i, q := range in.Queries {
+		switch r := &in.Results[i]; {
+		case r.Unusable: // backfill takes only exact shares
+			e.backfill.Add(q, s, s+1)
+			e.metrics.unusableThinned.Inc()
+		case !r.Missing.None() && q.Needs(s):
+			remaining = append(remaining, q)
 		}
-		for q := queries[i]; !q.done && q.home == e.place && q.next <= e.opened+1; {
-			if !q.whole() && millis < e.deadlineOf(q) {
-				break
-			}
-			q.answer(e.sheets[c])
-		}
-	})
-	for _, s := range e.sheets[:chunks(len(queries))] {
-		e.outbox.Add(now, s.encoded)
-		e.metrics.count(s.counts)
-		s.reset()
+		e.exchange.Publish(q, s)
+	}
+	e.pending.Built(in.Pending, in.Bytes, remaining)
+	e.backfill.Built(in.Pending)
+}
+
+func (e *engine) receiveSpeculative(now node.Now, f *framecache.Frame) {
+	if e.clock.Known() && f.Second == e.pending.Newest()+1 {
+		e.precompute.Received(now, f, e.clock.UntilSealed(now, f.Second))
 	}
 }
 
-// progress says how far this engine is from being able to stand in for those of older layouts.
-// Queries that came after it began are left out of Filling: they are as new to the others.
+// receivePanes counts another territory's panes. It returns an error if any were malformed.
+func (e *engine) receivePanes(now node.Now, from string, m *wire.Panes) error {
+	in := e.exchange.Receive(m, e.pending.Newest())
+	if in == nil {
+		return nil
+	}
+	e.answers.answerDue(now, in.Queries, e.pending.Newest(), in.Apply)
+	err := in.Err()
+	if err == nil && m.More {
+		e.exchange.RequestMore(now, from, m.From, e.overduePanes(now))
+	}
+	return err
+}
+
+// overduePanes returns the newest second whose panes should have arrived from the other territories.
+func (e *engine) overduePanes(now node.Now) reading.Second {
+	return min(e.clock.NewestFor(now, exchange.OverdueAfter), e.pending.Newest())
+}
+
+// progress says how far this engine is from being able to replace those of older layouts.
 func (e *engine) progress() wire.LayoutProgress {
-	p := wire.LayoutProgress{Layout: e.layout.id, Newest: e.built}
-	if len(e.queries) == 0 && e.founded {
-		p.Newest = e.opened
+	newest := e.pending.Newest()
+	p := wire.LayoutProgress{Layout: e.layout.ID, Newest: e.pending.NewestBuilt()}
+	if e.queries.Idle() {
+		p.Newest = newest
 	}
-	if !e.founded {
-		p.Queries = len(e.uncompiled) + e.compiling
-		p.Backfilling = p.Queries
-	}
-	for _, q := range e.queries {
-		if q.home != e.place {
-			continue
-		}
-		p.Queries++
-		if q.founding = q.founding && q.hasBlank(e.horizon(e.opened), e.opened-longestStep); q.founding {
-			p.Backfilling++
-		}
-	}
+	p.Queries, p.Backfilling = e.queries.Progress(oldestRetained(e.view, newest), newest-pending.LiveSeconds)
 	return p
 }

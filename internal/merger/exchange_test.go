@@ -15,84 +15,84 @@ import (
 )
 
 // threeTerritories has the mergers a, b and c, each with a row of three stations.
-func threeTerritories(t testing.TB, o options) *world {
-	w := newWorld(t, o)
-	w.lay(1, []string{"a"}, []string{"b"}, []string{"c"})
+func threeTerritories(t testing.TB, o options) *harness {
+	w := newHarness(t, o)
+	w.putLayout(1, []string{"a"}, []string{"b"}, []string{"c"})
 	w.start("b")
 	w.start("c")
 	w.run(0.2)
 	return w
 }
 
-func TestEachQueryHasOneHomeAndTheLargestAreSpread(t *testing.T) {
+func TestEachQueryHasOneOwnerAndTheLargestAreSpread(t *testing.T) {
 	w := threeTerritories(t, options{})
-	records := []*record{w.ask(view.Query{Area: rectangle(20, 20, 30, 30)}), w.ask(view.Query{Area: rectangle(1, 3.5, 5, 7)})}
+	records := []*record{w.addQuery(view.Query{Area: rectangle(20, 20, 30, 30)}), w.addQuery(view.Query{Area: rectangle(1, 3.5, 5, 7)})}
 	for range 12 {
-		records = append(records, w.ask(view.Query{Area: everywhere, Epsilon: 0.05}))
+		records = append(records, w.addQuery(view.Query{Area: everywhere, Epsilon: 0.05}))
 	}
 	w.run(11)
-	homes := map[string]int{}
+	owners := map[string]int{}
 	for _, r := range records {
-		w.wantWhole(r, 2, 10, prompt)
-		if len(r.heard) != 10 {
-			t.Errorf("%s has %d answers for 10 windows", r.ID, len(r.heard))
+		w.wantComplete(r, 2, 10, prompt)
+		if len(r.received) != 10 {
+			t.Errorf("%s has %d answers for 10 windows", r.ID, len(r.received))
 		}
-		homes[r.heard[0].from.name]++
+		owners[r.received[0].from.name]++
 	}
-	if len(homes) != 3 || records[1].heard[0].from.name != "b" {
-		t.Errorf("homes are %v, and that of a query mostly in b is %s", homes, records[1].heard[0].from.name)
+	if len(owners) != 3 || records[1].received[0].from.name != "b" {
+		t.Errorf("owners are %v, and that of a query mostly in b is %s", owners, records[1].received[0].from.name)
 	}
 }
 
-func TestAMergerTalksOnlyToItsOwnGroupsAndTheirBorrowers(t *testing.T) {
+func TestAMergerTalksOnlyToItsOwnGroupsAndTheirTransferDestinations(t *testing.T) {
 	w := threeTerritories(t, options{})
-	r := w.ask(view.Query{Area: southWest})
+	r := w.addQuery(view.Query{Area: southWest})
 	clear(w.contacts)
 	w.run(15)
 	if w.contacts[[2]string{"a", "station-8"}] || w.contacts[[2]string{"a", "b"}] {
 		t.Errorf("contacts: %v", w.contacts)
 	}
-	w.loans[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 8} // of which the plan says nothing
+	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 8} // of which the plan says nothing
 	w.run(6)
-	w.wantWhole(r, 0, 20, normal)
-	w.wantWhole(r, 17, 20, prompt)
+	w.wantComplete(r, 0, 20, normal)
+	w.wantComplete(r, 17, 20, prompt)
 }
 
-func TestAHomeKnowsWhatOtherTerritoriesLack(t *testing.T) {
+func TestAnOwnerKnowsWhatOtherTerritoriesAreMissing(t *testing.T) {
 	w := threeTerritories(t, options{})
-	r := w.ask(view.Query{Area: rectangle(1, 1, 3, 4.8)}) // mostly station 0's, and the rest station 3's
+	r := w.addQuery(view.Query{Area: rectangle(1, 1, 3, 4.8)}) // mostly station 0's, and the rest station 3's
 	w.silent[3] = true
 	w.run(20)
 	edge := float64(w.view.City.Grid.Bounds(w.view.City.Grid.At(0, 4)).Min.Y) / 1e4
-	if h := r.best(epoch + 10); math.Abs(h.Covered-(edge-1)/3.8) > 0.001 || !slices.Equal(h.Missing, []city.StationID{3}) {
+	if h := r.best(origin + 10); math.Abs(h.Covered-(edge-1)/3.8) > 0.001 || !slices.Equal(h.Missing, []city.StationID{3}) {
 		t.Errorf("got %+v", h.Answer)
 	}
 	w.silent[3] = false
 	w.run(6)
-	w.wantWhole(r, 21, 25, normal)
+	w.wantComplete(r, 21, 25, normal)
 }
 
 func TestPanesAreAskedForAgainAfterARestart(t *testing.T) {
 	for _, name := range []string{"a", "b", "c"} {
 		w := threeTerritories(t, options{})
-		r := w.ask(view.Query{Area: everywhere, Window: 30, Epsilon: 0.01})
+		r := w.addQuery(view.Query{Area: everywhere, Window: 30, Epsilon: 0.01})
 		w.run(40)
 		w.kill(name)
 		w.run(2)
 		w.start(name)
 		w.run(9)
-		w.wantWhole(r, 0, 50, 5*time.Second)
+		w.wantComplete(r, 0, 50, 5*time.Second)
 	}
 }
 
 func TestANewLayoutTakesOverWithoutLosingAWindow(t *testing.T) {
-	w := newWorld(t, options{history: 100_000})
+	w := newHarness(t, options{history: 100_000})
 	var records []*record
 	for range 10 {
-		records = append(records, w.ask(view.Query{Area: w.randomArea(), Window: 50, Epsilon: 0.02}))
+		records = append(records, w.addQuery(view.Query{Area: w.randomArea(), Window: 50, Epsilon: 0.02}))
 	}
 	w.run(60)
-	w.lay(2, []string{"a"}, []string{"b"}, []string{"a"})
+	w.putLayout(2, []string{"a"}, []string{"b"}, []string{"a"})
 	w.start("b")
 	caughtUp := func(name string) bool {
 		load := w.hosts[name].load()
@@ -104,38 +104,39 @@ func TestANewLayoutTakesOverWithoutLosingAWindow(t *testing.T) {
 			t.Fatalf("still %+v and %+v", w.hosts["a"].load(), w.hosts["b"].load())
 		}
 	}
-	w.retire(1)
+	w.dropLayout(1)
 	w.run(15)
 	for _, r := range records {
-		w.wantWhole(r, 3, 74, prompt)
+		w.wantComplete(r, 3, 74, prompt)
 	}
 }
 
 func TestALayoutThatLeavesOutAStationGivesNoAnswers(t *testing.T) {
-	w := newWorld(t, options{})
+	w := newHarness(t, options{})
 	short := view.Layout{Territories: []view.Territory{{Homes: []city.StationID{0, 1}, Mergers: []string{"a"}}}}
 	w.change(&view.Update{Layouts: view.Changes[int64, view.Layout]{Put: map[int64]view.Layout{1: short}}})
-	r := w.ask(view.Query{Area: everywhere})
+	r := w.addQuery(view.Query{Area: everywhere})
 	w.run(10)
-	if len(r.heard) > 0 {
-		t.Errorf("got %+v", r.heard)
+	if len(r.received) > 0 {
+		t.Errorf("got %+v", r.received)
 	}
 }
 
 func FuzzPanesFromAnotherTerritory(f *testing.F) {
 	f.Add(1, int64(2), 1, sketch.Pane{}.Append(nil), 0.0, false)
 	f.Add(2, int64(-9), math.MaxInt, []byte{}, 1.5, true)
-	f.Fuzz(func(t *testing.T, from int, first int64, count int, panes []byte, lacking float64, missing bool) {
+	f.Fuzz(func(t *testing.T, from int, first int64, count int, panes []byte, missingArea float64, missing bool) {
 		w := threeTerritories(t, options{})
-		r := w.ask(view.Query{Area: everywhere})
+		r := w.addQuery(view.Query{Area: everywhere})
 		w.run(4)
-		seconds := wire.QueryRange{Query: r.Key, First: epoch + reading.Second(first), Count: count}
-		part := wire.PaneRange{Seconds: seconds, Panes: panes, MissingArea: lacking}
+		seconds := wire.QueryRange{Query: r.Key, First: origin + reading.Second(first), Count: count}
+		part := wire.PaneRange{Seconds: seconds, Panes: panes, MissingArea: missingArea}
 		if missing {
 			part.Missing = []city.StationID{1}
 		}
 		for to, name := range []string{"a", "b", "c"} {
-			m, now := w.hosts[name].merger, w.hosts[name].clock()
+			m := w.hosts[name].merger
+			now := w.hosts[name].clock()
 			m.Receive(now, "x", &wire.Panes{Layout: 1, From: from, To: to, Parts: []wire.PaneRange{part}})
 			m.Receive(now, "x", &wire.PanesRequest{Layout: 1, From: from, To: to, Wanted: []wire.QueryRange{seconds}})
 		}

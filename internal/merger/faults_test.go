@@ -17,7 +17,7 @@ import (
 
 var seeds = flag.Int("seeds", 16, "how many seeds to try under random faults")
 
-// Under any faults no answer is wrong; and soon after they end, every query is whole and on time again.
+// Under any faults no answer is wrong; and soon after they end, every query is complete and on time again.
 func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 	n := *seeds
 	if testing.Short() {
@@ -26,29 +26,31 @@ func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 	for seed := range n {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			storm(t, uint64(seed), false)
+			runRandomFaults(t, uint64(seed), false)
 		})
-		t.Run(fmt.Sprint(seed, " with drafts and extracts"), func(t *testing.T) {
+		t.Run(fmt.Sprint(seed, " with speculative frames and extracts"), func(t *testing.T) {
 			t.Parallel()
-			storm(t, uint64(seed), true)
+			runRandomFaults(t, uint64(seed), true)
 		})
 	}
 }
 
 func TestASeedReplays(t *testing.T) {
 	if testing.Short() {
-		t.Skip("runs a storm twice")
+		t.Skip("runs the random faults twice")
 	}
-	if first, second := storm(t, 2, true), storm(t, 2, true); first != second {
+	if first, second := runRandomFaults(t, 2, true), runRandomFaults(t, 2, true); first != second {
 		t.Error("two runs of one seed sent different messages")
 	}
 }
 
 var allMergers = []string{"a", "b", "c", "d"}
 
-func storm(t *testing.T, seed uint64, eager bool) (trace uint64) {
-	w := newWorld(t, options{seed: seed, history: 50_000 << (seed % 5)})
-	w.hot, w.eager, w.fickle = 300, eager, 0.1*float64(seed%3)
+func runRandomFaults(t *testing.T, seed uint64, speculating bool) (trace uint64) {
+	w := newHarness(t, options{seed: seed, history: 50_000 << (seed % 5)})
+	w.hot = 300
+	w.speculating = speculating
+	w.misspeculation = 0.1 * float64(seed%3)
 	for _, name := range allMergers[1:] {
 		w.start(name)
 	}
@@ -61,25 +63,25 @@ func storm(t *testing.T, seed uint64, eager bool) (trace uint64) {
 			w.randomFault()
 			continue
 		}
-		w.retire(layout - 1)
+		w.dropLayout(layout - 1)
 		layout++
 		w.randomLayout(layout)
 	}
 	w.heal()
 	w.run(30)
-	end := int(w.second()-epoch) - 1
+	end := int(w.second()-origin) - 1
 	for _, q := range w.view.Queries {
-		if r := w.records[q.Key]; q.Once && len(r.heard) == 0 {
+		if r := w.records[q.Key]; q.Once && len(r.received) == 0 {
 			t.Errorf("%s was never answered", q.ID)
 		} else if !q.Once {
-			w.wantWhole(r, end-10, end, prompt)
+			w.wantComplete(r, end-10, end, prompt)
 		}
 	}
 	w.wantNothingLeftOver()
 	return w.trace.Sum64()
 }
 
-func (w *world) randomArea() [][][]grid.Point {
+func (w *harness) randomArea() [][][]grid.Point {
 	at := func() grid.Point {
 		return grid.Point{X: w.rand.Int32N(150_000) - 15_000, Y: w.rand.Int32N(150_000) - 15_000}
 	}
@@ -93,9 +95,9 @@ func (w *world) randomArea() [][][]grid.Point {
 	return [][][]grid.Point{{{at(), at(), at()}}}
 }
 
-func oneOf[T any](w *world, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
+func oneOf[T any](w *harness, choices ...T) T { return choices[w.rand.IntN(len(choices))] }
 
-func (w *world) randomQuery() {
+func (w *harness) randomQuery() {
 	q := view.Query{
 		ID: fmt.Sprint("q", w.rand.IntN(80)), Area: w.randomArea(),
 		Window: oneOf(w, 1, 2, 5, 13, 40), Refresh: oneOf(w, 1, 1, 1, 2, 7),
@@ -103,24 +105,27 @@ func (w *world) randomQuery() {
 		Filter: reading.Filter{MinSpeed: oneOf[reading.Speed](w, 0, 0, 400)}, MinCount: oneOf[uint64](w, 0, 0, 20),
 	}
 	if w.rand.IntN(8) == 0 {
-		q.Once, q.FirstEnd = true, w.second()+3-reading.Second(w.rand.IntN(40))
+		q.Once = true
+		q.FirstEnd = w.second() + 3 - reading.Second(w.rand.IntN(40))
 	}
-	w.ask(q)
+	w.addQuery(q)
 }
 
-func (w *world) randomLayout(id int64) {
-	w.lay(id, oneOf(w,
+func (w *harness) randomLayout(id int64) {
+	w.putLayout(id, oneOf(w,
 		[][]string{{"a", "b"}},
 		[][]string{{"a", "b"}, {"c", "d"}},
 		[][]string{{"a", "d"}, {"b", "c"}, {"c", "a"}})...)
 }
 
-func (w *world) randomFault() {
-	station, merger := city.StationID(w.rand.IntN(stationCount)), oneOf(w, allMergers...)
+func (w *harness) randomFault() {
+	station := city.StationID(w.rand.IntN(stationCount))
+	merger := oneOf(w, allMergers...)
 	cell := oneOf(w, hotCell, grid.Cell(w.rand.IntN(w.view.City.Grid.Cells())))
 	switch w.rand.IntN(12) {
 	case 0:
-		w.loss, w.repeats = oneOf(w, 0, 0.05, 0.3), oneOf(w, 0, 0.3)
+		w.loss = oneOf(w, 0, 0.05, 0.3)
+		w.repeats = oneOf(w, 0, 0.3)
 		w.jitter = oneOf(w, 5*time.Millisecond, 100*time.Millisecond, 600*time.Millisecond)
 	case 1:
 		w.silent[station] = true
@@ -132,9 +137,9 @@ func (w *world) randomFault() {
 	case 3:
 		w.lag[station] = w.upTo(2 * time.Second)
 	case 4, 5:
-		w.loans[cell] = frame.Transfer{Cell: cell, Slots: oneOf(w, 0, reading.AllSlots, reading.Slots(w.rand.Uint64())), To: station}
+		w.transfers[cell] = frame.Transfer{Cell: cell, Slots: oneOf(w, 0, reading.AllSlots, reading.Slots(w.rand.Uint64())), To: station}
 	case 6:
-		w.allow(cell, oneOf(w, 0, 0.3, 1))
+		w.setErrorBudget(cell, oneOf(w, 0, 0.3, 1))
 	case 7:
 		if w.hosts[merger] == nil {
 			w.start(merger)
@@ -152,9 +157,13 @@ func (w *world) randomFault() {
 	}
 }
 
-func (w *world) heal() {
-	w.loss, w.repeats, w.jitter = 0, 0, 5*time.Millisecond
-	w.silent, w.down, w.lag = [stationCount]bool{}, [stationCount]bool{}, [stationCount]time.Duration{}
+func (w *harness) heal() {
+	w.loss = 0
+	w.repeats = 0
+	w.jitter = 5 * time.Millisecond
+	w.silent = [stationCount]bool{}
+	w.down = [stationCount]bool{}
+	w.lag = [stationCount]time.Duration{}
 	for _, name := range allMergers {
 		if w.hosts[name] == nil {
 			w.start(name)
@@ -162,12 +171,12 @@ func (w *world) heal() {
 	}
 }
 
-func (w *world) wantNothingLeftOver() {
+func (w *harness) wantNothingLeftOver() {
 	for _, name := range slices.Sorted(maps.Keys(w.hosts)) {
 		for _, e := range w.hosts[name].merger.engines {
-			if len(e.open) > 2 || len(e.alone)+len(e.crowd) > 0 || e.stretches != [kinds]int{} || e.unbuilt < 0 || e.unbuilt > 10_000 {
-				w.t.Errorf("%s has %d claims, %d queries to fill, %v stretches and %d bytes to build",
-					name, len(e.open), len(e.alone)+len(e.crowd), e.stretches, e.unbuilt)
+			if unbuilt := e.pending.Unbuilt(); e.pending.Len() > 2 || e.backfill.Queries() > 0 || e.backfill.Ranges() != 0 || unbuilt < 0 || unbuilt > 10_000 {
+				w.t.Errorf("%s has %d pending seconds, %d queries to backfill, %d open ranges and %d bytes to build",
+					name, e.pending.Len(), e.backfill.Queries(), e.backfill.Ranges(), unbuilt)
 			}
 		}
 	}

@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/testutil"
 
+	"github.com/gridline/gridline/internal/merger/backfill"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -17,7 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// All times here are the world's, not the machine's.
+// All times here are simulated.
 const (
 	prompt  = 600 * time.Millisecond // the grace and a little
 	normal  = 2 * time.Second
@@ -25,19 +26,19 @@ const (
 )
 
 func TestEveryWindowIsAnsweredOnceAndInOrder(t *testing.T) {
-	w := newWorld(t, options{})
+	w := newHarness(t, options{})
 	records := []*record{
-		w.ask(view.Query{Area: everywhere, Window: 20, Epsilon: 0.05}),
-		w.ask(view.Query{Area: southWest, Window: 1}),
-		w.ask(view.Query{Area: everywhere, Window: 2, Refresh: 7, Epsilon: 0.01}),
-		w.ask(view.Query{Area: everywhere, Window: 10, Refresh: 3, Filter: reading.Filter{MinSpeed: 900}}),
-		w.ask(view.Query{Area: northEast, MinCount: 13}),
-		w.ask(view.Query{Area: rectangle(20, 20, 30, 30)}),
+		w.addQuery(view.Query{Area: everywhere, Window: 20, Epsilon: 0.05}),
+		w.addQuery(view.Query{Area: southWest, Window: 1}),
+		w.addQuery(view.Query{Area: everywhere, Window: 2, Refresh: 7, Epsilon: 0.01}),
+		w.addQuery(view.Query{Area: everywhere, Window: 10, Refresh: 3, Filter: reading.Filter{MinSpeed: 900}}),
+		w.addQuery(view.Query{Area: northEast, MinCount: 13}),
+		w.addQuery(view.Query{Area: rectangle(20, 20, 30, 30)}),
 	}
 	w.run(41)
 	for _, r := range records {
-		w.wantWhole(r, 2, 40, prompt)
-		w.wantWhole(r, 0, 1, normal)
+		w.wantComplete(r, 2, 40, prompt)
+		w.wantComplete(r, 0, 1, normal)
 		w.wantInOrder(r)
 	}
 	if w.fetchedFrames > stationCount {
@@ -46,26 +47,27 @@ func TestEveryWindowIsAnsweredOnceAndInOrder(t *testing.T) {
 }
 
 func TestASlowStationDelaysOnlyTheQueriesThatNeedIt(t *testing.T) {
-	w := newWorld(t, options{})
-	near, far := w.ask(view.Query{Area: southWest}), w.ask(view.Query{Area: northEast})
+	w := newHarness(t, options{})
+	near, far := w.addQuery(view.Query{Area: southWest}), w.addQuery(view.Query{Area: northEast})
 	w.run(5)
 	w.silent[0] = true
 	w.run(3)
-	w.silent[0], w.lag[0] = false, 200*time.Millisecond
+	w.silent[0] = false
+	w.lag[0] = 200 * time.Millisecond
 	w.run(13)
-	w.wantWhole(far, 3, 20, prompt)
-	w.wantWhole(near, 3, 20, 5*time.Second)
+	w.wantComplete(far, 3, 20, prompt)
+	w.wantComplete(near, 3, 20, 5*time.Second)
 }
 
-func TestALostGroupGivesItsCoveredFractionAndIsWholeAgainOnReturn(t *testing.T) {
-	w := newWorld(t, options{history: 20_000})
+func TestALostGroupGivesItsCoveredFractionAndIsCompleteAgainOnReturn(t *testing.T) {
+	w := newHarness(t, options{history: 20_000})
 	// A quarter of this lies in station 1's cells.
 	edge := float64(w.view.City.Grid.Bounds(4).Min.X) / 1e4
-	r := w.ask(view.Query{Area: rectangle(edge-1.5, 0.5, edge+0.5, 2.5), Window: 100, Patience: 2000})
+	r := w.addQuery(view.Query{Area: rectangle(edge-1.5, 0.5, edge+0.5, 2.5), Window: 100, Patience: 2000})
 	w.run(10)
 	w.silent[1] = true // from second 9 on
 	w.run(40)
-	h := r.best(epoch + 29)
+	h := r.best(origin + 29)
 	if want := 1 - 0.25*20/100; h.Status != answer.Incomplete || math.Abs(h.Covered-want) > 0.001 || !slices.Equal(h.Missing, []city.StationID{1}) {
 		t.Errorf("got %+v, want %v covered and station 1 missing", h.Answer, want)
 	}
@@ -74,107 +76,109 @@ func TestALostGroupGivesItsCoveredFractionAndIsWholeAgainOnReturn(t *testing.T) 
 	}
 	w.silent[1] = false
 	w.run(11)
-	w.wantWhole(r, 51, 60, normal)
+	w.wantComplete(r, 51, 60, normal)
 	w.wantInOrder(r)
 }
 
 func TestTimeGoesOnWhenAllStationsAreSilent(t *testing.T) {
-	w := newWorld(t, options{})
-	r := w.ask(view.Query{Area: everywhere, Window: 3, Patience: 1000})
+	w := newHarness(t, options{})
+	r := w.addQuery(view.Query{Area: everywhere, Window: 3, Patience: 1000})
 	w.run(5)
 	for group := range w.silent {
 		w.silent[group] = true
 	}
 	w.run(100)
-	if h := r.best(epoch + 103); h == nil || h.Covered != 0 || len(h.Missing) != stationCount {
+	if h := r.best(origin + 103); h == nil || h.Covered != 0 || len(h.Missing) != stationCount {
 		t.Errorf("got %+v, want nothing covered and every station missing", h)
 	}
-	if n := len(w.hosts["a"].merger.engines[0].open); n > 10 {
-		t.Errorf("%d claims are open for a window of 3 seconds", n)
+	if n := w.hosts["a"].merger.engines[0].pending.Len(); n > 10 {
+		t.Errorf("%d seconds are pending for a window of 3 seconds", n)
 	}
 	w.wantInOrder(r)
 }
 
 func TestALongGraceIsNotMistakenForMissingData(t *testing.T) {
-	w := newWorld(t, options{grace: 30_000})
-	r := w.ask(view.Query{Area: everywhere, Patience: 1000})
+	w := newHarness(t, options{grace: 30_000})
+	r := w.addQuery(view.Query{Area: everywhere, Patience: 1000})
 	w.run(61)
-	w.wantWhole(r, 0, 30, 31*time.Second)
+	w.wantComplete(r, 0, 30, 31*time.Second)
 }
 
-func TestAMissingBorrowerIsNamedAndItsSlotsAreWeighed(t *testing.T) {
-	w := newWorld(t, options{})
+func TestAMissingTransferDestinationIsNamedAndItsSlotsAreWeighed(t *testing.T) {
+	w := newHarness(t, options{})
 	box := w.view.City.Grid.Bounds(hotCell)
 	ring := []grid.Point{box.Min, {X: box.Max.X, Y: box.Min.Y}, box.Max, {X: box.Min.X, Y: box.Max.Y}}
-	r, neighbour := w.ask(view.Query{Area: [][][]grid.Point{{ring}}}), w.ask(view.Query{Area: rectangle(2.5, 2.5, 3.5, 3.5)})
-	w.loans[hotCell], w.silent[7] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}, true
+	r, neighbour := w.addQuery(view.Query{Area: [][][]grid.Point{{ring}}}), w.addQuery(view.Query{Area: rectangle(2.5, 2.5, 3.5, 3.5)})
+	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}
+	w.silent[7] = true
 	w.run(21)
-	if h := r.best(epoch + 10); math.Abs(h.Covered-0.75) > 1e-9 || !slices.Equal(h.Missing, []city.StationID{7}) {
+	if h := r.best(origin + 10); math.Abs(h.Covered-0.75) > 1e-9 || !slices.Equal(h.Missing, []city.StationID{7}) {
 		t.Errorf("got %+v, want 0.75 covered and station 7 missing", h.Answer)
 	}
-	w.wantWhole(neighbour, 3, 20, prompt)
+	w.wantComplete(neighbour, 3, 20, prompt)
 }
 
-func TestAShareThatOverlapsWhatWasTakenIsAnAlarmAndIsNotCounted(t *testing.T) {
-	w := newWorld(t, options{})
-	r := w.ask(view.Query{Area: southWest})
-	w.loans[hotCell], w.lag[7] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}, 200*time.Millisecond
+func TestAShareThatOverlapsWhatWasTakenIsReportedAndIsNotCounted(t *testing.T) {
+	w := newHarness(t, options{})
+	r := w.addQuery(view.Query{Area: southWest})
+	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffff, To: 7}
+	w.lag[7] = 200 * time.Millisecond
 	w.run(6.6)
-	rogue := frame.Frame{Group: 3, Second: epoch + 5, Shares: []frame.Share{{Cell: hotCell, Slots: 0x1ffff, Speeds: []reading.Speed{7}, X: []uint16{1}, Y: []uint16{1}}}}
-	w.send("station-3", "a", &wire.Delivery{Frame: rogue.Encode()})
+	overlapping := frame.Frame{Group: 3, Second: origin + 5, Shares: []frame.Share{{Cell: hotCell, Slots: 0x1ffff, Speeds: []reading.Speed{7}, X: []uint16{1}, Y: []uint16{1}}}}
+	w.send("station-3", "a", &wire.Delivery{Frame: overlapping.Encode()})
 	w.send("station-3", "a", &wire.Delivery{Frame: []byte("not a frame")})
 	w.run(5)
-	w.wantWhole(r, 0, 10, normal)
+	w.wantComplete(r, 0, 10, normal)
 	for _, kind := range []string{"overlapping", "malformed"} {
-		if n := testutil.ToFloat64(w.hosts["a"].merger.metrics.alarms.WithLabelValues(kind)); n != 1 {
-			t.Errorf("%v alarms about %s data, want 1", n, kind)
+		if n := testutil.ToFloat64(w.hosts["a"].merger.metrics.rejected.WithLabelValues(kind)); n != 1 {
+			t.Errorf("%v rejections of %s data, want 1", n, kind)
 		}
 	}
 }
 
-func TestANewQueryIsFilledFromMemory(t *testing.T) {
-	w := newWorld(t, options{})
+func TestANewQueryIsBackfilledFromMemory(t *testing.T) {
+	w := newHarness(t, options{})
 	w.run(70.2)
-	r := w.ask(view.Query{Area: everywhere, Window: 60, Epsilon: 0.01})
+	r := w.addQuery(view.Query{Area: everywhere, Window: 60, Epsilon: 0.01})
 	w.run(5)
-	w.wantWhole(r, 0, 74, prompt)
+	w.wantComplete(r, 0, 74, prompt)
 	if w.fetchedFrames > 0 {
 		t.Errorf("%d frames were fetched", w.fetchedFrames)
 	}
 }
 
 func TestHistoryBeyondMemoryIsFetchedFromAnyMember(t *testing.T) {
-	w := newWorld(t, options{history: 100_000})
+	w := newHarness(t, options{history: 100_000})
 	w.run(200.2)
-	w.down[4] = true // the first that group 0's history is asked of
-	r := w.ask(view.Query{Area: southWest, Window: 180})
+	w.down[4] = true // the first member to be asked for group 0's history
+	r := w.addQuery(view.Query{Area: southWest, Window: 180})
 	w.run(10)
-	w.wantWhole(r, 0, 209, 5*time.Second)
-	if size := w.hosts["a"].merger.recent.Size(); size > 100_000 || w.fetchedFrames > 200 {
+	w.wantComplete(r, 0, 209, 5*time.Second)
+	if size := w.hosts["a"].merger.cache.Size(); size > 100_000 || w.fetchedFrames > 200 {
 		t.Errorf("%d bytes are kept, and %d frames were fetched", size, w.fetchedFrames)
 	}
 }
 
-func TestAOneOffQuestionIsAnsweredWithinRetentionOnly(t *testing.T) {
-	w := newWorld(t, options{retention: 60, history: 100_000})
+func TestAOneOffQueryIsAnsweredWithinRetentionOnly(t *testing.T) {
+	w := newHarness(t, options{retention: 60, history: 100_000})
 	w.run(150)
-	kept := w.ask(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: epoch + 120})
-	expired := w.ask(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: epoch + 50})
-	before := w.ask(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: epoch - 5})
-	coming := w.ask(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: epoch + 155})
+	kept := w.addQuery(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: origin + 120})
+	expired := w.addQuery(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: origin + 50})
+	before := w.addQuery(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: origin - 5})
+	coming := w.addQuery(view.Query{Area: everywhere, Window: 20, Once: true, FirstEnd: origin + 155})
 	w.run(10)
 	for r, want := range map[*record]answer.Status{kept: answer.OK, expired: answer.Incomplete, before: answer.Empty, coming: answer.OK} {
-		if len(r.heard) != 1 || r.heard[0].Status != want {
-			t.Errorf("window ending at %d: got %+v, want one answer of status %d", r.FirstEnd-epoch, r.heard, want)
+		if len(r.received) != 1 || r.received[0].Status != want {
+			t.Errorf("window ending at %d: got %+v, want one answer of status %d", r.FirstEnd-origin, r.received, want)
 		}
 	}
 }
 
 func TestARestartFetchesEachSecondOnceAndAnswersTheWindowsThatItMissed(t *testing.T) {
-	w := newWorld(t, options{history: 100_000})
+	w := newHarness(t, options{history: 100_000})
 	var records []*record
-	for i := range 2 * leastCrowd {
-		records = append(records, w.ask(view.Query{Area: w.randomArea(), Window: 1 + i, Epsilon: 0.05}))
+	for i := range 2 * backfill.MinSharedScan {
+		records = append(records, w.addQuery(view.Query{Area: w.randomArea(), Window: 1 + i, Epsilon: 0.05}))
 	}
 	w.run(40)
 	w.kill("a")
@@ -183,8 +187,8 @@ func TestARestartFetchesEachSecondOnceAndAnswersTheWindowsThatItMissed(t *testin
 	w.start("a")
 	w.run(11)
 	for _, r := range records {
-		w.wantWhole(r, 0, 66, forever)
-		w.wantWhole(r, 67, 70, prompt)
+		w.wantComplete(r, 0, 66, forever)
+		w.wantComplete(r, 67, 70, prompt)
 		w.wantInOrder(r)
 	}
 	if w.fetchedFrames > 62*stationCount {
@@ -194,78 +198,82 @@ func TestARestartFetchesEachSecondOnceAndAnswersTheWindowsThatItMissed(t *testin
 
 func TestAPausedMergerCatchesUpWithoutCallingAnythingIncomplete(t *testing.T) {
 	for _, pause := range []int{2, 20, 300} {
-		w := newWorld(t, options{history: 100_000})
-		r := w.ask(view.Query{Area: everywhere, Window: 30})
+		w := newHarness(t, options{history: 100_000})
+		r := w.addQuery(view.Query{Area: everywhere, Window: 30})
 		w.run(10)
 		w.hosts["a"].pause(time.Duration(pause) * time.Second)
 		w.run(float64(pause) + 11)
-		w.wantWhole(r, max(0, pause-40), pause+20, forever)
-		w.wantWhole(r, pause+15, pause+20, prompt)
+		w.wantComplete(r, max(0, pause-40), pause+20, forever)
+		w.wantComplete(r, pause+15, pause+20, prompt)
 	}
 }
 
-func TestAStationThatForgetsItsFollowersIsToldAgain(t *testing.T) {
-	w := newWorld(t, options{})
-	r := w.ask(view.Query{Area: southWest})
+func TestAStationThatForgetsItsSubscribersIsSubscribedToAgain(t *testing.T) {
+	w := newHarness(t, options{})
+	r := w.addQuery(view.Query{Area: southWest})
 	w.run(3)
 	w.restartStation(0)
 	w.run(7)
-	w.wantWhole(r, 0, 9, normal)
-	w.wantWhole(r, 6, 9, prompt)
+	w.wantComplete(r, 0, 9, normal)
+	w.wantComplete(r, 6, 9, prompt)
 }
 
-func TestThinnedSharesKeepEveryBoundEvenThatOfAStricterNewcomer(t *testing.T) {
-	w := newWorld(t, options{})
-	w.hot, w.loans[hotCell] = 2000, frame.Transfer{Cell: hotCell, Slots: 0xffffffff, To: 7}
-	inner := w.ask(view.Query{Area: southWest, Epsilon: 0.05})
-	cut := w.ask(view.Query{Area: rectangle(1.5, 0, 5, 5), Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}})
-	w.allow(hotCell, 0.5)
+func TestThinnedSharesKeepEveryBoundEvenThatOfAStricterNewQuery(t *testing.T) {
+	w := newHarness(t, options{})
+	w.hot = 2000
+	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffffffff, To: 7}
+	inner := w.addQuery(view.Query{Area: southWest, Epsilon: 0.05})
+	cut := w.addQuery(view.Query{Area: rectangle(1.5, 0, 5, 5), Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}})
+	w.setErrorBudget(hotCell, 0.5)
 	w.run(8.49)
 	if w.thinnedDeliveries < 10 || w.fetchedFrames > stationCount {
 		t.Fatalf("%d deliveries were thinned, and %d frames fetched", w.thinnedDeliveries, w.fetchedFrames)
 	}
-	w.loss, w.deaf = 1, true // the stations do not hear of the newcomers
-	strict := w.ask(view.Query{Area: southWest})
-	other := w.ask(view.Query{Area: rectangle(0, 1.5, 5, 5), Epsilon: 0.05})
+	w.loss = 1
+	w.ignoreRequests = true // the stations do not learn of the new queries
+	strict := w.addQuery(view.Query{Area: southWest})
+	other := w.addQuery(view.Query{Area: rectangle(0, 1.5, 5, 5), Epsilon: 0.05})
 	w.run(0.5)
 	w.loss = 0
 	w.run(8)
 	for _, r := range []*record{inner, cut, strict, other} {
-		w.wantWhole(r, 0, 16, 3*time.Second)
+		w.wantComplete(r, 0, 16, 3*time.Second)
 	}
-	w.wantWhole(inner, 10, 16, prompt)
-	if testutil.ToFloat64(w.hosts["a"].merger.metrics.unmet) == 0 {
-		t.Error("no newcomer met a share that it could not use")
+	w.wantComplete(inner, 10, 16, prompt)
+	if testutil.ToFloat64(w.hosts["a"].merger.metrics.unusableThinned) == 0 {
+		t.Error("no new query received a share that it could not use")
 	}
 }
 
 func TestAQueryThatCannotUseALateThinnedShareDoesNotCountTheEarlyOnesTwice(t *testing.T) {
-	w := newWorld(t, options{})
-	w.hot, w.loans[hotCell] = 2000, frame.Transfer{Cell: hotCell, Slots: reading.AllSlots, To: 7}
+	w := newHarness(t, options{})
+	w.hot = 2000
+	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: reading.AllSlots, To: 7}
 	w.lag[7] = 200 * time.Millisecond
-	w.ask(view.Query{Area: southWest, Epsilon: 0.05})
-	w.allow(hotCell, 0.5)
+	w.addQuery(view.Query{Area: southWest, Epsilon: 0.05})
+	w.setErrorBudget(hotCell, 0.5)
 	w.run(3)
-	w.deaf = true
-	strict := w.ask(view.Query{Area: everywhere})
+	w.ignoreRequests = true
+	strict := w.addQuery(view.Query{Area: everywhere})
 	w.run(8)
-	w.wantWhole(strict, 0, 10, normal)
-	if testutil.ToFloat64(w.hosts["a"].merger.metrics.unmet) < 5 {
+	w.wantComplete(strict, 0, 10, normal)
+	if testutil.ToFloat64(w.hosts["a"].merger.metrics.unusableThinned) < 5 {
 		t.Error("the strict query was sent exact shares")
 	}
 }
 
-func (w *world) allow(cell grid.Cell, allowance float64) {
-	plan := view.CellPlan{ErrorBudget: allowance}
-	if loan := w.loans[cell]; loan.Slots != 0 {
-		plan.Transfers = []view.Transfer{{To: loan.To, Slots: loan.Slots}}
+func (w *harness) setErrorBudget(cell grid.Cell, errorBudget float64) {
+	plan := view.CellPlan{ErrorBudget: errorBudget}
+	if transfer := w.transfers[cell]; transfer.Slots != 0 {
+		plan.Transfers = []view.Transfer{{To: transfer.To, Slots: transfer.Slots}}
 	}
 	w.change(&view.Update{Plan: view.Changes[grid.Cell, view.CellPlan]{Put: map[grid.Cell]view.CellPlan{cell: plan}}})
 }
 
-func TestASurveyHasEachCellsCountAndMedian(t *testing.T) {
-	w := newWorld(t, options{})
-	w.repeats, w.silent[8] = 0.5, true
+func TestCellSpeedsHaveEachCellsCountAndMedian(t *testing.T) {
+	w := newHarness(t, options{})
+	w.repeats = 0.5
+	w.silent[8] = true
 	w.run(10)
 	w.send("gateway", "a", &wire.CellSpeedsRequest{ID: 7})
 	w.run(1)

@@ -9,19 +9,19 @@ import (
 )
 
 // isUnobserved picks the frames that the stations mark. Every test therefore
-// checks the observed share too, on whatever way its frames reach a query.
+// checks the observed fraction too, by whichever path its frames reach a query.
 func isUnobserved(group city.StationID, s reading.Second) bool {
-	return (int(s-epoch)/2+3*int(group))%31 == 7
+	return (int(s-origin)/2+3*int(group))%31 == 7
 }
 
-func (w *world) noteUnobserved(f frame.Frame) {
+func (w *harness) noteUnobserved(f frame.Frame) {
 	if f.Unobserved {
 		w.unobserved[f.Second] = append(w.unobserved[f.Second], f.Shares...)
 	}
 }
 
-// observed works out the observed share of a window, cell by cell.
-func (w *world) observed(r *record, end reading.Second) float64 {
+// observed works out the observed fraction of a window, cell by cell.
+func (w *harness) observed(r *record, end reading.Second) float64 {
 	g := &w.view.City.Grid
 	if r.weights == nil {
 		cover := pane.Compile(g, &r.Query, nil).Cover
@@ -37,7 +37,7 @@ func (w *world) observed(r *record, end reading.Second) float64 {
 		area += weight
 	}
 	for s := end - reading.Second(r.Window); s < end; s++ {
-		if s < epoch {
+		if s < origin {
 			unobserved += area
 		}
 		for _, share := range w.unobserved[s] {

@@ -2,80 +2,80 @@ package merger
 
 import (
 	"cmp"
-	"maps"
 	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
-// orders are the thinning that this merger asks for, in the cells that the plan gives an allowance.
-// They may be stale at the stations: a query that cannot use a thinned share fetches the exact one.
-type orders struct {
-	byCell map[grid.Cell]order
-	stale  bool
-	next   time.Duration // orders can be large, so changes are sent together
+// thinningOrders tell the stations how to thin the cells for which the plan has an error budget. It is
+// safe for a station to follow an outdated order: a query that cannot use a thinned share fetches the exact one.
+type thinningOrders struct {
+	byCell   map[grid.Cell]order
+	stale    bool
+	nextSend time.Duration // orders can be large, so changes are batched
 }
 
 type order struct {
-	allowance float64
-	encoded   []byte
+	errorBudget float64
+	encoded     []byte
 }
 
 const ordersEvery = 250 * time.Millisecond
 
-// touch forgets the orders of the cells of a query that came or went.
-func (o *orders) touch(q *standing) {
+// invalidate forgets the orders for the cells of a query that was added or removed.
+func (o *thinningOrders) invalidate(q *query.State) {
 	for cell := range o.byCell {
-		if q.compiled.Cover.Touches(cell) {
+		if q.Compiled.Cover.Touches(cell) {
 			delete(o.byCell, cell)
 			o.stale = true
 		}
 	}
 }
 
-// giveOrders gives each cell's order to its home and to its borrowers.
-func (m *Merger) giveOrders(now node.Now) {
-	if !m.orders.stale || now.Mono < m.orders.next {
+// send sends each cell's order to its home, and to the destinations of its slot transfers.
+func (o *thinningOrders) send(now node.Now, v *view.View, engines []*engine, fetcher *fetch.Fetcher) {
+	if !o.stale || now.Mono < o.nextSend {
 		return
 	}
-	old := m.orders.byCell
-	m.orders = orders{byCell: map[grid.Cell]order{}, next: now.Mono + ordersEvery}
-	cells := slices.DeleteFunc(slices.Sorted(maps.Keys(m.view.Plan)), func(cell grid.Cell) bool {
-		return m.view.Plan[cell].ErrorBudget <= 0 || !slices.ContainsFunc(m.engines, func(e *engine) bool { return e.atlas.Has(cell) })
-	})
+	old := o.byCell
+	*o = thinningOrders{byCell: map[grid.Cell]order{}, nextSend: now.Mono + ordersEvery}
 	byGroup := map[city.StationID]fetch.Orders{}
-	for _, cell := range cells {
-		plan := m.view.Plan[cell]
-		o := old[cell]
-		if o.allowance != plan.ErrorBudget {
-			o = order{plan.ErrorBudget, thinning.AppendOrder(nil, cell, plan.ErrorBudget, m.touching(cell))}
+	for cell, plan := range v.Plan {
+		if plan.ErrorBudget <= 0 || !slices.ContainsFunc(engines, func(e *engine) bool { return e.territory.Has(cell) }) {
+			continue
 		}
-		m.orders.byCell[cell] = o
-		groups := []city.StationID{m.view.City.Home(cell)}
-		for _, loan := range plan.Transfers {
-			groups = append(groups, loan.To)
+		current := old[cell]
+		if current.errorBudget != plan.ErrorBudget {
+			current = order{plan.ErrorBudget, thinning.AppendOrder(nil, cell, plan.ErrorBudget, queriesTouching(engines, cell))}
+		}
+		o.byCell[cell] = current
+		groups := []city.StationID{v.City.Home(cell)}
+		for _, transfer := range plan.Transfers {
+			groups = append(groups, transfer.To)
 		}
 		for _, group := range groups {
 			if byGroup[group] == nil {
 				byGroup[group] = fetch.Orders{}
 			}
-			byGroup[group][cell] = o.encoded
+			byGroup[group][cell] = current.encoded
 		}
 	}
-	m.supply.Order(byGroup)
+	fetcher.Order(byGroup)
 }
 
-// touching returns the queries that touch a cell, in any engine, in order of key.
-func (m *Merger) touching(cell grid.Cell) (queries []*pane.Query) {
-	for _, e := range m.engines {
-		if e.atlas.Has(cell) {
-			queries = append(queries, e.set.Touching(cell)...)
+// queriesTouching returns the queries that touch a cell, in any of the engines, in order of key.
+func queriesTouching(engines []*engine, cell grid.Cell) (queries []*pane.Query) {
+	for _, e := range engines {
+		if e.territory.Has(cell) {
+			queries = append(queries, e.live.Touching(cell)...)
 		}
 	}
 	slices.SortStableFunc(queries, func(a, b *pane.Query) int { return cmp.Compare(a.Key, b.Key) })

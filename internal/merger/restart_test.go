@@ -10,64 +10,64 @@ import (
 )
 
 // outage stops a merger for some seconds, and returns the second in which it starts again.
-func (w *world) outage(name string, seconds int) int {
+func (w *harness) outage(name string, seconds int) int {
 	w.kill(name)
 	w.run(float64(seconds))
 	w.start(name)
-	return int(w.second() - epoch)
+	return int(w.second() - origin)
 }
 
 func TestARestartPromptlyAnswersEveryWindowWhosePatienceHasNotEnded(t *testing.T) {
 	for _, outage := range []int{10, 75, 330} {
 		t.Run(fmt.Sprint(outage, " s"), func(t *testing.T) {
-			w := newWorld(t, options{history: 100_000})
+			w := newHarness(t, options{history: 100_000})
 			var records []*record
 			for _, patience := range []int64{5, 70, 240, 3600} {
 				for _, shape := range [][2]int{{1, 1}, {30, 7}, {2, 45}} {
-					records = append(records, w.ask(view.Query{Area: southWest, Window: shape[0], Refresh: shape[1], Patience: 1000 * patience}))
+					records = append(records, w.addQuery(view.Query{Area: southWest, Window: shape[0], Refresh: shape[1], Patience: 1000 * patience}))
 				}
 			}
 			w.run(20)
 			back := w.outage("a", outage)
 			w.run(5)
 			for _, r := range records {
-				w.wantWhole(r, back-int(r.Patience/1000)-10, back+3, forever)
+				w.wantComplete(r, back-int(r.Patience/1000)-10, back+3, forever)
 				w.wantInOrder(r)
 			}
 		})
 	}
 }
 
-func TestARestartedTerritoryStillSendsThePanesThatAPatientHomeWaitsFor(t *testing.T) {
+func TestARestartedTerritoryStillSendsThePanesThatAPatientOwnerWaitsFor(t *testing.T) {
 	for _, name := range []string{"a", "b"} {
-		w := newWorld(t, options{history: 100_000})
+		w := newHarness(t, options{history: 100_000})
 		w.start("b")
-		w.lay(1, []string{"a"}, []string{"b"})
-		r := w.ask(view.Query{Area: everywhere, Patience: 240_000})
+		w.putLayout(1, []string{"a"}, []string{"b"})
+		r := w.addQuery(view.Query{Area: everywhere, Patience: 240_000})
 		w.run(20)
 		back := w.outage(name, 75)
 		w.run(5)
-		w.wantWhole(r, 0, back+3, forever)
+		w.wantComplete(r, 0, back+3, forever)
 	}
 }
 
 func TestAfterARestartWindowsThatHaveExpiredHoldUpNoLaterOnes(t *testing.T) {
-	w := newWorld(t, options{retention: 60, history: 100_000})
-	r := w.ask(view.Query{Area: southWest, Window: 30, Patience: 240_000})
+	w := newHarness(t, options{retention: 60, history: 100_000})
+	r := w.addQuery(view.Query{Area: southWest, Window: 30, Patience: 240_000})
 	w.run(100)
 	back := w.outage("a", 10)
 	w.run(15)
-	w.wantWhole(r, 0, back+13, forever)
+	w.wantComplete(r, 0, back+13, forever)
 }
 
-func TestARestartDoesNotBeginALongPatienceAfresh(t *testing.T) {
-	w := newWorld(t, options{history: 100_000})
-	r := w.ask(view.Query{Area: southWest, Patience: 40_000})
+func TestARestartDoesNotResetALongPatience(t *testing.T) {
+	w := newHarness(t, options{history: 100_000})
+	r := w.addQuery(view.Query{Area: southWest, Patience: 40_000})
 	w.run(10)
 	w.silent[0] = true
 	w.outage("a", 38)
 	w.run(20)
-	if h := r.best(epoch + 20); h == nil || h.Status != answer.Incomplete || h.late > 41*time.Second {
+	if h := r.best(origin + 20); h == nil || h.Status != answer.Incomplete || h.late > 41*time.Second {
 		t.Errorf("got %+v, want an incomplete answer when the patience ends", h)
 	}
 }

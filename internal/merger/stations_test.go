@@ -22,31 +22,31 @@ const (
 	hotCell = grid.Cell(13)
 )
 
-// stations plays all the groups. A group's first member that is up leads it.
+// stations fakes all the groups. A group's first member that is up leads it.
 type stations struct {
-	saved    map[reading.Second][]reading.Reading
-	archives [stationCount]map[reading.Second][][]byte
-	follows  map[follow]lease
-	loans    map[grid.Cell]frame.Transfer
-	hot      int // readings a second in the hot cell
+	saved         map[reading.Second][]reading.Reading
+	archives      [stationCount]map[reading.Second][][]byte
+	subscriptions map[subscriber]lease
+	transfers     map[grid.Cell]frame.Transfer
+	hot           int // readings a second in the hot cell
 
 	unobserved map[reading.Second][]frame.Share
 
-	silent   [stationCount]bool          // groups that neither deliver nor answer
-	lag      [stationCount]time.Duration // of groups' deliveries
-	down     [stationCount]bool          // stations
-	deaf     bool                        // to every Follow
-	contacts map[[2]string]bool
+	silent         [stationCount]bool          // groups that neither deliver nor answer
+	lag            [stationCount]time.Duration // of groups' deliveries
+	down           [stationCount]bool          // stations
+	ignoreRequests bool                        // stations ignore subscriptions and thinning orders
+	contacts       map[[2]string]bool
 
-	eager   bool    // they send drafts and extracts
-	fickle  float64 // the chance that a draft is not borne out
-	drafts  map[reading.Second][]reading.Reading
-	drafted [stationCount][]byte
+	speculating         bool    // groups send speculative frames and extracts
+	misspeculation      float64 // the chance that a speculative frame differs from the sealed one
+	speculativeReadings map[reading.Second][]reading.Reading
+	speculativeFrames   [stationCount][]byte
 
 	fetchedFrames, extracts, thinnedDeliveries int
 }
 
-type follow struct {
+type subscriber struct {
 	merger string
 	member city.StationID
 }
@@ -56,22 +56,22 @@ type lease struct {
 	until  time.Duration
 }
 
-func (w *world) startStations() {
-	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, follows: map[follow]lease{}, loans: map[grid.Cell]frame.Transfer{}, contacts: map[[2]string]bool{}}
+func (w *harness) startStations() {
+	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, subscriptions: map[subscriber]lease{}, transfers: map[grid.Cell]frame.Transfer{}, contacts: map[[2]string]bool{}}
 	w.unobserved = map[reading.Second][]frame.Share{}
 	for group := range w.archives {
 		w.archives[group] = map[reading.Second][][]byte{}
 	}
-	w.after(time.Second+time.Duration(w.view.City.GraceMS)*time.Millisecond, func() { w.seal(epoch) })
+	w.after(time.Second+time.Duration(w.view.City.GraceMS)*time.Millisecond, func() { w.seal(origin) })
 }
 
-func (w *world) seal(s reading.Second) {
+func (w *harness) seal(s reading.Second) {
 	w.after(time.Second, func() { w.seal(s + 1) })
-	if w.saved[s] = w.drafts[s]; w.saved[s] == nil {
-		w.saved[s] = w.drive()
+	if w.saved[s] = w.speculativeReadings[s]; w.saved[s] == nil {
+		w.saved[s] = w.randomReadings()
 	}
-	if w.eager {
-		w.after(770*time.Millisecond, func() { w.draft(s + 1) })
+	if w.speculating {
+		w.after(770*time.Millisecond, func() { w.speculate(s + 1) })
 	}
 	for _, f := range w.frames(s, w.saved[s]) {
 		w.noteUnobserved(f)
@@ -84,26 +84,26 @@ func (w *world) seal(s reading.Second) {
 	}
 }
 
-// draft sends the drafts of a second. They may lack some of its readings, or have one that will not be in it.
-func (w *world) draft(s reading.Second) {
-	readings := w.drive()
-	w.drafts = map[reading.Second][]reading.Reading{s: slices.Clone(readings)}
-	readings = slices.DeleteFunc(readings, func(reading.Reading) bool { return w.rand.Float64() < w.fickle/10 })
-	if w.rand.Float64() < w.fickle {
+// speculate sends the speculative frames of a second. They may leave out some of its readings, or have one that will not be in it.
+func (w *harness) speculate(s reading.Second) {
+	readings := w.randomReadings()
+	w.speculativeReadings = map[reading.Second][]reading.Reading{s: slices.Clone(readings)}
+	readings = slices.DeleteFunc(readings, func(reading.Reading) bool { return w.rand.Float64() < w.misspeculation/10 })
+	if w.rand.Float64() < w.misspeculation {
 		readings[0].Speed = 0
 		readings[0].Position = w.view.City.Grid.Box.Min
 	}
 	for _, f := range w.frames(s, readings)[:stationCount] {
-		w.drafted[f.Group] = f.Encode()
+		w.speculativeFrames[f.Group] = f.Encode()
 		for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
 			if !w.silent[f.Group] {
-				w.send(f.Group.Name(), merger, &wire.SpeculativeFrame{Frame: w.drafted[f.Group]})
+				w.send(f.Group.Name(), merger, &wire.SpeculativeFrame{Frame: w.speculativeFrames[f.Group]})
 			}
 		}
 	}
 }
 
-func (w *world) drive() (readings []reading.Reading) {
+func (w *harness) randomReadings() (readings []reading.Reading) {
 	g := &w.view.City.Grid
 	for i := range 60 + w.hot {
 		box := g.Box
@@ -118,9 +118,9 @@ func (w *world) drive() (readings []reading.Reading) {
 	return readings
 }
 
-// frames cuts a second into each group's frame. A loan to the cell's own home stands for one that was
-// given back late: the home's frame names a borrower that has nothing, and a further frame has the slots.
-func (w *world) frames(s reading.Second, readings []reading.Reading) []frame.Frame {
+// frames cuts a second into each group's frame. A transfer to the cell's own home stands for one that was
+// undone late: the home's frame names a destination that has nothing, and a further frame has the slots.
+func (w *harness) frames(s reading.Second, readings []reading.Reading) []frame.Frame {
 	c := w.view.City
 	byCell := map[grid.Cell][]reading.Reading{}
 	for _, r := range readings {
@@ -141,32 +141,33 @@ func (w *world) frames(s reading.Second, readings []reading.Reading) []frame.Fra
 		frames[group] = frame.Frame{Group: city.StationID(group), Second: s, Unobserved: isUnobserved(city.StationID(group), s)}
 	}
 	for cell := range grid.Cell(c.Grid.Cells()) {
-		home, loan := c.Home(cell), w.loans[cell]
-		if loan.Slots != reading.AllSlots {
-			frames[home].Shares = append(frames[home].Shares, share(cell, ^loan.Slots))
+		home := c.Home(cell)
+		transfer := w.transfers[cell]
+		if transfer.Slots != reading.AllSlots {
+			frames[home].Shares = append(frames[home].Shares, share(cell, ^transfer.Slots))
 		}
 		switch {
-		case loan.Slots == 0:
+		case transfer.Slots == 0:
 			continue
-		case loan.To == home:
-			frames = append(frames, frame.Frame{Group: home, Second: s, Unobserved: true, Shares: []frame.Share{share(cell, loan.Slots)}})
-			loan.To = (home + 1) % stationCount
+		case transfer.To == home:
+			frames = append(frames, frame.Frame{Group: home, Second: s, Unobserved: true, Shares: []frame.Share{share(cell, transfer.Slots)}})
+			transfer.To = (home + 1) % stationCount
 		default:
-			frames[loan.To].Shares = append(frames[loan.To].Shares, share(cell, loan.Slots))
+			frames[transfer.To].Shares = append(frames[transfer.To].Shares, share(cell, transfer.Slots))
 		}
-		frames[home].Transfers = append(frames[home].Transfers, loan)
+		frames[home].Transfers = append(frames[home].Transfers, transfer)
 	}
 	return frames
 }
 
-func (w *world) deliver(group city.StationID, encoded []byte) {
+func (w *harness) deliver(group city.StationID, encoded []byte) {
 	members := w.view.Groups[group].Members
 	leader := slices.IndexFunc(members, func(id city.StationID) bool { return !w.down[id] })
 	if w.silent[group] || leader < 0 {
 		return
 	}
 	for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
-		l := w.follows[follow{merger, members[leader]}]
+		l := w.subscriptions[subscriber{merger, members[leader]}]
 		i := slices.IndexFunc(l.groups, func(f wire.GroupSubscription) bool { return f.Group == group })
 		if i < 0 || l.until < w.now {
 			continue
@@ -175,7 +176,7 @@ func (w *world) deliver(group city.StationID, encoded []byte) {
 		if err != nil {
 			w.t.Fatal(err)
 		}
-		if _, second, _ := frame.Peek(encoded); len(l.groups[i].Thinning) == 0 && bytes.Equal(encoded, w.drafted[group]) {
+		if _, second, _ := frame.Peek(encoded); len(l.groups[i].Thinning) == 0 && bytes.Equal(encoded, w.speculativeFrames[group]) {
 			w.send(members[leader].Name(), merger, &wire.ConfirmFrame{Group: group, Second: second, Sum: xxhash.Sum64(encoded)})
 			continue
 		}
@@ -187,19 +188,19 @@ func (w *world) deliver(group city.StationID, encoded []byte) {
 	}
 }
 
-func (w *world) stationReceives(from, to string, m wire.Message) {
+func (w *harness) stationReceives(from, to string, m wire.Message) {
 	for id := range city.StationID(stationCount) {
 		if id.Name() != to || w.down[id] {
 			continue
 		}
 		switch m := m.(type) {
 		case *wire.SubscribeFrames:
-			if !w.deaf {
-				w.follows[follow{from, id}] = lease{m.Groups, w.now + wire.FrameLeaseSeconds*time.Second}
+			if !w.ignoreRequests {
+				w.subscriptions[subscriber{from, id}] = lease{m.Groups, w.now + wire.FrameLeaseSeconds*time.Second}
 			}
 		case *wire.UpdateThinning: // of two orders for a cell, the later is read
-			groups := w.follows[follow{from, id}].groups
-			if i := slices.IndexFunc(groups, func(g wire.GroupSubscription) bool { return g.Group == m.Group }); i >= 0 && !w.deaf {
+			groups := w.subscriptions[subscriber{from, id}].groups
+			if i := slices.IndexFunc(groups, func(g wire.GroupSubscription) bool { return g.Group == m.Group }); i >= 0 && !w.ignoreRequests {
 				groups[i].Thinning = slices.Concat(groups[i].Thinning, m.Thinning)
 			}
 		case *wire.FetchRequest:
@@ -211,7 +212,7 @@ func (w *world) stationReceives(from, to string, m wire.Message) {
 }
 
 // fetch cuts its replies short after a few seconds, as a real station does after a megabyte.
-func (w *world) fetch(m *wire.FetchRequest) *wire.FetchReply {
+func (w *harness) fetch(m *wire.FetchRequest) *wire.FetchReply {
 	reply := &wire.FetchReply{ID: m.ID, Through: m.From - 1}
 	for s := m.From; s <= m.To && w.saved[s] != nil && len(reply.Frames) < 12; s++ {
 		for _, encoded := range w.archives[m.Group][s] {
@@ -219,21 +220,23 @@ func (w *world) fetch(m *wire.FetchRequest) *wire.FetchReply {
 		}
 		reply.Through = s
 	}
-	if w.eager {
+	if w.speculating {
 		extract(m, reply)
 	}
-	w.fetchedFrames, w.extracts = w.fetchedFrames+len(reply.Frames), w.extracts+len(reply.Extracts)
+	w.fetchedFrames += len(reply.Frames)
+	w.extracts += len(reply.Extracts)
 	return reply
 }
 
-// extract replaces a reply's frames by their extracts, if the fetch has a recipe.
+// extract replaces a reply's frames by their extracts, if the fetch has a pushdown.
 func extract(m *wire.FetchRequest, reply *wire.FetchReply) {
-	recipe, err := thinning.ReadPushdown(m.Pushdown)
+	pushdown, err := thinning.ReadPushdown(m.Pushdown)
 	if err != nil {
 		return
 	}
 	for _, encoded := range reply.Frames {
-		reply.Extracts, reply.Read = append(reply.Extracts, recipe.AppendExtract(nil, encoded)), reply.Read+len(encoded)
+		reply.Extracts = append(reply.Extracts, pushdown.AppendExtract(nil, encoded))
+		reply.Read += len(encoded)
 	}
 	reply.Frames = nil
 }
@@ -248,7 +251,7 @@ func filter(encoded []byte, cells []grid.Span) []byte {
 	return f.Encode()
 }
 
-// restartStation forgets who follows a station, and tells nobody.
-func (w *world) restartStation(id city.StationID) {
-	maps.DeleteFunc(w.follows, func(f follow, _ lease) bool { return f.member == id })
+// restartStation forgets who subscribes to a station, and tells nobody.
+func (w *harness) restartStation(id city.StationID) {
+	maps.DeleteFunc(w.subscriptions, func(f subscriber, _ lease) bool { return f.member == id })
 }

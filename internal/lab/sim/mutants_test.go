@@ -29,7 +29,7 @@ var mutantBugs = []mutants.Bug{
 		"if _, _, owed := a.find(cell); owed&slots == 0 && slots != reading.AllSlots { return Taken }"),
 	bug("a-query-is-acknowledged-before-its-commit", "coordinator", "c.result = l.serve(now, b, c.request)", "c.reply(c.result)"),
 	bug("a-mark-runs-ahead-of-a-waiting-query", "gateway", "Key: s.gateway.topKey}", "p.After -= 2; return p"),
-	bug("a-restart-forgets-patient-windows", "merger", "func (q *standing) oldestOwed(newest reading.Second) reading.Second {", "return newest - lookback"),
+	bug("a-restart-forgets-patient-windows", "merger/query", "func (q *State) SkipOld(newest reading.Second) {", "q.SkipTo(newest - lookback); return"),
 	bug("a-mark-ignores-deletions", "gateway", "func (m Mark) positionFor(revision int64) Position {", "return m.Position"),
 	bug("a-place-outlasts-its-query", "gateway", "func (s *Subscriber) start(t *track) reading.Second {",
 		"if p, placed := s.wants.AfterOf[t.ID]; placed { return t.after(p.After) }"),

@@ -19,12 +19,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// epoch is the second at which every world's time is zero.
-const epoch = reading.Second(1_800_000_000)
+// origin is the second at which simulated time is zero.
+const origin = reading.Second(1_800_000_000)
 
-// A world is real mergers among make-believe stations, on a network and a clock that follow from a seed.
+// A harness runs real mergers among fake stations, with a simulated network and clock that a seed determines.
 // Every answer that a merger gives is checked against the readings as it is given.
-type world struct {
+type harness struct {
 	t      testing.TB
 	rand   *rand.Rand
 	now    time.Duration
@@ -56,13 +56,13 @@ type options struct {
 	history   int
 }
 
-// newWorld starts nine stations, and one territory with the merger "a".
-func newWorld(t testing.TB, o options) *world {
-	w := &world{t: t, rand: rand.New(rand.NewPCG(o.seed, 1)), hosts: map[string]*host{}, jitter: 5 * time.Millisecond}
+// newHarness starts nine stations, and one territory with the merger "a".
+func newHarness(t testing.TB, o options) *harness {
+	w := &harness{t: t, rand: rand.New(rand.NewPCG(o.seed, 1)), hosts: map[string]*host{}, jitter: 5 * time.Millisecond}
 	w.trace.Reset()
 	w.config = Config{HistoryBytes: o.history, Workers: 1 + int(o.seed%3)}
 	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, RetentionS: o.retention}
-	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "test", First: epoch}}
+	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "test", First: origin}}
 	u.Groups.Put = map[city.StationID]view.Group{}
 	for id := range city.StationID(stationCount) {
 		file.Stations = append(file.Stations, city.Station{ID: id, Lon: 0.002 + 0.004*float64(id%3), Lat: 0.002 + 0.004*float64(id/3)})
@@ -74,34 +74,35 @@ func newWorld(t testing.TB, o options) *world {
 		t.Fatal(err)
 	}
 	w.startStations()
-	w.lay(1, []string{"a"})
+	w.putLayout(1, []string{"a"})
 	w.start("a")
 	return w
 }
 
-func (w *world) after(d time.Duration, do func()) {
+func (w *harness) after(d time.Duration, do func()) {
 	i, _ := slices.BinarySearchFunc(w.events, w.now+d, func(e event, at time.Duration) int { return cmp.Compare(at, e.at) })
 	w.events = slices.Insert(w.events, i, event{w.now + d, do})
 }
 
-func (w *world) run(seconds float64) {
+func (w *harness) run(seconds float64) {
 	until := w.now + time.Duration(seconds*float64(time.Second))
 	for n := len(w.events); n > 0 && w.events[n-1].at <= until; n = len(w.events) {
 		e := w.events[n-1]
-		w.events, w.now = w.events[:n-1], e.at
+		w.events = w.events[:n-1]
+		w.now = e.at
 		e.do()
 	}
 	w.now = until
 }
 
-func (w *world) second() reading.Second { return epoch + reading.Second(w.now/time.Second) }
+func (w *harness) second() reading.Second { return origin + reading.Second(w.now/time.Second) }
 
-func (w *world) upTo(d time.Duration) time.Duration {
+func (w *harness) upTo(d time.Duration) time.Duration {
 	return time.Duration(w.rand.Int64N(int64(d) + 1))
 }
 
 // send carries a message through the real encoding. It may lose it, repeat it, or let others overtake it.
-func (w *world) send(from, to string, m wire.Message) {
+func (w *harness) send(from, to string, m wire.Message) {
 	var buf bytes.Buffer
 	wire.Encode(&buf, m)
 	fmt.Fprint(&w.trace, w.now, from, to, xxhash.Sum64(buf.Bytes()))
@@ -123,8 +124,8 @@ func (w *world) send(from, to string, m wire.Message) {
 	}
 }
 
-// change applies an update to the world's view, and a little later to each merger's.
-func (w *world) change(u *view.Update) {
+// change applies an update to the harness's view, and a little later to each merger's.
+func (w *harness) change(u *view.Update) {
 	u.Since, u.Revision = w.view.Revision, w.view.Revision+1
 	if err := w.view.Apply(u); err != nil {
 		w.t.Fatal(err)
@@ -132,12 +133,12 @@ func (w *world) change(u *view.Update) {
 	for _, name := range slices.Sorted(maps.Keys(w.hosts)) {
 		h := w.hosts[name]
 		h.updates = append(h.updates, u)
-		w.after(w.upTo(10*w.jitter), func() { h.call(h.brief) })
+		w.after(w.upTo(10*w.jitter), func() { h.call(h.applyUpdates) })
 	}
 }
 
-// lay puts a layout whose territories have the given mergers, and are strips of the city.
-func (w *world) lay(id int64, mergers ...[]string) {
+// putLayout puts a layout whose territories have the given mergers, and are strips of the city.
+func (w *harness) putLayout(id int64, mergers ...[]string) {
 	var l view.Layout
 	for i, names := range mergers {
 		t := view.Territory{Mergers: names}
@@ -149,15 +150,19 @@ func (w *world) lay(id int64, mergers ...[]string) {
 	w.change(&view.Update{Layouts: view.Changes[int64, view.Layout]{Put: map[int64]view.Layout{id: l}}})
 }
 
-func (w *world) retire(layout int64) {
+func (w *harness) dropLayout(layout int64) {
 	w.change(&view.Update{Layouts: view.Changes[int64, view.Layout]{Drop: []int64{layout}}})
 }
 
-// ask fills in a query's blanks as a coordinator would, and puts it.
-func (w *world) ask(q view.Query) *record {
+// addQuery fills in a query's defaults as a coordinator would, and adds it to the view.
+func (w *harness) addQuery(q view.Query) *record {
 	w.lastKey++
-	q.Key, q.ID, q.Created = w.lastKey, cmp.Or(q.ID, fmt.Sprint("q", w.lastKey)), epoch.Millis()+w.now.Milliseconds()
-	q.Window, q.Refresh, q.Patience = cmp.Or(q.Window, 5), cmp.Or(q.Refresh, 1), cmp.Or(q.Patience, 5000)
+	q.Key = w.lastKey
+	q.ID = cmp.Or(q.ID, fmt.Sprint("q", w.lastKey))
+	q.Created = origin.Millis() + w.now.Milliseconds()
+	q.Window = cmp.Or(q.Window, 5)
+	q.Refresh = cmp.Or(q.Refresh, 1)
+	q.Patience = cmp.Or(q.Patience, 5000)
 	if q.Quantiles == nil {
 		q.Quantiles = []float64{0, 0.5, 0.9, 1}
 	}
@@ -168,48 +173,49 @@ func (w *world) ask(q view.Query) *record {
 	return w.watch(q)
 }
 
-func (w *world) drop(id string) {
+func (w *harness) drop(id string) {
 	w.change(&view.Update{Queries: view.Changes[string, view.Query]{Drop: []string{id}}})
 }
 
 // A host is one run of a merger, and its node.Env.
 type host struct {
-	*world
+	*harness
 	name    string
 	merger  *Merger
 	own     view.View
 	updates []*view.Update
-	born    time.Duration
+	started time.Duration
 	skew    int64 // of its wall clock
 	timer   int   // only the newest one counts
 	paused  bool
 	held    []func(node.Now)
 }
 
-func (w *world) start(name string) *host {
+func (w *harness) start(name string) *host {
 	w.runs++
-	h := &host{world: w, name: name, born: w.now, skew: (w.rand.Int64N(3) - 1) * 3_600_000}
+	h := &host{harness: w, name: name, started: w.now, skew: (w.rand.Int64N(3) - 1) * 3_600_000}
 	config := w.config
-	config.Name, config.Run = name, w.runs
+	config.Name = name
+	config.Run = w.runs
 	h.merger = New(h, config)
 	w.hosts[name] = h
-	whole := *w.view.Snapshot()
-	h.updates = []*view.Update{&whole}
-	h.call(h.brief)
-	h.tail()
+	snapshot := *w.view.Snapshot()
+	h.updates = []*view.Update{&snapshot}
+	h.call(h.applyUpdates)
+	h.subscribe()
 	return h
 }
 
-func (w *world) kill(name string) { delete(w.hosts, name) }
+func (w *harness) kill(name string) { delete(w.hosts, name) }
 
-func (h *host) tail() {
+func (h *host) subscribe() {
 	if h.hosts[h.name] == h {
 		h.call(func(now node.Now) { h.merger.Receive(now, "gateway", &wire.SubscribeAnswers{}) })
-		h.after(time.Second, h.tail)
+		h.after(time.Second, h.subscribe)
 	}
 }
 
-func (h *host) brief(now node.Now) {
+func (h *host) applyUpdates(now node.Now) {
 	for _, u := range h.updates {
 		if err := h.own.Apply(u); err != nil {
 			h.t.Fatal(err)
@@ -220,7 +226,7 @@ func (h *host) brief(now node.Now) {
 }
 
 func (h *host) clock() node.Now {
-	return node.Now{Wall: epoch.Millis() + h.now.Milliseconds() + h.skew, Mono: h.now - h.born}
+	return node.Now{Wall: origin.Millis() + h.now.Milliseconds() + h.skew, Mono: h.now - h.started}
 }
 
 func (h *host) call(f func(node.Now)) {
@@ -244,8 +250,9 @@ func (h *host) pause(d time.Duration) {
 	h.paused = true
 	h.after(d, func() {
 		held := h.held
-		h.paused, h.held = false, nil
-		h.merger.Receive(h.clock(), "gateway", &wire.SubscribeAnswers{}) // or the audit would miss what a gateway would recall
+		h.paused = false
+		h.held = nil
+		h.merger.Receive(h.clock(), "gateway", &wire.SubscribeAnswers{}) // or the audit would miss what a gateway would have replayed
 		for _, f := range held {
 			h.call(f)
 		}

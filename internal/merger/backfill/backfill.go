@@ -1,0 +1,262 @@
+// Package backfill schedules the past seconds that queries need after they are created, or after a restart or a pause.
+//
+// It opens pending seconds a range at a time, so that history takes bounded memory. It goes newest
+// first, because windows slide and the oldest seconds may never be needed. A single query reads only
+// its own cells, and the one with least left to read goes first. Many queries at once share one
+// scan, in which each second is read, and its tiles are summed, only once.
+package backfill
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// MinSharedScan is how many queries must be waiting before they share a scan.
+const MinSharedScan = 32
+
+const (
+	rangeBytes   = 48 << 20
+	rangeSeconds = 64
+)
+
+// Each kind of range has its own limit, so that a backfill from memory never waits for the stations.
+type kind int
+
+const (
+	cached kind = iota // one query, from the frame cache
+	remote             // one query, from the stations
+	shared             // many queries
+	kinds
+)
+
+var maxRanges = [kinds]int{cached: 4, remote: 3, shared: 2}
+
+// Config is what a Scheduler depends on.
+type Config struct {
+	View      *view.View
+	Territory *coverage.Territory
+	Pending   *pending.Table
+	Fetcher   *fetch.Fetcher
+	Cache     *framecache.Store
+}
+
+// A Scheduler backfills the queries of one territory.
+type Scheduler struct {
+	config Config
+
+	tasks  map[*query.State]*task // each is in either single or scan
+	single []*task
+	scan   []*task // in order of key
+
+	rangeOf        map[*pending.Second]*openRange
+	ranges         [kinds]int // how many are open
+	changed        bool       // it may have become possible to open a range
+	oldestRetained reading.Second
+}
+
+// A task is the backfill of one query.
+type task struct {
+	query *query.State
+	todo  timeline.Timeline // set for the seconds that the query needs, and for which it is in no pending second
+}
+
+// end returns the second after the newest that is left to do.
+func (t *task) end() reading.Second {
+	run, _ := t.todo.Newest()
+	return run.To
+}
+
+// An openRange is some consecutive pending seconds. It ends when each has been built
+// once. Whatever is still missing then is slow to arrive, and must not hold up other ranges.
+type openRange struct {
+	kind    kind
+	unbuilt int // pending seconds
+}
+
+// New returns an idle scheduler.
+func New(c Config) *Scheduler {
+	return &Scheduler{config: c, tasks: map[*query.State]*task{}, rangeOf: map[*pending.Second]*openRange{}}
+}
+
+// Queries is the number of queries with seconds that have not been opened yet.
+func (b *Scheduler) Queries() int { return len(b.tasks) }
+
+// Ranges is the number of open ranges.
+func (b *Scheduler) Ranges() int { return b.ranges[cached] + b.ranges[remote] + b.ranges[shared] }
+
+// Add schedules some seconds for a query, which must be in no pending second for any of them.
+func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
+	from = max(from, q.Start(), b.config.View.Cluster.First)
+	if q.Once {
+		to = min(to, q.End())
+	}
+	if from >= to || q.Done() || q.Footprint.Empty() {
+		return
+	}
+	t := b.tasks[q]
+	if t == nil {
+		t = &task{query: q}
+		b.tasks[q] = t
+		b.single = append(b.single, t)
+	}
+	t.todo.Set(from, to, timeline.Missing{})
+	b.changed = true
+}
+
+// Built notes that a pending second has been built, which may end its range.
+func (b *Scheduler) Built(p *pending.Second) {
+	r := b.rangeOf[p]
+	if r == nil {
+		return
+	}
+	delete(b.rangeOf, p)
+	if r.unbuilt--; r.unbuilt == 0 {
+		b.ranges[r.kind]--
+		b.changed = true
+	}
+}
+
+// Advance opens as many ranges as the limits allow, and reports whether it opened any.
+// Unless tick is set, it does nothing if nothing has changed.
+func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Second) (opened bool) {
+	if !b.changed && !tick || len(b.tasks) == 0 {
+		return false
+	}
+	b.changed = false
+	b.oldestRetained = oldestRetained
+	b.shareScan(cached)
+	b.shareScan(remote)
+	for k := range kinds {
+		for b.ranges[k] < maxRanges[k] && b.config.Pending.Unbuilt() < pending.MaxUnbuilt && b.openRange(now, k) {
+			opened = true
+		}
+	}
+	return opened
+}
+
+// prune removes the tasks that have nothing left to do.
+func (b *Scheduler) prune(tasks []*task) []*task {
+	return slices.DeleteFunc(tasks, func(t *task) bool {
+		t.todo.Forget(max(t.query.Start(), b.oldestRetained))
+		if _, left := t.todo.Newest(); left && !t.query.Done() {
+			return false
+		}
+		delete(b.tasks, t.query)
+		return true
+	})
+}
+
+// kindOf says where a task's newest second is likely to be found.
+func (b *Scheduler) kindOf(t *task) kind {
+	if oldest, ok := b.config.Cache.Oldest(); ok && t.end() > oldest {
+		return cached
+	}
+	return remote
+}
+
+// shareScan moves the single tasks of one kind to the shared scan, if there are enough of them.
+func (b *Scheduler) shareScan(k kind) {
+	b.single = b.prune(b.single)
+	var matching, others []*task
+	for _, t := range b.single {
+		if b.kindOf(t) == k {
+			matching = append(matching, t)
+		} else {
+			others = append(others, t)
+		}
+	}
+	if len(matching) >= MinSharedScan {
+		b.single = others
+		b.scan = append(b.scan, matching...)
+		slices.SortFunc(b.scan, func(x, y *task) int { return query.ByKey(x.query, y.query) })
+	}
+}
+
+func (b *Scheduler) openRange(now node.Now, k kind) bool {
+	tasks, priority := b.choose(k)
+	if len(tasks) == 0 || k != cached && b.config.Fetcher.Throttled(now, priority) {
+		return false
+	}
+	var to reading.Second
+	for _, t := range tasks {
+		to = max(to, t.end())
+	}
+	footprint := b.footprint(tasks, to)
+	from := to - rangeSeconds
+	if k != remote { // remote seconds arrive as panes, which take little memory
+		from = max(from, to-1-reading.Second(rangeBytes/b.bytesPerSecond(footprint)))
+	}
+	if oldest, _ := b.config.Cache.Oldest(); k == cached {
+		from = max(from, oldest)
+	}
+	r := &openRange{kind: k}
+	var queries []*query.State
+	for s := to - 1; s >= from; s-- {
+		queries = queries[:0]
+		for _, t := range tasks {
+			if !t.todo.At(s).Unknown {
+				queries = append(queries, t.query)
+			}
+		}
+		if p := b.config.Pending.OpenPast(now, s, priority, queries, footprint, k == remote); p != nil {
+			b.rangeOf[p] = r
+			r.unbuilt++
+		}
+	}
+	for _, t := range tasks {
+		t.todo.Clear(from, to)
+	}
+	if r.unbuilt > 0 {
+		b.ranges[k]++
+	}
+	return true
+}
+
+// choose returns the tasks for the next range of a kind.
+func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
+	if k == shared {
+		b.scan = b.prune(b.scan)
+		return b.scan, fetch.Bulk
+	}
+	b.single = b.prune(b.single)
+	var best []*task
+	least := 0
+	for _, t := range b.single {
+		if b.kindOf(t) != k {
+			continue
+		}
+		if left := t.todo.Seconds() * b.bytesPerSecond(t.query.Footprint); best == nil || left < least {
+			best = []*task{t}
+			least = left
+		}
+	}
+	return best, fetch.NewQuery
+}
+
+// footprint returns the cells needed by those of the tasks that may take part in a range that ends at to.
+func (b *Scheduler) footprint(tasks []*task, to reading.Second) coverage.Footprint {
+	var footprints []coverage.Footprint
+	for _, t := range tasks {
+		if t.end() > to-rangeSeconds {
+			footprints = append(footprints, t.query.Footprint)
+		}
+	}
+	if len(footprints) == 1 {
+		return footprints[0]
+	}
+	return b.config.Territory.Around(footprints)
+}
+
+// bytesPerSecond is an estimate, and never zero.
+func (b *Scheduler) bytesPerSecond(f coverage.Footprint) int {
+	return 1 + b.config.Territory.Bytes(f, b.config.Fetcher.FrameBytes)
+}

@@ -1,0 +1,63 @@
+package build
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/quantile/pane"
+)
+
+// typicalReadings is about how many readings a cell has each second in a busy city.
+const typicalReadings = 100
+
+// Live builds live seconds. It holds the queries that need new seconds.
+type Live struct {
+	set     *pane.Set
+	members map[*query.State]bool
+	scratch []frame.Share
+}
+
+// NewLive returns a builder without queries, for a territory with the given number of cells.
+func NewLive(g *grid.Grid, cells, workers int) *Live {
+	l := &Live{set: pane.NewSet(g, workers), members: map[*query.State]bool{}}
+	l.set.Reserve(typicalReadings * cells)
+	return l
+}
+
+// Add adds a query.
+func (l *Live) Add(q *query.State) {
+	l.members[q] = true
+	l.set.Add(q.Compiled)
+}
+
+// Remove removes a query, and reports whether it was there.
+func (l *Live) Remove(q *query.State) bool {
+	if !l.members[q] {
+		return false
+	}
+	delete(l.members, q)
+	l.set.Remove(q.Key)
+	return true
+}
+
+// Touching returns the queries that touch a cell.
+func (l *Live) Touching(cell grid.Cell) []*pane.Query { return l.set.Touching(cell) }
+
+// Build builds an increment's panes as quickly as it can.
+func (l *Live) Build(in *Increment) {
+	if len(in.Queries) > 0 {
+		l.scratch = in.buildTogether(l.set.Panes, l.scratch)
+	}
+}
+
+// BuildEarly builds panes that no answer waits for yet, for those of the queries that were added.
+// The increment that it returns belongs to no pending second.
+func (l *Live) BuildEarly(shares []frame.Share, queries []*query.State) *Increment {
+	queries = slices.DeleteFunc(slices.Clone(queries), func(q *query.State) bool { return !l.members[q] })
+	in := &Increment{Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: queries, Results: make([]Result, len(queries))}
+	l.scratch = in.buildTogether(l.set.PanesInBackground, l.scratch)
+	return in
+}

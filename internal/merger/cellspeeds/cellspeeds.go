@@ -1,0 +1,153 @@
+// Package cellspeeds computes each cell's count and median speed, which colour the map.
+//
+// They are computed from cached frames, in the background, only on request and at most
+// once a second. They are only for display, and carry none of an answer's guarantees.
+package cellspeeds
+
+import (
+	"maps"
+	"slices"
+	"sort"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+const (
+	windowSeconds = 3
+	maxWaiting    = 1024
+)
+
+// A Server replies to the gateways' requests for cell speeds.
+type Server struct {
+	env     node.Env
+	fetcher *fetch.Fetcher
+	cache   *framecache.Store
+
+	last    wire.CellSpeedsReply
+	waiting []request // for the reply that is being computed
+}
+
+type request struct {
+	gateway string
+	id      uint64
+}
+
+// NewServer returns a server that reads the given cache.
+func NewServer(env node.Env, fetcher *fetch.Fetcher, cache *framecache.Store) *Server {
+	return &Server{env: env, fetcher: fetcher, cache: cache}
+}
+
+// Request sends a gateway the speeds in some territories during the few seconds before end.
+func (s *Server) Request(now node.Now, gateway string, id uint64, territories []*coverage.Territory, end reading.Second) {
+	if len(s.waiting) == maxWaiting {
+		return
+	}
+	s.waiting = append(s.waiting, request{gateway, id})
+	switch {
+	case len(s.waiting) > 1:
+	case s.last.End == end:
+		s.reply()
+	default:
+		s.start(now, territories, end)
+	}
+}
+
+func (s *Server) reply() {
+	for _, r := range s.waiting {
+		s.last.ID = r.id
+		s.env.Send(r.gateway, &s.last)
+	}
+	s.waiting = nil
+}
+
+func (s *Server) start(now node.Now, territories []*coverage.Territory, end reading.Second) {
+	reply := wire.CellSpeedsReply{End: end, Seconds: windowSeconds}
+	for _, t := range territories {
+		for _, home := range t.Homes() {
+			if s.fetcher.Silent(now, home) {
+				reply.Silent = append(reply.Silent, home)
+			}
+		}
+	}
+	var frames [windowSeconds][]*framecache.Frame
+	for i := range frames {
+		second := end - 1 - reading.Second(i)
+		for _, group := range s.cache.Groups(second) {
+			frames[i] = append(frames[i], s.cache.Frames(second, group)...)
+		}
+	}
+	s.env.Background(func() { compute(&reply, territories, frames[:]) }, func(node.Now) {
+		s.last = reply
+		s.reply()
+	})
+}
+
+// A sample is one cell's readings over the window.
+type sample struct {
+	count   uint64
+	speeds  [][]reading.Speed // each in order
+	thinned sketch.Pane       // the largest thinned share
+}
+
+func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, seconds [][]*framecache.Frame) {
+	samples := map[grid.Cell]sample{}
+	for _, t := range territories {
+		for _, frames := range seconds {
+			covered := t.Open(t.Everything())
+			for _, f := range frames {
+				collect(samples, covered, f)
+			}
+		}
+	}
+	reply.Cells = slices.Sorted(maps.Keys(samples))
+	for _, cell := range reply.Cells {
+		s := samples[cell]
+		reply.Counts = append(reply.Counts, uint32(s.count))
+		reply.Medians = append(reply.Medians, s.median())
+	}
+}
+
+func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, f *framecache.Frame) {
+	for _, share := range f.Shares {
+		if covered.Take(share.Cell, share.Slots) == coverage.Taken && len(share.Speeds) > 0 {
+			s := samples[share.Cell]
+			s.count += uint64(len(share.Speeds))
+			s.speeds = append(s.speeds, share.Speeds)
+			samples[share.Cell] = s
+		}
+	}
+	for _, t := range f.Thinned {
+		if covered.Take(t.Cell, t.Slots) == coverage.Taken && t.Whole.Count() > 0 {
+			s := samples[t.Cell]
+			s.count += t.Whole.Count()
+			if t.Whole.Count() > s.thinned.Count() {
+				s.thinned = t.Whole
+			}
+			samples[t.Cell] = s
+		}
+	}
+}
+
+// median is exact unless the cell was thinned. Then it is the median of one share, which is a fair sample of the vehicles.
+func (s *sample) median() reading.Speed {
+	if s.thinned.Count() > 0 {
+		var w sketch.Window
+		w.Add(s.thinned)
+		return w.Quantile(0.5).Speed
+	}
+	return reading.Speed(sort.Search(int(reading.MaxSpeed), func(v int) bool {
+		atMost := 0
+		for _, speeds := range s.speeds {
+			n, _ := slices.BinarySearch(speeds, reading.Speed(v+1))
+			atMost += n
+		}
+		return 2*uint64(atMost) >= s.count
+	}))
+}

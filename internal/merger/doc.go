@@ -1,0 +1,18 @@
+// Package merger answers the standing queries of a territory from the stations' frames.
+//
+// The arithmetic is in packages pane and sketch. This package decides what is counted, and when. A
+// Merger runs one engine for each territory that it serves, and data passes through these parts:
+//
+//   - fetch subscribes to the stations' frames and fetches missing ones. framecache keeps the recent ones.
+//   - pending collects each second's shares, using coverage to take each slot exactly once.
+//     Every new second is opened for all queries.
+//   - backfill opens the past seconds that queries need after they are created, or after a restart or a pause.
+//   - build turns what has been collected into panes. speculative does most of that work ahead of the seal.
+//   - query keeps each query's panes and sliding window.
+//   - exchange sends panes to the territory that owns a query, which layout chooses.
+//   - The answerer answers a window when it is complete, or as incomplete when its patience
+//     ends. The time comes from the stations' seals, not from the local wall clock.
+//   - outbox sends the answers to the gateways.
+//
+// A merger has no disk. It can fetch everything again, and the other merger of its pair answers meanwhile.
+package merger

@@ -1,0 +1,44 @@
+package exchange
+
+import (
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	batchBytes    = 1 << 20
+	rangeOverhead = 32 // roughly the bytes of an encoded range, without its panes
+)
+
+// A batch is panes on their way to one territory.
+type batch struct {
+	ranges []wire.PaneRange
+	bytes  int // of panes
+}
+
+// add adds a run of a query's local seconds, or as much of it as fits, and reports whether all of it did.
+func (b *batch) add(q *query.State, r timeline.Run) bool {
+	for u := range q.Local().Unobserved.Runs(r.From, r.To) {
+		r.From, r.To = u.From, u.To
+		if !b.addUniform(q, r, u.Missing.Weight) {
+			return false
+		}
+	}
+	return true
+}
+
+// addUniform is add for seconds that all have the same unobserved weight.
+func (b *batch) addUniform(q *query.State, r timeline.Run, unobserved float64) bool {
+	out := wire.PaneRange{Seconds: wire.QueryRange{Query: q.Key, First: r.From}, MissingArea: r.Missing.Weight, Missing: r.Missing.Stations, Unobserved: unobserved}
+	end := r.To
+	if r.Complete() {
+		for end = r.From; end < r.To && (end == r.From || b.bytes+len(out.Panes) < batchBytes); end++ {
+			out.Panes = q.Pane(q.Local(), end).Append(out.Panes)
+		}
+	}
+	out.Seconds.Count = int(end - r.From)
+	b.ranges = append(b.ranges, out)
+	b.bytes += len(out.Panes)
+	return end == r.To
+}

@@ -1,0 +1,39 @@
+// Package parallel runs the iterations of a loop on several goroutines.
+package parallel
+
+import (
+	"sync"
+	"sync/atomic"
+)
+
+// For calls do for each number below n, on up to the given number of goroutines, and returns when all
+// calls have returned. Calls must not write to shared state, so that their order cannot affect the result.
+func For(workers, n int, do func(i int)) {
+	var next atomic.Int64
+	work := func() {
+		for i := next.Add(1) - 1; i < int64(n); i = next.Add(1) - 1 {
+			do(int(i))
+		}
+	}
+	var others sync.WaitGroup
+	for range min(workers, n) - 1 {
+		others.Go(work)
+	}
+	work()
+	others.Wait()
+}
+
+// chunkSize is how many iterations of ForChunked a goroutine takes at a time.
+const chunkSize = 64
+
+// Chunks returns the number of chunks into which ForChunked divides n iterations.
+func Chunks(n int) int { return (n + chunkSize - 1) / chunkSize }
+
+// ForChunked is For for iterations that are too short to hand out one by one. Each chunk runs on one goroutine.
+func ForChunked(workers, n int, do func(chunk, i int)) {
+	For(workers, Chunks(n), func(chunk int) {
+		for i := chunk * chunkSize; i < min((chunk+1)*chunkSize, n); i++ {
+			do(chunk, i)
+		}
+	})
+}

@@ -1,0 +1,72 @@
+// Package pending collects the data of each second for the queries that still need it.
+//
+// A pending second takes each slot of each cell once, and each second of each query belongs to at most
+// one pending second at a time. Exactly-once counting in a merger rests on those two rules alone,
+// so frames may come from anywhere, in any order, any number of times.
+//
+// A pending second that has new data is dirty. It is due to be built at once if nothing is missing, and otherwise after a
+// short wait. So a query waits only for the stations that it needs, and late data costs only in proportion to its size.
+package pending
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A Second is one second of which some queries are still missing data. It is a fetch.Request.
+type Second struct {
+	Priority fetch.Priority
+	Queries  []*query.State // in order of key; each leaves when its data is complete
+	Coverage *coverage.Coverage
+	Data     Data // taken since the last build
+
+	// Building is set while a build is queued or running in the background.
+	// No other may start meanwhile, since builds must be counted in order.
+	Building bool
+
+	second   reading.Second
+	pushdown *pane.Query // the only query, if the stations may compute its panes
+	fetching bool        // the fetcher has been asked for what is missing
+
+	dirty      bool
+	dirtySince time.Duration
+	due        time.Duration // when to build, if it is dirty
+}
+
+// Data is the shares that a pending second has taken, in each of the forms in which they arrive.
+type Data struct {
+	Shares    [][]frame.Share
+	Thinned   []pane.Thinned
+	Extracted []sketch.Pane // computed by the stations for the only query
+	Bytes     int
+}
+
+// Second implements fetch.Request.
+func (p *Second) Second() reading.Second { return p.second }
+
+// MissingFrom implements fetch.Request.
+func (p *Second) MissingFrom(group city.StationID) []grid.Cell {
+	if len(p.Queries) == 0 {
+		return nil
+	}
+	return p.Coverage.MissingFrom(group)
+}
+
+// Waited returns how long the second has been dirty.
+func (p *Second) Waited(now node.Now) time.Duration { return now.Mono - p.dirtySince }
+
+// Postpone leaves only the given queries, and puts off their build for as long as a live second may wait.
+func (p *Second) Postpone(queries []*query.State) {
+	p.Queries = queries
+	p.due = p.dirtySince + MaxLiveWait
+}

@@ -1,0 +1,216 @@
+package pending
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// LiveSeconds is how many of the newest seconds are live, which means that answers are probably waiting for them.
+	LiveSeconds = 3
+	// FetchAfter is how long after the first frames of a second the missing ones are fetched.
+	FetchAfter = 250 * time.Millisecond
+	// MaxLiveWait is the longest that a live second's data waits for more before it is built.
+	MaxLiveWait = 120 * time.Millisecond
+	// MaxUnbuilt is how many bytes may wait to be built before backfill pauses.
+	MaxUnbuilt = 192 << 20
+)
+
+// A debounce delays the build of an incomplete second until nothing has arrived for quiet, but no longer than limit.
+type debounce struct{ quiet, limit time.Duration }
+
+var (
+	liveWait        = debounce{30 * time.Millisecond, MaxLiveWait}
+	precomputedWait = debounce{10 * time.Millisecond, MaxLiveWait}
+	silentWait      = debounce{3 * time.Millisecond, MaxLiveWait} // only silent groups are missing
+	lateWait        = debounce{200 * time.Millisecond, time.Second}
+	backfillWait    = debounce{time.Second, 5 * time.Second}
+)
+
+// Config is what a Table depends on.
+type Config struct {
+	Territory   *coverage.Territory
+	Fetcher     *fetch.Fetcher
+	Cache       *framecache.Store
+	Precomputed func(reading.Second) bool                               // whether a second is cheap to build, and so should wait less
+	Overlap     func(now node.Now, f *framecache.Frame, cell grid.Cell) // reports a share of which only some slots were missing
+}
+
+// A Table is the pending seconds of one territory.
+type Table struct {
+	config Config
+
+	bySecond  map[reading.Second][]*Second
+	open      []*Second // in the order of opening
+	dirty     []*Second
+	unfetched []*Second // live ones, whose frames should arrive by subscription
+
+	newest      reading.Second
+	newestBuilt reading.Second
+	unbuilt     int
+}
+
+// NewTable returns an empty table.
+func NewTable(c Config) *Table { return &Table{config: c, bySecond: map[reading.Second][]*Second{}} }
+
+// Newest is the newest second that OpenLive has opened, or 0.
+func (t *Table) Newest() reading.Second { return t.newest }
+
+// NewestBuilt is the newest second of which anything has been built, or that no query needed.
+func (t *Table) NewestBuilt() reading.Second { return t.newestBuilt }
+
+// Unbuilt is the number of bytes that are taken and not yet built.
+func (t *Table) Unbuilt() int { return t.unbuilt }
+
+// Len is the number of pending seconds.
+func (t *Table) Len() int { return len(t.open) }
+
+// IsLive reports whether answers are probably waiting for a pending second.
+func (t *Table) IsLive(p *Second) bool {
+	return p.Priority == fetch.Live && p.second > t.newest-LiveSeconds
+}
+
+// OpenLive opens a second that is newer than any before, for those of the queries that need it.
+func (t *Table) OpenLive(now node.Now, s reading.Second, queries []*query.State) {
+	t.newest = s
+	if p := t.add(now, s, fetch.Live, queries, t.config.Territory.Everything()); p != nil {
+		t.unfetched = append(t.unfetched, p)
+	} else {
+		t.newestBuilt = max(t.newestBuilt, s)
+	}
+}
+
+// OpenPast opens and fetches a past second for those of the queries that need it, or returns nil if none does. They must
+// be in no other pending second for it. With pushdown there must be one query, and the stations may compute its panes.
+func (t *Table) OpenPast(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, f coverage.Footprint, pushdown bool) *Second {
+	p := t.add(now, s, priority, queries, f)
+	if p == nil {
+		return nil
+	}
+	if pushdown {
+		p.pushdown = p.Queries[0].Compiled
+	}
+	t.fetch(now, p)
+	t.markDirty(now, p)
+	return p
+}
+
+func (t *Table) add(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, f coverage.Footprint) *Second {
+	p := &Second{second: s, Priority: priority, Queries: make([]*query.State, 0, len(queries))}
+	for _, q := range queries {
+		if q.Needs(s) {
+			p.Queries = append(p.Queries, q)
+		}
+	}
+	if len(p.Queries) == 0 {
+		return nil
+	}
+	p.Coverage = t.config.Territory.Open(f)
+	t.bySecond[s] = append(t.bySecond[s], p)
+	t.open = append(t.open, p)
+	t.offerCached(now, p, p.Coverage.Sources())
+	return p
+}
+
+func (t *Table) fetch(now node.Now, p *Second) {
+	p.fetching = true
+	for _, group := range p.Coverage.Sources() {
+		t.config.Fetcher.Ask(now, group, p.Priority, p)
+	}
+}
+
+// FetchOverdue fetches the frames, up to the given second, that should have arrived by subscription and have not.
+func (t *Table) FetchOverdue(now node.Now, overdue reading.Second) {
+	for ; len(t.unfetched) > 0 && t.unfetched[0].second <= overdue; t.unfetched = t.unfetched[1:] {
+		t.fetch(now, t.unfetched[0])
+		t.unfetched[0] = nil
+	}
+}
+
+// markDirty sets the time of a pending second's next build.
+func (t *Table) markDirty(now node.Now, p *Second) {
+	if !p.dirty {
+		p.dirty = true
+		p.dirtySince = now.Mono
+		t.dirty = append(t.dirty, p)
+	}
+	var wait debounce
+	switch {
+	case p.Coverage.Complete():
+	case !p.Coverage.Awaits(func(group city.StationID) bool { return !t.config.Fetcher.Silent(now, group) }):
+		wait = silentWait
+	case t.IsLive(p) && t.config.Precomputed(p.second):
+		wait = precomputedWait
+	case t.IsLive(p):
+		wait = liveWait
+	case p.Priority == fetch.Live:
+		wait = lateWait
+	default:
+		wait = backfillWait
+	}
+	p.due = min(now.Mono+wait.quiet, p.dirtySince+wait.limit)
+}
+
+// BuildDue calls build for each dirty second that is due, and returns when the next one will be.
+// A second stays dirty if build returns false, which it does after Postpone.
+func (t *Table) BuildDue(now node.Now, build func(node.Now, *Second) bool) time.Duration {
+	wake := time.Duration(math.MaxInt64)
+	t.dirty = slices.DeleteFunc(t.dirty, func(p *Second) bool {
+		if p.Building {
+			return false
+		}
+		if p.due <= now.Mono && build(now, p) {
+			p.dirty = false
+			return true
+		}
+		wake = min(wake, p.due)
+		return false
+	})
+	return wake
+}
+
+// Built records that some bytes of a pending second have been counted, and which queries are still missing data.
+func (t *Table) Built(p *Second, bytes int, remaining []*query.State) {
+	p.Queries = remaining
+	t.unbuilt -= bytes
+	t.newestBuilt = max(t.newestBuilt, p.second)
+}
+
+// Sweep closes the pending seconds that no query needs any more, and those before the oldest that the stations retain.
+// To save time, it looks at a second's queries only until it finds one that needs it.
+func (t *Table) Sweep(oldestRetained reading.Second) {
+	t.open = slices.DeleteFunc(t.open, func(p *Second) bool {
+		if p.dirty || p.Building {
+			return false
+		}
+		for n := len(p.Queries); n > 0 && (p.second < oldestRetained || !p.Queries[n-1].Needs(p.second)); n-- {
+			p.Queries = p.Queries[:n-1]
+		}
+		if len(p.Queries) > 0 {
+			return false
+		}
+		p.Queries = nil
+		t.bySecond[p.second] = slices.DeleteFunc(t.bySecond[p.second], func(other *Second) bool { return other == p })
+		if len(t.bySecond[p.second]) == 0 {
+			delete(t.bySecond, p.second)
+		}
+		return true
+	})
+}
+
+// Stop makes every pending second need nothing, so that the fetcher stops asking for them.
+func (t *Table) Stop() {
+	for _, p := range t.open {
+		p.Queries = nil
+	}
+}

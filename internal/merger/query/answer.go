@@ -1,0 +1,83 @@
+package query
+
+import (
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/answer"
+)
+
+// Answer sets a to the answer for the next window, complete or not, and moves on to the window after. It reuses a's slices.
+func (q *State) Answer(a *answer.Answer) {
+	*a = answer.Answer{Query: q.Key, End: q.end, Values: a.Values[:0], Missing: a.Missing[:0]}
+	if q.Complete() {
+		q.answerComplete(a)
+	} else {
+		q.answerIncomplete(a)
+	}
+	if q.Once {
+		q.finish()
+	} else {
+		q.SkipTo(q.end + 1)
+	}
+}
+
+func (q *State) answerComplete(a *answer.Answer) {
+	for ; q.summed < q.end; q.summed++ {
+		for i := range q.Parts {
+			q.sum.Add(q.Pane(&q.Parts[i], q.summed))
+		}
+	}
+	a.Observed = q.observed()
+	switch n := q.sum.Count(); {
+	case n == 0:
+		a.Status = answer.Empty
+	case n < q.MinCount:
+		a.Status = answer.Withheld
+	default:
+		a.Status = answer.OK
+		a.Count = n
+		a.Error = q.sum.Error()
+		for _, quantile := range q.Quantiles {
+			a.Values = append(a.Values, answer.Value(q.sum.Quantile(quantile)))
+		}
+	}
+}
+
+// observed returns the fraction of the next window's cell-seconds in which readings could be saved.
+func (q *State) observed() float64 {
+	var unobserved, total float64
+	for i := range q.Parts {
+		p := &q.Parts[i]
+		total += p.all.Weight * float64(q.Window)
+		for r := range p.Unobserved.Runs(q.Start(), q.end) {
+			unobserved += r.Missing.Weight * float64(r.To-r.From)
+		}
+	}
+	if unobserved == 0 {
+		return 1
+	}
+	return max(0, 1-unobserved/total)
+}
+
+// answerIncomplete says what fraction of the next window is covered, and from which stations the rest is missing.
+func (q *State) answerIncomplete(a *answer.Answer) {
+	var covered, total float64
+	for i := range q.Parts {
+		p := &q.Parts[i]
+		total += p.all.Weight * float64(q.Window)
+		for r := range p.Coverage.Runs(q.Start(), q.end) {
+			if r.Unknown {
+				r.Missing = p.all
+			}
+			covered += (p.all.Weight - r.Missing.Weight) * float64(r.To-r.From)
+			a.Missing = append(a.Missing, r.Missing.Stations...)
+		}
+	}
+	slices.Sort(a.Missing)
+	a.Missing = slices.Compact(a.Missing)
+	a.Status = answer.Incomplete
+	if covered > 0 {
+		a.Covered = min(covered/total, math.Nextafter(1, 0))
+	}
+}

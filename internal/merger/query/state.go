@@ -1,0 +1,243 @@
+// Package query holds the queries of one territory: their panes, their sliding windows and their answers.
+//
+// It does not know where panes come from, or what time it is. Different States share nothing
+// that changes, so they may be updated and answered in parallel.
+package query
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/merger/coverage"
+	"github.com/gridline/gridline/internal/merger/layout"
+	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A State is one query's state in one territory. The territory that owns the query sums the panes of all
+// territories, and answers. Any other keeps only its own panes, in case the owner asks for them again.
+type State struct {
+	view.Query
+	Compiled  *pane.Query
+	Footprint coverage.Footprint // in this territory
+	Owner     int                // the territory that answers
+	Owned     bool               // the owner is this territory
+	Admitted  int64              // when it entered the Table, in milliseconds of cluster time
+	Parts     []Part             // this territory's first; nil once the query is done
+
+	end     reading.Second // of the oldest window that is not answered yet
+	done    bool           // no window is left
+	initial bool           // it is older than the Table, and has not had all its history yet
+
+	// sum is the sum of all panes from Start up to summed. Later panes are added
+	// only when their window is answered, since an earlier window may still be waiting for data.
+	sum    sketch.Window
+	summed reading.Second
+}
+
+// A Part is what one territory contributes to a query.
+type Part struct {
+	Territory  int
+	Coverage   timeline.Timeline // what is missing from each second
+	Unobserved timeline.Timeline // how much of the area was unobserved, for the complete seconds in which any was
+
+	all   timeline.Missing // what is missing from a second of which nothing has arrived
+	panes []sketch.Pane    // by second, from the query's Start
+}
+
+func (p *Part) markUnobserved(from, to reading.Second, weight float64) {
+	if weight > 0 {
+		p.Unobserved.Set(from, to, timeline.Missing{Weight: weight})
+	}
+}
+
+// motorwaySpeed is the highest speed that most windows ever hold. Room for it is reserved,
+// or thousands of windows would grow at the same moment when traffic begins.
+const motorwaySpeed = 5000
+
+// compile returns nil if the territory neither owns the query nor is touched by it.
+func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Query) *State {
+	q := &State{Query: row, Compiled: pane.Compile(&l.City.Grid, &row, tiles)}
+	touched, owner := l.Assign(&row, q.Compiled.Cover)
+	q.Owner = owner
+	q.Owned = owner == territory
+	if !q.Owned && !slices.Contains(touched, territory) {
+		return nil
+	}
+	q.Footprint = l.Territories[territory].Footprint(q.Compiled.Cover)
+	q.Parts = []Part{{Territory: territory, all: l.Territories[territory].AllMissing(q.Footprint)}}
+	if !q.Owned {
+		return q
+	}
+	for _, other := range touched {
+		if t := l.Territories[other]; other != territory {
+			q.Parts = append(q.Parts, Part{Territory: other, all: t.AllMissing(t.Footprint(q.Compiled.Cover))})
+		}
+	}
+	q.sum.Reserve(motorwaySpeed)
+	return q
+}
+
+// begin chooses the first window to answer. Seconds before the cluster's first are complete and unobserved.
+func (q *State) begin(clusterFirst, newest reading.Second) {
+	q.end = q.FirstEnd
+	q.summed = q.Start()
+	q.SkipOld(newest)
+	completeUpTo := clusterFirst
+	if q.Footprint.Empty() { // an area outside the city never waits for data
+		completeUpTo = LastSecond
+	}
+	for i := range q.Parts {
+		p := &q.Parts[i]
+		p.markUnobserved(q.Start(), clusterFirst, p.all.Weight)
+		p.Coverage.Set(q.Start(), completeUpTo, timeline.Missing{})
+	}
+}
+
+// LastSecond is later than any real second, and small enough to convert to milliseconds.
+const LastSecond = reading.Second(1) << 40
+
+// Start is the first second of the next window, and so the oldest that is still needed.
+func (q *State) Start() reading.Second { return q.end - reading.Second(q.Window) }
+
+// End is the end of the next window: the oldest that is not answered yet.
+func (q *State) End() reading.Second { return q.end }
+
+// Done reports whether the query was dropped, or was a one-off and is answered.
+func (q *State) Done() bool { return q.done }
+
+// Local returns this territory's part. The query must not be done.
+func (q *State) Local() *Part { return &q.Parts[0] }
+
+// Needs reports whether a second is in a window that is not answered yet.
+func (q *State) Needs(s reading.Second) bool {
+	if s < q.Start() || !q.NeedsFrom(s) {
+		return false
+	}
+	return q.Once || q.Refresh <= q.Window || int(s-q.Start())%q.Refresh < q.Window
+}
+
+// NeedsFrom reports whether any second from s on is needed.
+func (q *State) NeedsFrom(s reading.Second) bool { return !q.done && (!q.Once || s < q.end) }
+
+// NeededUpTo returns the end, at most the given one, of the consecutive needed seconds that begin at Start.
+func (q *State) NeededUpTo(end reading.Second) reading.Second {
+	if q.Once || q.Refresh > q.Window {
+		return min(end, q.end)
+	}
+	return end
+}
+
+// Pane returns what has been counted of a needed second.
+func (q *State) Pane(p *Part, s reading.Second) sketch.Pane {
+	if i := int(s - q.Start()); i < len(p.panes) {
+		return p.panes[i]
+	}
+	return sketch.Pane{}
+}
+
+// Add counts more readings of a needed second. They are merged into the second's
+// one pane, which is exactly what is subtracted when the second leaves the window.
+func (q *State) Add(p *Part, s reading.Second, more sketch.Pane) {
+	if more.Count() == 0 {
+		return
+	}
+	if old := q.Pane(p, s); old.Count() > 0 {
+		more = sketch.Merge(q.Epsilon, old, more)
+	}
+	q.replace(p, s, more)
+}
+
+// MarkComplete records that all of a second has been added, and how much of the area was unobserved in it.
+func (p *Part) MarkComplete(s reading.Second, unobserved float64) {
+	p.Coverage.Set(s, s+1, timeline.Missing{})
+	p.markUnobserved(s, s+1, unobserved)
+}
+
+// Discard forgets what has been counted of a needed second, so that it can be counted again from the start.
+func (q *State) Discard(p *Part, s reading.Second) {
+	q.replace(p, s, sketch.Pane{})
+	p.Coverage.Clear(s, s+1)
+}
+
+func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
+	if s < q.summed {
+		q.sum.Subtract(q.Pane(p, s))
+		q.sum.Add(with)
+	}
+	i := int(s - q.Start())
+	if i >= len(p.panes) {
+		p.panes = append(p.panes, make([]sketch.Pane, i+1-len(p.panes))...)
+	}
+	p.panes[i] = with
+}
+
+// Complete reports whether nothing is missing from the next window.
+func (q *State) Complete() bool { return q.CompleteBefore(q.end) }
+
+// CompleteBefore reports whether nothing is missing from Start up to a later second.
+func (q *State) CompleteBefore(end reading.Second) bool {
+	for i := range q.Parts {
+		if !q.Parts[i].Coverage.Complete(q.Start(), end) {
+			return false
+		}
+	}
+	return true
+}
+
+// hasUnknown reports whether a range has a needed second of which nothing is known, not even what is missing.
+func (q *State) hasUnknown(from, to reading.Second) bool {
+	for i := range q.Parts {
+		for r := range q.Parts[i].Coverage.Runs(max(from, q.Start()), q.NeededUpTo(to)) {
+			if r.Unknown {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// lookback is for how many seconds after its patience has ended a window is still answered. It is long
+// enough for a restart of the whole cluster. Older windows are left to the gateways' gap notices.
+const lookback = 60
+
+// SkipOld skips the windows that are too old to answer, given the newest sealed second.
+//
+// A merger that starts, or resumes after a pause, cannot know which of the windows that it missed were answered
+// by its replica or by its earlier run. A gateway waits for each window until the query's patience ends, and delivers
+// nothing later meanwhile. So the merger answers every window that a gateway may still be waiting for.
+func (q *State) SkipOld(newest reading.Second) {
+	q.SkipTo(newest - reading.Second(q.Patience/1000) - lookback)
+}
+
+// SkipTo moves on to the first window that ends at or after a second, and frees the panes before it.
+func (q *State) SkipTo(end reading.Second) {
+	if q.Once || q.done || end <= q.end {
+		return
+	}
+	refresh := reading.Second(q.Refresh)
+	step := (end - q.end + refresh - 1) / refresh * refresh
+	start := q.Start() + step
+	for i := range q.Parts {
+		p := &q.Parts[i]
+		gone := p.panes[:min(int(step), len(p.panes))]
+		for _, old := range gone[:min(len(gone), int(q.summed-q.Start()))] {
+			q.sum.Subtract(old)
+		}
+		clear(gone)
+		p.panes = p.panes[len(gone):]
+		p.Coverage.Forget(start)
+		p.Unobserved.Forget(start)
+	}
+	q.end += step
+	q.summed = max(q.summed, start)
+}
+
+// finish frees the query's memory at once, since pending seconds may point to it for a while yet.
+func (q *State) finish() {
+	q.done = true
+	q.Parts = nil
+	q.sum = sketch.Window{}
+}
