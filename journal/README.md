@@ -2,6 +2,7 @@
 
 Why Gridline is as it is. An entry gives a problem, the options with their figures, the choice, and our wrong guesses.
 They are listed in the order of the [tour](../docs/architecture.md). Designs that lost are in [experiments/](../experiments).
+Older entries use words that have since been replaced: [Plain words and clear parts](plain-words.md) has the table.
 
 ## Where we started
 
