@@ -49,7 +49,7 @@ var bugsUnderFaults = []struct {
 	},
 	{
 		mutants.Bug{Name: "no-repeat-check", Edits: []mutants.Edit{
-			{Package: "internal/station/ledger", After: "r := page.parcel.At(i)", Code: "if *set.find(r) != 0 { set.records = append(set.records, r) }"}}},
+			{Package: "internal/station/ledger", After: "r := b.batch.At(i)", Code: "if *set.find(r) != 0 { set.records = append(set.records, r) }"}}},
 		"--faults 1 --only kill-station", []audit.Kind{audit.WrongCount},
 	},
 	{

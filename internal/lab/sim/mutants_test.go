@@ -21,7 +21,7 @@ var mutantBugs = []mutants.Bug{
 	bug("a-superseded-process-is-heard", "station/replica", "func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {",
 		"if in.Run < p.run { h.raiseRun(now, p, in.Run) }"),
 	bug("one-clock-can-seal", "station/replica", "func (g *Group) QuorumTime(now node.Now) (int64, bool) {", "return now.Wall, true"),
-	bug("a-loan-includes-saved-readings", "ledger", "from := max(l.handOverFrom(), l.begun, to.Party.First)", "from = max(l.sealed+1, l.begun, to.Party.First)"),
+	bug("a-loan-includes-saved-readings", "station/ledger", "from := max(l.firstTransferable(), l.begun, to.ID.First)", "from = max(l.sealed+1, l.begun, to.ID.First)"),
 	bug("a-successor-ignores-a-notice", "station", "func (l *leader) honourPin() {", "return"),
 	bug("a-notice-binds-without-a-pin", "station/replica", "func (g *Group) MayBePinned(index uint64) bool {", "return true"),
 	bug("an-outage-passes-for-empty-roads", "station", "func (l *leader) noteOutage(now node.Now, quorumTime int64) {", "return"),

@@ -15,91 +15,91 @@ import (
 
 // An entry's first byte is its kind. A kind is never reused.
 const (
-	kindParcels byte = 1 + iota // then parcels, end to end
-	kindSeal                    // then a second
-	kindGive                    // this and the next three: then CBOR
-	kindOffer
-	kindReceipt
+	kindBatches     byte = 1 + iota // then batches, end to end
+	kindSeal                        // then a second
+	kindTransferOut                 // this and the next three: then CBOR
+	kindTransferOffer
+	kindTransferAck
 	kindBegin
-	kindNotice     // then a second
+	kindSealIntent // then a second
 	kindUnobserved // then CBOR
 )
 
-// BatchesEntry starts an entry in buf, to which any number of checked parcels can be appended.
-func BatchesEntry(buf []byte) []byte { return append(buf[:0], kindParcels) }
+// BatchesEntry starts an entry in buf, to which any number of checked batches can be appended.
+func BatchesEntry(buf []byte) []byte { return append(buf[:0], kindBatches) }
 
 // SealEntry returns the entry that seals every second up to and including through.
 func SealEntry(through reading.Second) []byte {
 	return le.AppendUint64([]byte{kindSeal}, uint64(through))
 }
 
-// SealIntentEntry returns the entry that gives notice of a second's seal.
+// SealIntentEntry returns the entry that announces a second's seal.
 func SealIntentEntry(second reading.Second) []byte {
-	return le.AppendUint64([]byte{kindNotice}, uint64(second))
+	return le.AppendUint64([]byte{kindSealIntent}, uint64(second))
 }
 
-// Entry returns the entry that makes the gift.
-func (g TransferOut) Entry() []byte { return encode(kindGive, g) }
+// Entry returns the entry that releases the slots.
+func (g TransferOut) Entry() []byte { return encode(kindTransferOut, g) }
 
 // OfferEntry returns the entry that adopts the offer.
-func OfferEntry(o ownership.TransferOffer) []byte { return encode(kindOffer, o) }
+func OfferEntry(o ownership.TransferOffer) []byte { return encode(kindTransferOffer, o) }
 
-// AckEntry returns the entry that stops the repeating of what the receipt confirms.
-func AckEntry(r ownership.TransferAck) []byte { return encode(kindReceipt, r) }
+// AckEntry returns the entry that records an ack, so that what it confirms is not offered again.
+func AckEntry(ack ownership.TransferAck) []byte { return encode(kindTransferAck, ack) }
 
 // Entry returns the entry that takes up the home cells.
 func (b Begin) Entry() []byte { return encode(kindBegin, b) }
 
 // Apply makes the change that a committed entry stands for, and keeps the entry's bytes. An entry
-// that has been overtaken by events does nothing. An error means that this program cannot read
+// that later events have made obsolete does nothing. An error means that this program cannot read
 // the entry, and that its ledger can no longer be trusted to agree with the other members'.
 func (l *Ledger) Apply(entry []byte, o Observer) error {
 	if len(entry) == 0 {
 		return errors.New("entry is empty")
 	}
 	kind, body := entry[0], entry[1:]
-	if kind != kindParcels && kind != kindSeal {
-		l.draft = nil
+	if kind != kindBatches && kind != kindSeal {
+		l.speculative = nil
 	}
 	switch kind {
-	case kindParcels:
-		return l.applyParcels(body, o)
+	case kindBatches:
+		return l.applyBatches(body, o)
 	case kindSeal:
-		return secondAnd(l.seal, body, o)
-	case kindNotice:
-		return secondAnd(l.notice, body, o)
-	case kindGive:
-		return decodeAnd(l.give, body, o)
-	case kindOffer:
-		return decodeAnd(l.adopt, body, o)
-	case kindReceipt:
-		return decodeAnd(l.confirm, body, o)
+		return applySecond(l.seal, body, o)
+	case kindSealIntent:
+		return applySecond(l.recordIntent, body, o)
+	case kindTransferOut:
+		return applyCBOR(l.release, body, o)
+	case kindTransferOffer:
+		return applyCBOR(l.adopt, body, o)
+	case kindTransferAck:
+		return applyCBOR(l.confirm, body, o)
 	case kindBegin:
-		return decodeAnd(l.begin, body, o)
+		return applyCBOR(l.begin, body, o)
 	case kindUnobserved:
-		return decodeAnd(l.markUnobserved, body, o)
+		return applyCBOR(l.markUnobserved, body, o)
 	default:
 		return fmt.Errorf("entry is of kind %d, which a newer version must have written", kind)
 	}
 }
 
-func (l *Ledger) applyParcels(body []byte, o Observer) error {
+func (l *Ledger) applyBatches(body []byte, o Observer) error {
 	for len(body) > 0 {
-		p, rest, err := packed.CutBatch(body)
+		b, rest, err := packed.CutBatch(body)
 		if err != nil {
 			return err
 		}
-		if p.Second() <= l.sealed {
-			o.Missed(p)
+		if b.Second() <= l.sealed {
+			o.Missed(b)
 		} else {
-			o.Accepted(p, l.accept(p))
+			o.Accepted(b, l.accept(b))
 		}
 		body = rest
 	}
 	return nil
 }
 
-// plausible reports whether a second is one with which sums cannot overflow.
+// plausible reports whether a second is in a range in which arithmetic cannot overflow.
 func plausible(s reading.Second) bool { return 0 <= s && s < 1<<40 }
 
 var le = binary.LittleEndian
@@ -114,7 +114,7 @@ func encode(kind byte, v any) []byte {
 	return append([]byte{kind}, body...)
 }
 
-func secondAnd(apply func(reading.Second, Observer), body []byte, o Observer) error {
+func applySecond(apply func(reading.Second, Observer), body []byte, o Observer) error {
 	if len(body) != 8 || !plausible(reading.Second(le.Uint64(body))) {
 		return errors.New("entry does not hold a second")
 	}
@@ -122,7 +122,7 @@ func secondAnd(apply func(reading.Second, Observer), body []byte, o Observer) er
 	return nil
 }
 
-func decodeAnd[T any](apply func(T, Observer), body []byte, o Observer) error {
+func applyCBOR[T any](apply func(T, Observer), body []byte, o Observer) error {
 	var v T
 	if err := decoding.Unmarshal(body, &v); err != nil {
 		return fmt.Errorf("decoding an entry as %T: %w", v, err)

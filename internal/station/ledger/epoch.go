@@ -7,16 +7,16 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// When a group is lost for good, its loans in both directions are lost with it. The operator vouches
-// for one thing only: that the lost epoch saved nothing from its successor's first second on.
+// When a group's log is lost for good, a new epoch replaces it, and its record of slot transfers in both directions
+// is gone. The operator guarantees one thing only: that the lost epoch saved nothing from the new one's first second on.
 //
-// So a home simply takes back, from that second, what it lent to the lost epoch. But what the lost
-// epoch had lent is still in use by its borrowers, who may hear of the change much later, and the
-// successor cannot know who they are. It owns nothing until every other group has met it, and said
-// from which second it is clear of the old loans.
+// So another group simply takes back, from that second, the slots that it had transferred to the lost epoch. But
+// slots that the lost epoch had transferred out are still in use by groups that may learn of the change much later,
+// and the new epoch cannot know which groups they are. So it owns nothing until every other group has
+// committed the change, and has said from which second it owns none of those slots.
 
 // Begin gives a new epoch its home cells. From must be no less than
-// the Clear of a receipt from each other group's current epoch.
+// the Clear of a TransferAck from each other group's current epoch.
 type Begin struct {
 	From reading.Second
 }
@@ -38,53 +38,53 @@ func (l *Ledger) begin(b Begin, o Observer) {
 	l.declareEmpty(gained, o)
 }
 
-// Peers returns the parties that the group has had dealings with, in order.
-// An empty Gift to a newer epoch of one of them settles the loans with the old one.
+// Peers returns the newest known epoch of each group with which slots or offers have been exchanged, in order.
+// An empty TransferOut to a newer epoch of one of them ends the transfers with the old one.
 func (l *Ledger) Peers() []ownership.GroupEpoch {
-	parties := make([]ownership.GroupEpoch, len(l.peers))
+	epochs := make([]ownership.GroupEpoch, len(l.peers))
 	for i, p := range l.peers {
-		parties[i] = p.Party
+		epochs[i] = p.ID
 	}
-	return parties
+	return epochs
 }
 
-// meet returns the state of the hand-overs with a party, or nil if it has been replaced.
-// It is the first step of every entry that could start a loan, so all loans are with the epoch last met.
-func (l *Ledger) meet(party ownership.GroupEpoch, o Observer) *peer {
-	if party.Group == l.Self.Group || !plausible(party.First) {
+// peerFor returns the state of the transfers with another group's epoch, or nil if that epoch has been replaced.
+// It is the first step of every entry that could start a transfer, so all transfers are with the newest known epoch.
+func (l *Ledger) peerFor(epoch ownership.GroupEpoch, o Observer) *peer {
+	if epoch.Group == l.Self.Group || !plausible(epoch.First) {
 		return nil
 	}
-	at, found := l.findPeer(party.Group)
+	at, found := l.findPeer(epoch.Group)
 	if !found {
-		l.peers = slices.Insert(l.peers, at, &peer{Party: party})
+		l.peers = slices.Insert(l.peers, at, &peer{ID: epoch})
 	}
 	p := l.peers[at]
-	if party.Epoch > p.Party.Epoch {
-		l.succeed(p, party, o)
+	if epoch.Epoch > p.ID.Epoch {
+		l.replaceEpoch(p, epoch, o)
 	}
-	if party.Epoch != p.Party.Epoch {
+	if epoch.Epoch != p.ID.Epoch {
 		return nil
 	}
 	return p
 }
 
-// succeed ends all loans to and from a peer's lost epoch, and starts afresh with its successor.
-func (l *Ledger) succeed(p *peer, successor ownership.GroupEpoch, o Observer) {
+// replaceEpoch ends all transfers to and from a peer's lost epoch, and starts afresh with its successor.
+func (l *Ledger) replaceEpoch(p *peer, successor ownership.GroupEpoch, o Observer) {
 	returned := p.Returned
 	var gained []ownership.Release
 	for _, h := range l.holdings.all {
 		switch {
-		case len(h.loans) == 0:
+		case len(h.transfers) == 0:
 			continue
 		case h.home:
 			gained = append(gained, h.takeBack(successor.Group, reading.AllSlots, successor.First)...)
 		case l.City.Home(h.cell) == successor.Group:
-			for _, loan := range h.end(l.Self.Group, reading.AllSlots, max(l.Untouched(), successor.First)) {
-				returned = max(returned, loan.Until)
+			for _, t := range h.end(l.Self.Group, reading.AllSlots, max(l.Untouched(), successor.First)) {
+				returned = max(returned, t.Until)
 			}
 		}
 		o.Moved(h.cell)
 	}
-	*p = peer{Party: successor, Returned: returned, Clear: returned}
+	*p = peer{ID: successor, Returned: returned, Clear: returned}
 	l.declareEmpty(gained, o)
 }

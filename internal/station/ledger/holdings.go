@@ -12,12 +12,12 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A holding is a cell that is the group's own, or in which it has borrowed.
+// A holding is a cell of which the group is the home, or in which it has adopted slots.
 type holding struct {
-	cell  grid.Cell
-	home  bool
-	loans []ownership.Transfer
-	share int // its position in the frame that is being made
+	cell      grid.Cell
+	home      bool
+	transfers []ownership.Transfer
+	share     int // its position in the frame that is being made
 }
 
 // owned returns the slots of a cell that are the group's in a second. The holding may be nil.
@@ -25,16 +25,16 @@ func (l *Ledger) owned(h *holding, second reading.Second) reading.Slots {
 	if h == nil {
 		return 0
 	}
-	var lent reading.Slots
-	for i := range h.loans {
-		if h.loans[i].Covers(second) {
-			lent |= h.loans[i].Slots
+	var transferred reading.Slots
+	for i := range h.transfers {
+		if h.transfers[i].Covers(second) {
+			transferred |= h.transfers[i].Slots
 		}
 	}
 	if h.home && second >= l.begun {
-		return ^lent
+		return ^transferred
 	}
-	return lent
+	return transferred
 }
 
 // Owned returns the slots of a cell that are the group's in a second.
@@ -42,15 +42,15 @@ func (l *Ledger) Owned(cell grid.Cell, second reading.Second) reading.Slots {
 	return l.owned(l.holdings.of(cell), second)
 }
 
-// Transfers returns the loans in a cell that the group has made or taken. The caller must not keep or change them.
+// Transfers returns the transfers of a cell in which the group takes part. The caller must not keep or change them.
 func (l *Ledger) Transfers(cell grid.Cell) []ownership.Transfer {
 	if h := l.holdings.of(cell); h != nil {
-		return h.loans
+		return h.transfers
 	}
 	return nil
 }
 
-// Cells yields in order the cells that the group is the home of (true) or has borrowed in (false).
+// Cells yields in order the cells that the group is the home of (true) or has adopted slots in (false).
 func (l *Ledger) Cells() iter.Seq2[grid.Cell, bool] {
 	return func(yield func(grid.Cell, bool) bool) {
 		for _, h := range l.holdings.all {
@@ -61,17 +61,17 @@ func (l *Ledger) Cells() iter.Seq2[grid.Cell, bool] {
 	}
 }
 
-// end sets an end, no earlier than their start, to the open loans of some slots to one group.
+// end sets an end, no earlier than their start, to the open transfers of some slots to one group.
 // It returns the parts that it ended.
 func (h *holding) end(to city.StationID, slots reading.Slots, until reading.Second) []ownership.Transfer {
 	var ended []ownership.Transfer
-	for i := range h.loans {
-		if loan := &h.loans[i]; loan.Open() && loan.To == to && loan.Slots&slots != 0 {
-			ended = append(ended, ownership.Transfer{Cell: h.cell, Slots: loan.Slots & slots, To: to, From: loan.From, Until: max(until, loan.From)})
-			loan.Slots &^= slots
+	for i := range h.transfers {
+		if t := &h.transfers[i]; t.Open() && t.To == to && t.Slots&slots != 0 {
+			ended = append(ended, ownership.Transfer{Cell: h.cell, Slots: t.Slots & slots, To: to, From: t.From, Until: max(until, t.From)})
+			t.Slots &^= slots
 		}
 	}
-	h.loans = append(slices.DeleteFunc(h.loans, func(loan ownership.Transfer) bool { return loan.Slots == 0 }), ended...)
+	h.transfers = append(slices.DeleteFunc(h.transfers, func(t ownership.Transfer) bool { return t.Slots == 0 }), ended...)
 	return ended
 }
 
@@ -84,8 +84,8 @@ type holdings struct {
 
 type places [packed.BlockCells]*holding
 
-// nowhere stands for every block in which the group holds nothing.
-var nowhere places
+// emptyBlock stands for every block in which the group holds nothing.
+var emptyBlock places
 
 func newHoldings(g *grid.Grid, homeCells []grid.Cell) holdings {
 	hs := holdings{grid: g, blocks: map[packed.Block]*places{}}
@@ -95,7 +95,7 @@ func newHoldings(g *grid.Grid, homeCells []grid.Cell) holdings {
 	return hs
 }
 
-func (hs *holdings) in(b packed.Block) *places { return cmp.Or(hs.blocks[b], &nowhere) }
+func (hs *holdings) in(b packed.Block) *places { return cmp.Or(hs.blocks[b], &emptyBlock) }
 
 func (hs *holdings) of(cell grid.Cell) *holding {
 	block, place := packed.PlaceOf(hs.grid, cell)
@@ -117,15 +117,15 @@ func (hs *holdings) add(cell grid.Cell) *holding {
 	return *h
 }
 
-// forget drops the loans that do not reach the horizon, and the borrowed cells that then have none.
+// forget drops the transfers that ended before the horizon, and the other groups' cells that then have none.
 func (hs *holdings) forget(horizon reading.Second) {
 	hs.all = slices.DeleteFunc(hs.all, func(h *holding) bool {
-		h.loans = slices.DeleteFunc(h.loans, func(loan ownership.Transfer) bool { return loan.Until <= horizon })
-		if h.home || len(h.loans) > 0 {
+		h.transfers = slices.DeleteFunc(h.transfers, func(t ownership.Transfer) bool { return t.Until <= horizon })
+		if h.home || len(h.transfers) > 0 {
 			return false
 		}
 		block, place := packed.PlaceOf(hs.grid, h.cell)
-		if hs.blocks[block][place] = nil; *hs.blocks[block] == nowhere {
+		if hs.blocks[block][place] = nil; *hs.blocks[block] == emptyBlock {
 			delete(hs.blocks, block)
 		}
 		return true

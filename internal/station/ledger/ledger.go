@@ -1,38 +1,38 @@
-// Package ledger is one group's account of what it has saved.
+// Package ledger is one group's record of what it has saved.
 //
 // A ledger is a state machine with no clock and no I/O. Every member of a group applies the same
-// entries in the same order, and so comes to the same verdicts and makes the same frames. There
-// are three families of entry: parcels of readings, seals and their notices, and the steps of a hand-over.
+// entries in the same order, and so gives each reading the same status and makes the same frames.
 //
 // # Readings
 //
 // A reading is saved if, when its entry is applied, its second is not sealed and the group owns its
-// slot in that second. A repeat is told the same as the first copy, so nothing has to be looked up
-// before the acknowledgement: the ledger only keeps a reference to the entry's bytes. Repeats are
+// slot in that second. A duplicate gets the same status as the first copy, so nothing has to be looked up
+// before the acknowledgement: the ledger only keeps a reference to the entry's bytes. Duplicates are
 // dropped when the second is sealed and its frame is made. From then on the set of saved readings
 // is final, and [Ledger.Lookup] tells saved from late without another entry.
 //
-// # Notices
+// # Seal intents
 //
-// A notice changes no verdict and no frame. It is a leader's word to its successors, that it may hand
-// out a second's frame before the seal is committed. Unless they know that it has not, they
+// A seal intent changes no status and no frame. It tells later leaders that the one who logged it may
+// deliver a second's frame before the seal is committed. Unless they know that it has not, they
 // must leave that second as they find it.
 //
 // # Unobserved seconds
 //
-// A leader logs the seconds in which its group was down or turned readings away. That changes no
-// verdict. Their frames are marked, so that an outage does not pass for empty roads.
+// A leader logs the seconds in which its group was down or refused readings. That changes no
+// status. Their frames are marked, so that an outage is not mistaken for empty roads.
 //
-// # Hand-overs
+// # Slot transfers
 //
-// Every hand-over is a loan. A cell's home lends slots from a second above all that it has accepted
-// or is next to seal, and a borrower gives them back in the same way. The giver stops before the taker
-// starts, so a slot has at most one owner in any second, whatever is lost, repeated or delayed in
-// between. While it has none, nothing is saved in it; the taker later declares those seconds empty.
+// A cell's home can transfer slots out to another group, and that group can only transfer them back.
+// Either way, the source releases them from a second later than any in which it has saved a reading,
+// and later than the next that it will seal. The source stops owning them before the destination starts,
+// so a slot has at most one owner in any second, whatever messages are lost, repeated or delayed.
+// While it has none, nothing is saved in it, and the destination later makes empty frames for those seconds.
 //
 // # Snapshots
 //
-// A snapshot holds who owns what and how far the seal has come, but no readings. It is meant
+// A snapshot holds who owns what and which seconds are sealed, but no readings. It is meant
 // to be used only once the seconds that were open in it are beyond the resend horizon.
 package ledger
 
@@ -44,7 +44,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Config is, but for its salt, the same for all members of a group.
+// Config is the same for all members of a group, except for its salt.
 type Config struct {
 	City         *city.City
 	ClusterStart reading.Second // the cluster's first second
@@ -54,13 +54,13 @@ type Config struct {
 
 // An Observer is told what an entry does, while it is applied.
 type Observer interface {
-	// Accepted is called for each parcel of an open second. Statuses is nil if all were saved.
-	Accepted(p packed.Batch, statuses []reading.Status)
-	// Missed is called for each parcel of a sealed second. Lookup knows what became of its readings.
-	Missed(p packed.Batch)
-	// Framed hands over an encoded frame.
+	// Accepted is called for each batch of an open second. Statuses is nil if all were saved.
+	Accepted(b packed.Batch, statuses []reading.Status)
+	// Missed is called for each batch of a sealed second. Lookup knows what became of its readings.
+	Missed(b packed.Batch)
+	// Framed is called with each frame that the entry makes, encoded.
 	Framed(second reading.Second, frame []byte)
-	// Moved says that the loans of a cell have changed.
+	// Moved says that the transfers of a cell have changed.
 	Moved(cell grid.Cell)
 }
 
@@ -70,20 +70,21 @@ type Ledger struct {
 
 	sealed   reading.Second // the newest sealed second
 	accepted reading.Second // the newest second in which a reading was saved
-	noticed  reading.Second // the newest second of whose seal notice was given
+	intent   reading.Second // the newest second that has a seal intent
 	begun    reading.Second // the group owns its home cells from here on
 	holdings holdings
 	peers    []*peer // in order of group
 
-	unobserved []Unobserved // those that reach beyond the newest sealed second
+	unobserved []Unobserved // those that end after the newest sealed second
 
 	// known is the oldest second whose readings were all applied here. It alone
 	// differs between members, since each may have begun from another snapshot.
-	known  reading.Second
-	sheets map[reading.Second][]*sheet
-	press  press
-	draft  []byte   // the noticed second's frame, until an entry may have changed it
-	asked  []*sheet // those that have an index
+	known reading.Second
+	saved map[reading.Second][]*savedBlock
+
+	indexed     []*savedBlock // those that have an index
+	builder     frameBuilder
+	speculative []byte // the frame of the intent's second, until an entry may have changed it
 }
 
 // New returns the ledger of an empty log.
@@ -96,7 +97,7 @@ func New(c Config) *Ledger {
 		begun:    c.Self.First,
 		known:    c.Self.First,
 		holdings: newHoldings(&c.City.Grid, c.City.CellsOf(c.Self.Group)),
-		sheets:   map[reading.Second][]*sheet{},
+		saved:    map[reading.Second][]*savedBlock{},
 	}
 	if c.Self.Epoch > 0 && len(l.holdings.all) > 0 {
 		l.begun = ownership.Forever // see Begin
@@ -113,5 +114,5 @@ func (l *Ledger) Horizon() reading.Second {
 	return l.sealed - reading.Second(l.City.ResendHorizonS) - 1
 }
 
-// Untouched returns the first second from which on nothing is saved or sealed.
+// Untouched returns the second after the last one that is sealed or has a saved reading.
 func (l *Ledger) Untouched() reading.Second { return max(l.accepted, l.sealed) + 1 }

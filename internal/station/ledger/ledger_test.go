@@ -19,143 +19,146 @@ func expect(t *testing.T, what string, got, want reading.Status) {
 }
 
 func TestAResendIsSavedOrLateWithinTheHorizonAndExpiredBeyondIt(t *testing.T) {
-	w := newWorld(t)
-	g, early, tardy := w.groups[0], w.reading(1, 0, founded, 10), w.reading(2, 0, founded, 10)
-	expect(t, "a reading", g.offer(early), reading.Saved)
-	for second := founded; second <= founded+5; second++ {
+	w := newHarness(t)
+	g := w.groups[0]
+	onTime, late := w.reading(1, 0, firstSecond, 10), w.reading(2, 0, firstSecond, 10)
+	expect(t, "a reading", g.offer(onTime), reading.Saved)
+	for second := firstSecond; second <= firstSecond+5; second++ {
 		g.seal(second)
-		expect(t, "its resend", g.offer(early), reading.Saved)
-		expect(t, "another", g.offer(tardy), reading.Late)
+		expect(t, "its resend", g.offer(onTime), reading.Saved)
+		expect(t, "another", g.offer(late), reading.Late)
 	}
-	g.seal(founded + 7)
-	expect(t, "an old resend", g.offer(early), reading.Expired)
-	if len(g.sheets) > 0 {
+	g.seal(firstSecond + 7)
+	expect(t, "an old resend", g.offer(onTime), reading.Expired)
+	if len(g.saved) > 0 {
 		t.Error("readings are kept beyond the horizon")
 	}
-	w.mustBeWholeFrom(founded, founded+7)
+	w.mustBeCompleteFrom(firstSecond, firstSecond+7)
 }
 
 func TestNothingIsSavedBeforeTheFirstSecond(t *testing.T) {
-	w := newWorld(t)
-	expect(t, "a reading from before the cluster", w.groups[0].offer(w.reading(1, 0, founded-1, 10)), reading.Late)
-	expect(t, "a reading from before the epoch", w.replace(0, founded+3).offer(w.reading(1, 0, founded+2, 10)), reading.Expired)
+	w := newHarness(t)
+	expect(t, "a reading from before the cluster", w.groups[0].offer(w.reading(1, 0, firstSecond-1, 10)), reading.Late)
+	expect(t, "a reading from before the epoch", w.replace(0, firstSecond+3).offer(w.reading(1, 0, firstSecond+2, 10)), reading.Expired)
 }
 
 func TestAGroupThatWasAddedLaterSendsOlderReadingsToTheirOwner(t *testing.T) {
-	w := newWorld(t)
-	added := w.newGroup(ownership.GroupEpoch{Group: 9, First: founded + 3})
-	expect(t, "a reading from before the group", added.offer(w.reading(1, 0, founded+2, 10)), ownership.NotOwner)
+	w := newHarness(t)
+	added := w.newGroup(ownership.GroupEpoch{Group: 9, First: firstSecond + 3})
+	expect(t, "a reading from before the group", added.offer(w.reading(1, 0, firstSecond+2, 10)), ownership.NotOwner)
 }
 
-func TestAGroupThatWasAddedLaterDoesNotPutOffANewEpochsBeginning(t *testing.T) {
-	w := newWorld(t)
-	successor := w.replace(0, founded+3)
-	w.groups[3] = w.newGroup(ownership.GroupEpoch{Group: 3, First: founded + 9})
-	if r := w.handOver(ownership.TransferOffer{From: successor.Self, To: w.groups[3].Self}); r == nil || r.Clear > founded+3 {
-		t.Errorf("the receipt is %+v", r)
+func TestAGroupThatWasAddedLaterDoesNotDelayANewEpochsBeginning(t *testing.T) {
+	w := newHarness(t)
+	successor := w.replace(0, firstSecond+3)
+	w.groups[3] = w.newGroup(ownership.GroupEpoch{Group: 3, First: firstSecond + 9})
+	if r := w.deliverOffer(ownership.TransferOffer{From: successor.Self, To: w.groups[3].Self}); r == nil || r.Clear > firstSecond+3 {
+		t.Errorf("the ack is %+v", r)
 	}
 }
 
 func TestAnImpossibleSpeedIsNotSaved(t *testing.T) {
-	w := newWorld(t)
-	expect(t, "the reading", w.groups[0].offer(w.reading(1, 0, founded, reading.MaxSpeed+1)), reading.Invalid)
-	w.mustBeWholeFrom(founded, founded)
+	w := newHarness(t)
+	expect(t, "the reading", w.groups[0].offer(w.reading(1, 0, firstSecond, reading.MaxSpeed+1)), reading.Invalid)
+	w.mustBeCompleteFrom(firstSecond, firstSecond)
 }
 
-func TestALoanBeginsAboveAllThatTheHomeHasAccepted(t *testing.T) {
-	w := newWorld(t)
-	home, borrower := w.groups[0], w.groups[3]
-	before, after := w.reading(1, 0, founded+1, 10), w.reading(1, 0, founded+2, 10)
+func TestATransferBeginsAfterAllThatTheHomeHasAccepted(t *testing.T) {
+	w := newHarness(t)
+	home, destination := w.groups[0], w.groups[3]
+	before, after := w.reading(1, 0, firstSecond+1, 10), w.reading(1, 0, firstSecond+2, 10)
 	home.offer(before)
-	home.give(borrower, 0, reading.AllSlots)
+	home.release(destination, 0, reading.AllSlots)
 	expect(t, "a later reading, at the home", home.offer(after), ownership.NotOwner)
-	expect(t, "a later reading, before the adoption", borrower.offer(after), ownership.NotOwner)
-	w.handOver(home.Offers()[0])
-	expect(t, "a resend, at the borrower", borrower.offer(before), ownership.NotOwner)
+	expect(t, "a later reading, before the adoption", destination.offer(after), ownership.NotOwner)
+	w.deliverOffer(home.Offers()[0])
+	expect(t, "a resend, at the destination", destination.offer(before), ownership.NotOwner)
 	expect(t, "a resend, at the home", home.offer(before), reading.Saved)
-	expect(t, "a later reading, at the borrower", borrower.offer(after), reading.Saved)
-	w.mustBeWholeFrom(founded, founded+2)
+	expect(t, "a later reading, at the destination", destination.offer(after), reading.Saved)
+	w.mustBeCompleteFrom(firstSecond, firstSecond+2)
 
-	home.seal(founded + 3)
+	home.seal(firstSecond + 3)
 	f, _ := frame.Decode(home.frames[len(home.frames)-1])
 	if want := (frame.Transfer{Cell: 0, Slots: reading.AllSlots, To: 3}); len(f.Transfers) != 1 || f.Transfers[0] != want {
 		t.Errorf("the home's frame lists %+v, want %+v", f.Transfers, want)
 	}
 }
 
-func TestAnIdleGiverKeepsTheSecondThatTheTakerIsAboutToSeal(t *testing.T) {
-	w := newWorld(t)
-	home, borrower := w.groups[0], w.groups[1]
-	home.give(borrower, 0, reading.AllSlots)
-	borrower.seal(founded)
-	expect(t, "a reading, at the home that has lent", home.offer(w.reading(1, 0, founded, 10)), reading.Saved)
-	w.handOver(home.Offers()[0])
+func TestAnIdleSourceKeepsTheSecondThatTheDestinationIsAboutToSeal(t *testing.T) {
+	w := newHarness(t)
+	home, destination := w.groups[0], w.groups[1]
+	home.release(destination, 0, reading.AllSlots)
+	destination.seal(firstSecond)
+	expect(t, "a reading, at the home that has transferred out", home.offer(w.reading(1, 0, firstSecond, 10)), reading.Saved)
+	w.deliverOffer(home.Offers()[0])
 
-	borrower.seal(founded + 2)
-	borrower.give(home, 0, reading.AllSlots)
-	home.seal(founded + 3)
-	expect(t, "a reading, at the borrower that has given back", borrower.offer(w.reading(1, 0, founded+3, 10)), reading.Saved)
-	w.handOver(borrower.Offers()[0])
-	w.mustBeWholeFrom(founded, founded+4)
+	destination.seal(firstSecond + 2)
+	destination.release(home, 0, reading.AllSlots)
+	home.seal(firstSecond + 3)
+	expect(t, "a reading, at the destination that has transferred back", destination.offer(w.reading(1, 0, firstSecond+3, 10)), reading.Saved)
+	w.deliverOffer(destination.Offers()[0])
+	w.mustBeCompleteFrom(firstSecond, firstSecond+4)
 }
 
 func TestAReadingThatCameBeforeASlowAdoptionIsLateAfterIt(t *testing.T) {
-	w := newWorld(t)
-	home, borrower, r := w.groups[0], w.groups[1], w.reading(1, 0, founded+1, 10)
-	home.give(borrower, 0, reading.AllSlots)
-	borrower.offer(w.reading(1, 8, founded+1, 10), r)
-	borrower.seal(founded + 2)
-	expect(t, "the reading, while nobody owns it", borrower.offer(r), ownership.NotOwner)
-	w.handOver(home.Offers()[0])
-	expect(t, "the reading", borrower.offer(r), reading.Late)
-	w.mustBeWholeFrom(founded, founded+3)
+	w := newHarness(t)
+	home, destination := w.groups[0], w.groups[1]
+	r := w.reading(1, 0, firstSecond+1, 10)
+	home.release(destination, 0, reading.AllSlots)
+	destination.offer(w.reading(1, 8, firstSecond+1, 10), r)
+	destination.seal(firstSecond + 2)
+	expect(t, "the reading, while nobody owns it", destination.offer(r), ownership.NotOwner)
+	w.deliverOffer(home.Offers()[0])
+	expect(t, "the reading", destination.offer(r), reading.Late)
+	w.mustBeCompleteFrom(firstSecond, firstSecond+3)
 }
 
-func TestANewEpochLeavesToABorrowerTheSecondsThatItHasAlreadyUsed(t *testing.T) {
-	w := newWorld(t)
-	borrower := w.groups[1]
-	w.groups[0].give(borrower, 0, reading.AllSlots)
-	w.settle(founded)
-	successor, r := w.replace(0, founded+1), w.reading(1, 0, founded+4, 10)
-	expect(t, "a reading, at the borrower who has not heard", borrower.offer(r), reading.Saved)
+func TestANewEpochLeavesToADestinationTheSecondsThatItHasAlreadyUsed(t *testing.T) {
+	w := newHarness(t)
+	destination := w.groups[1]
+	w.groups[0].release(destination, 0, reading.AllSlots)
+	w.finishTransfers(firstSecond)
+	successor := w.replace(0, firstSecond+1)
+	r := w.reading(1, 0, firstSecond+4, 10)
+	expect(t, "a reading, at the destination that has not learnt of the new epoch", destination.offer(r), reading.Saved)
 	expect(t, "the reading, at the successor", successor.offer(r), ownership.NotOwner)
 	successor.begin()
 	expect(t, "the reading, once the successor has begun", successor.offer(r), reading.Expired)
-	expect(t, "the next second's", successor.offer(w.reading(1, 0, founded+5, 10)), reading.Saved)
-	w.mustBeWholeFrom(founded+5, founded+6)
+	expect(t, "the next second's", successor.offer(w.reading(1, 0, firstSecond+5, 10)), reading.Saved)
+	w.mustBeCompleteFrom(firstSecond+5, firstSecond+6)
 }
 
-func TestANewEpochAllowsForALoanThatWasGivenBackToTheLostOne(t *testing.T) {
-	w := newWorld(t)
-	lost, borrower := w.groups[0], w.groups[1]
-	lost.give(borrower, 0, reading.AllSlots)
-	w.settle(founded)
-	w.replace(0, founded+1)
-	borrower.offer(w.reading(1, 0, founded+3, 10))
-	borrower.give(lost, 0, reading.AllSlots)
-	borrower.seal(founded + 20) // by when it has forgotten the loan itself
-	w.mustBeWholeFrom(founded+4, founded+20)
+func TestANewEpochAllowsForSlotsThatWereTransferredBackToTheLostOne(t *testing.T) {
+	w := newHarness(t)
+	lost, destination := w.groups[0], w.groups[1]
+	lost.release(destination, 0, reading.AllSlots)
+	w.finishTransfers(firstSecond)
+	w.replace(0, firstSecond+1)
+	destination.offer(w.reading(1, 0, firstSecond+3, 10))
+	destination.release(lost, 0, reading.AllSlots)
+	destination.seal(firstSecond + 20) // by when it has forgotten the transfer itself
+	w.mustBeCompleteFrom(firstSecond+4, firstSecond+20)
 }
 
 func TestARestoredLedgerSaysNothingOfSecondsThatWereOpenInItsSnapshot(t *testing.T) {
-	w := newWorld(t)
-	r := w.reading(1, 0, founded, 10)
+	w := newHarness(t)
+	r := w.reading(1, 0, firstSecond, 10)
 	w.groups[0].offer(r)
 	restored, err := Restore(w.groups[0].Config, w.groups[0].Snapshot())
 	if err != nil {
 		t.Fatal(err)
 	}
-	g := &group{Ledger: restored, world: w}
-	g.seal(founded + 1)
+	g := &group{Ledger: restored, harness: w}
+	g.seal(firstSecond + 1)
 	expect(t, "a resend", g.offer(r), reading.Expired)
-	if f, _ := frame.Decode(g.frames[0]); len(g.frames) != 1 || f.Second != founded+1 {
-		t.Errorf("%d frames, the first of second %d; want only second 1", len(g.frames), f.Second-founded)
+	if f, _ := frame.Decode(g.frames[0]); len(g.frames) != 1 || f.Second != firstSecond+1 {
+		t.Errorf("%d frames, the first of second %d; want only second 1", len(g.frames), f.Second-firstSecond)
 	}
 }
 
 func TestASealAfterALongOutageMakesNoFramesBeyondRetention(t *testing.T) {
-	g := newWorld(t).groups[0]
-	g.seal(founded + 1_000_000)
+	g := newHarness(t).groups[0]
+	g.seal(firstSecond + 1_000_000)
 	if want := g.City.RetentionS + 1; len(g.frames) != want {
 		t.Errorf("%d frames, want %d", len(g.frames), want)
 	}
@@ -177,20 +180,20 @@ func TestPackAgreesWithTheGrid(t *testing.T) {
 }
 
 func FuzzApply(f *testing.F) {
-	w := newWorld(f)
-	home, borrower := w.groups[0], w.groups[1]
-	home.offer(w.reading(1, 0, founded, 10))
-	home.give(borrower, 0, 0xff)
-	borrower.give(home, 8, 0xff)
-	w.settle(founded)
-	for _, entry := range append(home.log, Begin{From: founded}.Entry()) {
+	w := newHarness(f)
+	home, destination := w.groups[0], w.groups[1]
+	home.offer(w.reading(1, 0, firstSecond, 10))
+	home.release(destination, 0, 0xff)
+	destination.release(home, 8, 0xff)
+	w.finishTransfers(firstSecond)
+	for _, entry := range append(home.log, Begin{From: firstSecond}.Entry()) {
 		f.Add(entry)
 	}
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		g := w.newGroup(home.Self)
 		g.Apply(home.log[1], g)
 		if g.Apply(entry, g) == nil {
-			g.Apply(SealEntry(founded+2), g)
+			g.Apply(SealEntry(firstSecond+2), g)
 		}
 		for _, b := range g.frames {
 			if _, err := frame.Decode(b); err != nil {
@@ -201,13 +204,13 @@ func FuzzApply(f *testing.F) {
 }
 
 func FuzzRestore(f *testing.F) {
-	w := newWorld(f)
-	w.groups[0].give(w.groups[1], 0, 0xff)
+	w := newHarness(f)
+	w.groups[0].release(w.groups[1], 0, 0xff)
 	f.Add(w.groups[0].Snapshot())
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
 		if restored, err := Restore(w.groups[0].Config, snapshot); err == nil {
 			g := &group{Ledger: restored}
-			g.Apply(SealEntry(founded+2), g)
+			g.Apply(SealEntry(firstSecond+2), g)
 			g.Offers()
 		}
 	})
@@ -217,13 +220,15 @@ func FuzzRestore(f *testing.F) {
 func BenchmarkSecond(b *testing.B) {
 	for name, count := range map[string]int{"5000": 5000, "250000": 250_000} {
 		b.Run(name, func(b *testing.B) {
-			w, random := newWorld(b), rand.New(rand.NewPCG(1, 2))
+			w := newHarness(b)
+			random := rand.New(rand.NewPCG(1, 2))
 			readings := make([]reading.Reading, count)
 			for i := range readings {
-				readings[i] = w.reading(random.Uint64(), grid.Cell(random.IntN(5)), founded, reading.Speed(random.IntN(3000)))
+				readings[i] = w.reading(random.Uint64(), grid.Cell(random.IntN(5)), firstSecond, reading.Speed(random.IntN(3000)))
 			}
-			g, entry := w.groups[0], append(BatchesEntry(nil), parcelOf(&w.city.Grid, readings...)...)
-			for second := founded; b.Loop(); second++ {
+			g := w.groups[0]
+			entry := append(BatchesEntry(nil), batchOf(&w.city.Grid, readings...)...)
+			for second := firstSecond; b.Loop(); second++ {
 				le.PutUint64(entry[1:], uint64(second))
 				g.Apply(entry, g)
 				g.Apply(SealEntry(second), g)

@@ -12,14 +12,14 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A history does things in any order: no plan is followed, and every message may come late, twice or never.
+// A history is random steps: no plan is followed, and every message may come late, twice or never.
 type history struct {
-	*world
+	*harness
 	*rand.Rand
-	now      reading.Second
-	sent     []reading.Reading
-	offers   []ownership.TransferOffer
-	receipts []ownership.TransferAck
+	now    reading.Second
+	sent   []reading.Reading
+	offers []ownership.TransferOffer
+	acks   []ownership.TransferAck
 }
 
 func (h *history) anyGroup() *group { return h.groups[h.IntN(len(h.groups))] }
@@ -46,11 +46,12 @@ func (h *history) step() {
 		}
 	case 6, 7:
 		cell := h.anyCell()
-		home, slots := h.groups[h.city.Home(cell)], reading.Slots(h.Uint64()|h.Uint64())
+		home := h.groups[h.city.Home(cell)]
+		slots := reading.Slots(h.Uint64() | h.Uint64())
 		if h.IntN(2) == 0 {
-			home.give(g, cell, slots)
+			home.release(g, cell, slots)
 		} else {
-			g.give(home, cell, slots)
+			g.release(home, cell, slots)
 		}
 	case 8:
 		for _, o := range g.Offers() {
@@ -60,15 +61,15 @@ func (h *history) step() {
 	case 9:
 		for range min(3, len(h.offers)) {
 			o := h.offers[len(h.offers)-1-h.IntN(min(len(h.offers), 8))]
-			taker := h.groups[o.To.Group]
-			taker.commit(OfferEntry(o))
-			if receipt, _ := taker.Consider(o); receipt != nil {
-				h.receipts = append(h.receipts, *receipt)
+			destination := h.groups[o.To.Group]
+			destination.commit(OfferEntry(o))
+			if ack, _ := destination.Consider(o); ack != nil {
+				h.acks = append(h.acks, *ack)
 			}
 		}
 	case 10:
-		if len(h.receipts) > 0 {
-			r := h.receipts[h.IntN(len(h.receipts))]
+		if len(h.acks) > 0 {
+			r := h.acks[h.IntN(len(h.acks))]
 			h.groups[r.To.Group].commit(AckEntry(r))
 		}
 	case 11:
@@ -82,11 +83,14 @@ func (h *history) step() {
 }
 
 func (h *history) sendReadings() {
-	cell, second := h.anyCell(), h.now-reading.Second(h.IntN(3))
+	cell := h.anyCell()
+	second := h.now - reading.Second(h.IntN(3))
 	readings := make([]reading.Reading, 1+h.IntN(12))
 	for i := range readings {
 		r := h.reading(h.Uint64N(40), cell, second, reading.Speed(h.IntN(int(reading.MaxSpeed)+1)))
-		r.Time, r.Position.X, r.Position.Y = r.Time+h.Int64N(2), r.Position.X+h.Int32N(2), r.Position.Y+h.Int32N(2)
+		r.Time += h.Int64N(2)
+		r.Position.X += h.Int32N(2)
+		r.Position.Y += h.Int32N(2)
 		readings[i] = r
 	}
 	h.sent = append(h.sent, readings...)
@@ -101,21 +105,21 @@ func histories(t *testing.T, run func(*history)) {
 	}
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
-			run(&history{world: newWorld(t), Rand: rand.New(rand.NewPCG(seed, 0)), now: founded})
+			run(&history{harness: newHarness(t), Rand: rand.New(rand.NewPCG(seed, 0)), now: firstSecond})
 		})
 	}
 }
 
-func TestEverySavedReadingIsInExactlyOneFrameWhateverTheHandOvers(t *testing.T) {
+func TestEverySavedReadingIsInExactlyOneFrameWhateverTheSlotTransfers(t *testing.T) {
 	histories(t, func(h *history) {
 		for range 400 {
 			h.step()
 		}
-		h.mustBeWholeFrom(founded, h.now+2)
+		h.mustBeCompleteFrom(firstSecond, h.now+2)
 	})
 }
 
-func TestReplacedGroupsNeverOwnASlotTwiceAndBecomeWholeAgain(t *testing.T) {
+func TestReplacedGroupsNeverOwnASlotTwiceAndBecomeCompleteAgain(t *testing.T) {
 	histories(t, func(h *history) {
 		for range 400 {
 			h.step()
@@ -125,6 +129,6 @@ func TestReplacedGroupsNeverOwnASlotTwiceAndBecomeWholeAgain(t *testing.T) {
 				g.begin()
 			}
 		}
-		h.mustBeWholeFrom(h.now+1, h.now+4)
+		h.mustBeCompleteFrom(h.now+1, h.now+4)
 	})
 }

@@ -8,27 +8,27 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A recordSet is the distinct readings of a sheet. The hash only says
-// where to look: two readings are one only if all their identity is equal.
+// A recordSet is the distinct readings of a savedBlock. The hash only says
+// where to look: two readings are the same only if their vehicle, time and position are equal.
 type recordSet struct {
 	salt    uint64
 	records []packed.Record // the first copy of each, in the order of the log
 	table   []uint32        // open addressing: a position in records plus one, or 0
 }
 
-// fill replaces the contents by a sheet's, and uses the same memory where it can.
-func (set *recordSet) fill(s *sheet, salt uint64) {
+// fill replaces the contents by a savedBlock's, and uses the same memory where it can.
+func (set *recordSet) fill(s *savedBlock, salt uint64) {
 	size := 2 << bits.Len(uint(s.count))
 	set.salt = salt
 	set.records = slices.Grow(set.records[:0], s.count)
 	set.table = slices.Grow(set.table[:0], size)[:size]
 	clear(set.table)
-	for _, page := range s.pages {
-		for i := range page.parcel.Len() {
-			if page.statuses != nil && page.statuses[i] != reading.Saved {
+	for _, b := range s.batches {
+		for i := range b.batch.Len() {
+			if b.statuses != nil && b.statuses[i] != reading.Saved {
 				continue
 			}
-			r := page.parcel.At(i)
+			r := b.batch.At(i)
 			if at := set.find(r); *at == 0 {
 				set.records = append(set.records, r)
 				*at = uint32(len(set.records))

@@ -12,19 +12,18 @@ const snapshotVersion = 2
 
 type snapshot struct {
 	Sealed, Accepted, Begun reading.Second
-	Noticed                 reading.Second       `cbor:",omitempty"`
-	Loans                   []ownership.Transfer `cbor:",omitempty"`
+	SealIntent              reading.Second       `cbor:",omitempty"`
+	Transfers               []ownership.Transfer `cbor:",omitempty"`
 	Peers                   []peer               `cbor:",omitempty"`
 	Unobserved              []Unobserved         `cbor:",omitempty"`
 }
 
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
-// from it has no frames or verdicts for the seconds before what is now Untouched.
+// from it has no frames or statuses for the seconds before what is now Untouched.
 func (l *Ledger) Snapshot() []byte {
-	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, Noticed: l.noticed}
-	s.Unobserved = l.unobserved
+	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Unobserved: l.unobserved}
 	for _, h := range l.holdings.all {
-		s.Loans = append(s.Loans, h.loans...)
+		s.Transfers = append(s.Transfers, h.transfers...)
 	}
 	for _, p := range l.peers {
 		s.Peers = append(s.Peers, *p)
@@ -45,15 +44,18 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 		return nil, errors.New("snapshot has a second out of range")
 	}
 	l := New(c)
-	l.sealed, l.accepted, l.begun, l.noticed = s.Sealed, s.Accepted, s.Begun, s.Noticed
+	l.sealed = s.Sealed
+	l.accepted = s.Accepted
+	l.begun = s.Begun
+	l.intent = s.SealIntent
 	l.unobserved = s.Unobserved
 	l.known = l.Untouched()
-	for _, loan := range s.Loans {
-		if int(loan.Cell) >= c.City.Grid.Cells() {
-			return nil, fmt.Errorf("snapshot has a loan in cell %d, which is not in this city", loan.Cell)
+	for _, t := range s.Transfers {
+		if int(t.Cell) >= c.City.Grid.Cells() {
+			return nil, fmt.Errorf("snapshot has a slot transfer in cell %d, which is not in this city", t.Cell)
 		}
-		h := l.holdings.add(loan.Cell)
-		h.loans = append(h.loans, loan)
+		h := l.holdings.add(t.Cell)
+		h.transfers = append(h.transfers, t)
 	}
 	for i := range s.Peers {
 		l.peers = append(l.peers, &s.Peers[i])

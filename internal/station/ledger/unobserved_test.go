@@ -9,25 +9,25 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// marks is an Observer of a log that has only seals and unobserved runs.
-type marks struct {
+// unobservedFrames is an Observer of a log that has only seals and unobserved runs.
+type unobservedFrames struct {
 	Observer
 	unobserved []reading.Second
 }
 
-func (m *marks) Framed(second reading.Second, encoded []byte) {
+func (m *unobservedFrames) Framed(second reading.Second, encoded []byte) {
 	if frame.Reopen(encoded).Unobserved {
 		m.unobserved = append(m.unobserved, second)
 	}
 }
 
 func TestUnobservedSecondsThatAreStillOpenOutliveASnapshot(t *testing.T) {
-	town, err := city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}})
+	c, err := city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}})
 	if err != nil {
 		t.Fatal(err)
 	}
-	config := Config{City: town, ClusterStart: 100}
-	var seen marks
+	config := Config{City: c, ClusterStart: 100}
+	var seen unobservedFrames
 	l := New(config)
 	l.Apply(SealEntry(100), &seen)
 	l.Apply(Unobserved{From: 100, Through: 102}.Entry(), &seen)

@@ -14,7 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-const founded reading.Second = 1_800_000_000
+const firstSecond reading.Second = 1_800_000_000
 
 // testCity has three stations, and cells in two blocks.
 func testCity(t testing.TB) *city.City {
@@ -29,9 +29,9 @@ func testCity(t testing.TB) *city.City {
 	return c
 }
 
-// A world is some groups, and a record of all that they have said, which is checked against a model:
+// A harness is some groups, and a record of all their statuses and frames, which is checked against a model:
 // the saved readings are those that were told so, with the speed that they had the first time.
-type world struct {
+type harness struct {
 	t      testing.TB
 	city   *city.City
 	groups []*group // the last has no cells of its own
@@ -44,11 +44,11 @@ type world struct {
 // A group is a log and the ledger of one member.
 type group struct {
 	*Ledger
-	world       *world
+	harness     *harness
 	log         [][]byte
 	checkpoints []checkpoint
 	frames      [][]byte
-	statuses    []reading.Status // of the last parcel
+	statuses    []reading.Status // of the last batch
 }
 
 type checkpoint struct {
@@ -57,70 +57,70 @@ type checkpoint struct {
 	snapshot  []byte
 }
 
-func newWorld(t testing.TB) *world {
-	w := &world{t: t, city: testCity(t), saved: map[reading.Reading]reading.Speed{}, late: map[reading.Reading]bool{}}
+func newHarness(t testing.TB) *harness {
+	w := &harness{t: t, city: testCity(t), saved: map[reading.Reading]reading.Speed{}, late: map[reading.Reading]bool{}}
 	for id := range city.StationID(4) {
 		w.groups = append(w.groups, w.newGroup(ownership.GroupEpoch{Group: id}))
 	}
 	return w
 }
 
-func (w *world) newGroup(p ownership.GroupEpoch) *group {
-	return &group{world: w, Ledger: New(Config{City: w.city, ClusterStart: founded, Self: p})}
+func (w *harness) newGroup(self ownership.GroupEpoch) *group {
+	return &group{harness: w, Ledger: New(Config{City: w.city, ClusterStart: firstSecond, Self: self})}
 }
 
 // replace loses a group for good.
-func (w *world) replace(id city.StationID, first reading.Second) *group {
+func (w *harness) replace(id city.StationID, first reading.Second) *group {
 	w.groups[id] = w.newGroup(ownership.GroupEpoch{Group: id, Epoch: w.groups[id].Self.Epoch + 1, First: first})
 	return w.groups[id]
 }
 
-func (w *world) reading(vehicle uint64, cell grid.Cell, second reading.Second, speed reading.Speed) reading.Reading {
+func (w *harness) reading(vehicle uint64, cell grid.Cell, second reading.Second, speed reading.Speed) reading.Reading {
 	return reading.Reading{Vehicle: vehicle, Time: second.Millis() + 7, Position: w.city.Grid.Bounds(cell).Min, Speed: speed}
 }
 
-func (g *group) Accepted(p packed.Batch, statuses []reading.Status) {
+func (g *group) Accepted(b packed.Batch, statuses []reading.Status) {
 	if g.statuses = statuses; statuses == nil {
-		g.statuses = make([]reading.Status, p.Len())
+		g.statuses = make([]reading.Status, b.Len())
 	}
 }
-func (g *group) Missed(p packed.Batch)             { g.statuses = g.Lookup(p) }
+func (g *group) Missed(b packed.Batch)             { g.statuses = g.Lookup(b) }
 func (g *group) Framed(_ reading.Second, b []byte) { g.frames = append(g.frames, b) }
 func (g *group) Moved(grid.Cell)                   {}
 
 func (g *group) commit(entry []byte) {
-	g.world.t.Helper()
+	g.harness.t.Helper()
 	before := len(g.frames)
 	if err := g.Apply(entry, g); err != nil {
-		g.world.t.Fatal(err)
+		g.harness.t.Fatal(err)
 	}
 	g.log = append(g.log, entry)
-	g.world.frames = append(g.world.frames, g.frames[before:]...)
+	g.harness.frames = append(g.harness.frames, g.frames[before:]...)
 	g.checkpoints = append(g.checkpoints, checkpoint{len(g.log), g.Untouched(), g.Snapshot()})
 }
 
 func (g *group) seal(through reading.Second) { g.commit(SealEntry(through)) }
 
-func (g *group) give(to *group, cell grid.Cell, slots reading.Slots) {
+func (g *group) release(to *group, cell grid.Cell, slots reading.Slots) {
 	g.commit(TransferOut{To: to.Self, Parts: []CellSlots{{Cell: cell, Slots: slots}}}.Entry())
 }
 
-func parcelOf(g *grid.Grid, readings ...reading.Reading) (p packed.Batch) {
+func batchOf(g *grid.Grid, readings ...reading.Reading) (b packed.Batch) {
 	for _, r := range readings {
 		_, block, record := packed.Pack(g, &r, r.Second())
-		if p == nil {
-			p = packed.NewBatch(nil, r.Second(), block)
+		if b == nil {
+			b = packed.NewBatch(nil, r.Second(), block)
 		}
-		p = p.Append(record)
+		b = b.Append(record)
 	}
-	return p
+	return b
 }
 
 // offer commits readings of one second and block, and returns the status of the last.
 func (g *group) offer(readings ...reading.Reading) reading.Status {
-	w := g.world
+	w := g.harness
 	w.t.Helper()
-	g.commit(append(BatchesEntry(nil), parcelOf(&w.city.Grid, readings...)...))
+	g.commit(append(BatchesEntry(nil), batchOf(&w.city.Grid, readings...)...))
 	for i, r := range readings {
 		speed := r.Speed
 		r.Speed = 0
@@ -137,7 +137,7 @@ func (g *group) offer(readings ...reading.Reading) reading.Status {
 
 // restart replays the log from a checkpoint, and checks that the same state and frames come of it.
 func (g *group) restart(from checkpoint) {
-	t := g.world.t
+	t := g.harness.t
 	restored, err := Restore(g.Config, from.snapshot)
 	if err != nil {
 		t.Fatal(err)
@@ -160,32 +160,32 @@ func (g *group) restart(from checkpoint) {
 	g.Ledger = restored
 }
 
-// handOver carries an offer to a group, and its receipt back.
-func (w *world) handOver(o ownership.TransferOffer) *ownership.TransferAck {
-	taker := w.groups[o.To.Group]
-	if _, commit := taker.Consider(o); commit {
-		taker.commit(OfferEntry(o))
+// deliverOffer carries an offer to a group, and its ack back.
+func (w *harness) deliverOffer(o ownership.TransferOffer) *ownership.TransferAck {
+	destination := w.groups[o.To.Group]
+	if _, commit := destination.Consider(o); commit {
+		destination.commit(OfferEntry(o))
 	}
-	receipt, _ := taker.Consider(o)
-	if giver := w.groups[o.From.Group]; receipt != nil && giver.Awaits(*receipt) {
-		giver.commit(AckEntry(*receipt))
+	ack, _ := destination.Consider(o)
+	if source := w.groups[o.From.Group]; ack != nil && source.Awaits(*ack) {
+		source.commit(AckEntry(*ack))
 	}
-	return receipt
+	return ack
 }
 
 // begin does what the leader of a new epoch does.
 func (g *group) begin() {
 	var begin Begin
-	for _, other := range g.world.groups {
+	for _, other := range g.harness.groups {
 		if other != g {
-			begin.From = max(begin.From, g.world.handOver(ownership.TransferOffer{From: g.Self, To: other.Self}).Clear)
+			begin.From = max(begin.From, g.harness.deliverOffer(ownership.TransferOffer{From: g.Self, To: other.Self}).Clear)
 		}
 	}
 	g.commit(begin.Entry())
 }
 
-// settle finishes all hand-overs, and seals everywhere.
-func (w *world) settle(through reading.Second) {
+// finishTransfers completes all slot transfers, and seals everywhere.
+func (w *harness) finishTransfers(through reading.Second) {
 	for _, g := range w.groups {
 		for _, other := range w.groups {
 			g.commit(TransferOut{To: other.Self}.Entry())
@@ -196,7 +196,7 @@ func (w *world) settle(through reading.Second) {
 	}
 	for _, g := range w.groups {
 		for _, o := range g.Offers() {
-			w.handOver(o)
+			w.deliverOffer(o)
 		}
 		if left := g.Offers(); len(left) > 0 {
 			w.t.Fatalf("offers are left: %+v", left)
@@ -217,11 +217,12 @@ type point struct {
 	x, y  uint16
 }
 
-// audit fails if a slot is accounted for twice, or an account differs from the model.
-// It returns the first second from which everything is accounted for.
-func (w *world) audit(through reading.Second) (whole reading.Second) {
+// audit fails if a slot is in two frames, or a frame differs from the model.
+// It returns the first second from which the frames cover all slots.
+func (w *harness) audit(through reading.Second) (complete reading.Second) {
 	w.t.Helper()
-	covered, got, want := map[cellSecond]reading.Slots{}, map[cellSecond][]point{}, map[cellSecond][]point{}
+	covered := map[cellSecond]reading.Slots{}
+	got, want := map[cellSecond][]point{}, map[cellSecond][]point{}
 	for _, b := range w.frames {
 		f, err := frame.Decode(b)
 		if err != nil {
@@ -230,7 +231,7 @@ func (w *world) audit(through reading.Second) (whole reading.Second) {
 		for _, share := range f.Shares {
 			at := cellSecond{share.Cell, f.Second}
 			if covered[at]&share.Slots != 0 {
-				w.t.Fatalf("slots %x of %+v are accounted for twice", covered[at]&share.Slots, at)
+				w.t.Fatalf("slots %x of %+v are in two frames", covered[at]&share.Slots, at)
 			}
 			covered[at] |= share.Slots
 			for i, speed := range share.Speeds {
@@ -247,8 +248,8 @@ func (w *world) audit(through reading.Second) (whole reading.Second) {
 	order := func(a, b point) int {
 		return cmp.Or(cmp.Compare(a.speed, b.speed), cmp.Compare(a.x, b.x), cmp.Compare(a.y, b.y))
 	}
-	whole = founded
-	for second := founded; second <= through; second++ {
+	complete = firstSecond
+	for second := firstSecond; second <= through; second++ {
 		for cell := range grid.Cell(w.city.Grid.Cells()) {
 			at := cellSecond{cell, second}
 			slices.SortFunc(got[at], order)
@@ -257,17 +258,17 @@ func (w *world) audit(through reading.Second) (whole reading.Second) {
 				w.t.Fatalf("%+v has %v, but %v were saved", at, got[at], want[at])
 			}
 			if covered[at] != reading.AllSlots {
-				whole = second + 1
+				complete = second + 1
 			}
 		}
 	}
-	return whole
+	return complete
 }
 
-func (w *world) mustBeWholeFrom(first, through reading.Second) {
+func (w *harness) mustBeCompleteFrom(first, through reading.Second) {
 	w.t.Helper()
-	w.settle(through)
-	if whole := w.audit(through); whole > first {
-		w.t.Fatalf("whole from second %d, want %d", whole-founded, first-founded)
+	w.finishTransfers(through)
+	if complete := w.audit(through); complete > first {
+		w.t.Fatalf("complete from second %d, want %d", complete-firstSecond, first-firstSecond)
 	}
 }

@@ -1,0 +1,215 @@
+package ledger
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A slot transfer is three entries, the second of them in the destination's log:
+//
+//	source:      TransferOut     stops owning the slots, and adds a numbered Release
+//	destination: TransferOffer   starts owning them; the source sends it until there is an ack
+//	source:      TransferAck     forgets the Release
+
+// A TransferOut releases slots of the group's home cells to another group, or slots of that group's cells back to it.
+// Slots that the group cannot release to that destination are left out when it is applied.
+type TransferOut struct {
+	To    ownership.GroupEpoch
+	Parts []CellSlots
+}
+
+// CellSlots is some slots of one cell.
+type CellSlots struct {
+	_     struct{} `cbor:",toarray"`
+	Cell  grid.Cell
+	Slots reading.Slots
+}
+
+// maxUnconfirmed bounds the releases to one peer that wait for an ack. The rest of a TransferOut is left out.
+const maxUnconfirmed = 1 << 12
+
+// A peer is the state of the slot transfers with the newest known epoch of another group.
+type peer struct {
+	ID          ownership.GroupEpoch
+	Confirmed   uint64              // how many releases to it have an ack
+	Unconfirmed []ownership.Release // those after them
+	Adopted     uint64              // how many releases from it
+
+	Returned reading.Second // the latest end of any transfer from any of its epochs
+	Clear    reading.Second // what Returned was when this epoch became known
+}
+
+func (l *Ledger) findPeer(group city.StationID) (int, bool) {
+	return slices.BinarySearchFunc(l.peers, group, func(p *peer, g city.StationID) int { return cmp.Compare(p.ID.Group, g) })
+}
+
+// firstTransferable returns the first second in which slots may change their owner. It is later than all that is saved or sealed.
+// It also skips the next second to be sealed, which the destination may be about to seal too: the slots would have no owner in it.
+func (l *Ledger) firstTransferable() reading.Second { return max(l.accepted, l.sealed+1) + 1 }
+
+func (l *Ledger) release(out TransferOut, o Observer) {
+	p := l.peerFor(out.To, o)
+	if p == nil {
+		return
+	}
+	for _, part := range out.Parts {
+		h := l.holdings.of(part.Cell)
+		switch {
+		case h == nil || len(p.Unconfirmed) >= maxUnconfirmed:
+			continue
+		case h.home:
+			l.transferOut(h, part.Slots, p)
+		case l.City.Home(h.cell) == p.ID.Group:
+			for _, t := range h.end(l.Self.Group, part.Slots, l.firstTransferable()) {
+				p.Unconfirmed = append(p.Unconfirmed, ownership.Release{Cell: h.cell, Slots: t.Slots, From: t.Until})
+				p.Returned = max(p.Returned, t.Until)
+			}
+		}
+		o.Moved(h.cell)
+	}
+}
+
+// transferOut starts a transfer of those slots that the home owns, from a second in which they are all back from earlier ones.
+func (l *Ledger) transferOut(h *holding, slots reading.Slots, to *peer) {
+	slots &= l.owned(h, ownership.Forever-1)
+	from := max(l.firstTransferable(), l.begun, to.ID.First)
+	for _, t := range h.transfers {
+		if t.Slots&slots != 0 {
+			from = max(from, t.Until)
+		}
+	}
+	if slots != 0 {
+		h.transfers = append(h.transfers, ownership.Transfer{Cell: h.cell, Slots: slots, To: to.ID.Group, From: from, Until: ownership.Forever})
+		to.Unconfirmed = append(to.Unconfirmed, ownership.Release{Cell: h.cell, Slots: slots, From: from})
+	}
+}
+
+func (l *Ledger) adopt(offer ownership.TransferOffer, o Observer) {
+	if !l.is(offer.To) {
+		return
+	}
+	p := l.peerFor(offer.From, o)
+	if p == nil || !p.awaits(offer) {
+		return
+	}
+	var gained []ownership.Release
+	for _, release := range offer.Releases[p.Adopted-offer.Before:] {
+		p.Adopted++
+		if int(release.Cell) >= l.City.Grid.Cells() || !plausible(release.From) {
+			continue
+		}
+		switch l.City.Home(release.Cell) {
+		case p.ID.Group:
+			h := l.holdings.add(release.Cell)
+			h.transfers = append(h.transfers, ownership.Transfer{Cell: release.Cell, Slots: release.Slots, To: l.Self.Group, From: release.From, Until: ownership.Forever})
+			gained = append(gained, release)
+		case l.Self.Group:
+			gained = append(gained, l.holdings.of(release.Cell).takeBack(p.ID.Group, release.Slots, release.From)...)
+		}
+		o.Moved(release.Cell)
+	}
+	l.declareEmpty(gained, o)
+}
+
+// awaits reports whether an offer holds the next release.
+func (p *peer) awaits(offer ownership.TransferOffer) bool {
+	return offer.Before <= p.Adopted && p.Adopted-offer.Before < uint64(len(offer.Releases))
+}
+
+// takeBack ends transfers of a home cell, and returns what the home has gained.
+func (h *holding) takeBack(holder city.StationID, slots reading.Slots, from reading.Second) []ownership.Release {
+	var gained []ownership.Release
+	for _, t := range h.end(holder, slots, from) {
+		gained = append(gained, ownership.Release{Cell: h.cell, Slots: t.Slots, From: t.Until})
+	}
+	return gained
+}
+
+// declareEmpty makes an additional frame for each sealed second in which slots were gained. Those slots are
+// truly empty: the source saved nothing in them, and this group answered NotOwner to all their readings.
+// For the same reason the frames are marked as unobserved.
+func (l *Ledger) declareEmpty(gained []ownership.Release, o Observer) {
+	slices.SortStableFunc(gained, func(a, b ownership.Release) int { return cmp.Compare(a.Cell, b.Cell) })
+	first := ownership.Forever
+	for _, release := range gained {
+		first = min(first, release.From)
+	}
+	for second := max(first, l.retained()); second <= l.sealed; second++ {
+		f := frame.Frame{Group: l.Self.Group, Second: second, Unobserved: true}
+		for _, release := range gained {
+			if release.From > second {
+				continue
+			}
+			if last := len(f.Shares) - 1; last >= 0 && f.Shares[last].Cell == release.Cell {
+				f.Shares[last].Slots |= release.Slots
+			} else {
+				f.Shares = append(f.Shares, frame.Share{Cell: release.Cell, Slots: release.Slots})
+			}
+		}
+		o.Framed(second, f.Encode())
+	}
+}
+
+func (l *Ledger) confirm(ack ownership.TransferAck, _ Observer) {
+	if l.Awaits(ack) {
+		at, _ := l.findPeer(ack.From.Group)
+		p := l.peers[at]
+		p.Unconfirmed = slices.Clone(p.Unconfirmed[ack.Adopted-p.Confirmed:])
+		p.Confirmed = ack.Adopted
+	}
+}
+
+// Awaits reports whether an ack confirms anything new.
+func (l *Ledger) Awaits(ack ownership.TransferAck) bool {
+	at, found := l.findPeer(ack.From.Group)
+	if !found || !l.is(ack.To) {
+		return false
+	}
+	p := l.peers[at]
+	return p.ID.Epoch == ack.From.Epoch && ack.Adopted > p.Confirmed && ack.Adopted-p.Confirmed <= uint64(len(p.Unconfirmed))
+}
+
+// Offers returns one offer for each peer that has something to adopt. They are valid until the next Apply.
+func (l *Ledger) Offers() []ownership.TransferOffer {
+	var offers []ownership.TransferOffer
+	for _, p := range l.peers {
+		if len(p.Unconfirmed) > 0 {
+			offers = append(offers, ownership.TransferOffer{From: l.Self, To: p.ID, Before: p.Confirmed, Releases: p.Unconfirmed})
+		}
+	}
+	return offers
+}
+
+// Consider returns the ack for an offer, or else says whether committing the offer would lead to one.
+// An offer from or to an epoch that has been replaced gets neither.
+func (l *Ledger) Consider(offer ownership.TransferOffer) (ack *ownership.TransferAck, commit bool) {
+	if !l.is(offer.To) || offer.From.Group == l.Self.Group {
+		return nil, false
+	}
+	at, found := l.findPeer(offer.From.Group)
+	if !found {
+		return nil, true
+	}
+	p := l.peers[at]
+	if p.ID.Epoch > offer.From.Epoch {
+		return nil, false
+	}
+	if p.ID.Epoch < offer.From.Epoch || p.awaits(offer) {
+		return nil, true
+	}
+	ack = &ownership.TransferAck{From: l.Self, To: p.ID, Adopted: p.Adopted, Clear: p.Clear}
+	if l.Self.Epoch > 0 { // What this group's own lost epochs had adopted is unknown, but they saved nothing from First on.
+		ack.Clear = max(p.Clear, l.Self.First)
+	}
+	return ack, false
+}
+
+func (l *Ledger) is(p ownership.GroupEpoch) bool {
+	return p.Group == l.Self.Group && p.Epoch == l.Self.Epoch
+}
