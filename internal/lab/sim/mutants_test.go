@@ -25,14 +25,14 @@ var mutantBugs = []mutants.Bug{
 	bug("a-successor-ignores-a-seal-intent", "station", "func (l *leader) honourPin() {", "return"),
 	bug("a-seal-intent-binds-without-a-pin", "station/replica", "func (g *Group) MayBePinned(index uint64) bool {", "return true"),
 	bug("an-outage-is-called-observed", "station", "func (l *leader) noteOutage(now node.Now, quorumTime int64) {", "return"),
-	bug("a-share-is-taken-twice", "merger/account", "func (a *Account) Take(cell grid.Cell, slots reading.Slots) Verdict {",
-		"if _, _, owed := a.find(cell); owed&slots == 0 && slots != reading.AllSlots { return Taken }"),
-	bug("a-query-is-acknowledged-before-its-commit", "coordinator", "c.result = l.serve(now, b, c.request)", "c.reply(c.result)"),
-	bug("an-offset-runs-ahead-of-a-waiting-query", "gateway", "Key: s.gateway.topKey}", "p.After -= 2; return p"),
+	bug("a-share-is-taken-twice", "merger/coverage", "func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {",
+		"if _, _, missing := c.find(cell); missing&slots == 0 && slots != reading.AllSlots { return Taken }"),
+	bug("a-query-is-acknowledged-before-its-commit", "coordinator", "c.result = serve(c.request)", "c.reply(c.result)"),
+	bug("an-offset-runs-ahead-of-a-waiting-query", "gateway", "Key: s.gateway.maxKey}", "p.After -= 2; return p"),
 	bug("a-restart-forgets-patient-windows", "merger/query", "func (q *State) SkipOld(newest reading.Second) {", "q.SkipTo(newest - lookback); return"),
-	bug("an-offset-ignores-deletions", "gateway", "func (m Mark) positionFor(revision int64) Position {", "return m.Position"),
-	bug("a-position-outlasts-its-query", "gateway", "func (s *Subscriber) start(t *track) reading.Second {",
-		"if p, placed := s.wants.AfterOf[t.ID]; placed { return t.after(p.After) }"),
+	bug("an-offset-ignores-deletions", "gateway", "func (o Offset) positionFor(revision int64) Position {", "return o.Position"),
+	bug("a-position-outlasts-its-query", "gateway", "func (s *Subscriber) start(r *windowRing) reading.Second {",
+		"if p, placed := s.sub.AfterOf[r.ID]; placed { return r.after(p.After) }"),
 }
 
 var firstViolation = regexp.MustCompile(`seed \d+: .*`)
