@@ -123,10 +123,11 @@ func (fb *frameBuilder) sortInto(shares []frame.Share, places *places) {
 	speeds := extend(&fb.speeds, n)
 	x, y := extend(&fb.x, n), extend(&fb.y, n)
 	for _, word := range bySpeed {
-		at := &cells[word>>packed.PlaceShift]
-		speeds[*at] = reading.Speed(word % (1 << packed.SpeedBits))
-		x[*at], y[*at] = uint16(word>>packed.XShift), uint16(word>>packed.YShift)
-		*at++
+		place := word >> packed.PlaceShift
+		at := cells[place]
+		cells[place] = at + 1
+		speeds[at] = reading.Speed(word % (1 << packed.SpeedBits))
+		x[at], y[at] = uint16(word>>packed.XShift), uint16(word>>packed.YShift)
 	}
 	start := uint32(0)
 	for place, end := range cells {
