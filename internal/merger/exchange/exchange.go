@@ -49,7 +49,7 @@ func (x *Exchange) mergersOf(territory int) []string {
 
 // Publish queues a second for the query's owner, if that is another territory: its pane, or else what is missing.
 func (x *Exchange) Publish(q *query.State, s reading.Second) {
-	if q.Owned || !q.Needs(s) {
+	if len(x.outgoing) == 1 || q.Owned || !q.Needs(s) {
 		return
 	}
 	if r := q.Local().Coverage.At(s); !r.Unknown {

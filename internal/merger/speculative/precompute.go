@@ -166,11 +166,12 @@ func (c *precompute) panesOf(queries []*query.State) (panes []sketch.Pane, unbui
 	built := c.built.Queries
 	at := 0
 	for i, q := range queries {
-		for at < len(built) && built[at].Key < q.Key {
+		for at < len(built) && built[at] != q && built[at].Key < q.Key { // comparing pointers first avoids cache misses
 			at++
 		}
 		if at < len(built) && built[at] == q {
 			panes[i] = c.built.Results[at].Pane
+			at++
 		} else if q.Needs(c.second) {
 			unbuilt = append(unbuilt, i)
 		}
