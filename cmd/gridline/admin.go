@@ -21,11 +21,7 @@ type drainCommand struct {
 	flags.Cluster
 }
 
-func (c *drainCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *drainCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	act := apiClient.Drain
 	state := "draining"
 	next := `"gridline status" says when it is drained.`
@@ -73,13 +69,9 @@ type forgetCommand struct {
 	flags.Cluster
 }
 
-func (c *forgetCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err == nil {
-		c.awaitSilence(ctx, apiClient)
-		err = apiClient.Forget(ctx, c.Node)
-	}
-	if err != nil {
+func (c *forgetCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	c.awaitSilence(ctx, apiClient)
+	if err := apiClient.Forget(ctx, c.Node); err != nil {
 		return err
 	}
 	return c.say(map[string]string{"node": c.Node, "state": "forgotten"}, "%s is forgotten.", c.Node)
@@ -109,11 +101,7 @@ func (*replaceGroupCommand) Help() string {
 		"If only one is lost, start a station with its id and an empty folder instead, which loses nothing."
 }
 
-func (c *replaceGroupCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *replaceGroupCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	s, err := apiClient.Status(ctx)
 	if err != nil {
 		return err

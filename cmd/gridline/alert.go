@@ -6,6 +6,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
@@ -35,11 +36,7 @@ func (*alertAddCommand) Help() string {
   gridline alert add jam -q harbor -p 50 --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts`
 }
 
-func (c *alertAddCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	rule := api.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, Labels: c.Label}
 	if c.Below != nil {
 		rule.BelowMPS = new(c.toMPS(*c.Below))
@@ -69,11 +66,7 @@ type alertListCommand struct {
 	flags.Cluster
 }
 
-func (c *alertListCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *alertListCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	alerts, err := apiClient.Alerts(ctx)
 	if err != nil {
 		return err
@@ -101,12 +94,14 @@ type alertRemoveCommand struct {
 	flags.Cluster
 }
 
-func (c *alertRemoveCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	for i := 0; err == nil && i < len(c.IDs); i++ {
-		if err = apiClient.DeleteRule(ctx, c.IDs[i]); err == nil {
-			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
+func (c *alertRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	for _, id := range c.IDs {
+		if err := apiClient.DeleteRule(ctx, id); err != nil {
+			return err
+		}
+		if err := c.say(map[string]string{"deleted": id}, "Deleted %s.", id); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }

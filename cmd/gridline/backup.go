@@ -7,6 +7,7 @@ import (
 	"io"
 	"os"
 
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/backup"
 )
@@ -21,11 +22,7 @@ func (*backupCommand) Help() string {
 	return "A backup holds every standing query and alert rule, as JSON. It holds no readings and no tokens."
 }
 
-func (c *backupCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *backupCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	b, err := backup.Take(ctx, apiClient)
 	if err != nil {
 		return err
@@ -56,7 +53,7 @@ func (c *restoreCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	apiClient, err := c.Connect()
+	apiClient, err := c.ProvideClient()
 	if err != nil {
 		return err
 	}

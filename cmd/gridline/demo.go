@@ -90,15 +90,11 @@ func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.S
 	if err := town.Ask(ctx, apiClient); err != nil {
 		return err
 	}
-	target, err := load.Discover(ctx, options)
+	sender, err := load.Dial(ctx, options)
 	if err != nil {
 		return err
 	}
-	sender := load.NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS})
 	defer sender.Close()
-	if err := sender.Connect(nil); err != nil {
-		return err
-	}
 	if err := c.welcome(running); err != nil {
 		return err
 	}

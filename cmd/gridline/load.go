@@ -52,21 +52,17 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	target, err := load.Discover(ctx, options)
+	sender, err := load.Dial(ctx, options)
 	if err != nil {
 		return err
 	}
-	sender := load.NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS})
 	defer sender.Close()
-	if err := sender.Connect(nil); err != nil {
-		return err
-	}
 	var summary loadSummary
 	plan := c.synthetic
 	if c.Replay != "" {
 		plan = c.replay
 	}
-	work, err := plan(ctx, target.City, &summary)
+	work, err := plan(ctx, sender.City(), &summary)
 	if err != nil {
 		return err
 	}

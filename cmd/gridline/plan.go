@@ -6,6 +6,7 @@ import (
 	"strings"
 	"text/tabwriter"
 
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
@@ -19,11 +20,7 @@ func (*planCommand) Help() string {
 		"Its error budget is the part of each query's bound that those stations may spend to deliver it sooner."
 }
 
-func (c *planCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *planCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	plan, err := apiClient.Plan(ctx)
 	if err != nil {
 		return err

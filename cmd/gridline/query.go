@@ -110,11 +110,7 @@ func (*queryAddCommand) Help() string {
   gridline query add district/ --area districts.geojson --name-by NAME`
 }
 
-func (c *queryAddCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	q, features, err := c.query(ctx, apiClient)
 	if err != nil {
 		return err
@@ -169,11 +165,7 @@ type queryListCommand struct {
 	flags.Cluster
 }
 
-func (c *queryListCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *queryListCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	queries, err := apiClient.Queries(ctx)
 	if err != nil {
 		return err
@@ -191,15 +183,12 @@ type queryShowCommand struct {
 	flags.Cluster
 }
 
-func (c *queryShowCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *queryShowCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	var shown struct {
 		api.Registered
 		Latest *api.Answer `json:"latest,omitempty"`
 	}
+	var err error
 	if shown.Registered, err = apiClient.Query(ctx, c.ID); err != nil {
 		return err
 	}
@@ -228,14 +217,16 @@ type queryRemoveCommand struct {
 	flags.Cluster
 }
 
-func (c *queryRemoveCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	for i := 0; err == nil && i < len(c.IDs); i++ {
-		if err = apiClient.DeleteQuery(ctx, c.IDs[i]); err == nil {
-			err = c.say(map[string]string{"deleted": c.IDs[i]}, "Deleted %s.", c.IDs[i])
+func (c *queryRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	for _, id := range c.IDs {
+		if err := apiClient.DeleteQuery(ctx, id); err != nil {
+			return err
+		}
+		if err := c.say(map[string]string{"deleted": id}, "Deleted %s.", id); err != nil {
+			return err
 		}
 	}
-	return err
+	return nil
 }
 
 type queryAskCommand struct {
@@ -245,11 +236,7 @@ type queryAskCommand struct {
 	flags.Cluster
 }
 
-func (c *queryAskCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *queryAskCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	q, features, err := c.query(ctx, apiClient)
 	if len(features) > 1 {
 		err = cmp.Or(err, fmt.Errorf("--area: a question is about one area, and this file has %d", len(features)))

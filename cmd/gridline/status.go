@@ -10,6 +10,7 @@ import (
 	"text/tabwriter"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -23,11 +24,7 @@ type statusCommand struct {
 	flags.Cluster
 }
 
-func (c *statusCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *statusCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	s, err := apiClient.Status(ctx)
 	if err != nil {
 		return err

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 )
 
@@ -35,7 +36,7 @@ func (c *tokenCreateCommand) Run(ctx context.Context) error {
 	if limits.DisallowUnknownFields(); limits.Decode(&grant.Limits) != nil {
 		return fmt.Errorf("--limit: not all of %s are limits; \"gridline token list --json\" shows their names", text)
 	}
-	apiClient, err := c.Connect()
+	apiClient, err := c.ProvideClient()
 	if err != nil {
 		return err
 	}
@@ -52,11 +53,7 @@ type tokenListCommand struct {
 	flags.Cluster
 }
 
-func (c *tokenListCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err != nil {
-		return err
-	}
+func (c *tokenListCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	tokens, err := apiClient.Tokens(ctx)
 	if err != nil {
 		return err
@@ -75,12 +72,8 @@ type tokenRevokeCommand struct {
 	flags.Cluster
 }
 
-func (c *tokenRevokeCommand) Run(ctx context.Context) error {
-	apiClient, err := c.Connect()
-	if err == nil {
-		err = apiClient.RevokeToken(ctx, c.Name)
-	}
-	if err != nil {
+func (c *tokenRevokeCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	if err := apiClient.RevokeToken(ctx, c.Name); err != nil {
 		return err
 	}
 	return c.say(map[string]string{"token": c.Name, "state": "revoked"}, "%s is revoked.", c.Name)

@@ -26,7 +26,7 @@ type streamFlags struct {
 
 // subscribe opens the stream. A query in lastEndMS starts after that window.
 func (s *streamFlags) subscribe(ctx context.Context, lastEndMS map[string]int64) (*client.Subscription, error) {
-	apiClient, err := s.Connect()
+	apiClient, err := s.ProvideClient()
 	if err != nil {
 		return nil, err
 	}

@@ -16,6 +16,7 @@ import (
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load/latency"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -74,6 +75,23 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 	}
 	return s
 }
+
+// Dial discovers a running cluster's stations, and returns a Sender that is connected to them.
+func Dial(ctx context.Context, options client.Options) (*Sender, error) {
+	target, err := Discover(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	s := NewSender(target, client.SendOptions{Token: options.Token, TLS: options.TLS})
+	if err := s.Connect(nil); err != nil {
+		s.Close()
+		return nil, err
+	}
+	return s, nil
+}
+
+// City is the city of the cluster that s sends to.
+func (s *Sender) City() *city.City { return s.target.City }
 
 // Connect dials some stations (nil for all) and their nearest neighbours, so that the first readings
 // do not wait for that. It fails only if none of them can be reached.

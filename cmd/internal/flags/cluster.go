@@ -38,8 +38,9 @@ func (f *Cluster) Options() (client.Options, error) {
 	return m.Options()
 }
 
-// Connect returns a client of the cluster.
-func (f *Cluster) Connect() (*client.Client, error) {
+// ProvideClient returns a client of the cluster. Kong finds it by its prefix, and calls it for
+// any command whose Run method takes a *client.Client.
+func (f *Cluster) ProvideClient() (*client.Client, error) {
 	o, err := f.Options()
 	if err != nil {
 		return nil, err
