@@ -7,6 +7,7 @@ package client
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -54,9 +55,7 @@ func New(o Options) (*Client, error) {
 		urls[i] = strings.TrimRight(gatewayURL, "/")
 	}
 	o.API = urls
-	if o.Timeout == 0 {
-		o.Timeout = 15 * time.Second
-	}
+	o.Timeout = cmp.Or(o.Timeout, 15*time.Second)
 	return &Client{options: o, http: &http.Client{Transport: &http.Transport{
 		Proxy:               http.ProxyFromEnvironment,
 		DialContext:         (&net.Dialer{Timeout: 2 * time.Second}).DialContext,

@@ -5,6 +5,7 @@ import (
 	"encoding/json"
 	"fmt"
 	"maps"
+	"slices"
 	"strconv"
 
 	"github.com/gridline/gridline/api"
@@ -107,7 +108,7 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 			HighMPS:  s.skip(`,"high_mps":`).number(),
 		})
 		if s.skip("}"); !s.bad && string(s.rest) == "]}" {
-			a.Values = values[:len(values):len(values)]
+			a.Values = slices.Clip(values)
 			p.values = values[len(values):]
 			return q
 		}

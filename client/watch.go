@@ -3,6 +3,7 @@ package client
 import (
 	"bufio"
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -58,9 +59,7 @@ type Subscription struct {
 
 // Watch subscribes to answers, and returns once a gateway has accepted. The subscription lasts until ctx ends.
 func (c *Client) Watch(ctx context.Context, o WatchOptions) (*Subscription, error) {
-	if o.Silence == 0 {
-		o.Silence = defaultSilence
-	}
+	o.Silence = cmp.Or(o.Silence, defaultSilence)
 	if len(c.options.API) == 1 {
 		o.Silence = max(o.Silence, maxSilence) // there is nowhere better to go
 	}

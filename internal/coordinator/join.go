@@ -51,9 +51,7 @@ func (r *registry) admit(now node.Now, b *batch) {
 		if n.Run == listed.Run {
 			n.Incarnation = max(n.Incarnation, listed.Incarnation)
 		}
-		if n.Incarnation == 0 {
-			n.Incarnation = b.Revision
-		}
+		n.Incarnation = cmp.Or(n.Incarnation, b.Revision)
 		if n != listed {
 			put(&b.Nodes, name, n)
 		}

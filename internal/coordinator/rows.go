@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"maps"
 	"math"
 	"slices"
 	"strconv"
@@ -89,10 +90,7 @@ type keyed[K key, V any] struct {
 
 func (t keyed[K, V]) each(u *view.Update, f func(string, any)) {
 	c := t.changes(u)
-	keys := slices.Clone(c.Drop)
-	for k := range c.Put {
-		keys = append(keys, k)
-	}
+	keys := slices.AppendSeq(slices.Clone(c.Drop), maps.Keys(c.Put))
 	slices.Sort(keys)
 	for _, k := range slices.Compact(keys) {
 		if t.only != nil && !t.only(k) {

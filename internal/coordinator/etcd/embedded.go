@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"errors"
@@ -231,9 +232,7 @@ func (e *Embedded) settings() (*embed.Config, error) {
 		c.ClientTLSInfo = c.PeerTLSInfo
 	}
 	election := e.config.Election
-	if election == 0 {
-		election = defaultElection
-	}
+	election = cmp.Or(election, defaultElection)
 	c.ElectionMs = uint(election.Milliseconds())
 	c.TickMs = uint(election.Milliseconds() / 10)
 

@@ -130,16 +130,7 @@ func rename(from, to string) error {
 	if err := os.Rename(from, to); err != nil {
 		return err
 	}
-	return syncFolder(filepath.Dir(to))
-}
-
-func syncFolder(path string) error {
-	dir, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer dir.Close()
-	return dir.Sync()
+	return disk.SyncFolder(filepath.Dir(to))
 }
 
 // A folder holds one member's files, as etcd lays them out.
@@ -153,7 +144,7 @@ func (f folder) path(names ...string) string {
 
 // sync makes the directory entries of the member's files durable. etcd syncs only their contents.
 func (f folder) sync() error {
-	return errors.Join(syncFolder(f.path("snap")), syncFolder(f.path("wal")), syncFolder(string(f)))
+	return errors.Join(disk.SyncFolder(f.path("snap")), disk.SyncFolder(f.path("wal")), disk.SyncFolder(string(f)))
 }
 
 // empty reports whether the member has never saved anything. It makes its files before it has anything to put in them.

@@ -15,6 +15,7 @@
 package alert
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/api"
@@ -76,9 +77,7 @@ type Episode struct {
 }
 
 func (e *Episode) extend(firstMS, lastMS, holdMS int64) {
-	if e.SinceMS == 0 {
-		e.SinceMS = firstMS
-	}
+	e.SinceMS = cmp.Or(e.SinceMS, firstMS)
 	e.Firing = e.Firing || lastMS-e.SinceMS >= holdMS
 }
 

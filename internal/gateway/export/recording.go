@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/platform/disk"
 )
 
 // A Mode says what becomes of a file that is there already.
@@ -115,7 +116,7 @@ func (r *Recording) prepare(mode Mode) error {
 	if r.size.Store(r.completeBytes); r.completeBytes == 0 {
 		err = cmp.Or(r.table.rows.Write(columns), r.appendPending())
 	}
-	return cmp.Or(err, r.log.Sync(), syncFolderOf(r.logPath))
+	return cmp.Or(err, r.log.Sync(), disk.SyncFolder(filepath.Dir(r.logPath)))
 }
 
 // restoreLog makes the log again from a Parquet file that was finished.
@@ -243,7 +244,7 @@ func replace(path string, fill func(io.Writer) error) (*os.File, error) {
 		err = cmp.Or(fill(file), file.Sync())
 	}
 	if err == nil {
-		err = cmp.Or(os.Rename(file.Name(), path), syncFolderOf(path))
+		err = cmp.Or(os.Rename(file.Name(), path), disk.SyncFolder(filepath.Dir(path)))
 	}
 	if err != nil {
 		_ = os.Remove(file.Name()) // the next attempt would use it again
@@ -251,15 +252,6 @@ func replace(path string, fill func(io.Writer) error) (*os.File, error) {
 		return nil, fmt.Errorf("writing %s: %w", path, err)
 	}
 	return file, nil
-}
-
-func syncFolderOf(path string) error {
-	folder, err := os.Open(filepath.Dir(path))
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	return folder.Sync()
 }
 
 // sizeOf is 0 for a file that does not exist.

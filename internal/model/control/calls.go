@@ -108,15 +108,10 @@ func (c *Client) GetRecord(ctx context.Context, key string) ([]byte, error) {
 	return reply.Record, err
 }
 
-// PutRecord sets a record, whose key is "kind/id".
+// PutRecord sets a record, whose key is "kind/id". A nil value removes it.
 func (c *Client) PutRecord(ctx context.Context, key string, value []byte) error {
 	_, err := c.Call(ctx, &Request{WriteRecord: &RecordWrite{Key: key, Value: value}})
 	return err
-}
-
-// DeleteRecord removes a record if there is one.
-func (c *Client) DeleteRecord(ctx context.Context, key string) error {
-	return c.PutRecord(ctx, key, nil)
 }
 
 // SwapRecord changes a record from old to value, either of which is empty for "absent". It also

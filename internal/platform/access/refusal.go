@@ -3,6 +3,7 @@ package access
 import (
 	"encoding/json"
 	"fmt"
+	"maps"
 	"net/http"
 	"time"
 )
@@ -33,9 +34,7 @@ func (r *Refusal) Header() http.Header {
 
 // Write answers a request with an RFC 9457 problem.
 func (r *Refusal) Write(w http.ResponseWriter) {
-	for name, values := range r.Header() {
-		w.Header()[name] = values
-	}
+	maps.Copy(w.Header(), r.Header())
 	w.Header().Set("Content-Type", "application/problem+json")
 	w.WriteHeader(r.Status)
 	_ = json.NewEncoder(w).Encode(struct {

@@ -11,7 +11,7 @@ func OS(path string) (Folder, error) {
 	if err := os.MkdirAll(path, 0o700); err != nil {
 		return nil, err
 	}
-	return osFolder(path), osFolder(filepath.Dir(filepath.Clean(path))).Sync()
+	return osFolder(path), SyncFolder(filepath.Dir(filepath.Clean(path)))
 }
 
 type osFolder string
@@ -43,8 +43,11 @@ func (d osFolder) List() ([]string, error) {
 	return names, err
 }
 
-func (d osFolder) Sync() error {
-	f, err := os.Open(string(d))
+func (d osFolder) Sync() error { return SyncFolder(string(d)) }
+
+// SyncFolder makes the list of names in a folder of the operating system durable.
+func SyncFolder(path string) error {
+	f, err := os.Open(path)
 	if err != nil {
 		return err
 	}
