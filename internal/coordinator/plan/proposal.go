@@ -14,7 +14,7 @@ import (
 
 // A proposal is one run of the planner: the edits made so far. It also updates each station's delta to match them.
 type proposal struct {
-	*Planner
+	planner *Planner
 	now     time.Duration
 	planned []grid.Cell // the cells that have a plan in the view, in order
 	edited  map[grid.Cell]*edit
@@ -51,7 +51,7 @@ type pendingMove struct {
 const settleAfter = 3500 * time.Millisecond
 
 func (p *Planner) newProposal(now time.Duration) *proposal {
-	pr := &proposal{Planner: p, now: now, planned: slices.Sorted(maps.Keys(p.view.Plan)), edited: map[grid.Cell]*edit{}}
+	pr := &proposal{planner: p, now: now, planned: slices.Sorted(maps.Keys(p.view.Plan)), edited: map[grid.Cell]*edit{}}
 	for _, g := range p.ordered {
 		g.cellsOut = g.cellsOut[:0]
 		g.cellsIn = g.cellsIn[:0]
@@ -78,17 +78,17 @@ func (p *Planner) newProposal(now time.Duration) *proposal {
 // applyPlanned adds to each owner's delta the difference between its planned part of a cell and what it reported.
 func (pr *proposal) applyPlanned(cell grid.Cell) {
 	home := pr.home(cell)
-	transfers := pr.view.Plan[cell].Transfers
+	transfers := pr.planner.view.Plan[cell].Transfers
 	owners := []*group{home}
 	if len(transfers) > 0 {
 		home.cellsOut = append(home.cellsOut, cell)
 	}
 	for _, transfer := range transfers {
-		g := pr.group(transfer.To)
+		g := pr.planner.group(transfer.To)
 		g.cellsIn = append(g.cellsIn, cell)
 		owners = append(owners, g)
 	}
-	if m := pr.moving[cell]; m != nil {
+	if m := pr.planner.moving[cell]; m != nil {
 		owners = append(owners, m.sources...)
 	}
 	for i, g := range owners {
@@ -98,7 +98,7 @@ func (pr *proposal) applyPlanned(cell grid.Cell) {
 	}
 }
 
-func (pr *proposal) home(cell grid.Cell) *group { return pr.group(pr.city.Home(cell)) }
+func (pr *proposal) home(cell grid.Cell) *group { return pr.planner.group(pr.planner.city.Home(cell)) }
 
 // growth is the expected growth of a group's load. It is ignored while the group's station is nearly idle.
 func (pr *proposal) growth(g *group) float64 {
@@ -112,14 +112,14 @@ func (pr *proposal) growth(g *group) float64 {
 // rate is the readings a second that a whole cell is expected to have.
 func (pr *proposal) rate(cell grid.Cell) float64 {
 	home := pr.home(cell)
-	if m := pr.moving[cell]; m != nil {
+	if m := pr.planner.moving[cell]; m != nil {
 		return m.rate * (home.own.work.received + 1) / (m.received + 1) * pr.growth(home)
 	}
 	rate, known := home.rates[cell]
 	if !known {
 		rate = float64(home.cellLoad(cell).Readings)
-		for _, transfer := range pr.view.Plan[cell].Transfers {
-			rate += float64(pr.group(transfer.To).cellLoad(cell).Readings)
+		for _, transfer := range pr.planner.view.Plan[cell].Transfers {
+			rate += float64(pr.planner.group(transfer.To).cellLoad(cell).Readings)
 		}
 		if home.rates == nil {
 			home.rates = map[grid.Cell]float64{}
@@ -143,7 +143,7 @@ func (pr *proposal) row(cell grid.Cell) view.CellPlan {
 	if e := pr.edited[cell]; e != nil {
 		return e.CellPlan
 	}
-	return pr.view.Plan[cell]
+	return pr.planner.view.Plan[cell]
 }
 
 const reasonBreak = "; "
@@ -151,7 +151,7 @@ const reasonBreak = "; "
 func (pr *proposal) edit(cell grid.Cell) *edit {
 	e := pr.edited[cell]
 	if e == nil {
-		e = &edit{CellPlan: pr.view.Plan[cell]}
+		e = &edit{CellPlan: pr.planner.view.Plan[cell]}
 		e.Transfers = slices.Clone(e.Transfers)
 		if len(e.Transfers) > 0 {
 			e.whyTransferred, e.whyThinned, _ = strings.Cut(e.Reason, reasonBreak)
@@ -182,7 +182,7 @@ func (pr *proposal) share(g *group, cell grid.Cell) share {
 func (pr *proposal) shares(g *group) (shares []share) {
 	cells := slices.Clone(g.cellsIn)
 	for _, c := range g.cells {
-		if int(c.Cell) < pr.city.Grid.Cells() {
+		if int(c.Cell) < pr.planner.city.Grid.Cells() {
 			cells = append(cells, c.Cell)
 		}
 	}
@@ -227,10 +227,10 @@ func (pr *proposal) move(s *share, n int, to *group) {
 }
 
 func (pr *proposal) recordMove(s *share) {
-	m := pr.moving[s.cell]
+	m := pr.planner.moving[s.cell]
 	if m == nil {
 		m = &pendingMove{rate: pr.rate(s.cell) / pr.growth(s.home), received: s.home.own.work.received}
-		pr.moving[s.cell] = m
+		pr.planner.moving[s.cell] = m
 	}
 	m.at = pr.now
 	if !slices.Contains(m.sources, s.owner) {

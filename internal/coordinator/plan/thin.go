@@ -31,7 +31,7 @@ func (p *Planner) slowToDeliver(s *station, limit float64) bool {
 // thin gives a station's hot cells an error budget while its uplink makes their answers late. Thinning costs CPU and
 // precision, so it is never used where the uplink is fast enough.
 func (pr *proposal) thin(s *station) {
-	if pr.settings.Mode != Full || !s.fresh(pr.now) || s.deliveryTime() <= stopThinningAt {
+	if pr.planner.settings.Mode != Full || !s.fresh(pr.now) || s.deliveryTime() <= stopThinningAt {
 		return
 	}
 	for _, g := range s.groups {
@@ -43,14 +43,14 @@ func (pr *proposal) thin(s *station) {
 			if thinned && share.readings < minThinnedRate/2 || !thinned && (share.readings < minThinnedRate || s.deliveryTime() <= startThinningAt) {
 				continue
 			}
-			strictest, queries := pr.bounds.strictest(share.cell)
+			strictest, queries := pr.planner.bounds.strictest(share.cell)
 			if strictest == 0 {
 				continue // a query wants the exact readings, and would have to fetch them
 			}
-			pr.thinningNeededAt[share.cell] = pr.now
+			pr.planner.thinningNeededAt[share.cell] = pr.now
 			if !thinned {
 				e := pr.edit(share.cell)
-				e.ErrorBudget = pr.settings.ErrorBudget
+				e.ErrorBudget = pr.planner.settings.ErrorBudget
 				e.whyThinned = fmt.Sprintf("thinned because %s's uplink would take %.0f ms for a second's readings, and the strictest bound of %d queries nearby is %g",
 					s.id.Name(), 1000*s.deliveryTime(), queries, strictest)
 			}
@@ -61,9 +61,9 @@ func (pr *proposal) thin(s *station) {
 // expireThinning removes the error budgets that no station has needed recently.
 func (pr *proposal) expireThinning() {
 	for _, cell := range pr.planned {
-		if pr.row(cell).ErrorBudget > 0 && pr.now-max(pr.thinningNeededAt[cell], pr.started) > thinningTTL {
+		if pr.row(cell).ErrorBudget > 0 && pr.now-max(pr.planner.thinningNeededAt[cell], pr.planner.started) > thinningTTL {
 			pr.edit(cell).ErrorBudget = 0
-			delete(pr.thinningNeededAt, cell)
+			delete(pr.planner.thinningNeededAt, cell)
 		}
 	}
 }

@@ -149,7 +149,7 @@ func (pr *proposal) assign(from *group, need, ceiling float64) []assignment {
 func (pr *proposal) candidates(from *group, need, ceiling float64) []assignment {
 	if !pr.listed {
 		pr.listed = true
-		for _, g := range pr.ordered {
+		for _, g := range pr.planner.ordered {
 			if g.healthy(pr.now) {
 				pr.destinations = append(pr.destinations, g)
 			}
@@ -202,8 +202,8 @@ func (pr *proposal) fillAssignment(shares []share, q assignment, ceiling float64
 
 // cancelSilent cancels the transfers to groups that have gone silent. The slots return once such a group can release them.
 func (pr *proposal) cancelSilent() {
-	for _, g := range pr.ordered {
-		if len(g.cellsIn) > 0 && pr.now-max(g.at, pr.started) > cancelAfter {
+	for _, g := range pr.planner.ordered {
+		if len(g.cellsIn) > 0 && pr.now-max(g.at, pr.planner.started) > cancelAfter {
 			for _, cell := range g.cellsIn {
 				if s := pr.share(g, cell); s.slots != 0 {
 					pr.move(&s, s.count(), s.home)
@@ -215,7 +215,7 @@ func (pr *proposal) cancelSilent() {
 
 // transferBack returns slots to homes that have had room for their hold time, as long as they stay below the low mark.
 func (pr *proposal) transferBack() {
-	for _, home := range pr.ordered {
+	for _, home := range pr.planner.ordered {
 		if len(home.cellsOut) == 0 {
 			continue
 		}
@@ -249,7 +249,7 @@ func (pr *proposal) transferBack() {
 func (pr *proposal) transfers(home *group) (transfers []share) {
 	for _, cell := range home.cellsOut {
 		for _, transfer := range pr.row(cell).Transfers {
-			transfers = append(transfers, share{cell, pr.group(transfer.To), home, transfer.Slots, pr.rate(cell) * transfer.Slots.Fraction()})
+			transfers = append(transfers, share{cell, pr.planner.group(transfer.To), home, transfer.Slots, pr.rate(cell) * transfer.Slots.Fraction()})
 		}
 	}
 	slices.SortStableFunc(transfers, func(a, b share) int { return cmp.Compare(a.readings, b.readings) })

@@ -61,17 +61,17 @@ type Archive struct {
 	maintenanceAt time.Duration
 	repaired      int
 
-	writeState
-	readState
-	throttle
-	repairState
+	writes   writeState
+	reads    readState
+	throttle throttle
+	repairs  repairState
 }
 
 // Open reads the archive in a folder of its own. The view is the station's, of a bootstrapped cluster.
 // What cannot be read is left out, to be repaired.
 func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (*Archive, error) {
 	a := &Archive{folder: folder, env: env, self: self, view: v}
-	a.unwritten = map[key][]byte{}
+	a.writes.unwritten = map[key][]byte{}
 	names, err := folder.List()
 	if err != nil {
 		return nil, fmt.Errorf("listing frames: %w", err)
@@ -81,7 +81,7 @@ func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (
 	}
 	for _, name := range names {
 		if number, ok := segmentNumber(name); ok {
-			a.lastSegment = number
+			a.writes.lastSegment = number
 			records := recoverSegment(folder, number)
 			a.segments = append(a.segments, describe(number, records))
 			for _, r := range records {
@@ -147,10 +147,10 @@ func (a *Archive) Advance(now node.Now) time.Duration {
 
 // Close releases the open file, without saving anything. No background work may be running.
 func (a *Archive) Close() error {
-	if a.active == nil {
+	if a.writes.active == nil {
 		return nil
 	}
-	return a.active.file.Close()
+	return a.writes.active.file.Close()
 }
 
 // Stats describe an archive.
@@ -165,7 +165,7 @@ type Stats struct {
 
 // Stats takes time in proportion to the number of frames.
 func (a *Archive) Stats() Stats {
-	stats := Stats{Unwritten: a.queuedBytes, Repaired: a.repaired}
+	stats := Stats{Unwritten: a.writes.queuedBytes, Repaired: a.repaired}
 	for _, idx := range a.indexes {
 		stats.Missing += a.missing(idx)
 		for _, e := range idx.entries {

@@ -164,7 +164,7 @@ func TestAStationStopsRatherThanQueueWithoutBound(t *testing.T) {
 	c, s := singleStation(t, 1)
 	s.disk.SetFull(true)
 	c.seal(70, 1)
-	s.queuedBytes += maxQueuedBytes
+	s.writes.queuedBytes += maxQueuedBytes
 	if c.seal(1, 1); !errors.Is(s.failure, disk.ErrFull) {
 		t.Errorf("failure is %v", s.failure)
 	}
@@ -187,10 +187,10 @@ func TestAFlippedBitCostsOnlyItsFrame(t *testing.T) {
 func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 	d := memdisk.New(1)
 	s, _ := createSegment(d, 1)
-	a := &Archive{view: newTestCluster(nil, 1, 1).stations[0].view, writeState: writeState{unwritten: map[key][]byte{}}}
+	a := &Archive{view: newTestCluster(nil, 1, 1).stations[0].view, writes: writeState{unwritten: map[key][]byte{}}}
 	a.Add(node.Now{}, frameOf(0, first, 1, 1))
 	a.Add(node.Now{}, frameOf(0, first+1, 1, 0))
-	s.append(a.queue)
+	s.append(a.writes.queue)
 	unfinished, _ := disk.ReadFile(d, segmentName(1))
 	s.finish()
 	finished, _ := disk.ReadFile(d, segmentName(1))
@@ -201,7 +201,7 @@ func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 		disk.WriteFile(s.disk, segmentName(1), file)
 		s.start()
 		for _, b := range s.fetch(&wire.FetchRequest{From: first, To: first + 9}).Frames {
-			if !bytes.Equal(b, a.queue[0].bytes) && !bytes.Equal(b, a.queue[1].bytes) {
+			if !bytes.Equal(b, a.writes.queue[0].bytes) && !bytes.Equal(b, a.writes.queue[1].bytes) {
 				t.Fatalf("served % x", b)
 			}
 		}

@@ -43,7 +43,7 @@ func (a *Archive) handsOff(idx *groupIndex) bool {
 
 // ackHandoff acknowledges a finished task that was part of a hand-off, once its frames are durable.
 func (a *Archive) ackHandoff(task *repairTask) {
-	if task.handoffID == 0 || len(a.waiters) >= maxRepairTasks {
+	if task.handoffID == 0 || len(a.writes.waiters) >= maxRepairTasks {
 		return
 	}
 	a.Sync(func(_ node.Now, err error) {

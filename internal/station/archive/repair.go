@@ -118,31 +118,31 @@ func (a *Archive) receiveDigests(from string, m *wire.FrameDigests) {
 		}
 	}
 	// A task that is under way is left to finish. Later digests will show what it misses.
-	underWay := slices.ContainsFunc(a.tasks, func(o *repairTask) bool { return o.peer == from && o.group == m.Group })
+	underWay := slices.ContainsFunc(a.repairs.tasks, func(o *repairTask) bool { return o.peer == from && o.group == m.Group })
 	switch {
 	case len(task.spans) == 0:
 		a.finishTask(task)
-	case !underWay && len(a.tasks) < maxRepairTasks:
-		a.tasks = append(a.tasks, task)
+	case !underWay && len(a.repairs.tasks) < maxRepairTasks:
+		a.repairs.tasks = append(a.repairs.tasks, task)
 	}
 }
 
 // repair sends the next repair request if it is time to, and returns when to look again.
 func (a *Archive) repair(now node.Now) time.Duration {
-	for len(a.tasks) > 0 {
-		if now.Mono < a.askAt {
-			return a.askAt - now.Mono
+	for len(a.repairs.tasks) > 0 {
+		if now.Mono < a.repairs.askAt {
+			return a.repairs.askAt - now.Mono
 		}
-		if a.queuedBytes > maxWriteBytes {
+		if a.writes.queuedBytes > maxWriteBytes {
 			return never // the disk is behind, and the end of a write wakes the logic
 		}
-		if a.asking || !a.ask(a.tasks[0]) {
-			a.asking = false
-			a.tasks = a.tasks[1:]
+		if a.repairs.asking || !a.ask(a.repairs.tasks[0]) {
+			a.repairs.asking = false
+			a.repairs.tasks = a.repairs.tasks[1:]
 			continue
 		}
-		a.asking = true
-		a.askAt = now.Mono + repairTimeout
+		a.repairs.asking = true
+		a.repairs.askAt = now.Mono + repairTimeout
 	}
 	return never
 }
@@ -155,8 +155,8 @@ func (a *Archive) ask(task *repairTask) bool {
 	idx := a.indexFor(task.group)
 	for ; len(task.spans) > 0; task.spans = task.spans[:len(task.spans)-1] {
 		if p := task.spans[len(task.spans)-1]; p.next <= p.to && p.digest != idx.digest(p.from, p.to) {
-			a.requestID++
-			return a.env.Send(task.peer, &wire.RepairRequest{ID: a.requestID, Group: task.group, From: p.next, To: p.to, Have: idx.sums(p.next, p.to)})
+			a.repairs.requestID++
+			return a.env.Send(task.peer, &wire.RepairRequest{ID: a.repairs.requestID, Group: task.group, From: p.next, To: p.to, Have: idx.sums(p.next, p.to)})
 		}
 	}
 	a.finishTask(task)
@@ -179,10 +179,10 @@ func (a *Archive) receiveRepairRequest(now node.Now, from string, m *wire.Repair
 }
 
 func (a *Archive) receiveRepairReply(now node.Now, from string, m *wire.RepairReply) {
-	if !a.asking || m.ID != a.requestID || from != a.tasks[0].peer {
+	if !a.repairs.asking || m.ID != a.repairs.requestID || from != a.repairs.tasks[0].peer {
 		return
 	}
-	task := a.tasks[0]
+	task := a.repairs.tasks[0]
 	size := 0
 	for _, b := range m.Frames {
 		size += len(b)
@@ -195,7 +195,7 @@ func (a *Archive) receiveRepairReply(now node.Now, from string, m *wire.RepairRe
 		m.Through = p.to // the peer no longer has what it offered
 	}
 	p.next = m.Through + 1
-	a.tasks = append(a.tasks[1:], task)
-	a.asking = false
-	a.askAt = now.Mono + time.Duration(size)*time.Second/repairBytesPerSecond
+	a.repairs.tasks = append(a.repairs.tasks[1:], task)
+	a.repairs.asking = false
+	a.repairs.askAt = now.Mono + time.Duration(size)*time.Second/repairBytesPerSecond
 }

@@ -99,8 +99,8 @@ func TestHealthyMembersExchangeOnlyDigests(t *testing.T) {
 	c.seal(100, 100)
 	before := c.sent["station-0"]
 	c.seal(300, 100)
-	if got := c.sent["station-0"] - before; got > 4000 || c.stations[0].requestID > 0 {
-		t.Errorf("%d bytes came, after %d repair requests", got, c.stations[0].requestID)
+	if got := c.sent["station-0"] - before; got > 4000 || c.stations[0].repairs.requestID > 0 {
+		t.Errorf("%d bytes came, after %d repair requests", got, c.stations[0].repairs.requestID)
 	}
 }
 

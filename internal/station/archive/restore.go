@@ -78,7 +78,7 @@ func (a *Archive) noteCompared(task *repairTask) {
 	case !idx.startupRepair.due || slices.Contains(idx.startupRepair.compared, task.peer):
 	case a.repaired == 0:
 		note(node.Now{}, nil)
-	case len(a.waiters) < maxRepairTasks:
+	case len(a.writes.waiters) < maxRepairTasks:
 		a.Sync(note)
 	}
 }

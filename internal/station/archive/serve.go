@@ -70,28 +70,28 @@ func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) 
 }
 
 func (a *Archive) request(now node.Now, r request) {
-	if len(a.requests) < maxRequests {
+	if len(a.reads.requests) < maxRequests {
 		r.expires = now.Mono + requestTimeout
-		a.requests = append(a.requests, r)
+		a.reads.requests = append(a.reads.requests, r)
 	}
 }
 
 // scrub reads a range of frames for no other reason than to find damage before it is needed.
 func (a *Archive) scrub(now node.Now) {
-	if a.scrubAt == 0 {
-		a.scrubAt = now.Mono + a.stagger(scrubSeconds*time.Second)
+	if a.reads.scrubAt == 0 {
+		a.reads.scrubAt = now.Mono + a.stagger(scrubSeconds*time.Second)
 	}
-	if now.Mono < a.scrubAt {
+	if now.Mono < a.reads.scrubAt {
 		return
 	}
-	a.scrubAt = now.Mono + scrubSeconds*time.Second
-	kept := func(idx *groupIndex) bool { return len(idx.entries) > 0 && idx.entries[0].second < a.scrubbed }
+	a.reads.scrubAt = now.Mono + scrubSeconds*time.Second
+	kept := func(idx *groupIndex) bool { return len(idx.entries) > 0 && idx.entries[0].second < a.reads.scrubbed }
 	if !slices.ContainsFunc(a.indexes, kept) {
-		a.scrubbed = a.newest + 1
+		a.reads.scrubbed = a.newest + 1
 	}
-	a.scrubbed -= scrubSeconds
+	a.reads.scrubbed -= scrubSeconds
 	for _, idx := range a.indexes {
-		a.request(now, request{group: idx.group, from: a.scrubbed, to: a.scrubbed + scrubSeconds - 1})
+		a.request(now, request{group: idx.group, from: a.reads.scrubbed, to: a.reads.scrubbed + scrubSeconds - 1})
 	}
 }
 
@@ -102,13 +102,13 @@ func (a *Archive) stagger(period time.Duration) time.Duration {
 
 // serve starts the first request whose peer has room, and returns when to look again.
 func (a *Archive) serve(now node.Now) time.Duration {
-	for !a.isReading && len(a.requests) > 0 {
-		i := slices.IndexFunc(a.requests, func(r request) bool { return now.Mono >= r.expires || a.hasRoom(now.Mono, r) })
+	for !a.reads.isReading && len(a.reads.requests) > 0 {
+		i := slices.IndexFunc(a.reads.requests, func(r request) bool { return now.Mono >= r.expires || a.hasRoom(now.Mono, r) })
 		if i < 0 {
 			return backedUpRetry
 		}
-		r := a.requests[i]
-		a.requests = slices.Delete(a.requests, i, i+1)
+		r := a.reads.requests[i]
+		a.reads.requests = slices.Delete(a.reads.requests, i, i+1)
 		if now.Mono < r.expires {
 			a.start(now, r)
 		}
@@ -123,16 +123,16 @@ func (a *Archive) start(now node.Now, r request) {
 		a.finish(now, r, job)
 		return
 	}
-	a.isReading = true
+	a.reads.isReading = true
 	a.env.Background(func() { job.run(a.folder) }, func(now node.Now) {
-		a.isReading = false
+		a.reads.isReading = false
 		a.finish(now, r, job)
 	})
 }
 
 // prepareRead copies from the index all that a read needs.
 func (a *Archive) prepareRead(r request) *readJob {
-	job := &readJob{cells: r.cells, pushdown: r.pushdown, limit: a.replyLimit(), checkOnly: r.peer == "", through: r.from - 1}
+	job := &readJob{cells: r.cells, pushdown: r.pushdown, limit: a.throttle.replyLimit(), checkOnly: r.peer == "", through: r.from - 1}
 	idx := a.index(r.group)
 	if idx == nil {
 		return job
@@ -149,7 +149,7 @@ func (a *Archive) prepareRead(r request) *readJob {
 		}
 		it := item{entry: e}
 		if !it.onDisk() {
-			it.bytes = a.unwritten[record{r.group, e}.key()]
+			it.bytes = a.writes.unwritten[record{r.group, e}.key()]
 		}
 		job.items = append(job.items, it)
 		size += int(e.size)
@@ -161,10 +161,10 @@ func (a *Archive) finish(now node.Now, r request, job *readJob) {
 	defer job.release()
 	if r.peer != "" {
 		a.env.Send(r.peer, r.reply(job))
-		a.charge(now.Mono, len(job.reply))
-	} else if len(job.items) > 0 && job.through < r.to && len(a.requests) < maxRequests {
+		a.throttle.charge(now.Mono, len(job.reply))
+	} else if len(job.items) > 0 && job.through < r.to && len(a.reads.requests) < maxRequests {
 		r.from = job.through + 1
-		a.requests = append(a.requests, r)
+		a.reads.requests = append(a.reads.requests, r)
 	}
 	for _, it := range job.items {
 		e := a.find(key{r.group, it.second, it.sum})
@@ -172,7 +172,7 @@ func (a *Archive) finish(now node.Now, r request, job *readJob) {
 			continue
 		}
 		e.damaged = true
-		a.damagedSegment = max(a.damagedSegment, e.segment)
+		a.writes.damagedSegment = max(a.writes.damagedSegment, e.segment)
 		a.index(r.group).digestTimer.reset()
 	}
 }

@@ -20,7 +20,7 @@ type throttle struct {
 }
 
 // Spare says how many bytes a second the uplink has left for replies. Zero, as at first, is no limit.
-func (p *throttle) Spare(bytesPerSecond float64) { p.spare = bytesPerSecond }
+func (a *Archive) Spare(bytesPerSecond float64) { a.throttle.spare = bytesPerSecond }
 
 // replyLimit is the size at which a reply ends.
 func (p *throttle) replyLimit() int {
@@ -38,5 +38,5 @@ func (p *throttle) charge(now time.Duration, bytes int) {
 
 // hasRoom reports whether a request's reply could be sent now.
 func (a *Archive) hasRoom(now time.Duration, r request) bool {
-	return r.peer == "" || (r.live || now >= a.nextReplyAt) && a.env.Queued(r.peer) < backedUpBytes
+	return r.peer == "" || (r.live || now >= a.throttle.nextReplyAt) && a.env.Queued(r.peer) < backedUpBytes
 }

@@ -61,18 +61,18 @@ type waiter struct {
 // Sync calls done, from a later call of the logic, once every frame added so far is durable, or with
 // the reason why one is not. After a failure the frames are still served, and writing them is tried again.
 func (a *Archive) Sync(done func(node.Now, error)) {
-	a.waiters = append(a.waiters, waiter{a.written + len(a.queue), done})
+	a.writes.waiters = append(a.writes.waiters, waiter{a.writes.written + len(a.writes.queue), done})
 }
 
 func (a *Archive) enqueue(now node.Now, k key, b []byte) {
-	if len(a.queue) == 0 {
-		a.waitingFrom = now.Mono
+	if len(a.writes.queue) == 0 {
+		a.writes.waitingFrom = now.Mono
 	}
-	a.queue = append(a.queue, queued{k, b})
-	a.queuedBytes += len(b)
-	a.unwritten[k] = b
-	if a.queuedBytes > maxQueuedBytes && now.Mono-a.waitingFrom > maxStall {
-		a.env.Fail(fmt.Errorf("%d MB of frames cannot be saved: %w", a.queuedBytes>>20, cmp.Or(a.writeErr, errStalled)))
+	a.writes.queue = append(a.writes.queue, queued{k, b})
+	a.writes.queuedBytes += len(b)
+	a.writes.unwritten[k] = b
+	if a.writes.queuedBytes > maxQueuedBytes && now.Mono-a.writes.waitingFrom > maxStall {
+		a.env.Fail(fmt.Errorf("%d MB of frames cannot be saved: %w", a.writes.queuedBytes>>20, cmp.Or(a.writes.writeErr, errStalled)))
 	}
 }
 
@@ -80,33 +80,33 @@ var errStalled = errors.New("the disk does not respond")
 
 // write calls the waiters whose frames are durable, and starts a write if one is due.
 func (a *Archive) write(now node.Now) {
-	for len(a.waiters) > 0 && a.waiters[0].written <= a.written {
-		done := a.waiters[0].done
-		a.waiters = a.waiters[1:]
+	for len(a.writes.waiters) > 0 && a.writes.waiters[0].written <= a.writes.written {
+		done := a.writes.waiters[0].done
+		a.writes.waiters = a.writes.waiters[1:]
 		done(now, nil)
 	}
-	due := len(a.waiters) > 0 || a.queuedBytes >= writeBytes || now.Mono-a.waitingFrom >= writeDelay
-	if !due || len(a.queue) == 0 || a.busy || now.Mono < a.retryAt {
+	due := len(a.writes.waiters) > 0 || a.writes.queuedBytes >= writeBytes || now.Mono-a.writes.waitingFrom >= writeDelay
+	if !due || len(a.writes.queue) == 0 || a.writes.busy || now.Mono < a.writes.retryAt {
 		return
 	}
-	w := &writeJob{frames: a.nextFrames(), active: a.active}
-	if a.active == nil || a.active.size >= segmentBytes || now.Mono >= a.activeUntil || a.damagedSegment == a.active.number {
-		a.lastSegment++
-		w.next = a.lastSegment
-		a.activeUntil = now.Mono + max(minSegmentAge, time.Duration(a.view.City.RetentionS)*time.Second/60)
+	w := &writeJob{frames: a.nextFrames(), active: a.writes.active}
+	if a.writes.active == nil || a.writes.active.size >= segmentBytes || now.Mono >= a.writes.activeUntil || a.writes.damagedSegment == a.writes.active.number {
+		a.writes.lastSegment++
+		w.next = a.writes.lastSegment
+		a.writes.activeUntil = now.Mono + max(minSegmentAge, time.Duration(a.view.City.RetentionS)*time.Second/60)
 	}
-	a.busy = true
-	a.active = nil
+	a.writes.busy = true
+	a.writes.active = nil
 	a.env.Background(func() { w.run(a.folder) }, func(now node.Now) { a.wrote(now, w) })
 }
 
 // nextFrames takes from the head of the queue, and puts each group's frames together so that one read gets them.
 func (a *Archive) nextFrames() []queued {
 	n := 0
-	for size := 0; n < len(a.queue) && size < maxWriteBytes; n++ {
-		size += len(a.queue[n].bytes)
+	for size := 0; n < len(a.writes.queue) && size < maxWriteBytes; n++ {
+		size += len(a.writes.queue[n].bytes)
 	}
-	frames := slices.Clone(a.queue[:n])
+	frames := slices.Clone(a.writes.queue[:n])
 	slices.SortStableFunc(frames, func(f, g queued) int {
 		return cmp.Or(cmp.Compare(f.group, g.group), cmp.Compare(f.second, g.second))
 	})
@@ -114,14 +114,14 @@ func (a *Archive) nextFrames() []queued {
 }
 
 func (a *Archive) wrote(now node.Now, w *writeJob) {
-	a.busy = false
-	a.active = w.active
-	a.writeErr = w.err
+	a.writes.busy = false
+	a.writes.active = w.active
+	a.writes.writeErr = w.err
 	a.segments = append(a.segments, w.closed...)
 	if w.err != nil {
-		a.retryAt = now.Mono + writeRetry
-		waiters := a.waiters
-		a.waiters = nil
+		a.writes.retryAt = now.Mono + writeRetry
+		waiters := a.writes.waiters
+		a.writes.waiters = nil
 		for _, waiter := range waiters {
 			waiter.done(now, fmt.Errorf("saving frames: %w", w.err))
 		}
@@ -131,12 +131,12 @@ func (a *Archive) wrote(now node.Now, w *writeJob) {
 		if e := a.find(r.key()); e != nil {
 			*e = r.entry
 		}
-		delete(a.unwritten, r.key())
-		a.queuedBytes -= int(r.size)
+		delete(a.writes.unwritten, r.key())
+		a.writes.queuedBytes -= int(r.size)
 	}
-	a.queue = slices.Delete(a.queue, 0, len(w.records))
-	a.written += len(w.records)
-	a.waitingFrom = now.Mono
+	a.writes.queue = slices.Delete(a.writes.queue, 0, len(w.records))
+	a.writes.written += len(w.records)
+	a.writes.waitingFrom = now.Mono
 }
 
 // A writeJob runs in the background.
