@@ -12,8 +12,6 @@ import (
 	"fmt"
 	"io"
 	"net/http"
-	"os"
-	"path/filepath"
 	"slices"
 	"sync"
 	"time"
@@ -22,6 +20,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/platform/disk"
 )
 
 // format changes only when an older program would restore a backup wrongly.
@@ -72,15 +71,11 @@ func (b *Backup) Write(w io.Writer) error { return json.NewEncoder(w).Encode(b) 
 // Save replaces a file in one step, so that a failure leaves the last backup intact.
 // Only its owner can read it, for a webhook's URL may hold a secret.
 func (b *Backup) Save(path string) error {
-	f, err := os.CreateTemp(filepath.Dir(path), filepath.Base(path)+".*")
+	text, err := json.Marshal(b)
 	if err != nil {
 		return err
 	}
-	defer os.Remove(f.Name())
-	if err := errors.Join(b.Write(f), f.Sync(), f.Close()); err != nil {
-		return err
-	}
-	return os.Rename(f.Name(), path)
+	return disk.ReplacePrivate(path, append(text, '\n'))
 }
 
 // Parse decodes a backup. The cluster checks what is in it.

@@ -54,6 +54,21 @@ func SyncFolder(path string) error {
 	return errors.Join(f.Sync(), f.Close())
 }
 
+// ReplacePrivate replaces a file of the operating system in one step, so that nobody reads half of it and a
+// failure leaves the old contents. Only its owner can read the new file.
+func ReplacePrivate(path string, data []byte) error {
+	f, err := os.CreateTemp(filepath.Dir(path), "."+filepath.Base(path)+".*")
+	if err != nil {
+		return err
+	}
+	defer os.Remove(f.Name())
+	_, err = f.Write(data)
+	if err := errors.Join(err, f.Sync(), f.Close()); err != nil {
+		return err
+	}
+	return os.Rename(f.Name(), path)
+}
+
 type osFile struct{ *os.File }
 
 func (f osFile) Size() (int64, error) {

@@ -3,7 +3,6 @@ package area
 import (
 	"slices"
 	"sort"
-	"sync"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -21,9 +20,6 @@ type Cover struct {
 	starts []uint32 // border[i] has terms[starts[i]:starts[i+1]]
 	terms  []term
 	edges  []edge
-
-	weightOnce sync.Once
-	weight     float64
 }
 
 // Spans returns, in order, the cells that the area touches: none if it lies outside the city.
@@ -82,18 +78,6 @@ func (c *Cover) Weight(cell grid.Cell) float64 {
 	box.Min = grid.Point{X: max(box.Min.X, c.bounds.Min.X), Y: max(box.Min.Y, c.bounds.Min.Y)}
 	box.Max = grid.Point{X: min(box.Max.X, c.bounds.Max.X), Y: min(box.Max.Y, c.bounds.Max.Y)}
 	return c.cellsIn(box) * clip.fractionOf(box, corner)
-}
-
-// TotalWeight is the sum of all cells' weights. It is worked out when first asked for.
-func (c *Cover) TotalWeight() float64 {
-	c.weightOnce.Do(func() {
-		for _, span := range c.spans {
-			for cell := span.First; cell <= span.Last; cell++ {
-				c.weight += c.Weight(cell)
-			}
-		}
-	})
-	return c.weight
 }
 
 func (c *Cover) cellsIn(box grid.Box) float64 {

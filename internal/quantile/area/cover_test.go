@@ -204,12 +204,21 @@ func FuzzReadClip(f *testing.F) {
 	})
 }
 
+func totalWeight(c *Cover) (total float64) {
+	for _, span := range c.Spans() {
+		for cell := span.First; cell <= span.Last; cell++ {
+			total += c.Weight(cell)
+		}
+	}
+	return total
+}
+
 func TestWeightsAddUpToTheArea(t *testing.T) {
 	g := grid.Grid{Box: grid.Box{Max: grid.Point{X: 99_999, Y: 99_999}}, Width: 10_000, Height: 10_000, Cols: 10, Rows: 10}
 	for _, side := range []int32{300, 9_000, 70_000} {
 		triangle := Area{{{{X: 9_900, Y: 9_900}, {X: 9_900 + side, Y: 9_900}, {X: 9_900, Y: 9_900 + side}}}}
 		want := float64(side) * float64(side) / 2 / 1e8
-		if got := NewCover(&g, triangle).TotalWeight(); math.Abs(got/want-1) > 0.02 {
+		if got := totalWeight(NewCover(&g, triangle)); math.Abs(got/want-1) > 0.02 {
 			t.Errorf("a triangle of %v cells weighs %v", want, got)
 		}
 	}

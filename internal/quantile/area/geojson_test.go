@@ -64,7 +64,7 @@ func FuzzFromGeoJSON(f *testing.F) {
 	g, _ := grid.New(grid.Box{Max: grid.Point{X: 500_000, Y: 500_000}}, 700)
 	f.Fuzz(func(t *testing.T, coordinates []byte) {
 		if a, err := FromGeoJSON("MultiPolygon", coordinates); err == nil {
-			NewCover(&g, a).TotalWeight()
+			totalWeight(NewCover(&g, a))
 		}
 	})
 }
