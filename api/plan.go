@@ -1,10 +1,5 @@
 package api
 
-import (
-	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/grid"
-)
-
 // A Plan lists the cells that are not simply left to their homes.
 type Plan struct {
 	Mode  string     `json:"mode"` // off, fractions or full
@@ -13,19 +8,19 @@ type Plan struct {
 
 // A CellPlan says who processes what fraction of a cell, and why.
 type CellPlan struct {
-	Cell        grid.Cell      `json:"cell"`
-	BBox        [4]float64     `json:"bbox"`
-	Home        city.StationID `json:"home"`
-	Readings    int            `json:"readings_per_s"`
-	Fractions   []Fraction     `json:"fractions"`    // the home's first; they add up to 1
-	ErrorBudget float64        `json:"error_budget"` // the part of each query's bound that thinning may spend
-	Reason      string         `json:"reason"`
+	Cell        uint32     `json:"cell"`
+	BBox        [4]float64 `json:"bbox"`
+	Home        int32      `json:"home"`
+	Readings    int        `json:"readings_per_s"`
+	Fractions   []Fraction `json:"fractions"`    // the home's first; they add up to 1
+	ErrorBudget float64    `json:"error_budget"` // the part of each query's bound that thinning may spend
+	Reason      string     `json:"reason"`
 }
 
 // A Fraction is one station's part of a cell.
 type Fraction struct {
-	Station  city.StationID `json:"station"`
-	Fraction float64        `json:"fraction"`
-	Held     float64        `json:"held"`           // what its group last said that it owns; it trails Fraction during a slot transfer
-	Readings int            `json:"readings_per_s"` // that its group last said it was offered
+	Station  int32   `json:"station"`
+	Fraction float64 `json:"fraction"`
+	Held     float64 `json:"held"`           // what its group last said that it owns; it trails Fraction during a slot transfer
+	Readings int     `json:"readings_per_s"` // that its group last said it was offered
 }

@@ -1,10 +1,5 @@
 package api
 
-import (
-	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/view"
-)
-
 // Status is the cluster as its leader sees it. While no coordinator leads, Leader
 // is empty, and the rest is only what the gateway remembers.
 type Status struct {
@@ -36,43 +31,43 @@ type ClusterStatus struct {
 
 // NodeStatus is one node and its last heartbeat.
 type NodeStatus struct {
-	Name     string    `json:"name"`
-	Role     view.Role `json:"role"`
-	HTTP     string    `json:"http"`
-	Machine  string    `json:"machine,omitempty"`
-	Zone     string    `json:"zone,omitempty"`
-	Alive    bool      `json:"alive"`
-	SilentMS int64     `json:"silent_ms"` // since its last heartbeat, or since this leader's term began
-	SkewMS   int64     `json:"skew_ms"`   // its clock minus the cluster's
-	Draining bool      `json:"draining,omitempty"`
-	Drained  bool      `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
+	Name     string `json:"name"`
+	Role     string `json:"role"` // station, merger, gateway or coordinator
+	HTTP     string `json:"http"`
+	Machine  string `json:"machine,omitempty"`
+	Zone     string `json:"zone,omitempty"`
+	Alive    bool   `json:"alive"`
+	SilentMS int64  `json:"silent_ms"` // since its last heartbeat, or since this leader's term began
+	SkewMS   int64  `json:"skew_ms"`   // its clock minus the cluster's
+	Draining bool   `json:"draining,omitempty"`
+	Drained  bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
 
 	Load *Load `json:"load,omitempty"` // stations only
 }
 
 // Load is a station's last second.
 type Load struct {
-	Station     city.StationID `json:"station"`
-	CPU         float64        `json:"cores"`
-	CPULimit    float64        `json:"cores_limit"`
-	Uplink      float64        `json:"uplink_bytes_per_s"`
-	UplinkLimit float64        `json:"uplink_limit_bytes_per_s,omitempty"`
-	Received    int            `json:"received_per_s"`
-	Owned       int            `json:"owned_per_s"`
-	Replicated  int            `json:"replicated_per_s"`
-	Refused     int            `json:"refused_per_s"`
+	Station     int32   `json:"station"`
+	CPU         float64 `json:"cores"`
+	CPULimit    float64 `json:"cores_limit"`
+	Uplink      float64 `json:"uplink_bytes_per_s"`
+	UplinkLimit float64 `json:"uplink_limit_bytes_per_s,omitempty"`
+	Received    int     `json:"received_per_s"`
+	Owned       int     `json:"owned_per_s"`
+	Replicated  int     `json:"replicated_per_s"`
+	Refused     int     `json:"refused_per_s"`
 }
 
 // GroupStatus is one station's log.
 type GroupStatus struct {
-	Group    city.StationID   `json:"group"`
-	Epoch    uint32           `json:"epoch"`
-	Leader   string           `json:"leader,omitempty"` // empty when no member says that it leads
-	Members  []city.StationID `json:"members"`          // as the plan wants them
-	Voting   []city.StationID `json:"voting"`           // alive and caught up
-	SealedMS int64            `json:"sealed_ms"`        // the end of its newest sealed second
-	LagMS    int64            `json:"lag_ms"`           // from then until its last heartbeat, or until now if that is old
-	Readings int              `json:"readings_per_s"`
+	Group    int32   `json:"group"`
+	Epoch    uint32  `json:"epoch"`
+	Leader   string  `json:"leader,omitempty"` // empty when no member says that it leads
+	Members  []int32 `json:"members"`          // as the plan wants them
+	Voting   []int32 `json:"voting"`           // alive and caught up
+	SealedMS int64   `json:"sealed_ms"`        // the end of its newest sealed second
+	LagMS    int64   `json:"lag_ms"`           // from then until its last heartbeat, or until now if that is old
+	Readings int     `json:"readings_per_s"`
 }
 
 // LayoutStatus is one division of the city among mergers.

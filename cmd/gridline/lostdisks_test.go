@@ -31,7 +31,7 @@ func startDiskLossTest(t *testing.T) *diskLossTest {
 	d.home = d.Target.City.Stations[0]
 	status := d.AwaitStatus("the groups", func(s api.Status) bool { return len(s.Groups) > 0 })
 	for _, id := range status.Groups[0].Members {
-		d.members = append(d.members, id.Name())
+		d.members = append(d.members, city.StationID(id).Name())
 	}
 	var err error
 	d.vehicles, err = client.NewSender([]string{d.Node(d.members[0]).HTTP}, client.SendOptions{Token: d.ClientOptions().Token})

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/model/city"
 )
 
 const rulesFile, dashboardFile = "../../deploy/prometheus/rules.yml", "../../deploy/grafana/gridline.json"
@@ -127,9 +128,9 @@ func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
 	status, err := demo.Connect(t).Status(t.Context())
 	check(t, err)
 	p.finds(`absent(ALERTS{alertname=~"Gridline(NodeDown|NoLeader|NoMerger|LogStopped|LogShortOfCopies|Unwatched)"})`)
-	kill(status.Groups[0].Members[0].Name() + ".")
+	kill(city.StationID(status.Groups[0].Members[0]).Name() + ".")
 	p.fires("NodeDown", "LogShortOfCopies")
-	kill(status.Groups[0].Members[1].Name() + ".")
+	kill(city.StationID(status.Groups[0].Members[1]).Name() + ".")
 	p.fires("LogStopped", "AnswersMissing", "ReadingsRefused")
 	kill("merger", "coordinator")
 	p.fires("NoLeader", "NoMerger")

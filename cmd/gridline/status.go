@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -50,7 +51,7 @@ func summarise(w io.Writer, s *api.Status) {
 		var all, up int
 		var notes []string
 		for _, n := range s.Nodes {
-			if n.Role != role {
+			if view.Role(n.Role) != role {
 				continue
 			}
 			if all++; n.Alive {
@@ -94,7 +95,7 @@ func (c *statusCommand) listStations(w io.Writer, s *api.Status) {
 	for _, g := range groups {
 		var refused int
 		var cores float64
-		if load := nodes[g.Group.Name()].Load; load != nil {
+		if load := nodes[city.StationID(g.Group).Name()].Load; load != nil {
 			refused = load.Refused
 			cores = load.CPU
 		}

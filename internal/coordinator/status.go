@@ -37,7 +37,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 
 func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 	s := api.NodeStatus{
-		Name: m.Name, Role: m.Role, HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
+		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
 		Alive: m.alive(now), SilentMS: (now.Mono - m.lastSeen).Milliseconds(),
 		Draining: m.Draining, Drained: m.Draining && !l.registry.hasWork(now, m),
 	}
@@ -47,7 +47,7 @@ func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 	s.SkewMS = l.clock.Skew(m.offset)
 	if r := m.station; r != nil {
 		s.Load = &api.Load{
-			Station: m.Station, CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
+			Station: int32(m.Station), CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
 			Received: r.Received, Replicated: r.Replicated, Refused: r.Refused,
 		}
 		for _, g := range r.Groups {
@@ -59,10 +59,11 @@ func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 
 func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 	g := l.state.view.Groups[id]
-	s := api.GroupStatus{Group: id, Epoch: g.Epoch, Members: g.Members, Voting: []city.StationID{}}
+	s := api.GroupStatus{Group: int32(id), Epoch: g.Epoch, Voting: []int32{}}
 	for _, m := range g.Members {
+		s.Members = append(s.Members, int32(m))
 		if reported := l.registry.progress(now, m, id); reported != nil && reported.Voting {
-			s.Voting = append(s.Voting, m)
+			s.Voting = append(s.Voting, int32(m))
 		}
 	}
 	s.SealedMS = max(l.registry.newestSeal(id)+1, g.First).Millis()
@@ -82,19 +83,19 @@ func (l *leader) plan() *api.Plan {
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
 		row := v.Plan[cell]
 		c := api.CellPlan{
-			Cell: cell, BBox: v.City.Grid.Bounds(cell).Degrees(), Home: v.City.Home(cell),
+			Cell: uint32(cell), BBox: v.City.Grid.Bounds(cell).Degrees(), Home: int32(v.City.Home(cell)),
 			ErrorBudget: row.ErrorBudget, Reason: row.Reason,
 		}
 		add := func(station city.StationID, slots reading.Slots) {
 			held := l.planner.Held(station, cell)
 			c.Readings += held.Readings
-			c.Fractions = append(c.Fractions, api.Fraction{Station: station, Fraction: slots.Fraction(), Held: held.Slots.Fraction(), Readings: held.Readings})
+			c.Fractions = append(c.Fractions, api.Fraction{Station: int32(station), Fraction: slots.Fraction(), Held: held.Slots.Fraction(), Readings: held.Readings})
 		}
 		atHome := reading.AllSlots
 		for _, transfer := range row.Transfers {
 			atHome &^= transfer.Slots
 		}
-		add(c.Home, atHome)
+		add(v.City.Home(cell), atHome)
 		for _, transfer := range row.Transfers {
 			add(transfer.To, transfer.Slots)
 		}

@@ -98,7 +98,7 @@ func (h *clusterHandlers) statusFromView(now node.Now) *api.ClusterStatus {
 	v := h.backend.View()
 	status := &api.ClusterStatus{Cluster: v.Cluster.ID, Revision: v.Revision, TimeMS: h.backend.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries)}
 	for _, n := range v.Nodes {
-		status.Nodes = append(status.Nodes, api.NodeStatus{Name: n.Name, Role: n.Role, HTTP: n.HTTP, Machine: n.Machine, Zone: n.Zone, Draining: n.Draining})
+		status.Nodes = append(status.Nodes, api.NodeStatus{Name: n.Name, Role: string(n.Role), HTTP: n.HTTP, Machine: n.Machine, Zone: n.Zone, Draining: n.Draining})
 	}
 	slices.SortFunc(status.Nodes, func(a, b api.NodeStatus) int { return strings.Compare(a.Name, b.Name) })
 	return status

@@ -77,7 +77,7 @@ func watchPlan(ctx context.Context, runner *Runner, start reading.Second) *PlanR
 }
 
 func (w *planWatcher) see(plan api.Plan, at float64) {
-	cells := slices.DeleteFunc(plan.Cells, func(c api.CellPlan) bool { return !slices.Contains(w.surging, c.Cell) })
+	cells := slices.DeleteFunc(plan.Cells, func(c api.CellPlan) bool { return !slices.Contains(w.surging, grid.Cell(c.Cell)) })
 	if len(cells) > 0 || w.SplitAt == 0 {
 		w.ClearAt = 0
 	} else {
@@ -89,12 +89,12 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 	thinned := 0
 	for _, c := range cells {
 		for _, f := range c.Fractions[1:] {
-			split[c.Cell] = true
+			split[grid.Cell(c.Cell)] = true
 			w.SplitAt = cmp.Or(w.SplitAt, at)
 			if f.Readings > 0 {
 				w.MovedAt = cmp.Or(w.MovedAt, at)
 			}
-			transferred[f.Station] += int(f.Fraction * float64(c.Readings))
+			transferred[city.StationID(f.Station)] += int(f.Fraction * float64(c.Readings))
 			total += int(f.Fraction * float64(c.Readings))
 		}
 		if c.ErrorBudget > 0 {

@@ -145,7 +145,7 @@ func (r *run) awaitRecovery(ctx context.Context, away ...string) bool {
 func checkRecovered(s api.Status, present []string, recent time.Duration) error {
 	for _, name := range present {
 		if !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool {
-			return n.Name == name && n.Alive && (n.SilentMS < recent.Milliseconds() || n.Role == view.Coordinator)
+			return n.Name == name && n.Alive && (n.SilentMS < recent.Milliseconds() || view.Role(n.Role) == view.Coordinator)
 		}) {
 			return fmt.Errorf("the leader has no recent heartbeat from %s", name)
 		}

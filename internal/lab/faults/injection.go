@@ -42,9 +42,9 @@ func (s *injection) choose(role view.Role, taken []string) string {
 	return pick(s.random, without(s.named(role), taken...))
 }
 
-func namesOf(stations []city.StationID) (names []string) {
+func namesOf(stations []int32) (names []string) {
 	for _, id := range stations {
-		names = append(names, id.Name())
+		names = append(names, city.StationID(id).Name())
 	}
 	return names
 }

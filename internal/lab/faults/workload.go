@@ -84,7 +84,7 @@ func (t *workload) watchTransfers() {
 		t.mu.Lock()
 		for _, c := range plan.Cells {
 			if len(c.Fractions) > 1 {
-				t.transferred[c.Cell] = time.Now()
+				t.transferred[grid.Cell(c.Cell)] = time.Now()
 				t.lastTransfer = time.Now()
 			}
 		}
