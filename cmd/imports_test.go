@@ -13,8 +13,7 @@ const module = "github.com/gridline/gridline/"
 // layers lists the folders from the bottom up, as docs/architecture.md describes them. Outside tests, a package
 // may import only from its own folder and from lower layers. So folders of one layer are independent of each other.
 var layers = [][]string{
-	{"internal/model", "internal/limits"},
-	{"api"},
+	{"api", "internal/model", "internal/limits"},
 	{"internal/model/control"},
 	{"client", "internal/quantile", "internal/platform"},
 	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},
