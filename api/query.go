@@ -26,7 +26,7 @@ func Box(west, south, east, north float64) Geometry {
 }
 
 func geometry(kind string, coordinates any) Geometry {
-	text, _ := json.Marshal(coordinates) // a NaN leaves them null, which a gateway refuses by name
+	text, _ := json.Marshal(coordinates) // a NaN leaves them null, which a gateway rejects with an error that names the field
 	return Geometry{Type: kind, Coordinates: text}
 }
 
@@ -56,7 +56,7 @@ type Registered struct {
 	Query
 }
 
-// A Question asks once about one window, which may be anywhere within the cluster's retention. Its fields are as a Query's.
+// A Question is a one-off query about one window, anywhere within the cluster's retention. Its fields mean the same as in Query.
 type Question struct {
 	Area      Geometry  `json:"area"`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0"`
@@ -70,7 +70,7 @@ type Question struct {
 	MinCount    uint64   `json:"min_count,omitempty"`
 }
 
-// A Collection asks the same of each feature of a GeoJSON FeatureCollection. Its other fields are as a Query's.
+// A Collection defines one query for each feature of a GeoJSON FeatureCollection. Its other fields mean the same as in Query.
 type Collection struct {
 	Areas      FeatureCollection `json:"areas"`
 	IDProperty string            `json:"id_property,omitempty" doc:"The property that names each query. By default a feature's id, or else its name."`
@@ -87,14 +87,14 @@ type Collection struct {
 	MinCount    uint64   `json:"min_count,omitempty"`
 }
 
-// A FeatureCollection is GeoJSON's.
+// A FeatureCollection is a GeoJSON list of features.
 type FeatureCollection struct {
 	_        struct{}  `additionalProperties:"true"`
 	Type     string    `json:"type" enum:"FeatureCollection"`
 	Features []Feature `json:"features" nullable:"false" minItems:"1" maxItems:"10000"`
 }
 
-// A Feature is GeoJSON's.
+// A Feature is a GeoJSON geometry with its id and properties.
 type Feature struct {
 	_          struct{}       `additionalProperties:"true"`
 	ID         any            `json:"id,omitempty"`
@@ -102,7 +102,7 @@ type Feature struct {
 	Properties map[string]any `json:"properties,omitempty" nullable:"true"`
 }
 
-// A QueryList is some queries, in order of id or of their features.
+// A QueryList holds queries in order of id or, for a Collection, in the order of its features.
 type QueryList struct {
 	Queries []Registered `json:"queries"`
 	Stale   bool         `json:"stale,omitempty" doc:"No coordinator leads, so the newest changes may be missing."`

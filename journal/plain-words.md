@@ -36,3 +36,38 @@ Earlier entries of this journal, and the commits before this one, use the old wo
 
 - **Renaming fields changed the formats.** Messages and the coordinators' rows are CBOR with fields by name. The stored samples caught it, and the rows' version went up with the others.
 - **We expected the code to shrink.** Splitting a large type adds constructors and interfaces, and unpacking parallel assignments adds a line for each.
+
+## First reading
+
+An independent review read the tour and the glossary, and then twenty files drawn at random. It listed every name or sentence that needed a definition from elsewhere, or read as a riddle.
+Each of the twenty had at least one.
+
+`api/query.go`, `cmd/gridline/plan.go`, `internal/coordinator/etcd/pages.go`, `internal/coordinator/plan/thin.go`, `internal/gateway/ring.go`,
+`internal/lab/audit/tally.go`, `internal/lab/faults/lostdisks.go`, `internal/lab/faults/vehicles.go`, `internal/model/control/control.go`,
+`internal/platform/cgroup/quota.go`, `internal/platform/process/env.go`, `internal/platform/process/neighbours.go`, `internal/platform/process/pages_linux.go`,
+`internal/platform/process/process.go`, `internal/platform/wire/raft.go`, `internal/station/acks.go`, `internal/station/archive/serve.go`,
+`internal/station/checkpoints.go`, `internal/station/load.go`, `web/page/header.js`
+
+| file | listed | became |
+|---|---|---|
+| quota.go | "group" for a cgroup; "what it can carry"; "a slice" | cgroup, `ownCgroup`; capacity; a systemd slice |
+| env.go | "as it would a method of the logic"; "the last of them"; "a Process as the mesh sees it"; the comments on the timer and the sync; `Taken`; `history` | under the state machine's lock; spelt out; `QueuedBytes`; `replyBytes` |
+| process.go | logic; role; `attached`; "the node.Env of its logic" | each explained where it first appears |
+| pages_linux.go | "waiting for page tables"; "and with it the advice" | TLB misses; the madvise steps in order |
+| neighbours.go | a group's "home"; `dialGap`; "makes fewer" | `nearestStations`; `dialPause`; dials more slowly |
+| header.js | address; "view" for a tab; `layTiles` | URL fragment, `readFragment`; tab (in the comment); `showBaseMap` |
+| query.go | "refuses by name"; "is GeoJSON's"; "asks the same of"; "asks once"; "as a Query's" | full sentences; one-off query |
+| lostdisks.go | "never wrong about the past"; "an error here and is as it should be"; history; `need`; `givenUpMS` | full sentences; stored frames; `require`; `lostBeforeMS` |
+| vehicles.go | "so many"; "given up a log"; `again`; `note` | the constants' names; lost or abandoned; `resender`; `recordStatuses` |
+| control.go | record; a query's key; `Forget`; `Swap` | defined in place; compare and swap |
+| serve.go | live; extracts; `except`; `taken`; "has room"; "ends with the second in which" | defined in place; `frameBytes`; full sentences |
+| raft.go | pin; `Fenced`; `Number`; kinds; "the receiver's is wanted"; "may have forgotten"; "missing that" | defined in place; sequence number; type numbers; full sentences |
+| thin.go, plan.go | error budget; `deliveredBytes`; "the first of these"; fractions; "deliver it" | defined in place; the constants' names |
+| tally.go | doubtful; the four counts; "round each its own way"; "the number up to each speed" | defined in place; cumulative histogram |
+| pages.go | `bucketLeaf`; `deepestLevel`; "the page from the element on"; numbered fields | `bucketFlag`; `maxDepth`; the layout is given |
+| ring.go | settled; hold; cursors; `open`; `advanceOpen`; `beyond`; "the last that there will ever be" | defined in place; `firstUnsettled`; `skipSettled`; `firstUnallocated`; final window |
+| checkpoints.go | resend horizon; "open at it"; `Untouched`; checkpoints that "wait" | defined in place; not yet sealed; `FirstUnusedSecond`; kept |
+| acks.go | a "closed" second; "returns" a batch; "take the room of" | too late for the seal; sends back; use capacity |
+| load.go | rates are "taken"; "a few tenths can bring it a second sooner" | `computeRates`; full sentence |
+
+Listed and not changed: three descriptions in the public API ("Of the area, as in each answer", "that token's query_cost", "withheld"), the page's `view` variable, and `Refused` and `Seeking` in a forwarded message.

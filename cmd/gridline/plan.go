@@ -16,8 +16,8 @@ type planCommand struct {
 }
 
 func (*planCommand) Help() string {
-	return "A cell's fractions say which stations process its readings; none is dropped or sampled. " +
-		"Its error budget is the part of each query's bound that those stations may spend to deliver it sooner."
+	return "A cell's fractions say what part of its readings each station processes; no reading is dropped or sampled. " +
+		"Its error budget is the part of each query's bound that those stations may spend to deliver the readings sooner."
 }
 
 func (c *planCommand) Run(ctx context.Context, apiClient *client.Client) error {

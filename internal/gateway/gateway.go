@@ -171,7 +171,7 @@ func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
 		}
 		for i := range chunk {
 			in := &chunk[i]
-			in.repeat = in.fits && in.ring.entry(in.End).state().complete() && in.End < in.ring.beyond()
+			in.repeat = in.fits && in.ring.entry(in.End).state().complete() && in.End < in.ring.firstUnallocated()
 		}
 		for i := range chunk {
 			g.applyAnswer(now, from, &chunk[i])

@@ -86,7 +86,7 @@ func (g *Gateway) settleOverdue(now node.Now) {
 	}
 	for _, r := range g.rings {
 		r.expireLost(&check)
-		if r.deadline(r.open) <= check.millis {
+		if r.deadline(r.firstUnsettled) <= check.millis {
 			r.settleOverdue(&check, &g.counts)
 		}
 	}
@@ -96,10 +96,10 @@ func (g *Gateway) settleOverdue(now node.Now) {
 // may be far longer than the mergers keep answers, and waiting it out would bring none back.
 func (r *windowRing) expireLost(check *overdueCheck) {
 	before := min(r.answered, reading.SecondOf(check.millis)-keepSeconds)
-	if r.open >= before {
+	if r.firstUnsettled >= before {
 		return
 	}
-	for end := max(r.open, r.after(check.replayUntil)); end < before; end += r.step() {
+	for end := max(r.firstUnsettled, r.after(check.replayUntil)); end < before; end += r.step() {
 		if r.entry(end).state() == unanswered {
 			r.close(end, expired)
 		}
@@ -110,7 +110,7 @@ func (r *windowRing) settleOverdue(check *overdueCheck, counts *Counts) {
 	if !r.Once {
 		r.makeRoom(r.after(reading.SecondOf(check.millis)) - r.step())
 	}
-	end := r.open
+	end := r.firstUnsettled
 	if !r.Once { // a one-off window is in the past, yet its answer is made now
 		end = max(end, r.after(check.replayUntil))
 	} else if check.replayUntil.Millis() > r.Created {

@@ -11,10 +11,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// keepSeconds is how long a window stays after the last moment at which it can be settled: five minutes and a margin.
+// keepSeconds is how long a window is kept after its patience ends: five minutes and a margin.
 const keepSeconds = limits.GatewayRetentionSeconds
 
 // A windowRing is a ring buffer of a query's recent windows, each identified by its end.
+// A window is settled once subscribers can read it: it has a complete answer, or the gateway has stopped waiting for one.
 type windowRing struct {
 	Query       // not a pointer, which would be one more cache miss for each answer
 	index   int // in Gateway.rings
@@ -26,13 +27,13 @@ type windowRing struct {
 	capacity int
 	lists    []missingList
 
-	oldest   reading.Second // the ring holds the windows from this one on
-	open     reading.Second // the first of them that is not settled
-	newest   reading.Second // the last that is settled
-	answered reading.Second // the last that any merger has answered
-	last     reading.Second // the last that there will ever be
+	oldest         reading.Second // the ring holds the windows from this one on
+	firstUnsettled reading.Second // the first of them that is not settled
+	newest         reading.Second // the last that is settled
+	answered       reading.Second // the last that any merger has answered
+	last           reading.Second // the query's final window, if it is a one-off query
 
-	cursors []*cursor
+	cursors []*cursor // the offsets of the query's subscribers
 }
 
 // A missingList is shared by all of a ring's incomplete windows that miss the same stations. It is never changed, only replaced.
@@ -43,7 +44,7 @@ type missingList struct {
 
 func newWindowRing(q Query, grace int64) *windowRing {
 	// No answer can come before the seal, however little patience the query has.
-	r := &windowRing{Query: q, wait: q.Wait(grace), size: entrySize(len(q.Quantiles)), oldest: q.FirstEnd, open: q.FirstEnd}
+	r := &windowRing{Query: q, wait: q.Wait(grace), size: entrySize(len(q.Quantiles)), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
 	r.capacity = (keepSeconds+int(r.wait/1000))/q.Refresh + 2
 	r.last = math.MaxInt64 / 2000 // never, yet small enough to convert to milliseconds
 	if q.Once {
@@ -68,8 +69,10 @@ func (r *windowRing) after(s reading.Second) reading.Second {
 // deadline is when a window's patience ends.
 func (r *windowRing) deadline(end reading.Second) int64 { return max(end.Millis(), r.Created) + r.wait }
 
-// beyond is the first window that the ring has no entry for yet.
-func (r *windowRing) beyond() reading.Second { return r.oldest + reading.Second(r.capacity)*r.step() }
+// firstUnallocated is the first window that the ring has no entry for yet.
+func (r *windowRing) firstUnallocated() reading.Second {
+	return r.oldest + reading.Second(r.capacity)*r.step()
+}
 
 func (r *windowRing) entry(end reading.Second) entry {
 	at := int((end-r.FirstEnd)/r.step()) % r.capacity * r.size
@@ -77,7 +80,7 @@ func (r *windowRing) entry(end reading.Second) entry {
 }
 
 func (r *windowRing) settled(end reading.Second) bool {
-	return end < r.open || end <= r.newest && r.entry(end).state().settled()
+	return end < r.firstUnsettled || end <= r.newest && r.entry(end).state().settled()
 }
 
 // fits reports whether a is about one of the windows that are still kept, and has the query's shape.
@@ -88,17 +91,17 @@ func (r *windowRing) fits(a *answer.Answer) bool {
 
 // makeRoom drops the oldest windows until the ring has an entry for end.
 func (r *windowRing) makeRoom(end reading.Second) {
-	if end < r.beyond() {
+	if end < r.firstUnallocated() {
 		return
 	}
 	oldest := end - reading.Second(r.capacity-1)*r.step()
-	for old, stop := r.oldest, min(oldest, r.beyond()); old < stop; old += r.step() {
+	for old, stop := r.oldest, min(oldest, r.firstUnallocated()); old < stop; old += r.step() {
 		r.entry(old)[0] = byte(unanswered)
 	}
 	r.oldest = oldest
-	if r.open < oldest {
-		r.open = oldest
-		r.advanceOpen()
+	if r.firstUnsettled < oldest {
+		r.firstUnsettled = oldest
+		r.skipSettled()
 	}
 }
 
@@ -112,11 +115,11 @@ func (r *windowRing) settle(a *answer.Answer) bool {
 	w.putComplete(a)
 	r.answered = max(r.answered, a.End)
 	r.newest = max(r.newest, a.End)
-	r.advanceOpen()
+	r.skipSettled()
 	return true
 }
 
-// hold stores an incomplete answer. Of several, the one that covers most is kept.
+// hold stores an incomplete answer without settling its window, since a better one may still come. Of several, the one that covers most is kept.
 func (r *windowRing) hold(now node.Now, from mergerID, a *answer.Answer) {
 	r.makeRoom(a.End)
 	r.answered = max(r.answered, a.End)
@@ -155,13 +158,13 @@ func (r *windowRing) listOf(a *answer.Answer) int {
 func (r *windowRing) close(end reading.Second, as state) {
 	r.entry(end)[0] = byte(as)
 	r.newest = max(r.newest, end)
-	r.advanceOpen()
+	r.skipSettled()
 }
 
-// advanceOpen is called when a window has been settled or dropped.
-func (r *windowRing) advanceOpen() {
-	for r.open <= r.newest && r.entry(r.open).state().settled() {
-		r.open += r.step()
+// skipSettled advances firstUnsettled after a window has been settled or dropped.
+func (r *windowRing) skipSettled() {
+	for r.firstUnsettled <= r.newest && r.entry(r.firstUnsettled).state().settled() {
+		r.firstUnsettled += r.step()
 	}
 	r.wakeCursors()
 }

@@ -17,13 +17,13 @@ type origin struct {
 	size   int // of the batch, in bytes
 }
 
-// A pendingLookup is a batch whose second is closed, and which waits for the seal to be applied.
+// A pendingLookup is a batch that came too late for its second's seal. Once the seal is applied, its statuses are looked up in the ledger.
 type pendingLookup struct {
 	from  origin
 	batch packed.Batch
 }
 
-// receiveForward gives each of a router's batches to its group, or returns it if the station does not lead that group.
+// receiveForward gives each of a router's batches to its group, or sends it back if the station does not lead that group.
 func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 	for _, b := range f.Batches {
 		from := origin{sender, b.ID, len(b.Batch)}
@@ -61,7 +61,7 @@ func (s *Station) sendAcks(now node.Now) {
 }
 
 // lookUp answers a batch that has missed its seal, as soon as that seal is applied.
-// Logging it would change nothing, and would take the room of readings that can still be saved.
+// Logging it would change nothing, and would use capacity needed for readings that can still be saved.
 func (l *leader) lookUp(from origin, b packed.Batch) {
 	if b.Second() <= l.ledger.Sealed() {
 		l.ack(from, b, l.ledger.Lookup(b))
@@ -100,7 +100,7 @@ func (l *leader) refuse(to origin) {
 	reply.Others = append(reply.Others, wire.Ack{ID: to.id})
 }
 
-// stepDown returns all the batches that have no ack. Some may yet be committed, and are then duplicates when they come again.
+// stepDown sends every unacknowledged batch back to its router. Some may yet be committed, and are then duplicates when they come again.
 func (l *leader) stepDown() {
 	for _, p := range slices.Concat(l.proposed, l.backlog) {
 		for _, from := range p.origins {

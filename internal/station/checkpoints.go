@@ -11,11 +11,12 @@ import (
 
 // checkpoints are the places where a member could compact its log: one after each seal.
 //
-// A ledger that is restored from a checkpoint is missing some readings of the seconds that were open at it.
-// So the log is compacted up to a checkpoint only when those seconds are beyond the resend horizon, and
-// when their frames, and all others that the entries before it made, are synced in the archive.
+// A ledger that is restored from a checkpoint is missing some readings of the seconds that were not yet sealed then.
+// So the log is compacted up to a checkpoint only when two things are true. Those seconds are older than the resend
+// horizon (how long a sender may resend a reading and learn its status). And the archive has synced their frames,
+// and every frame made by the entries before the checkpoint.
 type checkpoints struct {
-	applied uint64 // the index of the last entry
+	applied uint64 // the index of the last applied entry
 	waiting []checkpoint
 	synced  position // the archive has on disk all frames up to here
 }
@@ -31,14 +32,14 @@ type position struct {
 	second reading.Second
 }
 
-// extraCheckpoints is how many may wait for the archive, beyond those that wait for the resend horizon.
+// extraCheckpoints is how many checkpoints are kept while the archive's sync is late, besides one for each second of the resend horizon.
 const extraCheckpoints = 300
 
 // checkpoint is called after a seal. It adds a checkpoint, and compacts the log up to the newest at which that is safe.
 func (m *member) checkpoint() {
 	c := &m.checkpoints
 	if len(c.waiting) < m.ledger.City.ResendHorizonS+extraCheckpoints {
-		c.waiting = append(c.waiting, checkpoint{position{c.applied, m.ledger.Untouched() - 1}, m.ledger.Snapshot()})
+		c.waiting = append(c.waiting, checkpoint{position{c.applied, m.ledger.FirstUnusedSecond() - 1}, m.ledger.Snapshot()})
 	}
 	safe := 0
 	for _, at := range c.waiting {
@@ -53,7 +54,7 @@ func (m *member) checkpoint() {
 	}
 }
 
-// syncEvery is short enough for the resend horizon, not the archive, to decide how far logs are compacted.
+// syncEvery is the time between syncs of the archive. It is shorter than the resend horizon, so that syncs do not delay compaction.
 func (s *Station) syncEvery() time.Duration {
 	return min(time.Duration(s.view.City.ResendHorizonS)*time.Second/2, 20*time.Second)
 }

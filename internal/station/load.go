@@ -14,17 +14,17 @@ import (
 )
 
 const (
-	// Work comes in rounds, so rates are not taken over less time than this. An earlier heartbeat repeats the last rates.
+	// Work comes in bursts, one each round, so rates are measured over at least this long. A heartbeat that is sent sooner repeats the last rates.
 	minSpan = 700 * time.Millisecond
-	// A load that has risen by half, and by this many readings a second, is reported after two rounds.
-	// A slot transfer begins with a whole second, so a few tenths can bring it a second sooner.
+	// A load that has risen by half, plus steepRise readings a second, is reported after only urgentSpan (two rounds).
+	// A slot transfer starts on a second boundary, so reporting a few tenths of a second earlier can start it a whole second earlier.
 	steepRise  = 10_000
 	urgentSpan = 450 * time.Millisecond
 	// busiestCells is how many cells of a group are reported, besides those with slot transfers.
 	busiestCells = 32
 )
 
-// load counts readings since the rates were last taken. The router has its own counts.
+// load counts readings since the rates were last computed. The router has its own counts.
 type load struct {
 	shed       int // refused by a leader, for lack of capacity
 	replicated int // logged for groups that other stations lead
@@ -44,7 +44,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		return
 	}
 	if span := now.Mono - s.load.since; span >= minSpan || s.load.risesSteeply(now, s.router.Counts) {
-		s.takeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
+		s.computeRates(now, func(count int) int { return int(float64(count)/span.Seconds() + 0.5) })
 	}
 	load := s.load.rates
 	load.PendingHandoffs = s.archive.PendingHandoffs()
@@ -60,8 +60,8 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	h.Station = &load
 }
 
-// takeRates turns all counts into rates, and starts them again from zero.
-func (s *Station) takeRates(now node.Now, rate func(int) int) {
+// computeRates turns all counts into rates, and starts them again from zero.
+func (s *Station) computeRates(now node.Now, rate func(int) int) {
 	routed := s.router.Counts
 	s.router.Counts = router.Counts{}
 	s.metrics.count(routed, s.load)
@@ -72,7 +72,7 @@ func (s *Station) takeRates(now node.Now, rate func(int) int) {
 		Replicated:    rate(s.load.replicated),
 	}}
 	for l := range s.leaders {
-		l.takeRates(rate)
+		l.computeRates(rate)
 	}
 }
 
@@ -83,7 +83,7 @@ func (l *leader) count(b packed.Batch) {
 	}
 }
 
-func (l *leader) takeRates(rate func(int) int) {
+func (l *leader) computeRates(rate func(int) int) {
 	counts := map[grid.Cell]int{}
 	total := 0
 	for cell, count := range l.offered.All(&l.ledger.City.Grid) {

@@ -1,4 +1,4 @@
-// The top bar, its settings, and the part of the address after #, which holds the view and the chosen query.
+// The top bar, its settings, and the URL fragment, which holds the open tab (traffic or cluster) and the chosen query.
 
 import { useToken } from "./api.js";
 import { $, h, onSubmit, show } from "./dom.js";
@@ -6,17 +6,17 @@ import { health } from "./health.js";
 import { chosenID, reachable, status, unit, view, watch } from "./state.js";
 import { UNITS } from "./format.js";
 
-// A token may come in the address too. Browsers never send that part to a server, and it is removed at once.
-export function readAddress() {
+// A token may come in the fragment too. Browsers never send a fragment to a server, and it is removed at once.
+export function readFragment() {
   const fields = new URLSearchParams(location.hash.slice(1));
   if (fields.has("token")) useToken(fields.get("token"));
   if (fields.has("query")) chosenID.set(fields.get("query"));
   view.set(fields.get("view") === "cluster" ? "cluster" : "traffic");
-  writeAddress();
-  window.onhashchange = readAddress;
+  writeFragment();
+  window.onhashchange = readFragment;
 }
 
-function writeAddress() {
+function writeFragment() {
   const fields = new URLSearchParams();
   if (view.value !== "traffic") fields.set("view", view.value);
   if (chosenID.value) fields.set("query", chosenID.value);
@@ -24,7 +24,7 @@ function writeAddress() {
 }
 
 export function startHeader(map, settings) {
-  watch([view, chosenID], writeAddress);
+  watch([view, chosenID], writeFragment);
   watch([view], () => (document.body.dataset.view = view.value));
   for (const tab of document.querySelectorAll("nav button")) {
     tab.onclick = () => view.set(tab.value);
@@ -57,7 +57,7 @@ function startSettings(map, settings) {
     credit.value = localStorage.getItem("base map credit") ?? settings.base_map_credit;
     token.value = "";
   };
-  const layTiles = () => {
+  const showBaseMap = () => {
     tiles?.remove();
     if (!isTileURL(url.value)) return;
     const attribution = h("span", credit.value).innerHTML; // Leaflet takes markup
@@ -71,11 +71,11 @@ function startSettings(map, settings) {
     localStorage.setItem("base map", url.value);
     localStorage.setItem("base map credit", credit.value);
     if (token.value) useToken(token.value);
-    layTiles();
+    showBaseMap();
     dialog.close();
   });
   restore();
-  layTiles();
+  showBaseMap();
 }
 
 const isTileURL = (url) => /^https?:\/\//.test(url) && /\{z\}/.test(url) && !/\{(?!([xyzsr]|-y)\})/.test(url);

@@ -6,14 +6,14 @@ import { startCluster } from "./cluster.js";
 import { startDemo } from "./demo.js";
 import { startDetail } from "./detail.js";
 import { startForm } from "./form.js";
-import { readAddress, startHeader } from "./header.js";
+import { readFragment, startHeader } from "./header.js";
 import { startList } from "./list.js";
 import { startMap } from "./map.js";
 import { startSpeeds } from "./speeds.js";
 import { chosenID, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
 
-readAddress();
+readFragment();
 const settings = await retry(() => get("page/settings.json"));
 const city = await retry(() => get("v1/city"));
 await retry(loadStatus);

@@ -253,7 +253,7 @@ func (c *testCluster) files(member int, pattern string) []string {
 }
 
 func FuzzPages(f *testing.F) {
-	f.Add(append([]byte{8: leafPage, 10: 1, 16: bucketLeaf, 20: 16, 28: 16}, make([]byte, 200)...))
+	f.Add(append([]byte{8: leafPage, 10: 1, 16: bucketFlag, 20: 16, 28: 16}, make([]byte, 200)...))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		p := pages{bytes.NewReader(b), 64, make([]bool, len(b)/64)}
 		p.check(0, 0)

@@ -10,11 +10,11 @@ import (
 // consistency check has the same weakness. So the pages are validated here first.
 
 const (
-	headerBytes  = 16 // of a page, an element and a bucket alike
-	branchPage   = 1
-	leafPage     = 2
-	bucketLeaf   = 1
-	deepestLevel = 32
+	headerBytes = 16 // the headers of a page, an element and a bucket all have this size
+	branchPage  = 1
+	leafPage    = 2
+	bucketFlag  = 1 // marks a leaf element whose value is a nested bucket
+	maxDepth    = 32
 )
 
 var errPages = errors.New("its pages do not make a tree")
@@ -50,7 +50,7 @@ func (p *pages) check(id uint64, level int) error {
 }
 
 func (p *pages) checkElements(page []byte, level int) error {
-	if len(page) < headerBytes || level > deepestLevel {
+	if len(page) < headerBytes || level > maxDepth {
 		return errPages
 	}
 	kind := order.Uint16(page[8:])
@@ -66,7 +66,8 @@ func (p *pages) checkElements(page []byte, level int) error {
 	return nil
 }
 
-// checkElement is given the page from the element on.
+// checkElement checks the element at the start of b, which runs to the end of the page. A branch element's 32-bit fields are
+// the key's offset and size, followed by a 64-bit page number. A leaf element's are flags, offset, key size and value size.
 func (p *pages) checkElement(kind uint16, b []byte, level int) error {
 	field := func(i int) uint64 { return uint64(order.Uint32(b[4*i:])) }
 	if kind == branchPage {
@@ -80,7 +81,7 @@ func (p *pages) checkElement(kind uint16, b []byte, level int) error {
 		return errPages
 	}
 	switch value := b[start : start+field(3)]; {
-	case field(0)&bucketLeaf == 0:
+	case field(0)&bucketFlag == 0:
 		return nil
 	case len(value) < headerBytes:
 		return errPages

@@ -8,9 +8,9 @@ import (
 )
 
 const (
-	// A sealed second goes to two mergers at once, and its answers wait for the last byte.
+	// deliveredBytes is what one reading costs on the uplink. Each frame goes to two mergers at once, and answers wait for all of it.
 	deliveredBytes = 2 * frame.ReadingSize
-	// Thinning starts when delivering one second takes longer than the first of these, and stops below the second.
+	// Thinning starts when delivering one second takes longer than startThinningAt, and stops below stopThinningAt.
 	startThinningAt = 0.100 // seconds
 	stopThinningAt  = 0.050
 	// A share with fewer readings a second is hardly larger than its panes, so thinning it saves nothing.
@@ -28,8 +28,9 @@ func (p *Planner) slowToDeliver(s *station, limit float64) bool {
 	return p.settings.Mode == Full && s.work.owned*deliveredBytes/s.limit[uplink] > limit
 }
 
-// thin gives a station's hot cells an error budget while its uplink makes their answers late. Thinning costs CPU and
-// precision, so it is never used where the uplink is fast enough.
+// thin gives a station's busy cells an error budget (the part of each query's bound that the station may spend)
+// while its uplink makes their answers late. Thinning costs CPU and precision,
+// so it is never used where the uplink is fast enough.
 func (pr *proposal) thin(s *station) {
 	if pr.planner.settings.Mode != Full || !s.fresh(pr.now) || s.deliveryTime() <= stopThinningAt {
 		return

@@ -12,11 +12,12 @@ import (
 // It is less than one rank in any count below 10^12.
 const roundOff = 1e-12
 
-// A tally is what must be known of the readings to check one answer.
+// A tally holds the exact counts of readings that are needed to check one answer.
 type tally struct {
-	answer          *api.Answer
-	count, doubtful uint64
-	rankCounts      [][4]rankCount // for each value
+	answer     *api.Answer
+	count      uint64         // readings that were certainly saved
+	doubtful   uint64         // readings that may or may not have been saved
+	rankCounts [][4]rankCount // for each of the answer's values, indexed by the constants below
 }
 
 // A rankCount counts the readings that are no faster than a speed, in units of 0.01 m/s.
@@ -25,6 +26,7 @@ type rankCount struct {
 	upto  uint64
 }
 
+// The four counts for a value: readings below it, up to it, below its LowMPS, and up to its HighMPS.
 const (
 	belowValue = iota
 	uptoValue
@@ -45,13 +47,14 @@ func newTally(a *api.Answer) tally {
 	return t
 }
 
-// An answer need not give a speed that a reading could have, so these two round each its own way.
+// A speed in an answer need not be a multiple of 0.01 m/s. speedUpto returns the highest multiple that is at most mps,
+// and speedBelow the highest that is less than mps.
 func speedUpto(mps float64) int  { return int(math.Floor(min(mps, 1000)*100 + 1e-6)) }
 func speedBelow(mps float64) int { return int(math.Ceil(min(mps, 1000)*100-1e-6)) - 1 }
 
 func nearestSpeed(mps float64) int { return int(math.Round(mps * 100)) }
 
-// add takes some readings of the window, given as the number up to each speed.
+// add counts some readings of the window, given as a cumulative histogram of their speeds.
 func (t *tally) add(upto []uint32, doubtful bool) {
 	last := len(upto) - 1
 	if doubtful {

@@ -40,7 +40,7 @@ func (s *injection) loseTwo() outage {
 	after, _ := s.status(s.ctx)
 
 	through := time.UnixMilli(o.surelyFromMS + 2000)
-	if !s.need(s.await(s.ctx, func(context.Context) error { return s.answered(through, func(*api.Answer) bool { return true }) })) {
+	if !s.require(s.await(s.ctx, func(context.Context) error { return s.answered(through, func(*api.Answer) bool { return true }) })) {
 		return o
 	}
 	if !sameSettledGroups(before, after) {

@@ -119,7 +119,7 @@ func (s *injection) startDuplicate(flags map[string]string) (successor *cluster.
 	if s.must(err); err != nil {
 		return nil, func() {}
 	}
-	if s.need(s.await(s.ctx, func(ctx context.Context) error { return successor.Health(ctx, s.victim) })) {
+	if s.require(s.await(s.ctx, func(ctx context.Context) error { return successor.Health(ctx, s.victim) })) {
 		s.say("another process serves as %s", s.victim)
 	}
 	return successor, func() {
@@ -131,7 +131,7 @@ func (s *injection) startDuplicate(flags map[string]string) (successor *cluster.
 // awaitSuperseded waits for the victim's old process to stop itself, and to say why.
 func (s *injection) awaitSuperseded() bool {
 	s.say("the old %s is resumed", s.victim)
-	return s.need(s.await(s.ctx, func(context.Context) error {
+	return s.require(s.await(s.ctx, func(context.Context) error {
 		if s.cluster.Running(s.victim) {
 			return fmt.Errorf("the old %s still runs", s.victim)
 		}

@@ -70,8 +70,8 @@ func (s *injection) must(err error) {
 	}
 }
 
-// need ends the run if a wait for the cluster failed, and returns its argument.
-func (s *injection) need(done bool) bool {
+// require ends the run if a wait for the cluster failed, and returns its argument.
+func (s *injection) require(done bool) bool {
 	s.stuck = s.stuck || !done
 	return done
 }

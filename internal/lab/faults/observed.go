@@ -14,7 +14,7 @@ import (
 // checkUnobserved asks about the seconds of an outage, once its groups are back. The answer must say that they were not observed.
 func (s *injection) checkUnobserved(o *outage, endedMS int64) {
 	seconds := int(endedMS-o.surelyFromMS) / 1000
-	if len(o.groups) == 0 || seconds < 1 || !s.need(s.awaitRecovery(s.ctx)) {
+	if len(o.groups) == 0 || seconds < 1 || !s.require(s.awaitRecovery(s.ctx)) {
 		return
 	}
 	entireCity := s.standing[0]

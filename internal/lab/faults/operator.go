@@ -17,7 +17,7 @@ import (
 
 // operate runs a gridline command, as an operator would, until it succeeds.
 func (s *injection) operate(args ...string) bool {
-	return s.need(s.await(s.ctx, func(ctx context.Context) error {
+	return s.require(s.await(s.ctx, func(ctx context.Context) error {
 		output, err := exec.CommandContext(ctx, s.Binary, append(args, "--dir", s.Dir)...).CombinedOutput()
 		lines := bytes.Split(bytes.TrimSpace(output), []byte("\n"))
 		if err != nil {
@@ -33,7 +33,7 @@ func (s *injection) operate(args ...string) bool {
 func stayDown(s *injection) {
 	s.victim = s.choose(view.Station, nil)
 	s.powerOff(s.victim)
-	if s.need(s.awaitRecovery(s.ctx, s.victim)) {
+	if s.require(s.awaitRecovery(s.ctx, s.victim)) {
 		s.say("every log has three copies without %s", s.victim)
 	}
 	s.powerOn(s.victim, pick(s.random, []drive.Damage{nil, drive.Empty}))
@@ -47,7 +47,7 @@ func drain(s *injection) {
 		return
 	}
 	s.powerOff(s.victim)
-	_ = s.operate("forget", s.victim) && s.need(s.awaitRecovery(s.ctx, s.victim))
+	_ = s.operate("forget", s.victim) && s.require(s.awaitRecovery(s.ctx, s.victim))
 	s.powerOn(s.victim, drive.Empty)
 	s.restart(s.victim)
 }
@@ -66,20 +66,20 @@ func loseTwo(s *injection) {
 // return after all, one of them with its old disk.
 func loseTwoForGood(s *injection) {
 	s.auditHistory(s.ctx) // before the history is lost
-	if !s.need(s.awaitRecovery(s.ctx)) {
+	if !s.require(s.awaitRecovery(s.ctx)) {
 		return
 	}
 	o := s.loseTwo()
-	s.vehicles.givenUpMS.Store(math.MaxInt64)
+	s.vehicles.lostBeforeMS.Store(math.MaxInt64)
 	status, _ := s.status(s.ctx)
 	for _, g := range status.Groups {
 		if len(g.Voting) < 2 && !s.operate("replace-group", "--yes", fmt.Sprint(g.Group)) {
 			return
 		}
 	}
-	_ = s.need(s.awaitRecovery(s.ctx, o.down...)) && s.operate("forget", o.down[0])
+	_ = s.require(s.awaitRecovery(s.ctx, o.down...)) && s.operate("forget", o.down[0])
 	s.historyMS = time.Now().UnixMilli()
-	s.vehicles.givenUpMS.Store(s.historyMS)
+	s.vehicles.lostBeforeMS.Store(s.historyMS)
 	s.powerOn(o.down[0], drive.Empty)
 	s.powerOn(o.down[1], nil)
 	s.restart(o.down...)

@@ -95,7 +95,7 @@ func (s *injection) newID(name string) string { return fmt.Sprintf("%s-%d", name
 // ask registers a query of the whole city through one gateway.
 func (s *injection) ask(gateway *client.Client, id string, window, refresh int, patienceS float64) (q *audit.Query) {
 	asked := api.Query{Area: geometryOf(s.run.city.Grid.Box), Quantiles: []float64{0.5}, WindowS: window, RefreshS: refresh, PatienceS: &patienceS}
-	s.need(s.await(s.ctx, func(ctx context.Context) error {
+	s.require(s.await(s.ctx, func(ctx context.Context) error {
 		ack, err := gateway.PutQuery(ctx, id, asked)
 		if err == nil {
 			q, err = audit.NewQuery(asked, ack)
@@ -107,7 +107,7 @@ func (s *injection) ask(gateway *client.Client, id string, window, refresh int, 
 
 func (s *injection) remove(gateway *client.Client, queries ...*audit.Query) {
 	for _, q := range queries {
-		s.need(s.await(s.ctx, func(ctx context.Context) error {
+		s.require(s.await(s.ctx, func(ctx context.Context) error {
 			if err := gateway.DeleteQuery(ctx, q.ID); client.StatusOf(err) != http.StatusNotFound {
 				return err
 			}
@@ -149,7 +149,7 @@ func (s *injection) recordReplacement(answers *client.Subscription, q *audit.Que
 }
 
 func (s *injection) awaitSubscribers(lastMS int64, subscribers ...*atomic.Int64) bool {
-	return s.need(s.await(s.ctx, func(context.Context) error {
+	return s.require(s.await(s.ctx, func(context.Context) error {
 		if i := slices.IndexFunc(subscribers, func(newest *atomic.Int64) bool { return newest.Load() < lastMS }); i >= 0 {
 			return fmt.Errorf("a subscriber has no window after %d", subscribers[i].Load())
 		}

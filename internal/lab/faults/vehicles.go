@@ -17,22 +17,22 @@ import (
 )
 
 const (
-	// There is a surge for surgeSeconds out of every surgeEvery.
+	// Traffic surges for surgeSeconds out of every surgeEvery.
 	surgeEvery, surgeSeconds = 50, 14
-	// One reading in so many is held up on its way, until about the time of its seal.
+	// One reading in stragglerOneIn is delayed until about the time of its seal.
 	stragglerOneIn = 50
-	// So many readings with a final status are kept, and some of them are sent again each second to check that their status does not
-	// change.
+	// resendPoolSize readings that were already sent are kept. Each second, resentEachSecond of them are sent again,
+	// to check that their status does not change.
 	resendPoolSize, resentEachSecond = 4000, 200
 )
 
 // vehicles send the readings.
 type vehicles struct {
 	*workload
-	sender    *load.Sender
-	again     *client.Sender
-	first     reading.Second
-	givenUpMS atomic.Int64 // readings from before it may have been in a log that was replaced
+	sender       *load.Sender
+	resender     *client.Sender
+	first        reading.Second
+	lostBeforeMS atomic.Int64 // readings older than this may have been in a lost log, so their statuses may be forgotten
 
 	mu       sync.Mutex
 	toResend []client.Reading
@@ -46,7 +46,7 @@ func newVehicles(t *workload) (v *vehicles, err error) {
 	options := client.SendOptions{Token: t.run.options.Token, TLS: t.run.options.TLS}
 	v = &vehicles{workload: t, sender: load.NewSender(load.NewTarget(t.run.city, urls), options), first: reading.SecondOf(time.Now().UnixMilli()) + 2}
 	v.sender.NoBackoff = true // the promises must not depend on senders that back off
-	if v.again, err = client.NewSender(urls, options); err != nil {
+	if v.resender, err = client.NewSender(urls, options); err != nil {
 		return nil, err
 	}
 	return v, v.sender.Connect(nil)
@@ -54,7 +54,7 @@ func newVehicles(t *workload) (v *vehicles, err error) {
 
 func (v *vehicles) drive() {
 	defer v.sender.Close()
-	v.sender.Run(v.clientContext, load.Load{Source: v.fill, First: v.first, End: load.Forever, Done: v.note})
+	v.sender.Run(v.clientContext, load.Load{Source: v.fill, First: v.first, End: load.Forever, Done: v.recordStatuses})
 }
 
 func (v *vehicles) fill(batch *load.StationSecond) {
@@ -66,7 +66,7 @@ func (v *vehicles) fill(batch *load.StationSecond) {
 	}
 }
 
-func (v *vehicles) note(batch *load.StationSecond) {
+func (v *vehicles) recordStatuses(batch *load.StationSecond) {
 	for i, replies := range batch.Statuses {
 		for outcome := range client.ReadingStatus(8) {
 			if replies.Has(outcome) {
@@ -82,10 +82,10 @@ func (v *vehicles) note(batch *load.StationSecond) {
 	v.toResend = v.toResend[max(0, len(v.toResend)-resendPoolSize):]
 }
 
-// recordAck records a reading's status. The cluster must remember it throughout the resend horizon, unless an operator has given up a
-// log.
+// recordAck records a reading's status. The cluster must remember it for ResendHorizonS seconds,
+// unless the log that held it was lost or abandoned.
 func (v *vehicles) recordAck(r client.Reading, outcome client.ReadingStatus) {
-	if v.record.Ack(r, outcome); outcome != client.Expired || r.Time < v.givenUpMS.Load() {
+	if v.record.Ack(r, outcome); outcome != client.Expired || r.Time < v.lostBeforeMS.Load() {
 		return
 	}
 	if age := time.Since(time.UnixMilli(r.Time)); age < time.Duration(v.run.city.ResendHorizonS-1)*time.Second {
@@ -95,7 +95,7 @@ func (v *vehicles) recordAck(r client.Reading, outcome client.ReadingStatus) {
 
 // resendSample resends readings from before the latest faults. One that was saved must not now be late, nor the reverse.
 func (v *vehicles) resendSample() {
-	defer v.again.Close()
+	defer v.resender.Close()
 	for sleep(v.clientContext, time.Second) {
 		var readings []client.Reading
 		v.mu.Lock()
@@ -107,7 +107,7 @@ func (v *vehicles) resendSample() {
 			v.record.Ack(r, client.Unknown)
 		}
 		ctx, cancel := context.WithTimeout(v.clientContext, time.Second)
-		statuses, _ := v.again.Send(ctx, slices.Clone(readings))
+		statuses, _ := v.resender.Send(ctx, slices.Clone(readings))
 		cancel()
 		for i, outcome := range statuses {
 			v.recordAck(readings[i], outcome)

@@ -26,7 +26,7 @@ const (
 	Path = "/control/v1"
 	// MaxRequestBytes bounds a request's body.
 	MaxRequestBytes = 32 << 20
-	// MaxRowBytes bounds one encoded query or record.
+	// MaxRowBytes bounds one encoded query or record. A record is a key and an opaque value that gateways keep in etcd.
 	MaxRowBytes = 4 << 20
 )
 
@@ -42,13 +42,15 @@ type Request struct {
 	Status bool `cbor:",omitempty"`
 	Plan   bool `cbor:",omitempty"`
 
+	// Drain, Undrain and Forget each name a node. Forget removes it from the cluster's metadata.
 	Drain        *string   `cbor:",omitempty"`
 	Undrain      *string   `cbor:",omitempty"`
 	Forget       *string   `cbor:",omitempty"`
 	ReplaceGroup *GroupRef `cbor:",omitempty"`
 }
 
-// A QueryRef names a query by id and key, so that a repeated delete does not remove a newer query with the same id.
+// A QueryRef names a query by the id that its user chose and by the key that is unique to one registration.
+// So a repeated delete does not remove a newer query with the same id.
 type QueryRef struct {
 	ID  string
 	Key uint64
@@ -64,7 +66,7 @@ type GroupRef struct {
 type RecordWrite struct {
 	Key   string
 	Value []byte
-	Swap  bool   // write only if the record is now Old, or already Value
+	Swap  bool   // compare and swap: write only if the record is now Old, or already Value
 	Old   []byte // empty for "absent"
 }
 
@@ -83,7 +85,7 @@ type Reply struct {
 
 // A Failure is a request's refusal by the leader. It matches the error of its kind under errors.Is.
 type Failure struct {
-	Status int // the HTTP status that says the same
+	Status int // the equivalent HTTP status
 	Detail string
 }
 

@@ -1,6 +1,6 @@
 // Package cgroup reads and sets the CPU quotas of Linux's control groups, of version 1 or 2.
 //
-// A station reads its quota, so that the planner knows what it can carry when systemd or a
+// A station reads its quota, so that the planner knows its capacity when systemd or a
 // container runtime has given it part of a core. The benchmark sets quotas, to imitate small
 // roadside computers on a server. On a system without control groups there are no quotas.
 package cgroup
@@ -20,11 +20,11 @@ const mount = "sys/fs/cgroup"
 // Cores returns how many cores this process may use by its quota, which is infinite if it has none.
 func Cores() float64 { return cores(os.DirFS("/")) }
 
-// cores looks at every group above the process's own too: a slice's quota applies to all its services, and
-// a container may see its own group as the root.
+// cores takes the lowest quota of the process's cgroup and its ancestors: a systemd slice's quota applies to all
+// its services, and a container may see its own cgroup as the root.
 func cores(root fs.FS) float64 {
 	least := math.Inf(1)
-	for dir := ownGroup(root); strings.HasPrefix(dir, mount); dir = path.Dir(dir) {
+	for dir := ownCgroup(root); strings.HasPrefix(dir, mount); dir = path.Dir(dir) {
 		var words []string // the quota and its period
 		for _, name := range []string{"cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"} {
 			text, _ := fs.ReadFile(root, path.Join(dir, name))
@@ -41,8 +41,8 @@ func cores(root fs.FS) float64 {
 	return least
 }
 
-// ownGroup returns the folder of the group that governs this process's CPU. Where both versions are mounted, that is version 1's.
-func ownGroup(root fs.FS) (dir string) {
+// ownCgroup returns the folder of the cgroup that governs this process's CPU. Where both versions are mounted, that is version 1's.
+func ownCgroup(root fs.FS) (dir string) {
 	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
 	for line := range strings.Lines(string(groups)) {
 		switch fields := strings.SplitN(strings.TrimSpace(line), ":", 3); {

@@ -64,7 +64,7 @@ type Mesh struct {
 	Sent, Received atomic.Uint64 // bytes
 	Dropped        atomic.Uint64 // messages
 	Refused        atomic.Uint64 // connections
-	Taken          atomic.Uint64 // bytes that were queued, whether or not they have been sent
+	QueuedBytes    atomic.Uint64 // bytes that were queued, whether or not they have been sent
 }
 
 // New returns the mesh of the node with that name. Uplink is in bytes a second, and 0 is no limit.

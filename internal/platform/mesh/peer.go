@@ -62,7 +62,7 @@ func (p *peer) send(address string, m wire.Message) bool {
 	p.queue.Write(make([]byte, lengthSize))
 	wire.Encode(p.queue, m)
 	binary.LittleEndian.PutUint32(p.queue.Bytes()[start:], uint32(p.queue.Len()-start-lengthSize))
-	p.mesh.Taken.Add(uint64(p.queue.Len() - start))
+	p.mesh.QueuedBytes.Add(uint64(p.queue.Len() - start))
 	p.startWriter()
 	return true
 }

@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// Do calls f as it would a method of the logic, and returns when f has. It is how HTTP handlers
-// reach the logic; they are not served before a role's first ApplyView. Once the node has stopped, f is not called.
+// Do calls f under the lock that guards the node's state machine (its logic), and waits for f to return. HTTP handlers
+// use it to reach that state; they are not served before the first view has been applied. Once the node has stopped, f is not called.
 func (p *Process) Do(f func(node.Now)) {
 	p.waiting.Add(1)
 	p.mu.Lock()
@@ -33,7 +33,7 @@ func (p *Process) advance(now node.Now) {
 		return
 	}
 	if p.waiting.Load() > 0 && now.Mono-p.advanced < maxAdvanceDelay {
-		return // the last of them will advance
+		return // the last waiting caller will call Advance
 	}
 	wake := now.Mono + max(0, p.logic.Advance(now))
 	p.advanced = time.Since(p.startedAt)
@@ -51,7 +51,7 @@ const (
 )
 
 func (p *Process) wakeAt(now node.Now, wake time.Duration) {
-	// A logic that sleeps until a time on the wall clock, which has whole milliseconds, asks for nearly the same time again and again.
+	// The wall clock has whole milliseconds, so repeated requests for one wall time differ slightly. Those do not reset the timer.
 	if p.wake <= now.Mono || (wake-p.wake).Abs() > time.Millisecond {
 		p.wake = wake
 		p.timer.Reset(wake - time.Since(p.startedAt))
@@ -69,11 +69,11 @@ func (p *Process) Send(to string, m wire.Message) bool {
 	if !ok && p.attached != nil {
 		address = p.attached.View().Nodes[to].Address
 	}
-	before := p.mesh.Taken.Load()
+	before := p.mesh.QueuedBytes.Load()
 	queued := p.mesh.Send(to, address, m)
 	switch m.(type) {
 	case *wire.FetchReply, *wire.RepairReply:
-		p.meter.history += p.mesh.Taken.Load() - before
+		p.meter.replyBytes += p.mesh.QueuedBytes.Load() - before
 	}
 	return queued
 }
@@ -84,7 +84,7 @@ func (p *Process) Queued(to string) int { return p.mesh.Queued(to) }
 // Background implements node.Env.
 func (p *Process) Background(work func(), then func(node.Now)) {
 	go func() {
-		runtime.Gosched() // let what was just sent leave first: a sync holds up a node that has one thread
+		runtime.Gosched() // let queued messages be written first: an fsync blocks a node that has one thread
 		work()
 		p.Do(then)
 	}()
@@ -97,7 +97,7 @@ func (p *Process) Fail(err error) {
 	}
 }
 
-// meshHandler is a Process as the mesh sees it.
+// meshHandler passes the mesh's events (messages and lost connections) to the logic.
 type meshHandler Process
 
 func (a *meshHandler) Receive(from string, messages []wire.Message) {

@@ -16,7 +16,7 @@ type meter struct {
 	coresExpiry time.Duration
 
 	cpu, cpuSpent time.Duration // at the last call of Usage: the CPU time, and that divided by the cores allowed
-	history       uint64        // bytes that were queued in replies to fetches
+	replyBytes    uint64        // bytes that were queued in replies to fetches
 }
 
 func (m *meter) limit(now node.Now) float64 {
@@ -35,7 +35,7 @@ func (p *Process) Usage(now node.Now) (spent node.Usage) {
 	m.cpuSpent += time.Duration(float64(cpu-m.cpu) / m.limit(now))
 	m.cpu = cpu
 	if spent.UplinkLimit = p.options.uplink(); spent.UplinkLimit > 0 {
-		spent.Uplink = time.Duration(float64(p.mesh.Taken.Load()-m.history) / spent.UplinkLimit * float64(time.Second))
+		spent.Uplink = time.Duration(float64(p.mesh.QueuedBytes.Load()-m.replyBytes) / spent.UplinkLimit * float64(time.Second))
 	}
 	spent.CPU = m.cpuSpent
 	return spent

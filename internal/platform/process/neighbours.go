@@ -14,10 +14,10 @@ import (
 )
 
 const (
-	// A station forwards readings to about eight groups, whose homes are nearly always among this many nearest stations.
-	nearestHomes = 12
-	// dialGap is the mean pause after a dial. It spreads the handshakes out, and two stations seldom dial each other at once.
-	dialGap = 50 * time.Millisecond
+	// A station forwards readings to about eight groups, whose ids are nearly always among those of this many nearest stations.
+	nearestStations = 12
+	// dialPause is the mean pause after a dial. It spreads the handshakes out, and two stations seldom dial each other at once.
+	dialPause = 50 * time.Millisecond
 	// A neighbour that was down, or has restarted, is dialled again within reconnectEvery.
 	reconnectEvery = 15 * time.Second
 )
@@ -67,7 +67,7 @@ func (n *neighbours) applyView(v *view.View) {
 }
 
 // keepConnected calls connect for each wanted station, again and again until ctx ends. Connect reports whether it
-// had to dial. There is one handshake at a time, so a busy machine makes fewer.
+// had to dial. There is one handshake at a time, so a busy machine dials more slowly.
 func (n *neighbours) keepConnected(ctx context.Context, connect func(name, address string) bool) {
 	for {
 		select {
@@ -78,7 +78,7 @@ func (n *neighbours) keepConnected(ctx context.Context, connect func(name, addre
 		}
 		for _, member := range *n.wanted.Load() {
 			if ctx.Err() == nil && connect(member.Name, member.Address) {
-				time.Sleep(rand.N(2 * dialGap))
+				time.Sleep(rand.N(2 * dialPause))
 			}
 		}
 	}
@@ -96,7 +96,7 @@ func nearest(c *city.City, id city.StationID) (ids []city.StationID) {
 	}
 	others := slices.Delete(slices.Clone(c.Stations), at, at+1)
 	slices.SortFunc(others, func(a, b city.Station) int { return cmp.Compare(distance(a), distance(b)) })
-	for _, s := range others[:min(nearestHomes, len(others))] {
+	for _, s := range others[:min(nearestStations, len(others))] {
 		ids = append(ids, s.ID)
 	}
 	return ids

@@ -37,7 +37,7 @@ func TestAStationWithTLSConnectsToEveryMemberOfTheGroupsNearItEvenIfTheyJoinLate
 				got = append(got, <-dials)
 			}
 			for _, first := range firsts {
-				for i := range city.StationID(nearestHomes) {
+				for i := range city.StationID(nearestStations) {
 					want = append(want, (first + i).Name())
 				}
 			}

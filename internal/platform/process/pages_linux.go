@@ -6,12 +6,12 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// PreferHugePages asks the kernel to back about so many bytes of the heap with huge pages, where
-// it gives those only on request. It takes no memory, and is best called before much is allocated.
+// PreferHugePages asks the kernel to back about the given number of heap bytes with huge pages, on systems
+// where transparent huge pages need madvise. It uses no physical memory, and is best called before much is allocated.
 //
-// A merger reads all over hundreds of megabytes each second, and with small pages much of that is
-// waiting for page tables. Go has no such setting. But it fills its heap from the lowest address,
-// and keeps the mapping of what it has freed, and with it the advice.
+// A merger makes scattered reads over hundreds of megabytes each second, and with small pages much of that time goes to
+// TLB misses. Go has no setting for huge pages, so this allocates memory, calls madvise on it and frees it.
+// Go keeps freed memory mapped, with the advice, and reuses the lowest addresses first.
 func PreferHugePages(bytes int) {
 	const piece = 128 << 20 // the kernel would refuse one mapping that is larger than the machine's memory
 	pieces := make([][]byte, bytes/piece)

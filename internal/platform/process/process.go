@@ -1,4 +1,4 @@
-// Package process runs a node's logic on a real machine: its sockets, clocks and HTTP server.
+// Package process runs a node's logic (its state machine) on a real machine: its sockets, clocks and HTTP server.
 //
 // There is no event loop. Whichever goroutine has something for the logic (a connection's
 // reader, an HTTP handler, the timer) takes one lock and calls it, so an event costs no goroutine switch.
@@ -30,7 +30,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/trust"
 )
 
-// A Process is one node. It is the node.Env of its logic.
+// A Process is one node. It implements node.Env, through which its logic sends messages and starts background work.
 type Process struct {
 	Self    view.Node
 	Log     *slog.Logger
@@ -49,7 +49,7 @@ type Process struct {
 	startedAt time.Time
 	failure   chan error
 	failed    atomic.Bool
-	attached  *node.Attached // nil for a coordinator
+	attached  *node.Attached // the link to the coordinators, which holds the view; nil for a coordinator
 	ready     func(node.Now) error
 
 	mu    sync.Mutex // held while the logic runs
@@ -135,10 +135,10 @@ func advertised(host string, l net.Listener) string {
 	return net.JoinHostPort(host, fmt.Sprint(address.Port))
 }
 
-// Ready sets the test by which /healthz says 200 or 503. It is called as a method of the logic.
+// Ready sets the check that decides whether /healthz returns 200 or 503. It runs under the logic's lock.
 func (p *Process) Ready(test func(node.Now) error) { p.ready = test }
 
-// Serve attaches role to the coordinators, and runs it until ctx ends or it fails.
+// Serve connects role (a station, merger or gateway) to the coordinators, and runs it until ctx ends or it fails.
 // It fills in the CPU and uplink figures of a station's heartbeats.
 func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	coordinators := slices.Collect(maps.Keys(p.options.Coordinators))

@@ -6,8 +6,8 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-// Between the members of a group: kinds 20 to 39. These are the commonest messages of all, and
-// their parts are also written to disk, so fields go by number. A number is never reused.
+// Messages between the members of a group have the type numbers 20 to 39. These are the commonest messages of all, and
+// their parts are also written to disk, so fields are keyed by number, not by name. A number is never reused.
 func init() {
 	register[Raft](20)
 }
@@ -16,17 +16,17 @@ func init() {
 type Raft struct {
 	From     city.StationID `cbor:"1,keyasint"`
 	Run      uint64         `cbor:"2,keyasint"`           // the sender's run number, a fencing token that rises each time that it starts
-	ToRun    uint64         `cbor:"3,keyasint,omitempty"` // the highest Run of the receiver's id that the sender knows
-	Number   uint64         `cbor:"4,keyasint"`           // rises within a run
+	ToRun    uint64         `cbor:"3,keyasint,omitempty"` // the receiver's highest run number that the sender has seen
+	Number   uint64         `cbor:"4,keyasint"`           // a sequence number, which rises within a run
 	Wall     int64          `cbor:"5,keyasint"`           // the sender's clock, in Unix milliseconds
 	Messages []RaftMessage  `cbor:"6,keyasint,omitempty"`
 	Statuses []LogStatus    `cbor:"7,keyasint,omitempty"`
 	Chunks   []LogChunk     `cbor:"8,keyasint,omitempty"`
-	Fenced   bool           `cbor:"9,keyasint,omitempty"`  // ToRun is on the sender's disk
-	Runs     []StationRun   `cbor:"10,keyasint,omitempty"` // of other stations
+	Fenced   bool           `cbor:"9,keyasint,omitempty"`  // the sender has synced ToRun, so it rejects the receiver's earlier runs even after a restart
+	Runs     []StationRun   `cbor:"10,keyasint,omitempty"` // the run numbers that the sender knows of other stations
 }
 
-// A StationRun is the highest run that is known of a station. Processes with lower ones are superseded.
+// A StationRun is a station's highest known run number. A process of that station with a lower number is fenced off.
 type StationRun struct {
 	_       struct{} `cbor:",toarray"`
 	Station city.StationID
@@ -47,12 +47,13 @@ type RaftMessage struct {
 	Entries    []Entry        `cbor:"10,keyasint,omitempty"` // those that follow Index
 	Snapshot   *Snapshot      `cbor:"11,keyasint,omitempty"`
 
-	// Pin is not part of Raft: see station/replica/pin.go. In a heartbeat it is an index to pin. In the reply, or in a
+	// Pin is not part of Raft. A pinned index is one that a majority keeps in memory and repeats in its votes, so that every
+	// later leader learns of it without a commit (station/replica/pin.go). In a heartbeat Pin is an index to pin. In the reply, or in a
 	// vote, it is the highest index that the sender has pinned.
 	Pin uint64 `cbor:"20,keyasint,omitempty"`
 }
 
-// An Entry is one entry of a log. Its index follows from its place.
+// An Entry is one entry of a log. Its index follows from its place in the list.
 type Entry struct {
 	_      struct{} `cbor:",toarray"`
 	Term   uint64
@@ -90,25 +91,25 @@ type Membership struct {
 type LogStatus struct {
 	Group      city.StationID   `cbor:"1,keyasint"`
 	Epoch      uint32           `cbor:"2,keyasint,omitempty"`
-	Ask        bool             `cbor:"3,keyasint,omitempty"` // the receiver's is wanted in return
+	Ask        bool             `cbor:"3,keyasint,omitempty"` // asks the receiver to reply with its own LogStatus
 	Leading    bool             `cbor:"4,keyasint,omitempty"`
 	Term       uint64           `cbor:"5,keyasint,omitempty"`
 	Last       Position         `cbor:"6,keyasint"`
 	Applied    Position         `cbor:"7,keyasint"`
 	Membership Membership       `cbor:"8,keyasint"`            // as of Applied
 	Promoted   []city.StationID `cbor:"9,keyasint,omitempty"`  // made voters by the entries after Applied
-	WantChunk  bool             `cbor:"10,keyasint,omitempty"` // a LogChunk is wanted in return
+	WantChunk  bool             `cbor:"10,keyasint,omitempty"` // asks the receiver to reply with a LogChunk
 
-	// Pin is the highest index that the station has pinned, or nil if it may have forgotten.
+	// Pin is the highest index that the station has pinned, or nil if a restart may have erased it. See RaftMessage.Pin.
 	Pin *uint64 `cbor:"20,keyasint,omitempty"`
 }
 
-// A LogChunk is part of a member's log, for one that is behind while nobody can be elected.
+// A LogChunk is part of a member's log, copied to a member that must catch up while no leader can be elected.
 type LogChunk struct {
 	Group    city.StationID `cbor:"1,keyasint"`
 	Epoch    uint32         `cbor:"2,keyasint,omitempty"`
 	After    Position       `cbor:"3,keyasint"`
-	Snapshot *Snapshot      `cbor:"4,keyasint,omitempty"` // at After, if the requester may be missing that
+	Snapshot *Snapshot      `cbor:"4,keyasint,omitempty"` // the state at After, if the requester's log may not reach that far
 	Entries  []Entry        `cbor:"5,keyasint,omitempty"`
 	Commit   uint64         `cbor:"6,keyasint,omitempty"`
 }

@@ -31,9 +31,9 @@ type readJob struct {
 	limit     int // of the reply's bytes
 	checkOnly bool
 
-	frames  [][]byte // or their extracts; valid until release
-	taken   int      // bytes of whole frames
-	through reading.Second
+	frames     [][]byte // or their extracts; valid until release
+	frameBytes int      // bytes of whole frames
+	through    reading.Second
 
 	*buffers
 	file    disk.File // nil if it could not be opened
@@ -105,7 +105,7 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 // take adds a frame to the reply. If that moves the buffer, earlier frames stay intact where they were.
 func (j *readJob) take(b []byte) {
 	start := len(j.reply)
-	switch j.taken += len(b); {
+	switch j.frameBytes += len(b); {
 	case j.checkOnly:
 	case j.pushdown != nil:
 		j.selected, _ = frame.Select(j.selected[:0], b, j.cells)

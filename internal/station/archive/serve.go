@@ -17,11 +17,11 @@ const (
 	maxRequests    = 256
 	requestTimeout = 5 * time.Second
 
-	// A reply ends with the second in which it reaches replyBytes (less on a narrow uplink), or in which readBytes have been read for it.
+	// A reply holds whole seconds. No more are added once it has replyBytes (less on a slow uplink), or readBytes have been read for it.
 	replyBytes = 512 << 10
 	readBytes  = 4 << 20
 
-	// A reply waits while this much is queued for its peer, so a live frame is behind one reply at worst.
+	// A reply waits while this much is queued for its peer, so a newly sealed frame waits behind at most one reply.
 	backedUpBytes = 64 << 10
 	backedUpRetry = 10 * time.Millisecond
 
@@ -45,9 +45,9 @@ type request struct {
 	group    city.StationID
 	from, to reading.Second
 	cells    []grid.Span        // none means all
-	except   []uint64           // checksums, in order
-	pushdown *thinning.Pushdown // if extracts are wanted
-	live     bool
+	except   []uint64           // sorted checksums of the frames to leave out
+	pushdown *thinning.Pushdown // if set, each frame is reduced to an extract: the one pane that a query needs
+	live     bool               // for the newest few seconds, and so not throttled
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
 }
@@ -62,7 +62,7 @@ func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) 
 	}
 	r.reply = func(j *readJob) wire.Message {
 		if j.pushdown != nil {
-			return &wire.FetchReply{ID: m.ID, Extracts: j.frames, Read: j.taken, Through: j.through}
+			return &wire.FetchReply{ID: m.ID, Extracts: j.frames, Read: j.frameBytes, Through: j.through}
 		}
 		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
 	}
@@ -76,7 +76,7 @@ func (a *Archive) request(now node.Now, r request) {
 	}
 }
 
-// scrub reads a range of frames for no other reason than to find damage before it is needed.
+// scrub reads a range of frames only to find damage before anyone needs those frames.
 func (a *Archive) scrub(now node.Now) {
 	if a.reads.scrubAt == 0 {
 		a.reads.scrubAt = now.Mono + a.stagger(scrubSeconds*time.Second)
@@ -95,12 +95,12 @@ func (a *Archive) scrub(now node.Now) {
 	}
 }
 
-// stagger is a part of period that differs between stations, so that those on one machine take turns.
+// stagger returns a fraction of period that differs between stations, so that those on one machine take turns.
 func (a *Archive) stagger(period time.Duration) time.Duration {
 	return period * time.Duration(1+uint32(a.self)*0x9e3779b9>>24) / 256
 }
 
-// serve starts the first request whose peer has room, and returns when to look again.
+// serve starts the first request whose reply could be sent now, and returns how long to wait before the next call.
 func (a *Archive) serve(now node.Now) time.Duration {
 	for !a.reads.isReading && len(a.reads.requests) > 0 {
 		i := slices.IndexFunc(a.reads.requests, func(r request) bool { return now.Mono >= r.expires || a.hasRoom(now.Mono, r) })

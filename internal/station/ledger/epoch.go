@@ -79,7 +79,7 @@ func (l *Ledger) replaceEpoch(p *peer, successor ownership.GroupEpoch, o Observe
 		case h.home:
 			gained = append(gained, h.takeBack(successor.Group, reading.AllSlots, successor.First)...)
 		case l.City.Home(h.cell) == successor.Group:
-			for _, t := range h.end(l.Self.Group, reading.AllSlots, max(l.Untouched(), successor.First)) {
+			for _, t := range h.end(l.Self.Group, reading.AllSlots, max(l.FirstUnusedSecond(), successor.First)) {
 				returned = max(returned, t.Until)
 			}
 		}

@@ -96,7 +96,7 @@ func (g *group) commit(entry []byte) {
 	}
 	g.log = append(g.log, entry)
 	g.harness.frames = append(g.harness.frames, g.frames[before:]...)
-	g.checkpoints = append(g.checkpoints, checkpoint{len(g.log), g.Untouched(), g.Snapshot()})
+	g.checkpoints = append(g.checkpoints, checkpoint{len(g.log), g.FirstUnusedSecond(), g.Snapshot()})
 }
 
 func (g *group) seal(through reading.Second) { g.commit(SealEntry(through)) }

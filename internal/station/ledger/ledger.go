@@ -114,5 +114,5 @@ func (l *Ledger) Horizon() reading.Second {
 	return l.sealed - reading.Second(l.City.ResendHorizonS) - 1
 }
 
-// Untouched returns the second after the last one that is sealed or has a saved reading.
-func (l *Ledger) Untouched() reading.Second { return max(l.accepted, l.sealed) + 1 }
+// FirstUnusedSecond returns the second after the last one that is sealed or has a saved reading.
+func (l *Ledger) FirstUnusedSecond() reading.Second { return max(l.accepted, l.sealed) + 1 }

@@ -19,7 +19,7 @@ type snapshot struct {
 }
 
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
-// from it has no frames or statuses for the seconds before what is now Untouched.
+// from it has no frames or statuses for the seconds before the current FirstUnusedSecond.
 func (l *Ledger) Snapshot() []byte {
 	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Unobserved: l.unobserved}
 	for _, h := range l.holdings.all {
@@ -49,7 +49,7 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	l.begun = s.Begun
 	l.intent = s.SealIntent
 	l.unobserved = s.Unobserved
-	l.known = l.Untouched()
+	l.known = l.FirstUnusedSecond()
 	for _, t := range s.Transfers {
 		if int(t.Cell) >= c.City.Grid.Cells() {
 			return nil, fmt.Errorf("snapshot has a slot transfer in cell %d, which is not in this city", t.Cell)
