@@ -30,7 +30,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile   string     `default:"town" enum:"town,city,stadium,crash,region" help:"The load: town, city, stadium, crash or region."`
+	Profile   string     `default:"town" enum:"town,city,stadium,crash,tight,streets,region" help:"The load: town, city, stadium, crash, tight, streets or region."`
 	Stations  int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed      uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS  int        `help:"Time between a station's commits."`
@@ -55,6 +55,7 @@ func (f *cityFlags) city() (*city.City, error) {
 type loadFlags struct {
 	Rate      int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
 	Queries   int        `group:"Changing the load" help:"Number of standing queries."`
+	Streets   int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
 	Seconds   int        `group:"Changing the load" default:"120" help:"Length of the run."`
 	Churn     int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
 	AreaCells float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
@@ -72,6 +73,7 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.Seed = seed
 	p.Stations = stations
 	p.Queries = cmp.Or(f.Queries, p.Queries)
+	p.Streets = cmp.Or(f.Streets, p.Streets)
 	p.Seconds = f.Seconds
 	p.Churn = f.Churn
 	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
@@ -176,7 +178,7 @@ func (c *benchCityFileCommand) Run() error {
 }
 
 type benchPartCommand struct {
-	Profile string `default:"city" enum:"town,city,stadium,crash,region" help:"The load. With crash, the faults are yours to inject."`
+	Profile string `default:"city" enum:"town,city,stadium,crash,tight,streets,region" help:"The load. With crash, the faults are yours to inject."`
 	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts and new for each run."`
 	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" divides them, and subscribe to that part of the queries. Without it, only watch the nodes in --dir."`
 	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`

@@ -44,7 +44,7 @@ func (p *Runner) startQueryID() string { return fmt.Sprintf("%016x-start", p.Pro
 
 func (p *Runner) announceStart(ctx context.Context, c *client.Client) error {
 	// The standing queries are assigned to the parts in turn and registered in order, so the last few are each part's last.
-	standing := p.Profile.lifetimes()[:p.Profile.StadiumQueries+p.Profile.Queries]
+	standing := p.Profile.lifetimes()[:p.Profile.standing()]
 	for _, last := range standing[max(0, len(standing)-p.Part.Count):] {
 		if _, err := awaitQuery(ctx, c, p.Profile.query(p.model, last.number).ID); err != nil {
 			return err

@@ -24,7 +24,7 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 	if err != nil {
 		return nil, err
 	}
-	model := traffic.New(c, combined.Profile.Rate, combined.Profile.Seed)
+	model := combined.Profile.model(c)
 	for _, r := range records {
 		if r.Part.Count > 0 && r.Fingerprint != model.Fingerprint() {
 			return nil, fmt.Errorf("part %d made other traffic than is made here: is this the cluster's city file, and the same program?", r.Part.Index)

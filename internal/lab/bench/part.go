@@ -40,7 +40,7 @@ func (p *Runner) Prepare(ctx context.Context) (err error) {
 	if p.Part.Count == 0 {
 		return nil
 	}
-	p.model = traffic.New(p.Target.City, p.Profile.Rate, p.Profile.Seed)
+	p.model = p.Profile.model(p.Target.City)
 	p.stations = []int{}
 	for i := p.Part.Index; i < len(p.Target.URLs); i += p.Part.Count { // as city.Part assigns them
 		p.stations = append(p.stations, i)

@@ -15,6 +15,7 @@ import (
 	"fmt"
 
 	"github.com/gridline/gridline/internal/load/traffic"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -30,6 +31,9 @@ type Profile struct {
 	Surge          bool `json:"surge"`
 	StadiumQueries int  `json:"stadium_queries"`
 	Crash          bool `json:"crash"`
+
+	Tight   bool `json:"tight,omitempty"`   // one cell has a fifth of the traffic, and half of the bounds are tight
+	Streets int  `json:"streets,omitempty"` // further queries, about stretches of street
 
 	Churn int         `json:"churn"` // queries that come, and that go, each second
 	Mix   traffic.Mix `json:"mix,omitzero"`
@@ -54,12 +58,16 @@ func Named(name string) (Profile, error) {
 		p.Surge = true
 		p.StadiumQueries = 200
 		p.Crash = name == "crash"
+	case "tight":
+		p.Tight = true
+	case "streets":
+		p.Streets = 100_000
 	case "region":
 		p.Stations = 4000
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, tight, streets or region", name)
 	}
 	return p, nil
 }
@@ -74,13 +82,24 @@ func (p Profile) Validate() error {
 		return errors.New("--stations: at least 3 are needed")
 	case p.Rate < 1 || p.Queries < 1 || p.Seconds < 2:
 		return errors.New("--rate and --queries must be at least 1, and --seconds at least 2")
-	case p.Churn < 0 || p.Checks < 0 || p.Mix.Cells < 0 || p.Mix.Window < 0:
-		return errors.New("--churn, --checks, --area-cells and --window cannot be negative")
+	case p.Churn < 0 || p.Streets < 0 || p.Checks < 0 || p.Mix.Cells < 0 || p.Mix.Window < 0:
+		return errors.New("--churn, --streets, --checks, --area-cells and --window cannot be negative")
 	case p.Crash && p.Seconds < 20:
 		return errors.New("--seconds: nodes need at least 20 to be killed and come back")
 	}
 	return nil
 }
+
+// model returns the profile's traffic in a city.
+func (p Profile) model(c *city.City) *traffic.Model {
+	if p.Tight {
+		return traffic.NewTight(c, p.Rate, p.Seed)
+	}
+	return traffic.New(c, p.Rate, p.Seed)
+}
+
+// standing is the number of queries that exist at any one time.
+func (p Profile) standing() int { return p.StadiumQueries + p.Streets + p.Queries }
 
 // unsavedLimit is the part of the readings that may end unsaved.
 func (p Profile) unsavedLimit() float64 {
@@ -110,7 +129,7 @@ func (p Profile) outage() (from, until int) {
 
 // A lifetime is the time for which one query exists in a run, in seconds from the start.
 type lifetime struct {
-	number int // in the model's sequence of queries; the stadium's are numbered -1, -2, ...
+	number int // in the model's sequence of queries; the stadium's and then the streets' are numbered -1, -2, ...
 	isNew  bool
 	comes  int // for a query that is added during the run
 	goes   int // its last window ends no later; the run's length if it stays to the end
@@ -120,7 +139,7 @@ type lifetime struct {
 // from start to end, and long windows fill.
 func (p Profile) lifetimes() []lifetime {
 	var lifetimes []lifetime
-	for n := range p.StadiumQueries {
+	for n := range p.StadiumQueries + p.Streets {
 		lifetimes = append(lifetimes, lifetime{number: -1 - n, goes: p.Seconds})
 	}
 	pool := min(60*p.Churn, p.Queries/2)
@@ -129,7 +148,7 @@ func (p Profile) lifetimes() []lifetime {
 		lifetimes = append(lifetimes, lifetime{number: n, goes: p.Seconds})
 	}
 	for i := 0; pool > 0 && 1+i/p.Churn < p.Seconds; i++ {
-		lifetimes[p.StadiumQueries+firstToGo+i].goes = 1 + i/p.Churn
+		lifetimes[p.StadiumQueries+p.Streets+firstToGo+i].goes = 1 + i/p.Churn
 		lifetimes = append(lifetimes, lifetime{number: p.Queries + i, isNew: true, comes: 1 + i/p.Churn, goes: p.Seconds})
 	}
 	return lifetimes
@@ -138,9 +157,14 @@ func (p Profile) lifetimes() []lifetime {
 // query returns the query with a lifetime's number. Its id differs from those of runs with other seeds.
 func (p Profile) query(m *traffic.Model, number int) traffic.Query {
 	var q traffic.Query
-	if number < 0 {
+	switch {
+	case number < -p.StadiumQueries:
+		q = m.StreetQuery(-1-p.StadiumQueries-number, p.Mix)
+	case number < 0:
 		q = m.StadiumQuery(-1-number, p.Mix)
-	} else {
+	case p.Tight:
+		q = m.TightQuery(number, p.Mix)
+	default:
 		q = m.Query(number, p.Mix)
 	}
 	q.ID = fmt.Sprintf("%04x-%s", uint16(p.Seed), q.ID)

@@ -48,7 +48,7 @@ func Run(ctx context.Context, o Options) (report *Report, err error) {
 func (o *Options) record(ctx context.Context) (*Record, error) {
 	p := o.Profile
 	fmt.Fprintf(o.Progress, "Profile %s, seed %d: %d stations, %d cells, %d readings/s, %d queries, %d s.\n",
-		p.Name, p.Seed, p.Stations, o.Cluster.City.Grid.Cells(), p.Rate, p.Queries+p.StadiumQueries, p.Seconds)
+		p.Name, p.Seed, p.Stations, o.Cluster.City.Grid.Cells(), p.Rate, p.standing(), p.Seconds)
 	release, err := o.StationLimits.limit(&o.Cluster)
 	if err != nil {
 		return nil, err

@@ -47,7 +47,7 @@ type score struct {
 func newScore(p Profile) *score {
 	s := &score{profile: p, drawn: 1, startMS: math.MaxInt64 / 2, seen: newAnswers(p.Seconds)}
 	if p.Checks > 0 {
-		s.drawn = float64(p.Checks) / float64((p.Queries+p.StadiumQueries)*p.Seconds)
+		s.drawn = float64(p.Checks) / float64(p.standing()*p.Seconds)
 	}
 	return s
 }

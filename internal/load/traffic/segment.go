@@ -23,6 +23,7 @@ type segment struct {
 
 	limit      reading.Speed
 	light, jam uint16 // phases of its traffic light, and of the waves of congestion
+	anySpeed   bool   // speeds ignore the limit, and are spread evenly over the whole range
 }
 
 // appendReadings appends the readings of one second from the given fraction of the segment's positions.
@@ -49,6 +50,9 @@ func (s *segment) appendReadings(receptions []Reception, second reading.Second, 
 		along, across := int64(uint64(i)*gap+positionHash&0xffff*gap>>16), int64(positionHash>>16&0xffff)<<16
 		speed := uint32(speedFactors[speedHash>>52]) * cruise >> 14
 		speed += uint32(speedHash >> 50 & 3)
+		if s.anySpeed {
+			speed = 1 + uint32(speedHash>>50*uint64(reading.MaxSpeed)>>14)
+		}
 		if uint32(speedHash>>34&0xffff) < stopped {
 			speed = 0
 		}

@@ -1,0 +1,46 @@
+package traffic
+
+import (
+	"fmt"
+	"math"
+	"math/rand/v2"
+)
+
+// StreetQuery returns the nth of an endless sequence of queries about stretches of street, 100 to 500 m long. They lie
+// evenly over the whole road network, and each is a little wider than the street's two lanes.
+func (m *Model) StreetQuery(n int, mix Mix) Query {
+	id := fmt.Sprintf("street%d", n)
+	random := newRandom(m.seed, id)
+	q := m.parameters(id, n, mix, random)
+	q.Area = m.points(corridor(m.stretch(between(random, 100, 500), random), 2.5*laneWidth*m.plane.spacing))
+	return q
+}
+
+// stretch returns the centre line of so many metres of some street, or all of a street that is shorter.
+func (m *Model) stretch(length float64, random *rand.Rand) []place {
+	// A place that is drawn for a street counts only if the street is that long, so long streets are chosen more often.
+	step := segmentLength * m.plane.spacing
+	longest := 2 * math.Sqrt(m.plane.size.squared()) / step
+	for {
+		line := m.streets[random.IntN(len(m.streets))].line
+		last := float64(len(line) - 1)
+		if at := between(random, 0, longest); at < last {
+			from := at / last * max(0, last-length/step)
+			return cut(line, from, min(from+length/step, last))
+		}
+	}
+}
+
+// cut returns the part of a line between two positions, which are indexes of its vertices with a fraction.
+func cut(line []place, from, to float64) []place {
+	const apart = 0.05 // a vertex that is nearer to an end would make the corridor's outline cross itself
+	at := func(position float64) place {
+		i := min(int(position), len(line)-2)
+		return line[i].plus(line[i+1].minus(line[i]).times(position - float64(i)))
+	}
+	part := []place{at(from)}
+	for i := math.Ceil(from + apart); i < to-apart; i++ {
+		part = append(part, line[int(i)])
+	}
+	return append(part, at(to))
+}
