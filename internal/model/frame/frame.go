@@ -61,7 +61,7 @@ func (f *Frame) Encode() []byte {
 	b = le.AppendUint64(b, uint64(f.Second))
 	b = le.AppendUint32(le.AppendUint32(b, uint32(len(f.Shares))), uint32(len(f.Transfers)))
 	for _, s := range f.Shares {
-		b = appendRow(b, s.Cell, uint32(len(s.Speeds)), s.Slots)
+		b = appendRow(b, s.Cell, uint32(s.shape()), s.Slots)
 	}
 	for _, t := range f.Transfers {
 		b = appendRow(b, t.Cell, uint32(t.To), t.Slots)
@@ -72,19 +72,24 @@ func (f *Frame) Encode() []byte {
 	return b
 }
 
-// Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds
-// are in order and in range; whether the cells exist is for the caller, who knows the grid.
+// Decode reads a frame whose columns alias b. It checks the structure and that each share's speeds are in
+// order, and they and the attributes in range; whether the cells exist is for the caller, who knows the grid.
 func Decode(b []byte) (Frame, error) {
 	f, err := open(b)
 	for i := range f.Shares {
 		if !ascending(f.Shares[i].Speeds) {
 			return Frame{}, fmt.Errorf("frame has speeds out of order or range in cell %d", f.Shares[i].Cell)
 		}
+		for _, a := range f.Shares[i].Attributes {
+			if !a.Valid() {
+				return Frame{}, fmt.Errorf("frame has a heading or class out of range in cell %d", f.Shares[i].Cell)
+			}
+		}
 	}
 	return f, err
 }
 
-// Reopen is Decode for bytes that were checked before. It skips the check of the speeds.
+// Reopen is Decode for bytes that were checked before. It skips the check of the readings.
 func Reopen(b []byte) Frame {
 	f, _ := open(b)
 	return f
@@ -111,14 +116,14 @@ func open(b []byte) (Frame, error) {
 	columns := rows[rowSize*(shares+transfers):]
 	f.Shares = make([]Share, shares)
 	for i := range f.Shares {
-		cell, count, slots := readRow(rows[rowSize*i:])
-		n := int(count)
-		if len(columns)/ReadingSize < n {
+		cell, word, slots := readRow(rows[rowSize*i:])
+		sh := shape(word)
+		if len(columns) < sh.size() || sh == hasAttributes {
 			return Frame{}, errTruncated
 		}
 		f.Shares[i] = Share{Cell: cell, Slots: slots}
-		f.Shares[i].aliasColumns(columns, n)
-		columns = columns[ReadingSize*n:]
+		f.Shares[i].aliasColumns(columns, sh)
+		columns = columns[sh.size():]
 	}
 	for i := range transfers {
 		cell, to, slots := readRow(rows[rowSize*(shares+i):])

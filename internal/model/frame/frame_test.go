@@ -14,6 +14,7 @@ var example = Frame{
 	Shares: []Share{
 		{Cell: 3, Slots: reading.AllSlots},
 		{Cell: 4, Slots: 0xff, Speeds: []reading.Speed{0, 0, 1388}, X: []uint16{1, 2, 3}, Y: []uint16{4, 5, 6}},
+		{Cell: 5, Slots: 1, Speeds: []reading.Speed{7, 9}, X: []uint16{1, 2}, Y: []uint16{3, 4}, Attributes: []reading.Attributes{0, reading.AttributesOf(360, reading.Bus)}},
 	},
 	Transfers: []Transfer{{Cell: 4, Slots: ^reading.Slots(0xff), To: 9}},
 }

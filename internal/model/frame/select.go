@@ -37,8 +37,8 @@ func Select(dst, b []byte, cells []grid.Span) ([]byte, bool) {
 	le.PutUint32(dst[start+20:], keptTransfers)
 
 	for wanted := spans(cells); len(shareRows) > 0; shareRows = shareRows[rowSize:] {
-		cell, count, _ := readRow(shareRows)
-		size := ReadingSize * int(count)
+		cell, word, _ := readRow(shareRows)
+		size := shape(word).size()
 		if len(columns) < size {
 			return dst[:start], false
 		}

@@ -13,7 +13,7 @@ func FuzzSelectAgreesWithDecodingAndFiltering(f *testing.F) {
 	seed := Frame{Group: 3, Second: 9, Transfers: []Transfer{{2, 1, 5}, {7, 2, 6}}}
 	for cell := range grid.Cell(9) {
 		n := int(cell) % 4
-		seed.Shares = append(seed.Shares, Share{cell, 4, make([]reading.Speed, n), slices.Repeat([]uint16{uint16(cell)}, n), make([]uint16, n)})
+		seed.Shares = append(seed.Shares, Share{cell, 4, make([]reading.Speed, n), slices.Repeat([]uint16{uint16(cell)}, n), make([]uint16, n), make([]reading.Attributes, n%2*n)})
 	}
 	f.Add(seed.Encode(), uint8(1), uint8(2), uint8(2))
 	f.Add(seed.Encode(), uint8(20), uint8(0), uint8(0))

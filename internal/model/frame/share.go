@@ -14,24 +14,61 @@ type Share struct {
 	Slots  reading.Slots
 	Speeds []reading.Speed
 	X, Y   []uint16 // offsets from the cell's south-west corner
+
+	// Attributes is nil if no reading of the share has any, and then takes no bytes.
+	Attributes []reading.Attributes
 }
 
-// ReadingSize is the bytes that one reading takes in a frame, over all columns.
+// ReadingSize is the bytes that one reading takes in a frame, over all columns but the attributes.
 const ReadingSize = 2 + 2 + 2
 
+// A shape is what a share's row says of its columns: their length, and in the top bit whether there are attributes.
+type shape uint32
+
+const hasAttributes shape = 1 << 31
+
+func (s *Share) shape() shape {
+	if len(s.Attributes) > 0 {
+		return shape(len(s.Speeds)) | hasAttributes
+	}
+	return shape(len(s.Speeds))
+}
+
+func (sh shape) readings() int { return int(sh &^ hasAttributes) }
+
+func (sh shape) size() int {
+	if sh&hasAttributes != 0 {
+		return (ReadingSize + 2) * sh.readings()
+	}
+	return ReadingSize * sh.readings()
+}
+
+// AttributesAt returns the attributes of one reading, whether or not the share has that column.
+func (s *Share) AttributesAt(i int) reading.Attributes {
+	if len(s.Attributes) == 0 {
+		return 0
+	}
+	return s.Attributes[i]
+}
+
 // Size is the bytes that the share's readings take in a frame.
-func (s *Share) Size() int { return ReadingSize * len(s.Speeds) }
+func (s *Share) Size() int { return s.shape().size() }
 
 // appendColumns appends the share's columns to b, one after the other.
 func (s *Share) appendColumns(b []byte) []byte {
-	return append(append(append(b, bytesOf(s.Speeds)...), bytesOf(s.X)...), bytesOf(s.Y)...)
+	b = append(append(append(b, bytesOf(s.Speeds)...), bytesOf(s.X)...), bytesOf(s.Y)...)
+	return append(b, bytesOf(s.Attributes)...)
 }
 
-// aliasColumns points the share's columns at the n readings that appendColumns wrote to b.
-func (s *Share) aliasColumns(b []byte, n int) {
+// aliasColumns points the share's columns at the readings that appendColumns wrote to b.
+func (s *Share) aliasColumns(b []byte, sh shape) {
+	n := sh.readings()
 	s.Speeds = column[reading.Speed](b, n)
 	s.X = column[uint16](b[2*n:], n)
 	s.Y = column[uint16](b[4*n:], n)
+	if sh&hasAttributes != 0 {
+		s.Attributes = column[reading.Attributes](b[6*n:], n)
+	}
 }
 
 // Without returns the readings that were added to the share since an earlier state of it.
@@ -43,11 +80,15 @@ func (s *Share) Without(earlier *Share) (rest Share, ok bool) {
 	}
 	next := 0
 	for i, speed := range s.Speeds {
-		if next < len(earlier.Speeds) && earlier.Speeds[next] == speed && earlier.X[next] == s.X[i] && earlier.Y[next] == s.Y[i] {
+		if next < len(earlier.Speeds) && earlier.Speeds[next] == speed && earlier.X[next] == s.X[i] && earlier.Y[next] == s.Y[i] &&
+			earlier.AttributesAt(next) == s.AttributesAt(i) {
 			next++
 		} else {
 			rest.Speeds = append(rest.Speeds, speed)
 			rest.X, rest.Y = append(rest.X, s.X[i]), append(rest.Y, s.Y[i])
+			if len(s.Attributes) > 0 {
+				rest.Attributes = append(rest.Attributes, s.Attributes[i])
+			}
 		}
 	}
 	return rest, next == len(earlier.Speeds)

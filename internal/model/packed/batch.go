@@ -31,13 +31,15 @@ func (b Block) cell(g *grid.Grid, place int) grid.Cell {
 
 // A Record is a reading without its second and its block, which many readings have in common.
 type Record struct {
-	Vehicle uint64
-	Fields  uint64 // from the top: place 8 bits, x 16, y 16, millisecond 10, speed 14
+	Vehicle    uint64
+	Fields     uint64 // from the top: place 8 bits, x 16, y 16, millisecond 10, speed 14
+	Attributes reading.Attributes
 }
 
 const (
-	// RecordSize is what a reading takes up in a message, in a log and in memory.
-	RecordSize = 16
+	// RecordSize is what a reading takes up in a message, in a log and in memory, if its batch has no attributes.
+	RecordSize     = 16
+	attributesSize = 2
 
 	// The layout of Record.Fields.
 	SpeedBits  = 14
@@ -55,7 +57,7 @@ func Pack(g *grid.Grid, r *reading.Reading, second reading.Second) (grid.Cell, B
 	col, row = col%blockSide, row%blockSide
 	fields := uint64(row*blockSide+col)<<PlaceShift | uint64(x)<<XShift | uint64(y)<<YShift |
 		uint64(r.Time-second.Millis())<<SpeedBits | uint64(r.Speed)
-	return grid.Cell(cell), Block(cell - row*cols - col), Record{r.Vehicle, fields}
+	return grid.Cell(cell), Block(cell - row*cols - col), Record{r.Vehicle, fields, r.Attributes}
 }
 
 // Cell returns the cell of a record in the given block.
@@ -67,6 +69,9 @@ func (r Record) Place() uint8 { return uint8(r.Fields >> PlaceShift) }
 // Speed returns the reading's speed.
 func (r Record) Speed() reading.Speed { return reading.Speed(r.Fields % (1 << SpeedBits)) }
 
+// Valid reports whether the record's speed and attributes are in range.
+func (r Record) Valid() bool { return r.Speed() <= reading.MaxSpeed && r.Attributes.Valid() }
+
 // Same reports whether two records of one second and block are the same reading.
 func (r Record) Same(o Record) bool {
 	return r.Vehicle == o.Vehicle && (r.Fields^o.Fields)>>SpeedBits == 0
@@ -76,8 +81,13 @@ func (r Record) Same(o Record) bool {
 // and it goes unchanged through the owner's log and into the ledger, where it is read in place.
 type Batch []byte
 
-// A batch's header is its second, its block, and its number of records.
-const headerSize = 16
+// A batch's header is its second, its block, its number of records in three bytes, and in one more the size of a
+// record's attributes. That is zero unless one of the records has any.
+const (
+	headerSize       = 16
+	countMask        = 1<<24 - 1
+	attributesSizeAt = 15
+)
 
 var le = binary.LittleEndian
 
@@ -88,9 +98,32 @@ func NewBatch(buf []byte, second reading.Second, b Block) Batch {
 
 // Append adds a record.
 func (b Batch) Append(r Record) Batch {
+	if r.Attributes != 0 && !b.HasAttributes() {
+		b = b.widen()
+	}
 	le.PutUint32(b[12:], le.Uint32(b[12:])+1)
-	return le.AppendUint64(le.AppendUint64(b, r.Vehicle), r.Fields)
+	b = le.AppendUint64(le.AppendUint64(b, r.Vehicle), r.Fields)
+	if b.HasAttributes() {
+		b = le.AppendUint16(b, uint16(r.Attributes))
+	}
+	return b
 }
+
+// widen gives each record empty attributes.
+func (b Batch) widen() Batch {
+	n := b.Len()
+	b = append(b, make([]byte, attributesSize*n)...)
+	b[attributesSizeAt] = attributesSize
+	for i := n - 1; i >= 0; i-- {
+		to := b[headerSize+(RecordSize+attributesSize)*i:]
+		copy(to, b[headerSize+RecordSize*i:][:RecordSize])
+		le.PutUint16(to[RecordSize:], 0)
+	}
+	return b
+}
+
+// HasAttributes reports false if no record has any.
+func (b Batch) HasAttributes() bool { return b[attributesSizeAt] != 0 }
 
 // Second returns the second of all the batch's readings.
 func (b Batch) Second() reading.Second { return reading.Second(le.Uint64(b)) }
@@ -99,12 +132,16 @@ func (b Batch) Second() reading.Second { return reading.Second(le.Uint64(b)) }
 func (b Batch) Block() Block { return Block(le.Uint32(b[8:])) }
 
 // Len returns the number of records.
-func (b Batch) Len() int { return (len(b) - headerSize) / RecordSize }
+func (b Batch) Len() int { return int(le.Uint32(b[12:]) & countMask) }
 
 // At returns one record.
 func (b Batch) At(i int) Record {
-	r := b[headerSize+RecordSize*i:][:RecordSize]
-	return Record{le.Uint64(r), le.Uint64(r[8:])}
+	row := b[headerSize+(RecordSize+int(b[attributesSizeAt]))*i:]
+	r := Record{Vehicle: le.Uint64(row), Fields: le.Uint64(row[8:])}
+	if b.HasAttributes() {
+		r.Attributes = reading.Attributes(le.Uint16(row[RecordSize:]))
+	}
+	return r
 }
 
 // CellsWith returns, in order, the cells of the readings that have some status. Statuses has one for each record.
@@ -135,8 +172,9 @@ func CutBatch(b []byte) (Batch, []byte, error) {
 	if len(b) < headerSize {
 		return nil, nil, errLength
 	}
-	size := headerSize + RecordSize*int64(le.Uint32(b[12:]))
-	if size > int64(len(b)) {
+	each := RecordSize + int(b[attributesSizeAt])
+	size := headerSize + each*Batch(b).Len()
+	if each != RecordSize && each != RecordSize+attributesSize || size > len(b) {
 		return nil, nil, errLength
 	}
 	return Batch(b[:size:size]), b[size:], nil

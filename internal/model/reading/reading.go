@@ -12,12 +12,13 @@ import (
 )
 
 // A Reading is one vehicle's report. Two readings with the same Vehicle, Time and
-// Position are the same reading; the speed of the first to be saved is the one that counts.
+// Position are the same reading; the other fields of the first to be saved are the ones that count.
 type Reading struct {
-	Vehicle  uint64
-	Time     int64 // Unix milliseconds, by the vehicle's clock
-	Position grid.Point
-	Speed    Speed
+	Vehicle    uint64
+	Time       int64 // Unix milliseconds, by the vehicle's clock
+	Position   grid.Point
+	Speed      Speed
+	Attributes Attributes
 }
 
 // Second returns the second that the reading belongs to.

@@ -41,10 +41,12 @@ const (
 	lonField
 	latField
 	speedField
+	headingField // this and the next are optional
+	classField
 	fieldCount
 )
 
-var fieldNames = [fieldCount]string{"vehicle", "time_ms", "lon", "lat", "speed_mps"}
+var fieldNames = [fieldCount]string{"vehicle", "time_ms", "lon", "lat", "speed_mps", "heading_deg", "class"}
 
 // A decoder walks JSON token by token. That is what lets a reading of the wrong shape be
 // stepped over, where decoding into a struct would fail the whole batch.
@@ -211,7 +213,7 @@ type fields [fieldCount]jsontext.Value
 // reading returns the reading, or else a detail that names the first field at fault.
 func (f *fields) reading() (r reading.Reading, detail string) {
 	var numbers [fieldCount]float64
-	for field, text := range f {
+	for field, text := range f[:headingField] {
 		switch kind := text.Kind(); {
 		case text == nil:
 			return r, fieldNames[field] + ": missing"
@@ -242,5 +244,27 @@ func (f *fields) reading() (r reading.Reading, detail string) {
 	if r.Speed, ok = reading.SpeedOf(numbers[speedField]); !ok {
 		return r, "speed_mps: must be from 0 to 163.80"
 	}
-	return r, ""
+	r.Attributes, detail = f.attributes()
+	return r, detail
+}
+
+// attributes returns the optional fields, of which a null one is absent, or else a detail that names the one at fault.
+func (f *fields) attributes() (_ reading.Attributes, detail string) {
+	heading, class := reading.NoHeading, reading.Other
+	var ok bool
+	if text := f[headingField]; text != nil && text.Kind() != 'n' {
+		degrees, err := strconv.ParseFloat(string(text), 64)
+		if heading, ok = reading.HeadingOf(degrees); !ok || err != nil {
+			return 0, "heading_deg: must be a number from 0 to 360"
+		}
+	}
+	if text := f[classField]; text != nil && text.Kind() != 'n' {
+		if text.Kind() != '"' {
+			return 0, "class: must be a string"
+		}
+		if class, ok = reading.ParseClass(string(unquote(text))); !ok {
+			return 0, "class: must be car, truck, bus, tram, motorcycle, bicycle or other"
+		}
+	}
+	return reading.AttributesOf(heading, class), ""
 }

@@ -66,23 +66,44 @@ func TestEverySpellingOfAReadingIsTheSameReading(t *testing.T) {
 	}
 }
 
+func TestHeadingAndClassAreOptional(t *testing.T) {
+	north, _ := reading.HeadingOf(0)
+	east, _ := reading.HeadingOf(88)
+	for text, want := range map[string]reading.Attributes{
+		`"heading_deg": null, "class": null`:  0,
+		`"class": "other"`:                    0,
+		`"class": "tram"`:                     reading.AttributesOf(reading.NoHeading, reading.Tram),
+		`"heading_deg": 359.5`:                reading.AttributesOf(north, reading.Other),
+		`"heading_deg": 87.5, "class": "bus"`: reading.AttributesOf(east, reading.Bus),
+	} {
+		s := newStation()
+		if r := s.send(t, body(with("{", "{"+text+","))); r.Saved != 1 || s.offered[0].Attributes != want {
+			t.Errorf("%s: %+v, offered %+v", text, r, s.offered)
+		}
+	}
+}
+
 func TestOneBadReadingNeverFailsItsBatch(t *testing.T) {
 	bad := map[string]string{
-		with(`"90817"`, "90817"):       "vehicle",
-		with(`"90817"`, "null"):        "vehicle",
-		with("1798761600250", "0.5"):   "time_ms",
-		with("1798761600250", "1e30"):  "time_ms",
-		with("1798761600250", "-1"):    "time_ms",
-		with("-3.0596614", "-1e999"):   "lon",
-		with("-3.0596614", `"-3.05"`):  "lon",
-		with("53.3271872", "90.1"):     "lat",
-		with(`"lat"`, `"latitude"`):    "lat",
-		with("13.88", "163.81"):        "speed_mps",
-		with("13.88", "-0.5"):          "speed_mps",
-		with("13.88", "1e999"):         "speed_mps",
-		with("13.88", `{"a": [1, 2]}`): "speed_mps",
-		with("13.88", "true"):          "speed_mps",
-		"{}":                           "vehicle",
+		with(`"90817"`, "90817"):          "vehicle",
+		with(`"90817"`, "null"):           "vehicle",
+		with("1798761600250", "0.5"):      "time_ms",
+		with("1798761600250", "1e30"):     "time_ms",
+		with("1798761600250", "-1"):       "time_ms",
+		with("-3.0596614", "-1e999"):      "lon",
+		with("-3.0596614", `"-3.05"`):     "lon",
+		with("53.3271872", "90.1"):        "lat",
+		with(`"lat"`, `"latitude"`):       "lat",
+		with("13.88", "163.81"):           "speed_mps",
+		with("13.88", "-0.5"):             "speed_mps",
+		with("13.88", "1e999"):            "speed_mps",
+		with("13.88", `{"a": [1, 2]}`):    "speed_mps",
+		with("13.88", "true"):             "speed_mps",
+		with("{", `{"heading_deg": 361,`): "heading_deg",
+		with("{", `{"heading_deg": "9",`): "heading_deg",
+		with("{", `{"class": "boat",`):    "class",
+		with("{", `{"class": 1,`):         "class",
+		"{}":                              "vehicle",
 	}
 	for _, text := range []string{"null", "7", `"x"`, "[" + goodJSON + "]", "false"} {
 		bad[text] = "a reading must be an object"

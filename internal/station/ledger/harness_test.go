@@ -30,13 +30,13 @@ func testCity(t testing.TB) *city.City {
 }
 
 // A harness is some groups, and a record of all their statuses and frames, which is checked against a model:
-// the saved readings are those that were told so, with the speed that they had the first time.
+// the saved readings are those that were told so, with the speed and attributes that they had the first time.
 type harness struct {
 	t      testing.TB
 	city   *city.City
 	groups []*group // the last has no cells of its own
 
-	saved  map[reading.Reading]reading.Speed // by identity
+	saved  map[reading.Reading]reading.Reading // by identity
 	late   map[reading.Reading]bool
 	frames [][]byte
 }
@@ -58,7 +58,7 @@ type checkpoint struct {
 }
 
 func newHarness(t testing.TB) *harness {
-	w := &harness{t: t, city: testCity(t), saved: map[reading.Reading]reading.Speed{}, late: map[reading.Reading]bool{}}
+	w := &harness{t: t, city: testCity(t), saved: map[reading.Reading]reading.Reading{}, late: map[reading.Reading]bool{}}
 	for id := range city.StationID(4) {
 		w.groups = append(w.groups, w.newGroup(ownership.GroupEpoch{Group: id}))
 	}
@@ -76,7 +76,11 @@ func (w *harness) replace(id city.StationID, first reading.Second) *group {
 }
 
 func (w *harness) reading(vehicle uint64, cell grid.Cell, second reading.Second, speed reading.Speed) reading.Reading {
-	return reading.Reading{Vehicle: vehicle, Time: second.Millis() + 7, Position: w.city.Grid.Bounds(cell).Min, Speed: speed}
+	r := reading.Reading{Vehicle: vehicle, Time: second.Millis() + 7, Position: w.city.Grid.Bounds(cell).Min, Speed: speed}
+	if (vehicle+uint64(speed))%3 == 0 { // so copies of a reading differ in their attributes too
+		r.Attributes = reading.AttributesOf(reading.Heading(vehicle%361), reading.Class(speed%7))
+	}
+	return r
 }
 
 func (g *group) Accepted(b packed.Batch, statuses []reading.Status) {
@@ -122,10 +126,11 @@ func (g *group) offer(readings ...reading.Reading) reading.Status {
 	w.t.Helper()
 	g.commit(append(BatchesEntry(nil), batchOf(&w.city.Grid, readings...)...))
 	for i, r := range readings {
-		speed := r.Speed
+		whole := r
 		r.Speed = 0
+		r.Attributes = 0
 		if _, before := w.saved[r]; !before && g.statuses[i] == reading.Saved {
-			w.saved[r] = speed
+			w.saved[r] = whole
 		}
 		w.late[r] = w.late[r] || g.statuses[i] == reading.Late
 		if _, saved := w.saved[r]; saved && w.late[r] {
@@ -213,8 +218,9 @@ type cellSecond struct {
 }
 
 type point struct {
-	speed reading.Speed
-	x, y  uint16
+	speed      reading.Speed
+	x, y       uint16
+	attributes reading.Attributes
 }
 
 // audit fails if a slot is in two frames, or a frame differs from the model.
@@ -235,18 +241,18 @@ func (w *harness) audit(through reading.Second) (complete reading.Second) {
 			}
 			covered[at] |= share.Slots
 			for i, speed := range share.Speeds {
-				got[at] = append(got[at], point{speed, share.X[i], share.Y[i]})
+				got[at] = append(got[at], point{speed, share.X[i], share.Y[i], share.AttributesAt(i)})
 			}
 		}
 	}
-	for r, speed := range w.saved {
+	for _, r := range w.saved {
 		cell, x, y := w.city.Grid.Locate(r.Position)
 		if at := (cellSecond{cell, r.Second()}); covered[at]&reading.SlotOf(r.Vehicle) != 0 {
-			want[at] = append(want[at], point{speed, x, y})
+			want[at] = append(want[at], point{r.Speed, x, y, r.Attributes})
 		}
 	}
 	order := func(a, b point) int {
-		return cmp.Or(cmp.Compare(a.speed, b.speed), cmp.Compare(a.x, b.x), cmp.Compare(a.y, b.y))
+		return cmp.Or(cmp.Compare(a.speed, b.speed), cmp.Compare(a.x, b.x), cmp.Compare(a.y, b.y), cmp.Compare(a.attributes, b.attributes))
 	}
 	complete = firstSecond
 	for second := firstSecond; second <= through; second++ {

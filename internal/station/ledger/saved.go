@@ -10,9 +10,10 @@ import (
 
 // A savedBlock is the saved readings of one second and one block, duplicates included.
 type savedBlock struct {
-	block   packed.Block
-	count   int
-	batches []savedBatch
+	block         packed.Block
+	count         int
+	hasAttributes bool
+	batches       []savedBatch
 
 	index    *recordSet     // only while readings are being looked up
 	lastUsed reading.Second // the ledger's sealed second at the last lookup
@@ -32,7 +33,7 @@ func (l *Ledger) accept(b packed.Batch) []reading.Status {
 	saved := b.Len()
 	for i := range b.Len() {
 		r := b.At(i)
-		if h := places[r.Place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 || r.Speed() > reading.MaxSpeed {
+		if h := places[r.Place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 || !r.Valid() {
 			if statuses == nil {
 				statuses = make([]reading.Status, b.Len())
 			}
@@ -52,6 +53,7 @@ func (l *Ledger) accept(b packed.Batch) []reading.Status {
 		}
 		s.batches = append(s.batches, savedBatch{b, statuses})
 		s.count += saved
+		s.hasAttributes = s.hasAttributes || b.HasAttributes()
 	}
 	return statuses
 }
@@ -59,7 +61,7 @@ func (l *Ledger) accept(b packed.Batch) []reading.Status {
 // refusal says why a reading is not one that the group could ever save.
 func (l *Ledger) refusal(h *holding, second reading.Second, r packed.Record) reading.Status {
 	switch {
-	case r.Speed() > reading.MaxSpeed:
+	case !r.Valid():
 		return reading.Invalid
 	case h != nil && h.home && second < l.begun && l.begun != ownership.Forever:
 		return reading.Expired // it belonged to a lost epoch, or to a group that had slots from it

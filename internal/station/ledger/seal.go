@@ -66,18 +66,23 @@ func (l *Ledger) frame(second reading.Second) []byte {
 	fb.makeRoom(l.saved[second])
 	for _, s := range l.saved[second] {
 		fb.distinct.fill(s, l.Salt)
-		fb.sortInto(f.Shares, l.holdings.in(s.block))
+		places := l.holdings.in(s.block)
+		fb.sortInto(f.Shares, places)
+		if s.hasAttributes {
+			fb.addAttributes(f.Shares, places)
+		}
 	}
 	return f.Encode()
 }
 
 // A frameBuilder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type frameBuilder struct {
-	distinct recordSet
-	words    [2][]uint64
-	shares   []frame.Share
-	speeds   []reading.Speed
-	x, y     []uint16
+	distinct   recordSet
+	words      [2][]uint64
+	shares     []frame.Share
+	speeds     []reading.Speed
+	x, y       []uint16
+	attributes []reading.Attributes
 }
 
 func (fb *frameBuilder) makeRoom(blocks []*savedBlock) {
@@ -88,15 +93,15 @@ func (fb *frameBuilder) makeRoom(blocks []*savedBlock) {
 	fb.speeds = slices.Grow(fb.speeds[:0], total)
 	fb.x = slices.Grow(fb.x[:0], total)
 	fb.y = slices.Grow(fb.y[:0], total)
+	fb.attributes = fb.attributes[:0]
 }
 
-// sortInto gives each share of one block its columns, by a radix sort of the
-// distinct readings: on the low half of the speed, the high half, and then the cell.
-func (fb *frameBuilder) sortInto(shares []frame.Share, places *places) {
+// sortBySpeed returns the fields of the distinct readings, after a stable radix sort on the low half
+// of the speed and then the high half. It also returns where each cell starts when they are ordered by cell.
+func (fb *frameBuilder) sortBySpeed() (_ []uint64, cells [packed.BlockCells]uint32) {
 	const digit = packed.SpeedBits / 2
 	records := fb.distinct.records
 	var low, high [1 << digit]uint32
-	var cells [packed.BlockCells]uint32
 	for _, r := range records {
 		low[r.Fields%(1<<digit)]++
 		high[r.Fields>>digit%(1<<digit)]++
@@ -119,7 +124,13 @@ func (fb *frameBuilder) sortInto(shares []frame.Share, places *places) {
 		bySpeed[*at] = word
 		*at++
 	}
+	return bySpeed, cells
+}
 
+// sortInto gives each share of one block its columns.
+func (fb *frameBuilder) sortInto(shares []frame.Share, places *places) {
+	bySpeed, cells := fb.sortBySpeed()
+	n := len(bySpeed)
 	speeds := extend(&fb.speeds, n)
 	x, y := extend(&fb.x, n), extend(&fb.y, n)
 	for _, word := range bySpeed {
@@ -135,6 +146,30 @@ func (fb *frameBuilder) sortInto(shares []frame.Share, places *places) {
 			share := &shares[places[place].share]
 			share.Speeds = speeds[start:end]
 			share.X, share.Y = x[start:end], y[start:end]
+		}
+		start = end
+	}
+}
+
+// addAttributes gives that column to the shares of one block that need it. A record's fields have no room for the
+// attributes, so they take the place of x, and the same sort puts them in the same order as the other columns.
+func (fb *frameBuilder) addAttributes(shares []frame.Share, places *places) {
+	for i := range fb.distinct.records {
+		r := &fb.distinct.records[i]
+		r.Fields = r.Fields&^(0xffff<<packed.XShift) | uint64(r.Attributes)<<packed.XShift
+	}
+	bySpeed, cells := fb.sortBySpeed()
+	fb.attributes = slices.Grow(fb.attributes, len(bySpeed))
+	attributes := extend(&fb.attributes, len(bySpeed))
+	for _, word := range bySpeed {
+		at := &cells[word>>packed.PlaceShift]
+		attributes[*at] = reading.Attributes(word >> packed.XShift)
+		*at++
+	}
+	start := uint32(0)
+	for place, end := range cells {
+		if column := attributes[start:end]; len(column) > 0 && slices.Max(column) != 0 {
+			shares[places[place].share].Attributes = column
 		}
 		start = end
 	}

@@ -102,7 +102,7 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, admitFrom readi
 	admitted := admitFrom.Millis()
 	for i := range readings {
 		switch in := &readings[i]; {
-		case !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed:
+		case !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid():
 			req.statuses[i] = reading.Invalid
 		case (in.Time > newest || in.Time < oldest) && !r.KnowsTime(now):
 			req.statuses[i] = reading.Unknown
