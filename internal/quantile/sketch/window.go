@@ -42,6 +42,9 @@ func (w *Window) Subtract(p Pane) {
 // Reset empties the window.
 func (w *Window) Reset() { *w = Window{} }
 
+// Size is about the memory that the window takes.
+func (w *Window) Size() int { return 8*len(w.blocks) + 4*len(w.narrow) + 8*len(w.wide) }
+
 // Count is the exact number of readings.
 func (w *Window) Count() uint64 { return w.count }
 

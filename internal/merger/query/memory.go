@@ -1,0 +1,31 @@
+package query
+
+import "unsafe"
+
+// Memory is what a query holds at a merger, in bytes.
+type Memory struct {
+	Fixed   int // whatever the window's length: the area, as given and as compiled, and the sum of the panes
+	Panes   int
+	Seconds int // how many seconds with readings those panes hold
+}
+
+// Memory returns what the query holds now. Mergers keep within their limit by it, so it must leave out nothing large.
+func (q *State) Memory() Memory {
+	const perVertex, overhead = 8, 600
+	m := Memory{Fixed: overhead + int(unsafe.Sizeof(*q)) + q.Compiled.Size() + q.sum.Size()}
+	for _, part := range q.Area {
+		for _, ring := range part {
+			m.Fixed += perVertex * len(ring)
+		}
+	}
+	for i := range q.Parts {
+		p := &q.Parts[i]
+		seconds := 0
+		for _, pane := range p.panes {
+			m.Panes += int(unsafe.Sizeof(pane)) + pane.Size()
+			seconds += min(pane.Size(), 1)
+		}
+		m.Seconds = max(m.Seconds, seconds)
+	}
+	return m
+}
