@@ -14,7 +14,7 @@ func ByQuery(queries []*pane.Query, shares []frame.Share, panes []sketch.Pane) {
 	defer g.Release()
 	for n, q := range queries {
 		for i, cell := range q.Cover.Border() {
-			g.AddClipped(&shares[cell], q.Cover.Clip(i), 0)
+			g.AddClipped(&shares[cell], q.Cover.Clip(i), reading.Filter{})
 		}
 		panes[n] = g.Pane(q.Epsilon)
 	}
