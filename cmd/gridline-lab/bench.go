@@ -30,7 +30,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile   string     `default:"town" enum:"town,city,stadium,crash,tight,streets,region" help:"The load: town, city, stadium, crash, tight, streets or region."`
+	Profile   string     `default:"town" enum:"town,city,stadium,crash,cellular,tight,streets,region" help:"The load: town, city, stadium, crash, cellular, tight, streets or region."`
 	Stations  int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed      uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS  int        `help:"Time between a station's commits."`
@@ -178,7 +178,7 @@ func (c *benchCityFileCommand) Run() error {
 }
 
 type benchPartCommand struct {
-	Profile string `default:"city" enum:"town,city,stadium,crash,tight,streets,region" help:"The load. With crash, the faults are yours to inject."`
+	Profile string `default:"city" enum:"town,city,stadium,crash,cellular,tight,streets,region" help:"The load. With crash, the faults are yours to inject."`
 	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts and new for each run."`
 	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" divides them, and subscribe to that part of the queries. Without it, only watch the nodes in --dir."`
 	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`

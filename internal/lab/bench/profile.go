@@ -31,6 +31,7 @@ type Profile struct {
 	Surge          bool `json:"surge"`
 	StadiumQueries int  `json:"stadium_queries"`
 	Crash          bool `json:"crash"`
+	Cellular       bool `json:"cellular,omitempty"` // some readings are delayed further: see traffic.Model
 
 	Tight   bool `json:"tight,omitempty"`   // one cell has a fifth of the traffic, and half of the bounds are tight
 	Streets int  `json:"streets,omitempty"` // further queries, about stretches of street
@@ -58,6 +59,8 @@ func Named(name string) (Profile, error) {
 		p.Surge = true
 		p.StadiumQueries = 200
 		p.Crash = name == "crash"
+	case "cellular":
+		p.Cellular = true
 	case "tight":
 		p.Tight = true
 	case "streets":
@@ -67,7 +70,7 @@ func Named(name string) (Profile, error) {
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, tight, streets or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, tight, streets or region", name)
 	}
 	return p, nil
 }
@@ -95,7 +98,9 @@ func (p Profile) model(c *city.City) *traffic.Model {
 	if p.Tight {
 		return traffic.NewTight(c, p.Rate, p.Seed)
 	}
-	return traffic.New(c, p.Rate, p.Seed)
+	m := traffic.New(c, p.Rate, p.Seed)
+	m.Cellular = p.Cellular
+	return m
 }
 
 // standing is the number of queries that exist at any one time.

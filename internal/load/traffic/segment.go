@@ -62,7 +62,7 @@ func (s *segment) appendReadings(receptions []Reception, second reading.Second, 
 		r.Position.X = s.from.X + int32((int64(s.along.X)*along+int64(s.across.X)*across)>>32)
 		r.Position.Y = s.from.Y + int32((int64(s.along.Y)*along+int64(s.across.Y)*across)>>32)
 		r.Speed = reading.Speed(speed)
-		r.Delay = uint8(positionHash >> 32 & 0xffff * (MaxDelay + 1) >> 16)
+		r.Delay = uint16(positionHash >> 32 & 0xffff * (MaxDelay + 1) >> 16)
 		r.Duplicate = positionHash>>48 < 1<<16/100
 	}
 	return receptions

@@ -21,13 +21,16 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// MaxDelay is the longest radio delay, in milliseconds.
+// MaxDelay is the longest radio delay, in milliseconds, unless the model is Cellular.
 const MaxDelay = 100
 
 // A Model is the traffic of one city. It is safe for concurrent use.
 // Its methods name a station by its index in the city file.
 type Model struct {
 	City *city.City
+	// Cellular, if set before the model is used, delays one reading in twenty by a further
+	// 100 to 300 ms, as a mobile network's retransmissions do. The readings stay the same.
+	Cellular bool
 
 	seed     uint64
 	downtown float64
@@ -63,8 +66,8 @@ func NewWithDowntown(c *city.City, rate int, seed uint64, downtown float64) *Mod
 // A Reception is a reading as a station receives it by radio.
 type Reception struct {
 	reading.Reading
-	Delay     uint8 // milliseconds from the reading's time until the station receives it
-	Duplicate bool  // the station's nearest neighbour receives it too
+	Delay     uint16 // milliseconds from the reading's time until the station receives it
+	Duplicate bool   // the station's nearest neighbour receives it too
 }
 
 // Received appends what a station receives of one second, in no order of time.
@@ -72,6 +75,7 @@ type Reception struct {
 func (m *Model) Received(receptions []Reception, station int, second reading.Second, crowd float64) []Reception {
 	s := &m.stations[station]
 	salt := mix(m.seed ^ mix(uint64(second)))
+	start := len(receptions)
 	for i := range s.segments {
 		receptions = s.segments[i].appendReadings(receptions, second, salt, 1)
 	}
@@ -80,7 +84,19 @@ func (m *Model) Received(receptions []Reception, station int, second reading.Sec
 			receptions = s.crowd[i].appendReadings(receptions, second, salt, crowd)
 		}
 	}
+	if m.Cellular {
+		delayFurther(receptions[start:], salt)
+	}
 	return receptions
+}
+
+func delayFurther(receptions []Reception, salt uint64) {
+	for i := range receptions {
+		r := &receptions[i]
+		if hash := mix(r.Vehicle + salt); hash%20 == 0 {
+			r.Delay += uint16(100 + hash>>32%201)
+		}
+	}
 }
 
 // Readings appends every reading of one second, each once.

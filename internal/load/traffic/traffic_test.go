@@ -165,3 +165,20 @@ func BenchmarkNewRegion(b *testing.B) {
 		model(b, 4000, 20_000_000, 1)
 	}
 }
+
+func TestCellularLinksDelayOneReadingInTwentyAndChangeNone(t *testing.T) {
+	m := model(t, 16, 80_000, 1)
+	prompt := m.Received(nil, 0, someSecond, 0)
+	m.Cellular = true
+	delayed := 0.0
+	for i, r := range m.Received(nil, 0, someSecond, 0) {
+		further := r.Delay - prompt[i].Delay
+		if r.Reading != prompt[i].Reading || further != 0 && (further < 100 || further > 300) {
+			t.Fatalf("%+v became %+v", prompt[i], r)
+		}
+		if further > 0 {
+			delayed++
+		}
+	}
+	within(t, "share delayed", delayed/float64(len(prompt)), 0.035, 0.065)
+}
