@@ -34,6 +34,7 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -140,7 +141,7 @@ func (c *Coordinator) Ready(now node.Now) error {
 	case c.leader != nil && !c.leader.state.bootstrapped():
 		return fmt.Errorf("waiting to bootstrap the cluster: %d of %d stations have reported",
 			len(c.leader.registry.present(now, view.Station)), len(c.config.City.Stations))
-	case c.leader == nil && (!c.replied || now.Mono-c.lastReply > silenceLimit):
+	case c.leader == nil && (!c.replied || now.Mono-c.lastReply > limits.NodeTimeout):
 		return errors.New("no contact with a leader")
 	}
 	return nil

@@ -2,6 +2,7 @@ package coordinator
 
 import (
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -38,7 +39,7 @@ func (r *registry) forget(now node.Now, b *batch, name string) *control.Failure 
 	switch {
 	case m == nil || !m.listed && !m.alive(now):
 		return nil
-	case now.Mono-m.lastSeen <= silenceLimit:
+	case now.Mono-m.lastSeen <= limits.NodeTimeout:
 		return control.ErrConflict.WithDetail("%s may still be running: stop it, and wait a few seconds", name)
 	case r.hasWork(now, m):
 		return control.ErrConflict.WithDetail("%s still has work: drain it first", name)

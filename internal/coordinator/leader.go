@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -179,7 +180,7 @@ func (l *leader) decide(now node.Now, b *batch) {
 		l.catalog.expireQueries(now, b)
 		l.groups.replaceLostLogs(now, b)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.
-		if now.Mono-l.registry.started > silenceLimit && l.registry.mostAlive {
+		if now.Mono-l.registry.started > limits.NodeTimeout && l.registry.mostAlive {
 			l.groups.repair(now, b)
 			l.layouts.reconcile(now, b)
 		}

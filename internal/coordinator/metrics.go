@@ -3,6 +3,7 @@ package coordinator
 import (
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
 )
@@ -21,7 +22,7 @@ var gauges = []struct {
 	{gauge("overloaded_stations", "Overloaded stations for which no capacity was found."), func(_ node.Now, l *leader) int { return l.planner.StillOverloaded() }},
 	{gauge("silent_nodes", "Nodes that send no heartbeats."), func(now node.Now, l *leader) (n int) {
 		for _, m := range l.registry.order {
-			if now.Mono-m.lastSeen > silenceLimit {
+			if now.Mono-m.lastSeen > limits.NodeTimeout {
 				n++
 			}
 		}

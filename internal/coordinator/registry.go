@@ -15,8 +15,6 @@ import (
 
 const (
 	maxNodes = 1 << 16
-	// A node is alive if its last heartbeat is no older than this.
-	silenceLimit = limits.NodeTimeout
 	// A node is given work only once it has been alive for this long.
 	stableAfter = 5 * time.Second
 	// Every admission is sent to all nodes, so admissions are batched: they are this far apart for every thousand nodes.
@@ -39,7 +37,9 @@ type member struct {
 	delivery delivery // the publisher's state for this node
 }
 
-func (m *member) alive(now node.Now) bool { return m.reported && now.Mono-m.lastSeen <= silenceLimit }
+func (m *member) alive(now node.Now) bool {
+	return m.reported && now.Mono-m.lastSeen <= limits.NodeTimeout
+}
 
 // A registry tracks the health and last heartbeat of every node that is in the view or has asked to join.
 type registry struct {

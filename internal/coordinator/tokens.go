@@ -11,9 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
-// tokensEvery is the polling interval. It is shorter than the time that a keyring waits for an unknown token to appear.
-const tokensEvery = limits.TokenRefreshInterval
-
 // followTokens keeps a coordinator's own keyring up to date. Only the leader has a view, so each reads the store.
 func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Keyring) {
 	topic := rowKey(tokenTopic, "")
@@ -28,7 +25,7 @@ func followTokens(ctx context.Context, backend etcd.Backend, keyring *access.Key
 			keyring.ApplyView(u.Records.Put)
 		}
 		select {
-		case <-time.After(tokensEvery):
+		case <-time.After(limits.TokenRefreshInterval):
 		case <-ctx.Done():
 			return
 		}

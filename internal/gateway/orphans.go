@@ -4,6 +4,7 @@ import (
 	"maps"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -11,7 +12,7 @@ import (
 const (
 	maxOrphanBytes = 64 << 20
 	orphanOverhead = 40
-	orphanLife     = keepSeconds * time.Second
+	orphanLife     = limits.GatewayRetentionSeconds * time.Second
 )
 
 // orphans are the answers of queries that are not in the gateway's view. Either the merger got the view update first, and the

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -95,7 +96,7 @@ func (g *Gateway) settleOverdue(now node.Now) {
 // expireLost gives gaps for old windows that a merger has skipped, and whose answers can no longer be replayed. A query's patience
 // may be far longer than the mergers keep answers, and waiting it out would bring none back.
 func (r *windowRing) expireLost(check *overdueCheck) {
-	before := min(r.answered, reading.SecondOf(check.millis)-keepSeconds)
+	before := min(r.answered, reading.SecondOf(check.millis)-limits.GatewayRetentionSeconds)
 	if r.firstUnsettled >= before {
 		return
 	}

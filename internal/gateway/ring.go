@@ -11,9 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// keepSeconds is how long a window is kept after its patience ends: five minutes and a margin.
-const keepSeconds = limits.GatewayRetentionSeconds
-
 // A windowRing is a ring buffer of a query's recent windows, each identified by its end.
 // A window is settled once subscribers can read it: it has a complete answer, or the gateway has stopped waiting for one.
 type windowRing struct {
@@ -45,7 +42,7 @@ type missingList struct {
 func newWindowRing(q Query, grace int64) *windowRing {
 	// No answer can come before the seal, however little patience the query has.
 	r := &windowRing{Query: q, wait: q.Wait(grace), size: entrySize(len(q.Quantiles)), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
-	r.capacity = (keepSeconds+int(r.wait/1000))/q.Refresh + 2
+	r.capacity = (limits.GatewayRetentionSeconds+int(r.wait/1000))/q.Refresh + 2
 	r.last = math.MaxInt64 / 2000 // never, yet small enough to convert to milliseconds
 	if q.Once {
 		r.capacity = 1

@@ -12,8 +12,6 @@ import (
 )
 
 const (
-	subscribeEvery  = limits.AnswerLeaseRenewal // much more often than a subscription needs renewing, because the reply shows that the merger is alive
-	aliveTimeout    = limits.MergerTimeout
 	replayTimeout   = time.Second
 	replayStuck     = 10 * time.Second // a replay that makes no progress for this long no longer delays gaps
 	maxMissedRanges = 64
@@ -48,11 +46,11 @@ func newSource(name string) *source {
 	return &source{name: name, id: mergerID(xxhash.Sum64String(name))}
 }
 
-func (s *source) alive(now node.Now) bool { return s.seen && now.Mono-s.seenAt < aliveTimeout }
+func (s *source) alive(now node.Now) bool { return s.seen && now.Mono-s.seenAt < limits.MergerTimeout }
 
 func (s *source) subscribe(now node.Now, env node.Env) {
 	if now.Mono >= s.nextSubscribe && env.Send(s.name, &wire.SubscribeAnswers{}) && s.alive(now) {
-		s.nextSubscribe = now.Mono + subscribeEvery
+		s.nextSubscribe = now.Mono + limits.AnswerLeaseRenewal
 	}
 }
 

@@ -42,8 +42,6 @@ func (w work) cost(r resource) float64 {
 }
 
 const (
-	// A heartbeat says nothing about a station once it is this old.
-	staleAfter = limits.LoadStaleAfter
 	// A slot transfer takes about this long to have an effect, so a rising load is extrapolated this far.
 	lookAhead = 2.5 // seconds
 	// Above this fraction of a limit, measured use understates demand.
@@ -76,7 +74,9 @@ type station struct {
 	queued     bool          // in Planner.queued
 }
 
-func (s *station) fresh(now time.Duration) bool { return s.reported && now-s.at <= staleAfter }
+func (s *station) fresh(now time.Duration) bool {
+	return s.reported && now-s.at <= limits.LoadStaleAfter
+}
 
 // utilization is the fraction of a limit that some work uses.
 func (s *station) utilization(r resource, w work) float64 {
@@ -164,7 +164,7 @@ func (s *station) estimateDemand(now time.Duration, refused float64) {
 	}
 	s.use[uplink] = max(s.use[uplink], s.work.cost(uplink)) // measured sending lags demand by at least a round
 	// It refuses readings within its limits, so it has one that it does not know of, such as a slow disk or a shared core.
-	if !full && refused > 0.01 && s.use[cpu] > 0 && now-s.relievedAt > staleAfter {
+	if !full && refused > 0.01 && s.use[cpu] > 0 && now-s.relievedAt > limits.LoadStaleAfter {
 		s.inferredLimit = s.use[cpu] / (1 + refused)
 		s.inferredAt = now
 	}
@@ -206,7 +206,9 @@ func (g *group) record(now time.Duration, leader *station, load *wire.GroupLoad)
 	g.rates = nil
 }
 
-func (g *group) fresh(now time.Duration) bool { return g.leader != nil && now-g.at <= staleAfter }
+func (g *group) fresh(now time.Duration) bool {
+	return g.leader != nil && now-g.at <= limits.LoadStaleAfter
+}
 
 // cellLoad returns the load that the group last reported for a cell.
 func (g *group) cellLoad(cell grid.Cell) wire.CellLoad {

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
@@ -178,7 +179,7 @@ func (p *Planner) Replan(now time.Duration) view.Changes[grid.Cell, view.CellPla
 		pr.relieve(s)
 		pr.thin(s)
 	}
-	if now-p.started > staleAfter { // by then, a station that has sent no heartbeat is down
+	if now-p.started > limits.LoadStaleAfter { // by then, a station that has sent no heartbeat is down
 		pr.cancelSilent()
 		pr.transferBack()
 		pr.expireThinning()

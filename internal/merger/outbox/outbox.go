@@ -15,14 +15,10 @@ import (
 )
 
 const (
-	keepFor        = limits.MergerRetention
 	keepBytes      = 2 << 30   // five minutes of over 100,000 queries
 	batchBytes     = 128 << 10 // small enough that gateways start on one while the next is on its way
 	replayBytes    = 1 << 20
 	maxSubscribers = 1024
-	// After this long without a batch, an empty one is sent, so that gateways notice a lost last batch, and learn the time
-	// even when no query is due.
-	keepAlive = limits.AnswerKeepAlive
 )
 
 // An Outbox holds the batches of one run of a merger, that is, of one process.
@@ -71,10 +67,10 @@ func (o *Outbox) Flush(now node.Now) {
 		o.size += len(o.next)
 		o.next = o.next[:0]
 		o.broadcast(now, o.batch(o.number))
-	case now.Mono-o.sent >= keepAlive:
+	case now.Mono-o.sent >= limits.AnswerKeepAlive:
 		o.broadcast(now, o.position())
 	}
-	for len(o.batches) > 0 && (now.Mono-o.batches[0].made > keepFor || o.size > keepBytes) {
+	for len(o.batches) > 0 && (now.Mono-o.batches[0].made > limits.MergerRetention || o.size > keepBytes) {
 		o.size -= len(o.batches[0].answers)
 		o.batches[0] = batch{}
 		o.batches = o.batches[1:]

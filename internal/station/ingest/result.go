@@ -11,9 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// ackTimeout only guards against a station that has stopped: a running one answers sooner.
-const ackTimeout = limits.AckTimeout
-
 // outsideDetail is the one reason that a station has to refuse a reading whose fields are all in range.
 const outsideDetail = "lon, lat: the position is outside the city"
 
@@ -85,7 +82,7 @@ func (p *pendingRequest) result() result {
 	statuses, invalid := p.statuses, p.invalid
 	select {
 	case <-p.done:
-	case <-time.After(ackTimeout):
+	case <-time.After(limits.AckTimeout):
 		statuses = slices.Repeat([]reading.Status{reading.Unknown}, len(statuses))
 	}
 	for index := range len(statuses) + len(invalid) {

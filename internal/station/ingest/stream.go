@@ -8,6 +8,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -100,7 +101,7 @@ func (st *stream) run() {
 		st.readConn()
 	}
 	// A sender that has closed only its own side still gets its acks.
-	giveUp := time.AfterFunc(ackTimeout, st.fail)
+	giveUp := time.AfterFunc(limits.AckTimeout, st.fail)
 	defer giveUp.Stop()
 	st.awaitWindow(1)
 }

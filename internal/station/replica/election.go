@@ -10,8 +10,7 @@ import (
 )
 
 const (
-	electionTimeout = limits.ElectionTimeout // of silence from the leader, after which the first follower campaigns
-	stickyTimeout   = 550 * time.Millisecond // of silence from the leader, before which no pre-vote is granted to another
+	stickyTimeout = 550 * time.Millisecond // of silence from the leader, before which no pre-vote is granted to another
 
 	stagger      = 60 * time.Millisecond  // between the members' campaigns, in order of preference
 	firstStagger = 300 * time.Millisecond // the same after a start, when no client is waiting yet
@@ -80,7 +79,7 @@ func (e *election) heardLeader(now node.Now, leader city.StationID, term uint64)
 func (e *election) support(now node.Now, s city.StationID) {
 	e.supported = raftID(s)
 	e.stickyUntil = now.Mono + e.timeout(now, stickyTimeout)
-	e.campaignAt = now.Mono + e.timeout(now, electionTimeout) + e.rank()*stagger
+	e.campaignAt = now.Mono + e.timeout(now, limits.ElectionTimeout) + e.rank()*stagger
 }
 
 func (e *election) grantsPreVote(now node.Now, candidate city.StationID) bool {
@@ -111,7 +110,7 @@ func (e *election) preVoteSent(now node.Now) {
 // awaitOutcome starts the wait for an election's result, once this member's disk has saved a vote in syncTime.
 // It allows the other members' disks twice as long, and longer with each attempt in case they are slower still.
 func (e *election) awaitOutcome(now node.Now, syncTime time.Duration) {
-	e.campaignAt = now.Mono + 2*syncTime + electionTimeout<<min(max(e.candidacies-1, 0), 3) + e.rank()*stagger
+	e.campaignAt = now.Mono + 2*syncTime + limits.ElectionTimeout<<min(max(e.candidacies-1, 0), 3) + e.rank()*stagger
 }
 
 // A stallDetector notices that this process was not running. Silence from peers is then

@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -90,7 +91,7 @@ func (g *Group) heartbeat(now node.Now, f *follower) {
 func (g *Group) stepDown(now node.Now) {
 	followers := g.leader.followers
 	g.startRaft(now)
-	g.election.campaignAt = now.Mono + electionTimeout/2
+	g.election.campaignAt = now.Mono + limits.ElectionTimeout/2
 	for _, f := range followers {
 		g.host.sendStatus(g.host.peer(f.id), g.ID, g.Epoch, false)
 	}

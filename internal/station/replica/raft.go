@@ -14,8 +14,7 @@ import (
 )
 
 const (
-	maxAppend   = 48 << 10                      // bytes of entries in a message, unless one alone is larger
-	maxInFlight = limits.ReplicationWindowBytes // bytes sent to a follower and not yet acknowledged
+	maxAppend = 48 << 10 // bytes of entries in a message, unless one alone is larger
 )
 
 // startRaft starts a new Raft node, as a follower, on the current log. Raft is never ticked: its timeouts come from
@@ -26,7 +25,7 @@ func (g *Group) startRaft(now node.Now) {
 		ID: raftID(g.host.Self), Storage: storage{g.log, g.membership}, Applied: g.applied, Logger: raftLogger{g.logger},
 		ElectionTick: 2, HeartbeatTick: 1,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxAppend, MaxInflightMsgs: 256, MaxInflightBytes: maxInFlight, MaxCommittedSizePerReady: math.MaxUint64,
+		MaxSizePerMsg: maxAppend, MaxInflightMsgs: 256, MaxInflightBytes: limits.ReplicationWindowBytes, MaxCommittedSizePerReady: math.MaxUint64,
 	})
 	if err != nil {
 		panic(err)
