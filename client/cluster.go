@@ -14,7 +14,7 @@ func (c *Client) Status(ctx context.Context) (s api.Status, err error) {
 	return s, err
 }
 
-// Plan returns the cells that are split or thinned, and why.
+// Plan returns the cells that are split and the forms of delivery, and why.
 func (c *Client) Plan(ctx context.Context) (p api.Plan, err error) {
 	err = c.call(ctx, http.MethodGet, "/v1/plan", nil, &p)
 	return p, err

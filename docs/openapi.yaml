@@ -222,9 +222,6 @@ components:
           format: int32
           minimum: 0
           type: integer
-        error_budget:
-          format: double
-          type: number
         fractions:
           items:
             $ref: "#/components/schemas/Fraction"
@@ -245,7 +242,6 @@ components:
         - home
         - readings_per_s
         - fractions
-        - error_budget
         - reason
       type: object
     Cells:
@@ -486,6 +482,25 @@ components:
         - window_s
         - refresh_s
         - epsilon
+      type: object
+    Delivery:
+      additionalProperties: false
+      properties:
+        error_budget:
+          format: double
+          type: number
+        form:
+          type: string
+        reason:
+          type: string
+        station:
+          format: int32
+          type: integer
+      required:
+        - station
+        - form
+        - error_budget
+        - reason
       type: object
     ErrorDetail:
       additionalProperties: false
@@ -969,11 +984,18 @@ components:
           type:
             - array
             - "null"
+        deliveries:
+          items:
+            $ref: "#/components/schemas/Delivery"
+          type:
+            - array
+            - "null"
         mode:
           type: string
       required:
         - mode
         - cells
+        - deliveries
       type: object
     Query:
       additionalProperties: false
@@ -2582,7 +2604,7 @@ paths:
       security:
         - token:
             - read
-      summary: Show the cells that are split or thinned, and why
+      summary: Show the cells that are split and the forms of delivery, and why
   /v1/queries:
     get:
       operationId: list-queries

@@ -38,8 +38,9 @@ type coordinatorCommand struct {
 	EtcdCert   string            `type:"path" placeholder:"FILE" and:"etcd" help:"The certificate to show an outside etcd, if not that of --tls-cert."`
 	EtcdKey    string            `type:"path" placeholder:"FILE" and:"etcd" help:"That certificate's key."`
 
-	Plan           plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station: nothing (off), transferring slots of its cells to other stations (fractions), or thinning them as well (full)."`
-	ErrorBudget    float64       `default:"0.5" env:"GRIDLINE_ERROR_BUDGET" help:"The part of each query's bound that a thinned cell may spend."`
+	Plan           plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station: nothing (off), transferring slots of its cells to other stations (fractions), or smaller forms of delivery as well (full)."`
+	ErrorBudget    float64       `default:"0.5" env:"GRIDLINE_ERROR_BUDGET" help:"The part of each query's bound that stations may spend when they deliver panes."`
+	Form           string        `default:"auto" enum:"auto,plain,compact,panes" env:"GRIDLINE_FORM" help:"The form in which all stations deliver to the mergers, unless the planner is to choose (auto)."`
 	ReplaceAfter   time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others."`
 	BootstrapAfter time.Duration `default:"60s" env:"GRIDLINE_BOOTSTRAP_AFTER" help:"Time without a new node after which the cluster is bootstrapped without the stations that are missing."`
 }
@@ -71,9 +72,13 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	settings := plan.Settings{Mode: c.Plan, ErrorBudget: c.ErrorBudget}
+	if form, forced := view.ParseForm(c.Form); forced {
+		settings.Form = &form
+	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log,
-		Plan: plan.Settings{Mode: c.Plan, ErrorBudget: c.ErrorBudget}, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
+		Plan: settings, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
 	}, backend)
 }
 

@@ -28,7 +28,7 @@ type commands struct {
 	Alert  alertCommand  `cmd:"" group:"Using a cluster" help:"Add, list and remove alert rules."`
 	Export exportCommand `cmd:"" group:"Using a cluster" help:"Record answers in a CSV or Parquet file."`
 	Status statusCommand `cmd:"" group:"Using a cluster" help:"Show the nodes, their load and their lag."`
-	Plan   planCommand   `cmd:"" group:"Using a cluster" help:"Show the cells that are split or thinned, and why."`
+	Plan   planCommand   `cmd:"" group:"Using a cluster" help:"Show the cells that are split and the forms of delivery, and why."`
 
 	// Administering a cluster.
 	Token        tokenCommand        `cmd:"" group:"Administering a cluster" help:"Make, list and revoke tokens."`

@@ -29,7 +29,7 @@ func hotCell(cell grid.Box, rate *atomic.Int32) load.Source {
 
 // A station sends 45 bytes for a reading that it owns, and 16 for one whose slot it has transferred. So 2 Mbit/s is
 // slow for 2,500 readings a second, too little for 6,000, and enough for those if most are transferred.
-func TestOneHotCellIsThinnedThenSplitAndComesHomeWithEveryBoundKept(t *testing.T) {
+func TestOneHotCellIsSentAsPanesThenSplitAndComesHomeWithEveryBoundKept(t *testing.T) {
 	if testing.Short() {
 		t.Skip("it takes half a minute")
 	}
@@ -49,21 +49,21 @@ func TestOneHotCellIsThinnedThenSplitAndComesHomeWithEveryBoundKept(t *testing.T
 	var rate atomic.Int32
 	tc.SubscribeToAll()
 	tc.Send(hotCell(place.Grid.Bounds(cell), &rate))
-	at := func(readings int32, what string, planned func([]api.CellPlan) bool) {
+	at := func(readings int32, what string, planned func(api.Plan) bool) {
 		rate.Store(readings)
-		tc.Await(what, func() bool { p, err := tc.Gateways.Plan(t.Context()); return err == nil && planned(p.Cells) })
+		tc.Await(what, func() bool { p, err := tc.Gateways.Plan(t.Context()); return err == nil && planned(p) })
 		tc.AwaitAnswers()
 	}
 
-	at(2500, "an error budget", func(cells []api.CellPlan) bool { return len(cells) == 1 && cells[0].ErrorBudget > 0 })
+	at(2500, "an error budget", func(p api.Plan) bool { return len(p.Deliveries) == 1 && p.Deliveries[0].ErrorBudget > 0 })
 	half.Epsilon = 0
 	whole.Epsilon = 0.001
 	tc.AddQuery("exact", half)
 	tc.AddQuery("strict", whole)
 	tc.AwaitAnswers()
-	at(6000, "a split", func(cells []api.CellPlan) bool {
-		return len(cells) == 1 && slices.ContainsFunc(cells[0].Fractions[1:], func(f api.Fraction) bool { return f.Readings > 0 && f.Held < 1 })
+	at(6000, "a split", func(p api.Plan) bool {
+		return len(p.Cells) == 1 && slices.ContainsFunc(p.Cells[0].Fractions[1:], func(f api.Fraction) bool { return f.Readings > 0 && f.Held < 1 })
 	})
-	at(100, "the cell to come home", func(cells []api.CellPlan) bool { return len(cells) == 0 })
+	at(100, "the cell to come home", func(p api.Plan) bool { return len(p.Cells)+len(p.Deliveries) == 0 })
 	tc.CheckAnswers()
 }

@@ -16,7 +16,7 @@
 //   - catalog: queries, records and quotas;
 //   - groupManager and commitIndexes: repair of groups, and detection of lost logs;
 //   - layoutManager: changes of the mergers' layout;
-//   - plan.Planner: slot transfers and thinning;
+//   - plan.Planner: slot transfers and the forms of delivery;
 //   - publisher: sending view updates to nodes.
 //
 // The Coordinator is a node.Logic over a Store, with no clock or socket of its own. Run

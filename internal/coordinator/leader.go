@@ -178,6 +178,7 @@ func (l *leader) decide(now node.Now, b *batch) {
 		l.bootstrap(now, b)
 	default:
 		l.catalog.expireQueries(now, b)
+		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)
 		l.groups.replaceLostLogs(now, b)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.
 		if now.Mono-l.registry.started > limits.NodeTimeout && l.registry.mostAlive {

@@ -18,7 +18,7 @@ var gauges = []struct {
 	{gauge("queries", "Registered queries."), func(_ node.Now, l *leader) int { return len(l.state.view.Queries) }},
 	{gauge("layouts", "Layouts of mergers; 2 during a change."), func(_ node.Now, l *leader) int { return len(l.state.view.Layouts) }},
 	{gauge("waiting_requests", "Requests that wait for a commit."), func(_ node.Now, l *leader) int { return len(l.queue.waiting) }},
-	{gauge("planned_cells", "Cells that have slot transfers or are thinned."), func(_ node.Now, l *leader) int { return len(l.state.view.Plan) }},
+	{gauge("planned_cells", "Cells that have slot transfers."), func(_ node.Now, l *leader) int { return len(l.state.view.Plan) }},
 	{gauge("overloaded_stations", "Overloaded stations for which no capacity was found."), func(_ node.Now, l *leader) int { return l.planner.StillOverloaded() }},
 	{gauge("silent_nodes", "Nodes that send no heartbeats."), func(now node.Now, l *leader) (n int) {
 		for _, m := range l.registry.order {

@@ -35,10 +35,11 @@ const (
 	clusterTopic // after the rows above, so that a bootstrap takes effect only when all of it is written
 	queryTopic
 	recordTopic
+	deliveryTopic
 	topics
 )
 
-var topicNames = [topics]string{"node", "group", "plan", "token", "layout", "cluster", "query", "record"}
+var topicNames = [topics]string{"node", "group", "plan", "token", "layout", "cluster", "query", "record", "delivery"}
 
 // A table moves one topic's rows between updates, views and the store.
 type table interface {
@@ -66,6 +67,9 @@ var tables = [topics]table{
 	queryTopic: keyed[string, view.Query]{
 		func(u *view.Update) *view.Changes[string, view.Query] { return &u.Queries },
 		func(v *view.View) map[string]view.Query { return v.Queries }, nil},
+	deliveryTopic: keyed[city.StationID, view.Delivery]{
+		func(u *view.Update) *view.Changes[city.StationID, view.Delivery] { return &u.Deliveries },
+		func(v *view.View) map[city.StationID]view.Delivery { return v.Deliveries }, nil},
 	tokenTopic:   records(true),
 	recordTopic:  records(false),
 	clusterTopic: clusterTable{},

@@ -146,7 +146,7 @@ func (s *State) expireTombstones(b *batch) {
 // changes reports whether a batch has anything to write.
 func (s *State) changes(b *batch) bool {
 	return b.head != s.head || b.Cluster != nil || touched(b.Nodes) || touched(b.Groups) || touched(b.Layouts) ||
-		touched(b.Queries) || touched(b.Plan) || touched(b.Records)
+		touched(b.Queries) || touched(b.Plan) || touched(b.Deliveries) || touched(b.Records)
 }
 
 func touched[K comparable, V any](c view.Changes[K, V]) bool { return len(c.Put)+len(c.Drop) > 0 }
@@ -187,7 +187,7 @@ const (
 )
 
 func (a audience) sees(t topic) bool {
-	return a != stations || t != layoutTopic && t != queryTopic && t != recordTopic
+	return a != stations || t != layoutTopic && t != queryTopic && t != recordTopic && t != deliveryTopic
 }
 
 // oldestBase is the oldest revision from which an audience can be brought up to date with changes alone.

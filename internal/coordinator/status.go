@@ -79,12 +79,16 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 
 func (l *leader) plan() *api.Plan {
 	v := &l.state.view
-	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}}
+	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}, Deliveries: []api.Delivery{}}
+	for _, id := range slices.Sorted(maps.Keys(v.Deliveries)) {
+		row := v.Deliveries[id]
+		p.Deliveries = append(p.Deliveries, api.Delivery{Station: int32(id), Form: row.Form.String(), ErrorBudget: row.ErrorBudget, Reason: row.Reason})
+	}
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
 		row := v.Plan[cell]
 		c := api.CellPlan{
 			Cell: uint32(cell), BBox: v.City.Grid.Bounds(cell).Degrees(), Home: int32(v.City.Home(cell)),
-			ErrorBudget: row.ErrorBudget, Reason: row.Reason,
+			Reason: row.Reason,
 		}
 		add := func(station city.StationID, slots reading.Slots) {
 			held := l.planner.Held(station, cell)

@@ -83,13 +83,12 @@ function showPlan(map) {
       cells.slice(0, 4 * MAX_ROWS).map((cell) => planRow(map, cell))));
 }
 
-function planRow(map, { cell, bbox, home, readings_per_s, fractions, error_budget, reason }) {
+function planRow(map, { cell, bbox, home, readings_per_s, fractions, reason }) {
   const parts = fractions.filter(({ fraction }) => fraction > 0);
   return h("tr", { title: capital(reason), onclick: () => map.panTo(boundsOf(bbox).getCenter()) },
     h("td", cell, h("small", ` of station ${home}`)),
     h("td.number", formatInt(readings_per_s)),
     h("td.wraps",
       bar(...parts.map(({ station, fraction }, i) => [fraction, station === home ? TONES.good : TRANSFER_COLOUR + (i % 2 ? "99" : "")])),
-      parts.map(({ station, fraction }) => `${station}\u00a0(${percent(fraction)})`).join(", "),
-      error_budget > 0 && h("small", { title: `It may use ${percent(error_budget)} of each query's precision to be sent sooner.` }, " · thinned")));
+      parts.map(({ station, fraction }) => `${station}\u00a0(${percent(fraction)})`).join(", ")));
 }

@@ -86,7 +86,7 @@ func newSimCluster(t testing.TB, stations int, mode Mode, cores, uplink float64)
 }
 
 func (f *simCluster) newLeader(mode Mode) {
-	f.Planner = NewPlanner(Settings{mode, 0.5}, f.view.City, NewTopology(f.view.City), f.view)
+	f.Planner = NewPlanner(Settings{Mode: mode, ErrorBudget: 0.5}, f.view.City, NewTopology(f.view.City), f.view)
 	f.ApplyView(f.view.Snapshot())
 }
 
@@ -96,14 +96,6 @@ func (f *simCluster) heat(id city.StationID, cells int, readings float64) {
 	for _, cell := range f.cells[id][:cells] {
 		f.hot[cell] = max(baseRate, readings/float64(cells))
 	}
-}
-
-func (f *simCluster) addQuery(id string, cell grid.Cell, epsilon float64) {
-	b := f.view.City.Grid.Bounds(cell)
-	u := &view.Update{Since: 1}
-	u.Queries.Put = map[string]view.Query{id: {Area: [][][]grid.Point{{{b.Min, {X: b.Max.X, Y: b.Min.Y}, b.Max}}}, Epsilon: epsilon}}
-	f.view.Apply(u)
-	f.ApplyView(u)
 }
 
 func (f *simCluster) inForce() map[grid.Cell]view.CellPlan {
@@ -214,6 +206,9 @@ func (f *simCluster) run(d time.Duration) (worst float64) {
 			if int(id)%10 == int(f.now/tick)%10 && !f.dead[id] {
 				f.RecordLoad(f.now, id, f.load(id))
 			}
+		}
+		if f.now%time.Second == 0 {
+			f.view.Apply(&view.Update{Since: 1, Deliveries: f.ChooseDeliveries(f.now)})
 		}
 		if f.Due() <= f.now {
 			u := &view.Update{Since: 1, Plan: f.Replan(f.now)}

@@ -18,13 +18,14 @@ type Mode string
 const (
 	Off       Mode = "off"
 	Fractions Mode = "fractions"
-	Full      Mode = "full" // fractions and thinning
+	Full      Mode = "full" // fractions and forms of delivery
 )
 
 // Settings are the operator's choices.
 type Settings struct {
 	Mode        Mode
-	ErrorBudget float64 // the part of each query's bound that a thinned cell may spend
+	ErrorBudget float64    // the part of each query's bound that stations may spend on panes
+	Form        *view.Form // if set, every group delivers in this form, whatever the mode
 }
 
 // Watermarks, as fractions of a station's limit. The gaps between them keep the plan from flapping.
@@ -41,7 +42,7 @@ const (
 	never     = time.Duration(1 << 62)
 )
 
-// A Planner decides what fraction of each cell each station processes, and which cells may be thinned.
+// A Planner decides what fraction of each cell each station processes, and in what form each group delivers.
 //
 // It is incremental. A heartbeat costs a few additions, and queues the station if it is near a limit. Replan looks only at
 // queued stations and at cells that already have a plan.
@@ -53,7 +54,6 @@ type Planner struct {
 	city     *city.City
 	topology *Topology
 	view     *view.View
-	bounds   bounds
 
 	stations map[city.StationID]*station
 	groups   map[city.StationID]*group
@@ -64,27 +64,21 @@ type Planner struct {
 	started time.Duration // at the first heartbeat
 	last    time.Duration // re-plan
 
-	moving           map[grid.Cell]*pendingMove
-	thinningNeededAt map[grid.Cell]time.Duration // when a station last needed each cell thinned
+	moving map[grid.Cell]*pendingMove
+	slowAt map[city.StationID]time.Duration // when each group last needed a smaller form
 }
 
 // NewPlanner returns a planner that reads v. Call ApplyView with a snapshot of v, and then with every change.
 func NewPlanner(settings Settings, c *city.City, topology *Topology, v *view.View) *Planner {
 	return &Planner{
-		settings: settings, city: c, topology: topology, view: v, bounds: newBounds(&c.Grid), started: never,
+		settings: settings, city: c, topology: topology, view: v, started: never,
 		stations: map[city.StationID]*station{}, groups: map[city.StationID]*group{},
-		moving: map[grid.Cell]*pendingMove{}, thinningNeededAt: map[grid.Cell]time.Duration{},
+		moving: map[grid.Cell]*pendingMove{}, slowAt: map[city.StationID]time.Duration{},
 	}
 }
 
 // ApplyView says that the view has changed by u.
 func (p *Planner) ApplyView(u *view.Update) {
-	for _, id := range u.Queries.Drop {
-		p.bounds.remove(id)
-	}
-	for id, q := range u.Queries.Put {
-		p.bounds.add(id, &q)
-	}
 	if len(u.Groups.Put)+len(u.Groups.Drop)+len(u.Nodes.Put) > 0 {
 		p.linkGroups()
 	}
@@ -146,7 +140,7 @@ func (p *Planner) RecordLoad(now time.Duration, id city.StationID, load *wire.St
 		}
 	}
 	expected := max(s.use[cpu]/s.limit[cpu], s.use[uplink]/s.limit[uplink]) * s.growth
-	if !s.queued && p.settings.Mode != Off && (expected > targetMark || s.overloaded || p.slowToDeliver(s, stopThinningAt)) {
+	if !s.queued && p.settings.Mode != Off && (expected > targetMark || s.overloaded) {
 		s.queued = true
 		p.queued = append(p.queued, s)
 	}
@@ -177,12 +171,10 @@ func (p *Planner) Replan(now time.Duration) view.Changes[grid.Cell, view.CellPla
 		p.queued = p.queued[1:]
 		s.queued = false
 		pr.relieve(s)
-		pr.thin(s)
 	}
 	if now-p.started > limits.LoadStaleAfter { // by then, a station that has sent no heartbeat is down
 		pr.cancelSilent()
 		pr.transferBack()
-		pr.expireThinning()
 	}
 	return pr.changes()
 }

@@ -2,7 +2,6 @@ package plan
 
 import (
 	"fmt"
-	"math/rand/v2"
 	"reflect"
 	"slices"
 	"strings"
@@ -44,7 +43,7 @@ func TestASurgeIsSpreadKeptStableAndTakenBack(t *testing.T) {
 				t.Errorf("%d further edits", f.edits-edits)
 			}
 			for cell, row := range f.view.Plan {
-				if !strings.Contains(row.Reason, name) || row.ErrorBudget != 0 {
+				if !strings.Contains(row.Reason, name) {
 					t.Fatalf("cell %d: %+v", cell, row)
 				}
 			}
@@ -161,22 +160,28 @@ func TestALoadThatComesAndGoesIsTakenBackEverMoreSlowly(t *testing.T) {
 	}
 }
 
-func TestOnlyCellsWhoseQueriesAllowItAreThinned(t *testing.T) {
+func TestAGroupWithASlowUplinkDeliversPanesForAsLongAsItNeedsTo(t *testing.T) {
 	f := newSimCluster(t, 30, Full, 1, 25e6)
-	loose, exact := f.cells[0][0], f.cells[0][1]
-	f.addQuery("loose", loose, 0.01)
-	f.addQuery("exact", exact, 0)
 	f.heat(0, 2, 250_000)
 	f.run(5 * time.Second)
-	if row := f.view.Plan[loose]; row.ErrorBudget != 0.5 || len(row.Transfers) > 0 || !strings.Contains(row.Reason, "0.01") || len(f.view.Plan) != 1 {
-		t.Fatal(f.view.Plan)
+	chosen := f.view.Deliveries[0]
+	if chosen.Form != view.Panes || chosen.ErrorBudget != 0.5 || !strings.Contains(chosen.Reason, "uplink") || len(f.view.Deliveries) != 1 {
+		t.Fatal(f.view.Deliveries)
 	}
-	if f.run(time.Minute); f.edits != 1 {
-		t.Errorf("%d edits", f.edits)
+	if f.run(time.Minute); f.view.Deliveries[0] != chosen || len(f.view.Plan) > 0 {
+		t.Fatal(f.view.Deliveries, f.view.Plan)
 	}
-	f.addQuery("later", loose, 0)
-	if f.run(12 * time.Second); len(f.view.Plan) != 0 {
-		t.Fatal(f.view.Plan)
+	f.heat(0, 2, 0)
+	if f.run(15 * time.Second); len(f.view.Deliveries) != 0 {
+		t.Fatal(f.view.Deliveries)
+	}
+}
+
+func TestAForcedFormAppliesToEveryGroup(t *testing.T) {
+	f := newSimCluster(t, 30, Off, 1, 25e6)
+	f.settings.Form = new(view.Compact)
+	if f.run(2 * time.Second); len(f.view.Deliveries) != 30 || f.view.Deliveries[7].Form != view.Compact {
+		t.Fatal(f.view.Deliveries)
 	}
 }
 
@@ -192,50 +197,13 @@ func TestTheSameHeartbeatsGiveTheSamePlan(t *testing.T) {
 	}
 }
 
-func randomQuery(g *grid.Grid, random *rand.Rand) view.Query {
-	cells := []int32{3, 3, 8, 20, 40, 80}[random.IntN(6)]
-	corner := g.Bounds(grid.Cell(random.IntN(g.Cells()))).Min
-	far := grid.Point{X: corner.X + random.Int32N(cells*g.Width), Y: corner.Y + random.Int32N(cells*g.Height)}
-	return view.Query{Area: [][][]grid.Point{{{corner, {X: far.X, Y: corner.Y}, far}}}, Epsilon: 0.001 + random.Float64()/10}
-}
-
-func TestTheIndexOfBoundsAgreesWithAScan(t *testing.T) {
-	c, _ := testCity(t, 30)
-	random, b, queries := rand.New(rand.NewPCG(4, 4)), newBounds(&c.Grid), map[string]view.Query{}
-	for range 300 {
-		id := fmt.Sprint(random.IntN(100))
-		if q := randomQuery(&c.Grid, random); random.IntN(3) > 0 {
-			queries[id] = q
-			b.add(id, &q)
-		} else {
-			delete(queries, id)
-			b.remove(id)
-		}
-	}
-	for cell := range grid.Cell(c.Grid.Cells()) {
-		want, box := 0.5, c.Grid.Bounds(cell)
-		for _, q := range queries {
-			if low, high := q.Area[0][0][0], q.Area[0][0][2]; low.X <= box.Max.X && box.Min.X <= high.X && low.Y <= box.Max.Y && box.Min.Y <= high.Y {
-				want = min(want, q.Epsilon)
-			}
-		}
-		if got, _ := b.strictest(cell); got != want {
-			t.Fatalf("cell %d: %v, not %v", cell, got, want)
-		}
-	}
-}
-
 // BenchmarkReplan times the costliest re-plan: three stations in every 400 are found overloaded at
-// once, and need both transfers and thinning. Further re-plans that finish the job are counted in.
+// once. Further re-plans that finish the job are counted in.
 func BenchmarkReplan(b *testing.B) {
-	for _, size := range [][2]int{{400, 5000}, {4000, 100_000}} {
-		f := newSimCluster(b, size[0], Off, 1, roadsideUplink)
-		f.view.Queries = map[string]view.Query{}
-		for i := range size[1] {
-			f.view.Queries[fmt.Sprint(i)] = randomQuery(&f.view.City.Grid, f.random)
-		}
+	for _, stations := range []int{400, 4000} {
+		f := newSimCluster(b, stations, Off, 1, roadsideUplink)
 		f.newLeader(Full)
-		for id := range city.StationID(size[0] * 3 / 400) {
+		for id := range city.StationID(stations * 3 / 400) {
 			f.heat(id, 50, 250_000)
 		}
 		f.plans = append(f.plans, nil)
@@ -249,7 +217,7 @@ func BenchmarkReplan(b *testing.B) {
 				f.RecordLoad(f.now, city.StationID(id), load)
 			}
 		}
-		name := fmt.Sprintf("cells=%d/queries=%d", f.view.City.Grid.Cells(), size[1])
+		name := fmt.Sprintf("cells=%d", f.view.City.Grid.Cells())
 		b.Run(name+"/surge", func(b *testing.B) {
 			for b.Loop() {
 				b.StopTimer()

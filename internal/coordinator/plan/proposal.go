@@ -4,7 +4,6 @@ import (
 	"maps"
 	"math/bits"
 	"slices"
-	"strings"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -17,16 +16,11 @@ type proposal struct {
 	planner *Planner
 	now     time.Duration
 	planned []grid.Cell // the cells that have a plan in the view, in order
-	edited  map[grid.Cell]*edit
+	edited  map[grid.Cell]*view.CellPlan
 
 	searches     int
 	destinations []*group // the healthy groups, listed when first needed
 	listed       bool
-}
-
-type edit struct {
-	view.CellPlan
-	whyTransferred, whyThinned string
 }
 
 // A share is the slots of one cell that the plan gives to one group.
@@ -51,7 +45,7 @@ type pendingMove struct {
 const settleAfter = 3500 * time.Millisecond
 
 func (p *Planner) newProposal(now time.Duration) *proposal {
-	pr := &proposal{planner: p, now: now, planned: slices.Sorted(maps.Keys(p.view.Plan)), edited: map[grid.Cell]*edit{}}
+	pr := &proposal{planner: p, now: now, planned: slices.Sorted(maps.Keys(p.view.Plan)), edited: map[grid.Cell]*view.CellPlan{}}
 	for _, g := range p.ordered {
 		g.cellsOut = g.cellsOut[:0]
 		g.cellsIn = g.cellsIn[:0]
@@ -141,23 +135,16 @@ func (pr *proposal) addLoad(g, home *group, readings float64) {
 
 func (pr *proposal) row(cell grid.Cell) view.CellPlan {
 	if e := pr.edited[cell]; e != nil {
-		return e.CellPlan
+		return *e
 	}
 	return pr.planner.view.Plan[cell]
 }
 
-const reasonBreak = "; "
-
-func (pr *proposal) edit(cell grid.Cell) *edit {
+func (pr *proposal) edit(cell grid.Cell) *view.CellPlan {
 	e := pr.edited[cell]
 	if e == nil {
-		e = &edit{CellPlan: pr.planner.view.Plan[cell]}
+		e = new(pr.planner.view.Plan[cell])
 		e.Transfers = slices.Clone(e.Transfers)
-		if len(e.Transfers) > 0 {
-			e.whyTransferred, e.whyThinned, _ = strings.Cut(e.Reason, reasonBreak)
-		} else {
-			e.whyThinned = e.Reason
-		}
 		pr.edited[cell] = e
 	}
 	return e
@@ -241,22 +228,14 @@ func (pr *proposal) recordMove(s *share) {
 func (pr *proposal) changes() (c view.Changes[grid.Cell, view.CellPlan]) {
 	for _, cell := range slices.Sorted(maps.Keys(pr.edited)) {
 		e := pr.edited[cell]
-		var reasons []string
-		if len(e.Transfers) > 0 {
-			reasons = append(reasons, e.whyTransferred)
-		}
-		if e.ErrorBudget > 0 {
-			reasons = append(reasons, e.whyThinned)
-		}
-		e.Reason = strings.Join(reasons, reasonBreak)
-		if len(reasons) == 0 {
+		if len(e.Transfers) == 0 {
 			c.Drop = append(c.Drop, cell)
 			continue
 		}
 		if c.Put == nil {
 			c.Put = map[grid.Cell]view.CellPlan{}
 		}
-		c.Put[cell] = e.CellPlan
+		c.Put[cell] = *e
 	}
 	return c
 }

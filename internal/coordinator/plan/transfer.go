@@ -190,7 +190,7 @@ func (pr *proposal) fillAssignment(shares []share, q assignment, ceiling float64
 		n := int(min(float64(s.count()), math.Ceil((q.readings-moved)/each-0.25), math.Floor(q.room(ceiling)/each)))
 		if n > 0 {
 			pr.move(s, n, q.group)
-			pr.edit(s.cell).whyTransferred = reason
+			pr.edit(s.cell).Reason = reason
 			moved += float64(n) * each
 		}
 		if moved >= q.readings*0.95 {

@@ -29,7 +29,7 @@ func (h *clusterHandlers) register(rs *routes) {
 		route: "GET /v1/status", right: Read, id: "status", summary: "Show the state of the cluster",
 		details: "While no coordinator leads, leader is empty and the rest is only what this gateway remembers.",
 	}, h.status)
-	register(rs, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split or thinned, and why"}, h.plan)
+	register(rs, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split and the forms of delivery, and why"}, h.plan)
 	register(rs, operation{route: "GET /v1/city", right: Read, id: "city", summary: "Show the city's box, stations, grid and settings"}, h.describeCity)
 	register(rs, operation{route: "GET /v1/cells", right: Read, id: "cells", summary: "Show each cell's current median speed, for a map"}, h.cells)
 	register(rs, operation{route: "GET /v1/targets", right: Read, id: "targets", summary: "List the nodes, for Prometheus's service discovery"}, h.targets)

@@ -27,8 +27,8 @@ type PlanResponse struct {
 
 	SplitAgain int `json:"split_again"` // times that a cell was split again after all its slots had returned home
 	MostSplit  int `json:"most_split"`  // cells at one time
-	MostThin   int `json:"most_thinned"`
-	MostParts  int `json:"most_parts"` // owners of one cell
+	MostPacked int `json:"most_packed"` // groups that did not deliver plain frames, at one time
+	MostParts  int `json:"most_parts"`  // owners of one cell
 
 	// TransferredTo is the readings a second that the plan gave to each station when it transferred the most.
 	TransferredTo map[city.StationID]int `json:"transferred_to"`
@@ -86,7 +86,6 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 	split := map[grid.Cell]bool{}
 	transferred := map[city.StationID]int{}
 	total := 0
-	thinned := 0
 	for _, c := range cells {
 		for _, f := range c.Fractions[1:] {
 			split[grid.Cell(c.Cell)] = true
@@ -97,9 +96,6 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 			transferred[city.StationID(f.Station)] += int(f.Fraction * float64(c.Readings))
 			total += int(f.Fraction * float64(c.Readings))
 		}
-		if c.ErrorBudget > 0 {
-			thinned++
-		}
 		w.MostParts = max(w.MostParts, len(c.Fractions))
 	}
 	for cell, was := range w.split {
@@ -109,7 +105,7 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 	}
 	maps.Copy(w.split, split)
 	w.MostSplit = max(w.MostSplit, len(split))
-	w.MostThin = max(w.MostThin, thinned)
+	w.MostPacked = max(w.MostPacked, len(plan.Deliveries))
 	if total > w.transferred {
 		w.TransferredTo = transferred
 		w.transferred = total
@@ -117,7 +113,7 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 }
 
 func (r *PlanResponse) print(w io.Writer) {
-	fmt.Fprintf(w, "Plan:      up to %d surging cells split among %d stations, and %d thinned", r.MostSplit, len(r.TransferredTo), r.MostThin)
+	fmt.Fprintf(w, "Plan:      up to %d surging cells split among %d stations, and %d groups delivering in a smaller form", r.MostSplit, len(r.TransferredTo), r.MostPacked)
 	if r.SplitAt != 0 {
 		fmt.Fprintf(w, "; first split %.1f s into the surge, and %d split again after returning home", r.SplitAt, r.SplitAgain)
 	}

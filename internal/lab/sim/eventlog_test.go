@@ -96,9 +96,6 @@ func describePlan(plan map[grid.Cell]view.CellPlan) string {
 		for _, transfer := range plan[cell].Transfers {
 			text += fmt.Sprintf(" %.2f to %d", transfer.Slots.Fraction(), transfer.To)
 		}
-		if plan[cell].ErrorBudget > 0 {
-			text += " thinned"
-		}
 		cells = append(cells, text)
 	}
 	return cmp.Or(strings.Join(cells, "; "), "none")

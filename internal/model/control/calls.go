@@ -127,7 +127,7 @@ func (c *Client) Status(ctx context.Context) (*api.ClusterStatus, error) {
 	return reply.Status, err
 }
 
-// Plan returns each hot cell's current fractions and error budget.
+// Plan returns each hot cell's current fractions, and the groups' forms of delivery.
 func (c *Client) Plan(ctx context.Context) (*api.Plan, error) {
 	reply, err := c.Call(ctx, &Request{Plan: true})
 	return reply.Plan, err

@@ -1,6 +1,8 @@
 package view
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -120,4 +122,30 @@ func (p CellPlan) SlotsFor(group city.StationID) (slots reading.Slots) {
 type Transfer struct {
 	To    city.StationID
 	Slots reading.Slots
+}
+
+// A Delivery is the planner's choice of how one group sends its frames to the mergers. The zero Delivery is plain.
+type Delivery struct {
+	Form        Form
+	ErrorBudget float64 `cbor:",omitempty"` // with Panes: the part (0 to 1) of each query's bound that the station may spend
+	Reason      string  `cbor:",omitempty"`
+}
+
+// A Form is a way to send a frame. Each takes fewer bytes than the one before, and more CPU.
+type Form uint8
+
+const (
+	Plain   Form = iota // as it is stored
+	Compact             // exact speeds, and of each position only which queries contain it
+	Panes               // a pane for each query, or Compact where that is smaller
+)
+
+var formNames = [...]string{"plain", "compact", "panes"}
+
+func (f Form) String() string { return formNames[min(f, Panes)] }
+
+// ParseForm is the inverse of String.
+func ParseForm(name string) (Form, bool) {
+	i := slices.Index(formNames[:], name)
+	return Form(max(i, 0)), i >= 0
 }

@@ -13,18 +13,19 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A View is the cluster at one revision. Stations are sent no layouts or queries.
+// A View is the cluster at one revision. Stations are sent no layouts, queries or deliveries.
 type View struct {
 	Revision int64
 	Cluster  Cluster
 	City     *city.City // nil until the cluster is bootstrapped
 
-	Nodes   map[string]Node
-	Groups  map[city.StationID]Group
-	Layouts map[int64]Layout
-	Queries map[string]Query
-	Plan    map[grid.Cell]CellPlan
-	Records map[string][]byte // whatever else is durable, such as alert rules, by "kind/id"
+	Nodes      map[string]Node
+	Groups     map[city.StationID]Group
+	Layouts    map[int64]Layout
+	Queries    map[string]Query
+	Plan       map[grid.Cell]CellPlan
+	Deliveries map[city.StationID]Delivery // of the groups that do not deliver plain frames
+	Records    map[string][]byte           // whatever else is durable, such as alert rules, by "kind/id"
 }
 
 // Cluster is fixed at bootstrap.
@@ -40,12 +41,13 @@ type Update struct {
 	Revision int64
 	Cluster  *Cluster `cbor:",omitempty"`
 
-	Nodes   Changes[string, Node]          `cbor:",omitzero"`
-	Groups  Changes[city.StationID, Group] `cbor:",omitzero"`
-	Layouts Changes[int64, Layout]         `cbor:",omitzero"`
-	Queries Changes[string, Query]         `cbor:",omitzero"`
-	Plan    Changes[grid.Cell, CellPlan]   `cbor:",omitzero"`
-	Records Changes[string, []byte]        `cbor:",omitzero"`
+	Nodes      Changes[string, Node]             `cbor:",omitzero"`
+	Groups     Changes[city.StationID, Group]    `cbor:",omitzero"`
+	Layouts    Changes[int64, Layout]            `cbor:",omitzero"`
+	Queries    Changes[string, Query]            `cbor:",omitzero"`
+	Plan       Changes[grid.Cell, CellPlan]      `cbor:",omitzero"`
+	Deliveries Changes[city.StationID, Delivery] `cbor:",omitzero"`
+	Records    Changes[string, []byte]           `cbor:",omitzero"`
 }
 
 // Changes are the rows of one table that were written or removed. A row in Put may be unchanged.
@@ -71,6 +73,7 @@ func (v *View) Apply(u *Update) error {
 	apply(&v.Layouts, &u.Layouts, snapshot)
 	apply(&v.Queries, &u.Queries, snapshot)
 	apply(&v.Plan, &u.Plan, snapshot)
+	apply(&v.Deliveries, &u.Deliveries, snapshot)
 	apply(&v.Records, &u.Records, snapshot)
 	v.Revision = u.Revision
 	return nil
@@ -87,6 +90,7 @@ func (v *View) Snapshot() *Update {
 	u.Layouts.Put = v.Layouts
 	u.Queries.Put = v.Queries
 	u.Plan.Put = v.Plan
+	u.Deliveries.Put = v.Deliveries
 	u.Records.Put = v.Records
 	return u
 }
