@@ -41,6 +41,7 @@ type NodeStatus struct {
 	SkewMS   int64  `json:"skew_ms"`   // its clock minus the cluster's
 	Draining bool   `json:"draining,omitempty"`
 	Drained  bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
+	Repair   string `json:"repair,omitempty"`  // of a station that is down or failing: a sentence on what is being done about it
 
 	Load *Load `json:"load,omitempty"` // stations only
 }
@@ -68,6 +69,7 @@ type GroupStatus struct {
 	SealedMS int64   `json:"sealed_ms"`        // the end of its newest sealed second
 	LagMS    int64   `json:"lag_ms"`           // from then until its last heartbeat, or until now if that is old
 	Readings int     `json:"readings_per_s"`
+	Repair   string  `json:"repair,omitempty"` // of a group that is stopped or has seconds in doubt: a sentence on what is being done about it
 }
 
 // LayoutStatus is one division of the city among mergers.

@@ -750,6 +750,10 @@ components:
         readings_per_s:
           format: int64
           type: integer
+        repair:
+          type:
+            - string
+            - "null"
         sealed_ms:
           format: int64
           type: integer
@@ -955,6 +959,10 @@ components:
             - "null"
         name:
           type: string
+        repair:
+          type:
+            - string
+            - "null"
         role:
           type: string
         silent_ms:
