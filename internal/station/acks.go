@@ -17,12 +17,6 @@ type origin struct {
 	size   int // of the batch, in bytes
 }
 
-// A pendingLookup is a batch that came too late for its second's seal. Once the seal is applied, its statuses are looked up in the ledger.
-type pendingLookup struct {
-	from  origin
-	batch packed.Batch
-}
-
 // receiveForward gives each of a router's batches to its group, or sends it back if the station does not lead that group.
 func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 	for _, b := range f.Batches {
@@ -60,26 +54,6 @@ func (s *Station) sendAcks(now node.Now) {
 	}
 }
 
-// lookUp answers a batch that has missed its seal, as soon as that seal is applied.
-// Logging it would change nothing, and would use capacity needed for readings that can still be saved.
-func (l *leader) lookUp(from origin, b packed.Batch) {
-	if b.Second() <= l.ledger.Sealed() {
-		l.ack(from, b, l.ledger.Lookup(b))
-		return
-	}
-	l.lookups = append(l.lookups, pendingLookup{from, slices.Clone(b)})
-	l.backlogBytes += len(b)
-}
-
-func (l *leader) retryLookups() {
-	lookups := l.lookups
-	l.lookups = nil
-	for _, p := range lookups {
-		l.backlogBytes -= len(p.batch)
-		l.lookUp(p.from, p.batch)
-	}
-}
-
 // ack gives a router the statuses of a batch. Nil means that all its readings were saved.
 func (l *leader) ack(to origin, b packed.Batch, statuses []reading.Status) {
 	reply := l.station.acks.For(to.router)
@@ -107,7 +81,7 @@ func (l *leader) stepDown() {
 			l.station.returnBatch(from)
 		}
 	}
-	for _, p := range l.lookups {
+	for _, p := range l.lookups.waiting {
 		l.station.returnBatch(p.from)
 	}
 }

@@ -39,9 +39,8 @@ type leader struct {
 
 	backlog      []proposal // entries that are not yet proposed; the last one can take more batches
 	backlogBytes int
-	due          int             // how many of the backlog need not wait for another round
-	buffer       []byte          // the memory of the last entry, for reuse
-	lookups      []pendingLookup // they count in backlogBytes
+	due          int    // how many of the backlog need not wait for another round
+	buffer       []byte // the memory of the last entry, for reuse
 
 	proposed []proposal // in the order in which they will be applied
 	inflight inflight
@@ -51,6 +50,7 @@ type leader struct {
 	sealing     reading.Second // the newest second that it has proposed to seal
 	closed      reading.Second // the newest whose frame must not change; only speculation takes it beyond sealing
 
+	lookups     lookups
 	speculation speculation
 	unobserved  unobserved
 	transfers   transfers
@@ -111,7 +111,7 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 	case b.Second() > l.ledger.Sealed() && l.backlogBytes+len(b) > maxBacklog:
 		l.shed(now, from, b)
 	case b.Second() <= l.closed:
-		l.lookUp(from, b)
+		l.lookUp(now, from, b)
 	default:
 		l.enqueue(now.Mono, from, b)
 		l.noteArrival(now, b.Second())
@@ -153,6 +153,7 @@ func (l *leader) startCommit(now node.Now) {
 
 func (l *leader) advance(now node.Now) {
 	l.pinIntent(now)
+	l.loadForLookups(now)
 	if now.Mono < l.wake {
 		return
 	}
@@ -260,12 +261,12 @@ func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
 	}
 	l.sealing = through
 	l.closed = max(l.closed, through)
-	l.removeOvertaken()
+	l.removeOvertaken(now)
 	return true
 }
 
 // removeOvertaken takes out of the backlog the batches whose seal has just been proposed.
-func (l *leader) removeOvertaken() {
+func (l *leader) removeOvertaken(now node.Now) {
 	backlog := l.backlog
 	l.backlog = nil
 	l.due = 0
@@ -273,7 +274,7 @@ func (l *leader) removeOvertaken() {
 		l.backlogBytes -= old.batchBytes
 		for from, b := range old.batches {
 			if b.Second() <= l.sealing {
-				l.lookUp(from, b)
+				l.lookUp(now, from, b)
 			} else {
 				l.enqueue(old.at, from, b)
 			}
@@ -288,7 +289,7 @@ func (l *leader) sealed(now node.Now) {
 		l.observeSealDelay(now, l.ledger.Sealed())
 	}
 	l.log.SuggestCheckpoint()
-	l.retryLookups()
+	l.retryLookups(now)
 	// The quorum time may have allowed fewer seconds than were due. Waiting for a round would leave every later seal as far behind.
 	if l.nextSealIsDue(now) {
 		l.sealAt = now.Mono

@@ -126,7 +126,7 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	}
 	sealed := m.ledger.Sealed()
 	intent := m.ledger.SealIntent()
-	if err := m.ledger.Apply(entry, &o); err != nil {
+	if err := m.ledger.Apply(index, entry, &o); err != nil {
 		m.station.Env.Fail(fmt.Errorf("group %d, entry %d: %w", m.log.ID, index, err))
 		return
 	}
@@ -196,7 +196,8 @@ func (o *entryObserver) Accepted(b packed.Batch, statuses []reading.Status) {
 
 func (o *entryObserver) Missed(b packed.Batch) {
 	if len(o.origins) > 0 {
-		o.Accepted(b, o.member.ledger.Lookup(b))
+		o.member.leader.lookUp(o.now, o.origins[0], b)
+		o.origins = o.origins[1:]
 	}
 }
 

@@ -198,7 +198,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 
 	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.router.Wake())
 	for l := range s.leaders {
-		wake = min(wake, l.wake)
+		wake = min(wake, l.wake, l.lookupsDue(now))
 	}
 	if len(s.loopback) > 0 {
 		return 0

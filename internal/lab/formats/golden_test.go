@@ -160,8 +160,8 @@ func sampleLog() wal.Record {
 func replay(entries []wire.Entry) (*ledger.Ledger, frames, error) {
 	l := ledger.New(ledgerConfig)
 	made := frames{}
-	for _, e := range entries {
-		if err := l.Apply(e.Data, &made); err != nil {
+	for i, e := range entries {
+		if err := l.Apply(uint64(i+1), e.Data, &made); err != nil {
 			return nil, nil, err
 		}
 	}

@@ -53,7 +53,7 @@ func (b Begin) Entry() []byte { return encode(kindBegin, b) }
 // Apply makes the change that a committed entry stands for, and keeps the entry's bytes. An entry
 // that later events have made obsolete does nothing. An error means that this program cannot read
 // the entry, and that its ledger can no longer be trusted to agree with the other members'.
-func (l *Ledger) Apply(entry []byte, o Observer) error {
+func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 	if len(entry) == 0 {
 		return errors.New("entry is empty")
 	}
@@ -63,7 +63,7 @@ func (l *Ledger) Apply(entry []byte, o Observer) error {
 	}
 	switch kind {
 	case kindBatches:
-		return l.applyBatches(body, o)
+		return l.applyBatches(index, body, o)
 	case kindSeal:
 		return applySecond(l.seal, body, o)
 	case kindSealIntent:
@@ -83,17 +83,24 @@ func (l *Ledger) Apply(entry []byte, o Observer) error {
 	}
 }
 
-func (l *Ledger) applyBatches(body []byte, o Observer) error {
-	for len(body) > 0 {
+func (l *Ledger) applyBatches(index uint64, body []byte, o Observer) error {
+	return eachBatch(index, body, func(id batchID, b packed.Batch) {
+		if b.Second() <= l.sealed {
+			o.Missed(b)
+		} else {
+			o.Accepted(b, l.accept(id, b))
+		}
+	})
+}
+
+// eachBatch visits the batches in the body of the entry at an index.
+func eachBatch(index uint64, body []byte, visit func(batchID, packed.Batch)) error {
+	for number := 0; len(body) > 0; number++ {
 		b, rest, err := packed.CutBatch(body)
 		if err != nil {
 			return err
 		}
-		if b.Second() <= l.sealed {
-			o.Missed(b)
-		} else {
-			o.Accepted(b, l.accept(b))
-		}
+		visit(batchID{index, number}, b)
 		body = rest
 	}
 	return nil

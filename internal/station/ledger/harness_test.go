@@ -88,14 +88,25 @@ func (g *group) Accepted(b packed.Batch, statuses []reading.Status) {
 		g.statuses = make([]reading.Status, b.Len())
 	}
 }
-func (g *group) Missed(b packed.Batch)             { g.statuses = g.Lookup(b) }
+
+func (g *group) Missed(b packed.Batch) {
+	var entries [][]byte
+	for _, index := range g.Evicted(b.Second()) {
+		entries = append(entries, g.log[index])
+	}
+	if err := g.Load(b.Second(), entries); err != nil {
+		panic(err)
+	}
+	g.statuses, _ = g.Lookup(b)
+}
+
 func (g *group) Framed(_ reading.Second, b []byte) { g.frames = append(g.frames, b) }
 func (g *group) Moved(grid.Cell)                   {}
 
 func (g *group) commit(entry []byte) {
 	g.harness.t.Helper()
 	before := len(g.frames)
-	if err := g.Apply(entry, g); err != nil {
+	if err := g.Apply(uint64(len(g.log)), entry, g); err != nil {
 		g.harness.t.Fatal(err)
 	}
 	g.log = append(g.log, entry)
@@ -148,9 +159,9 @@ func (g *group) restart(from checkpoint) {
 		t.Fatal(err)
 	}
 	restored.Salt++
-	again := &group{Ledger: restored}
-	for _, entry := range g.log[from.entries:] {
-		if err := again.Apply(entry, again); err != nil {
+	again := &group{Ledger: restored, log: g.log}
+	for i, entry := range g.log[from.entries:] {
+		if err := again.Apply(uint64(from.entries+i), entry, again); err != nil {
 			t.Fatal(err)
 		}
 	}

@@ -9,7 +9,8 @@
 // slot in that second. A duplicate gets the same status as the first copy, so nothing has to be looked up
 // before the acknowledgement: the ledger only keeps a reference to the entry's bytes. Duplicates are
 // dropped when the second is sealed and its frame is made. From then on the set of saved readings
-// is final, and [Ledger.Lookup] tells saved from late without another entry.
+// is final, and [Ledger.Lookup] tells saved from late without another entry. Soon after its seal
+// a second leaves memory, and the ledger remembers only which entries of the log hold it.
 //
 // # Seal intents
 //
@@ -80,9 +81,8 @@ type Ledger struct {
 	// known is the oldest second whose readings were all applied here. It alone
 	// differs between members, since each may have begun from another snapshot.
 	known reading.Second
-	saved map[reading.Second][]*savedBlock
+	saved map[reading.Second]*savedSecond
 
-	indexed     []*savedBlock // those that have an index
 	builder     frameBuilder
 	speculative []byte // the frame of the intent's second, until an entry may have changed it
 }
@@ -97,7 +97,7 @@ func New(c Config) *Ledger {
 		begun:    c.Self.First,
 		known:    c.Self.First,
 		holdings: newHoldings(&c.City.Grid, c.City.CellsOf(c.Self.Group)),
-		saved:    map[reading.Second][]*savedBlock{},
+		saved:    map[reading.Second]*savedSecond{},
 	}
 	if c.Self.Epoch > 0 && len(l.holdings.all) > 0 {
 		l.begun = ownership.Forever // see Begin

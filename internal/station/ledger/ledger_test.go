@@ -36,6 +36,27 @@ func TestAResendIsSavedOrLateWithinTheHorizonAndExpiredBeyondIt(t *testing.T) {
 	w.mustBeCompleteFrom(firstSecond, firstSecond+7)
 }
 
+func TestASealedSecondLeavesMemoryAndIsLookedUpInTheLog(t *testing.T) {
+	w := newHarness(t)
+	home, g := w.groups[0], w.groups[1]
+	second := firstSecond + 1
+	refused, saved := w.reading(1, 0, second, 10), w.reading(2, 0, second, 10)
+	expect(t, "a reading that comes before its slot", g.offer(refused), ownership.NotOwner)
+	home.release(g, 0, reading.AllSlots)
+	w.deliverOffer(home.Offers()[0])
+	expect(t, "one that comes after", g.offer(saved), reading.Saved)
+	g.seal(second + 1)
+	if _, ok := g.Lookup(batchOf(&w.city.Grid, saved)); ok || g.saved[second].blocks != nil {
+		t.Fatal("the second is still in memory")
+	}
+	expect(t, "the resend of the saved one", g.offer(saved), reading.Saved)
+	expect(t, "the resend of the refused one, which is in the log too", g.offer(refused), reading.Late)
+	g.seal(second + 2 + lookupIdle)
+	if g.Evicted(second) == nil {
+		t.Error("the second stays in memory without lookups")
+	}
+}
+
 func TestNothingIsSavedBeforeTheFirstSecond(t *testing.T) {
 	w := newHarness(t)
 	expect(t, "a reading from before the cluster", w.groups[0].offer(w.reading(1, 0, firstSecond-1, 10)), reading.Late)
@@ -191,9 +212,10 @@ func FuzzApply(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, entry []byte) {
 		g := w.newGroup(home.Self)
-		g.Apply(home.log[1], g)
-		if g.Apply(entry, g) == nil {
-			g.Apply(SealEntry(firstSecond+2), g)
+		g.log = [][]byte{home.log[1], entry}
+		g.Apply(0, home.log[1], g)
+		if g.Apply(1, entry, g) == nil {
+			g.Apply(0, SealEntry(firstSecond+2), g)
 		}
 		for _, b := range g.frames {
 			if _, err := frame.Decode(b); err != nil {
@@ -210,7 +232,7 @@ func FuzzRestore(f *testing.F) {
 	f.Fuzz(func(t *testing.T, snapshot []byte) {
 		if restored, err := Restore(w.groups[0].Config, snapshot); err == nil {
 			g := &group{Ledger: restored}
-			g.Apply(SealEntry(firstSecond+2), g)
+			g.Apply(0, SealEntry(firstSecond+2), g)
 			g.Offers()
 		}
 	})
@@ -230,8 +252,8 @@ func BenchmarkSecond(b *testing.B) {
 			entry := append(BatchesEntry(nil), batchOf(&w.city.Grid, readings...)...)
 			for second := firstSecond; b.Loop(); second++ {
 				le.PutUint64(entry[1:], uint64(second))
-				g.Apply(entry, g)
-				g.Apply(SealEntry(second), g)
+				g.Apply(0, entry, g)
+				g.Apply(0, SealEntry(second), g)
 				g.frames = g.frames[:0]
 			}
 			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*count), "ns/reading")

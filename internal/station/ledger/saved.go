@@ -1,12 +1,27 @@
 package ledger
 
 import (
-	"slices"
-
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
+
+// A savedSecond is the saved readings of one second, and where the log has them.
+type savedSecond struct {
+	entries  []uint64                     // the log indexes of the entries that have its batches, in order
+	refusals map[batchID][]reading.Status // of the batches that were not saved in full
+	count    int                          // of its readings, duplicates included
+
+	blocks   []*savedBlock // nil once it is evicted: see lookup.go
+	evicted  bool
+	lastUsed reading.Second // the ledger's sealed second at the last lookup, or 0
+}
+
+// A batchID is the log index of a batch's entry, and the batch's number within that entry.
+type batchID struct {
+	index  uint64
+	number int
+}
 
 // A savedBlock is the saved readings of one second and one block, duplicates included.
 type savedBlock struct {
@@ -14,9 +29,7 @@ type savedBlock struct {
 	count         int
 	hasAttributes bool
 	batches       []savedBatch
-
-	index    *recordSet     // only while readings are being looked up
-	lastUsed reading.Second // the ledger's sealed second at the last lookup
+	index         *recordSet // replaces the batches at the first lookup
 }
 
 // A savedBatch is a batch that still lies in the memory of its entry.
@@ -26,7 +39,7 @@ type savedBatch struct {
 }
 
 // accept saves those readings of a batch whose slots the group owns. Its second is open.
-func (l *Ledger) accept(b packed.Batch) []reading.Status {
+func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
 	var statuses []reading.Status
 	second := b.Second()
 	places := l.holdings.in(b.Block())
@@ -46,16 +59,66 @@ func (l *Ledger) accept(b packed.Batch) []reading.Status {
 		if second == l.intent {
 			l.speculative = nil
 		}
-		s := l.findBlock(second, b.Block())
-		if s == nil {
-			s = &savedBlock{block: b.Block()}
-			l.saved[second] = append(l.saved[second], s)
-		}
-		s.batches = append(s.batches, savedBatch{b, statuses})
-		s.count += saved
-		s.hasAttributes = s.hasAttributes || b.HasAttributes()
 	}
+	if l.saved[second] == nil {
+		l.saved[second] = &savedSecond{}
+	}
+	s := l.saved[second]
+	s.record(id, statuses)
+	s.count += saved
+	s.keep(b, statuses)
 	return statuses
+}
+
+// record notes what is needed to find a batch's saved readings in the log.
+func (s *savedSecond) record(id batchID, statuses []reading.Status) {
+	if n := len(s.entries); n == 0 || s.entries[n-1] != id.index {
+		s.entries = append(s.entries, id.index)
+	}
+	if statuses != nil {
+		if s.refusals == nil {
+			s.refusals = map[batchID][]reading.Status{}
+		}
+		s.refusals[id] = statuses
+	}
+}
+
+// keep holds on to a batch, unless none of its readings was saved.
+func (s *savedSecond) keep(b packed.Batch, statuses []reading.Status) {
+	saved := b.Len()
+	for _, status := range statuses {
+		if status != reading.Saved {
+			saved--
+		}
+	}
+	if saved == 0 {
+		return
+	}
+	block := s.find(b.Block())
+	if block == nil {
+		block = &savedBlock{block: b.Block()}
+		s.blocks = append(s.blocks, block)
+	}
+	block.batches = append(block.batches, savedBatch{b, statuses})
+	block.count += saved
+	block.hasAttributes = block.hasAttributes || b.HasAttributes()
+}
+
+// inMemory returns the blocks of a second that is not evicted. The second may be nil.
+func (s *savedSecond) inMemory() []*savedBlock {
+	if s == nil {
+		return nil
+	}
+	return s.blocks
+}
+
+func (s *savedSecond) find(block packed.Block) *savedBlock {
+	for _, b := range s.inMemory() {
+		if b.block == block {
+			return b
+		}
+	}
+	return nil
 }
 
 // refusal says why a reading is not one that the group could ever save.
@@ -67,78 +130,4 @@ func (l *Ledger) refusal(h *holding, second reading.Second, r packed.Record) rea
 		return reading.Expired // it belonged to a lost epoch, or to a group that had slots from it
 	}
 	return ownership.NotOwner
-}
-
-func (l *Ledger) findBlock(second reading.Second, block packed.Block) *savedBlock {
-	for _, s := range l.saved[second] {
-		if s.block == block {
-			return s
-		}
-	}
-	return nil
-}
-
-// Lookup returns the status of each reading in a batch whose second is sealed.
-//
-// Late is final: the group owned the slot when it sealed the second, and a
-// slot is only ever transferred from a second that is not yet sealed.
-func (l *Ledger) Lookup(b packed.Batch) []reading.Status {
-	second := b.Second()
-	switch {
-	case second < l.ClusterStart:
-		return slices.Repeat([]reading.Status{reading.Late}, b.Len())
-	case second < l.Self.First && l.Self.Epoch == 0:
-		return slices.Repeat([]reading.Status{ownership.NotOwner}, b.Len()) // the group was added later, so another knows
-	case second < max(l.known, l.Horizon()):
-		return slices.Repeat([]reading.Status{reading.Expired}, b.Len())
-	}
-	statuses := make([]reading.Status, b.Len())
-	places := l.holdings.in(b.Block())
-	saved := l.indexOf(l.findBlock(second, b.Block()))
-	for i := range statuses {
-		r := b.At(i)
-		if h := places[r.Place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 {
-			statuses[i] = l.refusal(h, second, r)
-		} else if !saved.has(r) {
-			statuses[i] = reading.Late
-		}
-	}
-	return statuses
-}
-
-const (
-	// An index takes more memory than the readings themselves, so it is
-	// dropped after indexIdle seals without a lookup, or to stay under maxIndexed readings.
-	indexIdle  = 2
-	maxIndexed = 1 << 22
-)
-
-func (l *Ledger) indexOf(s *savedBlock) *recordSet {
-	if s == nil {
-		return &recordSet{}
-	}
-	if s.index == nil {
-		total := s.count
-		for _, other := range l.indexed {
-			total += other.count
-		}
-		if total > maxIndexed {
-			l.dropIndexes(ownership.Forever)
-		}
-		s.index = &recordSet{}
-		s.index.fill(s, l.Salt)
-		l.indexed = append(l.indexed, s)
-	}
-	s.lastUsed = l.sealed
-	return s.index
-}
-
-// dropIndexes drops those that were last used before a second.
-func (l *Ledger) dropIndexes(before reading.Second) {
-	l.indexed = slices.DeleteFunc(l.indexed, func(s *savedBlock) bool {
-		if s.lastUsed < before {
-			s.index = nil
-		}
-		return s.index == nil
-	})
 }

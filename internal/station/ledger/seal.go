@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/frame"
@@ -21,10 +20,8 @@ func (l *Ledger) seal(through reading.Second, o Observer) {
 	}
 	l.speculative = nil
 	l.forgetUnobserved()
-	horizon := l.Horizon()
-	maps.DeleteFunc(l.saved, func(second reading.Second, _ []*savedBlock) bool { return second < horizon })
-	l.dropIndexes(l.sealed - indexIdle)
-	l.holdings.forget(horizon)
+	l.evictIdle()
+	l.holdings.forget(l.Horizon())
 }
 
 func (l *Ledger) recordIntent(second reading.Second, _ Observer) { l.intent = max(l.intent, second) }
@@ -63,8 +60,9 @@ func (l *Ledger) frame(second reading.Second) []byte {
 		}
 	}
 	fb.shares = f.Shares
-	fb.makeRoom(l.saved[second])
-	for _, s := range l.saved[second] {
+	blocks := l.saved[second].inMemory()
+	fb.makeRoom(blocks)
+	for _, s := range blocks {
 		fb.distinct.fill(s, l.Salt)
 		places := l.holdings.in(s.block)
 		fb.sortInto(f.Shares, places)

@@ -29,13 +29,13 @@ func TestUnobservedSecondsThatAreStillOpenOutliveASnapshot(t *testing.T) {
 	config := Config{City: c, ClusterStart: 100}
 	var seen unobservedFrames
 	l := New(config)
-	l.Apply(SealEntry(100), &seen)
-	l.Apply(Unobserved{From: 100, Through: 102}.Entry(), &seen)
-	l.Apply(SealEntry(101), &seen)
+	l.Apply(0, SealEntry(100), &seen)
+	l.Apply(0, Unobserved{From: 100, Through: 102}.Entry(), &seen)
+	l.Apply(0, SealEntry(101), &seen)
 	if l, err = Restore(config, l.Snapshot()); err != nil {
 		t.Fatal(err)
 	}
-	l.Apply(SealEntry(104), &seen)
+	l.Apply(0, SealEntry(104), &seen)
 	if want := []reading.Second{101, 102}; !slices.Equal(seen.unobserved, want) || len(l.unobserved) > 0 {
 		t.Errorf("frames of %v are marked, want %v; %v is still kept", seen.unobserved, want, l.unobserved)
 	}

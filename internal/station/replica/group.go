@@ -62,6 +62,9 @@ type Group struct {
 	election  election
 	transfers transferBackoff
 	leader    *leader // set while Raft leads
+	catchUp   catchUp
+
+	sendingChunk bool // one is being read: see logchunk.go
 
 	applied     uint64
 	membership  wire.Membership // as of applied
@@ -130,7 +133,7 @@ func (g *Group) Leader() (city.StationID, bool) {
 	return stationOf(g.soft.Lead), g.soft.Lead != raft.None
 }
 
-// Compact drops the entries up to index, which has been applied, from memory and soon from the disk.
+// Compact drops the entries up to index, which has been applied. They soon leave the disk.
 // Snapshot is the machine's small state as of that index, and is kept. Every member compacts for
 // itself, about once a second, and only what it no longer needs in order to restart.
 func (g *Group) Compact(index uint64, snapshot []byte) {
@@ -184,6 +187,8 @@ func (g *Group) advance(now node.Now) {
 		g.due = min(g.due, g.advanceElection(now))
 	}
 	g.processReady(now)
+	g.evict()
+	g.readAhead(now)
 	g.dirty = g.dirty || g.applied < g.log.commit || g.Leading() && !g.leads()
 }
 

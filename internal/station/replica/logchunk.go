@@ -4,6 +4,8 @@ import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -40,21 +42,27 @@ func (g *Group) requestChunk(now node.Now) {
 // goes on until about maxMessage bytes past the end of the requester's log.
 func (g *Group) sendChunk(to *peer, requester wire.LogStatus) {
 	c := g.log
-	if c.last().Compare(requester.Last) <= 0 || requester.Applied.Index > c.last().Index || g.host.backedUp(to) {
+	if c.last().Compare(requester.Last) <= 0 || requester.Applied.Index > c.last().Index || g.host.backedUp(to) || g.sendingChunk {
 		return
 	}
 	chunk := wire.LogChunk{Group: g.ID, Epoch: g.Epoch, After: requester.Applied, Commit: c.commit}
 	if chunk.After.Index < c.base.At.Index {
 		chunk.After, chunk.Snapshot = c.base.At, c.base
 	}
-	entries, n := c.after(chunk.After.Index), 0
-	for extra := 0; n < len(entries) && extra < maxMessage; n++ {
-		if c.at(entries[n].GetIndex()).Compare(requester.Last) > 0 {
-			extra += len(entries[n].Data)
+	var indexes []uint64
+	for index, extra := chunk.After.Index+1, 0; index <= c.last().Index && extra < maxMessage; index++ {
+		indexes = append(indexes, index)
+		if c.at(index).Compare(requester.Last) > 0 {
+			extra += c.sizeAt(index)
 		}
 	}
-	chunk.Entries = wireEntries(entries[:n])
-	to.out.Chunks = append(to.out.Chunks, chunk)
+	g.sendingChunk = true
+	g.read(indexes, func(_ node.Now, entries []*raftpb.Entry, ok bool) {
+		if g.sendingChunk = false; ok {
+			chunk.Entries = wireEntries(entries)
+			to.out.Chunks = append(to.out.Chunks, chunk)
+		}
+	})
 }
 
 func (g *Group) receiveChunk(now node.Now, chunk *wire.LogChunk) {
@@ -75,8 +83,9 @@ func (g *Group) receiveChunk(now node.Now, chunk *wire.LogChunk) {
 	if !joins {
 		g.install(now, chunk.Snapshot)
 	}
-	if len(chunk.Entries) > 0 {
-		c.extend(raftEntries(chunk.After.Index, chunk.Entries))
+	// Evicted entries are committed, so the chunk has the same ones.
+	if after := max(chunk.After.Index, c.evicted); after < last.Index {
+		c.extend(raftEntries(after, chunk.Entries[after-chunk.After.Index:]))
 	}
 	c.commit = max(c.commit, min(chunk.Commit, last.Index))
 	g.host.store.markDirty(now, true)

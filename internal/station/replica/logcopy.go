@@ -12,7 +12,8 @@ import (
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
 
-// A logCopy is all that a station remembers of one group. All of it is in memory, and the disk follows.
+// A logCopy is all that a station remembers of one group. The disk follows it.
+// Entries that are durable and applied are evicted from memory, and read back if they are needed (evicted.go).
 type logCopy struct {
 	group           city.StationID
 	epoch           uint32
@@ -20,7 +21,9 @@ type logCopy struct {
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
-	entries            []*raftpb.Entry // those after base. Raft holds slices of it, so no element is ever overwritten.
+	durable            []durableEntry  // the entries after base, as far as the disk has them
+	evicted            uint64          // the index up to which entries are not in memory: from base's to the last durable one
+	entries            []*raftpb.Entry // those after evicted. Raft holds slices of it, so no element is ever overwritten.
 
 	unsaved     bool   // something other than commit and compaction has changed since the last record
 	baseUnsaved bool   // the next record needs a Base
@@ -33,7 +36,10 @@ func copyFrom(r wal.Record) *logCopy {
 	c := &logCopy{
 		group: r.Group, epoch: r.Epoch, statusAtRemoval: r.Base.StatusAtRemoval,
 		term: r.Term, vote: r.Vote, commit: r.Commit,
-		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries),
+		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries), evicted: r.After.Index,
+	}
+	for i, e := range c.entries {
+		c.durable = append(c.durable, newDurableEntry(e, r.Locations[i]))
 	}
 	c.saved = c.last().Index
 	return c
@@ -61,7 +67,7 @@ func (c *logCopy) last() wire.Position {
 	if !c.exists() {
 		return wire.Position{}
 	}
-	return c.at(c.base.At.Index + uint64(len(c.entries)))
+	return c.at(c.evicted + uint64(len(c.entries)))
 }
 
 // at returns the position of the base or of a later entry.
@@ -69,16 +75,21 @@ func (c *logCopy) at(index uint64) wire.Position {
 	if index == c.base.At.Index {
 		return c.base.At
 	}
+	if index <= c.evicted {
+		return wire.Position{Term: c.durableAt(index).term, Index: index}
+	}
 	return wire.Position{Term: c.after(index - 1)[0].GetTerm(), Index: index}
 }
 
-func (c *logCopy) after(index uint64) []*raftpb.Entry { return c.entries[index-c.base.At.Index:] }
+// after returns the entries that follow an index, which must not be before the last evicted one.
+func (c *logCopy) after(index uint64) []*raftpb.Entry { return c.entries[index-c.evicted:] }
 
 // extend adds entries, in place of any from the same index on.
 func (c *logCopy) extend(entries []*raftpb.Entry) {
 	before := entries[0].GetIndex() - 1
-	if n := int(before - c.base.At.Index); n < len(c.entries) {
+	if n := int(before - c.evicted); n < len(c.entries) {
 		c.entries = slices.Clip(c.entries[:n])
+		c.durable = c.durable[:min(before, c.lastDurable())-c.base.At.Index]
 	}
 	c.entries = append(c.entries, entries...)
 	c.saved = min(c.saved, before)
@@ -87,7 +98,9 @@ func (c *logCopy) extend(entries []*raftpb.Entry) {
 
 // install replaces the whole log by a snapshot.
 func (c *logCopy) install(s *wire.Snapshot) {
-	c.base, c.entries = s, nil
+	c.base = s
+	c.durable, c.entries = nil, nil
+	c.evicted = s.At.Index
 	c.commit, c.saved = s.At.Index, s.At.Index
 	c.unsaved, c.baseUnsaved = true, true
 }
@@ -95,12 +108,14 @@ func (c *logCopy) install(s *wire.Snapshot) {
 // compact moves the base forward. The disk follows at the next checkpoint.
 func (c *logCopy) compact(index uint64, state []byte) {
 	base := &wire.Snapshot{At: c.at(index), Membership: c.base.Membership, State: state}
-	for _, e := range c.entries[:index-c.base.At.Index] {
-		if change, ok := changeIn(e); ok {
+	for i := c.base.At.Index + 1; i <= index; i++ {
+		if change, ok := c.changeAt(i); ok {
 			base.Membership = change.apply(base.Membership)
 		}
 	}
-	c.base, c.entries = base, slices.Clone(c.after(index))
+	c.evict(index)
+	c.durable = slices.Delete(c.durable, 0, int(min(index, c.lastDurable())-c.base.At.Index))
+	c.base = base
 	if c.saved < index { // The disk is so far behind that only the snapshot can bridge the gap.
 		c.saved = index
 		c.baseUnsaved = true
@@ -110,6 +125,7 @@ func (c *logCopy) compact(index uint64, state []byte) {
 // storage implements raft.Storage on a logCopy.
 type storage struct {
 	log        *logCopy
+	catchUp    *catchUp
 	membership wire.Membership // as of the entry that was last applied when Raft was started
 }
 
@@ -118,9 +134,7 @@ func (s storage) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
 }
 
 func (s storage) FirstIndex() (uint64, error) { return s.log.base.At.Index + 1, nil }
-func (s storage) LastIndex() (uint64, error) {
-	return s.log.base.At.Index + uint64(len(s.log.entries)), nil
-}
+func (s storage) LastIndex() (uint64, error)  { return s.log.evicted + uint64(len(s.log.entries)), nil }
 
 func (s storage) Term(index uint64) (uint64, error) {
 	switch {
@@ -132,6 +146,7 @@ func (s storage) Term(index uint64) (uint64, error) {
 	return s.log.at(index).Term, nil
 }
 
+// Entries returns none if they have yet to be read from the disk. Raft then sends none, and asks again.
 func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	switch {
 	case lo <= s.log.base.At.Index:
@@ -139,7 +154,13 @@ func (s storage) Entries(lo, hi, maxSize uint64) ([]*raftpb.Entry, error) {
 	case hi > s.log.last().Index+1:
 		return nil, raft.ErrUnavailable
 	}
-	entries := s.log.after(lo - 1)[:hi-lo]
+	var entries []*raftpb.Entry
+	if lo > s.log.evicted {
+		entries = s.log.after(lo - 1)
+	} else {
+		entries = s.catchUp.from(lo)
+	}
+	entries = entries[:min(hi-lo, uint64(len(entries)))]
 	var size uint64
 	for i, e := range entries {
 		if size += uint64(len(e.Data)); size > maxSize && i > 0 {

@@ -22,7 +22,7 @@ const (
 func (g *Group) startRaft(now node.Now) {
 	g.processReady(now)
 	n, err := raft.NewRawNode(&raft.Config{
-		ID: raftID(g.host.Self), Storage: storage{g.log, g.membership}, Applied: g.applied, Logger: raftLogger{g.logger},
+		ID: raftID(g.host.Self), Storage: storage{g.log, &g.catchUp, g.membership}, Applied: g.applied, Logger: raftLogger{g.logger},
 		ElectionTick: 2, HeartbeatTick: 1,
 		PreVote: true, AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppend, MaxInflightMsgs: 256, MaxInflightBytes: limits.ReplicationWindowBytes, MaxCommittedSizePerReady: math.MaxUint64,

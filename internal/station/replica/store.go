@@ -132,9 +132,11 @@ func (s *store) startBatch(now node.Now) {
 		s.segmentAt = now.Mono
 	}
 	var records []wal.Record
+	var copies []*logCopy // of the first records
 	for _, c := range s.copies {
 		if c.unsaved || checkpoint {
 			records = append(records, c.record(checkpoint))
+			copies = append(copies, c)
 		}
 	}
 	if s.runsUnsaved || checkpoint {
@@ -147,7 +149,14 @@ func (s *store) startBatch(now node.Now) {
 
 	var err error
 	end := now.Mono-s.segmentAt >= segmentSpan
-	s.env.Background(func() { err = s.wal.Append(records, end) }, func(now node.Now) { s.finishBatch(now, err) })
+	s.env.Background(func() { err = s.wal.Append(records, end) }, func(now node.Now) {
+		if err == nil {
+			for i, c := range copies {
+				c.noteDurable(&records[i], s.wal.Last())
+			}
+		}
+		s.finishBatch(now, err)
+	})
 }
 
 func (s *store) finishBatch(now node.Now, err error) {

@@ -26,6 +26,8 @@ type Record struct {
 	Base    *Base          `cbor:"8,keyasint,omitempty"` // nil if unchanged
 
 	Runs []wire.StationRun `cbor:"9,keyasint,omitempty"`
+
+	Locations []Location `cbor:"-"` // of each entry, in the records that Open returns
 }
 
 // A Base is the part of a copy that seldom needs writing.

@@ -80,13 +80,17 @@ func (l *Log) read(name string) (contents, error) {
 		return c, fmt.Errorf("it belongs to station %d, not to station %d", h.station, l.header.station)
 	}
 	c.sequence = h.sequence
+	file := &segmentFile{name, salt}
 	start, end := 0, 0
 	for at := headerSize; at < len(b); at = wholePages(end) {
 		records, n, ok := parseBatch(b[at:], salt)
 		if !ok {
 			break
 		}
-		c.records = append(c.records, records...)
+		for _, r := range records {
+			r.Locations = slices.Repeat([]Location{{file, int64(at), n}}, len(r.Entries))
+			c.records = append(c.records, r)
+		}
 		start, end = wholePages(end), at+n
 	}
 	c.tail, c.tailAt = slices.Clone(b[start:end]), int64(start)
@@ -118,6 +122,7 @@ func (p replay) add(r Record) {
 		// Equal positions mean equal logs, so a chain that is joined here is right even if records were lost.
 		if n, ok := old.find(r.After); ok {
 			r.After, r.Entries = old.After, append(old.Entries[:n], r.Entries...)
+			r.Locations = append(old.Locations[:n], r.Locations...)
 		}
 	}
 	p[r.Group] = &r
@@ -143,8 +148,9 @@ func (p replay) result() []Record {
 		}
 		if n, ok := r.find(start); ok && r.Base.Snapshot != nil {
 			r.Entries = slices.Clone(r.Entries[n:])
+			r.Locations = r.Locations[n:]
 		} else {
-			r.Entries = nil
+			r.Entries, r.Locations = nil, nil
 		}
 		r.After = start
 		r.Commit = min(max(r.Commit, start.Index), r.lastIndex())

@@ -41,7 +41,7 @@ type Log struct {
 	free  []*segment
 	open  *segment // nil between segments
 	file  disk.File
-	salt  uint32
+	last  Location
 	buf   bytes.Buffer
 }
 
@@ -108,7 +108,7 @@ func (l *Log) Append(records []Record, end bool) error {
 // begin opens a segment, and leaves its header in the buffer.
 func (l *Log) begin() (err error) {
 	l.header.sequence++
-	l.salt = l.header.put(&l.buf)
+	salt := l.header.put(&l.buf)
 	s := &segment{lastIndex: map[copyID]uint64{}}
 	if len(l.free) > 0 {
 		old := l.free[0]
@@ -126,16 +126,20 @@ func (l *Log) begin() (err error) {
 		return err
 	}
 	l.open = s
+	l.last = Location{file: &segmentFile{s.name, salt}}
 	l.file = disk.Uncached(l.file)
 	return nil
 }
 
 func (l *Log) write(records []Record, end bool) error {
 	s := l.open
-	if err := putBatch(&l.buf, l.salt, records); err != nil {
+	start := l.buf.Len()
+	if err := putBatch(&l.buf, l.last.file.salt, records); err != nil {
 		return err
 	}
 	at := s.used
+	l.last.offset = at + int64(start)
+	l.last.size = l.buf.Len() - start
 	s.used += int64(l.buf.Len())
 	if end {
 		if err := l.eraseStale(); err != nil {

@@ -1,0 +1,136 @@
+package ledger
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// Few readings are sent again after their seal, and the log has all of them on disk until the resend horizon.
+// So a second is evicted from memory at the next seal, and loaded from the log if a lookup needs it.
+
+const (
+	// A second that has been looked up stays until this many seals pass without a lookup.
+	// A steady trickle of late readings therefore costs few reads.
+	lookupIdle = 3
+	// maxCached bounds the readings of sealed seconds in memory, unless one second alone has more.
+	maxCached = 1 << 21
+)
+
+// Lookup returns the status of each reading in a batch whose second is sealed.
+// It reports false if that second must first be given to Load.
+//
+// Late is final: the group owned the slot when it sealed the second, and a
+// slot is only ever transferred from a second that is not yet sealed.
+func (l *Ledger) Lookup(b packed.Batch) ([]reading.Status, bool) {
+	second := b.Second()
+	switch {
+	case second < l.ClusterStart:
+		return slices.Repeat([]reading.Status{reading.Late}, b.Len()), true
+	case second < l.Self.First && l.Self.Epoch == 0:
+		return slices.Repeat([]reading.Status{ownership.NotOwner}, b.Len()), true // the group was added later, so another knows
+	case second < max(l.known, l.Horizon()):
+		return slices.Repeat([]reading.Status{reading.Expired}, b.Len()), true
+	}
+	s := l.saved[second]
+	if s != nil {
+		if s.evicted {
+			return nil, false
+		}
+		s.lastUsed = l.sealed
+	}
+	statuses := make([]reading.Status, b.Len())
+	places := l.holdings.in(b.Block())
+	saved := l.indexOf(s.find(b.Block()))
+	for i := range statuses {
+		r := b.At(i)
+		if h := places[r.Place()]; l.owned(h, second)&reading.SlotOf(r.Vehicle) == 0 {
+			statuses[i] = l.refusal(h, second, r)
+		} else if !saved.has(r) {
+			statuses[i] = reading.Late
+		}
+	}
+	return statuses, true
+}
+
+func (l *Ledger) indexOf(s *savedBlock) *recordSet {
+	if s == nil {
+		return &recordSet{}
+	}
+	if s.index == nil {
+		s.index = &recordSet{}
+		s.index.fill(s, l.Salt)
+		s.batches = nil
+	}
+	return s.index
+}
+
+// Evicted returns the log indexes of the entries that Load needs for a second, or nil if it needs none.
+func (l *Ledger) Evicted(second reading.Second) []uint64 {
+	if s := l.saved[second]; s != nil && s.evicted {
+		return s.entries
+	}
+	return nil
+}
+
+// Load brings an evicted second back into memory, from the entries that Evicted has named. An error means that they are not those.
+func (l *Ledger) Load(second reading.Second, entries [][]byte) error {
+	s := l.saved[second]
+	if s == nil || !s.evicted {
+		return nil
+	}
+	l.makeRoom(s.count)
+	for i, index := range s.entries {
+		err := eachBatch(index, entries[i][1:], func(id batchID, b packed.Batch) {
+			if b.Second() == second {
+				s.keep(b, s.refusals[id])
+			}
+		})
+		if err != nil {
+			s.evict()
+			return err
+		}
+	}
+	s.evicted = false
+	s.lastUsed = l.sealed
+	return nil
+}
+
+// evictIdle is called after a seal. The newest sealed second stays, since most late readings are of that one.
+func (l *Ledger) evictIdle() {
+	horizon := l.Horizon()
+	maps.DeleteFunc(l.saved, func(second reading.Second, _ *savedSecond) bool { return second < horizon })
+	for second, s := range l.saved {
+		if second < l.sealed && s.lastUsed < l.sealed-lookupIdle {
+			s.evict()
+		}
+	}
+	l.makeRoom(0)
+}
+
+// makeRoom evicts the seconds that were used least recently, until so many more readings fit.
+func (l *Ledger) makeRoom(readings int) {
+	var cached []reading.Second
+	for second, s := range l.saved {
+		if second < l.sealed && !s.evicted {
+			cached = append(cached, second)
+			readings += s.count
+		}
+	}
+	slices.SortFunc(cached, func(a, b reading.Second) int {
+		return cmp.Or(cmp.Compare(l.saved[a].lastUsed, l.saved[b].lastUsed), cmp.Compare(a, b))
+	})
+	for ; readings > maxCached && len(cached) > 0; cached = cached[1:] {
+		readings -= l.saved[cached[0]].count
+		l.saved[cached[0]].evict()
+	}
+}
+
+func (s *savedSecond) evict() {
+	s.blocks = nil
+	s.evicted = true
+}
