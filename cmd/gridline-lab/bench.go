@@ -116,6 +116,9 @@ type benchRunCommand struct {
 	loadFlags
 	reportFlags
 
+	Attack        string `group:"Changing the load" enum:",combs,hours,questions,overload" default:"" help:"Add a hostile load for the middle third of the run: combs, hours, questions or overload."`
+	AttackQueries int    `group:"Changing the load" help:"The attack's number of queries, in place of its usual one."`
+
 	Dir            string            `group:"Changing the cluster" type:"existingdir" help:"Where to make the run's folder. By default among temporary files, which must be on a real disk."`
 	Keep           bool              `group:"Changing the cluster" help:"Keep the run's folder, with the nodes' data and logs."`
 	Mergers        int               `group:"Changing the cluster" default:"2" help:"Number of mergers. Each pair has a territory."`
@@ -148,6 +151,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
 		StationLimits: bench.StationLimits{Cores: c.StationCores, Mbit: c.StationMbit}, RollingRestart: c.RollingRestart,
+		Attack: bench.Attack{Name: c.Attack, Queries: c.AttackQueries},
 		Cluster: cluster.Config{
 			City: place, Dir: c.Dir, Mergers: c.Mergers, Gateways: c.Gateways, Binary: c.NodeBinary, Args: c.nodeArgs,
 			Security: cluster.Security{TLS: c.TLS, NoTokens: c.NoTokens},

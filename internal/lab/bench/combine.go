@@ -65,6 +65,7 @@ func addUp(records []*Record) (*Record, error) {
 		if r.Start != combined.Start || r.Profile.Seconds != p.Seconds {
 			return nil, errors.New("the records are of different runs: their starts or lengths differ")
 		}
+		combined.Attack = cmp.Or(combined.Attack, r.Attack)
 		combined.PlanResponse = cmp.Or(combined.PlanResponse, r.PlanResponse)
 		combined.Notes = append(combined.Notes, r.Notes...)
 		combined.Void = append(combined.Void, r.Void...)

@@ -31,6 +31,7 @@ type Record struct {
 	Answers      Answers
 	Machine      *Machine      // nil if the part watched no nodes
 	PlanResponse *PlanResponse // nil unless the stations were limited and there was a surge
+	Attack       *AttackResult // nil unless there was one
 	Notes        []string      // things that a reader of the report should know
 	Void         []string      // reasons why the run is invalid
 }

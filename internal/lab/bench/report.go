@@ -19,6 +19,7 @@ type Report struct {
 	Series       Series        `json:"by_second"`
 	Machines     []Machine     `json:"machines"`
 	PlanResponse *PlanResponse `json:"plan_response,omitempty"`
+	Attack       *AttackResult `json:"attack,omitempty"`
 
 	Profile  Profile `json:"profile"`
 	Cells    int     `json:"cells"`
@@ -82,6 +83,9 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 	r.CompleteFraction = ratio(r.Latency.Count-r.Latency.Endless, r.Latency.Count)
 	if r.SendLag.P99 > 100 {
 		r.Notes = append(r.Notes, "the senders fell behind, which happens on a machine that is too busy")
+	}
+	if r.Attack = combined.Attack; r.Attack != nil {
+		r.Attack.addOthers(r.Profile, seen.BySecond)
 	}
 	r.addCosts()
 	r.checkValidity()
@@ -202,6 +206,9 @@ func (r *Report) Print(w io.Writer) {
 	fmt.Fprintf(w, "Checked:   %d answers exactly, %d wrong; the worst rank error was %.3f of its bound\n", r.Checked, r.Wrong, r.WorstErrorOverBound)
 	if r.PlanResponse != nil {
 		r.PlanResponse.print(w)
+	}
+	if r.Attack != nil {
+		r.Attack.print(w)
 	}
 	if len(r.Machines) == 1 {
 		m := r.Machines[0]

@@ -24,6 +24,7 @@ type Options struct {
 	Cluster        cluster.Config // its Dir is the parent of the run's own folder; by default the system's temporary one
 	StationLimits  StationLimits
 	RollingRestart bool // restart every node in turn during the run
+	Attack         Attack
 
 	Keep        bool   // the run's folder, with the nodes' data and logs
 	CPUProfiles string // a folder for profiles of the nodes
@@ -93,8 +94,13 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 			planResponse.Stations = o.StationLimits
 		})
 	}
+	var attack *AttackResult
+	if o.Attack.Name != "" {
+		beside.Go(func() { attack = o.Attack.run(ctx, runner, start) })
+	}
 	record, err := runner.Run(ctx, start)
 	beside.Wait()
+	record.Attack = attack
 	record.PlanResponse = planResponse
 	if rollErr != nil {
 		record.Void = append(record.Void, "the rolling restart failed: "+rollErr.Error())
