@@ -20,7 +20,7 @@ var layers = [][]string{
 	{"internal/cluster", "internal/load"},
 	{"internal/demo", "internal/backup", "internal/gtfs"},
 	{"internal/lab", "cmd/internal"},
-	{"cmd/gridline", "cmd/gridline-lab"},
+	{"cmd/gridline", "cmd/gridline-station", "cmd/gridline-lab"},
 }
 
 func within(pkg, folder string) bool { return pkg == folder || strings.HasPrefix(pkg, folder+"/") }
@@ -67,6 +67,16 @@ func TestTheProductLinksNothingFromTheLab(t *testing.T) {
 	for pkg := range strings.FieldsSeq(goList(t, "-deps", module+"cmd/gridline")) {
 		if within(pkg, module+"internal/lab") || within(pkg, "github.com/hanwen/go-fuse") {
 			t.Errorf("gridline links %s", pkg)
+		}
+	}
+}
+
+func TestTheStationsProgramLinksNoOtherRole(t *testing.T) {
+	for pkg := range strings.FieldsSeq(goList(t, "-deps", module+"cmd/gridline-station")) {
+		for _, heavy := range []string{module + "internal/coordinator", module + "internal/gateway", module + "internal/merger", module + "web", "google.golang.org/grpc", "github.com/parquet-go"} {
+			if within(pkg, heavy) {
+				t.Errorf("gridline-station links %s", pkg)
+			}
 		}
 	}
 }

@@ -17,7 +17,7 @@ A system call wakes the monitor, which then polls every 20 µs until the process
 | first version | 6.2 | 620 | 257 |
 | no zeros written ahead of the log | 6.4 | 601 | 134 |
 | log written past the page cache (`disk.Uncached`) | 6.0 | 590 | 141 |
-| timer slack of 1 ms (`process.CoarsenTimers`) | 5.0, and 5.2 again | 589, 592 | 175, 161 |
+| timer slack of 1 ms (`process.Exec`) | 5.0, and 5.2 again | 589, 592 | 175, 161 |
 | socket calls hidden from the scheduler (package `quiet`) | 4.4 | 582 | 134 |
 
 Latency is from a window's end, and includes 500 ms of grace. The disk's figure is the whole machine's, over five seconds.

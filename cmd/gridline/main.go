@@ -2,17 +2,12 @@
 package main
 
 import (
-	"context"
-	"errors"
 	"os"
-	"os/signal"
-	"syscall"
 
 	"github.com/alecthomas/kong"
 
-	"github.com/gridline/gridline/internal/cluster"
-	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/station/replica"
+	"github.com/gridline/gridline/cmd/internal/program"
+	"github.com/gridline/gridline/cmd/internal/stationcmd"
 )
 
 // commands has a field for each command. Each is in the file of its name.
@@ -45,26 +40,14 @@ type commands struct {
 
 	// Single nodes.
 	Merger      mergerCommand      `cmd:"" group:"Single nodes" help:"Run one merger, which answers the queries of a territory."`
-	Station     stationCommand     `cmd:"" group:"Single nodes" help:"Run one station."`
+	Station     stationcmd.Command `cmd:"" group:"Single nodes" help:"Run one station."`
 	Coordinator coordinatorCommand `cmd:"" group:"Single nodes" help:"Run one coordinator."`
 	Gateway     gatewayCommand     `cmd:"" group:"Single nodes" help:"Run a gateway, which serves the API and streams answers."`
 }
 
 func main() {
-	command := kong.Parse(&commands{},
-		kong.Name("gridline"),
+	program.Run(&commands{}, os.Args[1:],
 		kong.Description("Standing percentile queries over live vehicle speeds, with guaranteed bounds."),
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
-		kong.WithHyphenPrefixedParameters(true), // a longitude may be negative
 	)
-	// Not before parsing: a station may then run the program again, which would lose a signal that had been caught.
-	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	defer stop()
-	command.BindTo(ctx, (*context.Context)(nil))
-	err := command.Run()
-	if errors.Is(err, node.ErrSuperseded) || errors.Is(err, replica.ErrSuperseded) {
-		command.Errorf("%s", err)
-		command.Exit(cluster.ExitSuperseded)
-	}
-	command.FatalIfErrorf(err)
 }

@@ -1,11 +1,9 @@
-package main
+// Package stationcmd is the command that runs one station, in the programs gridline and gridline-station.
+package stationcmd
 
 import (
 	"context"
 	"math/rand/v2"
-	"os"
-	"runtime"
-	"runtime/debug"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
@@ -15,13 +13,15 @@ import (
 	"github.com/gridline/gridline/internal/station/ingest"
 )
 
-type stationCommand struct {
+// A Command is a station's flags.
+type Command struct {
 	process.Options `embed:""`
 	ID              city.StationID `required:"" help:"The station's id in the city file, or a new one for a station that only helps others."`
 	MQTT            string         `placeholder:"HOST:PORT" help:"Address on which to take readings over MQTT as well."`
 }
 
-func (c *stationCommand) Run(ctx context.Context) error {
+// Run runs the station until ctx ends.
+func (c *Command) Run(ctx context.Context) error {
 	p, err := process.Open(c.Options, view.Node{Name: c.ID.Name(), Role: view.Station, Station: c.ID})
 	if err != nil {
 		return err
@@ -47,18 +47,4 @@ func (c *stationCommand) Run(ctx context.Context) error {
 	}
 	p.Ready(logic.Healthy)
 	return p.Serve(ctx, logic)
-}
-
-// AfterApply, which the parser calls, sets up Go's runtime, unless the environment already has.
-func (*stationCommand) AfterApply() error {
-	process.CoarsenTimers()
-	// The logic runs on one thread, and idle ones would only spin looking for work.
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(1)
-	}
-	// The heap is mostly a minute of readings, with no pointers in it, so collecting it often is cheap.
-	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(40)
-	}
-	return nil
 }

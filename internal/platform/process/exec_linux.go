@@ -21,26 +21,24 @@ var parentDeathSignal = func() (signal int32) {
 	return signal
 }()
 
-// CoarsenTimers lets the kernel fire this process's timers up to a millisecond late. It must be
-// called before anything is opened, because it may run the program again in the same process.
+// Exec replaces this process's program, and keeps its arguments. It does nothing if that would change nothing.
+// It must be called before anything is opened, and returns if it fails.
 //
+// It also lets the kernel fire the new program's timers up to a millisecond late.
 // Whenever a Go program wakes, the runtime's monitor thread polls every 20 µs until it sleeps again. For
 // a station, which wakes often and briefly, that is a sixth of all its work. A thread can set only
 // its own timer slack, and the monitor is started before main, but the setting is inherited across exec.
-// A slack that the operator has set (TimerSlackNSec in systemd) is left alone, and failure costs only CPU.
-func CoarsenTimers() {
+// A slack that the operator has set (TimerSlackNSec in systemd) is left alone.
+func Exec(program string, addedEnvironment []string) {
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	program, err := os.Executable()
-	if err != nil || timerSlack() != defaultSlack {
-		return
-	}
 	// This thread alone survives the exec, and it need not be the first.
 	if unix.Prctl(unix.PR_SET_PDEATHSIG, uintptr(parentDeathSignal), 0, 0, 0) != nil {
 		return
 	}
-	if unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(coarseSlack), 0, 0, 0) == nil && timerSlack() == coarseSlack {
-		_ = unix.Exec(program, os.Args, os.Environ())
+	coarsened := timerSlack() == defaultSlack && unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(coarseSlack), 0, 0, 0) == nil && timerSlack() == coarseSlack
+	if self, _ := os.Executable(); coarsened || program != self || len(addedEnvironment) > 0 {
+		_ = unix.Exec(program, os.Args, append(os.Environ(), addedEnvironment...))
 	}
 }
 

@@ -1,0 +1,38 @@
+// Package program parses a command line and runs its command.
+package program
+
+import (
+	"context"
+	"errors"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/alecthomas/kong"
+
+	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/replica"
+)
+
+// Run gives the chosen command a context that SIGINT and SIGTERM end. If the command fails, it exits.
+func Run(commands any, args []string, options ...kong.Option) {
+	options = append([]kong.Option{
+		kong.Name("gridline"),
+		kong.WithHyphenPrefixedParameters(true), // a longitude may be negative
+	}, options...)
+	parser := kong.Must(commands, options...)
+	command, err := parser.Parse(args)
+	parser.FatalIfErrorf(err)
+
+	// Not before parsing: a station may then run another program, which would lose a signal that had been caught.
+	ctx, stop := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	command.BindTo(ctx, (*context.Context)(nil))
+	err = command.Run()
+	if errors.Is(err, node.ErrSuperseded) || errors.Is(err, replica.ErrSuperseded) {
+		command.Errorf("%s", err)
+		command.Exit(cluster.ExitSuperseded)
+	}
+	command.FatalIfErrorf(err)
+}

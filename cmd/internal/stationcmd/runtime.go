@@ -1,0 +1,57 @@
+package stationcmd
+
+import (
+	"debug/buildinfo"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"runtime/debug"
+	"slices"
+	"strings"
+
+	"github.com/gridline/gridline/internal/platform/process"
+)
+
+// slimProgram is the name of the program that has only this command.
+const slimProgram = "gridline-station"
+
+// AfterApply, which the parser calls, changes to the slim program and sets up Go's runtime, except where the environment has.
+func (*Command) AfterApply() error {
+	// The logic runs on one thread, and idle ones would only spin looking for work.
+	// Set in the environment, this also saves the memory that the runtime sets aside for each core at its start.
+	var environment []string
+	if os.Getenv("GOMAXPROCS") == "" {
+		environment = append(environment, "GOMAXPROCS=1")
+		runtime.GOMAXPROCS(1)
+	}
+	if self, err := os.Executable(); err == nil {
+		process.Exec(chooseProgram(self), environment)
+	}
+	if os.Getenv("GOGC") == "" {
+		debug.SetGCPercent(60)
+	}
+	// The heap profiler keeps a record for every call stack that it has ever sampled, so it grows for hours.
+	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
+		runtime.MemProfileRate = 0
+	}
+	return nil
+}
+
+// chooseProgram returns the slim program if it lies beside this one, and was built from the same source in the same way.
+func chooseProgram(self string) string {
+	slim := filepath.Join(filepath.Dir(self), slimProgram)
+	if slim == self {
+		return self
+	}
+	theirs, err := buildinfo.ReadFile(slim)
+	ours, ok := debug.ReadBuildInfo()
+	if err != nil || !ok || theirs.Path == ours.Path {
+		return self
+	}
+	if theirs.Main.Version != ours.Main.Version || !slices.Equal(theirs.Settings, ours.Settings) {
+		slog.Warn("not using the slim program, which is from another build", "program", slim, "version", theirs.Main.Version)
+		return self
+	}
+	return slim
+}
