@@ -7,7 +7,8 @@
 // A Cover sorts a grid's cells into those that are wholly inside, wholly outside, and on the
 // border. Each border cell gets a Clip: the few edges that pass through it, with all that
 // the others contribute folded into a constant. So the cost of a reading does not grow with the
-// number of vertices, and most readings, being in inner cells, are never looked at.
+// number of vertices, and most readings, being in inner cells, are never looked at. A cell that
+// many edges pass through gets an index, in which a point costs a few binary searches at most.
 package area
 
 import (

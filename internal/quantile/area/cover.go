@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Cover is the cells of a grid that an area touches. It is immutable.
+// A Cover is the cells of a grid that an area touches. It is safe for concurrent use, and what it says never changes.
 type Cover struct {
 	grid      *grid.Grid
 	scaleBits scaleBits
@@ -20,6 +20,8 @@ type Cover struct {
 	starts []uint32 // border[i] has terms[starts[i]:starts[i+1]]
 	terms  []term
 	edges  []edge
+
+	indexes map[int32]*index // for those of border that have many terms
 }
 
 // Spans returns, in order, the cells that the area touches: none if it lies outside the city.
@@ -34,6 +36,15 @@ func (c *Cover) Border() []grid.Cell { return c.border }
 
 // Bounds is the bounding box of the area.
 func (c *Cover) Bounds() grid.Box { return c.bounds }
+
+// Bytes estimates the cover's memory, once all its indexes are built.
+func (c *Cover) Bytes() int {
+	bytes := 200 + 8*(len(c.spans)+len(c.inner)+len(c.border)) + 16*(len(c.terms)+len(c.edges))
+	for i := range c.indexes {
+		bytes += indexBytes(len(c.Clip(int(i)).terms))
+	}
+	return bytes
+}
 
 // Touches reports whether a cell is in one of the spans.
 func (c *Cover) Touches(cell grid.Cell) bool {

@@ -68,5 +68,6 @@ func ReadClip(b []byte) (c Clip, rest []byte, err error) {
 		}
 		cover.terms = append(cover.terms, t)
 	}
+	cover.addIndexes()
 	return cover.Clip(0), b[n:], nil
 }

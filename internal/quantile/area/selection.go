@@ -1,7 +1,9 @@
 package area
 
 import (
+	"math"
 	"math/bits"
+	"slices"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -16,6 +18,7 @@ type Selection struct {
 	jobs   []job
 	points int
 	buffer []reading.Speed // for the speeds of the moving readings that are taken
+	kept   []reading.Speed // for the speeds that indexes have selected already
 	progress
 }
 
@@ -40,14 +43,39 @@ const batch = 32
 func (s *Selection) Add(c Clip, speeds []reading.Speed, x, y []uint16) {
 	if n := len(speeds); n > 0 {
 		_, _ = x[n-1], y[n-1]
+		if len(c.terms) > maxPlainTerms {
+			c, speeds = s.filter(c, speeds, x, y)
+		}
 		s.jobs = append(s.jobs, job{})
 		j := &s.jobs[len(s.jobs)-1]
 		j.clip = c
 		j.speeds = speeds
 		j.x = &x[0]
 		j.y = &y[0]
-		s.points += n
+		s.points += len(speeds)
 	}
+}
+
+// Clips that need no test.
+var (
+	everywhere = Clip{terms: []term{{offset: -uncertainWidth, top: math.MaxUint16, closing: endOfPart, edge: noEdge}}, cover: &Cover{}}
+	nowhere    = Clip{terms: []term{{offset: -uncertainWidth, top: math.MaxUint16, closing: endOfInvertedPart, edge: noEdge}}, cover: &Cover{}}
+)
+
+// filter applies a clip's index, if it has one. It returns a clip and at least one speed, which select the same readings.
+func (s *Selection) filter(c Clip, speeds []reading.Speed, x, y []uint16) (Clip, []reading.Speed) {
+	in := c.indexFor(len(speeds))
+	if in == nil {
+		return c, speeds
+	}
+	start := len(s.kept)
+	s.kept = slices.Grow(s.kept, len(speeds))
+	n := in.filter(s.kept[start:start+len(speeds)], speeds, x, y)
+	if n == 0 {
+		return nowhere, speeds[:1]
+	}
+	s.kept = s.kept[:start+n]
+	return everywhere, s.kept[start:]
 }
 
 // Select finds the readings that are in their clips, and empties the selection. It returns the number that
@@ -64,6 +92,7 @@ func (s *Selection) Select(take func([]reading.Speed)) (stopped int) {
 		start = s.jobs[i].end
 	}
 	s.jobs = s.jobs[:0]
+	s.kept = s.kept[:0]
 	s.points = 0
 	return s.taken - s.moving
 }

@@ -17,15 +17,13 @@ func TestSelectingReadsNothingInThePageAfterAList(t *testing.T) {
 		t.Skip("cannot fence off a page")
 	}
 	defer unix.Munmap(pages)
-	everything := Clip{terms: []term{flipTerm(0)}, cover: &Cover{}}
-	everything.terms[0].closing = endOfPart
 	for n := 1; n < 3*batch; n++ {
 		for fenced := range 3 {
 			columns := [3][]uint16{make([]uint16, n), make([]uint16, n), make([]uint16, n)}
 			columns[fenced] = unsafe.Slice((*uint16)(unsafe.Pointer(&pages[size-2*n])), n)
 			for implementation, run := range implementations {
 				var s Selection
-				s.Add(everything, unsafe.Slice((*reading.Speed)(&columns[0][0]), n), columns[1], columns[2])
+				s.Add(everywhere, unsafe.Slice((*reading.Speed)(&columns[0][0]), n), columns[1], columns[2])
 				s.prepare()
 				if run(&s); s.taken != n {
 					t.Fatalf("implementation %d took %d of %d", implementation, s.taken, n)

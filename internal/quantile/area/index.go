@@ -1,0 +1,148 @@
+package area
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+const (
+	// A clip with up to this many terms is tested fastest term by term, many points at a time.
+	maxPlainTerms = 48
+	// Building an index costs about as much as testing this many points without it, so it waits until so many have come.
+	pointsBeforeIndex = 2048
+	maxRasterBits     = 8
+)
+
+// An index tests points against a clip that has many edges. A raster decides the points that are near no edge, and
+// segment trees decide the others. It gives the same results as the clip's terms.
+type index struct {
+	tested atomic.Int64 // points, until it is built
+	once   sync.Once
+
+	corner         grid.Point
+	trees          []segmentTree
+	raster         []pixel // row by row
+	bits           uint    // the raster has 2^bits pixels each way
+	shiftX, shiftY uint    // from a point to its pixel
+}
+
+// A pixel says whether all of its points are outside the area or inside, or that an edge may pass through it.
+type pixel uint8
+
+const (
+	outside pixel = iota
+	inside
+	mixed
+)
+
+// addIndexes gives each clip with many terms an index that is not built yet.
+func (c *Cover) addIndexes() {
+	for i := range c.border {
+		if len(c.Clip(i).terms) <= maxPlainTerms {
+			continue
+		}
+		if c.indexes == nil {
+			c.indexes = map[int32]*index{}
+		}
+		c.indexes[int32(i)] = new(index)
+	}
+}
+
+// indexFor returns the index with which to test some more points, or nil if the terms are cheaper.
+func (c Clip) indexFor(points int) *index {
+	in := c.cover.indexes[c.index]
+	if in == nil || in.tested.Load() < pointsBeforeIndex && in.tested.Add(int64(points)) < pointsBeforeIndex {
+		return nil
+	}
+	in.once.Do(func() { in.build(c) })
+	return in
+}
+
+// rasterBits makes the raster finer for more terms, so that few of its pixels are mixed.
+func rasterBits(terms int) uint { return min(uint(bits.Len(uint(terms)))-1, maxRasterBits) }
+
+// indexBytes estimates the memory of the index of a clip with so many terms.
+func indexBytes(terms int) int { return 1<<(2*rasterBits(terms)) + 16*terms*bits.Len(uint(terms)) }
+
+func (in *index) build(c Clip) {
+	in.corner = c.corner()
+	for terms := c.terms; len(terms) > 0; {
+		var tree segmentTree
+		tree, terms = newSegmentTree(terms, c.cover.edges, in.corner)
+		in.trees = append(in.trees, tree)
+	}
+	in.bits = rasterBits(len(c.terms))
+	in.shiftX = max(16-uint(c.cover.scaleBits.x), in.bits) - in.bits
+	in.shiftY = max(16-uint(c.cover.scaleBits.y), in.bits) - in.bits
+	in.raster = make([]pixel, 1<<(2*in.bits))
+	for _, t := range c.terms {
+		if t.edge != noEdge {
+			in.markMixed(c.cover.edges[t.edge])
+		}
+	}
+	in.fillRaster(c.cover.grid.Bounds(c.cover.border[c.index]))
+}
+
+// markMixed marks the pixels that an edge passes through. Each pixel is taken to reach to the next one's first point,
+// so an edge that slips between two pixels marks one of them.
+func (in *index) markMixed(e edge) {
+	last := int64(1)<<in.bits - 1
+	x, y := int64(in.corner.X), int64(in.corner.Y)
+	for row := max((int64(e.low.Y)-y)>>in.shiftY, 0); row <= min((int64(e.high.Y)-y)>>in.shiftY, last); row++ {
+		bottom := y + row<<in.shiftY
+		west, east := e.lonRange(bottom, bottom+1<<in.shiftY-1)
+		for col := max((west-1-x)>>in.shiftX, 0); col <= min((east-x)>>in.shiftX, last); col++ {
+			in.raster[row<<in.bits+col] = mixed
+		}
+	}
+}
+
+// fillRaster tests one point of each run of pixels that no edge divides.
+func (in *index) fillRaster(cell grid.Box) {
+	lastRow := min(int(cell.Max.Y-cell.Min.Y)>>in.shiftY, 1<<in.bits-1)
+	lastCol := min(int(cell.Max.X-cell.Min.X)>>in.shiftX, 1<<in.bits-1)
+	for row := range lastRow + 1 {
+		run := mixed
+		for col := range lastCol + 1 {
+			switch p := &in.raster[row<<in.bits+col]; {
+			case *p == mixed:
+				run = mixed
+			case run == mixed:
+				run = in.search(uint16(col<<in.shiftX), uint16(row<<in.shiftY))
+				*p = run
+			default:
+				*p = run
+			}
+		}
+	}
+}
+
+func (in *index) search(x, y uint16) pixel {
+	p := grid.Point{X: in.corner.X + int32(x), Y: in.corner.Y + int32(y)}
+	for i := range in.trees {
+		if in.trees[i].contains(p) {
+			return inside
+		}
+	}
+	return outside
+}
+
+// filter copies to kept the speeds of the readings that are in the area, and returns their number.
+func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16) (n int) {
+	raster, mask := in.raster, uint(len(in.raster)-1) // the mask makes a point beyond the cell harmless
+	bits, shiftX, shiftY := in.bits%16, in.shiftX%16, in.shiftY%16
+	xs, ys = xs[:len(speeds)], ys[:len(speeds)]
+	for i, speed := range speeds {
+		p := raster[(uint(ys[i])>>shiftY<<bits+uint(xs[i])>>shiftX)&mask]
+		if p == mixed {
+			p = in.search(xs[i], ys[i])
+		}
+		kept[n] = speed
+		n += int(p)
+	}
+	return n
+}
