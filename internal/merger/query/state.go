@@ -53,10 +53,6 @@ func (p *Part) markUnobserved(from, to reading.Second, weight float64) {
 	}
 }
 
-// motorwaySpeed is the highest speed that most windows ever hold. Room for it is reserved,
-// or thousands of windows would grow at the same moment when traffic begins.
-const motorwaySpeed = 5000
-
 // compile returns nil if the territory neither owns the query nor is touched by it.
 func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Query) *State {
 	q := &State{Query: row, Compiled: pane.Compile(&l.City.Grid, &row, tiles)}
@@ -76,7 +72,6 @@ func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Qu
 			q.Parts = append(q.Parts, Part{Territory: other, all: t.AllMissing(t.Footprint(q.Compiled.Cover))})
 		}
 	}
-	q.sum.Reserve(motorwaySpeed)
 	return q
 }
 

@@ -21,7 +21,8 @@ type Cover struct {
 	terms  []term
 	edges  []edge
 
-	indexes map[int32]*index // for those of border that have many terms
+	indexes    map[int32]*index // for those of border that are tested faster with one
+	indexBytes int
 }
 
 // Spans returns, in order, the cells that the area touches: none if it lies outside the city.
@@ -36,15 +37,6 @@ func (c *Cover) Border() []grid.Cell { return c.border }
 
 // Bounds is the bounding box of the area.
 func (c *Cover) Bounds() grid.Box { return c.bounds }
-
-// Bytes estimates the cover's memory, once all its indexes are built.
-func (c *Cover) Bytes() int {
-	bytes := 200 + 8*(len(c.spans)+len(c.inner)+len(c.border)) + 16*(len(c.terms)+len(c.edges))
-	for i := range c.indexes {
-		bytes += indexBytes(len(c.Clip(int(i)).terms))
-	}
-	return bytes
-}
 
 // Touches reports whether a cell is in one of the spans.
 func (c *Cover) Touches(cell grid.Cell) bool {

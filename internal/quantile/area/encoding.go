@@ -68,6 +68,9 @@ func ReadClip(b []byte) (c Clip, rest []byte, err error) {
 		}
 		cover.terms = append(cover.terms, t)
 	}
+	if header.Width < 1 || header.Height < 1 || cover.terms[len(terms)-1].closing == 0 {
+		return Clip{}, nil, errMalformed
+	}
 	cover.addIndexes()
 	return cover.Clip(0), b[n:], nil
 }

@@ -4,6 +4,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -20,6 +21,8 @@ const (
 // An index tests points against a clip that has many edges. A raster decides the points that are near no edge, and
 // segment trees decide the others. It gives the same results as the clip's terms.
 type index struct {
+	batchWork time.Duration // to test a batch of points
+
 	tested atomic.Int64 // points, until it is built
 	once   sync.Once
 
@@ -39,16 +42,22 @@ const (
 	mixed
 )
 
-// addIndexes gives each clip with many terms an index that is not built yet.
+// addIndexes gives an index, which is not built yet, to each clip that is tested faster with one.
 func (c *Cover) addIndexes() {
 	for i := range c.border {
-		if len(c.Clip(i).terms) <= maxPlainTerms {
+		clip := c.Clip(i)
+		if len(clip.terms) <= maxPlainTerms {
+			continue
+		}
+		work := clip.indexedWork()
+		if pointsBeforeIndex/batch*work > clip.plainWork(pointsBeforeIndex) {
 			continue
 		}
 		if c.indexes == nil {
 			c.indexes = map[int32]*index{}
 		}
-		c.indexes[int32(i)] = new(index)
+		c.indexes[int32(i)] = &index{batchWork: work}
+		c.indexBytes += indexBytes(len(clip.terms))
 	}
 }
 
@@ -84,7 +93,7 @@ func (in *index) build(c Clip) {
 			in.markMixed(c.cover.edges[t.edge])
 		}
 	}
-	in.fillRaster(c.cover.grid.Bounds(c.cover.border[c.index]))
+	in.fillRaster(c.cover.grid)
 }
 
 // markMixed marks the pixels that an edge passes through. Each pixel is taken to reach to the next one's first point,
@@ -102,9 +111,9 @@ func (in *index) markMixed(e edge) {
 }
 
 // fillRaster tests one point of each run of pixels that no edge divides.
-func (in *index) fillRaster(cell grid.Box) {
-	lastRow := min(int(cell.Max.Y-cell.Min.Y)>>in.shiftY, 1<<in.bits-1)
-	lastCol := min(int(cell.Max.X-cell.Min.X)>>in.shiftX, 1<<in.bits-1)
+func (in *index) fillRaster(g *grid.Grid) {
+	lastRow := min(int(g.Height-1)>>in.shiftY, 1<<in.bits-1)
+	lastCol := min(int(g.Width-1)>>in.shiftX, 1<<in.bits-1)
 	for row := range lastRow + 1 {
 		run := mixed
 		for col := range lastCol + 1 {

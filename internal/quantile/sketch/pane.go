@@ -13,11 +13,13 @@ type Pane struct{ data string }
 
 // contents is a decoded pane. A pane is stored as it is sent: a header of varints, the heavy entries, then the light
 // ones. Rounding leaves nearly all weights a small multiple of one unit, and those are light entries of two bytes.
+// A pane in which many of the speeds occur has packed counts in their place.
 type contents struct {
 	summary
-	unit  uint64
-	heavy []heavy
-	light []light
+	unit   uint64
+	heavy  []heavy
+	light  []light
+	packed packed
 }
 
 // A summary is what is known exactly of a sketch's readings.
@@ -50,6 +52,8 @@ const (
 	heavyBits = 32 - speedBits
 	maxLight  = 1 << lightBits
 	maxHeavy  = 1<<heavyBits - 1
+
+	headerFields = 8
 
 	// maxCount keeps sums of panes exact in floating point.
 	maxCount = 1 << 44
@@ -104,8 +108,13 @@ func (p Pane) decode() contents {
 
 // parse returns contents that alias b, and their size: 0 if b is truncated.
 func parse(b []byte) (c contents, size int) {
-	var header [7]uint64
+	var header [headerFields]uint64
 	for i := range header {
+		if size < len(b) && b[size] < 0x80 {
+			header[i] = uint64(b[size])
+			size++
+			continue
+		}
 		v, n := binary.Uvarint(b[size:])
 		if n <= 0 {
 			return contents{}, 0
@@ -119,12 +128,21 @@ func parse(b []byte) (c contents, size int) {
 	}
 	middle := size + 4*int(heavies)
 	end := middle + 2*int(lights)
-	return contents{
-		summary: summary{header[0], header[1], header[2], header[3]},
-		unit:    header[4],
-		heavy:   entries[heavy](b[size:middle]),
-		light:   entries[light](b[middle:end]),
-	}, end
+	c.summary = summary{header[0], header[1], header[2], header[3]}
+	c.unit = header[4]
+	c.heavy = entries[heavy](b[size:middle])
+	c.light = entries[light](b[middle:end])
+	if width := header[7]; width > 0 {
+		if width > maxWidth || width&(width-1) != 0 || c.least > c.greatest || c.greatest >= speeds {
+			return contents{}, 0
+		}
+		start := end
+		if end += 8 * packedWords(c.summary, uint(width)); end > len(b) {
+			return contents{}, 0
+		}
+		c.packed = packed{uint(width), entries[uint64](b[start:end])}
+	}
+	return c, end
 }
 
 // consistent reports whether the entries agree with the header.
@@ -143,16 +161,21 @@ func (c *contents) consistent() bool {
 			return false
 		}
 	}
+	for speed, units := range c.packedCounts() {
+		if total += units * c.unit; !c.spans(speed) || total > c.count {
+			return false
+		}
+	}
 	return total == c.count
 }
 
 // encode copies the contents into a pane.
 func (c *contents) encode() Pane {
-	header := make([]byte, 0, 7*binary.MaxVarintLen64)
-	for _, v := range [...]uint64{c.count, c.slack, c.least, c.greatest, c.unit, uint64(len(c.heavy)), uint64(len(c.light))} {
+	header := make([]byte, 0, headerFields*binary.MaxVarintLen64)
+	for _, v := range [...]uint64{c.count, c.slack, c.least, c.greatest, c.unit, uint64(len(c.heavy)), uint64(len(c.light)), uint64(c.packed.width)} {
 		header = binary.AppendUvarint(header, v)
 	}
-	return Pane{string(header) + textOf(c.heavy) + textOf(c.light)}
+	return Pane{string(header) + textOf(c.heavy) + textOf(c.light) + textOf(c.packed.words)}
 }
 
 func (c *contents) addHeavy(speed uint, weight uint64) {
@@ -164,7 +187,7 @@ func (c *contents) addHeavy(speed uint, weight uint64) {
 }
 
 // A counter holds the weight at one speed.
-type counter interface{ uint32 | uint64 }
+type counter interface{ uint16 | uint32 | uint64 }
 
 // addEntries adds the entries to counts by speed.
 func addEntries[T counter](counts *[speeds]T, c *contents) {
@@ -174,17 +197,20 @@ func addEntries[T counter](counts *[speeds]T, c *contents) {
 	for _, e := range c.light {
 		counts[e.speed()] += T(e.units() * c.unit)
 	}
+	for i := range c.packedBlocks() {
+		addBlock(c, i, counts[:], T(c.unit))
+	}
 }
 
 // Entries are read without copying, like the columns of a frame.
 
-func entries[T light | heavy](b []byte) []T {
+func entries[T light | heavy | uint64](b []byte) []T {
 	if len(b) == 0 {
 		return nil
 	}
 	return unsafe.Slice((*T)(unsafe.Pointer(&b[0])), len(b)/int(unsafe.Sizeof(T(0))))
 }
 
-func textOf[T light | heavy](list []T) string {
+func textOf[T light | heavy | uint64](list []T) string {
 	return unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)*int(unsafe.Sizeof(T(0))))
 }

@@ -1,6 +1,9 @@
 package sketch
 
-import "sync"
+import (
+	"math"
+	"sync"
+)
 
 // roundedCounts is counts by speed whose running total is rounded to whole units. It lists only the speeds at which the
 // rounded total rises: at speeds[i] it first reaches levels[i] units.
@@ -38,6 +41,7 @@ func (r *roundedCounts[T]) round(counts *[speeds]T, s summary, unit uint64) {
 // greatest speed, only moves the running total towards the true one.
 func (r *roundedCounts[T]) fill(c *contents) {
 	c.heavy, c.light = c.heavy[:0], c.light[:0]
+	c.packed.reset(c.summary, r.packingWidth(c.summary))
 	c.addHeavy(uint(c.least), 1)
 	if c.count == 1 {
 		return
@@ -54,9 +58,12 @@ func (r *roundedCounts[T]) fill(c *contents) {
 			break
 		}
 		placed += weight
-		if units-1 < maxLight {
+		switch {
+		case c.packed.width > 0 && units>>c.packed.width == 0:
+			c.pack(speed, units)
+		case units <= maxLight && c.packed.width == 0:
 			c.light = append(c.light, light(speed)<<lightBits|light(units-1))
-		} else {
+		default:
 			c.addHeavy(speed, weight)
 		}
 	}
@@ -74,6 +81,25 @@ func (s *summary) spendRest(epsilon float64) (unit uint64) {
 
 // Merge returns one pane for the readings of all, rounded as coarsely as epsilon still allows.
 func Merge(epsilon float64, panes ...Pane) Pane {
+	var count uint64
+	for _, p := range panes {
+		count += p.Count()
+	}
+	if count > math.MaxUint32/2 {
+		return mergeWide(epsilon, panes)
+	}
+	b := builders.Get().(*Builder)
+	defer builders.Put(b)
+	for _, p := range panes {
+		b.AddPane(p)
+	}
+	return b.Pane(epsilon)
+}
+
+var builders = sync.Pool{New: func() any { return NewBuilder() }}
+
+// mergeWide is Merge for more readings than a Builder can count.
+func mergeWide(epsilon float64, panes []Pane) Pane {
 	m := merging.Get().(*mergeSpace)
 	defer merging.Put(m)
 	sum := &m.sum
@@ -82,9 +108,6 @@ func Merge(epsilon float64, panes ...Pane) Pane {
 		c := p.decode()
 		addEntries(&m.counts, &c)
 		sum.include(c.summary)
-	}
-	if sum.count == 0 {
-		return Pane{}
 	}
 	sum.unit = sum.spendRest(epsilon)
 	m.rounded.round(&m.counts, sum.summary, sum.unit)

@@ -102,19 +102,40 @@ func (r *Run) stride(allowed int) (s stride, slack int) {
 	return stride{subsample[skip:], uint32(2*skip + 1), uint32(2*skip+1) * SubsampleStep}, skip*SubsampleStep + SubsampleStep/2
 }
 
-// longRun is the length beyond which it is quicker to search a run for each speed's end than to read it all.
-const longRun = 4 * speeds
+const (
+	// tiedRun is the length beyond which a run usually has the same speed several times in a row.
+	tiedRun = 1024
+	// manyTies is the mean number of equal speeds beyond which it is quicker to search for each speed's end than to read them all.
+	manyTies = 64
+)
 
 func (s *stride) take(counts *[speeds]uint32) {
 	list, every, weight := s.list, uint(s.every), s.weight
-	if every == 1 && len(list) > longRun {
-		countTies(counts, list, weight)
-		return
-	}
 	_ = counts[0] // one check for nil, outside the loop
+	if every == 1 && len(list) > tiedRun {
+		if len(list) > manyTies*(1+int(list[len(list)-1]-list[0])) {
+			countTies(counts, list, weight)
+			return
+		}
+		list = countQuarters(counts, list, weight)
+	}
 	for i := uint(0); i < uint(len(list)); i += every {
 		counts[list[i]%speeds] += weight
 	}
+}
+
+// countQuarters counts four parts of a run side by side, so that one addition need not wait for the one before it to
+// the same count. It returns the few speeds that are left over.
+func countQuarters(counts *[speeds]uint32, run []reading.Speed, weight uint32) []reading.Speed {
+	n := len(run) / 4
+	a, b, c, d := run[:n], run[n:][:n], run[2*n:][:n], run[3*n:][:n]
+	for i := range a {
+		counts[a[i]%speeds] += weight
+		counts[b[i]%speeds] += weight
+		counts[c[i]%speeds] += weight
+		counts[d[i]%speeds] += weight
+	}
+	return run[4*n:]
 }
 
 func countTies(counts *[speeds]uint32, run []reading.Speed, weight uint32) {

@@ -21,8 +21,8 @@ var (
 // drawRun returns ascending speeds: few or many, spread out, tied, or in spikes.
 func drawRun(t *rapid.T) []reading.Speed {
 	random := rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "seed"), 0))
-	run := make([]reading.Speed, random.IntN(rapid.SampledFrom([]int{2, 5, 40, 600}).Draw(t, "most")))
-	base, width := random.IntN(int(reading.MaxSpeed)), rapid.SampledFrom([]int{1, 3, 100, 20000}).Draw(t, "width")
+	run := make([]reading.Speed, random.IntN(rapid.SampledFrom([]int{2, 5, 40, 600, 3000}).Draw(t, "most")))
+	base, width := random.IntN(int(reading.MaxSpeed)), rapid.SampledFrom([]int{1, 3, 100, 1000, 20000}).Draw(t, "width")
 	spiky := rapid.Bool().Draw(t, "spiky")
 	for i := range run {
 		run[i] = reading.Speed(min(base+random.IntN(width), int(reading.MaxSpeed)))
@@ -56,7 +56,13 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 	}
 	for _, run := range runs {
 		prepared := NewRun(0, run, make([]reading.Speed, SubsampleLength(len(run))))
-		builder.AddRun(&prepared)
+		if rapid.Bool().Draw(t, "counted") {
+			var h Histogram
+			h.Set(&prepared)
+			builder.AddHistogram(&h)
+		} else {
+			builder.AddRun(&prepared)
+		}
 		all = append(all, run...)
 	}
 	builder.AddStopped(stopped)
@@ -175,14 +181,47 @@ func TestAnExactQueryGivesTheNearestRankOfTheDecimalWritten(t *testing.T) {
 }
 
 func TestALongRunIsCountedExactly(t *testing.T) {
-	run := make([]reading.Speed, 2*longRun)
-	for i := range run {
-		run[i] = reading.Speed(math.Sqrt(float64(i)))
+	for _, length := range []int{2*tiedRun + 3, 8 * speeds} {
+		run := make([]reading.Speed, length)
+		for i := range run {
+			run[i] = reading.Speed(math.Sqrt(float64(i)))
+		}
+		builder.AddSpeeds(run)
+		var w Window
+		w.Add(builder.Pane(0))
+		checkWindow(t, &w, run, 0)
 	}
-	builder.AddSpeeds(run)
+}
+
+func TestAnExactPaneOfAllSpeedsTakesAtMostAByteForEach(t *testing.T) {
+	random := rand.New(rand.NewPCG(1, 1))
+	for readings, bytes := range map[int]int{15_000: speeds / 3, 100_000: speeds * 6 / 10, 1_000_000: speeds + 100} {
+		run := make([]reading.Speed, readings)
+		for i := range run {
+			run[i] = reading.Speed(random.IntN(int(reading.MaxSpeed) + 1))
+		}
+		slices.Sort(run)
+		builder.AddSpeeds(run)
+		p := builder.Pane(0)
+		var w Window
+		w.Add(p)
+		checkWindow(t, &w, run, 0)
+		if p.Size() > bytes {
+			t.Errorf("%d readings take %d bytes, not %d", readings, p.Size(), bytes)
+		}
+	}
+}
+
+func TestAWindowOfFewReadingsIsSmall(t *testing.T) {
+	builder.AddSpeeds([]reading.Speed{3, 900, reading.MaxSpeed})
+	p := builder.Pane(0)
 	var w Window
-	w.Add(builder.Pane(0))
-	checkWindow(t, &w, run, 0)
+	for range 10 {
+		w.Add(p)
+	}
+	if w.Size() > 128 {
+		t.Errorf("30 readings take %d bytes", w.Size())
+	}
 }
 
 func TestAWindowCountsBeyond32Bits(t *testing.T) {
@@ -209,6 +248,10 @@ func FuzzReadPane(f *testing.F) {
 		builder.AddSpeeds([]reading.Speed{1, 5, 5, 900, 901, 902, 903, 16380})
 		f.Add(builder.Pane(epsilon).Append(nil))
 	}
+	for speed := range reading.Speed(200) {
+		builder.AddSpeeds([]reading.Speed{speed})
+	}
+	f.Add(builder.Pane(0).Append(nil))
 	f.Fuzz(func(t *testing.T, b []byte) {
 		p, _, err := ReadPane(b)
 		if err != nil || p.Count() == 0 {

@@ -9,41 +9,38 @@ import (
 
 // A Window is a sum of panes. The zero Window is empty. It is not safe for concurrent use.
 //
-// Its table of weights extends only as far as the fastest speed seen. A weight takes 32 bits until the count first
-// needs more.
+// It takes the smallest form that its count has needed so far: a sorted list of speeds, and then a table whose weights
+// have 16, 32 or 64 bits. Only one of these is in use.
 type Window struct {
-	count  uint64
-	slack  uint64   // the most by which any rank is wrong: the sum over the panes
-	blocks []uint64 // the weight of each blockSize speeds, to find a rank quickly
-	narrow []uint32
-	wide   []uint64 // in place of narrow
-}
+	count uint64
+	slack uint64 // the most by which any rank is wrong: the sum over the panes
 
-const blockSize = 64
+	small  table[uint16]
+	medium table[uint32]
+	large  table[uint64]
+	list   list
+}
 
 // Add counts a pane's readings.
 func (w *Window) Add(p Pane) {
-	c := p.decode()
-	w.grow(&c)
-	w.apply(&c, 1)
-}
-
-// Reserve makes room for speeds up to the given one, so that adding them later takes no memory.
-func (w *Window) Reserve(fastest reading.Speed) {
-	w.grow(&contents{summary: summary{greatest: uint64(fastest)}})
+	if c := p.decode(); c.count > 0 {
+		w.widen(w.count + c.count)
+		w.apply(&c, 1)
+	}
 }
 
 // Subtract takes away a pane that was added.
 func (w *Window) Subtract(p Pane) {
-	c := p.decode()
-	w.apply(&c, math.MaxUint64)
+	if c := p.decode(); c.count > 0 {
+		w.apply(&c, math.MaxUint64)
+	}
 }
 
 // Reset empties the window.
 func (w *Window) Reset() { *w = Window{} }
 
 // Size is about the memory that the window takes.
-func (w *Window) Size() int { return 8*len(w.blocks) + 4*len(w.narrow) + 8*len(w.wide) }
+func (w *Window) Size() int { return 2*cap(w.list) + 2*cap(w.small) + 4*cap(w.medium) + 8*cap(w.large) }
 
 // Count is the exact number of readings.
 func (w *Window) Count() uint64 { return w.count }
@@ -102,73 +99,47 @@ func ceilOfProduct(q float64, n uint64) uint64 {
 
 // at returns the speed with a rank from 1 to the count.
 func (w *Window) at(rank uint64) reading.Speed {
-	block, rank := find(w.blocks, rank)
-	first, within := block*blockSize, 0
-	if w.wide != nil {
-		within, _ = find(w.wide[first:], rank)
-	} else {
-		within, _ = find(w.narrow[first:], rank)
+	switch {
+	case w.small != nil:
+		return w.small.at(rank)
+	case w.medium != nil:
+		return w.medium.at(rank)
+	case w.large != nil:
+		return w.large.at(rank)
 	}
-	return reading.Speed(first + within)
+	return w.list[rank-1]
 }
 
-// find returns the index of the weight that holds a rank, and the rank within that weight.
-func find[T counter](weights []T, rank uint64) (int, uint64) {
-	for i, weight := range weights {
-		if rank <= uint64(weight) {
-			return i, rank
-		}
-		rank -= uint64(weight)
+// widen changes to a form that can hold so many readings.
+func (w *Window) widen(count uint64) {
+	if w.small == nil && w.medium == nil && w.large == nil && count > maxList {
+		w.small = w.list.table()
+		w.list = nil
 	}
-	panic("sketch: a rank beyond the window's count")
-}
-
-func (w *Window) grow(c *contents) {
-	if blocks := int(c.greatest/blockSize) + 1; blocks > len(w.blocks) {
-		blocks = min(blocks+blocks/8, speeds/blockSize)
-		w.blocks = lengthen(w.blocks, blocks)
-		if w.wide != nil {
-			w.wide = lengthen(w.wide, blocks*blockSize)
-		} else {
-			w.narrow = lengthen(w.narrow, blocks*blockSize)
-		}
+	if w.small != nil && count > math.MaxUint16 {
+		w.medium = widened[uint32](w.small)
+		w.small = nil
 	}
-	if w.wide == nil && w.count+c.count > math.MaxUint32 {
-		w.wide = make([]uint64, len(w.narrow))
-		for i, weight := range w.narrow {
-			w.wide[i] = uint64(weight)
-		}
-		w.narrow = nil
+	if w.medium != nil && count > math.MaxUint32 {
+		w.large = widened[uint64](w.medium)
+		w.medium = nil
 	}
-}
-
-func lengthen[T any](list []T, n int) []T {
-	longer := make([]T, n)
-	clear(longer[copy(longer, list):]) // fresh pages are faulted in now, and not by the first answer
-	return longer
 }
 
 // apply adds the contents times sign, which is 1 or, modulo 2^64, -1.
 func (w *Window) apply(c *contents, sign uint64) {
 	w.count += sign * c.count
 	w.slack += sign * c.slack
-	if w.wide != nil {
-		applyEntries(w.wide, w.blocks, c, sign)
-	} else {
-		applyEntries(w.narrow, w.blocks, c, sign)
-	}
-}
-
-func applyEntries[T counter](weights []T, blocks []uint64, c *contents, sign uint64) {
-	for _, e := range c.heavy {
-		weight := sign * e.weight()
-		weights[e.speed()] += T(weight)
-		blocks[e.speed()/blockSize] += weight
-	}
-	unit := sign * c.unit
-	for _, e := range c.light {
-		weight := unit * e.units()
-		weights[e.speed()] += T(weight)
-		blocks[e.speed()/blockSize] += weight
+	switch {
+	case w.small != nil:
+		w.small.apply(c, sign)
+	case w.medium != nil:
+		w.medium.apply(c, sign)
+	case w.large != nil:
+		w.large.apply(c, sign)
+	case sign == 1:
+		w.list.add(c)
+	default:
+		w.list.subtract(c)
 	}
 }

@@ -1,0 +1,80 @@
+package sketch
+
+import "github.com/gridline/gridline/internal/model/reading"
+
+// A table is weights by speed, as far as the fastest speed seen. Before them it has the sum of each block of speeds,
+// to find a rank quickly.
+type table[T counter] []T
+
+const blockSize = 64
+
+func (t table[T]) split() (sums, weights []T) {
+	blocks := len(t) / (blockSize + 1)
+	return t[:blocks], t[blocks:]
+}
+
+// grow makes room for a speed, and a little more.
+func (t *table[T]) grow(speed uint64) {
+	blocks := int(speed/blockSize) + 1
+	if blocks*(blockSize+1) <= len(*t) {
+		return
+	}
+	sums, weights := t.split()
+	*t = make(table[T], min(blocks+blocks/8, speeds/blockSize)*(blockSize+1))
+	newSums, newWeights := t.split()
+	copy(newSums, sums)
+	copy(newWeights, weights)
+}
+
+func widened[To, From counter](t table[From]) table[To] {
+	wide := make(table[To], len(t))
+	for i, weight := range t {
+		wide[i] = To(weight)
+	}
+	return wide
+}
+
+// apply adds the contents times sign, which is 1 or, modulo 2^64, -1.
+func (t *table[T]) apply(c *contents, sign uint64) {
+	t.grow(c.greatest)
+	sums, weights := t.split()
+	for _, e := range c.heavy {
+		weight := T(sign * e.weight())
+		weights[e.speed()] += weight
+		sums[e.speed()/blockSize] += weight
+	}
+	unit := T(sign * c.unit)
+	for _, e := range c.light {
+		weight := unit * T(e.units())
+		weights[e.speed()] += weight
+		sums[e.speed()/blockSize] += weight
+	}
+	for i := range c.packedBlocks() {
+		sums[int(c.firstBlock())+i] += addBlock(c, i, weights, unit)
+	}
+}
+
+// at returns the speed with a rank from 1 to the total weight.
+func (t table[T]) at(rank uint64) reading.Speed {
+	sums, weights := t.split()
+	block, rank := find(sums, rank)
+	within, _ := find(weights[block*blockSize:], rank)
+	return reading.Speed(block*blockSize + within)
+}
+
+// find returns the index of the weight that holds a rank, and the rank within that weight.
+func find[T counter](weights []T, rank uint64) (int, uint64) {
+	i := 0
+	for ; i+4 <= len(weights); i += 4 {
+		four := weights[i : i+4 : i+4]
+		sum := uint64(four[0] + four[1] + four[2] + four[3])
+		if rank <= sum {
+			break
+		}
+		rank -= sum
+	}
+	for ; rank > uint64(weights[i]); i++ {
+		rank -= uint64(weights[i])
+	}
+	return i, rank
+}
