@@ -1,6 +1,10 @@
 package query
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
 
 // Memory is what a query holds at a merger, in bytes.
 type Memory struct {
@@ -20,11 +24,12 @@ func (q *State) Memory() Memory {
 	}
 	for i := range q.Parts {
 		p := &q.Parts[i]
-		seconds := 0
+		seconds, bytes := 0, 0
 		for _, pane := range p.panes {
-			m.Panes += int(unsafe.Sizeof(pane)) + pane.Size()
+			bytes += pane.Size()
 			seconds += min(pane.Size(), 1)
 		}
+		m.Panes += cap(p.panes)*int(unsafe.Sizeof(sketch.Pane{})) + q.pool.shareOf(bytes)
 		m.Seconds = max(m.Seconds, seconds)
 	}
 	return m

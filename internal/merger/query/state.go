@@ -1,7 +1,7 @@
 // Package query holds the queries of one territory: their panes, their sliding windows and their answers.
 //
-// It does not know where panes come from, or what time it is. Different States share nothing
-// that changes, so they may be updated and answered in parallel.
+// It does not know where panes come from, or what time it is. Different States share nothing that changes
+// but a pool of panes, which has a lock, so they may be updated and answered in parallel.
 package query
 
 import (
@@ -35,6 +35,8 @@ type State struct {
 	// only when their window is answered, since an earlier window may still be waiting for data.
 	sum    sketch.Window
 	summed reading.Second
+
+	pool *panePool // nil unless another query has had the same subject
 }
 
 // A Part is what one territory contributes to a query.
@@ -166,7 +168,8 @@ func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 	if i >= len(p.panes) {
 		p.panes = append(p.panes, make([]sketch.Pane, i+1-len(p.panes))...)
 	}
-	p.panes[i] = with
+	q.pool.release(p.panes[i : i+1])
+	p.panes[i] = q.pool.hold(with)
 }
 
 // Complete reports whether nothing is missing from the next window.
@@ -221,6 +224,7 @@ func (q *State) SkipTo(end reading.Second) {
 		for _, old := range gone[:min(len(gone), int(q.summed-q.Start()))] {
 			q.sum.Subtract(old)
 		}
+		q.pool.release(gone)
 		clear(gone)
 		p.panes = p.panes[len(gone):]
 		p.Coverage.Forget(start)
@@ -232,6 +236,9 @@ func (q *State) SkipTo(end reading.Second) {
 
 // finish frees the query's memory at once, since pending seconds may point to it for a while yet.
 func (q *State) finish() {
+	for i := range q.Parts {
+		q.pool.release(q.Parts[i].panes)
+	}
 	q.done = true
 	q.Parts = nil
 	q.sum = sketch.Window{}

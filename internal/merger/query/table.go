@@ -22,6 +22,7 @@ type Table struct {
 	keys       map[string]uint64 // by id, of every query whose bounding box overlaps the territory
 	uncompiled []view.Query
 	compiling  int
+	subjects   subjects
 	admitted   []*State // in order of key
 	loaded     bool     // the queries that were in the view at the start have been admitted
 }
@@ -29,7 +30,7 @@ type Table struct {
 // NewTable returns an empty table for a territory of a layout.
 func NewTable(l *layout.Layout, territory int) *Table {
 	tiles := pane.NewTerritory(&l.City.Grid, l.Territories[territory].Cells())
-	return &Table{layout: l, territory: territory, tiles: tiles, keys: map[string]uint64{}}
+	return &Table{layout: l, territory: territory, tiles: tiles, keys: map[string]uint64{}, subjects: subjects{}}
 }
 
 // ByKey compares queries by key.
@@ -57,6 +58,7 @@ func (t *Table) Apply(changes view.Changes[string, view.Query]) (dropped []*Stat
 		delete(t.keys, id)
 		if i, found := t.search(key); known && found {
 			t.admitted[i].finish()
+			t.subjects.remove(t.admitted[i])
 			dropped = append(dropped, t.admitted[i])
 			t.admitted = slices.Delete(t.admitted, i, i+1)
 		}
@@ -114,6 +116,7 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 	compiled = slices.CompactFunc(compiled, func(a, b *State) bool { return a.Key == b.Key })
 	for _, q := range compiled {
 		q.begin(clusterFirst, newest)
+		t.subjects.add(q)
 		q.Admitted = millis
 		q.initial = !t.loaded
 	}

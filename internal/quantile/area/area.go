@@ -29,6 +29,12 @@ const MaxVertices = 100_000
 
 // Digest is a short hash of an area's rounded vertices.
 func Digest(a Area) string {
+	sum := Sum(a)
+	return hex.EncodeToString(sum[:8])
+}
+
+// Sum is a hash of an area's rounded vertices that is long enough to stand for them.
+func Sum(a Area) [sha256.Size]byte {
 	le := binary.LittleEndian
 	var b []byte
 	for _, part := range a {
@@ -40,8 +46,7 @@ func Digest(a Area) string {
 			}
 		}
 	}
-	sum := sha256.Sum256(b)
-	return hex.EncodeToString(sum[:8])
+	return sha256.Sum256(b)
 }
 
 // Bounds is the bounding box of an area.

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -16,6 +17,8 @@ import (
 
 var (
 	rateFlag    = flag.Int("rate", 2_000_000, "readings a second in the benchmarks' city")
+	tightFlag   = flag.Bool("tight", false, "use the traffic and queries of the tight profile")
+	streetsFlag = flag.Int("streets", 0, "further queries about stretches of street")
 	queriesFlag = flag.Int("queries", 5000, "queries in the benchmarks' city")
 )
 
@@ -29,12 +32,20 @@ type load struct {
 
 func newLoad(b *testing.B) *load {
 	m, g := newModel(b, 400, *rateFlag)
+	draw := m.Query
+	if *tightFlag {
+		m = traffic.NewTight(m.City, *rateFlag, 1)
+		draw = m.TightQuery
+	}
 	l := &load{grid: g}
 	for second := range reading.Second(4) {
 		l.seconds = append(l.seconds, sharesOf(g, m.Readings(nil, second, 0), 1))
 	}
-	for n := range *queriesFlag {
-		l.queries = append(l.queries, queryOf(m, n))
+	for n := range *queriesFlag + *streetsFlag {
+		if n == *queriesFlag {
+			draw = m.StreetQuery
+		}
+		l.queries = append(l.queries, rowOf(draw(n, traffic.Mix{}), n))
 		l.compiled = append(l.compiled, Compile(g, l.queries[n], nil))
 	}
 	return l
@@ -114,7 +125,7 @@ func (l *load) benchmarkPyramid(b *testing.B) {
 
 // benchmarkWindows slides every window by a second, and finds its quantiles.
 func (l *load) benchmarkWindows(b *testing.B) {
-	const kept = 64 // seconds, so that old panes are not in the cache
+	const kept = 32 // seconds, so that old panes are not in the cache
 	set := l.set()
 	var panes [kept][]sketch.Pane
 	windows := make([]sketch.Window, len(l.queries))

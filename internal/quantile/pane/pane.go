@@ -7,6 +7,8 @@
 // of its two halves. A query then takes its tiles' lists as they are, clips the shares of its border cells, and hands
 // all these sorted runs to a sketch.Builder, which reads no more of each than the query's bound requires. So a query's
 // cost grows with the length of its border, not the number of its cells or readings.
+// A query whose bound lets it skip hardly any readings takes a large tile's histogram in place of its list.
+// Queries with the same area and filter are built once, whatever their bounds.
 //
 // Panes of disjoint shares add up to a sketch of them all, within the same bound. It does not
 // matter, then, whether a second's shares come in one call or in many.

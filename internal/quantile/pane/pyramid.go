@@ -14,10 +14,12 @@ import (
 // A pyramid holds the readings of every tile for one call of Panes.
 type pyramid struct {
 	grid       *grid.Grid
-	leaves     []uint32     // by cell: the number of its tile
-	users      []int32      // by tile: how many queries use it
-	tiles      []sketch.Run // by tile; set only for those that have users
-	cellShares []interval   // by tile of one cell: its shares
+	leaves     []uint32            // by cell: the number of its tile
+	users      []int32             // by tile: how many queries use it
+	tiles      []sketch.Run        // by tile; set only for those that have users
+	exactUsers []int32             // by tile: how many of its users read histograms
+	histograms []*sketch.Histogram // by tile; set only for those that have such users, and are worth counting
+	cellShares []interval          // by tile of one cell: its shares
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
 	keys   []uint64 // tile<<32 | index among those given
@@ -41,8 +43,26 @@ type interval struct{ first, last int32 }
 func newPyramid(g *grid.Grid) *pyramid {
 	tiles := 2*g.Cells() - 1
 	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), users: make([]int32, tiles), tiles: make([]sketch.Run, tiles), cellShares: make([]interval, tiles)}
+	p.exactUsers = make([]int32, tiles)
+	p.histograms = make([]*sketch.Histogram, tiles)
 	p.numberLeaves(wholeGrid(g))
 	return p
+}
+
+// usesHistograms reports whether a query's bound is so tight that it could skip few of a large tile's readings.
+func (q *Query) usesHistograms() bool { return q.Epsilon < 0.0005 && q.Filter.KeepsAll() }
+
+// addUser counts a query among the users of its tiles, or with a change of -1 no longer.
+func (p *pyramid) addUser(q *Query, change int32) {
+	for _, t := range q.tiles {
+		p.users[t] += change
+		if !q.usesHistograms() {
+			continue
+		}
+		if p.exactUsers[t] += change; p.exactUsers[t] == 0 {
+			p.histograms[t] = nil
+		}
+	}
 }
 
 func (p *pyramid) numberLeaves(t tile) {
@@ -137,6 +157,12 @@ func (p *pyramid) build(b subtree, depth int, used bool) contents {
 	}
 	if p.users[b.number] > 0 {
 		p.tiles[b.number] = sketch.NewRun(c.stopped, c.moving, p.subsamples[p.offsetOf(depth, b.first)/sketch.SubsampleStep:])
+	}
+	if run := &p.tiles[b.number]; p.exactUsers[b.number] > 0 && run.WorthCounting() {
+		if p.histograms[b.number] == nil {
+			p.histograms[b.number] = new(sketch.Histogram)
+		}
+		p.histograms[b.number].Set(run)
 	}
 	return c
 }

@@ -1,6 +1,7 @@
 package pane
 
 import (
+	"crypto/sha256"
 	"slices"
 	"sort"
 
@@ -19,6 +20,8 @@ type Query struct {
 	Filter  reading.Filter
 	Cover   *area.Cover // of the whole area, whatever the territory
 
+	areaSum [sha256.Size]byte
+
 	extent tile     // the cells of the area's bounding box, with the tile number of its middle cell
 	tiles  []uint32 // that are wholly in the area
 	border []borderCell
@@ -32,7 +35,7 @@ type borderCell struct {
 // Compile prepares a query for shares of a territory's cells only; nil means the whole city.
 // It is safe to compile many queries at once.
 func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
-	c := &Query{Key: q.Key, Epsilon: q.Epsilon, Filter: q.Filter, Cover: area.NewCover(g, q.Area)}
+	c := &Query{Key: q.Key, Epsilon: q.Epsilon, Filter: q.Filter, Cover: area.NewCover(g, q.Area), areaSum: area.Sum(q.Area)}
 	root := wholeGrid(g)
 	c.extent = rectangleOf(g, c.Cover.Bounds())
 	c.extent.number = root.leaf(c.extent.col+c.extent.cols/2, c.extent.row+c.extent.rows/2)
@@ -46,6 +49,15 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 	c.border = slices.Clone(c.border)
 	return c
 }
+
+// A Subject is an area and a filter. Queries with the same subject count the same readings each second.
+type Subject struct {
+	area   [sha256.Size]byte
+	filter reading.Filter
+}
+
+// Subject returns the query's subject.
+func (q *Query) Subject() Subject { return Subject{q.areaSum, q.Filter} }
 
 // addTiles adds the largest tiles within t that are made of inner cells.
 func (q *Query) addTiles(g *grid.Grid, t tile, territory *Territory) {

@@ -13,12 +13,12 @@ import (
 
 // A Set is the standing queries of a merger. It is not safe for concurrent use.
 type Set struct {
-	workers    int
-	pairs      int // the tiles and border cells of all queries together: a measure of the work
-	byKey      []*Result
-	byPosition []*Result // so that a query finds in the CPU cache what the one before it read
-	pyramid    *pyramid
-	results    []Result
+	workers  int
+	pairs    int // the tiles and border cells of all subjects together: a measure of the work
+	byKey    []*Result
+	subjects subjects
+	pyramid  *pyramid
+	results  []Result
 }
 
 // A Result is one query's pane of some shares.
@@ -29,7 +29,9 @@ type Result struct {
 }
 
 // NewSet returns an empty set whose Panes uses up to the given number of goroutines.
-func NewSet(g *grid.Grid, workers int) *Set { return &Set{workers: workers, pyramid: newPyramid(g)} }
+func NewSet(g *grid.Grid, workers int) *Set {
+	return &Set{workers: workers, subjects: newSubjects(g), pyramid: newPyramid(g)}
+}
 
 // Reserve allocates and faults in the memory for so many readings now, so that the first call of Panes need not.
 func (s *Set) Reserve(readings int) {
@@ -40,22 +42,16 @@ func (s *Set) Reserve(readings int) {
 
 func compareKey(r *Result, key uint64) int { return cmp.Compare(r.Query.Key, key) }
 
-func comparePosition(r *Result, q *Query) int {
-	return cmp.Or(cmp.Compare(r.Query.extent.number, q.extent.number), compareKey(r, q.Key))
-}
-
 // Add adds a query, in place of any with the same key.
 func (s *Set) Add(q *Query) {
 	s.Remove(q.Key)
 	r := &Result{Query: q}
 	i, _ := slices.BinarySearchFunc(s.byKey, q.Key, compareKey)
-	j, _ := slices.BinarySearchFunc(s.byPosition, q, comparePosition)
 	s.byKey = slices.Insert(s.byKey, i, r)
-	s.byPosition = slices.Insert(s.byPosition, j, r)
-	s.pairs += len(q.tiles) + len(q.border)
-	for _, t := range q.tiles {
-		s.pyramid.users[t]++
+	if s.subjects.add(r) {
+		s.pairs += len(q.tiles) + len(q.border)
 	}
+	s.pyramid.addUser(q, 1)
 }
 
 // Remove removes the query with this key, if there is one.
@@ -65,13 +61,11 @@ func (s *Set) Remove(key uint64) {
 		return
 	}
 	q := s.byKey[i].Query
-	j, _ := slices.BinarySearchFunc(s.byPosition, q, comparePosition)
-	s.byKey = slices.Delete(s.byKey, i, i+1)
-	s.byPosition = slices.Delete(s.byPosition, j, j+1)
-	s.pairs -= len(q.tiles) + len(q.border)
-	for _, t := range q.tiles {
-		s.pyramid.users[t]--
+	if s.subjects.remove(s.byKey[i]) {
+		s.pairs -= len(q.tiles) + len(q.border)
 	}
+	s.byKey = slices.Delete(s.byKey, i, i+1)
+	s.pyramid.addUser(q, -1)
 }
 
 // Touching returns the queries that touch a cell, in order of key. It looks at every query.
@@ -131,7 +125,8 @@ func (s *Set) panes(shares []frame.Share, thinned []Thinned, workers int) []Resu
 		call.thinnedExtent = call.thinnedExtent.around(call.thinnedAt[i])
 	}
 	const neighbours = 16
-	inParallel(workers, len(s.byPosition), neighbours, func(g *Collector, i int) { call.makePane(g, s.byPosition[i]) })
+	subjects := s.subjects.byPosition()
+	inParallel(workers, len(subjects), neighbours, func(g *Collector, i int) { call.makePanes(g, subjects[i]) })
 
 	clear(s.results)
 	s.results = s.results[:0]
@@ -153,6 +148,24 @@ type call struct {
 	thinnedExtent tile
 }
 
+// makePanes makes the panes of queries that have the same subject, and are in order of bound. Only the first reads
+// the readings. Each of the others gets the same pane, or that pane rounded further if its bound allows more.
+func (c *call) makePanes(g *Collector, results []*Result) {
+	first := results[0]
+	c.makePane(g, first)
+	for i, r := range results[1:] {
+		switch before := results[i]; {
+		case r.Query.extent.overlaps(c.thinnedExtent): // a thinned share may suit one query and not another
+			c.makePane(g, r)
+		case r.Query.Epsilon == before.Query.Epsilon:
+			r.Pane = before.Pane
+		default:
+			g.builder.AddPane(first.Pane)
+			r.Pane = g.Pane(r.Query.Epsilon)
+		}
+	}
+}
+
 func (c *call) makePane(g *Collector, r *Result) {
 	q := r.Query
 	if q.extent.overlaps(c.extent) {
@@ -167,10 +180,13 @@ func (c *call) makePane(g *Collector, r *Result) {
 
 func (c *call) collectInner(g *Collector, q *Query) {
 	for _, number := range q.tiles {
-		if t := &c.tiles[number]; q.Filter.KeepsAll() {
-			g.builder.AddRun(t)
-		} else {
+		switch t := &c.tiles[number]; {
+		case !q.Filter.KeepsAll():
 			g.addSpeeds(t.Moving(), q.Filter.MinSpeed)
+		case q.usesHistograms() && t.WorthCounting():
+			g.builder.AddHistogram(c.histograms[number])
+		default:
+			g.builder.AddRun(t)
 		}
 	}
 }

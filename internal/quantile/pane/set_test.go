@@ -42,8 +42,9 @@ func sharesOf(g *grid.Grid, readings []reading.Reading, perCell uint64) []frame.
 	return f.Shares
 }
 
-func queryOf(m *traffic.Model, n int) *view.Query {
-	q := m.Query(n, traffic.Mix{})
+func queryOf(m *traffic.Model, n int) *view.Query { return rowOf(m.Query(n, traffic.Mix{}), n) }
+
+func rowOf(q traffic.Query, n int) *view.Query {
 	return &view.Query{Key: uint64(n), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon}
 }
 
@@ -194,4 +195,30 @@ func TestMergeSorts(t *testing.T) {
 			}
 		}
 	})
+}
+
+func TestQueriesWithOneAreaKeepTheirOwnBounds(t *testing.T) {
+	m, g := newModel(t, 6, 60_000)
+	shares := sharesOf(g, m.Readings(nil, 0, 0), 2)
+	set := NewSet(g, 2)
+	epsilons := []float64{0.05, 0, 0.0001, 0.01, 0.01, 0.001}
+	const areas = 8
+	for key := range areas * 2 * len(epsilons) {
+		q := queryOf(m, key%areas)
+		q.Key = uint64(key)
+		q.Epsilon = epsilons[key/areas/2]
+		q.MinSpeed = reading.Speed(key / areas % 2 * 500)
+		set.Add(Compile(g, q, nil))
+	}
+	for removed := range uint64(3) {
+		for _, r := range set.Panes(shares, nil) {
+			checkPanes(t, r.Query, exactSpeeds(r.Query, shares), r.Pane)
+		}
+		if n := len(set.subjects.byPosition()); n != 2*areas {
+			t.Fatalf("%d areas with two filters are %d subjects", areas, n)
+		}
+		for key := range uint64(2 * areas) {
+			set.Remove(removed*2*areas + key)
+		}
+	}
 }

@@ -1,0 +1,50 @@
+package query
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
+	const seconds, queries = 100, 50
+	builder := sketch.NewBuilder()
+	paneOf := func(first reading.Speed) sketch.Pane {
+		for i := range reading.Speed(500) {
+			builder.AddSpeeds([]reading.Speed{first + 20*i})
+		}
+		return builder.Pane(0)
+	}
+	all := subjects{}
+	var states []*State
+	for n := range queries {
+		q := &State{Query: view.Query{Window: seconds + n, Refresh: 1}, Compiled: &pane.Query{Cover: &area.Cover{}}, Parts: make([]Part, 1), end: seconds}
+		q.summed = q.Start()
+		all.add(q)
+		for s := range reading.Second(seconds) {
+			q.Add(q.Local(), s, paneOf(reading.Speed(s)))
+			q.Add(q.Local(), s, paneOf(5000))
+		}
+		states = append(states, q)
+	}
+	var reported int
+	for _, q := range states {
+		reported += q.Memory().Panes
+	}
+	pool := states[0].pool
+	if len(pool.panes) != seconds || reported < pool.bytes || reported > 3*pool.bytes {
+		t.Errorf("the pool has %d panes of %d bytes, and the queries report %d", len(pool.panes), pool.bytes, reported)
+	}
+	for _, q := range states {
+		q.SkipTo(seconds + 70)
+		q.finish()
+		all.remove(q)
+	}
+	if len(pool.panes) > 0 || pool.bytes != 0 || pool.held != 0 || len(all) > 0 {
+		t.Errorf("%d panes and %d subjects are left", len(pool.panes), len(all))
+	}
+}

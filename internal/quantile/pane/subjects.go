@@ -1,0 +1,67 @@
+package pane
+
+import (
+	"bytes"
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+// subjects is the results of a Set's queries, in one list for each Subject. A list is in order of bound, and then of key.
+type subjects struct {
+	byTile  [][][]*Result // by the tile of their middle cell, and then in order of area
+	ordered [][]*Result   // all the lists of byTile; nil after a change
+}
+
+func newSubjects(g *grid.Grid) subjects { return subjects{byTile: make([][][]*Result, 2*g.Cells()-1)} }
+
+// find returns the lists of a query's tile, and the position among them of its subject's, or where that belongs.
+func (s *subjects) find(q *Query) (lists *[][]*Result, i int, found bool) {
+	lists = &s.byTile[q.extent.number]
+	i, _ = slices.BinarySearchFunc(*lists, q, func(list []*Result, q *Query) int { return bytes.Compare(list[0].Query.areaSum[:], q.areaSum[:]) })
+	for ; i < len(*lists) && (*lists)[i][0].Query.areaSum == q.areaSum; i++ {
+		if (*lists)[i][0].Query.Subject() == q.Subject() {
+			return lists, i, true
+		}
+	}
+	return lists, i, false
+}
+
+func compareBound(a, b *Result) int {
+	return cmp.Or(cmp.Compare(a.Query.Epsilon, b.Query.Epsilon), cmp.Compare(a.Query.Key, b.Query.Key))
+}
+
+// add reports whether the result is the first of its subject.
+func (s *subjects) add(r *Result) bool {
+	s.ordered = nil
+	lists, i, found := s.find(r.Query)
+	if !found {
+		*lists = slices.Insert(*lists, i, []*Result{r})
+		return true
+	}
+	at, _ := slices.BinarySearchFunc((*lists)[i], r, compareBound)
+	(*lists)[i] = slices.Insert((*lists)[i], at, r)
+	return false
+}
+
+// remove reports whether the result was the last of its subject.
+func (s *subjects) remove(r *Result) bool {
+	s.ordered = nil
+	lists, i, _ := s.find(r.Query)
+	if len((*lists)[i]) == 1 {
+		*lists = slices.Delete(*lists, i, i+1)
+		return true
+	}
+	at, _ := slices.BinarySearchFunc((*lists)[i], r, compareBound)
+	(*lists)[i] = slices.Delete((*lists)[i], at, at+1)
+	return false
+}
+
+// byPosition returns the lists with neighbours together, so that one finds in the CPU cache what the one before it read.
+func (s *subjects) byPosition() [][]*Result {
+	if s.ordered == nil {
+		s.ordered = slices.Concat(s.byTile...)
+	}
+	return s.ordered
+}
