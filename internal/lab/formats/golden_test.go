@@ -123,7 +123,7 @@ func TestThinningOrdersAndThinnedShares(t *testing.T) {
 	if len(thinned) == 0 {
 		t.Fatal("nothing was thinned")
 	}
-	readsAlike(t, "thinned.1", thinned, thinning.Read)
+	readsAlike(t, "thinned.2", thinned, thinning.Read)
 }
 
 // frames is a ledger.Observer.

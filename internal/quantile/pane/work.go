@@ -43,18 +43,22 @@ func (q *Query) Cost(t Traffic) (c Cost) {
 	for _, span := range q.Cover.Spans() {
 		c.Readings += t.In(span.First, span.Last)
 	}
-	runs := len(q.tiles)
+	runs, onBorder := len(q.tiles), 0
 	for i, cell := range q.Cover.Border() {
 		if points := t.In(cell, cell); points > 0 {
 			c.Clipping += q.Cover.Clip(i).Work(points)
 			runs++
+			onBorder += points
 		}
 	}
 	// An exact query has a bound of 0, for which these quotients are infinite.
 	samples := int(min(float64(c.Readings), float64(runs+1)/q.Epsilon))
+	if q.usesHistograms() {
+		samples = min(samples, onBorder+len(q.tiles)*int(reading.MaxSpeed)/2)
+	}
 	entries := int(min(float64(min(c.Readings, int(reading.MaxSpeed))), 1/q.Epsilon))
 	c.Work = c.Clipping + time.Duration(perQuery+runs*perRun+samples*perSample+entries*perEntry)
-	c.PaneBytes = paneHeader + 2*entries
+	c.PaneBytes = paneHeader + min(2*entries, int(reading.MaxSpeed)) // a dense pane is packed
 	return c
 }
 
