@@ -11,7 +11,7 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-// A parser reads answers. Nearly all are ok, and formatted just as their query's last one was, so a fast path matches the constant
+// A parser reads answers. Nearly all are ok or empty, and formatted just as their query's last one was, so a fast path matches the constant
 // text and reads only the numbers. Anything else goes to encoding/json.
 type parser struct {
 	queries map[string]*seenQuery
@@ -79,7 +79,7 @@ func (p *parser) add(a *api.Answer) *seenQuery {
 	return q
 }
 
-// parseFast returns nil unless data is an ok answer in the expected format.
+// parseFast returns nil unless data is an ok or empty answer in the expected format.
 func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	s := scanner{rest: data}
 	q := p.queries[string(s.skip(`{"query":"`).name())]
@@ -87,13 +87,25 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 		return nil
 	}
 	*a = api.Answer{Query: q.id, Status: api.OK, Area: q.area, Generation: q.generation, Epsilon: q.epsilon}
-	a.StartMS = int64(s.skip(`","status":"ok","start_ms":`).integer())
+	var empty bool
+	if s.rest, empty = bytes.CutPrefix(s.rest, []byte(`","status":"empty`)); empty {
+		a.Status = api.Empty
+	} else {
+		s.skip(`","status":"ok`)
+	}
+	a.StartMS = int64(s.skip(`","start_ms":`).integer())
 	a.EndMS = int64(s.skip(`,"end_ms":`).integer())
 	var same bool
 	if s.rest, same = bytes.CutPrefix(s.rest, q.constant); !same {
 		return nil
 	}
 	a.Observed = s.skip(`,"observed":`).number()
+	if empty {
+		if s.bad || string(s.rest) != `,"count":0}` {
+			return nil
+		}
+		return q
+	}
 	a.Error = s.skip(`,"error":`).number()
 	a.Count = s.skip(`,"count":`).integer()
 	if cap(p.values) < 16 {

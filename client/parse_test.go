@@ -13,6 +13,8 @@ const typicalAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,
 	`"area":{"digest":"271ac6150cfdbe80","bbox":[-3.1234567,53.3123456,-3.0123456,53.3612345]},"epsilon":0.01,"observed":1,"error":0.004217391304347826,"count":5120344,` +
 	`"values":[{"quantile":0.5,"speed_mps":13.88,"low_mps":13.80,"high_mps":14.01},{"quantile":0.99,"speed_mps":31.20,"low_mps":30.10,"high_mps":33.04}]}`
 
+var emptyAnswer = strings.Replace(typicalAnswer[:strings.Index(typicalAnswer, `"error"`)], `"ok"`, `"empty"`, 1) + `"count":0}`
+
 func primed(t testing.TB) *parser {
 	var p parser
 	if _, err := p.parse([]byte(typicalAnswer), new(api.Answer)); err != nil {
@@ -22,8 +24,10 @@ func primed(t testing.TB) *parser {
 }
 
 func TestAQuerysSecondAnswerTakesTheFastPath(t *testing.T) {
-	if primed(t).parseFast([]byte(typicalAnswer), new(api.Answer)) == nil {
-		t.Error("it did not")
+	for _, answer := range []string{typicalAnswer, emptyAnswer} {
+		if primed(t).parseFast([]byte(answer), new(api.Answer)) == nil {
+			t.Errorf("%s did not", answer)
+		}
 	}
 }
 
@@ -46,6 +50,7 @@ func FuzzTheFastPathAgreesWithEncodingJSON(f *testing.F) {
 	} {
 		f.Add([]byte(strings.Replace(typicalAnswer, change[0], change[1], 1)))
 	}
+	f.Add([]byte(emptyAnswer))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var got, want api.Answer
 		_, err := primed(t).parse(data, &got)

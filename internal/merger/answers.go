@@ -46,12 +46,22 @@ type answerBuffer struct {
 // answerDue answers every window of the queries that is due, up to the one that ends with the newest second. For each
 // query it first calls update, if that is not nil, on the same goroutine, so that the window enters the CPU cache only once.
 func (a *answerer) answerDue(now node.Now, queries []*query.State, newest reading.Second, update func(i int)) {
-	chunks := parallel.Chunks(len(queries))
+	// The gateways can start on the answers of one slice while the next is computed.
+	const slice = 8192
+	for first := 0; first < len(queries); first += slice {
+		a.answerSlice(now, queries[:min(first+slice, len(queries))], first, newest, update)
+	}
+}
+
+// answerSlice is answerDue for the queries from an index on.
+func (a *answerer) answerSlice(now node.Now, queries []*query.State, first int, newest reading.Second, update func(i int)) {
+	chunks := parallel.Chunks(len(queries) - first)
 	for len(a.buffers) < chunks {
 		a.buffers = append(a.buffers, new(answerBuffer))
 	}
 	millis := a.clock.Millis(now)
-	parallel.ForChunked(a.workers, len(queries), func(chunk, i int) {
+	parallel.ForChunked(a.workers, len(queries)-first, func(chunk, n int) {
+		i := first + n
 		if update != nil {
 			update(i)
 		}

@@ -84,8 +84,7 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 		p.unsubscribe()
 		p.queryLoad.listening.Wait()
 		r.Fingerprint = p.model.Fingerprint()
-		r.Answers = p.queryLoad.score.seen
-		r.Notes = append(r.Notes, p.queryLoad.score.notes...)
+		p.queryLoad.scores.fill(r)
 	}
 	return r, ctx.Err()
 }
@@ -110,7 +109,7 @@ func (p *Runner) showProgress(ctx context.Context, start reading.Second) {
 			return
 		}
 		outcomes := p.sender.Totals().Outcomes
-		windows, wrong := p.queryLoad.score.recent(second-behind-every, second-behind)
+		windows, wrong := p.queryLoad.scores.recent(second-behind-every, second-behind)
 		fmt.Fprintf(p.Progress, "%4d s   %11d saved %8d not   %6d windows: p50 %v, p99 %v   %d violations\n",
 			second, outcomes.Saved, outcomes.Readings-outcomes.Saved, windows.Count, windows.P50, windows.P99, wrong)
 	}

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,14 +37,14 @@ type queryLoad struct {
 	profile Profile
 	model   *traffic.Model
 	clients []*client.Client // each starts with another gateway
-	score   *score
+	scores  scores
 	queries []*trackedQuery
 
 	listening sync.WaitGroup
 }
 
 func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options) (*queryLoad, error) {
-	a := &queryLoad{profile: p, model: m, score: newScore(p)}
+	a := &queryLoad{profile: p, model: m, scores: newScores(p)}
 	for i := range options.API {
 		rotated := options
 		first := (i + part.Index) % len(options.API)
@@ -56,7 +57,7 @@ func newQueryLoad(p Profile, part Part, m *traffic.Model, options client.Options
 	}
 	for i, s := range p.lifetimes() {
 		if i%part.Count == part.Index {
-			a.queries = append(a.queries, &trackedQuery{lifetime: s, answered: make(chan struct{}), finished: make(chan struct{})})
+			a.queries = append(a.queries, &trackedQuery{lifetime: s, score: a.scores.of(len(a.queries)), answered: make(chan struct{}), finished: make(chan struct{})})
 		}
 	}
 	return a, nil
@@ -115,7 +116,7 @@ func (a *queryLoad) ask(ctx context.Context, c *client.Client, f *trackedQuery) 
 	}
 	query, err := audit.NewQuery(asked, ack)
 	if err == nil {
-		a.score.admit(f, query, began, time.Now(), a.profile.Surge && a.touchesSurge(query.Area))
+		f.score.admit(f, query, began, time.Now(), a.profile.Surge && a.touchesSurge(query.Area))
 	}
 	return err
 }
@@ -131,7 +132,7 @@ func (a *queryLoad) touchesSurge(area *audit.Area) bool {
 
 // subscribe receives some queries' answers from their first windows, in the background.
 func (a *queryLoad) subscribe(ctx context.Context, c *client.Client, queries []*trackedQuery) error {
-	options := client.WatchOptions{AfterMS: queries[0].FirstEndMS - 1, Moved: func(string, error) { a.score.moved(queries) }}
+	options := client.WatchOptions{AfterMS: queries[0].FirstEndMS - 1, Moved: func(string, error) { moved(queries) }}
 	byID := map[string]*trackedQuery{}
 	for _, f := range queries {
 		byID[f.ID] = f
@@ -152,11 +153,13 @@ func (a *queryLoad) subscribe(ctx context.Context, c *client.Client, queries []*
 			answer, err := answers.Next()
 			if err != nil {
 				if ctx.Err() == nil && err != io.EOF {
-					a.score.note("a subscription ended early: %v", err)
+					queries[0].score.note("a subscription ended early: %v", err)
 				}
 				return
 			}
-			a.score.take(byID[answer.Query], &answer, time.Now())
+			at := time.Now()
+			f := byID[answer.Query]
+			cmp.Or(f, queries[0]).score.take(f, &answer, at)
 		}
 	})
 	return nil
@@ -164,7 +167,7 @@ func (a *queryLoad) subscribe(ctx context.Context, c *client.Client, queries []*
 
 // runChurn adds and deletes queries on schedule, and returns when every window that is due has arrived or timed out.
 func (a *queryLoad) runChurn(ctx context.Context, start reading.Second) {
-	a.score.begin(start, a.queries)
+	a.scores.begin(start, a.queries)
 	var churning sync.WaitGroup
 	for i, f := range a.queries {
 		churning.Go(func() { a.runQuery(ctx, a.client(i), f, start) })
@@ -184,7 +187,7 @@ func (a *queryLoad) runQuery(ctx context.Context, c *client.Client, f *trackedQu
 			err = a.subscribe(ctx, c, []*trackedQuery{f})
 		}
 		if err != nil {
-			a.score.failedToAdd(err)
+			f.score.failedToAdd(err)
 			return
 		}
 	}
@@ -194,7 +197,7 @@ func (a *queryLoad) runQuery(ctx context.Context, c *client.Client, f *trackedQu
 	case <-ctx.Done():
 		return
 	}
-	a.score.close(f)
+	f.score.close(f)
 	// A query leaves only after its last window has come, so that leaving hides no lateness.
 	if f.goes < a.profile.Seconds && load.SleepUntil(ctx, at(f.goes)) {
 		a.remove(ctx, c, f)
@@ -209,7 +212,7 @@ func (a *queryLoad) remove(ctx context.Context, c *client.Client, f *trackedQuer
 		return nil
 	})
 	if err != nil && ctx.Err() == nil {
-		a.score.note("deleting query %s: %v", f.ID, err)
+		f.score.note("deleting query %s: %v", f.ID, err)
 	}
 }
 

@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
-	"slices"
 	"sync"
 	"time"
 
@@ -17,9 +16,10 @@ import (
 // mostNotes bounds the notes of one part.
 const mostNotes = 10
 
-// A trackedQuery is one that a part registers and subscribes to. The score's lock guards what changes.
+// A trackedQuery is one that a part registers and subscribes to. Its score's lock guards what changes.
 type trackedQuery struct {
 	lifetime
+	score                *score
 	*audit.StreamChecker // nil until the query is acknowledged
 
 	askedAt  time.Time
@@ -57,7 +57,7 @@ func (s *score) begin(start reading.Second, queries []*trackedQuery) {
 	defer s.mu.Unlock()
 	s.startMS = start.Millis()
 	for _, f := range queries {
-		if f.StreamChecker != nil {
+		if f.score == s && f.StreamChecker != nil {
 			s.finishIfDone(f)
 		}
 	}
@@ -193,30 +193,10 @@ func (s *score) failedToAdd(why error) {
 	s.seen.First.AddEndless(1)
 }
 
-// moved counts a subscription's move to another gateway, unless its queries have ended.
-func (s *score) moved(queries []*trackedQuery) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if slices.ContainsFunc(queries, func(f *trackedQuery) bool { return !f.closed }) {
-		s.seen.Moves++
-	}
-}
-
 func (s *score) note(format string, args ...any) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	if len(s.notes) < mostNotes {
 		s.notes = append(s.notes, fmt.Sprintf(format, args...))
 	}
-}
-
-// recent sums up the windows that ended in some seconds of the run, as far as they are scored.
-func (s *score) recent(from, until int) (windows latency.Summary, wrong int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	sum := latency.Histogram{}
-	for _, h := range s.seen.BySecond[max(0, from):until] {
-		sum.Merge(h)
-	}
-	return sum.Summary(), s.seen.Audit.Wrong
 }
