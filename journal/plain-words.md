@@ -71,3 +71,19 @@ Each of the twenty had at least one.
 | load.go | rates are "taken"; "a few tenths can bring it a second sooner" | `computeRates`; full sentence |
 
 Listed and not changed: three descriptions in the public API ("Of the area, as in each answer", "that token's query_cost", "withheld"), the page's `view` variable, and `Refused` and `Seeking` in a forwarded message.
+
+## What it cost
+
+`bench --profile city --seconds 40` on an idle 32-core machine, alternately, with new seeds. No answer was wrong, and every window was complete.
+
+| | cores | p99, ms | memory, GB |
+|---|---|---|---|
+| before (`a2bb57b`) | 8.63, 7.24, 7.30 | 574, 540, 546 | 13.2, 13.3, 13.4 |
+| after (`29ef859`) | 7.97, 7.46, 7.86 | 545, 544, 542 | 13.1, 13.0, 13.0 |
+
+The difference in cores is inside the spread of the runs before.
+
+**The aim of fewer lines was missed.** Go outside tests, the lab and the load generator went from 40,838 lines to 42,878, or from 32,920 to 34,330 without comments and blank lines.
+A search for dead and repeated code removed only 111 of them.
+
+One renamed method went unnoticed by the compiler: a wrapper's `Report` stopped overriding the embedded one when that became `FillHeartbeat`, and heartbeats lost their CPU figures. A test now covers it.

@@ -34,7 +34,7 @@ func PointByPoint(queries []*pane.Query, shares []frame.Share, panes []sketch.Pa
 					room = append(room, speed)
 				}
 			}
-			g.Add(room[start:], 0)
+			g.Add(&frame.Share{Speeds: room[start:]}, reading.Filter{})
 		}
 		panes[n] = g.Pane(q.Epsilon)
 	}
