@@ -1,10 +1,6 @@
 package query
 
-import (
-	"unsafe"
-
-	"github.com/gridline/gridline/internal/quantile/sketch"
-)
+import "unsafe"
 
 // Memory is what a query holds at a merger, in bytes.
 type Memory struct {
@@ -23,13 +19,8 @@ func (q *State) Memory() Memory {
 		}
 	}
 	for i := range q.Parts {
-		p := &q.Parts[i]
-		seconds, bytes := 0, 0
-		for _, pane := range p.panes {
-			bytes += pane.Size()
-			seconds += min(pane.Size(), 1)
-		}
-		m.Panes += cap(p.panes)*int(unsafe.Sizeof(sketch.Pane{})) + q.pool.shareOf(bytes)
+		lists, bytes, seconds := q.Parts[i].panes.size()
+		m.Panes += lists + q.pool.shareOf(bytes)
 		m.Seconds = max(m.Seconds, seconds)
 	}
 	return m

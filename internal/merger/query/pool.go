@@ -42,24 +42,19 @@ func (pool *panePool) hold(p sketch.Pane) sketch.Pane {
 	return entry.pane
 }
 
-func (pool *panePool) release(panes []sketch.Pane) {
-	if pool == nil {
+func (pool *panePool) release(p sketch.Pane) {
+	if pool == nil || p.Size() == 0 {
 		return
 	}
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	for _, p := range panes {
-		entry, found := pool.panes[p]
-		if !found {
-			continue
-		}
-		pool.held -= p.Size()
-		if entry.holders--; entry.holders > 0 {
-			pool.panes[entry.pane] = entry
-		} else {
-			delete(pool.panes, p)
-			pool.bytes -= pooledOverhead + p.Size()
-		}
+	entry := pool.panes[p]
+	pool.held -= p.Size()
+	if entry.holders--; entry.holders > 0 {
+		pool.panes[entry.pane] = entry
+	} else {
+		delete(pool.panes, p)
+		pool.bytes -= pooledOverhead + p.Size()
 	}
 }
 
@@ -70,7 +65,7 @@ func (pool *panePool) shareOf(held int) int {
 	}
 	pool.mu.Lock()
 	defer pool.mu.Unlock()
-	return int(float64(pool.bytes) * float64(held) / float64(pool.held))
+	return int(float64(pool.bytes) * float64(held) / float64(max(held, pool.held)))
 }
 
 // subjects finds the queries of a table that count the same readings, and gives them a pool.
@@ -108,9 +103,10 @@ func (all subjects) remove(q *State) {
 // join moves the query's panes into a pool.
 func (q *State) join(pool *panePool) {
 	q.pool = pool
-	for _, part := range q.Parts {
-		for i, p := range part.panes {
-			part.panes[i] = pool.hold(p)
+	for i := range q.Parts {
+		panes := &q.Parts[i].panes
+		for s, p := range panes.between(q.Start(), LastSecond) {
+			panes.set(s, pool.hold(p), false)
 		}
 	}
 }

@@ -46,7 +46,7 @@ type Part struct {
 	Unobserved timeline.Timeline // how much of the area was unobserved, for the complete seconds in which any was
 
 	all   timeline.Missing // what is missing from a second of which nothing has arrived
-	panes []sketch.Pane    // by second, from the query's Start
+	panes series
 }
 
 func (p *Part) markUnobserved(from, to reading.Second, weight float64) {
@@ -128,12 +128,7 @@ func (q *State) NeededUpTo(end reading.Second) reading.Second {
 }
 
 // Pane returns what has been counted of a needed second.
-func (q *State) Pane(p *Part, s reading.Second) sketch.Pane {
-	if i := int(s - q.Start()); i < len(p.panes) {
-		return p.panes[i]
-	}
-	return sketch.Pane{}
-}
+func (q *State) Pane(p *Part, s reading.Second) sketch.Pane { return p.panes.at(s) }
 
 // Add counts more readings of a needed second. They are merged into the second's
 // one pane, which is exactly what is subtracted when the second leaves the window.
@@ -164,12 +159,11 @@ func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 		q.sum.Subtract(q.Pane(p, s))
 		q.sum.Add(with)
 	}
-	i := int(s - q.Start())
-	if i >= len(p.panes) {
-		p.panes = append(p.panes, make([]sketch.Pane, i+1-len(p.panes))...)
+	if len(p.panes.chunks) == 0 {
+		p.panes.first = q.Start() - reading.Second(q.Key%chunkSeconds) // so that queries bundle their panes in different seconds
 	}
-	q.pool.release(p.panes[i : i+1])
-	p.panes[i] = q.pool.hold(with)
+	q.pool.release(q.Pane(p, s))
+	p.panes.set(s, q.pool.hold(with), q.pool == nil) // a bundle would be a copy of the pool's panes
 }
 
 // Complete reports whether nothing is missing from the next window.
@@ -220,13 +214,13 @@ func (q *State) SkipTo(end reading.Second) {
 	start := q.Start() + step
 	for i := range q.Parts {
 		p := &q.Parts[i]
-		gone := p.panes[:min(int(step), len(p.panes))]
-		for _, old := range gone[:min(len(gone), int(q.summed-q.Start()))] {
-			q.sum.Subtract(old)
+		for s, old := range p.panes.between(q.Start(), start) {
+			if s < q.summed {
+				q.sum.Subtract(old)
+			}
+			q.pool.release(old)
 		}
-		q.pool.release(gone)
-		clear(gone)
-		p.panes = p.panes[len(gone):]
+		p.panes.forget(start)
 		p.Coverage.Forget(start)
 		p.Unobserved.Forget(start)
 	}
@@ -237,7 +231,9 @@ func (q *State) SkipTo(end reading.Second) {
 // finish frees the query's memory at once, since pending seconds may point to it for a while yet.
 func (q *State) finish() {
 	for i := range q.Parts {
-		q.pool.release(q.Parts[i].panes)
+		for _, p := range q.Parts[i].panes.between(q.Start(), LastSecond) {
+			q.pool.release(p)
+		}
 	}
 	q.done = true
 	q.Parts = nil

@@ -19,6 +19,7 @@ type pyramid struct {
 	tiles      []sketch.Run        // by tile; set only for those that have users
 	exactUsers []int32             // by tile: how many of its users read histograms
 	histograms []*sketch.Histogram // by tile; set only for those that have such users, and are worth counting
+	clips      []int32             // by tile of one cell: how many queries have it on their border
 	cellShares []interval          // by tile of one cell: its shares
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
@@ -44,6 +45,7 @@ func newPyramid(g *grid.Grid) *pyramid {
 	tiles := 2*g.Cells() - 1
 	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), users: make([]int32, tiles), tiles: make([]sketch.Run, tiles), cellShares: make([]interval, tiles)}
 	p.exactUsers = make([]int32, tiles)
+	p.clips = make([]int32, tiles)
 	p.histograms = make([]*sketch.Histogram, tiles)
 	p.numberLeaves(wholeGrid(g))
 	return p
@@ -54,6 +56,9 @@ func (q *Query) usesHistograms() bool { return q.Epsilon < 0.0005 && q.Filter.Ke
 
 // addUser counts a query among the users of its tiles, or with a change of -1 no longer.
 func (p *pyramid) addUser(q *Query, change int32) {
+	for _, b := range q.border {
+		p.clips[b.tile] += change
+	}
 	for _, t := range q.tiles {
 		p.users[t] += change
 		if !q.usesHistograms() {
@@ -63,6 +68,14 @@ func (p *pyramid) addUser(q *Query, change int32) {
 			p.histograms[t] = nil
 		}
 	}
+}
+
+// pointTests is how often the queries will test a reading of a share against a clip.
+func (p *pyramid) pointTests(s *frame.Share) int {
+	if int(s.Cell) >= len(p.leaves) {
+		return 0
+	}
+	return len(s.Speeds) * int(p.clips[p.leaves[s.Cell]])
 }
 
 func (p *pyramid) numberLeaves(t tile) {

@@ -99,11 +99,10 @@ func (s *Set) PanesInBackground(shares []frame.Share, thinned []Thinned) []Resul
 		readingsPerPair = 150        // visiting a tile or border cell costs as much as this many readings
 		workerReadings  = 50_000_000 // the work for one goroutine, in readings
 	)
-	readings := 0
+	work := s.pairs * readingsPerPair
 	for i := range shares {
-		readings += len(shares[i].Speeds)
+		work += s.pyramid.pointTests(&shares[i])
 	}
-	work := s.pairs * (readingsPerPair + readings/max(1, len(shares)))
 	return s.panes(shares, thinned, min(s.workers, 1+work/workerReadings))
 }
 
