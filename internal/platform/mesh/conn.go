@@ -10,6 +10,7 @@ import (
 	"net"
 	"time"
 
+	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/rawconn"
 	"github.com/gridline/gridline/internal/platform/trust"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -17,9 +18,10 @@ import (
 
 // A connection opens with a greeting from each side. After that, each message is its length and its bytes.
 const (
-	magic      = "gridline"
-	lengthSize = 4
-	pacedChunk = 8 << 10 // small, so that peers share a limited uplink evenly
+	magic         = "gridline"
+	lengthSize    = 4
+	minReadBuffer = 2 << 10
+	pacedChunk    = 8 << 10 // small, so that peers share a limited uplink evenly
 )
 
 var errVersion = errors.New("the other node speaks another version of the protocol")
@@ -126,7 +128,8 @@ func (m *Mesh) write(c *conn, b []byte) error {
 func (m *Mesh) read(c *conn) error {
 	defer context.AfterFunc(m.ctx, func() { c.Close() })()
 	var messages []wire.Message
-	buf := make([]byte, 0, 2<<10)
+	var use highwater.Mark
+	buf := make([]byte, 0, minReadBuffer)
 	for {
 		n, err := c.Read(buf[len(buf):cap(buf)])
 		if err != nil {
@@ -146,7 +149,11 @@ func (m *Mesh) read(c *conn) error {
 			m.handler.Receive(c.remote.Name, messages)
 			clear(messages)
 		}
-		buf = nextBuffer(buf, rest)
+		if use.Oversized(len(buf), cap(buf), 64) {
+			buf = append(make([]byte, 0, len(rest)+minReadBuffer), rest...)
+		} else {
+			buf = nextBuffer(buf, rest)
+		}
 	}
 }
 

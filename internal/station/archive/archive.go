@@ -5,7 +5,7 @@
 //
 // The frames of all of a station's groups go to one series of append-only segments (segment.go). They wait in
 // memory, and are written and synced together when the station wants to compact its log or enough has gathered
-// (write.go). So a station costs its disk one sync in ten seconds or so, and leaves no dirty pages to be flushed at
+// (write.go). So a station costs its disk one sync in several seconds, and leaves no dirty pages to be flushed at
 // a bad moment. Memory holds one small entry for each frame (index.go).
 //
 // A frame is identified by its checksum. That makes adding it twice harmless, and lets a second have several frames.

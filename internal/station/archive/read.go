@@ -13,7 +13,7 @@ import (
 )
 
 // chunkBytes is about the most that is read in one call.
-const chunkBytes = 256 << 10
+const chunkBytes = 128 << 10
 
 // An item is a frame to be read. Reading sets its entry's damaged if it cannot be.
 type item struct {

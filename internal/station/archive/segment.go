@@ -82,7 +82,7 @@ func createSegment(folder disk.Folder, number uint32) (*openSegment, error) {
 
 // append makes frames durable, and returns where they are.
 func (s *openSegment) append(frames []queued) ([]record, error) {
-	w := bufio.NewWriterSize(io.NewOffsetWriter(s.file, s.size), 256<<10)
+	w := bufio.NewWriterSize(io.NewOffsetWriter(s.file, s.size), 64<<10)
 	size, records := s.size, s.records
 	var prefix [prefixSize]byte
 	for _, f := range frames {

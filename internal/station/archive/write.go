@@ -13,7 +13,7 @@ import (
 
 const (
 	// Even if nobody calls Sync, frames are written once this many bytes wait, or the first has waited this long.
-	writeBytes = 2 << 20
+	writeBytes = 512 << 10
 	writeDelay = 30 * time.Second
 	// maxWriteBytes keeps one sync of the archive from holding up those of the log for long.
 	maxWriteBytes = 8 << 20

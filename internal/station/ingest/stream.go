@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/rawconn"
 )
@@ -44,7 +45,8 @@ type stream struct {
 
 	// Only the station's logic uses these, except that the handler reads into "in" if the socket is not usable.
 	in        []byte // read, and not yet a complete batch
-	unread    bool   // the socket may hold more
+	inUse     highwater.Mark
+	unread    bool // the socket may hold more
 	ended     bool
 	activeAt  time.Duration
 	collected bool
@@ -141,6 +143,7 @@ func (st *stream) filled(n int) (full bool) {
 // offerBatches offers the complete batches that have been read. A malformed one ends the stream.
 func (st *stream) offerBatches(now node.Now) {
 	rest := st.in
+	oversized := st.inUse.Oversized(len(st.in), cap(st.in), 64)
 	for {
 		m, complete, err := batch.NextBatch(rest)
 		if err != nil {
@@ -151,6 +154,9 @@ func (st *stream) offerBatches(now node.Now) {
 		}
 		st.offer(now, m)
 		rest = rest[m.Size():]
+	}
+	if oversized {
+		st.in = nil
 	}
 	st.in = append(st.in[:0], rest...)
 }

@@ -83,7 +83,6 @@ type Ledger struct {
 	known reading.Second
 	saved map[reading.Second]*savedSecond
 
-	builder     frameBuilder
 	speculative []byte // the frame of the intent's second, until an entry may have changed it
 }
 

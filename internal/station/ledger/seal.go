@@ -2,10 +2,12 @@ package ledger
 
 import (
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/highwater"
 )
 
 // seal closes every second up to through, and makes the frames of those that are within retention.
@@ -46,7 +48,8 @@ func (l *Ledger) frame(second reading.Second) []byte {
 	if second == l.intent && l.speculative != nil {
 		return l.speculative
 	}
-	fb := &l.builder
+	fb := builders.Get().(*frameBuilder)
+	defer fb.release()
 	f := frame.Frame{Group: l.Self.Group, Second: second, Shares: fb.shares[:0], Unobserved: l.isUnobserved(second)}
 	for _, h := range l.holdings.all {
 		if slots := l.owned(h, second); slots != 0 {
@@ -81,6 +84,16 @@ type frameBuilder struct {
 	speeds     []reading.Speed
 	x, y       []uint16
 	attributes []reading.Attributes
+	use        highwater.Mark
+}
+
+// builders lets all of a station's ledgers share one.
+var builders = sync.Pool{New: func() any { return new(frameBuilder) }}
+
+func (fb *frameBuilder) release() {
+	if !fb.use.Oversized(len(fb.speeds)*packed.RecordSize, cap(fb.speeds)*packed.RecordSize, 32) {
+		builders.Put(fb)
+	}
 }
 
 func (fb *frameBuilder) makeRoom(blocks []*savedBlock) {

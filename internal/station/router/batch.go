@@ -16,6 +16,8 @@ const (
 	fullBatch = 1 << 12
 	// maxPooled bounds the bytes of the batches that are kept for reuse.
 	maxPooled = 8 << 20
+	// poolUses is some seconds of a typical station's batches.
+	poolUses = 512
 )
 
 // A batchKey is what the readings of one batch have in common.
@@ -164,13 +166,18 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request) {
 	r.add(now, batchKey{b.second, owner, b.block}, record, req, b.positions[i])
 }
 
-// A pool keeps batches that are done, so that their memory is used again.
+// A pool keeps batches that are done, so that their memory is used again. It is emptied now and then, because
+// each batch would come to be as large as the largest, and there would be as many as were ever needed at once.
 type pool struct {
 	free  []*batch
 	bytes int
+	uses  int // since it was last emptied
 }
 
 func (p *pool) get() *batch {
+	if p.uses++; p.uses == poolUses {
+		*p = pool{}
+	}
 	if len(p.free) == 0 {
 		return new(batch)
 	}

@@ -21,6 +21,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/highwater"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -37,12 +38,13 @@ type Log struct {
 	header header // of the newest segment
 	runs   []wire.StationRun
 
-	ended []*segment // oldest first
-	free  []*segment
-	open  *segment // nil between segments
-	file  disk.File
-	last  Location
-	buf   bytes.Buffer
+	ended  []*segment // oldest first
+	free   []*segment
+	open   *segment // nil between segments
+	file   disk.File
+	last   Location
+	buf    bytes.Buffer
+	bufUse highwater.Mark
 }
 
 type segment struct {
@@ -95,7 +97,7 @@ func (l *Log) Append(records []Record, end bool) error {
 			return err
 		}
 	}
-	if l.buf.Cap() > maxBuffer {
+	if l.buf.Cap() > maxBuffer || l.bufUse.Oversized(max(l.buf.Len(), minBuffer), l.buf.Cap(), 64) {
 		l.buf = bytes.Buffer{}
 	}
 	if end {
