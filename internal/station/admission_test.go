@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/admission"
@@ -22,7 +23,7 @@ func TestAStationPastALimitRefusesSealedSecondsFirstAndRecoversByItself(t *testi
 		var spent node.Usage
 		s := &Station{
 			admission: admission.Controller{Usage: func(node.Now) node.Usage { return spent }},
-			schedule:  rounds.New(node.Now{Wall: firstSecond.Millis()}, &city.City{File: city.File{GraceMS: 500, CommitMS: 250}}),
+			schedule:  rounds.New(node.Now{Wall: firstSecond.Millis()}, &view.View{City: &city.City{File: city.File{GraceMS: 500, CommitMS: 250}}}, 0),
 		}
 		now := node.Now{}
 		// work runs at a fraction of the limit, in one burst each round, and returns when sealed seconds and the present one were first refused.

@@ -11,7 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
-	"github.com/gridline/gridline/internal/station/router"
 )
 
 const (
@@ -20,6 +19,8 @@ const (
 	firstSealDelay = 200 * time.Millisecond
 	// sealRetry is the longest that a seal waits to be tried again, when the log or the clocks were not ready.
 	sealRetry = 50 * time.Millisecond
+	// A batch that has just missed a round, or would hold up a frame, waits this long for others, and is committed between rounds.
+	extraCommitWait = 5 * time.Millisecond
 
 	// An entry of this many bytes does not wait for a round.
 	entrySize = 256 << 10
@@ -37,10 +38,11 @@ type leader struct {
 	schedule *rounds.Schedule
 	wake     time.Duration
 
-	backlog      []proposal // entries that are not yet proposed; the last one can take more batches
-	backlogBytes int
-	due          int    // how many of the backlog need not wait for another round
-	buffer       []byte // the memory of the last entry, for reuse
+	backlog       []proposal // entries that are not yet proposed; the last one can take more batches
+	backlogBytes  int
+	due           int           // how many of the backlog need not wait for another round
+	extraCommitAt time.Duration // when all of it is due
+	buffer        []byte        // the memory of the last entry, for reuse
 
 	proposed []proposal // in the order in which they will be applied
 	inflight inflight
@@ -84,16 +86,17 @@ func (p proposal) batches(yield func(origin, packed.Batch) bool) {
 
 func newLeader(now node.Now, m *member) *leader {
 	l := &leader{
-		member:      m,
-		schedule:    m.station.schedule,
-		inflight:    newInflight(),
-		firstSealAt: now.Mono + firstSealDelay,
-		sealAt:      now.Mono + firstSealDelay,
-		sealing:     m.ledger.Sealed(),
-		closed:      m.ledger.Sealed(),
-		unobserved:  unobserved{lastRound: now.Mono, resumed: now.Mono},
-		transfers:   newTransfers(),
-		offered:     packed.CellCounts{},
+		member:        m,
+		schedule:      m.station.schedule,
+		inflight:      newInflight(),
+		extraCommitAt: rounds.Never,
+		firstSealAt:   now.Mono + firstSealDelay,
+		sealAt:        now.Mono + firstSealDelay,
+		sealing:       m.ledger.Sealed(),
+		closed:        m.ledger.Sealed(),
+		unobserved:    unobserved{lastRound: now.Mono, resumed: now.Mono},
+		transfers:     newTransfers(),
+		offered:       packed.CellCounts{},
 	}
 	l.honourPin()
 	l.reconcileSoon(now)
@@ -114,7 +117,10 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 		l.lookUp(now, from, b)
 	default:
 		l.enqueue(now.Mono, from, b)
-		l.noteArrival(now, b.Second())
+		if l.noteArrival(now, b.Second()) || l.schedule.JustCommitted(now) {
+			l.extraCommitAt = min(l.extraCommitAt, now.Mono+extraCommitWait)
+			l.wake = min(l.wake, l.extraCommitAt)
+		}
 	}
 }
 
@@ -146,8 +152,14 @@ func (l *leader) enqueue(at time.Duration, from origin, b packed.Batch) {
 func (l *leader) startCommit(now node.Now) {
 	l.noteRound(now)
 	l.due = len(l.backlog)
-	l.sealAt = max(now.Mono, l.firstSealAt)
+	l.extraCommitAt = rounds.Never
 	l.transfers.reconcileAt = now.Mono
+	l.startSeal(now)
+}
+
+// startSeal has the leader finish the seconds whose grace is over.
+func (l *leader) startSeal(now node.Now) {
+	l.sealAt = max(now.Mono, l.firstSealAt)
 	l.wake = now.Mono
 }
 
@@ -156,6 +168,10 @@ func (l *leader) advance(now node.Now) {
 	l.loadForLookups(now)
 	if now.Mono < l.wake {
 		return
+	}
+	if now.Mono >= l.extraCommitAt {
+		l.extraCommitAt = rounds.Never
+		l.due = len(l.backlog)
 	}
 	if wait := l.deliverBeforeSeal(now); wait > 0 {
 		l.wake = now.Mono + wait
@@ -170,7 +186,7 @@ func (l *leader) advance(now node.Now) {
 	if now.Mono >= l.transfers.reconcileAt {
 		l.reconcile(now)
 	}
-	l.wake = min(l.sealAt, l.transfers.reconcileAt)
+	l.wake = min(l.sealAt, l.extraCommitAt, l.transfers.reconcileAt)
 }
 
 // drain proposes the entries that are due, as far as there is room, and sheds those that have waited too long.
@@ -235,7 +251,7 @@ func (l *leader) seal(now node.Now) {
 		}
 		return
 	}
-	l.station.router.Dispatch(now, router.FlushLocal)
+	l.station.router.FlushThrough(now, through)
 	l.due = len(l.backlog)
 	l.drain(now)
 	if !l.proposeSeal(now, through) {

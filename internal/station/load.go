@@ -16,7 +16,7 @@ import (
 const (
 	// Work comes in bursts, one each round, so rates are measured over at least this long. A heartbeat that is sent sooner repeats the last rates.
 	minSpan = 700 * time.Millisecond
-	// A load that has risen by half, plus steepRise readings a second, is reported after only urgentSpan (two rounds).
+	// A load that has risen by half, plus steepRise readings a second, is reported after only urgentSpan.
 	// A slot transfer starts on a second boundary, so reporting a few tenths of a second earlier can start it a whole second earlier.
 	steepRise  = 10_000
 	urgentSpan = 450 * time.Millisecond

@@ -14,17 +14,36 @@ func (s *Station) knowsTime(now node.Now) bool {
 	return len(s.view.City.Stations) == 1 || s.host.ClocksAgree(now, s.schedule.Clock(now))
 }
 
-// advanceRound takes the steps of the round that are due.
+// advanceRound takes the steps of the schedule that are due.
 func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.ForwardAt {
-		if s.Collect != nil {
-			s.Collect(now)
-		}
+		s.collect(now)
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
 	}
+	if now.Mono >= s.schedule.CloseAt {
+		s.collect(now)
+		s.schedule.Closed()
+		s.router.FlushThrough(now, s.schedule.Sealing())
+	}
+	if now.Mono >= s.schedule.SealAt {
+		for l := range s.leaders {
+			l.startSeal(now)
+		}
+		s.schedule.NextSeal(now)
+	}
 	if now.Mono >= s.schedule.CommitAt {
 		s.commitRound(now)
+	}
+}
+
+// collect takes the readings that wait in senders' sockets, and reports a surge at once.
+func (s *Station) collect(now node.Now) {
+	if s.Collect != nil {
+		s.Collect(now)
+	}
+	if s.HeartbeatNow != nil && s.load.risesSteeply(now, s.router.Counts) {
+		s.HeartbeatNow()
 	}
 }
 
@@ -38,13 +57,13 @@ func (s *Station) commitRound(now node.Now) {
 	s.archive.Spare(s.admission.SpareUplink(now))
 	s.router.PruneTransfers(now)
 	s.publishGauges(now)
-	if s.HeartbeatNow != nil && s.load.risesSteeply(now, s.router.Counts) {
-		s.HeartbeatNow()
-	}
 
 	clock := now.Wall
 	if median := s.host.Clock(now); max(median-clock, clock-median) > clockTolerance {
 		clock = median
 	}
-	s.schedule.Next(now, clock)
+	s.schedule.Next(now, clock, s.admission.Busy(now))
+	for group := range s.router.RecentGroups(now) {
+		s.schedule.ForwardInTimeFor(group)
+	}
 }

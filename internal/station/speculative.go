@@ -11,18 +11,11 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
-	"github.com/gridline/gridline/internal/station/router"
 )
 
 const (
-	// commitDelay is how long a seal's commit waits when its frame has already been delivered.
-	// Where stations share a machine with mergers, that leaves the cores to the answers.
-	commitDelay = 45 * time.Millisecond
-	// extraCommitWait is how long a batch that came after the seal intent waits for others, before they are committed between rounds.
-	extraCommitWait = 5 * time.Millisecond
-	// pinMargin is how long before the seal the intent is pinned. It covers a round trip to a follower,
-	// and falls on the round's first step, for which the stations are awake anyway.
-	pinMargin = rounds.ForwardMargin
+	// maxClockWait is the longest that a frame waits for the other members' clocks to reach the end of the grace.
+	maxClockWait = 22 * time.Millisecond
 	// pinPoll is how often a leader checks for the replies to a pin, if they have not come by the seal.
 	pinPoll = 2 * time.Millisecond
 )
@@ -37,12 +30,13 @@ const (
 //     and tell any later leader (replica/pin.go).
 //  3. When the grace ends, if nothing that could change the frame is uncommitted, it closes the second
 //     and delivers the frame. A merger that already has the same bytes is only sent a confirmation.
-//  4. After commitDelay it commits the seal.
+//  4. It commits the seal in its next round.
 //
 // The delivered frame must be final, even if the leader has been deposed and does not know. A successor that
 // learns of the pin proposes nothing that could change the frame. One that learns of no pin knows that no frame
 // was delivered, and keeps the second open. The price is that if a leader is lost after the pin, a reading that
-// it had not committed is late. So no intent is proposed where readings are still coming at that time.
+// it had not committed is late. So where readings are still coming at that time, the leader
+// leaves out steps 2 and 3, and commits those readings and the seal together when the grace ends.
 type speculation struct {
 	intended   reading.Second // the newest second for which this leader has proposed a seal intent
 	pinned     reading.Second // the newest whose intent it has asked the members to pin
@@ -79,8 +73,8 @@ func (l *leader) honourPin() {
 func (l *leader) proposeIntent(now node.Now) {
 	sp := &l.speculation
 	second := l.sealing + 1
-	if second != l.schedule.NextSealable() || second >= l.schedule.Second(now) || second <= max(sp.intended, l.closed) ||
-		sp.lastMinute >= second-1 || l.due > 0 || now.Mono < l.firstSealAt {
+	if !l.schedule.HadLastRound(second) || second >= l.schedule.Second(now) || second <= max(sp.intended, l.closed) ||
+		l.due > 0 || now.Mono < l.firstSealAt {
 		return
 	}
 	if l.propose(now, proposal{entry: ledger.SealIntentEntry(second), oldest: ownership.Forever, then: l.sendSpeculativeFrame}) {
@@ -107,31 +101,30 @@ func (l *leader) sendSpeculativeFrame(now node.Now) {
 	}
 }
 
-// noteArrival is called for each batch that joins the backlog. One that came after
-// its second's seal intent does not wait for a round, or it would hold up the frame.
-func (l *leader) noteArrival(now node.Now, second reading.Second) {
+// noteArrival is called for each batch that joins the backlog. It reports whether
+// the batch came after its second's seal intent, and could hold up the frame.
+func (l *leader) noteArrival(now node.Now, second reading.Second) (urgent bool) {
 	sp := &l.speculation
-	if l.schedule.UntilSeal(second, l.schedule.Clock(now)) < 2*rounds.ForwardMargin {
+	if l.schedule.UntilSeal(second, l.schedule.Clock(now)) < 2*rounds.CloseMargin {
 		sp.lastMinute = max(sp.lastMinute, second)
 	}
-	if second == sp.intended {
-		l.due = len(l.backlog)
-		l.wake = min(l.wake, now.Mono+extraCommitWait)
-	}
+	return second == sp.intended && (second == sp.pinned || sp.mayPin())
 }
 
-// pinIntent pins a committed seal intent, as late as it can without holding up the frame.
+// mayPin is false while readings keep coming just before their seals.
+func (sp *speculation) mayPin() bool { return sp.lastMinute < sp.intended-1 }
+
+// pinIntent pins a committed seal intent when its second is closing. That leaves time for a round trip to a follower.
 func (l *leader) pinIntent(now node.Now) {
 	sp := &l.speculation
-	left := l.schedule.UntilSeal(sp.intended, l.schedule.Clock(now))
-	if left <= pinMargin && sp.intended == l.ledger.SealIntent() && sp.intended > max(sp.pinned, l.sealing) {
+	if l.schedule.IsClosing(sp.intended) && sp.mayPin() && sp.intended == l.ledger.SealIntent() && sp.intended > max(sp.pinned, l.sealing) {
 		sp.pinned = sp.intended
 		sp.pinIndex = l.log.Pin(now)
 	}
 }
 
 // deliverBeforeSeal delivers the frame of the pinned second, if its grace is over and it
-// can no longer change. It returns how long the rest of the round should wait.
+// can no longer change. It returns how long to wait, if that is about to be so.
 func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	sp := &l.speculation
 	second := l.ledger.SealIntent()
@@ -140,10 +133,10 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	}
 	quorumTime, ok := l.log.QuorumTime(now)
 	left := l.schedule.UntilSeal(second, quorumTime)
-	if !ok || left > commitDelay/2 {
+	if !ok || left > maxClockWait {
 		return 0
 	}
-	l.station.router.Dispatch(now, router.FlushLocal)
+	l.station.router.FlushThrough(now, second)
 	l.noteOutage(now, quorumTime)
 	if !l.proposeUnobserved(now) || l.mayChange(second) || l.ledger.SpeculativeFrame() == nil {
 		return 0
@@ -152,7 +145,7 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 		return left
 	}
 	if !l.log.Pinned(sp.pinIndex) {
-		if -left < pinMargin { // a commit would take a round trip too, and a sync
+		if -left < rounds.CloseMargin { // a commit would take a round trip too, and a sync
 			return pinPoll
 		}
 		return 0
@@ -162,7 +155,8 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	sp.deliveredFrame = l.ledger.SpeculativeFrame()
 	l.deliver(now, sp.deliveredFrame)
 	l.observeSealDelay(now, second)
-	return commitDelay
+	l.sealAt = rounds.Never
+	return 0
 }
 
 // mayChange reports whether anything that is not yet applied could change a second's frame.
@@ -172,7 +166,7 @@ func (l *leader) mayChange(second reading.Second) bool {
 }
 
 // mayMoveSlots reports whether a step of a slot transfer can be proposed. It could change the frame of a second
-// that is closed, so it must come after that second's seal, which is proposed here without its commitDelay.
+// that is closed, so it must come after that second's seal, which is proposed here without waiting for a round.
 func (l *leader) mayMoveSlots(now node.Now) bool {
 	return l.closed == l.sealing || l.closed == l.speculation.delivered && l.proposeSeal(now, l.closed)
 }

@@ -6,7 +6,6 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -134,9 +133,10 @@ func TestMembersThatRestartLoseNoPin(t *testing.T) {
 		{restarted: []int{2}, pinned: false, want: false},
 		{restarted: []int{0, 2}, pinned: true, want: true},
 	} {
-		w := newTestCluster(t, 1, func(f *city.File) { f.GraceMS, f.CommitMS = 3000, 1000 })
-		w.Run(4*time.Second + 100*ms)
+		w := newTestCluster(t, 1)
+		w.Run(4*time.Second + 800*ms) // just after a commit, and long before the leader's own next pin
 		leader := w.nodes[0].station.memberOf(0)
+		index := leader.checkpoints.applied
 		w.Impair(sim.Across("station-0", "station-1"), sim.Conditions{Loses: 1})
 		w.Run(10 * ms)
 		if c.pinned {
@@ -148,8 +148,8 @@ func TestMembersThatRestartLoseNoPin(t *testing.T) {
 			w.nodes[i].start()
 		}
 		w.Run(400 * ms)
-		if got := w.nodes[2].station.memberOf(0).log.MayBePinned(leader.intentIndex); got != c.want {
-			t.Errorf("%+v: the seal intent may be pinned: %v", c, got)
+		if got := w.nodes[2].station.memberOf(0).log.MayBePinned(index); got != c.want {
+			t.Errorf("%+v: the entry may be pinned: %v", c, got)
 		}
 	}
 }
@@ -187,7 +187,7 @@ func TestFramesDoNotWaitForDisksOverSlowLinks(t *testing.T) {
 	w.mustBePrompt(563 * ms) // the followers' clocks are known 30 ms late, and the merger is 30 ms away
 }
 
-func TestNoSealIntentIsProposedWhileReadingsComeUpToTheSeal(t *testing.T) {
+func TestNoSealIntentIsPinnedWhileReadingsComeUpToTheSeal(t *testing.T) {
 	w := newTestCluster(t, 1)
 	w.Every(20*ms, func() { w.nodes[3].offer(w.reading(0, w.Millis()-400)) })
 	w.Run(2*time.Second + 280*ms)

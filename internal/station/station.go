@@ -44,7 +44,7 @@ type Config struct {
 	Log     *slog.Logger          // optional
 	Metrics prometheus.Registerer // optional
 
-	// Collect, if set, is called at the start of each round, and may call Offer.
+	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
 	// HeartbeatNow, if set, has the next heartbeat sent at once.
 	HeartbeatNow func()
@@ -123,14 +123,13 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view = v
-	s.schedule = rounds.New(now, v.City)
+	s.schedule = rounds.New(now, v, s.ID)
 	s.router = router.New(router.Config{
 		Self:         s.name,
 		Run:          s.Run,
 		Env:          s.Env,
 		View:         v,
 		Schedule:     s.schedule,
-		SealDelay:    commitDelay,
 		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
 		KnowsTime:    s.knowsTime,
 		Answered:     s.metrics.answered,
@@ -196,7 +195,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.sendAcks(now)
 	sleep = min(sleep, s.archive.Advance(now))
 
-	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.router.Wake())
+	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	for l := range s.leaders {
 		wake = min(wake, l.wake, l.lookupsDue(now))
 	}

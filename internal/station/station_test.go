@@ -36,7 +36,7 @@ func TestReadingsReceivedAnywhereAreSavedOnceAndDeliveredJustAfterTheGrace(t *te
 		w.audit(firstSecond, w.stop())
 		w.mustHaveSavedAll()
 		w.mustBePrompt(525*ms + 3*delay)
-		if w.slowestAck > 250*ms+rounds.ForwardMargin+commitDelay+15*ms+4*delay { // 250 ms is a round, and 15 ms the log's wait for other groups
+		if w.slowestAck > 500*ms+rounds.ForwardMargin+30*ms+4*delay { // 500 ms is a round, and 30 ms the wait for other groups
 			t.Errorf("a batch was answered after %v", w.slowestAck)
 		}
 		for _, s := range w.nodes {
@@ -110,8 +110,8 @@ func TestARoundCostsOneMessageEachWayForEachPeer(t *testing.T) {
 	clear(w.sent)
 	w.Run(time.Second)
 	for _, kind := range []string{"*wire.Forward", "*wire.Acks"} {
-		if n := w.sent[kind]; n != 4*(citySize-1) {
-			t.Errorf("%d of %s in four rounds to %d peers", n, kind, citySize-1)
+		if n := w.sent[kind]; n != 2*(citySize-1) {
+			t.Errorf("%d of %s in two rounds to %d peers", n, kind, citySize-1)
 		}
 	}
 }
@@ -131,9 +131,9 @@ func TestResendsCostAtMostOneMoreAcksMessageForEachForward(t *testing.T) {
 			}
 		}
 		w.Run(time.Second)
-		const least, most = 4 * (citySize - 1), 6 * (citySize - 1)
+		const least, most = 2 * (citySize - 1), 4 * (citySize - 1)
 		if forwards, acks := w.sent["*wire.Forward"], w.sent["*wire.Acks"]; forwards < least || forwards > most || acks < least || acks > forwards+withResends {
-			t.Errorf("seed %d: %d forwards, %d with resends, and %d acks in four rounds to %d peers", seed, forwards, withResends, acks, citySize-1)
+			t.Errorf("seed %d: %d forwards, %d with resends, and %d acks in two rounds to %d peers", seed, forwards, withResends, acks, citySize-1)
 		}
 	}
 }

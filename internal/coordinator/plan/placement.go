@@ -50,14 +50,19 @@ func NewGroup(members []city.StationID, epoch uint32, first reading.Second) view
 	return view.Group{Members: members, InitialMembers: slices.Clone(members), Epoch: epoch, First: first, Bootstrapping: true}
 }
 
-// rings builds rings from stations that are far apart in the same territory, and then improves them by swaps.
+// bandSize is how many stations make a band across the city. It is a multiple of a ring's size.
+const bandSize = 8 * city.GroupSize
+
+// rings builds rings from stations that are far apart in the same band of a territory, and then improves them by swaps.
+// A round reaches a whole band at about the same time, so a ring's members need not wait for each other (package rounds).
 func (top *Topology) rings(present []city.StationID) []ring {
 	var sites []*site
 	for _, id := range present {
 		sites = append(sites, top.site(id))
 	}
-	divide(sites, len(sites)) // puts neighbours next to each other
-	slices.SortStableFunc(sites, func(s, t *site) int { return cmp.Compare(s.territory, t.territory) })
+	slices.SortFunc(sites, func(s, t *site) int {
+		return cmp.Or(cmp.Compare(s.territory, t.territory), cmp.Compare(s.along, t.along), cmp.Compare(s.id, t.id))
+	})
 
 	var rings []ring
 	for len(sites) >= city.GroupSize {
@@ -65,6 +70,10 @@ func (top *Topology) rings(present []city.StationID) []ring {
 		for size+city.GroupSize <= len(sites) && sites[size+city.GroupSize-1].territory == sites[city.GroupSize-1].territory {
 			size += city.GroupSize
 		}
+		if size >= 2*bandSize-city.GroupSize {
+			size = bandSize
+		}
+		divide(sites[:size], size) // puts neighbours next to each other
 		step := size / city.GroupSize
 		for i := range step {
 			rings = append(rings, ring{sites[i], sites[i+step], sites[i+2*step]})

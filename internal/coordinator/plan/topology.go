@@ -34,6 +34,7 @@ const (
 type site struct {
 	id            city.StationID
 	x, y          float64 // metres
+	along         float64 // see city.City.Along
 	radiusSquared float64 // of the distance to its farthest radio neighbour; negative if it is not in the city file
 	machine, zone string
 	territory     int
@@ -73,7 +74,7 @@ type Topology struct {
 func NewTopology(c *city.City) *Topology {
 	top := &Topology{sites: map[city.StationID]*site{}}
 	for _, s := range c.Stations {
-		at := &site{id: s.ID, x: s.Lon * c.Grid.Box.LonScale() * grid.MetresPerDegree, y: s.Lat * grid.MetresPerDegree}
+		at := &site{id: s.ID, along: c.Along(s.ID), x: s.Lon * c.Grid.Box.LonScale() * grid.MetresPerDegree, y: s.Lat * grid.MetresPerDegree}
 		top.mapped = append(top.mapped, at)
 		top.sites[s.ID] = at
 	}
@@ -98,7 +99,7 @@ func NewTopology(c *city.City) *Topology {
 func (top *Topology) site(id city.StationID) *site {
 	s := top.sites[id]
 	if s == nil {
-		s = &site{id: id, radiusSquared: -1}
+		s = &site{id: id, along: 1, radiusSquared: -1}
 		top.sites[id] = s
 	}
 	return s

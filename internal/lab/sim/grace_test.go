@@ -16,6 +16,9 @@ import (
 // replica), plus the differences between clocks.
 const lastOfGrace = 50*ms + 10*ms
 
+// earliestIntentMS is the most by which a seal intent precedes its seal (package rounds), in a city of this size.
+const earliestIntentMS = 260
+
 // graces is what the observer needs in order to tell whether a reading is rightly called late.
 type graces struct {
 	bootstrappedAt reading.Second
@@ -41,7 +44,7 @@ func (c *cluster) observeForward(from, to string, m *wire.Forward) {
 		seal := (second + 1).Millis() + int64(c.city.GraceMS)
 		left := time.Duration(seal-c.Millis()) * ms
 		beforeTheLog := second < max(c.bootstrappedAt, c.replacedAt)
-		if beforeTheLog || c.pinsLostAt[p.Group] >= seal-int64(c.city.CommitMS) {
+		if beforeTheLog || c.pinsLostAt[p.Group] >= seal-min(int64(c.city.CommitMS), earliestIntentMS) {
 			left = 0
 		}
 		c.graceLeft[forwarding{from, to, p.ID}] = left

@@ -59,21 +59,12 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 	if !first.Running() || c.Chance(0.2) {
 		first = pick(c, stations...)
 	}
-	c.send(first, batch, age <= 0 && c.hasRoundToSpare(batch))
+	c.send(first, batch, age <= 0)
 	// Another station receives the batch too, or the sender asks again long after it knows.
 	if c.Chance(0.2) {
 		later := pick(c, 0, c.Between(0, 2*s), c.Between(0, time.Duration(c.city.ResendHorizonS+3)*s))
 		c.After(later, func() { c.send(pick(c, stations...), batch, false) })
 	}
-}
-
-// hasRoundToSpare reports whether two rounds will forward all of a batch, which is not stamped in the past, before its seal.
-func (c *cluster) hasRoundToSpare(batch []reading.Reading) bool {
-	const margin = 100 // ms, for forwarding
-	return c.city.CommitMS < c.city.GraceMS || !slices.ContainsFunc(batch, func(r reading.Reading) bool {
-		seal := (r.Second() + 1).Millis() + int64(c.city.GraceMS)
-		return seal-max(c.Millis(), r.Second().Millis()) <= int64(c.city.CommitMS)+margin
-	})
 }
 
 // pointIn returns a point of a cell, now and then on its edge.

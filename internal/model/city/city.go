@@ -47,6 +47,7 @@ type City struct {
 	File
 	Grid  grid.Grid
 	homes homes
+	index map[StationID]int32 // into Stations
 }
 
 // New checks f and fills in its defaults.
@@ -65,7 +66,11 @@ func New(f File) (*City, error) {
 	if err != nil {
 		return nil, fmt.Errorf("bbox and cell_m: %w", err)
 	}
-	return &City{File: f, Grid: g, homes: newHomes(&g, f.Stations)}, nil
+	index := make(map[StationID]int32, len(f.Stations))
+	for i, s := range f.Stations {
+		index[s.ID] = int32(i)
+	}
+	return &City{File: f, Grid: g, homes: newHomes(&g, f.Stations), index: index}, nil
 }
 
 func (f *File) box() (grid.Box, error) {
@@ -118,7 +123,7 @@ func (f *File) applyDefaults(box grid.Box) error {
 		fallback, least, most int
 	}{
 		{"grace_ms", &f.GraceMS, defaultGraceMS, 50, 120_000},
-		{"commit_ms", &f.CommitMS, min(250, cmp.Or(f.GraceMS, defaultGraceMS)/2), 10, 1000},
+		{"commit_ms", &f.CommitMS, min(500, cmp.Or(f.GraceMS, defaultGraceMS)), 10, 1000},
 		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
 	} {

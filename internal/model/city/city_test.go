@@ -31,7 +31,7 @@ func TestTheErrorForABadCityFileSaysWhatIsWrong(t *testing.T) {
 
 func TestTheDefaultCommitIsAtMostHalfTheGrace(t *testing.T) {
 	for settings, want := range map[string]int{
-		``: 250, `"grace_ms": 50,`: 25, `"grace_ms": 201,`: 100, `"grace_ms": 30000,`: 250, `"grace_ms": 200, "commit_ms": 1000,`: 1000,
+		``: 500, `"grace_ms": 50,`: 50, `"grace_ms": 201,`: 201, `"grace_ms": 30000,`: 500, `"grace_ms": 200, "commit_ms": 1000,`: 1000,
 	} {
 		if c, err := Parse([]byte(`{"bbox": [0, 0, 1, 1], ` + settings + threeStations + `}`)); err != nil || c.CommitMS != want {
 			t.Errorf("%s: want a commit_ms of %d: %v", settings, want, err)

@@ -41,6 +41,8 @@ const (
 	historyCeiling = 0.8
 	// They get this fraction however busy the uplink is, or a peer that is missing frames could wait for ever.
 	historyFloor = 0.1
+	// A station is busy when it uses this fraction of its CPU or its uplink.
+	busyFraction = 0.1
 )
 
 // A budget is how much of a resource may be used.
@@ -80,13 +82,14 @@ type Controller struct {
 	cpu, uplink bucket
 	sampledAt   time.Duration
 	uplinkLimit float64 // bytes a second; 0 for none
-	live        liveTraffic
+	period      period
 }
 
-// liveTraffic is the fraction of the uplink that was used in the last period of a second or more.
-type liveTraffic struct {
-	at, used time.Duration // at the end of the period
-	fraction float64
+// A period is the last span of a second or more, and the fraction of each resource that was used in it.
+type period struct {
+	end                 time.Duration
+	cpuUsed, uplinkUsed time.Duration // in all, at its end
+	cpu, uplink         float64
 }
 
 func (c *Controller) sample(now node.Now) {
@@ -96,6 +99,13 @@ func (c *Controller) sample(now node.Now) {
 		c.uplink.update(uplinkBudget, used.Uplink, elapsed)
 		c.sampledAt = now.Mono
 		c.uplinkLimit = used.UplinkLimit
+	}
+	if last, span := c.period, c.sampledAt-c.period.end; span >= time.Second {
+		c.period = period{
+			end: c.sampledAt, cpuUsed: c.cpu.used, uplinkUsed: c.uplink.used,
+			cpu:    float64(c.cpu.used-last.cpuUsed) / float64(span),
+			uplink: float64(c.uplink.used-last.uplinkUsed) / float64(span),
+		}
 	}
 }
 
@@ -128,8 +138,10 @@ func (c *Controller) Backpressure(now node.Now) time.Duration {
 // SpareUplink returns the bytes a second that live traffic leaves for history and repair, or 0 if the uplink has no limit.
 func (c *Controller) SpareUplink(now node.Now) float64 {
 	c.sample(now)
-	if period := c.sampledAt - c.live.at; period >= time.Second {
-		c.live = liveTraffic{at: c.sampledAt, used: c.uplink.used, fraction: float64(c.uplink.used-c.live.used) / float64(period)}
-	}
-	return c.uplinkLimit * max(historyCeiling-c.live.fraction, historyFloor)
+	return c.uplinkLimit * max(historyCeiling-c.period.uplink, historyFloor)
+}
+
+// Busy reports whether the station uses so much of a resource that a round's work, coming all at once, could fill a bucket.
+func (c *Controller) Busy(now node.Now) bool {
+	return c.Level(now) > AdmitAll || max(c.period.cpu, c.period.uplink) > busyFraction
 }

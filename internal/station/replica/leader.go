@@ -20,14 +20,19 @@ const (
 // advanceLeader sends heartbeats, checks the quorum, and changes the membership or
 // the leader if the view asks for it. It returns when it next has work.
 func (g *Group) advanceLeader(now node.Now) time.Duration {
-	due := now.Mono + heartbeatAfter
+	due := min(now.Mono+slowHeartbeatAfter, g.widenPin(now))
 	heard := 1
+	spare := g.spareFollower()
 	for _, f := range g.leader.followers {
 		f.inSync = f.inSync && now.Mono-f.goalAt < maxLag
-		if due = min(due, g.host.sendHeld(now, f)); now.Mono >= f.heartbeatDue() {
+		after := heartbeatAfter
+		if f == spare {
+			after = slowHeartbeatAfter
+		}
+		if due = min(due, g.host.sendHeld(now, f)); now.Mono >= f.heartbeatDue(after) {
 			g.heartbeat(now, f)
 		}
-		due = min(due, f.heartbeatDue())
+		due = min(due, f.heartbeatDue(after))
 		if now.Mono-f.heardAt < g.election.timeout(now, quorumTimeout) && slices.Contains(g.membership.Voters, f.id) {
 			heard++
 		}
@@ -42,6 +47,21 @@ func (g *Group) advanceLeader(now node.Now) time.Duration {
 		g.transferLeadership(now)
 	}
 	return due
+}
+
+// spareFollower returns a follower that a majority can do without, or nil unless all is well in a group of three.
+// It is the one that is preferred as the next leader, whose election timer may then run out first.
+func (g *Group) spareFollower() *follower {
+	followers := g.leader.followers
+	if len(g.membership.Voters) != city.GroupSize || len(followers) != 2 || !followers[0].inSync || !followers[1].inSync {
+		return nil
+	}
+	for _, id := range g.wanted {
+		if f := g.leader.follower(id); f != nil {
+			return f
+		}
+	}
+	return nil
 }
 
 func (g *Group) quorum() int { return len(g.membership.Voters)/2 + 1 }
@@ -93,7 +113,10 @@ func (g *Group) stepDown(now node.Now) {
 	g.startRaft(now)
 	g.election.campaignAt = now.Mono + limits.ElectionTimeout/2
 	for _, f := range followers {
-		g.host.sendStatus(g.host.peer(f.id), g.ID, g.Epoch, false)
+		// A receiver reads statuses first, so a heartbeat in the same message would make it trust this leader again.
+		p := g.host.peer(f.id)
+		p.out.Messages = slices.DeleteFunc(p.out.Messages, func(m wire.RaftMessage) bool { return m.Group == g.ID })
+		g.host.sendStatus(p, g.ID, g.Epoch, false)
 	}
 }
 

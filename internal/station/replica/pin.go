@@ -1,6 +1,8 @@
 package replica
 
 import (
+	"time"
+
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -18,15 +20,46 @@ import (
 // Two things could break the overlap. A member that starts has forgotten its pins, so it takes them
 // from the other members. And after a membership change other stations vote, so a change pins its own index.
 
+// pinRetry is how long a pin waits for a majority before the spare follower is asked too.
+const pinRetry = 20 * time.Millisecond
+
+// pinning is a leader's latest pin.
+type pinning struct {
+	index   uint64
+	at      time.Duration
+	unasked *follower
+}
+
 // Pin asks the members to pin all that this leader has applied, and returns that index. It costs one round trip, and no sync.
 func (g *Group) Pin(now node.Now) uint64 {
 	if g.leads() {
 		g.raisePin(g.applied)
+		g.leader.pinning = pinning{g.applied, now.Mono, g.spareFollower()}
 		for _, f := range g.leader.followers {
-			g.host.enqueue(now, f.id, wire.RaftMessage{Group: g.ID, Epoch: g.Epoch, Type: int32(raftpb.MsgHeartbeat), Term: g.leader.term, Pin: g.applied})
+			if f != g.leader.pinning.unasked {
+				g.sendPin(now, f)
+			}
 		}
+		g.dirty = true
 	}
 	return g.applied
+}
+
+// widenPin asks the spare follower if the other is slow to reply. It returns when to look again.
+func (g *Group) widenPin(now node.Now) time.Duration {
+	p := &g.leader.pinning
+	if p.unasked != nil && !g.Pinned(p.index) {
+		if now.Mono < p.at+pinRetry {
+			return p.at + pinRetry
+		}
+		g.sendPin(now, p.unasked)
+	}
+	p.unasked = nil
+	return never
+}
+
+func (g *Group) sendPin(now node.Now, f *follower) {
+	g.enqueue(now, f.id, wire.RaftMessage{Type: int32(raftpb.MsgHeartbeat), Term: g.leader.term, Pin: g.leader.pinning.index})
 }
 
 // Pinned reports whether a majority has taken a pin at or past an index from this leader.

@@ -9,9 +9,13 @@ import (
 )
 
 const (
-	heartbeatAfter = 300 * time.Millisecond  // without sending: a little more than the time between rounds
-	probeAfter     = 450 * time.Millisecond  // without a reply
-	maxLag         = 1500 * time.Millisecond // of a follower that counts as in sync
+	// A follower that hears from its leader refuses pre-votes, and in a group of three that prevents an election. So one
+	// follower is sent a heartbeat after heartbeatAfter without sending. For the other, rounds are usually enough.
+	heartbeatAfter     = 300 * time.Millisecond
+	slowHeartbeatAfter = 560 * time.Millisecond
+	probeDelay         = 150 * time.Millisecond // how much longer a follower may go without a reply
+
+	maxLag = 1500 * time.Millisecond // of a follower that counts as in sync
 )
 
 // A leader is what a member knows only for the term in which it leads: above all, its followers' progress.
@@ -21,6 +25,7 @@ type leader struct {
 	followers []*follower // voters and learners
 	changing  bool        // a membership change is proposed and not yet applied
 	transfer  leadershipTransfer
+	pinning   pinning
 }
 
 // A follower is one member's progress, as its leader sees it.
@@ -82,6 +87,6 @@ func (f *follower) acknowledged(now node.Now, index, last uint64) {
 	f.goal, f.goalAt = last, now.Mono
 }
 
-func (f *follower) heartbeatDue() time.Duration {
-	return min(f.sentAt+heartbeatAfter, max(f.heardAt+probeAfter, f.heartbeatAt+heartbeatAfter))
+func (f *follower) heartbeatDue(after time.Duration) time.Duration {
+	return min(f.sentAt+after, max(f.heardAt+after+probeDelay, f.heartbeatAt+heartbeatAfter))
 }

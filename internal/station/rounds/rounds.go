@@ -1,72 +1,174 @@
 // Package rounds is a station's schedule.
 //
-// A station's cost lies in its wake-ups, messages and syncs, and hardly depends on the number of readings.
-// So all stations work in rounds, a few each second and at the same instants. A round has two steps: routers
-// forward their batches, and a little later leaders commit them. The rounds are aligned so that one commit in
-// each second falls at the end of a grace, when a second is sealed.
+// A station's cost lies in its wake-ups, messages and syncs, and hardly depends on the number of readings. So stations
+// work in rounds, by default two a second. A round has two steps: routers forward their batches, and a little later
+// leaders commit them. One round falls about half way through each grace, when nearly all of the second has arrived.
+//
+// The end of a grace has two steps of its own, which cost little unless readings have come since that round:
+// routers close the second by forwarding what is left of it, and leaders seal it. With the default settings:
+//
+//	ms after a second's end   215      250     450    500   715      750
+//	                          forward  commit  close  seal  forward  commit
+//
+// Stations that share a machine would queue for its cores and its disk if they all committed at once. So each
+// round crosses the city from one end to the other, and neighbours, which forward to each other, are nearly in step.
 package rounds
 
 import (
+	"math"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
 const (
-	// ForwardMargin is how long before a commit the batches for it are sent. It covers
-	// a link's delay, and the wait for a core when many stations share a machine.
-	ForwardMargin = 50 * time.Millisecond
+	// ForwardMargin is how long before a commit the batches for it are sent. It covers a link's delay, and the wait for a core.
+	ForwardMargin = 35 * time.Millisecond
+	// CloseMargin is the same for a seal. It is longer, because a batch that misses a seal is late.
+	CloseMargin = 50 * time.Millisecond
 	// Never is a time on the monotonic clock that does not come.
 	Never = time.Duration(1 << 62)
 )
 
-// A Schedule knows the cluster's time, and when the steps of the next round are due.
-type Schedule struct {
-	ForwardAt, CommitAt time.Duration // on the monotonic clock
+// These are in milliseconds. With a grace shorter than fullGrace they shrink in proportion.
+const (
+	fullGrace = 500
+	// A round takes this long to cross the city, or less where adjacent stations would be more than maxStep apart.
+	maxCrossing = 130
+	maxStep     = 7
+	// It has crossed crossedAtMiddle of the city half way through the grace. Slow radios need the time before
+	// the first commit, and mergers the time after the last.
+	crossedAtMiddle = 0.3
+)
 
+// A Schedule knows the cluster's time, and when each step is next due.
+type Schedule struct {
+	ForwardAt, CommitAt, CloseAt, SealAt time.Duration // on the monotonic clock
+
+	self            city.StationID
+	view            *view.View
 	grace, interval int64 // ms
 
 	// zero is the cluster's time when the monotonic clock began. It is
 	// set again in every round, so a wall clock that jumps does no harm in between.
 	zero int64
 
-	// Between the two steps, a reading of this second or an earlier one cannot wait for the next round.
-	closing reading.Second
+	committedAt time.Duration
+
+	sealing reading.Second // the second whose grace ends at SealAt
+	closed  reading.Second // the last for which Closed was called
 }
 
-// New returns a schedule that follows the wall clock until the first call of Next.
-func New(now node.Now, c *city.City) *Schedule {
-	s := &Schedule{grace: int64(c.GraceMS), interval: int64(c.CommitMS)}
-	s.Next(now, now.Wall)
+// New returns a station's schedule, which follows the wall clock until the first call of Next.
+func New(now node.Now, v *view.View, self city.StationID) *Schedule {
+	s := &Schedule{self: self, view: v, grace: int64(v.City.GraceMS), interval: int64(v.City.CommitMS)}
+	s.Next(now, now.Wall, false)
 	return s
 }
 
-// Next sets the cluster's time, in Unix milliseconds, and schedules the first round after it.
-func (s *Schedule) Next(now node.Now, clock int64) {
-	sinceSeal := clock - s.grace - reading.SecondOf(clock-s.grace).Millis()
-	wait := min((sinceSeal/s.interval+1)*s.interval, 1000) - sinceSeal
+// Next sets the cluster's time, in Unix milliseconds, and schedules the first round and the first seal after it.
+// A busy station has twice as many rounds, since a whole round's work at once would hold up its seals.
+func (s *Schedule) Next(now node.Now, clock int64, busy bool) {
 	s.zero = clock - now.Mono.Milliseconds()
-	s.closing = 0
-	s.CommitAt = now.Mono + time.Duration(wait)*time.Millisecond
-	s.ForwardAt = s.CommitAt - min(ForwardMargin, s.Interval()/2)
+	s.committedAt = now.Mono
+	interval := s.interval
+	if busy {
+		interval = (interval + 1) / 2
+	}
+	s.CommitAt = s.nextRound(now, s.lead(s.self), interval)
+	s.ForwardAt = s.CommitAt - s.forwardMargin()
+	s.NextSeal(now)
+}
+
+// ForwardInTimeFor brings the coming round's first step forward, if a group commits earlier than this station.
+func (s *Schedule) ForwardInTimeFor(group city.StationID) {
+	earlier := time.Duration(s.lead(group)-s.lead(s.self)) * time.Millisecond
+	s.ForwardAt = min(s.ForwardAt, s.CommitAt-earlier-s.forwardMargin())
 }
 
 // Forwarded records that the round's first step is done.
-func (s *Schedule) Forwarded() {
-	s.ForwardAt = Never
-	s.closing = s.NextSealable()
+func (s *Schedule) Forwarded() { s.ForwardAt = Never }
+
+// JustCommitted reports whether a batch that arrives now was probably meant for the last round, and was held up on its way.
+func (s *Schedule) JustCommitted(now node.Now) bool {
+	return now.Mono-s.committedAt < (s.CommitAt-s.committedAt)/8
 }
 
-// Expedite makes the first step due again, if it is done and the coming commit will seal the given second.
-func (s *Schedule) Expedite(now node.Now, second reading.Second) {
-	if second <= s.closing && s.SealTime(second) > s.Clock(now) {
-		s.ForwardAt = now.Mono
+// NextCommit returns when a group's leader will commit a batch of the given second that is sent now, at the latest.
+func (s *Schedule) NextCommit(now node.Now, group city.StationID, second reading.Second) time.Duration {
+	round := s.nextRound(now, s.lead(group), s.interval)
+	if second == s.sealing {
+		return min(round, s.SealAt)
+	}
+	return round
+}
+
+func (s *Schedule) forwardMargin() time.Duration { return min(ForwardMargin, s.Interval()/4) }
+
+// lead returns how many milliseconds before each seal a group commits. The stations
+// that keep each other's logs share their syncs, so they go by the last of them.
+func (s *Schedule) lead(group city.StationID) int64 {
+	c := s.view.City
+	along := c.Along(group)
+	for _, member := range s.view.Groups[group].Members {
+		along = max(along, c.Along(member))
+	}
+	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations))))
+	return int64(fullGrace/2-(along-crossedAtMiddle)*crossing) * min(s.grace, fullGrace) / fullGrace
+}
+
+// nextRound returns the first commit after now. Intervals are counted afresh in each second, from the round with the given lead.
+func (s *Schedule) nextRound(now node.Now, lead, interval int64) time.Duration {
+	shifted := s.Clock(now) - s.grace + lead
+	since := shifted - reading.SecondOf(shifted).Millis()
+	return now.Mono + time.Duration(min((since/interval+1)*interval, 1000)-since)*time.Millisecond
+}
+
+// NextSeal schedules the end of the first grace that is not over.
+func (s *Schedule) NextSeal(now node.Now) {
+	clock := s.Clock(now)
+	s.sealing = s.Sealable(clock) + 1
+	s.SealAt = now.Mono + s.UntilSeal(s.sealing, clock)
+	s.CloseAt = Never
+	if s.closed != s.sealing {
+		s.CloseAt = s.SealAt - s.closeMargin()
 	}
 }
 
-// Interval returns the time between rounds.
+func (s *Schedule) closeMargin() time.Duration {
+	return min(CloseMargin, time.Duration(s.grace)*time.Millisecond/4)
+}
+
+// Sealing returns the second whose grace ends at SealAt.
+func (s *Schedule) Sealing() reading.Second { return s.sealing }
+
+// Closed records that the coming seal's first step is done.
+func (s *Schedule) Closed() {
+	s.CloseAt = Never
+	s.closed = s.sealing
+}
+
+// IsClosing reports whether a second is between the two steps at the end of its grace.
+func (s *Schedule) IsClosing(second reading.Second) bool {
+	return second == s.sealing && second == s.closed
+}
+
+// Expedite makes the close due again, if it is done and a further reading of its second can still be saved.
+func (s *Schedule) Expedite(now node.Now, second reading.Second) {
+	if s.IsClosing(second) {
+		s.CloseAt = now.Mono
+	}
+}
+
+// HadLastRound reports whether a second is the next to be closed, with no round before that.
+func (s *Schedule) HadLastRound(second reading.Second) bool {
+	return second == s.sealing && second != s.closed && s.CommitAt >= s.CloseAt
+}
+
+// Interval returns the longest time between rounds.
 func (s *Schedule) Interval() time.Duration { return time.Duration(s.interval) * time.Millisecond }
 
 // Clock returns the cluster's time in Unix milliseconds.
@@ -90,11 +192,3 @@ func (s *Schedule) SealTime(second reading.Second) int64 { return (second + 1).M
 func (s *Schedule) UntilSeal(second reading.Second, clock int64) time.Duration {
 	return time.Duration(s.SealTime(second)-clock) * time.Millisecond
 }
-
-// NextSealable returns the newest second whose grace is over at the next commit.
-func (s *Schedule) NextSealable() reading.Second { return s.Sealable(s.commitClock()) }
-
-// NextCommitSeals reports whether the next commit falls at the end of a grace.
-func (s *Schedule) NextCommitSeals() bool { return s.SealTime(s.NextSealable()) == s.commitClock() }
-
-func (s *Schedule) commitClock() int64 { return s.zero + s.CommitAt.Milliseconds() }

@@ -109,6 +109,7 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 		r.batches[b.id] = b
 		r.filling[key] = b
 		q.batches = append(q.batches, b)
+		q.usedAt = now.Mono
 		r.Schedule.Expedite(now, key.second)
 	}
 	r.cache[key.hash()] = b

@@ -2,6 +2,7 @@ package router
 
 import (
 	"cmp"
+	"iter"
 	"slices"
 	"time"
 
@@ -20,18 +21,21 @@ const (
 	// uplink could not carry a whole round's readings between the round's two steps.
 	burstSize = 1 << 13
 	// An ack is overdue this long after its commit, and the router then looks for a new leader.
-	// That leaves time to find one, and to send again, before the next round.
+	// That leaves time to find one, and to send again, before the seal.
 	ackTimeout = 120 * time.Millisecond
 	// A batch goes to the same leader again after this much more than a round, in case it was lost.
-	resendAfter = 800 * time.Millisecond
+	resendAfter = 550 * time.Millisecond
+	// recentSpan is how long after its last batch a group is expected to get more.
+	recentSpan = 3 * time.Second
 )
 
 // A sendQueue is the batches for one group, and what is known of its leader.
 type sendQueue struct {
 	group   city.StationID
-	batches []*batch // oldest first
-	held    int      // readings
-	added   int      // readings since the last flush
+	batches []*batch      // oldest first
+	held    int           // readings
+	added   int           // readings since the last flush
+	usedAt  time.Duration // when its newest batch was begun
 
 	refused []reading.Second // in which readings were refused, and of which the leader is yet to be told
 
@@ -50,6 +54,17 @@ func (r *Router) queueFor(group city.StationID) *sendQueue {
 		r.queues = slices.Insert(r.queues, at, q)
 	}
 	return r.queues[at]
+}
+
+// RecentGroups yields the groups for which there have lately been readings.
+func (r *Router) RecentGroups(now node.Now) iter.Seq[city.StationID] {
+	return func(yield func(city.StationID) bool) {
+		for _, q := range r.queues {
+			if now.Mono-q.usedAt < recentSpan && !yield(q.group) {
+				return
+			}
+		}
+	}
 }
 
 // Unsent returns about how many bytes the readings that wait for the next round will cost the uplink.
@@ -96,6 +111,18 @@ func (r *Router) Advance(now node.Now) {
 	default:
 		r.Dispatch(now, flushNone)
 	}
+}
+
+// FlushThrough sends the batches of a second and of all before it, wherever their groups are led.
+func (r *Router) FlushThrough(now node.Now, second reading.Second) {
+	for _, q := range r.queues {
+		for _, b := range q.batches {
+			if b.second <= second {
+				r.close(b)
+			}
+		}
+	}
+	r.Dispatch(now, flushNone)
 }
 
 // Dispatch sends all that is due, in one message to each peer, and gives up on the batches that have timed out.
@@ -175,10 +202,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			room -= len(b.contents)
 			b.stage = sent
 			b.sentAt = now.Mono
-			b.ackDue = r.Schedule.CommitAt + ackTimeout
-			if r.Schedule.NextCommitSeals() {
-				b.ackDue += r.SealDelay
-			}
+			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + ackTimeout
 		}
 		if b.stage == sent && b.ackDue > now.Mono {
 			r.overdueAt = min(r.overdueAt, b.ackDue)

@@ -35,8 +35,6 @@ type Config struct {
 	View     *view.View
 	Schedule *rounds.Schedule
 
-	// SealDelay is how long after its round a leader may begin the commit that seals a second.
-	SealDelay time.Duration
 	// ForwardLocal is called in place of Env.Send for the groups that are led by this station.
 	ForwardLocal func(node.Now, *wire.Forward)
 	// KnowsTime reports whether the clock is reliable enough to call a reading early or expired.

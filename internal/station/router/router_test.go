@@ -24,7 +24,7 @@ func BenchmarkForwarding(b *testing.B) {
 		b.Fatal(err)
 	}
 	now := node.Now{Wall: 1_800_000_000_000}
-	r := New(Config{Self: "station-6", View: &view.View{City: c}, Schedule: rounds.New(now, c), Answered: func([]reading.Status, time.Duration) {}})
+	r := New(Config{Self: "station-6", View: &view.View{City: c}, Schedule: rounds.New(now, &view.View{City: c}, 6), Answered: func([]reading.Status, time.Duration) {}})
 	random := rand.New(rand.NewPCG(1, 2))
 	readings := make([]reading.Reading, 1000)
 	for i := range readings {
