@@ -43,6 +43,34 @@ func FuzzDecode(f *testing.F) {
 	})
 }
 
+func FuzzCompressionLosesNothingAndSurvivesDamage(f *testing.F) {
+	f.Add(example.Encode())
+	long := Share{Cell: 1 << 21, Slots: 1}
+	for i := range uint16(300) {
+		long.Speeds = append(long.Speeds, reading.Speed(i*i/9))
+		long.X, long.Y = append(long.X, 40503*i), append(long.Y, 900+i%7)
+	}
+	f.Add((&Frame{Unobserved: true, Shares: []Share{long}}).Encode())
+	f.Fuzz(func(t *testing.T, b []byte) {
+		_, _ = Decompress(nil, b)
+		compressed, err := Compress(nil, b)
+		if err != nil {
+			return
+		}
+		if got, err := Decompress([]byte{1}, compressed); err != nil || !bytes.Equal(got[1:], b) {
+			t.Fatalf("got % x, %v", got, err)
+		}
+		for i := range compressed {
+			if _, err := Decompress(nil, compressed[:i]); err == nil {
+				t.Fatalf("%d of %d bytes were accepted", i, len(compressed))
+			}
+			compressed[i] ^= 0x81
+			_, _ = Decompress(nil, compressed)
+			compressed[i] ^= 0x81
+		}
+	})
+}
+
 func TestSpeedsOutOfOrderOrRangeAreRefusedWhereverTheyAre(t *testing.T) {
 	for n := 1; n < 14; n++ {
 		for at := range n {

@@ -135,10 +135,18 @@ func (b Batch) Block() Block { return Block(le.Uint32(b[8:])) }
 func (b Batch) Len() int { return int(le.Uint32(b[12:]) & countMask) }
 
 // At returns one record.
-func (b Batch) At(i int) Record {
-	row := b[headerSize+(RecordSize+int(b[attributesSizeAt]))*i:]
+func (b Batch) At(i int) Record { return recordIn(b.row(i)) }
+
+func (b Batch) rowSize() int { return RecordSize + int(b[attributesSizeAt]) }
+
+func (b Batch) row(i int) []byte {
+	size := b.rowSize()
+	return b[headerSize+size*i:][:size]
+}
+
+func recordIn(row []byte) Record {
 	r := Record{Vehicle: le.Uint64(row), Fields: le.Uint64(row[8:])}
-	if b.HasAttributes() {
+	if len(row) > RecordSize {
 		r.Attributes = reading.Attributes(le.Uint16(row[RecordSize:]))
 	}
 	return r
@@ -172,7 +180,7 @@ func CutBatch(b []byte) (Batch, []byte, error) {
 	if len(b) < headerSize {
 		return nil, nil, errLength
 	}
-	each := RecordSize + int(b[attributesSizeAt])
+	each := Batch(b).rowSize()
 	size := headerSize + each*Batch(b).Len()
 	if each != RecordSize && each != RecordSize+attributesSize || size > len(b) {
 		return nil, nil, errLength

@@ -1,0 +1,50 @@
+package bitpack
+
+import (
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+func TestAnyColumnIsReadAsItWasWrittenAndNeverFromPartOfIt(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		usual := rapid.Uint32Max(1<<rapid.IntRange(0, 32).Draw(t, "width") - 1)
+		n := rapid.IntRange(0, MaxLen).Draw(t, "length")
+		values := rapid.SliceOfN(rapid.OneOf(usual, usual, usual, rapid.Uint32()), n, n).Draw(t, "values")
+		b := Append(nil, values)
+		got := slices.Repeat([]uint32{7}, n)
+		r := Reader{Rest: b}
+		if r.Column(got); r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
+			t.Fatalf("got %v, %v", got, r)
+		}
+		for size := range b {
+			r := Reader{Rest: b[:size]}
+			if r.Column(got); r.Err == nil {
+				t.Fatalf("%d of %d bytes were accepted", size, len(b))
+			}
+		}
+	})
+}
+
+func TestAnyEvenColumnIsReadAsItWasWritten(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var values []byte
+		for _, v := range rapid.SliceOf(rapid.Uint16Max(1<<rapid.IntRange(0, 16).Draw(t, "width")-1)).Draw(t, "values") {
+			values = le.AppendUint16(values, v)
+		}
+		got := make([]byte, len(values))
+		r := Reader{Rest: AppendEven(nil, values)}
+		if r.Even(got); r.Err != nil || len(r.Rest) > 0 || !slices.Equal(got, values) {
+			t.Fatalf("got %v, %v", got, r)
+		}
+	})
+}
+
+func TestOneLargeValueDoesNotWidenTheOthers(t *testing.T) {
+	values := slices.Repeat([]uint32{5}, MaxLen)
+	values[77] = 1 << 30
+	if size := len(Append(nil, values)); size > 3*MaxLen/8+8 {
+		t.Errorf("the column takes %d bytes", size)
+	}
+}

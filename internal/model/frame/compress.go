@@ -1,0 +1,109 @@
+package frame
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/bitpack"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A compressed frame takes about two thirds of the bytes, and is for keeping on disk. Sorted speeds differ little from
+// each other, and the readings of a cell seldom need all sixteen bits for their offsets.
+//
+//	the frame's header; for each share its row; the transfers' rows as they are; and for each share its columns
+//	row:     varints of the cell less the previous row's, the shape, and the slots that are absent
+//	columns: the gaps between speeds, in chunks of bitpack.MaxLen; and the others as bitpack.AppendEven makes them
+
+// Compress appends to dst the compressed form of an encoded frame. Peek can read that too.
+func Compress(dst, encoded []byte) ([]byte, error) {
+	f, err := open(encoded)
+	if err != nil {
+		return dst, err
+	}
+	dst = append(dst, encoded[:headerSize]...)
+	var previous grid.Cell
+	for i := range f.Shares {
+		s := &f.Shares[i]
+		dst = binary.AppendUvarint(dst, uint64(s.Cell-previous))
+		dst = binary.AppendUvarint(dst, uint64(s.shape()))
+		dst = binary.AppendUvarint(dst, uint64(^s.Slots))
+		previous = s.Cell
+	}
+	dst = append(dst, encoded[headerSize+rowSize*len(f.Shares):][:rowSize*len(f.Transfers)]...)
+	var values bitpack.Column
+	for i := range f.Shares {
+		s := &f.Shares[i]
+		dst = appendGaps(dst, s.Speeds, &values)
+		dst = bitpack.AppendEven(dst, bytesOf(s.X))
+		dst = bitpack.AppendEven(dst, bytesOf(s.Y))
+		dst = bitpack.AppendEven(dst, bytesOf(s.Attributes))
+	}
+	return dst, nil
+}
+
+func appendGaps(dst []byte, speeds []reading.Speed, values *bitpack.Column) []byte {
+	var previous reading.Speed
+	for chunk := range slices.Chunk(speeds, bitpack.MaxLen) {
+		for i, speed := range chunk {
+			values[i] = uint32(speed - previous)
+			previous = speed
+		}
+		dst = bitpack.Append(dst, values[:len(chunk)])
+	}
+	return dst
+}
+
+// maxExpansion follows from the least that a compressed reading takes, which is two bits for each offset.
+const maxExpansion = 2 * ReadingSize
+
+// Decompress appends to dst the encoded frame that Compress was given. Damage may give another frame, and no error.
+func Decompress(dst, compressed []byte) ([]byte, error) {
+	if len(compressed) < headerSize {
+		return dst, errTruncated
+	}
+	r := bitpack.Reader{Rest: compressed[headerSize:]}
+	shares, transfers := int(le.Uint32(compressed[16:])), int(le.Uint32(compressed[20:]))
+	b := append(dst, compressed[:headerSize]...)
+	var cell grid.Cell
+	size := 0
+	for i := 0; i < shares && r.Err == nil; i++ {
+		cell += grid.Cell(r.Uvarint())
+		sh := shape(r.Uvarint())
+		b = appendRow(b, cell, uint32(sh), ^reading.Slots(r.Uvarint()))
+		size += sh.size()
+	}
+	b = append(b, r.Bytes(rowSize*transfers)...)
+	if r.Err != nil || size > maxExpansion*len(r.Rest) {
+		return dst, bitpack.ErrMalformed
+	}
+	b = slices.Grow(b, size)[:len(b)+size]
+	f, err := open(b[len(dst):]) // its columns are b's own memory, and are filled in place
+	if err != nil {
+		return dst, err
+	}
+	var values bitpack.Column
+	for i := range f.Shares {
+		s := &f.Shares[i]
+		readGaps(&r, s.Speeds, &values)
+		r.Even(bytesOf(s.X))
+		r.Even(bytesOf(s.Y))
+		r.Even(bytesOf(s.Attributes))
+	}
+	if r.Err != nil || len(r.Rest) > 0 {
+		return dst, bitpack.ErrMalformed
+	}
+	return b, nil
+}
+
+func readGaps(r *bitpack.Reader, speeds []reading.Speed, values *bitpack.Column) {
+	var speed reading.Speed
+	for chunk := range slices.Chunk(speeds, bitpack.MaxLen) {
+		r.Column(values[:len(chunk)])
+		for i := range chunk {
+			speed += reading.Speed(values[i])
+			chunk[i] = speed
+		}
+	}
+}

@@ -1,0 +1,140 @@
+package packed
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/bitpack"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Decoder undoes the work of an Encoder.
+type Decoder struct {
+	dictionary
+	perWidth, perHeight reciprocal
+}
+
+// A reciprocal divides a position in a block by a cell's side, exactly, with a multiplication.
+type reciprocal uint64
+
+func reciprocalOf(side int32) reciprocal    { return 1<<40/reciprocal(side) + 1 }
+func (r reciprocal) divide(n uint32) uint32 { return uint32(uint64(n) * uint64(r) >> 40) }
+
+// NewDecoder returns a decoder with an empty dictionary.
+func NewDecoder(g *grid.Grid) *Decoder {
+	return &Decoder{newDictionary(g), reciprocalOf(g.Width), reciprocalOf(g.Height)}
+}
+
+// StandsAlone reports whether compressed batches can be decoded without any that came before them.
+func StandsAlone(compressed []byte) bool { return len(compressed) > 0 && compressed[0] == 0 }
+
+// maxExpansion is above the ratio of a chunk of records to a chunk in which nothing differs.
+const maxExpansion = bitpack.MaxLen * RecordSize / 4
+
+// Append appends to dst the batches of one call of Encoder.Append, end to end. After an error the decoder is of no more use.
+func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
+	r := bitpack.Reader{Rest: compressed}
+	vehicles, size := r.Uvarint(), r.Uvarint()
+	switch {
+	case r.Err != nil || size > maxExpansion*uint64(len(compressed)):
+		return nil, bitpack.ErrMalformed
+	case vehicles == 0:
+		d.empty()
+	case vehicles != uint64(d.Len()):
+		return nil, fmt.Errorf("batches need a dictionary of %d vehicles, and this one has %d", vehicles, d.Len())
+	}
+	dst = slices.Grow(dst, int(size))
+	out := dst[len(dst):][:size]
+	var second reading.Second
+	for len(out) > 0 {
+		second += reading.Second(r.Varint())
+		block, length := Block(r.Uvarint()), r.Uvarint()
+		if len(out) < headerSize || length/2 > countMask {
+			return nil, bitpack.ErrMalformed
+		}
+		header := NewBatch(out, second, block)
+		le.PutUint32(header[12:], uint32(length/2))
+		header[attributesSizeAt] = byte(length % 2 * attributesSize)
+		b, rest, err := CutBatch(out)
+		if err != nil {
+			return nil, err
+		}
+		if d.readRecords(&r, b); r.Err != nil {
+			return nil, r.Err
+		}
+		out = rest
+	}
+	if len(r.Rest) > 0 {
+		return nil, bitpack.ErrMalformed
+	}
+	return dst[:len(dst)+int(size)], nil
+}
+
+// readRecords fills a batch that has only its header.
+func (d *Decoder) readRecords(r *bitpack.Reader, b Batch) {
+	var (
+		column  bitpack.Column
+		changes differences
+		number  uint64
+	)
+	for first := 0; first < b.Len(); first += bitpack.MaxLen {
+		numbers := column[:min(bitpack.MaxLen, b.Len()-first)]
+		r.Column(numbers)
+		known := uint64(d.Len())
+		for i, gap := range numbers {
+			if number += uint64(gap); number == known {
+				known++
+			} else if number > known {
+				r.Fail()
+			}
+			numbers[i] = uint32(number)
+		}
+		added := int(known) - d.Len()
+		for field := range changes.columns(b.HasAttributes()) {
+			r.Column(changes[field][:len(numbers)-added])
+		}
+		news := r.Bytes(added * b.rowSize())
+		if r.Err != nil {
+			return
+		}
+		d.applyChunk(b[headerSize+first*b.rowSize():], b.rowSize(), numbers, &changes, news)
+	}
+}
+
+// applyChunk writes a chunk's records to rows, and remembers them.
+func (d *Decoder) applyChunk(rows []byte, rowSize int, numbers []uint32, changes *differences, news []byte) {
+	var changed uint
+	for i, number := range numbers {
+		row := rows[i*rowSize:][:rowSize]
+		if int(number) == d.Len() {
+			news = news[copy(row, news):]
+			r := recordIn(row)
+			d.vehicles = append(d.vehicles, d.latestOf(r))
+			if rowSize > RecordSize {
+				*d.attributesOf(number) = r.Attributes
+			}
+			continue
+		}
+		at := changed % bitpack.MaxLen
+		changed++
+		v := &d.vehicles[number]
+		east := (v.east() + bitpack.Unzigzag(changes[eastField][at])) & positionMask
+		north := (v.north() + bitpack.Unzigzag(changes[northField][at])) & positionMask
+		millisecond := (v.millisecond() + bitpack.Unzigzag(changes[millisecondField][at])) & millisecondMask
+		speed := (v.speed() + bitpack.Unzigzag(changes[speedField][at])) & speedMask
+		low := uint64(millisecond<<SpeedBits | speed)
+		v.fields = uint64(east)<<eastShift | uint64(north)<<northShift | low
+
+		col, line := d.perWidth.divide(east), d.perHeight.divide(north)
+		x, y := east-col*d.width, north-line*d.height
+		le.PutUint64(row[8:], uint64(line*blockSide+col)<<PlaceShift|uint64(x)<<XShift|uint64(y)<<YShift|low)
+		le.PutUint64(row, v.vehicle)
+		if rowSize > RecordSize {
+			kept := d.attributesOf(number)
+			heading := kept.Heading() + reading.Heading(bitpack.Unzigzag(changes[headingField][at]))
+			*kept = reading.AttributesOf(heading, kept.Class()^reading.Class(changes[classField][at]))
+			le.PutUint16(row[RecordSize:], uint16(*kept))
+		}
+	}
+}
