@@ -67,8 +67,8 @@ func withMaps(c *city.City) keeper {
 func withLedger(c *city.City) keeper {
 	l := ledger.New(ledger.Config{City: c, ClusterStart: first})
 	return func(s reading.Second, _ []reading.Reading, entry []byte) {
-		l.Apply(entry, unobserved{})
-		l.Apply(ledger.SealEntry(s), unobserved{})
+		l.Apply(uint64(2*s), entry, unobserved{})
+		l.Apply(uint64(2*s+1), ledger.SealEntry(s), unobserved{})
 	}
 }
 
@@ -108,7 +108,7 @@ func measure(b *testing.B, c *city.City, rate int, newKeeper func(*city.City) ke
 			_, _, record := packed.Pack(&c.Grid, r, second)
 			parcel = parcel.Append(record)
 		}
-		entry := append(ledger.BatchesEntry(nil), parcel...)
+		entry, _ := ledger.BatchesEntry(packed.NewEncoder(&c.Grid, 0), nil, parcel)
 		b.StartTimer()
 		keep(second, readings, entry)
 	}

@@ -15,12 +15,15 @@ type origin struct {
 	router string
 	id     uint64
 	size   int // of the batch, in bytes
+
+	// order is set once the batch is in the log, which reorders it. It has the position that each record was sent at.
+	order []uint32
 }
 
 // receiveForward gives each of a router's batches to its group, or sends it back if the station does not lead that group.
 func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 	for _, b := range f.Batches {
-		from := origin{sender, b.ID, len(b.Batch)}
+		from := origin{router: sender, id: b.ID, size: len(b.Batch)}
 		switch l := s.leaderOf(b.Group); {
 		case l == nil:
 			s.returnBatch(from)
@@ -61,7 +64,7 @@ func (l *leader) ack(to origin, b packed.Batch, statuses []reading.Status) {
 		reply.Saved = append(reply.Saved, to.id)
 		return
 	}
-	ack := wire.Ack{ID: to.id, Statuses: statuses}
+	ack := wire.Ack{ID: to.id, Statuses: to.inSentOrder(statuses)}
 	for _, cell := range b.CellsWith(&l.ledger.City.Grid, statuses, ownership.NotOwner) {
 		ack.Transfers = append(ack.Transfers, l.ledger.Transfers(cell)...)
 	}

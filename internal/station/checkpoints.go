@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
-// checkpoints are the places where a member could compact its log: one after each seal.
+// checkpoints are the places where a member could compact its log: one after each seal that ends a dictionary.
 //
 // A ledger that is restored from a checkpoint is missing some readings of the seconds that were not yet sealed then.
 // So the log is compacted up to a checkpoint only when two things are true. Those seconds are older than the resend
@@ -35,10 +35,10 @@ type position struct {
 // extraCheckpoints is how many checkpoints are kept while the archive's sync is late, besides one for each second of the resend horizon.
 const extraCheckpoints = 300
 
-// checkpoint is called after a seal. It adds a checkpoint, and compacts the log up to the newest at which that is safe.
+// checkpoint is called after a seal. It adds a checkpoint if it can, and compacts the log up to the newest at which that is safe.
 func (m *member) checkpoint() {
 	c := &m.checkpoints
-	if len(c.waiting) < m.ledger.City.ResendHorizonS+extraCheckpoints {
+	if m.ledger.CanSnapshot() && len(c.waiting) < m.ledger.City.ResendHorizonS+extraCheckpoints {
 		c.waiting = append(c.waiting, checkpoint{position{c.applied, m.ledger.FirstUnusedSecond() - 1}, m.ledger.Snapshot()})
 	}
 	safe := 0

@@ -42,7 +42,10 @@ type leader struct {
 	backlogBytes  int
 	due           int           // how many of the backlog need not wait for another round
 	extraCommitAt time.Duration // when all of it is due
-	buffer        []byte        // the memory of the last entry, for reuse
+	buffer        []byte        // the memory of the last batches, for reuse
+
+	encoder    *packed.Encoder
+	compressed []byte // the memory of the last entry of batches, for reuse
 
 	proposed []proposal // in the order in which they will be applied
 	inflight inflight
@@ -63,11 +66,11 @@ type leader struct {
 
 // A proposal is an entry, and what is to be done when it is applied.
 type proposal struct {
-	entry      []byte   // until it is proposed
-	origins    []origin // one for each batch
-	batchBytes int
-	oldest     reading.Second // it changes no frame of an earlier second
-	then       func(node.Now)
+	entry        []byte         // until it is proposed
+	uncompressed []byte         // batches, end to end, until they are proposed
+	origins      []origin       // one for each batch
+	oldest       reading.Second // it changes no frame of an earlier second
+	then         func(node.Now)
 
 	at   time.Duration // when it was begun, and later when it was proposed
 	size inflightEntry
@@ -75,7 +78,7 @@ type proposal struct {
 
 // batches yields the batches of an entry that has not been proposed.
 func (p proposal) batches(yield func(origin, packed.Batch) bool) {
-	rest := p.entry[len(p.entry)-p.batchBytes:]
+	rest := p.uncompressed
 	for _, from := range p.origins {
 		if !yield(from, rest[:from.size]) {
 			return
@@ -89,6 +92,7 @@ func newLeader(now node.Now, m *member) *leader {
 		member:        m,
 		schedule:      m.station.schedule,
 		inflight:      newInflight(),
+		encoder:       packed.NewEncoder(&m.ledger.City.Grid, m.ledger.Salt),
 		extraCommitAt: rounds.Never,
 		firstSealAt:   now.Mono + firstSealDelay,
 		sealAt:        now.Mono + firstSealDelay,
@@ -133,16 +137,15 @@ func (l *leader) shed(now node.Now, from origin, b packed.Batch) {
 
 func (l *leader) enqueue(at time.Duration, from origin, b packed.Batch) {
 	if l.due == len(l.backlog) {
-		l.backlog = append(l.backlog, proposal{entry: ledger.BatchesEntry(l.buffer), oldest: ownership.Forever, at: at})
+		l.backlog = append(l.backlog, proposal{uncompressed: l.buffer[:0], oldest: ownership.Forever, at: at})
 		l.buffer = nil
 	}
 	last := &l.backlog[len(l.backlog)-1]
-	last.entry = append(last.entry, b...)
+	last.uncompressed = append(last.uncompressed, b...)
 	last.origins = append(last.origins, from)
-	last.batchBytes += len(b)
 	last.oldest = min(last.oldest, b.Second())
 	l.backlogBytes += len(b)
-	if len(last.entry) >= min(entrySize, l.inflight.limit) {
+	if len(last.uncompressed) >= min(entrySize, l.inflight.limit) {
 		l.due = len(l.backlog)
 		l.wake = at
 	}
@@ -194,19 +197,19 @@ func (l *leader) drain(now node.Now) {
 	for ; l.due > 0; l.due-- {
 		p := l.backlog[0]
 		// Some room in the log is left for the seal.
-		if !l.inflight.hasRoom() || l.log.Room() <= len(p.entry) || !l.propose(now, p) {
+		if !l.inflight.hasRoom() || l.log.Room() <= len(p.uncompressed) || !l.proposeBatches(now, p) {
 			if now.Mono-p.at < l.schedule.Interval()+maxBacklogWait {
 				return
 			}
-			l.station.load.shed += p.batchBytes / packed.RecordSize
+			l.station.load.shed += len(p.uncompressed) / packed.RecordSize
 			for from, b := range p.batches {
 				l.noteRefusal(now, b.Second())
 				l.refuse(from)
 			}
 		}
 		l.backlog = slices.Delete(l.backlog, 0, 1)
-		l.backlogBytes -= p.batchBytes
-		l.buffer = p.entry
+		l.backlogBytes -= len(p.uncompressed)
+		l.buffer = p.uncompressed
 	}
 }
 
@@ -214,8 +217,8 @@ func (l *leader) propose(now node.Now, p proposal) bool {
 	if l.log.Propose(p.entry) != nil {
 		return false
 	}
-	p.size = l.inflight.add(len(p.entry))
-	p.entry = nil
+	p.size = l.inflight.add(max(len(p.entry), len(p.uncompressed)))
+	p.entry, p.uncompressed = nil, nil
 	p.at = now.Mono
 	l.proposed = append(l.proposed, p)
 	return true
@@ -272,7 +275,8 @@ func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
 			}
 		}
 	}
-	if !l.proposeUnobserved(now) || !l.propose(now, proposal{entry: ledger.SealEntry(through), oldest: ownership.Forever, then: l.sealed}) {
+	if !l.proposeUnobserved(now) || !l.endDictionary(now, through) ||
+		!l.propose(now, proposal{entry: ledger.SealEntry(through), oldest: ownership.Forever, then: l.sealed}) {
 		return false
 	}
 	l.sealing = through
@@ -287,7 +291,7 @@ func (l *leader) removeOvertaken(now node.Now) {
 	l.backlog = nil
 	l.due = 0
 	for _, old := range backlog {
-		l.backlogBytes -= old.batchBytes
+		l.backlogBytes -= len(old.uncompressed)
 		for from, b := range old.batches {
 			if b.Second() <= l.sealing {
 				l.lookUp(now, from, b)

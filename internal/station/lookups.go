@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
@@ -86,24 +87,33 @@ func (l *leader) loadForLookups(now node.Now) {
 	second := l.lookups.waiting[i].batch.Second()
 	started := now.Mono
 	l.lookups.loading = true
-	l.log.Read(l.ledger.Evicted(second), func(now node.Now, entries [][]byte) {
-		if l.member.leader != l {
-			return
-		}
-		l.lookups.loading = false
+	indexes := l.ledger.Evicted(second)
+	g := &l.ledger.City.Grid
+	l.log.Read(indexes, func(now node.Now, entries [][]byte) {
 		if entries == nil {
+			l.lookups.loading = false
 			l.lookups.resumeAt = now.Mono + maxLoadPause
 			return
 		}
-		if took := now.Mono - started; took > slowLoad {
-			l.lookups.resumeAt = now.Mono + min(took, maxLoadPause)
-		}
-		if err := l.ledger.Load(second, entries); err != nil {
-			l.station.Env.Fail(fmt.Errorf("group %d, second %d: %w", l.log.ID, second, err))
-			return
-		}
-		l.retryLookups(now)
+		var x *ledger.Excerpt
+		var err error
+		l.station.Env.Background(func() { x, err = ledger.ReadExcerpt(g, second, indexes, entries) }, func(now node.Now) {
+			if err != nil {
+				l.station.Env.Fail(fmt.Errorf("group %d, second %d: %w", l.log.ID, second, err))
+			} else if l.member.leader == l {
+				l.loaded(now, x, now.Mono-started)
+			}
+		})
 	})
+}
+
+func (l *leader) loaded(now node.Now, x *ledger.Excerpt, took time.Duration) {
+	l.lookups.loading = false
+	if took > slowLoad {
+		l.lookups.resumeAt = now.Mono + min(took, maxLoadPause)
+	}
+	l.ledger.Load(x)
+	l.retryLookups(now)
 }
 
 // lookupsDue returns when a pause between reads ends, if any lookup waits for that.

@@ -142,8 +142,15 @@ func sampleLog() wal.Record {
 	other := ownership.GroupEpoch{Group: 1, First: second}
 	_, block, record := packed.Pack(&sampleCity.Grid, &reading.Reading{Vehicle: 8, Time: second.Millis() + 5, Position: grid.Point{X: 70, Y: 90}, Speed: 1388}, second)
 	r := wal.Record{Term: 3, Vote: 1, Commit: 2, Base: &wal.Base{Snapshot: &wire.Snapshot{}}}
+	_, _, moved := packed.Pack(&sampleCity.Grid, &reading.Reading{
+		Vehicle: 8, Time: second.Millis() + 905, Position: grid.Point{X: 900, Y: 20}, Speed: 1201, Attributes: reading.AttributesOf(91, reading.Bus),
+	}, second)
+	encoder := packed.NewEncoder(&sampleCity.Grid, 0)
+	inFull, _ := ledger.BatchesEntry(encoder, nil, packed.NewBatch(nil, second, block).Append(record))
+	asDifferences, _ := ledger.BatchesEntry(encoder, nil, packed.NewBatch(nil, second, block).Append(moved))
 	for _, entry := range [][]byte{
-		append(ledger.BatchesEntry(nil), packed.NewBatch(nil, second, block).Append(record)...),
+		inFull,
+		asDifferences,
 		ledger.TransferOut{To: other, Parts: []ledger.CellSlots{{Cell: 0, Slots: 0xf0}}}.Entry(),
 		ledger.OfferEntry(ownership.TransferOffer{From: other, To: self, Releases: []ownership.Release{{Cell: sampleCity.Grid.At(sampleCity.Grid.Cols-1, 0), Slots: 3, From: second + 1}}}),
 		ledger.AckEntry(ownership.TransferAck{From: other, To: self, Adopted: 1}),

@@ -60,6 +60,7 @@ type Archive struct {
 	newest        reading.Second
 	maintenanceAt time.Duration
 	repaired      int
+	compressed    []byte // the memory in which the last frame was compressed
 
 	writes   writeState
 	reads    readState
@@ -93,14 +94,14 @@ func Open(folder disk.Folder, env node.Env, self city.StationID, v *view.View) (
 	return a, nil
 }
 
-// Add keeps an encoded frame, which must not change afterwards. Adding a frame again is harmless.
+// Add keeps an encoded frame. Adding a frame again is harmless.
 // It reports whether the frame was needed.
 func (a *Archive) Add(now node.Now, b []byte) bool {
 	group, second, ok := frame.Peek(b)
 	if !ok {
 		panic("archive: not a frame")
 	}
-	r := record{group, entry{second: second, sum: xxhash.Sum64(b), size: uint32(len(b))}}
+	r := record{group, entry{second: second, sum: xxhash.Sum64(b)}}
 	if e := a.find(r.key()); e != nil && !e.damaged {
 		return false
 	}
@@ -109,8 +110,13 @@ func (a *Archive) Add(now node.Now, b []byte) bool {
 		idx.newest = max(idx.newest, second)
 		return false
 	}
+	var err error
+	if a.compressed, err = frame.Compress(a.compressed[:0], b); err != nil {
+		panic(fmt.Errorf("archive: %w", err))
+	}
+	r.size = uint32(len(a.compressed))
 	a.insert(r)
-	a.enqueue(now, r.key(), b)
+	a.enqueue(now, r.key(), slices.Clone(a.compressed))
 	return true
 }
 

@@ -171,16 +171,22 @@ func TestAStationStopsRatherThanQueueWithoutBound(t *testing.T) {
 }
 
 func TestAFlippedBitCostsOnlyItsFrame(t *testing.T) {
-	c, s := singleStation(t, 1)
-	c.seal(20, 5)
-	s.sync()
-	f, _ := s.disk.Open(segmentName(1))
-	f.WriteAt([]byte{0xff}, int64(s.indexes[0].entries[3].offset)+200)
-	for range 2 {
-		if held := s.holdings(); len(held) != len(c.made)-1 {
-			t.Errorf("%d of %d frames are served", len(held), len(c.made))
+	for at, size := 0, 1; at < size; at++ {
+		c, s := singleStation(t, 1)
+		c.seal(20, 8) // a multiple of four readings, so that no stored bit is padding
+		s.sync()
+		e := s.indexes[0].entries[3]
+		size = int(e.size)
+		f, _ := s.disk.Open(segmentName(1))
+		var b [1]byte
+		f.ReadAt(b[:], int64(e.offset)+int64(at))
+		f.WriteAt([]byte{b[0] ^ 1<<(at%8)}, int64(e.offset)+int64(at))
+		for range 2 {
+			if held := s.holdings(); len(held) != len(c.made)-1 {
+				t.Errorf("byte %d: %d of %d frames are served", at, len(held), len(c.made))
+			}
+			s.start()
 		}
-		s.start()
 	}
 }
 
@@ -188,8 +194,9 @@ func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 	d := memdisk.New(1)
 	s, _ := createSegment(d, 1)
 	a := &Archive{view: newTestCluster(nil, 1, 1).stations[0].view, writes: writeState{unwritten: map[key][]byte{}}}
-	a.Add(node.Now{}, frameOf(0, first, 1, 1))
-	a.Add(node.Now{}, frameOf(0, first+1, 1, 0))
+	one, other := frameOf(0, first, 1, 1), frameOf(0, first+1, 1, 0)
+	a.Add(node.Now{}, one)
+	a.Add(node.Now{}, other)
 	s.append(a.writes.queue)
 	unfinished, _ := disk.ReadFile(d, segmentName(1))
 	s.finish()
@@ -201,7 +208,7 @@ func FuzzAnySegmentServesOnlyFramesThatMatchTheirChecksums(f *testing.F) {
 		disk.WriteFile(s.disk, segmentName(1), file)
 		s.start()
 		for _, b := range s.fetch(&wire.FetchRequest{From: first, To: first + 9}).Frames {
-			if !bytes.Equal(b, a.writes.queue[0].bytes) && !bytes.Equal(b, a.writes.queue[1].bytes) {
+			if !bytes.Equal(b, one) && !bytes.Equal(b, other) {
 				t.Fatalf("served % x", b)
 			}
 		}

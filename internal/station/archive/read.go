@@ -3,8 +3,6 @@ package archive
 import (
 	"sync"
 
-	"github.com/cespare/xxhash/v2"
-
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -41,7 +39,7 @@ type readJob struct {
 }
 
 // buffers are pooled because replies are large and frequent, and an idle station should hold none.
-type buffers struct{ chunk, selected, reply []byte }
+type buffers struct{ chunk, encoded, selected, reply []byte }
 
 var bufferPool = sync.Pool{New: func() any { return new(buffers) }}
 
@@ -58,17 +56,17 @@ func (j *readJob) run(folder disk.Folder) {
 			j.through = it.second - 1
 			return
 		}
-		if !it.onDisk() {
-			j.take(it.bytes)
-			continue
+		stored := it.bytes
+		if it.onDisk() {
+			if len(chunk) == 0 {
+				chunk = j.read(folder, j.items[i:])
+			}
+			stored = chunk[:it.size]
+			chunk = chunk[min(len(chunk), len(stored)+prefixSize):]
 		}
-		if len(chunk) == 0 {
-			chunk = j.read(folder, j.items[i:])
-		}
-		b := chunk[:it.size]
-		chunk = chunk[min(len(chunk), len(b)+prefixSize):]
-		if xxhash.Sum64(b) == it.sum {
-			j.take(b)
+		var intact bool
+		if j.encoded, intact = decompress(j.encoded, stored, it.sum); intact {
+			j.take(j.encoded)
 		} else {
 			it.damaged = true
 		}

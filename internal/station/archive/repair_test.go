@@ -27,7 +27,11 @@ func TestAnEmptiedDiskIsRefilledAtABoundedRateWithEachFrameOnce(t *testing.T) {
 	}
 	c.seal(15, 1)
 	c.mustBeComplete()
-	if got, held := int64(c.sent["station-1"]-before), s.Stats().Bytes; got > held*11/10 {
+	held := 0
+	for b := range s.holdings() {
+		held += len(b)
+	}
+	if got := c.sent["station-1"] - before; got > held*11/10 {
 		t.Errorf("%d bytes were sent to repair %d", got, held)
 	}
 }

@@ -17,7 +17,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// A segment file is a sequence of frames, each after its size and checksum. A finished one ends
+// A segment file is a sequence of compressed frames, each after its size and the checksum of the frame itself.
+// A finished one ends
 // with a footer: a row for each frame, the number of rows, and a checksum of both. The footer
 // only saves reading the whole file at the start. It is written after the frames are durable,
 // so it never lists bytes that a power loss took.
@@ -156,9 +157,9 @@ func recoverSegment(folder disk.Folder, number uint32) []record {
 func scan(file disk.File, size int64, number uint32) []record {
 	r := bufio.NewReaderSize(io.NewSectionReader(file, 0, size), 256<<10)
 	var (
-		records []record
-		prefix  [prefixSize]byte
-		b       []byte
+		records    []record
+		prefix     [prefixSize]byte
+		b, encoded []byte
 	)
 	for offset := int64(0); ; {
 		if _, err := io.ReadFull(r, prefix[:]); err != nil {
@@ -173,11 +174,19 @@ func scan(file disk.File, size int64, number uint32) []record {
 		if _, err := io.ReadFull(r, b); err != nil {
 			return records
 		}
-		if group, second, ok := frame.Peek(b); ok && xxhash.Sum64(b) == sum {
+		var ok bool
+		if encoded, ok = decompress(encoded, b, sum); ok {
+			group, second, _ := frame.Peek(encoded)
 			records = append(records, record{group, entry{second: second, sum: sum, segment: number, offset: uint32(offset), size: length}})
 		}
 		offset += int64(length)
 	}
+}
+
+// decompress returns a stored frame in buf's memory, and reports whether it is intact.
+func decompress(buf, stored []byte, sum uint64) ([]byte, bool) {
+	encoded, err := frame.Decompress(buf[:0], stored)
+	return encoded, err == nil && xxhash.Sum64(encoded) == sum
 }
 
 func encodeFooter(records []record) []byte {

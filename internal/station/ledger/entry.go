@@ -15,7 +15,7 @@ import (
 
 // An entry's first byte is its kind. A kind is never reused.
 const (
-	kindBatches     byte = 1 + iota // then batches, end to end
+	kindBatches     byte = 1 + iota // then batches, compressed
 	kindSeal                        // then a second
 	kindTransferOut                 // this and the next three: then CBOR
 	kindTransferOffer
@@ -25,8 +25,11 @@ const (
 	kindUnobserved // then CBOR
 )
 
-// BatchesEntry starts an entry in buf, to which any number of checked batches can be appended.
-func BatchesEntry(buf []byte) []byte { return append(buf[:0], kindBatches) }
+// BatchesEntry makes an entry in buf of any number of checked batches that lie end to end. The log must have all of an
+// encoder's entries, from its start or from a reset on. See packed.Encoder.Append for the order.
+func BatchesEntry(e *packed.Encoder, buf, batches []byte) (entry []byte, order []uint32) {
+	return e.Append(append(buf[:0], kindBatches), batches)
+}
 
 // SealEntry returns the entry that seals every second up to and including through.
 func SealEntry(through reading.Second) []byte {
@@ -50,7 +53,7 @@ func AckEntry(ack ownership.TransferAck) []byte { return encode(kindTransferAck,
 // Entry returns the entry that takes up the home cells.
 func (b Begin) Entry() []byte { return encode(kindBegin, b) }
 
-// Apply makes the change that a committed entry stands for, and keeps the entry's bytes. An entry
+// Apply makes the change that a committed entry stands for. An entry
 // that later events have made obsolete does nothing. An error means that this program cannot read
 // the entry, and that its ledger can no longer be trusted to agree with the other members'.
 func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
@@ -84,7 +87,15 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 }
 
 func (l *Ledger) applyBatches(index uint64, body []byte, o Observer) error {
-	return eachBatch(index, body, func(id batchID, b packed.Batch) {
+	batches, err := l.decoder.Append(nil, body)
+	if err != nil {
+		return err
+	}
+	if packed.StandsAlone(body) {
+		l.dictionaryEntries = l.dictionaryEntries[:0]
+	}
+	l.dictionaryEntries = append(l.dictionaryEntries, index)
+	return eachBatch(index, batches, func(id batchID, b packed.Batch) {
 		if b.Second() <= l.sealed {
 			o.Missed(b)
 		} else {
@@ -93,7 +104,7 @@ func (l *Ledger) applyBatches(index uint64, body []byte, o Observer) error {
 	})
 }
 
-// eachBatch visits the batches in the body of the entry at an index.
+// eachBatch visits the batches in the decoded body of the entry at an index.
 func eachBatch(index uint64, body []byte, visit func(batchID, packed.Batch)) error {
 	for number := 0; len(body) > 0; number++ {
 		b, rest, err := packed.CutBatch(body)

@@ -46,6 +46,7 @@ type group struct {
 	*Ledger
 	harness     *harness
 	log         [][]byte
+	encoder     *packed.Encoder
 	checkpoints []checkpoint
 	frames      [][]byte
 	statuses    []reading.Status // of the last batch
@@ -66,7 +67,7 @@ func newHarness(t testing.TB) *harness {
 }
 
 func (w *harness) newGroup(self ownership.GroupEpoch) *group {
-	return &group{harness: w, Ledger: New(Config{City: w.city, ClusterStart: firstSecond, Self: self})}
+	return &group{harness: w, encoder: packed.NewEncoder(&w.city.Grid, 0), Ledger: New(Config{City: w.city, ClusterStart: firstSecond, Self: self})}
 }
 
 // replace loses a group for good.
@@ -94,9 +95,11 @@ func (g *group) Missed(b packed.Batch) {
 	for _, index := range g.Evicted(b.Second()) {
 		entries = append(entries, g.log[index])
 	}
-	if err := g.Load(b.Second(), entries); err != nil {
+	x, err := ReadExcerpt(&g.City.Grid, b.Second(), g.Evicted(b.Second()), entries)
+	if err != nil {
 		panic(err)
 	}
+	g.Load(x)
 	g.statuses, _ = g.Lookup(b)
 }
 
@@ -111,10 +114,19 @@ func (g *group) commit(entry []byte) {
 	}
 	g.log = append(g.log, entry)
 	g.harness.frames = append(g.harness.frames, g.frames[before:]...)
-	g.checkpoints = append(g.checkpoints, checkpoint{len(g.log), g.FirstUnusedSecond(), g.Snapshot()})
+	if g.CanSnapshot() {
+		g.checkpoints = append(g.checkpoints, checkpoint{len(g.log), g.FirstUnusedSecond(), g.Snapshot()})
+	}
 }
 
-func (g *group) seal(through reading.Second) { g.commit(SealEntry(through)) }
+func (g *group) seal(through reading.Second) {
+	if through%3 == 0 {
+		g.encoder.Reset()
+		entry, _ := BatchesEntry(g.encoder, nil, nil)
+		g.commit(entry)
+	}
+	g.commit(SealEntry(through))
+}
 
 func (g *group) release(to *group, cell grid.Cell, slots reading.Slots) {
 	g.commit(TransferOut{To: to.Self, Parts: []CellSlots{{Cell: cell, Slots: slots}}}.Entry())
@@ -135,7 +147,13 @@ func batchOf(g *grid.Grid, readings ...reading.Reading) (b packed.Batch) {
 func (g *group) offer(readings ...reading.Reading) reading.Status {
 	w := g.harness
 	w.t.Helper()
-	g.commit(append(BatchesEntry(nil), batchOf(&w.city.Grid, readings...)...))
+	entry, order := BatchesEntry(g.encoder, nil, batchOf(&w.city.Grid, readings...))
+	g.commit(entry)
+	logged := g.statuses
+	g.statuses = make([]reading.Status, len(logged))
+	for i, position := range order {
+		g.statuses[position] = logged[i]
+	}
 	for i, r := range readings {
 		whole := r
 		r.Speed = 0

@@ -7,7 +7,7 @@
 //
 // A reading is saved if, when its entry is applied, its second is not sealed and the group owns its
 // slot in that second. A duplicate gets the same status as the first copy, so nothing has to be looked up
-// before the acknowledgement: the ledger only keeps a reference to the entry's bytes. Duplicates are
+// before the acknowledgement: the ledger only keeps the batch as it was decoded. Duplicates are
 // dropped when the second is sealed and its frame is made. From then on the set of saved readings
 // is final, and [Ledger.Lookup] tells saved from late without another entry. Soon after its seal
 // a second leaves memory, and the ledger remembers only which entries of the log hold it.
@@ -35,6 +35,7 @@
 //
 // A snapshot holds who owns what and which seconds are sealed, but no readings. It is meant
 // to be used only once the seconds that were open in it are beyond the resend horizon.
+// It holds no dictionary of vehicles either, so it is taken only where the entries that follow need none.
 package ledger
 
 import (
@@ -83,6 +84,9 @@ type Ledger struct {
 	known reading.Second
 	saved map[reading.Second]*savedSecond
 
+	decoder           *packed.Decoder
+	dictionaryEntries []uint64 // the log indexes of the entries from which the decoder has its dictionary
+
 	speculative []byte // the frame of the intent's second, until an entry may have changed it
 }
 
@@ -97,6 +101,7 @@ func New(c Config) *Ledger {
 		known:    c.Self.First,
 		holdings: newHoldings(&c.City.Grid, c.City.CellsOf(c.Self.Group)),
 		saved:    map[reading.Second]*savedSecond{},
+		decoder:  packed.NewDecoder(&c.City.Grid),
 	}
 	if c.Self.Epoch > 0 && len(l.holdings.all) > 0 {
 		l.begun = ownership.Forever // see Begin

@@ -57,6 +57,17 @@ func TestASealedSecondLeavesMemoryAndIsLookedUpInTheLog(t *testing.T) {
 	}
 }
 
+func TestASecondWithNothingSavedNeedsNoEntriesThatMayBeCompacted(t *testing.T) {
+	w := newHarness(t)
+	g := w.groups[1]
+	refused := w.reading(1, 0, firstSecond+1, 10)
+	expect(t, "a reading of another group", g.offer(refused), ownership.NotOwner)
+	g.seal(firstSecond + 3)
+	if _, ok := g.Lookup(batchOf(&w.city.Grid, refused)); !ok {
+		t.Errorf("the lookup needs entries %v", g.Evicted(firstSecond+1))
+	}
+}
+
 func TestNothingIsSavedBeforeTheFirstSecond(t *testing.T) {
 	w := newHarness(t)
 	expect(t, "a reading from before the cluster", w.groups[0].offer(w.reading(1, 0, firstSecond-1, 10)), reading.Late)
@@ -169,7 +180,7 @@ func TestARestoredLedgerSaysNothingOfSecondsThatWereOpenInItsSnapshot(t *testing
 	if err != nil {
 		t.Fatal(err)
 	}
-	g := &group{Ledger: restored, harness: w}
+	g := &group{Ledger: restored, harness: w, encoder: packed.NewEncoder(&w.city.Grid, 0)}
 	g.seal(firstSecond + 1)
 	expect(t, "a resend", g.offer(r), reading.Expired)
 	if f, _ := frame.Decode(g.frames[0]); len(g.frames) != 1 || f.Second != firstSecond+1 {
@@ -238,7 +249,7 @@ func FuzzRestore(f *testing.F) {
 	})
 }
 
-// BenchmarkSecond applies and seals a second of an ordinary station's readings, and of a hot one's.
+// BenchmarkSecond compresses, applies and seals a second of an ordinary station's readings, and of a hot one's.
 func BenchmarkSecond(b *testing.B) {
 	for name, count := range map[string]int{"5000": 5000, "250000": 250_000} {
 		b.Run(name, func(b *testing.B) {
@@ -249,9 +260,10 @@ func BenchmarkSecond(b *testing.B) {
 				readings[i] = w.reading(random.Uint64(), grid.Cell(random.IntN(5)), firstSecond, reading.Speed(random.IntN(3000)))
 			}
 			g := w.groups[0]
-			entry := append(BatchesEntry(nil), batchOf(&w.city.Grid, readings...)...)
+			batch := batchOf(&w.city.Grid, readings...)
 			for second := firstSecond; b.Loop(); second++ {
-				le.PutUint64(entry[1:], uint64(second))
+				le.PutUint64(batch, uint64(second))
+				entry, _ := BatchesEntry(g.encoder, nil, batch)
 				g.Apply(0, entry, g)
 				g.Apply(0, SealEntry(second), g)
 				g.frames = g.frames[:0]

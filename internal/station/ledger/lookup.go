@@ -5,6 +5,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -69,7 +70,7 @@ func (l *Ledger) indexOf(s *savedBlock) *recordSet {
 	return s.index
 }
 
-// Evicted returns the log indexes of the entries that Load needs for a second, or nil if it needs none.
+// Evicted returns the log indexes of the entries that ReadExcerpt needs for a second, or nil if it needs none.
 func (l *Ledger) Evicted(second reading.Second) []uint64 {
 	if s := l.saved[second]; s != nil && s.evicted {
 		return s.entries
@@ -77,27 +78,49 @@ func (l *Ledger) Evicted(second reading.Second) []uint64 {
 	return nil
 }
 
-// Load brings an evicted second back into memory, from the entries that Evicted has named. An error means that they are not those.
-func (l *Ledger) Load(second reading.Second, entries [][]byte) error {
-	s := l.saved[second]
-	if s == nil || !s.evicted {
-		return nil
-	}
-	l.makeRoom(s.count)
-	for i, index := range s.entries {
-		err := eachBatch(index, entries[i][1:], func(id batchID, b packed.Batch) {
+// An Excerpt is the batches of one second, as they were read back from the log.
+type Excerpt struct {
+	second  reading.Second
+	ids     []batchID
+	batches []packed.Batch
+}
+
+// ReadExcerpt decodes the entries at the indexes that Evicted has named. An error means that they are not those.
+// They can span several seconds of a busy group, so this is apart from Load, and can be done in the background.
+func ReadExcerpt(g *grid.Grid, second reading.Second, indexes []uint64, entries [][]byte) (*Excerpt, error) {
+	x := &Excerpt{second: second}
+	decoder := packed.NewDecoder(g)
+	var batches []byte
+	for i, entry := range entries {
+		var err error
+		if batches, err = decoder.Append(batches[:0], entry[1:]); err != nil {
+			return nil, err
+		}
+		err = eachBatch(indexes[i], batches, func(id batchID, b packed.Batch) {
 			if b.Second() == second {
-				s.keep(b, s.refusals[id])
+				x.ids = append(x.ids, id)
+				x.batches = append(x.batches, slices.Clone(b))
 			}
 		})
 		if err != nil {
-			s.evict()
-			return err
+			return nil, err
 		}
+	}
+	return x, nil
+}
+
+// Load brings an evicted second back into memory.
+func (l *Ledger) Load(x *Excerpt) {
+	s := l.saved[x.second]
+	if s == nil || !s.evicted {
+		return
+	}
+	l.makeRoom(s.count)
+	for i, b := range x.batches {
+		s.keep(b, s.refusals[x.ids[i]])
 	}
 	s.evicted = false
 	s.lastUsed = l.sealed
-	return nil
 }
 
 // evictIdle is called after a seal. The newest sealed second stays, since most late readings are of that one.
@@ -132,5 +155,5 @@ func (l *Ledger) makeRoom(readings int) {
 
 func (s *savedSecond) evict() {
 	s.blocks = nil
-	s.evicted = true
+	s.evicted = len(s.entries) > 0
 }

@@ -1,6 +1,8 @@
 package ledger
 
 import (
+	"slices"
+
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -8,7 +10,7 @@ import (
 
 // A savedSecond is the saved readings of one second, and where the log has them.
 type savedSecond struct {
-	entries  []uint64                     // the log indexes of the entries that have its batches, in order
+	entries  []uint64                     // the log indexes of the entries that are needed to decode its saved readings, in order
 	refusals map[batchID][]reading.Status // of the batches that were not saved in full
 	count    int                          // of its readings, duplicates included
 
@@ -32,7 +34,7 @@ type savedBlock struct {
 	index         *recordSet // replaces the batches at the first lookup
 }
 
-// A savedBatch is a batch that still lies in the memory of its entry.
+// A savedBatch is a batch as it was decoded.
 type savedBatch struct {
 	batch    packed.Batch
 	statuses []reading.Status // nil if all were saved
@@ -64,17 +66,25 @@ func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
 		l.saved[second] = &savedSecond{}
 	}
 	s := l.saved[second]
-	s.record(id, statuses)
+	s.noteRefusals(id, statuses)
+	if saved > 0 {
+		s.needs(l.dictionaryEntries)
+	}
 	s.count += saved
 	s.keep(b, statuses)
 	return statuses
 }
 
-// record notes what is needed to find a batch's saved readings in the log.
-func (s *savedSecond) record(id batchID, statuses []reading.Status) {
-	if n := len(s.entries); n == 0 || s.entries[n-1] != id.index {
-		s.entries = append(s.entries, id.index)
+// needs adds the entries that the second does not have yet.
+func (s *savedSecond) needs(entries []uint64) {
+	if n := len(s.entries); n > 0 {
+		first, _ := slices.BinarySearch(entries, s.entries[n-1]+1)
+		entries = entries[first:]
 	}
+	s.entries = append(s.entries, entries...)
+}
+
+func (s *savedSecond) noteRefusals(id batchID, statuses []reading.Status) {
 	if statuses != nil {
 		if s.refusals == nil {
 			s.refusals = map[batchID][]reading.Status{}

@@ -18,6 +18,9 @@ type snapshot struct {
 	Unobserved              []Unobserved         `cbor:",omitempty"`
 }
 
+// CanSnapshot reports whether the entries that follow can be applied to a ledger that is restored from a snapshot taken now.
+func (l *Ledger) CanSnapshot() bool { return l.decoder.Len() == 0 }
+
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
 // from it has no frames or statuses for the seconds before the current FirstUnusedSecond.
 func (l *Ledger) Snapshot() []byte {
