@@ -53,8 +53,25 @@ type Registered struct {
 	Stale      bool   `json:"stale,omitempty" doc:"The gateway could reach no leading coordinator, so the query may have been deleted since."`
 	Owner      string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
 	Cost       int    `json:"cost" doc:"What it counts against that token's query_cost."`
+	Usage      *Usage `json:"usage,omitempty" doc:"What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration."`
 	Query
 }
+
+// Usage is what a query takes at one merger of each pair, with the traffic of the last few seconds.
+type Usage struct {
+	Cores           float64 `json:"cores" doc:"Its counted work, in cores. For a suspended query, what it would take."`
+	MemoryBytes     int     `json:"memory_bytes"`
+	FullMemoryBytes int     `json:"full_memory_bytes" doc:"The memory that it takes once its window is full."`
+	Service         string  `json:"service" enum:"prompt,deferred,suspended" doc:"A deferred query is answered after the others. A suspended one gets gaps until there is room for it."`
+	Reason          string  `json:"reason,omitempty" doc:"Why it is deferred or suspended."`
+}
+
+// The values of Usage.Service.
+const (
+	ServicePrompt    = "prompt"
+	ServiceDeferred  = "deferred"
+	ServiceSuspended = "suspended"
+)
 
 // A Question is a one-off query about one window, anywhere within the cluster's retention. Its fields mean the same as in Query.
 type Question struct {

@@ -1226,6 +1226,9 @@ components:
           type:
             - boolean
             - "null"
+        usage:
+          $ref: "#/components/schemas/Usage"
+          description: What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration.
         width_m:
           description: The corridor's whole width, when the area is a LineString.
           exclusiveMinimum: 0
@@ -1392,6 +1395,38 @@ components:
             - "null"
       required:
         - tokens
+      type: object
+    Usage:
+      additionalProperties: false
+      properties:
+        cores:
+          description: Its counted work, in cores. For a suspended query, what it would take.
+          format: double
+          type: number
+        full_memory_bytes:
+          description: The memory that it takes once its window is full.
+          format: int64
+          type: integer
+        memory_bytes:
+          format: int64
+          type: integer
+        reason:
+          description: Why it is deferred or suspended.
+          type:
+            - string
+            - "null"
+        service:
+          description: A deferred query is answered after the others. A suspended one gets gaps until there is room for it.
+          enum:
+            - prompt
+            - deferred
+            - suspended
+          type: string
+      required:
+        - cores
+        - memory_bytes
+        - full_memory_bytes
+        - service
       type: object
     Value:
       additionalProperties: false

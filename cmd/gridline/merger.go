@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"os"
@@ -17,6 +18,7 @@ type mergerCommand struct {
 	Name      string `required:"" help:"This merger's name, unique in the cluster."`
 	HistoryMB int    `default:"1000" env:"GRIDLINE_HISTORY_MB" help:"Memory for recent frames, from which new queries are backfilled without asking the stations."`
 	FetchMB   int    `default:"128" env:"GRIDLINE_FETCH_MB" help:"Megabytes a second of older frames to fetch for new queries, and as much again for a rebuild. Those that stations thin first count a sixteenth."`
+	MemoryMB  int    `env:"GRIDLINE_MEMORY_MB" help:"The most memory to use. By default what the control group and the resource limits allow, and at most half of the machine's."`
 	Workers   int    `help:"Threads over which a second's work is spread. By default one a core, up to 16."`
 }
 
@@ -28,7 +30,11 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(merger.GCPercent)
 	}
-	process.PreferHugePages(3 * c.HistoryMB << 20)
+	limit := cmp.Or(c.MemoryMB<<20, process.MemoryLimit())
+	// The runtime's limit leaves out the program's code and the kernel's buffers.
+	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(limit/100*85)))
+	p.Log.Info("memory is limited", "mb", limit>>20)
+	process.PreferHugePages(min(3*c.HistoryMB<<20, limit/2))
 	m := merger.New(p, merger.Config{
 		Name:         c.Name,
 		Run:          rand.Uint64(),
@@ -37,6 +43,10 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Workers:      c.Workers,
 		Log:          p.Log,
 		Metrics:      p.Metrics,
+		MemoryLimit:  limit,
+		Cores:        min(p.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
+		Busy:         p.Busy,
+		Heap:         process.LiveHeap,
 	})
 	p.Ready(m.Ready)
 	return p.Serve(ctx, m)

@@ -145,7 +145,7 @@ func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.C
 
 func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 	return func(w *tabwriter.Writer) {
-		fmt.Fprintln(w, "ID\tAREA\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON")
+		fmt.Fprintln(w, "ID\tAREA\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE")
 		for _, q := range queries {
 			var names []string
 			for _, quantile := range q.Quantiles {
@@ -155,9 +155,16 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 			if q.WidthM > 0 {
 				shape = fmt.Sprintf("corridor of %g m", q.WidthM)
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%d s\t%d s\t%g\n", q.ID, shape, strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%d s\t%d s\t%g\t%s\n", q.ID, shape, strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage))
 		}
 	}
+}
+
+func usageColumns(u *api.Usage) string {
+	if u == nil {
+		return "-\t-\t-"
+	}
+	return fmt.Sprintf("%.6f\t%.2f MB\t%s", u.Cores, float64(u.MemoryBytes)/1e6, u.Service)
 }
 
 type queryListCommand struct {
@@ -197,6 +204,9 @@ func (c *queryShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 	}
 	return c.print(shown, func(w *tabwriter.Writer) {
 		queryTable(shown.Registered)(w)
+		if u := shown.Usage; u != nil && u.Reason != "" {
+			fmt.Fprintf(w, "It is %s: %s.\n", u.Service, u.Reason)
+		}
 		if shown.MinSpeedMPS > 0 {
 			fmt.Fprintf(w, "Readings slower than %s are left out.\n", c.speed(shown.MinSpeedMPS))
 		}

@@ -28,6 +28,7 @@ type catalog struct {
 	maxRowBytes int
 	expiry      map[string]int64 // when each one-off query is to be removed, in milliseconds
 	owners      owners
+	room        roomKeeper
 }
 
 // applyView updates the catalog's indexes after a commit.
@@ -69,10 +70,14 @@ func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) c
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
 			q.Owner, quota.limit, quota.spent, q.Cost)}
 	}
+	if refusal := c.room.refusal(now, &q); refusal != nil {
+		return control.PutResult{Failure: refusal}
+	}
 	quota.spent += q.Cost
 	c.owners.add(&q)
 	b.head.LastKey++
 	q.Key = b.head.LastKey
+	c.room.add(now, &q)
 	q.Created = c.clock.Millis(now)
 	if !q.Once || q.FirstEnd == 0 {
 		refresh := reading.Second(q.Refresh)

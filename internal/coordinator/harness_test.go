@@ -25,6 +25,8 @@ var coordinatorNames = []string{"coordinator-0", "coordinator-1", "coordinator-2
 
 // A simCluster runs real coordinators and fake stations, mergers and gateways in simulated time, over an in-memory store.
 type simCluster struct {
+	mergerRoom *wire.MergerRoom // what every merger reports
+
 	testing.TB
 	*sim.World
 	city   *city.City
@@ -240,7 +242,7 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 	sealed := r.simCluster.Second() - 1
 	switch r.self.Role {
 	case view.Merger:
-		heartbeat.Merger = &wire.MergerLoad{}
+		heartbeat.Merger = &wire.MergerLoad{Room: r.simCluster.mergerRoom}
 		for id, since := range r.layouts {
 			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed}
 			if r.stuck || r.simCluster.Elapsed()-since < catchUpTime {

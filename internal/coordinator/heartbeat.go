@@ -43,6 +43,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.planner.RecordLoad(now.Mono, m.Station, h.Station)
 	}
 	if h.Merger != nil {
+		m.room = h.Merger.Room
 		l.layouts.recordProgress(now, m, h.Merger)
 	}
 	l.publisher.reply(now, m, h)

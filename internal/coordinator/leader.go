@@ -81,7 +81,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		registry: info.registry, clock: info.clock, topology: info.topology,
 
 		publisher: publisher{env: env, state: state, cache: map[cacheKey]*encodedUpdate{}},
-		catalog:   catalog{clusterInfo: info, maxRowBytes: min(store.MaxRowBytes(), control.MaxRowBytes), expiry: map[string]int64{}, owners: owners{}},
+		catalog:   catalog{clusterInfo: info, maxRowBytes: min(store.MaxRowBytes(), control.MaxRowBytes), expiry: map[string]int64{}, owners: owners{}, room: roomKeeper{clusterInfo: info}},
 		groups:    groupManager{info},
 		indexes:   commitIndexes{view: info.view, highest: map[control.GroupRef]uint64{}},
 		layouts:   layoutManager{clusterInfo: info},

@@ -33,6 +33,7 @@ type member struct {
 	offset     int64             // its wall clock minus the leader's monotonic clock, in milliseconds
 	station    *wire.StationLoad // of a station: the load in its last heartbeat
 	layouts    map[int64]bool    // of a merger: its layouts, and whether it has caught up in each
+	room       *wire.MergerRoom  // of a merger: what it has left for new queries
 
 	delivery delivery // the publisher's state for this node
 }

@@ -14,11 +14,13 @@ type state uint8
 
 const (
 	unanswered state = iota
-	held             // a merger has answered incomplete, and a better answer may still come
+	held             // a merger has answered incomplete or skipped it, and a better answer may still come
 
 	// Subscribers can read a window that is in any of these states.
 	expired // it may have been answered while the gateway was away, but no merger has it any more
 	gap
+	noCPU    // a gap, since the mergers skipped it
+	noMemory // likewise
 	incomplete
 	ok
 	empty
@@ -77,6 +79,22 @@ func (w entry) readOK(a *answer.Answer) {
 func (w entry) putIncomplete(covered float64, list int) {
 	le.PutUint16(w[2:], uint16(list))
 	le.PutUint64(w[8:], math.Float64bits(covered))
+}
+
+// putSkipped marks a held window that no merger has done more than skip.
+func (w entry) putSkipped(s answer.Shortage) {
+	w.putIncomplete(-1, int(s))
+}
+
+// outcome is the state in which a held window is settled if no better answer comes.
+func (w entry) outcome() state {
+	switch {
+	case w.fraction() >= 0:
+		return incomplete
+	case answer.Shortage(w.list()) == answer.ShortOfMemory:
+		return noMemory
+	}
+	return noCPU
 }
 
 func (w entry) list() int         { return int(le.Uint16(w[2:])) }

@@ -48,6 +48,8 @@ type Reason string
 const (
 	Unanswered Reason = "no merger answered in time"
 	Expired    Reason = "these answers are no longer kept"
+	NoCPU      Reason = "the mergers are short of CPU for this query; a larger epsilon or a simpler area needs less"
+	NoMemory   Reason = "the mergers are short of memory for this query; a shorter window or a larger epsilon needs less"
 )
 
 // An Event is what a subscriber reads: an answer or, if Gap is set, a gap over the windows from GapFrom to Answer.End.

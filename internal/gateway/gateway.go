@@ -147,6 +147,8 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 			s.markReplayed(now, b.Run, b.Number)
 			g.counts.Replayed++
 		}
+	case *wire.QueryUsages:
+		g.recordUsages(m)
 	case *wire.CellSpeedsReply:
 		g.speeds.add(from, m)
 	}
@@ -206,6 +208,10 @@ func (g *Gateway) applyAnswer(now node.Now, from mergerID, a *incoming) {
 	case a.Status == answer.Incomplete:
 		g.clock.WindowEnded(now, a.End)
 		r.hold(now, from, &a.Answer)
+	case a.Status == answer.Skipped:
+		if r.holdSkipped(now, from, &a.Answer, len(g.view.Layouts) <= 1) {
+			g.counts.Gaps++
+		}
 	case r.settle(&a.Answer):
 		g.counts.Complete++
 		if a.Observed < answer.WellObserved {

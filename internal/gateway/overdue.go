@@ -120,8 +120,12 @@ func (r *windowRing) settleOverdue(check *overdueCheck, counts *Counts) {
 	for ; end <= r.last && r.deadline(end) <= check.millis; end += r.step() {
 		switch w := r.entry(end); {
 		case w.state() == held && check.isFinal(w):
-			counts.Incomplete++
-			r.close(end, incomplete)
+			if w.outcome() == incomplete {
+				counts.Incomplete++
+			} else {
+				counts.Gaps++
+			}
+			r.close(end, w.outcome())
 		case w.state() != unanswered || !check.isGap(r, end):
 		case r.deadline(end)-r.wait < check.millis-check.mono.Milliseconds(): // it was due before this gateway started
 			r.close(end, expired)

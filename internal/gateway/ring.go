@@ -31,6 +31,7 @@ type windowRing struct {
 	last           reading.Second // the query's final window, if it is a one-off query
 
 	cursors []*cursor // the offsets of the query's subscribers
+	usages  []usage   // by territory
 }
 
 // A missingList is shared by all of a ring's incomplete windows that miss the same stations. It is never changed, only replaced.
@@ -137,6 +138,25 @@ func (r *windowRing) hold(now node.Now, from mergerID, a *answer.Answer) {
 	}
 }
 
+// holdSkipped notes that a merger has skipped a window. Any answer from the other merger is better. If that skips
+// it too, and they are the only ones that could answer, the gap need not wait for the query's patience.
+func (r *windowRing) holdSkipped(now node.Now, from mergerID, a *answer.Answer, pair bool) (closed bool) {
+	r.makeRoom(a.End)
+	r.answered = max(r.answered, a.End)
+	w := r.entry(a.End)
+	switch w.state() {
+	case unanswered:
+		w.hold(now.Mono, from)
+		w.putSkipped(a.Shortage)
+	case held:
+		w.confirm(from)
+		if closed = pair && w.confirmed() && w.outcome() != incomplete; closed {
+			r.close(a.End, w.outcome())
+		}
+	}
+	return closed
+}
+
 // listOf returns the index in lists of a's missing stations, and adds them if they are new.
 func (r *windowRing) listOf(a *answer.Answer) int {
 	i := slices.IndexFunc(r.lists, func(l missingList) bool { return slices.Equal(l.stations, a.Missing) })
@@ -194,6 +214,12 @@ func (r *windowRing) read(end reading.Second, e *Event) {
 		a.Status = answer.Incomplete
 		a.Covered = w.fraction()
 		a.Missing = r.lists[w.list()].stations
+	case noCPU:
+		e.Gap = NoCPU
+		e.GapFrom = end
+	case noMemory:
+		e.Gap = NoMemory
+		e.GapFrom = end
 	case expired:
 		e.Gap = Expired
 		e.GapFrom = end

@@ -50,6 +50,18 @@ const (
 	MergerRetention = 330 * time.Second
 )
 
+// MemoryFor returns how much of a merger's memory for queries may be in use once a new query of some size is added. Large
+// queries leave a quarter of it to small ones. Coordinators refuse queries by this rule, and mergers suspend them by it.
+func MemoryFor(size, memory int) int {
+	if size > memory/500 {
+		return memory / 4 * 3
+	}
+	return memory / 10 * 9
+}
+
+// PushdownBytes is the largest query that a station applies to old frames. For a larger one it sends the frames themselves.
+const PushdownBytes = 64 << 10
+
 // Access tokens.
 const (
 	// TokenRefreshInterval is how often a coordinator reads the tokens again.

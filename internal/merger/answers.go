@@ -39,7 +39,7 @@ type answerer struct {
 // An answerBuffer collects the answers that one goroutine produces.
 type answerBuffer struct {
 	encoded []byte
-	counts  [answer.Incomplete + 1]int // by status
+	counts  [answer.Statuses]int // by status
 	scratch answer.Answer
 }
 
@@ -66,7 +66,7 @@ func (a *answerer) answerSlice(now node.Now, queries []*query.State, first int, 
 			update(i)
 		}
 		q, b := queries[i], a.buffers[chunk]
-		for !q.Done() && q.Owned && q.End() <= newest+1 && (q.Complete() || millis >= a.deadline(q)) {
+		for !q.Done() && q.Owned && q.End() <= newest+1 && (q.Complete() || millis >= a.deadline(q) || q.Suspended() && !q.Once) {
 			q.Answer(&b.scratch)
 			b.encoded = b.scratch.Append(b.encoded)
 			b.counts[b.scratch.Status]++

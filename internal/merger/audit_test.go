@@ -18,12 +18,14 @@ type audit struct {
 	records map[uint64]*record
 	others  []wire.Message // replies that are not batches
 	checked int
+	short   bool // the mergers may lack room for some queries
 }
 
 // A record is every answer that was received for one query.
 type record struct {
 	view.Query
 	received []received
+	usage    wire.QueryUsage // the newest
 	inside   map[reading.Second][]reading.Speed
 	weights  []float64 // by cell
 }
@@ -43,6 +45,12 @@ func (w *harness) watch(q view.Query) *record {
 }
 
 func (w *harness) gatewayReceives(from *host, m wire.Message) {
+	if u, ok := m.(*wire.QueryUsages); ok {
+		for _, usage := range u.Queries {
+			w.records[usage.Key].usage = usage
+		}
+		return
+	}
 	batch, ok := m.(*wire.Answers)
 	if !ok {
 		if s, ok := m.(*wire.CellSpeedsReply); ok {
@@ -73,6 +81,12 @@ func (w *harness) check(r *record, h received) {
 	}
 	if h.End < r.FirstEnd || int(h.End-r.FirstEnd)%r.Refresh != 0 || r.Once && h.End != r.FirstEnd || h.late < 0 {
 		fail("no such window has ended")
+	}
+	if h.Status == answer.Skipped {
+		if h.Shortage == answer.NoShortage || !w.short {
+			fail("there is room for it")
+		}
+		return
 	}
 	if h.Status == answer.Incomplete {
 		if !(h.Covered >= 0 && h.Covered < 1) || len(h.Missing) == 0 || h.late < time.Duration(r.Patience)*time.Millisecond {
@@ -149,7 +163,7 @@ var (
 // best returns the first complete answer for a window, or else the first incomplete one.
 func (r *record) best(end reading.Second) (best *received) {
 	for i := range r.received {
-		if h := &r.received[i]; h.End == end && (best == nil || best.Status == answer.Incomplete && h.Status != answer.Incomplete) {
+		if h := &r.received[i]; h.End == end && (best == nil || !best.Complete() && h.Complete()) {
 			best = h
 		}
 	}
@@ -164,7 +178,7 @@ func (w *harness) wantComplete(r *record, from, to int, within time.Duration) {
 		case end < origin+reading.Second(from):
 		case h == nil:
 			w.t.Fatalf("%s has no answer for the window that ends at %d", r.ID, end-origin)
-		case h.Status == answer.Incomplete || h.late > within:
+		case !h.Complete() || h.late > within:
 			w.t.Fatalf("%s (window %d), for the window that ends at %d: %+v after %v", r.ID, r.Window, end-origin, h.Answer, h.late)
 		}
 	}

@@ -288,7 +288,8 @@ func (c *benchCity) serve(m *wire.FetchRequest) {
 			reply.Frames = append(reply.Frames, c.selected[start:])
 			continue
 		}
-		reply.Extracts = append(reply.Extracts, pushdown.AppendExtract(nil, c.selected[start:]))
+		extract, _ := pushdown.AppendExtract(nil, c.selected[start:])
+		reply.Extracts = append(reply.Extracts, extract)
 		reply.Read += len(encoded)
 		c.selected = c.selected[:start]
 	}

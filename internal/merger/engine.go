@@ -2,9 +2,11 @@ package merger
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/backfill"
+	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/exchange"
@@ -14,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/speculative"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
@@ -34,6 +37,7 @@ type engine struct {
 	clock   *clustertime.Merger
 	outbox  *outbox.Outbox
 	orders  *thinningOrders
+	budget  *budget.Scheduler
 	metrics *metrics
 	workers int
 
@@ -52,12 +56,14 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	workers := m.config.Workers
 	e := &engine{
 		layout: l, index: index, territory: territory,
-		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, orders: &m.orders, metrics: m.metrics, workers: workers,
+		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, orders: &m.orders, budget: m.budget, metrics: m.metrics, workers: workers,
 	}
 	e.queries = query.NewTable(l, index)
 	e.precompute = speculative.NewPrecomputer(m.speculative, territory, workers)
 	e.pending = pending.NewTable(pending.Config{Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Precomputed: e.precompute.Covers, Overlap: m.rejections.overlapping})
-	e.backfill = backfill.New(backfill.Config{View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache})
+	e.backfill = backfill.New(backfill.Config{
+		View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, Budget: m.budget, MaxUnbuilt: m.memory.unbuilt,
+	})
 	e.live = build.NewLive(&l.City.Grid, territory.Size(), workers)
 	e.background = build.NewBackground(m.env, &l.City.Grid, workers, e.builtInBackground)
 	e.exchange = exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries)
@@ -84,7 +90,7 @@ func (e *engine) removeFromLive(q *query.State) {
 	}
 }
 
-// admit starts newly compiled queries: they are backfilled up to the newest second, and built live after it.
+// admit starts those newly compiled queries for which there is room: they are backfilled up to the newest second, and built live after it.
 func (e *engine) admit(now node.Now, compiled []*query.State) {
 	if e.stopped {
 		return
@@ -92,13 +98,9 @@ func (e *engine) admit(now node.Now, compiled []*query.State) {
 	e.openNewSeconds(now)
 	newest := e.pending.Newest()
 	admitted := e.queries.Admit(compiled, e.view.Cluster.First, newest, e.clock.Millis(now))
-	for _, q := range admitted {
-		e.backfill.Add(q, q.Start(), newest+1)
-		if q.NeedsFrom(newest + 1) {
-			e.live.Add(q)
-			e.orders.invalidate(q)
-		}
-	}
+	admitted = e.carryOut(now, e.budget.Admit(admitted))
+	slices.SortFunc(admitted, query.ByKey)
+	e.reportUsage(admitted)
 	e.answers.answerDue(now, admitted, newest, nil)
 	e.answers.watchDeadlines(admitted)
 }
@@ -109,8 +111,15 @@ func (e *engine) openNewSeconds(now node.Now) {
 	if !e.clock.Known() || newest <= opened {
 		return
 	}
-	queries := e.queries.All()
-	for _, q := range queries {
+	prompt := make([]*query.State, 0, len(e.queries.All()))
+	var deferred []*query.State
+	for _, q := range e.queries.All() {
+		switch q.Account.Service {
+		case answer.Prompt:
+			prompt = append(prompt, q)
+		case answer.Deferred:
+			deferred = append(deferred, q)
+		}
 		q.SkipOld(newest)
 		e.answers.skipExpired(q, oldestRetained(e.view, newest))
 		if !q.NeedsFrom(newest - pending.LiveSeconds) {
@@ -118,7 +127,7 @@ func (e *engine) openNewSeconds(now node.Now) {
 		}
 	}
 	if newest-opened > pending.LiveSeconds { // The merger has just started, or was paused.
-		for _, q := range queries {
+		for _, q := range slices.Concat(prompt, deferred) {
 			e.backfill.Add(q, opened+1, newest)
 		}
 		e.answers.resumed = e.clock.Millis(now)
@@ -126,7 +135,7 @@ func (e *engine) openNewSeconds(now node.Now) {
 	}
 	e.pending.Sweep(oldestRetained(e.view, opened))
 	for s := opened + 1; s <= newest; s++ {
-		e.pending.OpenLive(now, s, queries)
+		e.pending.OpenLive(now, s, prompt, deferred)
 	}
 }
 

@@ -26,11 +26,11 @@ func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 	for seed := range n {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, uint64(seed), false)
+			runRandomFaults(t, uint64(seed), false, nil)
 		})
 		t.Run(fmt.Sprint(seed, " with speculative frames and extracts"), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, uint64(seed), true)
+			runRandomFaults(t, uint64(seed), true, nil)
 		})
 	}
 }
@@ -39,15 +39,15 @@ func TestASeedReplays(t *testing.T) {
 	if testing.Short() {
 		t.Skip("runs the random faults twice")
 	}
-	if first, second := runRandomFaults(t, 2, true), runRandomFaults(t, 2, true); first != second {
+	if first, second := runRandomFaults(t, 2, true, nil), runRandomFaults(t, 2, true, nil); first != second {
 		t.Error("two runs of one seed sent different messages")
 	}
 }
 
 var allMergers = []string{"a", "b", "c", "d"}
 
-func runRandomFaults(t *testing.T, seed uint64, speculating bool) (trace uint64) {
-	w := newHarness(t, options{seed: seed, history: 50_000 << (seed % 5)})
+func runRandomFaults(t *testing.T, seed uint64, speculating bool, configure func(*harness)) (trace uint64) {
+	w := newHarness(t, options{seed: seed, history: 50_000 << (seed % 5), configure: configure})
 	w.hot = 300
 	w.speculating = speculating
 	w.misspeculation = 0.1 * float64(seed%3)
@@ -172,9 +172,16 @@ func (w *harness) heal() {
 }
 
 func (w *harness) wantNothingLeftOver() {
+	open := 2
+	if w.short {
+		// Deferred queries have pending seconds of their own, and more for as long as they must fetch what the plan thins.
+		open *= 2
+		w.change(&view.Update{Plan: view.Changes[grid.Cell, view.CellPlan]{Drop: slices.Sorted(maps.Keys(w.view.Plan))}})
+		w.run(5)
+	}
 	for _, name := range slices.Sorted(maps.Keys(w.hosts)) {
 		for _, e := range w.hosts[name].merger.engines {
-			if unbuilt := e.pending.Unbuilt(); e.pending.Len() > 2 || e.backfill.Queries() > 0 || e.backfill.Ranges() != 0 || unbuilt < 0 || unbuilt > 10_000 {
+			if unbuilt := e.pending.Unbuilt(); e.pending.Len() > open || e.backfill.Queries() > 0 || e.backfill.Ranges() != 0 || unbuilt < 0 || unbuilt > 10_000 {
 				w.t.Errorf("%s has %d pending seconds, %d queries to backfill, %d open ranges and %d bytes to build",
 					name, e.pending.Len(), e.backfill.Queries(), e.backfill.Ranges(), unbuilt)
 			}

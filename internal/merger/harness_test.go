@@ -54,6 +54,7 @@ type options struct {
 	grace     int
 	retention int
 	history   int
+	configure func(*harness) // changes the mergers' configuration
 }
 
 // newHarness starts nine stations, and one territory with the merger "a".
@@ -61,6 +62,9 @@ func newHarness(t testing.TB, o options) *harness {
 	w := &harness{t: t, rand: rand.New(rand.NewPCG(o.seed, 1)), hosts: map[string]*host{}, jitter: 5 * time.Millisecond}
 	w.trace.Reset()
 	w.config = Config{HistoryBytes: o.history, Workers: 1 + int(o.seed%3)}
+	if o.configure != nil {
+		o.configure(w)
+	}
 	file := city.File{BBox: []float64{0, 0, 0.012, 0.012}, CellM: 112, GraceMS: o.grace, RetentionS: o.retention}
 	u := &view.Update{Revision: 1, Cluster: &view.Cluster{ID: "test", First: origin}}
 	u.Groups.Put = map[city.StationID]view.Group{}

@@ -1,23 +1,26 @@
 package merger
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
 	"maps"
+	"math"
 	"runtime"
 	"slices"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/cellspeeds"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/outbox"
-	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/speculative"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -35,17 +38,30 @@ type Config struct {
 	Workers      int    // how many goroutines one call may use; the number changes no result
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
+
+	MemoryLimit int     // bytes, for the whole process
+	Cores       float64 // that it may use
+	WorkScale   float64 // how many times slower a core is than the one on which the counts of work were calibrated
+	// With Busy and Heap the merger corrects its counts by the real machine; see budget.Config.
+	Busy func() time.Duration
+	Heap func() int
 }
 
 func (c *Config) setDefaults() {
 	if c.HistoryBytes <= 0 {
 		c.HistoryBytes = 1000 << 20
 	}
+	if c.MemoryLimit <= 0 {
+		c.MemoryLimit = 64 << 30
+	}
+	if c.Cores <= 0 {
+		c.Cores = MaxWorkers
+	}
 	if c.FetchRate <= 0 {
 		c.FetchRate = 128 << 20
 	}
 	if c.Workers <= 0 {
-		c.Workers = min(runtime.GOMAXPROCS(0), 16)
+		c.Workers = min(runtime.GOMAXPROCS(0), MaxWorkers)
 	}
 	if c.Log == nil {
 		c.Log = slog.New(slog.DiscardHandler)
@@ -56,11 +72,15 @@ func (c *Config) setDefaults() {
 // pointers and cost little to collect: letting it double between collections would waste gigabytes.
 const GCPercent = 30
 
+// MaxWorkers is how many goroutines a merger uses by default, if it has the cores.
+const MaxWorkers = 16
+
 const tick = 100 * time.Millisecond
 
 // A Merger is a node.Role. It holds what its engines share, and routes messages to them.
 type Merger struct {
 	config     Config
+	memory     memoryShares
 	env        node.Env
 	view       *view.View
 	metrics    *metrics
@@ -75,20 +95,26 @@ type Merger struct {
 	cellSpeeds  *cellspeeds.Server
 	engines     []*engine // in order of layout and territory
 	nextTick    time.Duration
+
+	budget   *budget.Scheduler
+	planned  reading.Second            // after whose seal the queries were last placed
+	services [answer.Suspended + 1]int // how many then got each
 }
 
 // New returns a merger that waits for its first view.
 func New(env node.Env, c Config) *Merger {
 	c.setDefaults()
 	metrics := newMetrics(c.Metrics)
+	memory := c.memoryShares()
 	return &Merger{
+		memory:      memory,
 		config:      c,
 		env:         env,
 		metrics:     metrics,
 		rejections:  &rejections{log: c.Log, counter: metrics.rejected},
-		cache:       framecache.NewStore(c.HistoryBytes),
+		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
-		outbox:      outbox.New(env, c.Run),
+		outbox:      outbox.New(env, c.Run, memory.answers),
 	}
 }
 
@@ -114,6 +140,10 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.view = v
 		m.clock.Grace = int64(v.City.GraceMS)
 		m.fetcher = fetch.New(m.env, v, m.config.FetchRate)
+		c := &m.config
+		m.budget = budget.New(budget.Config{
+			Cores: c.Cores, WorkScale: cmp.Or(c.WorkScale, 1), QueryBytes: m.memory.queries, MemoryLimit: c.MemoryLimit, Busy: c.Busy, Heap: c.Heap,
+		}, &v.City.Grid)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, m.fetcher, m.cache)
 	}
 	m.fetcher.ApplyView(u)
@@ -192,6 +222,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 	ticked := now.Mono >= m.nextTick
 	if ticked {
 		m.nextTick = now.Mono + tick
+		m.plan(now)
 		m.orders.send(now, m.view, m.engines, m.fetcher)
 		m.fetcher.RenewSubscriptions(now)
 	}
@@ -202,7 +233,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 		unbuilt += e.pending.Unbuilt()
 	}
 	m.outbox.Flush(now)
-	m.fetcher.Fetch(now, ticked, unbuilt < pending.MaxUnbuilt)
+	m.fetcher.Fetch(now, ticked, unbuilt < m.memory.unbuilt)
 	if ticked && m.clock.Known() {
 		m.cache.Forget(oldestRetained(m.view, m.clock.Newest(now)))
 	}
@@ -218,7 +249,10 @@ func oldestRetained(v *view.View, newest reading.Second) reading.Second {
 // FillHeartbeat implements node.Role.
 func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	var layouts []wire.LayoutProgress
+	room := m.budget.Room()
+	room.Counted = math.MaxUint64
 	for _, e := range m.engines {
+		room.Counted = min(room.Counted, e.queries.Counted())
 		p := e.progress()
 		if n := len(layouts); n > 0 && layouts[n-1].Layout == p.Layout {
 			sum := &layouts[n-1]
@@ -229,6 +263,6 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			layouts = append(layouts, p)
 		}
 	}
-	h.Merger = &wire.MergerLoad{Layouts: layouts}
+	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: &room}
 	m.setGauges(now, layouts)
 }

@@ -12,12 +12,12 @@ import (
 type metrics struct {
 	deliveredBytes, fetchedBytes       prometheus.Counter
 	unusableThinned, wastedPrecomputes prometheus.Counter
-	answers                            [answer.Incomplete + 1]prometheus.Counter
+	answers                            [answer.Statuses]prometheus.Counter
 	rejected, builds                   *prometheus.CounterVec
 	buildWait                          prometheus.Histogram
 
 	queries, backfilling, pending, silent, newest, history prometheus.Gauge
-	memory                                                 *prometheus.GaugeVec
+	memory, cores, services                                *prometheus.GaugeVec
 }
 
 func newMetrics(r prometheus.Registerer) *metrics {
@@ -46,18 +46,20 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		silent:      gauges("silent_groups", "Groups of the territory that are not delivering frames.").WithLabelValues(),
 		newest:      gauges("newest_second", "The newest second that was built, in Unix time.").WithLabelValues(),
 		history:     gauges("history_seconds", "How far back the frames in memory go.").WithLabelValues(),
-		memory:      gauges("memory_bytes", "Memory held by cached frames, by answers kept for replay, and by data waiting to be built.", "kind"),
+		cores:       gauges("query_cores", "The counted work of the queries that are served, and the capacity for it.", "kind"),
+		services:    gauges("queries_by_service", "Queries that are answered promptly, deferred because they are expensive, or suspended for lack of room.", "service"),
+		memory:      gauges("memory_bytes", "Memory held by cached frames, by answers kept for replay and by data waiting to be built; reserved for queries; and the limits.", "kind"),
 	}
 	m.rejected.WithLabelValues("malformed")
 	m.rejected.WithLabelValues("overlapping")
 	answers := counters("answers_total", "Answers sent.", "status")
-	for status, name := range [...]string{answer.OK: "ok", answer.Empty: "empty", answer.Withheld: "withheld", answer.Incomplete: "incomplete"} {
+	for status, name := range [...]string{answer.OK: "ok", answer.Empty: "empty", answer.Withheld: "withheld", answer.Incomplete: "incomplete", answer.Skipped: "skipped"} {
 		m.answers[status] = answers.WithLabelValues(name)
 	}
 	return m
 }
 
-func (m *metrics) countAnswers(byStatus [answer.Incomplete + 1]int) {
+func (m *metrics) countAnswers(byStatus [answer.Statuses]int) {
 	for status, n := range byStatus {
 		if n > 0 {
 			m.answers[status].Add(float64(n))
@@ -81,6 +83,16 @@ func (m *Merger) setGauges(now node.Now, layouts []wire.LayoutProgress) {
 			}
 		}
 	}
+	for service, name := range [...]string{answer.Prompt: "prompt", answer.Deferred: "deferred", answer.Suspended: "suspended"} {
+		m.metrics.services.WithLabelValues(name).Set(float64(m.services[service]))
+	}
+	used, capacity := m.budget.Cores()
+	m.metrics.cores.WithLabelValues("used").Set(used)
+	m.metrics.cores.WithLabelValues("capacity").Set(capacity)
+	room := m.budget.Room()
+	m.metrics.memory.WithLabelValues("queries").Set(float64(room.MemoryUsed))
+	m.metrics.memory.WithLabelValues("queries_limit").Set(float64(room.Memory))
+	m.metrics.memory.WithLabelValues("limit").Set(float64(m.config.MemoryLimit))
 	m.metrics.queries.Set(float64(queries))
 	m.metrics.backfilling.Set(float64(backfilling))
 	m.metrics.pending.Set(float64(pending))

@@ -53,6 +53,7 @@ func (m *Merger) receiveLive(now node.Now, f *framecache.Frame) {
 	if _, exists := m.view.Groups[f.Group]; exists && m.clock.Sealed(now, f.Group, f.Second, m.fetcher.Subscriptions()) {
 		m.outbox.Sealed(f.Second)
 	}
+	m.budget.Observe(&f.Frame)
 	m.fetcher.Delivered(now, f.Group, len(f.Encoded))
 	for _, e := range m.engines {
 		e.openNewSeconds(now)

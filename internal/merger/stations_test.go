@@ -235,7 +235,8 @@ func extract(m *wire.FetchRequest, reply *wire.FetchReply) {
 		return
 	}
 	for _, encoded := range reply.Frames {
-		reply.Extracts = append(reply.Extracts, pushdown.AppendExtract(nil, encoded))
+		extract, _ := pushdown.AppendExtract(nil, encoded)
+		reply.Extracts = append(reply.Extracts, extract)
 		reply.Read += len(encoded)
 	}
 	reply.Frames = nil

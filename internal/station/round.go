@@ -55,6 +55,7 @@ func (s *Station) commitRound(now node.Now) {
 	}
 	s.syncArchive(now)
 	s.archive.Spare(s.admission.SpareUplink(now))
+	s.archive.SpareCores(s.admission.SpareCores(now))
 	s.router.PruneTransfers(now)
 	s.publishGauges(now)
 

@@ -60,6 +60,7 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
 	}
 	compiled.Cost = costOf(&compiled, crossings)
+	compiled.Memory = memoryOf(&compiled, crossings, &c.Grid)
 	return compiled, err
 }
 

@@ -5,12 +5,15 @@ import (
 	"context"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
@@ -30,6 +33,33 @@ func costOf(q *view.Query, crossings int) int {
 	// A window that waits keeps the seconds that come meanwhile.
 	seconds := q.Window + int(q.Patience/1000)
 	return 1 + crossings/crossingsPerCost + speeds/speedsPerCost + speeds*seconds/keptPerCost + len(q.Quantiles)/quantilesPerCost
+}
+
+// memoryOf estimates the bytes that a query will take at a merger, in a busy city.
+func memoryOf(q *view.Query, crossings int, g *grid.Grid) int {
+	const (
+		fixed, perCrossing, perPane, perSpeed = 25_000, 64, 48, 3
+		readingsInCell, commonSpeeds          = 100, 5000
+	)
+	speeds := min(1/q.Epsilon, commonSpeeds, float64(readingsInCell*cellsUnder(g, area.Bounds(q.Area))))
+	return fixed + perCrossing*crossings + q.Window*(perPane+perSpeed*int(speeds))
+}
+
+// usageOf is a query's measured cost as the API shows it.
+func usageOf(u *wire.QueryUsage) *api.Usage {
+	if u == nil {
+		return nil
+	}
+	shown := &api.Usage{Service: api.ServicePrompt, Cores: u.Work.Seconds(), MemoryBytes: u.Bytes, FullMemoryBytes: u.FullBytes}
+	switch u.Service {
+	case answer.Deferred:
+		shown.Service = api.ServiceDeferred
+		shown.Reason = "it is expensive, so it is answered after the other queries"
+	case answer.Suspended:
+		shown.Service = api.ServiceSuspended
+		shown.Reason = string(gateway.ReasonFor(u.Shortage))
+	}
+	return shown
 }
 
 // compileWithinLimits is compile within the limits of the caller's token, which becomes the query's owner.

@@ -111,7 +111,11 @@ func unknownQuery(field, id string) error {
 
 func (h *queryHandlers) getQuery(ctx context.Context, in *Named) (*reply[api.Registered], error) {
 	stale := h.backend.catchUp(ctx)
-	q, err := inspect(h.backend, func(node.Now) *gateway.Query { return h.backend.standingQuery(in.ID) })
+	var usage *api.Usage
+	q, err := inspect(h.backend, func(node.Now) *gateway.Query {
+		usage = usageOf(h.backend.Usage(in.ID))
+		return h.backend.standingQuery(in.ID)
+	})
 	switch {
 	case err != nil:
 		return nil, err
@@ -122,6 +126,7 @@ func (h *queryHandlers) getQuery(ctx context.Context, in *Named) (*reply[api.Reg
 	}
 	r, err := registered(&q.Query, q.Digest)
 	r.Stale = stale != nil
+	r.Usage = usage
 	return &reply[api.Registered]{r}, err
 }
 
@@ -143,7 +148,14 @@ func (h *queryHandlers) deleteQuery(ctx context.Context, in *Named) (*struct{}, 
 
 func (h *queryHandlers) listQueries(ctx context.Context, _ *struct{}) (*reply[api.QueryList], error) {
 	stale := h.backend.catchUp(ctx)
-	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
+	usages := map[uint64]*api.Usage{}
+	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query {
+		queries := h.backend.Queries()
+		for _, q := range queries {
+			usages[q.Key] = usageOf(h.backend.Usage(q.ID))
+		}
+		return queries
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -153,6 +165,7 @@ func (h *queryHandlers) listQueries(ctx context.Context, _ *struct{}) (*reply[ap
 		if list.Queries[i], err = registered(&q.Query, q.Digest); err != nil {
 			return nil, err
 		}
+		list.Queries[i].Usage = usages[q.Key]
 	}
 	return &reply[api.QueryList]{list}, nil
 }

@@ -3,18 +3,22 @@
 // It opens pending seconds a range at a time, so that history takes bounded memory. It goes newest
 // first, because windows slide and the oldest seconds may never be needed. A single query reads only
 // its own cells, and the one with least left to read goes first. Many queries at once share one
-// scan, in which each second is read, and its tiles are summed, only once.
+// scan, in which each second is read, and its tiles are summed, only once. All of it is paced to the cores that live
+// work leaves. Expensive queries share no scan, and are not pushed down to the stations.
 package backfill
 
 import (
 	"slices"
+	"time"
 
+	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -26,27 +30,32 @@ const MinSharedScan = 32
 const (
 	rangeBytes   = 48 << 20
 	rangeSeconds = 64
+	rangeWork    = 200 * time.Millisecond // for one query
 )
 
 // Each kind of range has its own limit, so that a backfill from memory never waits for the stations.
 type kind int
 
 const (
-	cached kind = iota // one query, from the frame cache
-	remote             // one query, from the stations
-	shared             // many queries
+	cached    kind = iota // one query, from the frame cache
+	remote                // one query, from the stations
+	shared                // many queries
+	expensive             // one deferred query
 	kinds
+	suspended = kinds // no range is opened
 )
 
-var maxRanges = [kinds]int{cached: 4, remote: 3, shared: 2}
+var maxRanges = [kinds]int{cached: 4, remote: 3, shared: 2, expensive: 1}
 
 // Config is what a Scheduler depends on.
 type Config struct {
-	View      *view.View
-	Territory *coverage.Territory
-	Pending   *pending.Table
-	Fetcher   *fetch.Fetcher
-	Cache     *framecache.Store
+	View       *view.View
+	Territory  *coverage.Territory
+	Pending    *pending.Table
+	Fetcher    *fetch.Fetcher
+	Cache      *framecache.Store
+	Budget     *budget.Scheduler
+	MaxUnbuilt int
 }
 
 // A Scheduler backfills the queries of one territory.
@@ -91,7 +100,9 @@ func New(c Config) *Scheduler {
 func (b *Scheduler) Queries() int { return len(b.tasks) }
 
 // Ranges is the number of open ranges.
-func (b *Scheduler) Ranges() int { return b.ranges[cached] + b.ranges[remote] + b.ranges[shared] }
+func (b *Scheduler) Ranges() int {
+	return b.ranges[cached] + b.ranges[remote] + b.ranges[shared] + b.ranges[expensive]
+}
 
 // Add schedules some seconds for a query, which must be in no pending second for any of them.
 func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
@@ -136,7 +147,7 @@ func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Seco
 	b.shareScan(cached)
 	b.shareScan(remote)
 	for k := range kinds {
-		for b.ranges[k] < maxRanges[k] && b.config.Pending.Unbuilt() < pending.MaxUnbuilt && b.openRange(now, k) {
+		for b.ranges[k] < maxRanges[k] && b.config.Pending.Unbuilt() < b.config.MaxUnbuilt && b.config.Budget.AllowsPast(now, k == expensive) && b.openRange(now, k) {
 			opened = true
 		}
 	}
@@ -155,8 +166,14 @@ func (b *Scheduler) prune(tasks []*task) []*task {
 	})
 }
 
-// kindOf says where a task's newest second is likely to be found.
+// kindOf goes by how a task's query is served, and by where its newest second is likely to be found.
 func (b *Scheduler) kindOf(t *task) kind {
+	switch t.query.Account.Service {
+	case answer.Suspended:
+		return suspended
+	case answer.Deferred:
+		return expensive
+	}
 	if oldest, ok := b.config.Cache.Oldest(); ok && t.end() > oldest {
 		return cached
 	}
@@ -195,6 +212,9 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	if k != remote { // remote seconds arrive as panes, which take little memory
 		from = max(from, to-1-reading.Second(rangeBytes/b.bytesPerSecond(footprint)))
 	}
+	if k != shared {
+		from = max(from, to-1-reading.Second(rangeWork/(1+tasks[0].query.Account.Work)))
+	}
 	if oldest, _ := b.config.Cache.Oldest(); k == cached {
 		from = max(from, oldest)
 	}
@@ -210,6 +230,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 		if p := b.config.Pending.OpenPast(now, s, priority, queries, footprint, k == remote); p != nil {
 			b.rangeOf[p] = r
 			r.unbuilt++
+			b.charge(now, k, p)
 		}
 	}
 	for _, t := range tasks {
@@ -221,10 +242,26 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	return true
 }
 
+func (b *Scheduler) charge(now node.Now, k kind, p *pending.Second) {
+	var work time.Duration
+	bytes := 0
+	for _, q := range p.Queries {
+		work += q.Account.Work
+		bytes += q.Account.PaneBytes
+	}
+	b.config.Budget.ChargePast(now, k == expensive, work, bytes)
+}
+
 // choose returns the tasks for the next range of a kind.
 func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 	if k == shared {
-		b.scan = b.prune(b.scan)
+		b.scan = slices.DeleteFunc(b.prune(b.scan), func(t *task) bool {
+			leaves := t.query.Account.Service != answer.Prompt
+			if leaves {
+				b.single = append(b.single, t)
+			}
+			return leaves
+		})
 		return b.scan, fetch.Bulk
 	}
 	b.single = b.prune(b.single)
@@ -238,6 +275,9 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 			best = []*task{t}
 			least = left
 		}
+	}
+	if k == expensive {
+		return best, fetch.Bulk
 	}
 	return best, fetch.NewQuery
 }

@@ -3,6 +3,7 @@ package build
 import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -18,20 +19,21 @@ const (
 	jobQueries = 20_000 // a job's results are applied in one step, which holds up live seconds
 )
 
-// Background builds the seconds that are not live: backfill, and data that came late.
+// Background builds the seconds that are not live: backfill, data that came late, and the seconds of deferred queries.
 type Background struct {
 	env     node.Env
 	grid    *grid.Grid
 	workers int
 	built   func(node.Now, *Increment)
 
-	separate, together queue
-	set                *sharedSet // for the one job of together that may run; nil until it is needed
+	separate, together  queue // past seconds of a few queries, and of many
+	deferred, expensive queue // new and past seconds of expensive queries, for which no other query must wait
 }
 
 type queue struct {
 	waiting []*pending.Second
-	running int // jobs
+	running int        // jobs
+	set     *sharedSet // if the queue runs one job at a time, for many queries; nil until it is needed
 }
 
 // NewBackground returns an idle builder. It calls built, on the node's goroutine, for each increment that it has built.
@@ -42,7 +44,13 @@ func NewBackground(env node.Env, g *grid.Grid, workers int, built func(node.Now,
 // Enqueue queues a pending second. Its data is taken only when its job starts, so it includes what arrives meanwhile.
 func (b *Background) Enqueue(p *pending.Second) {
 	q := &b.together
-	if len(p.Queries) <= maxSeparateQueries && p.Priority != fetch.Live {
+	switch {
+	case p.Deferred:
+		q = &b.deferred
+	case p.Priority == fetch.Live || len(p.Queries) > maxSeparateQueries:
+	case len(p.Queries) > 0 && p.Queries[0].Account.Service != answer.Prompt:
+		q = &b.expensive
+	default:
 		q = &b.separate
 	}
 	q.waiting = append(q.waiting, p)
@@ -54,13 +62,24 @@ func (b *Background) Start() {
 	for len(b.separate.waiting) > 0 && b.separate.running < maxSeparateJobs {
 		b.startJob(&b.separate, (*Increment).buildEach)
 	}
-	if len(b.together.waiting) > 0 && b.together.running == 0 {
-		if b.set == nil {
-			b.set = &sharedSet{set: pane.NewSet(b.grid, max(1, b.workers/4))}
+	if len(b.expensive.waiting) > 0 && b.expensive.running == 0 {
+		b.startJob(&b.expensive, (*Increment).buildEach)
+	}
+	b.startShared(&b.together, b.workers/4)
+	b.startShared(&b.deferred, b.workers/2)
+}
+
+func (b *Background) startShared(q *queue, workers int) {
+	if len(q.waiting) > 0 && q.running == 0 {
+		if q.set == nil {
+			q.set = &sharedSet{set: pane.NewSet(b.grid, max(1, workers))}
 		}
-		b.startJob(&b.together, b.set.build)
+		b.startJob(q, q.set.build)
 	}
 }
+
+// DeferredWaiting is the number of deferred queries' seconds that wait for an earlier one to be built.
+func (b *Background) DeferredWaiting() int { return len(b.deferred.waiting) }
 
 func (b *Background) startJob(q *queue, build func(*Increment)) {
 	var job []*Increment

@@ -28,7 +28,7 @@ type Result struct {
 	Pane     sketch.Pane
 	Prebuilt sketch.Pane      // of other readings, which were precomputed or came as extracts
 	Missing  timeline.Missing // what the second is still missing after this increment
-	Unusable bool             // a thinned share does not suit the query, which must start the second again with exact shares
+	Unusable bool             // the pane lacks some readings, so the query must start the second again with exact shares
 }
 
 // Peek returns the next increment of a pending second, but leaves the data in the pending second too.

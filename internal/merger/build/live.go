@@ -5,6 +5,7 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/quantile/pane"
@@ -13,7 +14,7 @@ import (
 // typicalReadings is about how many readings a cell has each second in a busy city.
 const typicalReadings = 100
 
-// Live builds live seconds. It holds the queries that need new seconds.
+// Live builds live seconds. It holds the prompt queries that need new seconds.
 type Live struct {
 	set     *pane.Set
 	members map[*query.State]bool
@@ -50,6 +51,12 @@ func (l *Live) Touching(cell grid.Cell) []*pane.Query { return l.set.Touching(ce
 func (l *Live) Build(in *Increment) {
 	if len(in.Queries) > 0 {
 		l.scratch = in.buildTogether(l.set.Panes, l.scratch)
+	}
+	// A query that was deferred or suspended after the second was opened has left the set, so its pane was not built.
+	for i, q := range in.Queries {
+		if q.Account.Service != answer.Prompt {
+			in.Results[i].Unusable = true
+		}
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -180,6 +181,9 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	m := &wire.FetchRequest{ID: f.lastID, Group: q.group.id, From: requests[0].Second(), To: requests[len(requests)-1].Second(), Cells: missingSpans(requests, q.group.id)}
 	if requests[0].form().extract {
 		m.Pushdown = requests[0].Pushdown(m.Cells)
+		if len(m.Pushdown) > limits.PushdownBytes {
+			m.Pushdown = nil
+		}
 	}
 	members := slices.DeleteFunc(slices.Concat(q.group.members, q.group.formers), func(id city.StationID) bool {
 		return now.Mono < f.skipped[id.Name()] && !slices.Contains(q.group.members, id)

@@ -14,8 +14,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+// MostBytes is enough to keep five minutes of the answers of over 100,000 queries.
+const MostBytes = 2 << 30
+
 const (
-	keepBytes      = 2 << 30   // five minutes of over 100,000 queries
 	batchBytes     = 128 << 10 // small enough that gateways start on one while the next is on its way
 	replayBytes    = 1 << 20
 	maxSubscribers = 1024
@@ -29,7 +31,7 @@ type Outbox struct {
 	next        []byte         // answers for the next batch
 	batches     []batch        // oldest first
 	number      uint64         // of the newest batch
-	size        int
+	size, limit int            // bytes
 	sent        time.Duration
 	subscribers []subscriber
 }
@@ -46,7 +48,10 @@ type subscriber struct {
 }
 
 // New returns the outbox of a run, whose number must differ from that of every earlier one.
-func New(env node.Env, run uint64) *Outbox { return &Outbox{env: env, run: run} }
+// It keeps at most limit bytes for replay.
+func New(env node.Env, run uint64, limit int) *Outbox {
+	return &Outbox{env: env, run: run, limit: limit}
+}
 
 // Sealed notes a second that some group has sealed.
 func (o *Outbox) Sealed(s reading.Second) { o.newest = max(o.newest, s) }
@@ -70,7 +75,7 @@ func (o *Outbox) Flush(now node.Now) {
 	case now.Mono-o.sent >= limits.AnswerKeepAlive:
 		o.broadcast(now, o.position())
 	}
-	for len(o.batches) > 0 && (now.Mono-o.batches[0].made > limits.MergerRetention || o.size > keepBytes) {
+	for len(o.batches) > 0 && (now.Mono-o.batches[0].made > limits.MergerRetention || o.size > o.limit) {
 		o.size -= len(o.batches[0].answers)
 		o.batches[0] = batch{}
 		o.batches = o.batches[1:]
@@ -82,6 +87,13 @@ func (o *Outbox) broadcast(now node.Now, a wire.Answers) {
 	o.subscribers = slices.DeleteFunc(o.subscribers, func(s subscriber) bool { return s.until < now.Mono })
 	for _, s := range o.subscribers {
 		o.env.Send(s.gateway, &a)
+	}
+}
+
+// Announce sends every gateway a message that is not kept for replay.
+func (o *Outbox) Announce(m wire.Message) {
+	for _, s := range o.subscribers {
+		o.env.Send(s.gateway, m)
 	}
 }
 

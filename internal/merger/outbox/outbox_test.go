@@ -23,7 +23,7 @@ func at(seconds int) node.Now { return node.Now{Mono: time.Duration(seconds) * t
 
 func TestBatchesGoToAGatewayOnlyWhileItsLeaseLasts(t *testing.T) {
 	g := &gateway{}
-	o := New(g, 9)
+	o := New(g, 9, MostBytes)
 	o.Subscribe(at(0), "g")
 	for s := 1; s <= 20; s++ {
 		o.Add(at(s), []byte{byte(s)})
@@ -41,7 +41,7 @@ func TestBatchesGoToAGatewayOnlyWhileItsLeaseLasts(t *testing.T) {
 
 func TestTheLastFiveMinutesCanBeReplayedNewestFirst(t *testing.T) {
 	g := &gateway{}
-	o := New(g, 9)
+	o := New(g, 9, MostBytes)
 	for s := 1; s <= 1000; s++ {
 		o.Add(at(s), make([]byte, 10_000))
 		o.Flush(at(s))

@@ -26,6 +26,7 @@ import (
 // A Second is one second of which some queries are still missing data. It is a fetch.Request.
 type Second struct {
 	Priority fetch.Priority
+	Deferred bool           // it is a new second of the deferred queries
 	Queries  []*query.State // in order of key; each leaves when its data is complete
 	Coverage *coverage.Coverage
 	Data     Data // taken since the last build

@@ -22,8 +22,8 @@ const (
 	FetchAfter = 250 * time.Millisecond
 	// MaxLiveWait is the longest that a live second's data waits for more before it is built.
 	MaxLiveWait = 120 * time.Millisecond
-	// MaxUnbuilt is how many bytes may wait to be built before backfill pauses.
-	MaxUnbuilt = 192 << 20
+	// MostUnbuilt is how many bytes may wait to be built before backfill pauses, if memory is plentiful.
+	MostUnbuilt = 192 << 20
 )
 
 // A debounce delays the build of an incomplete second until nothing has arrived for quiet, but no longer than limit.
@@ -77,16 +77,28 @@ func (t *Table) Len() int { return len(t.open) }
 
 // IsLive reports whether answers are probably waiting for a pending second.
 func (t *Table) IsLive(p *Second) bool {
-	return p.Priority == fetch.Live && p.second > t.newest-LiveSeconds
+	return p.Priority == fetch.Live && !p.Deferred && p.second > t.newest-LiveSeconds
 }
 
 // OpenLive opens a second that is newer than any before, for those of the queries that need it.
-func (t *Table) OpenLive(now node.Now, s reading.Second, queries []*query.State) {
+// The deferred queries get a pending second of their own, so that the prompt ones never wait for them.
+func (t *Table) OpenLive(now node.Now, s reading.Second, prompt, deferred []*query.State) {
 	t.newest = s
-	if p := t.add(now, s, fetch.Live, queries, t.config.Territory.Everything()); p != nil {
+	if p := t.add(now, s, fetch.Live, prompt, t.config.Territory.Everything()); p != nil {
 		t.unfetched = append(t.unfetched, p)
 	} else {
 		t.newestBuilt = max(t.newestBuilt, s)
+	}
+	if len(deferred) == 0 {
+		return
+	}
+	footprints := make([]coverage.Footprint, len(deferred))
+	for i, q := range deferred {
+		footprints[i] = q.Footprint
+	}
+	if p := t.add(now, s, fetch.Live, deferred, t.config.Territory.Around(footprints)); p != nil {
+		p.Deferred = true
+		t.unfetched = append(t.unfetched, p)
 	}
 }
 

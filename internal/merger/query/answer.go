@@ -12,6 +12,11 @@ func (q *State) Answer(a *answer.Answer) {
 	*a = answer.Answer{Query: q.Key, End: q.end, Values: a.Values[:0], Missing: a.Missing[:0]}
 	if q.Complete() {
 		q.answerComplete(a)
+		if !q.Suspended() {
+			q.Account.Shortage = answer.NoShortage
+		}
+	} else if a.Shortage = q.shortage(); a.Shortage != answer.NoShortage {
+		a.Status = answer.Skipped
 	} else {
 		q.answerIncomplete(a)
 	}

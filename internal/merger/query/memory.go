@@ -5,6 +5,7 @@ import "unsafe"
 // Memory is what a query holds at a merger, in bytes.
 type Memory struct {
 	Fixed   int // whatever the window's length: the area, as given and as compiled, and the sum of the panes
+	Lists   int // that hold the panes
 	Panes   int
 	Seconds int // how many seconds with readings those panes hold
 }
@@ -20,7 +21,8 @@ func (q *State) Memory() Memory {
 	}
 	for i := range q.Parts {
 		lists, bytes, seconds := q.Parts[i].panes.size()
-		m.Panes += lists + q.pool.shareOf(bytes)
+		m.Lists += lists
+		m.Panes += q.pool.shareOf(bytes)
 		m.Seconds = max(m.Seconds, seconds)
 	}
 	return m

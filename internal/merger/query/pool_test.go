@@ -33,7 +33,7 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	}
 	var reported int
 	for _, q := range states {
-		reported += q.Memory().Panes
+		reported += q.Memory().Lists + q.Memory().Panes
 	}
 	pool := states[0].pool
 	if len(pool.panes) != seconds || reported < pool.bytes || reported > 3*pool.bytes {

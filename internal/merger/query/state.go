@@ -26,6 +26,7 @@ type State struct {
 	Owned     bool               // the owner is this territory
 	Admitted  int64              // when it entered the Table, in milliseconds of cluster time
 	Parts     []Part             // this territory's first; nil once the query is done
+	Account   Account
 
 	end     reading.Second // of the oldest window that is not answered yet
 	done    bool           // no window is left

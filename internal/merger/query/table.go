@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/parallel"
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -25,6 +26,8 @@ type Table struct {
 	subjects   subjects
 	admitted   []*State // in order of key
 	loaded     bool     // the queries that were in the view at the start have been admitted
+
+	lastKey, countedKey uint64 // the greatest key in the view, and the one up to which all have been admitted
 }
 
 // NewTable returns an empty table for a territory of a layout.
@@ -68,6 +71,7 @@ func (t *Table) Apply(changes view.Changes[string, view.Query]) (dropped []*Stat
 	}
 	for _, id := range slices.Sorted(maps.Keys(changes.Put)) {
 		q := changes.Put[id]
+		t.lastKey = max(t.lastKey, q.Key)
 		if key, known := t.keys[id]; known && key == q.Key {
 			continue
 		}
@@ -87,8 +91,10 @@ func (t *Table) Compile(env node.Env, workers int, then func(node.Now, []*State)
 		return
 	}
 	rows := t.uncompiled
+	lastKey := t.lastKey
 	if len(rows) == 0 {
 		t.loaded = true
+		t.countedKey = lastKey
 		return
 	}
 	t.uncompiled = nil
@@ -98,11 +104,12 @@ func (t *Table) Compile(env node.Env, workers int, then func(node.Now, []*State)
 		parallel.For(workers, len(rows), func(i int) { compiled[i] = compile(t.layout, t.territory, t.tiles, rows[i]) })
 	}, func(now node.Now) {
 		t.compiling = 0
+		t.countedKey = lastKey
 		then(now, compiled)
 	})
 }
 
-// Admit adds those of the compiled queries that are still in the view, and returns them in order of key.
+// Admit adds those of the compiled queries that are still in the view, and returns them in order of key. They start suspended.
 // It takes the cluster's first second, the newest sealed second, and the cluster's time in milliseconds.
 func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, millis int64) []*State {
 	compiled = slices.DeleteFunc(compiled, func(q *State) bool {
@@ -119,6 +126,7 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 		t.subjects.add(q)
 		q.Admitted = millis
 		q.initial = !t.loaded
+		q.Account = Account{Service: answer.Suspended, Since: q.Start()}
 	}
 	t.admitted = append(t.admitted, compiled...)
 	if !slices.IsSortedFunc(t.admitted, ByKey) {
@@ -127,6 +135,9 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 	t.loaded = true
 	return compiled
 }
+
+// Counted returns the key up to which every query of the view has been admitted, or is not this territory's.
+func (t *Table) Counted() uint64 { return t.countedKey }
 
 // Idle reports whether the table has loaded the view's queries, and holds none.
 func (t *Table) Idle() bool { return t.loaded && len(t.admitted) == 0 }
@@ -143,7 +154,7 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 			continue
 		}
 		owned++
-		q.initial = q.initial && q.hasUnknown(from, to)
+		q.initial = q.initial && !q.Suspended() && q.hasUnknown(from, to)
 		if q.initial {
 			backfilling++
 		}

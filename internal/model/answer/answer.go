@@ -10,7 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A Status is the kind of an answer. There is none for a gap, because gateways make gap notices themselves.
+// A Status is the kind of an answer. Gap notices are made by gateways, for windows that were skipped or never answered.
 type Status uint8
 
 const (
@@ -18,6 +18,9 @@ const (
 	Empty
 	Withheld // complete, but over fewer readings than the query's minimum
 	Incomplete
+	Skipped // the merger had no room for the query
+
+	Statuses = iota
 )
 
 // An Answer is about the window of a query that ends at End.
@@ -26,7 +29,7 @@ type Answer struct {
 	End    reading.Second
 	Status Status
 
-	// Unless Incomplete: the fraction of the area and window during which the stations were able to save readings that came
+	// When complete: the fraction of the area and window during which the stations were able to save readings that came
 	// on time.
 	Observed float64
 
@@ -38,7 +41,13 @@ type Answer struct {
 	// When Incomplete.
 	Covered float64
 	Missing []city.StationID
+
+	// When Skipped.
+	Shortage Shortage
 }
+
+// Complete reports whether the answer accounts for all of its window.
+func (a *Answer) Complete() bool { return a.Status < Incomplete }
 
 // A Value is a percentile, with a band that holds the exact one.
 type Value struct{ Speed, Low, High reading.Speed }
@@ -68,7 +77,7 @@ func (a *Answer) Append(b []byte) []byte {
 	b = binary.AppendUvarint(b, a.Query)
 	b = binary.AppendUvarint(b, uint64(a.End))
 	b = append(b, byte(a.Status))
-	if a.Status != Incomplete {
+	if a.Complete() {
 		b = binary.AppendUvarint(b, uint64(Unobserved(a.Observed)))
 	}
 	switch a.Status {
@@ -85,6 +94,8 @@ func (a *Answer) Append(b []byte) []byte {
 		for _, id := range a.Missing {
 			b = le.AppendUint32(b, uint32(id))
 		}
+	case Skipped:
+		b = append(b, byte(a.Shortage))
 	}
 	return b
 }
@@ -93,7 +104,7 @@ func (a *Answer) Append(b []byte) []byte {
 func (a *Answer) Read(b []byte) (rest []byte, err error) {
 	r := reader{rest: b}
 	*a = Answer{Query: r.number(), End: reading.Second(r.number()), Status: Status(r.take(1)[0]), Values: a.Values[:0], Missing: a.Missing[:0]}
-	if a.Status != Incomplete {
+	if a.Complete() {
 		a.Observed = Observed(uint32(min(r.number(), million)))
 	}
 	switch a.Status {
@@ -109,8 +120,10 @@ func (a *Answer) Read(b []byte) (rest []byte, err error) {
 		for n := r.number(); n > 0 && !r.bad; n-- {
 			a.Missing = append(a.Missing, city.StationID(le.Uint32(r.take(4))))
 		}
+	case Skipped:
+		a.Shortage = Shortage(r.take(1)[0])
 	}
-	if r.bad || a.Status > Incomplete {
+	if r.bad || a.Status >= Statuses {
 		return nil, errors.New("malformed answer")
 	}
 	return r.rest, nil

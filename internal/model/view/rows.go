@@ -87,6 +87,8 @@ type Query struct {
 	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
 	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
 
+	Memory int `cbor:",omitempty"` // an estimate of the bytes that it will take at a merger, for use until one has counted them
+
 	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
 }
 

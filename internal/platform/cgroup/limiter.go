@@ -29,7 +29,7 @@ func newLimiter(root string) (*Limiter, error) {
 	_, err := os.Stat(filepath.Join(parent, "cgroup.controllers"))
 	l := &Limiter{unified: err == nil}
 	if !l.unified {
-		parent = filepath.Join(root, ownCgroup(os.DirFS(root)))
+		parent = filepath.Join(root, ownCgroup(os.DirFS(root), "cpu"))
 	}
 	if l.dir, err = os.MkdirTemp(parent, "gridline-"); err == nil && l.unified {
 		if err = errors.Join(set(parent, "cgroup.subtree_control", "+cpu"), set(l.dir, "cgroup.subtree_control", "+cpu")); err != nil {

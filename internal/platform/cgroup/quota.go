@@ -24,7 +24,7 @@ func Cores() float64 { return cores(os.DirFS("/")) }
 // its services, and a container may see its own cgroup as the root.
 func cores(root fs.FS) float64 {
 	least := math.Inf(1)
-	for dir := ownCgroup(root); strings.HasPrefix(dir, mount); dir = path.Dir(dir) {
+	for dir := ownCgroup(root, "cpu"); strings.HasPrefix(dir, mount); dir = path.Dir(dir) {
 		var words []string // the quota and its period
 		for _, name := range []string{"cpu.max", "cpu.cfs_quota_us", "cpu.cfs_period_us"} {
 			text, _ := fs.ReadFile(root, path.Join(dir, name))
@@ -41,14 +41,14 @@ func cores(root fs.FS) float64 {
 	return least
 }
 
-// ownCgroup returns the folder of the cgroup that governs this process's CPU. Where both versions are mounted, that is version 1's.
-func ownCgroup(root fs.FS) (dir string) {
+// ownCgroup returns the folder of the cgroup that governs this process under a controller. Where both versions are mounted, that is version 1's.
+func ownCgroup(root fs.FS, controller string) (dir string) {
 	groups, _ := fs.ReadFile(root, "proc/self/cgroup")
 	for line := range strings.Lines(string(groups)) {
 		switch fields := strings.SplitN(strings.TrimSpace(line), ":", 3); {
 		case len(fields) < 3:
-		case slices.Contains(strings.Split(fields[1], ","), "cpu"):
-			return path.Join(mount, "cpu", fields[2])
+		case slices.Contains(strings.Split(fields[1], ","), controller):
+			return path.Join(mount, controller, fields[2])
 		case fields[1] == "":
 			dir = path.Join(mount, fields[2])
 		}

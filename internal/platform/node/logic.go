@@ -22,6 +22,7 @@ type Now struct {
 // Usage is how long all of a node's work so far would take at the limits of its CPU and of its uplink.
 type Usage struct {
 	CPU, Uplink time.Duration
+	CPULimit    float64 // cores
 	UplinkLimit float64 // bytes a second; 0 for none
 }
 

@@ -20,9 +20,11 @@ func (p *Process) Do(f func(node.Now)) {
 	if p.logic == nil || p.failed.Load() {
 		return
 	}
-	if f(p.now()); !p.failed.Load() {
+	began := p.now()
+	if f(began); !p.failed.Load() {
 		p.advance(p.now())
 	}
+	p.meter.busy += time.Since(p.startedAt) - began.Mono
 }
 
 // advance lets the logic check its timeouts, but only once it has received the messages that are waiting.

@@ -16,6 +16,7 @@ type meter struct {
 	coresExpiry time.Duration
 
 	cpu, cpuSpent time.Duration // at the last call of Usage: the CPU time, and that divided by the cores allowed
+	busy          time.Duration // for how long in all the logic has run
 	replyBytes    uint64        // bytes that were queued in replies to fetches
 }
 
@@ -38,8 +39,15 @@ func (p *Process) Usage(now node.Now) (spent node.Usage) {
 		spent.Uplink = time.Duration(float64(p.mesh.QueuedBytes.Load()-m.replyBytes) / spent.UplinkLimit * float64(time.Second))
 	}
 	spent.CPU = m.cpuSpent
+	spent.CPULimit = m.limit(now)
 	return spent
 }
+
+// Busy returns for how long in all the logic has run. It is called as a method of the logic.
+func (p *Process) Busy() time.Duration { return p.meter.busy }
+
+// Cores returns how many cores the process may use.
+func (p *Process) Cores() float64 { return cpuLimit() }
 
 // HeartbeatNow causes a heartbeat to be sent at once. It is called as a method of the logic.
 func (p *Process) HeartbeatNow() { p.attached.HeartbeatNow() }

@@ -142,7 +142,7 @@ func maySend(from view.Role, m wire.Message) bool {
 		return from == view.Coordinator
 	case *wire.SubscribeAnswers, *wire.ReplayRequest, *wire.CellSpeedsRequest:
 		return from == view.Gateway
-	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.Panes, *wire.PanesRequest, *wire.SubscribeFrames, *wire.UpdateThinning, *wire.FetchRequest:
+	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.QueryUsages, *wire.Panes, *wire.PanesRequest, *wire.SubscribeFrames, *wire.UpdateThinning, *wire.FetchRequest:
 		return from == view.Merger
 	}
 	return from == view.Station

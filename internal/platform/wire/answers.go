@@ -1,6 +1,9 @@
 package wire
 
 import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -14,6 +17,7 @@ func init() {
 	register[ReplayReply](103)
 	register[CellSpeedsRequest](104)
 	register[CellSpeedsReply](105)
+	register[QueryUsages](106)
 }
 
 // SubscribeAnswers asks a merger, for the length of limits.AnswerLease, for each batch of answers as it is made.
@@ -39,6 +43,24 @@ type ReplayRequest struct {
 // ReplayReply holds the newest of the batches asked for, up to about a megabyte, oldest first.
 type ReplayReply struct {
 	Batches []Answers
+}
+
+// QueryUsages says what some queries cost in one territory. A merger sends each query's every few seconds, and when its service changes.
+type QueryUsages struct {
+	Layout    int64
+	Territory int
+	Queries   []QueryUsage
+}
+
+// A QueryUsage is one query's cost.
+type QueryUsage struct {
+	_         struct{} `cbor:",toarray"`
+	Key       uint64
+	Work      time.Duration // of one core, each second
+	Bytes     int
+	FullBytes int // once its window is full
+	Service   answer.Service
+	Shortage  answer.Shortage
 }
 
 // CellSpeedsRequest asks for the current speeds of each cell, for the map.

@@ -79,6 +79,14 @@ type CellLoad struct {
 // MergerLoad is a merger's progress in each layout that it has a part in.
 type MergerLoad struct {
 	Layouts []LayoutProgress
+	Room    *MergerRoom `cbor:",omitempty"`
+}
+
+// MergerRoom is what a merger has left for new queries.
+type MergerRoom struct {
+	Memory, MemoryUsed int // bytes for queries; those that they will take when their windows are full
+	ShortOfCPU         bool
+	Counted            uint64 // the queries up to this key are included
 }
 
 // LayoutProgress says whether a merger could take over from older layouts.

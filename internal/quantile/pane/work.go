@@ -26,8 +26,6 @@ func (t Traffic) In(first, last grid.Cell) int { return t.before[last+1] - t.bef
 // the window take, not timed. So it is the same on every run, and is known before the work is done.
 type Cost struct {
 	Work      time.Duration // on one core; BenchmarkWork compares it with the real time
-	Clipping  time.Duration // the part of Work that tests points against the border
-	Readings  int           // in the cells that the area touches
 	PaneBytes int
 }
 
@@ -40,24 +38,25 @@ func (q *Query) Cost(t Traffic) (c Cost) {
 		perEntry   = 6 // of the pane: to round it, add it to the window, and later subtract it
 		paneHeader = 32
 	)
+	readings := 0
 	for _, span := range q.Cover.Spans() {
-		c.Readings += t.In(span.First, span.Last)
+		readings += t.In(span.First, span.Last)
 	}
 	runs, onBorder := len(q.tiles), 0
 	for i, cell := range q.Cover.Border() {
 		if points := t.In(cell, cell); points > 0 {
-			c.Clipping += q.Cover.Clip(i).Work(points)
+			c.Work += q.Cover.Clip(i).Work(points)
 			runs++
 			onBorder += points
 		}
 	}
 	// An exact query has a bound of 0, for which these quotients are infinite.
-	samples := int(min(float64(c.Readings), float64(runs+1)/q.Epsilon))
+	samples := int(min(float64(readings), float64(runs+1)/q.Epsilon))
 	if q.usesHistograms() {
 		samples = min(samples, onBorder+len(q.tiles)*int(reading.MaxSpeed)/2)
 	}
-	entries := int(min(float64(min(c.Readings, int(reading.MaxSpeed))), 1/q.Epsilon))
-	c.Work = c.Clipping + time.Duration(perQuery+runs*perRun+samples*perSample+entries*perEntry)
+	entries := int(min(float64(min(readings, int(reading.MaxSpeed))), 1/q.Epsilon))
+	c.Work += time.Duration(perQuery + runs*perRun + samples*perSample + entries*perEntry)
 	c.PaneBytes = paneHeader + min(2*entries, int(reading.MaxSpeed)) // a dense pane is packed
 	return c
 }

@@ -2,6 +2,7 @@ package thinning
 
 import (
 	"math"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -58,11 +59,25 @@ func ReadPushdown(b []byte) (*Pushdown, error) {
 	return p, nil
 }
 
-// AppendExtract adds to b the extract of a frame that has only the pushdown's cells. It adds nothing if the frame is invalid.
-func (p *Pushdown) AppendExtract(b, encodedFrame []byte) []byte {
+// AppendExtract adds to b the extract of a frame that has only the pushdown's cells. It also returns about how long that took.
+// It adds nothing if the frame is invalid, or if clipping it would cost many times as much as sending it: a station's
+// CPU is for saving readings, and the merger can pace that work.
+func (p *Pushdown) AppendExtract(b, encodedFrame []byte) ([]byte, time.Duration) {
+	const perFrame, perReading, mostPerReading = 50 * time.Microsecond, 2, 25
 	f, err := frame.Decode(encodedFrame)
 	if err != nil {
-		return b
+		return b, 0
+	}
+	var readings, clipping time.Duration
+	for i := range f.Shares {
+		share := &f.Shares[i]
+		readings += time.Duration(len(share.Speeds))
+		if clip, clipped := p.clips[share.Cell]; clipped {
+			clipping += clip.Work(len(share.Speeds))
+		}
+	}
+	if clipping > perFrame+readings*mostPerReading {
+		return b, 0
 	}
 	g := pane.GetCollector()
 	defer g.Release()
@@ -75,7 +90,7 @@ func (p *Pushdown) AppendExtract(b, encodedFrame []byte) []byte {
 		}
 		*share = frame.Share{Cell: share.Cell, Slots: share.Slots}
 	}
-	return append(g.Pane(p.epsilon).Append(appendNumbers(b, p.key)), f.Encode()...)
+	return append(g.Pane(p.epsilon).Append(appendNumbers(b, p.key)), f.Encode()...), perFrame + readings*perReading + clipping
 }
 
 // ReadExtract checks and decodes one of wire.FetchReply.Extracts.

@@ -155,13 +155,16 @@ func FuzzOrdersPushdownsAndTheirResults(f *testing.F) {
 	f.Add(thinned)
 	pushdown := AppendPushdown(nil, s.set.Touching(cell)[0], []grid.Span{{First: cell, Last: cell}})
 	f.Add(pushdown)
-	f.Add(must(ReadPushdown(pushdown)).AppendExtract(nil, exact))
+	extract, _ := must(ReadPushdown(pushdown)).AppendExtract(nil, exact)
+	f.Add(extract)
 	f.Fuzz(func(t *testing.T, b []byte) {
 		if orders, err := ReadOrders(b); err == nil {
 			orders.Apply(exact)
 		}
 		if pushdown, err := ReadPushdown(b); err == nil {
-			must(ReadExtract(pushdown.AppendExtract(nil, exact)))
+			if extract, _ := pushdown.AppendExtract(nil, exact); len(extract) > 0 {
+				must(ReadExtract(extract))
+			}
 		}
 		if x, err := ReadExtract(b); err == nil {
 			sketch.Merge(0.01, x.Pane)

@@ -82,6 +82,7 @@ type Controller struct {
 	cpu, uplink bucket
 	sampledAt   time.Duration
 	uplinkLimit float64 // bytes a second; 0 for none
+	cores       float64
 	period      period
 }
 
@@ -99,6 +100,7 @@ func (c *Controller) sample(now node.Now) {
 		c.uplink.update(uplinkBudget, used.Uplink, elapsed)
 		c.sampledAt = now.Mono
 		c.uplinkLimit = used.UplinkLimit
+		c.cores = used.CPULimit
 	}
 	if last, span := c.period, c.sampledAt-c.period.end; span >= time.Second {
 		c.period = period{
@@ -144,4 +146,12 @@ func (c *Controller) SpareUplink(now node.Now) float64 {
 // Busy reports whether the station uses so much of a resource that a round's work, coming all at once, could fill a bucket.
 func (c *Controller) Busy(now node.Now) bool {
 	return c.Level(now) > AdmitAll || max(c.period.cpu, c.period.uplink) > busyFraction
+}
+
+// SpareCores returns the cores that are left for history and repair, or 0 if they are not known.
+// They stay well below the use at which anything is refused, since the work of a reply is only estimated.
+func (c *Controller) SpareCores(now node.Now) float64 {
+	const ceiling, floor = 0.6, 0.03
+	c.sample(now)
+	return c.cores * max(ceiling-c.period.cpu, floor)
 }

@@ -2,6 +2,7 @@ package archive
 
 import (
 	"sync"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -12,6 +13,9 @@ import (
 
 // chunkBytes is about the most that is read in one call.
 const chunkBytes = 128 << 10
+
+// workPerKB is about the CPU time to read, check and copy a kilobyte of frames.
+const workPerKB = 500 * time.Nanosecond
 
 // An item is a frame to be read. Reading sets its entry's damaged if it cannot be.
 type item struct {
@@ -27,11 +31,13 @@ type readJob struct {
 	cells     []grid.Span
 	pushdown  *thinning.Pushdown
 	limit     int // of the reply's bytes
+	workLimit time.Duration
 	checkOnly bool
 
-	frames     [][]byte // or their extracts; valid until release
-	frameBytes int      // bytes of whole frames
-	through    reading.Second
+	frames, extracts [][]byte      // valid until release
+	work             time.Duration // counted, not timed
+	frameBytes       int           // bytes of whole frames
+	through          reading.Second
 
 	*buffers
 	file    disk.File // nil if it could not be opened
@@ -52,7 +58,7 @@ func (j *readJob) run(folder disk.Folder) {
 	var chunk []byte // what has been read and not yet used; it begins with the next item
 	for i := range j.items {
 		it := &j.items[i]
-		if len(j.reply) >= j.limit && it.second > j.items[i-1].second {
+		if (len(j.reply) >= j.limit || j.work >= j.workLimit) && it.second > j.items[i-1].second {
 			j.through = it.second - 1
 			return
 		}
@@ -103,11 +109,18 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 // take adds a frame to the reply. If that moves the buffer, earlier frames stay intact where they were.
 func (j *readJob) take(b []byte) {
 	start := len(j.reply)
+	j.work += time.Duration(len(b)) * workPerKB / 1000
 	switch j.frameBytes += len(b); {
 	case j.checkOnly:
 	case j.pushdown != nil:
 		j.selected, _ = frame.Select(j.selected[:0], b, j.cells)
-		j.reply = j.pushdown.AppendExtract(j.reply, j.selected)
+		var work time.Duration
+		if j.reply, work = j.pushdown.AppendExtract(j.reply, j.selected); len(j.reply) > start {
+			j.work += work
+			j.extracts = append(j.extracts, j.reply[start:])
+			return
+		}
+		j.reply = append(j.reply, j.selected...)
 	case len(j.cells) == 0:
 		j.reply = append(j.reply, b...)
 	default:

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -57,12 +58,12 @@ func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) 
 	if idx := a.index(m.Group); idx != nil {
 		r.live = m.From > idx.newest-liveSeconds
 	}
-	if len(m.Pushdown) > 0 && len(m.Cells) > 0 {
+	if len(m.Pushdown) > 0 && len(m.Pushdown) <= limits.PushdownBytes && len(m.Cells) > 0 {
 		r.pushdown, _ = thinning.ReadPushdown(m.Pushdown) // if it is unreadable, frames are sent instead
 	}
 	r.reply = func(j *readJob) wire.Message {
 		if j.pushdown != nil {
-			return &wire.FetchReply{ID: m.ID, Extracts: j.frames, Read: j.frameBytes, Through: j.through}
+			return &wire.FetchReply{ID: m.ID, Frames: j.frames, Extracts: j.extracts, Read: j.frameBytes, Through: j.through}
 		}
 		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
 	}
@@ -132,7 +133,7 @@ func (a *Archive) start(now node.Now, r request) {
 
 // prepareRead copies from the index all that a read needs.
 func (a *Archive) prepareRead(r request) *readJob {
-	job := &readJob{cells: r.cells, pushdown: r.pushdown, limit: a.throttle.replyLimit(), checkOnly: r.peer == "", through: r.from - 1}
+	job := &readJob{cells: r.cells, pushdown: r.pushdown, limit: a.throttle.replyLimit(), workLimit: a.throttle.workLimit(), checkOnly: r.peer == "", through: r.from - 1}
 	idx := a.index(r.group)
 	if idx == nil {
 		return job
@@ -161,7 +162,7 @@ func (a *Archive) finish(now node.Now, r request, job *readJob) {
 	defer job.release()
 	if r.peer != "" {
 		a.env.Send(r.peer, r.reply(job))
-		a.throttle.charge(now.Mono, len(job.reply))
+		a.throttle.charge(now.Mono, len(job.reply), job.work)
 	} else if len(job.items) > 0 && job.through < r.to && len(a.reads.requests) < maxRequests {
 		r.from = job.through + 1
 		a.reads.requests = append(a.reads.requests, r)

@@ -4,7 +4,7 @@ import "time"
 
 // Nothing overtakes a reply once it is queued, and while it is sent it shares the uplink with all other traffic. On
 // a slow uplink a full reply would take seconds, and would delay frames, heartbeats and readings. So replies are
-// made small, and are spaced to fit in the bandwidth that live traffic leaves unused.
+// made small, and are spaced to fit in the bandwidth that live traffic leaves unused. The same goes for the CPU that makes them.
 
 const (
 	// replySlice is how long one reply may take at the spare rate. A reply holds at least one second's frames.
@@ -16,11 +16,23 @@ const (
 // A throttle gives live traffic priority over backfill and repair.
 type throttle struct {
 	spare       float64       // bytes a second; 0 for no limit
-	nextReplyAt time.Duration // when all that was sent will have left at that rate
+	spareCores  float64       // 0 for no limit
+	nextReplyAt time.Duration // when all that was sent will have been made, and have left, at those rates
 }
 
 // Spare says how many bytes a second the uplink has left for replies. Zero, as at first, is no limit.
 func (a *Archive) Spare(bytesPerSecond float64) { a.throttle.spare = bytesPerSecond }
+
+// SpareCores says how much of the CPU is left for replies. Zero, as at first, is no limit.
+func (a *Archive) SpareCores(cores float64) { a.throttle.spareCores = cores }
+
+// workLimit is the work at which a reply ends.
+func (p *throttle) workLimit() time.Duration {
+	if p.spareCores == 0 {
+		return replySlice
+	}
+	return 1 + time.Duration(min(p.spareCores, 1)*float64(replySlice))
+}
 
 // replyLimit is the size at which a reply ends.
 func (p *throttle) replyLimit() int {
@@ -30,10 +42,15 @@ func (p *throttle) replyLimit() int {
 	return int(min(1+p.spare*replySlice.Seconds(), replyBytes))
 }
 
-func (p *throttle) charge(now time.Duration, bytes int) {
+func (p *throttle) charge(now time.Duration, bytes int, work time.Duration) {
+	var pause time.Duration
 	if p.spare > 0 {
-		p.nextReplyAt = max(p.nextReplyAt, now) + time.Duration(float64(bytes)/p.spare*float64(time.Second))
+		pause = time.Duration(float64(bytes) / p.spare * float64(time.Second))
 	}
+	if p.spareCores > 0 {
+		pause = max(pause, time.Duration(float64(work)/p.spareCores))
+	}
+	p.nextReplyAt = max(p.nextReplyAt, now) + pause
 }
 
 // hasRoom reports whether a request's reply could be sent now.

@@ -1,0 +1,106 @@
+package coordinator
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A merger that has not counted a query after this long never will: the query was deleted, or never committed.
+const uncountedFor = 10 * time.Second
+
+// roomKeeper refuses the queries for which the mergers have no room, whatever the token. It goes by their heartbeats, and
+// by an estimate for the queries that are newer. A query that it lets in wrongly is suspended by the mergers.
+type roomKeeper struct {
+	clusterInfo
+	recent []registration // in order of key
+	total  int            // bytes, of all registrations in this term
+}
+
+type registration struct {
+	key    uint64
+	at     time.Duration
+	before int // the total before it
+}
+
+func (k *roomKeeper) add(now node.Now, q *view.Query) {
+	// A key is used again if the commit that gave it out has failed.
+	for n := len(k.recent); n > 0 && k.recent[n-1].key >= q.Key; n-- {
+		k.total = k.recent[n-1].before
+		k.recent = k.recent[:n-1]
+	}
+	k.recent = append(k.recent, registration{q.Key, now.Mono, k.total})
+	k.total += q.Memory
+}
+
+// uncounted returns the estimated bytes of the queries after a key.
+func (k *roomKeeper) uncounted(now node.Now, key uint64) int {
+	for len(k.recent) > 0 && now.Mono-k.recent[0].at > uncountedFor {
+		k.recent = k.recent[1:]
+	}
+	i := sort.Search(len(k.recent), func(i int) bool { return k.recent[i].key > key })
+	if i == len(k.recent) {
+		return 0
+	}
+	return k.total - k.recent[i].before
+}
+
+// refusal returns why there is no room for a query, or nil. One merger of a pair is enough, so that a slow one stops nobody.
+func (k *roomKeeper) refusal(now node.Now, q *view.Query) *control.Failure {
+	var newest int64
+	for id := range k.view.Layouts {
+		newest = max(newest, id)
+	}
+	territories := k.view.Layouts[newest].Territories
+	for _, t := range territories {
+		var refusal *control.Failure
+		for _, name := range t.Mergers {
+			if m := k.registry.members[name]; m != nil && m.alive(now) && m.room != nil {
+				if refusal = k.refusalBy(now, m.room, q); refusal == nil {
+					break
+				}
+			}
+		}
+		if refusal != nil && (len(territories) == 1 || k.reaches(q, t.Homes)) {
+			return refusal
+		}
+	}
+	return nil
+}
+
+func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Query) *control.Failure {
+	const megabyte = 1e6
+	if free := limits.MemoryFor(q.Memory, room.Memory) - room.MemoryUsed - k.uncounted(now, room.Counted); q.Memory > free {
+		return control.ErrOverLimit.WithDetail("the mergers are short of memory: this query may need %.2f MB, and %.2f MB are left for one of its size. "+
+			"A shorter window_s, a larger epsilon or a simpler area needs less", float64(q.Memory)/megabyte, float64(max(0, free))/megabyte)
+	}
+	if room.ShortOfCPU && !q.Once {
+		return control.ErrOverLimit.WithDetail("the mergers are short of CPU. A query needs less with a larger epsilon or a simpler area, " +
+			"and the list of queries shows which use most")
+	}
+	return nil
+}
+
+// reaches reports whether a vertex of a query's area is in the cells of some homes.
+func (k *roomKeeper) reaches(q *view.Query, homes []city.StationID) bool {
+	const samples = 16 // of each outline
+	g := &k.city.Grid
+	for _, part := range q.Area {
+		for i := 0; len(part) > 0 && i < len(part[0]); i += 1 + len(part[0])/samples {
+			p := part[0][i]
+			cell, _, _ := g.Locate(grid.Point{X: min(max(p.X, g.Box.Min.X), g.Box.Max.X), Y: min(max(p.Y, g.Box.Min.Y), g.Box.Max.Y)})
+			if slices.Contains(homes, k.city.Home(cell)) {
+				return true
+			}
+		}
+	}
+	return false
+}

@@ -1,0 +1,44 @@
+package coordinator
+
+import (
+	"errors"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+func TestEvenTheRootsQueriesAreRefusedWhenTheMergersHaveNoRoom(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	try := func(id string, memory int, once bool) string {
+		q := testQuery(id)
+		q.Memory = memory
+		q.Once = once
+		failure := w.put(q)[0].Failure
+		if failure == nil {
+			return ""
+		} else if !errors.Is(failure, control.ErrOverLimit) {
+			t.Fatal(failure)
+		}
+		return failure.Detail
+	}
+	report := func(room wire.MergerRoom) {
+		w.mergerRoom = &room
+		w.Run(2 * time.Second)
+	}
+	w.Run(5 * time.Second)
+	report(wire.MergerRoom{Memory: 100_000})
+	if try("a", 40_000, false) != "" || !strings.Contains(try("b", 40_000, false), "short of memory") {
+		t.Error("a query that no merger has counted yet took no room")
+	}
+	report(wire.MergerRoom{Memory: 100_000, MemoryUsed: 35_000, Counted: w.view().Queries["a"].Key})
+	if try("b", 40_000, false) != "" || try("c", 1000, false) == "" || try("small", 100, false) != "" {
+		t.Error("the mergers' count did not replace the estimate, or large queries left no room for a small one")
+	}
+	report(wire.MergerRoom{Memory: 1 << 30, ShortOfCPU: true})
+	if !strings.Contains(try("d", 100, false), "short of CPU") || try("a", 40_000, false) != "" || try("question", 100, true) != "" {
+		t.Error("a shortage of CPU must stop new standing queries, and nothing else")
+	}
+}

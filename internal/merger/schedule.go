@@ -1,0 +1,98 @@
+package merger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/merger/budget"
+	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// planAfter is how long after a seal the queries are placed afresh: its answers have left by then, and the next second's work has not begun.
+const planAfter = 300 * time.Millisecond
+
+// plan has the budget place all queries, once a second, and carries out its decisions.
+func (m *Merger) plan(now node.Now) {
+	if !m.clock.Known() || m.clock.NewestFor(now, planAfter) == m.planned {
+		return
+	}
+	m.planned = m.clock.NewestFor(now, planAfter)
+	var queries []*query.State
+	waiting := 0
+	for _, e := range m.engines {
+		queries = append(queries, e.queries.All()...)
+		waiting = max(waiting, e.background.DeferredWaiting())
+	}
+	decisions := m.budget.Plan(now, m.planned, queries, waiting)
+	clear(m.services[:])
+	for _, e := range m.engines {
+		changed := e.carryOut(now, decisions)
+		var due, suspended []*query.State
+		for _, q := range e.queries.All() {
+			m.services[q.Account.Service]++
+			if budget.Due(q, m.planned) {
+				due = append(due, q)
+			}
+			if q.Suspended() {
+				suspended = append(suspended, q)
+			}
+		}
+		e.answers.answerDue(now, suspended, e.pending.Newest(), nil)
+		e.reportUsage(slices.Concat(due, changed))
+	}
+}
+
+// carryOut applies those of the decisions that are about this engine's queries, and returns these.
+func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []*query.State) {
+	newest := e.pending.Newest()
+	for _, d := range decisions {
+		q := d.Query
+		if e.queries.Find(q.Key) != q {
+			continue
+		}
+		e.removeFromLive(q)
+		if d.Service == answer.Suspended {
+			q = e.suspend(q, d.Shortage)
+		} else if q.Suspended() {
+			e.backfill.Add(q, q.Account.Since, newest+1)
+			q.Account.Since = newest
+			q.Admitted = e.clock.Millis(now)
+		}
+		q.Account.Service = d.Service
+		if d.Service == answer.Prompt && q.NeedsFrom(newest-pending.LiveSeconds) {
+			e.live.Add(q)
+			e.orders.invalidate(q)
+		}
+		changed = append(changed, q)
+	}
+	return changed
+}
+
+// suspend returns the query's State, which is a new one if its memory had to be freed.
+func (e *engine) suspend(q *query.State, shortage answer.Shortage) *query.State {
+	if !q.Suspended() {
+		q.Account.Since = e.pending.Newest() + 1
+	}
+	q.Account.Shortage = shortage
+	if shortage == answer.ShortOfMemory {
+		return e.queries.Reset(q, e.view.Cluster.First, e.pending.Newest())
+	}
+	return q
+}
+
+// reportUsage tells the gateways what some queries cost.
+func (e *engine) reportUsage(queries []*query.State) {
+	const perMessage = 10_000
+	for chunk := range slices.Chunk(queries, perMessage) {
+		m := &wire.QueryUsages{Layout: e.layout.ID, Territory: e.index, Queries: make([]wire.QueryUsage, len(chunk))}
+		for i, q := range chunk {
+			a := &q.Account
+			m.Queries[i] = wire.QueryUsage{Key: q.Key, Work: a.Work, Bytes: a.Fixed + a.Held, FullBytes: a.Fixed + a.Reserved, Service: a.Service, Shortage: a.Shortage}
+		}
+		e.outbox.Announce(m)
+	}
+}
