@@ -32,6 +32,7 @@ func (s *Station) advanceRound(now node.Now) {
 		}
 		s.schedule.NextSeal(now)
 	}
+	s.readBeforeCommit(now)
 	if now.Mono >= s.schedule.CommitAt {
 		s.commitRound(now)
 	}
@@ -67,4 +68,5 @@ func (s *Station) commitRound(now node.Now) {
 	for group := range s.router.RecentGroups(now) {
 		s.schedule.ForwardInTimeFor(group)
 	}
+	s.coalescing.plan(now, s.schedule)
 }

@@ -55,7 +55,7 @@ type Process struct {
 	mu    sync.Mutex // held while the logic runs
 	logic node.Logic // nil before Run and after it
 	meter meter
-	timer *time.Timer
+	timer alarm
 	wake  time.Duration // when the timer fires
 
 	waiting         atomic.Int32  // callers of Do that wait for the lock
@@ -162,7 +162,12 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 func (p *Process) Run(ctx context.Context, logic node.Logic) error {
 	p.mu.Lock()
 	p.logic = logic
-	p.timer = time.AfterFunc(0, func() { p.Do(func(node.Now) { p.wake = 0 }) })
+	ring := func() { p.Do(func(node.Now) { p.wake = 0 }) }
+	if p.Self.Role == view.Station {
+		p.timer = newQuietAlarm(ring)
+	} else {
+		p.timer = time.AfterFunc(0, ring)
+	}
 	p.mu.Unlock()
 
 	server := &http.Server{
