@@ -32,7 +32,6 @@ func (s *Station) advanceRound(now node.Now) {
 		}
 		s.schedule.NextSeal(now)
 	}
-	s.readBeforeCommit(now)
 	if now.Mono >= s.schedule.CommitAt {
 		s.commitRound(now)
 	}
@@ -68,5 +67,4 @@ func (s *Station) commitRound(now node.Now) {
 	for group := range s.router.RecentGroups(now) {
 		s.schedule.ForwardInTimeFor(group)
 	}
-	s.coalescing.plan(now, s.schedule)
 }

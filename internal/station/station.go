@@ -46,8 +46,6 @@ type Config struct {
 
 	// Collect, if set, is called at the start of each round and just before each seal, and may call Offer.
 	Collect func(node.Now)
-	// Defer, if set, keeps the chosen peers' messages waiting until it is called again.
-	Defer func(chosen func(peer string) bool)
 	// HeartbeatNow, if set, has the next heartbeat sent at once.
 	HeartbeatNow func()
 	// Usage, if set, lets the station refuse what it has no capacity for.
@@ -63,10 +61,9 @@ type Station struct {
 	archive *archive.Archive
 	metrics *metrics
 
-	schedule   *rounds.Schedule
-	coalescing coalescing
-	router     *router.Router
-	admission  admission.Controller
+	schedule  *rounds.Schedule
+	router    *router.Router
+	admission admission.Controller
 
 	members     []*member     // in order of group
 	subscribers []*subscriber // in order of name
@@ -198,7 +195,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.sendAcks(now)
 	sleep = min(sleep, s.archive.Advance(now))
 
-	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake(), s.coalesce(now))
+	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	for l := range s.leaders {
 		wake = min(wake, l.wake, l.lookupsDue(now))
 	}

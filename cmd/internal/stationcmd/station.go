@@ -36,7 +36,6 @@ func (c *Command) Run(ctx context.Context) error {
 	}
 	senders := ingest.New(p.Do, logic)
 	senders.Mount(p.Mux)
-	logic.Defer = p.Defer
 	logic.Collect = senders.Collect
 	senders.Backpressure = logic.Backpressure
 	if c.MQTT != "" {

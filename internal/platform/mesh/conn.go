@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/platform/highwater"
@@ -65,9 +64,6 @@ type conn struct {
 	remote  greeting
 	dialled bool // by this side
 	since   time.Time
-
-	deferred bool        // guarded by its peer's lock
-	active   atomic.Bool // something has been read since it was last deferred
 }
 
 // Close skips TLS's closing alert, because sending it could block on the other side.
@@ -140,7 +136,6 @@ func (m *Mesh) read(c *conn) error {
 			return err
 		}
 		m.Received.Add(uint64(n))
-		c.active.Store(true)
 		buf = buf[:len(buf)+n]
 		var rest []byte
 		if messages, rest, err = split(messages[:0], buf); err != nil {

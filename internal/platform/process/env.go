@@ -48,8 +48,6 @@ func (p *Process) advance(now node.Now) {
 const (
 	// After an Advance that took longer than slowAdvance, the next waits a little so that messages can be read.
 	slowAdvance = 20 * time.Millisecond
-	// readTime is how long an Advance waits for deferred messages to be read.
-	readTime = 500 * time.Microsecond
 	// Waiting callers put off an Advance for at most maxAdvanceDelay.
 	maxAdvanceDelay = 200 * time.Millisecond
 )
@@ -84,14 +82,6 @@ func (p *Process) Send(to string, m wire.Message) bool {
 
 // Queued implements node.Env.
 func (p *Process) Queued(to string) int { return p.mesh.Queued(to) }
-
-// Defer keeps the chosen peers' messages from waking the node, until it is called again.
-// The messages that have waited are received before the next Advance. It is called as a method of the logic.
-func (p *Process) Defer(chosen func(peer string) bool) {
-	if released := p.mesh.Defer(chosen); released {
-		p.noAdvanceBefore = time.Since(p.startedAt) + readTime
-	}
-}
 
 // Background implements node.Env.
 func (p *Process) Background(work func(), then func(node.Now)) {

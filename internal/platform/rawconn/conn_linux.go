@@ -6,8 +6,6 @@ import (
 	"os"
 	"syscall"
 	"unsafe"
-
-	"golang.org/x/sys/unix"
 )
 
 // Conn wraps a plain TCP connection so that it uses raw system calls, and returns any other as it is. TLS goes on top of it.
@@ -66,23 +64,4 @@ func transfer(call, fd uintptr, b []byte) (int, error) {
 			return 0, errno
 		}
 	}
-}
-
-// WakeAt sets how many bytes must have arrived for a TCP connection to count as readable, and reports whether it could.
-// Fewer can still be read.
-func WakeAt(c net.Conn, bytes int) bool {
-	tcp, ok := c.(*net.TCPConn)
-	if !ok {
-		return false
-	}
-	raw, err := tcp.SyscallConn()
-	if err != nil {
-		return false
-	}
-	value := int32(bytes)
-	var errno syscall.Errno
-	err = raw.Control(func(fd uintptr) {
-		_, _, errno = syscall.RawSyscall6(unix.SYS_SETSOCKOPT, fd, syscall.SOL_SOCKET, syscall.SO_RCVLOWAT, uintptr(unsafe.Pointer(&value)), unsafe.Sizeof(value), 0)
-	})
-	return err == nil && errno == 0
 }

@@ -139,7 +139,7 @@ func (h *Host) learnRuns(now node.Now, runs []wire.StationRun) {
 // stations that share a group with this one, or every run would spread through the whole city.
 func (h *Host) appendRuns(runs []wire.StationRun, to city.StationID) []wire.StationRun {
 	for _, p := range h.peers {
-		if p.id != to && p.run != 0 && (!p.indirect || h.SharesGroup(p.id)) {
+		if p.id != to && p.run != 0 && (!p.indirect || h.sharesGroup(p.id)) {
 			runs = append(runs, wire.StationRun{Station: p.id, Run: p.run})
 		}
 	}

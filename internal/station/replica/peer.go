@@ -154,7 +154,7 @@ func (h *Host) flush(now node.Now) {
 			h.sendTo(now, p)
 		}
 	}
-	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool { return now.Mono-p.heardAt > peerMemory && !h.SharesGroup(p.id) })
+	h.peers = slices.DeleteFunc(h.peers, func(p *peer) bool { return now.Mono-p.heardAt > peerMemory && !h.sharesGroup(p.id) })
 }
 
 // sendTo ignores a failure to send: like any loss, it shows in the reply to the next append or heartbeat.
@@ -182,8 +182,8 @@ func (h *Host) heardRecently(now node.Now, id city.StationID) bool {
 	return p != nil && now.Mono-p.heardAt < maxLag
 }
 
-// SharesGroup reports whether a station shares a group with this one.
-func (h *Host) SharesGroup(id city.StationID) bool {
+// sharesGroup reports whether a station shares a group with this one.
+func (h *Host) sharesGroup(id city.StationID) bool {
 	return slices.ContainsFunc(h.groups, func(g *Group) bool { return g.includes(id) })
 }
 
