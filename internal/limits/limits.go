@@ -59,8 +59,8 @@ func MemoryFor(size, memory int) int {
 	return memory / 10 * 9
 }
 
-// PushdownBytes is the largest query that a station applies to old frames. For a larger one it sends the frames themselves.
-const PushdownBytes = 64 << 10
+// FetchOrdersBytes is the size of the largest orders by which a station packs old frames. Without orders it sends every reading.
+const FetchOrdersBytes = 64 << 10
 
 // Access tokens.
 const (

@@ -24,7 +24,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
 var (
@@ -279,19 +278,14 @@ func (c *benchCity) serve(m *wire.FetchRequest) {
 	runtime.LockOSThread()
 	began := cpu(unix.CLOCK_THREAD_CPUTIME_ID)
 	reply := &wire.FetchReply{ID: m.ID, Through: min(m.To, c.next-1)}
-	pushdown, err := thinning.ReadPushdown(m.Pushdown)
 	c.selected = c.selected[:0]
 	for s := m.From; s <= reply.Through; s++ {
 		start := len(c.selected)
-		encoded := c.frame(m.Group, s)
-		if c.selected, _ = frame.Select(c.selected, encoded, m.Cells); *cityPlain || err != nil {
-			reply.Frames = append(reply.Frames, c.selected[start:])
-			continue
-		}
-		extract, _ := pushdown.AppendExtract(nil, c.selected[start:])
-		reply.Extracts = append(reply.Extracts, extract)
-		reply.Read += len(encoded)
-		c.selected = c.selected[:start]
+		c.selected, _ = frame.Select(c.selected, c.frame(m.Group, s), m.Cells)
+		reply.Frames = append(reply.Frames, c.selected[start:])
+	}
+	if m.Form != view.Plain && !*cityPlain {
+		packReply(c.b, c.view.City, m, reply)
 	}
 	c.buf.Reset()
 	wire.Encode(&c.buf, reply)

@@ -4,6 +4,8 @@
 // Merger runs one engine for each territory that it serves, and data passes through these parts:
 //
 //   - fetch subscribes to the stations' frames and fetches missing ones. framecache keeps the recent ones.
+//     The two mergers of a pair share this work, and relay what they get to each other.
+//   - orders tells the stations which queries their frames must serve, where the plan has them packed.
 //   - pending collects each second's shares, using coverage to take each slot exactly once.
 //     Every new second is opened for all queries.
 //   - backfill opens the past seconds that queries need after they are created, or after a restart or a pause.

@@ -10,8 +10,8 @@ import (
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/exchange"
-	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/layout"
+	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
@@ -22,6 +22,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // An engine runs one territory of one layout. The state is in its parts; the engine passes data between them.
@@ -36,12 +37,12 @@ type engine struct {
 	view    *view.View
 	clock   *clustertime.Merger
 	outbox  *outbox.Outbox
-	orders  *thinningOrders
 	budget  *budget.Scheduler
 	metrics *metrics
 	workers int
 
 	queries    *query.Table
+	standing   *orders.Book // the queries for which live frames are packed
 	pending    *pending.Table
 	backfill   *backfill.Scheduler
 	precompute *speculative.Precomputer
@@ -56,11 +57,15 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	workers := m.config.Workers
 	e := &engine{
 		layout: l, index: index, territory: territory,
-		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, orders: &m.orders, budget: m.budget, metrics: m.metrics, workers: workers,
+		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers,
 	}
 	e.queries = query.NewTable(l, index)
+	e.standing = orders.NewBook(l.City, territory)
 	e.precompute = speculative.NewPrecomputer(m.speculative, territory, workers)
-	e.pending = pending.NewTable(pending.Config{Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Precomputed: e.precompute.Covers, Overlap: m.rejections.overlapping})
+	e.pending = pending.NewTable(pending.Config{
+		Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Recent: &m.recent,
+		Standing: e.standing, Precomputed: e.precompute.Covers, Overlap: m.rejections.overlapping,
+	})
 	e.backfill = backfill.New(backfill.Config{
 		View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, Budget: m.budget, MaxUnbuilt: m.memory.unbuilt,
 	})
@@ -85,9 +90,8 @@ func (e *engine) applyQueries(changes view.Changes[string, view.Query]) {
 }
 
 func (e *engine) removeFromLive(q *query.State) {
-	if e.live.Remove(q) {
-		e.orders.invalidate(q)
-	}
+	e.live.Remove(q)
+	e.standing.Remove(q)
 }
 
 // admit starts those newly compiled queries for which there is room: they are backfilled up to the newest second, and built live after it.
@@ -212,9 +216,9 @@ func (e *engine) count(now node.Now, in *build.Increment) {
 	var remaining []*query.State
 	for i, q := range in.Queries {
 		switch r := &in.Results[i]; {
-		case r.Unusable: // backfill takes only exact shares
+		case r.Unusable: // backfill takes only what the query can use
 			e.backfill.Add(q, s, s+1)
-			e.metrics.unusableThinned.Inc()
+			e.metrics.unusable.Inc()
 		case !r.Missing.None() && q.Needs(s):
 			remaining = append(remaining, q)
 		}
@@ -224,7 +228,7 @@ func (e *engine) count(now node.Now, in *build.Increment) {
 	e.backfill.Built(in.Pending)
 }
 
-func (e *engine) receiveSpeculative(now node.Now, f *framecache.Frame) {
+func (e *engine) receiveSpeculative(now node.Now, f *form.Frame) {
 	if e.clock.Known() && f.Second == e.pending.Newest()+1 {
 		e.precompute.Received(now, f, e.clock.UntilSealed(now, f.Second))
 	}

@@ -139,7 +139,7 @@ func (w *harness) randomFault() {
 	case 4, 5:
 		w.transfers[cell] = frame.Transfer{Cell: cell, Slots: oneOf(w, 0, reading.AllSlots, reading.Slots(w.rand.Uint64())), To: station}
 	case 6:
-		w.setErrorBudget(cell, oneOf(w, 0, 0.3, 1))
+		w.setDelivery(oneOf(w, view.Delivery{}, view.Delivery{Form: view.Compact}, view.Delivery{Form: view.Panes, ErrorBudget: 0.3}, view.Delivery{Form: view.Panes, ErrorBudget: 1}))
 	case 7:
 		if w.hosts[merger] == nil {
 			w.start(merger)
@@ -174,10 +174,7 @@ func (w *harness) heal() {
 func (w *harness) wantNothingLeftOver() {
 	open := 2
 	if w.short {
-		// Deferred queries have pending seconds of their own, and more for as long as they must fetch what the plan thins.
-		open *= 2
-		w.change(&view.Update{Plan: view.Changes[grid.Cell, view.CellPlan]{Drop: slices.Sorted(maps.Keys(w.view.Plan))}})
-		w.run(5)
+		open *= 2 // deferred queries have pending seconds of their own
 	}
 	for _, name := range slices.Sorted(maps.Keys(w.hosts)) {
 		for _, e := range w.hosts[name].merger.engines {

@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/layout"
+	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/speculative"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -89,9 +90,13 @@ type Merger struct {
 	clock       clustertime.Merger
 	fetcher     *fetch.Fetcher
 	cache       *framecache.Store
+	recent      framecache.Recent
 	speculative speculative.Frames
 	outbox      *outbox.Outbox
-	orders      thinningOrders
+	inbox       []arrival
+	partner     partner
+	orders      *orders.Sender
+	ordered     int // the sum of the engines' additions to their books, when the orders were last refreshed
 	cellSpeeds  *cellspeeds.Server
 	engines     []*engine // in order of layout and territory
 	nextTick    time.Duration
@@ -144,6 +149,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.budget = budget.New(budget.Config{
 			Cores: c.Cores, WorkScale: cmp.Or(c.WorkScale, 1), QueryBytes: m.memory.queries, MemoryLimit: c.MemoryLimit, Busy: c.Busy, Heap: c.Heap,
 		}, &v.City.Grid)
+		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, m.fetcher, m.cache)
 	}
 	m.fetcher.ApplyView(u)
@@ -156,7 +162,6 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	if layoutsChanged || len(u.Plan.Put)+len(u.Plan.Drop) > 0 {
 		m.fetcher.Need(m.neededGroups())
-		m.orders.stale = true
 		m.nextTick = now.Mono
 	}
 }
@@ -188,7 +193,7 @@ func (m *Merger) applyLayouts() {
 		}
 	}
 	m.engines = engines
-	m.orders = thinningOrders{stale: true}
+	m.partner.applyLayouts(m.view, m.config.Name, engines)
 }
 
 func (m *Merger) engine(layout int64, territory int) *engine {
@@ -197,6 +202,16 @@ func (m *Merger) engine(layout int64, territory int) *engine {
 		return nil
 	}
 	return m.engines[i]
+}
+
+// bookOf returns the standing queries over a home, or nil if this merger does not know them.
+func (m *Merger) bookOf(home city.StationID) *orders.Book {
+	for _, e := range m.engines {
+		if e.territory.IsHome(home) && e.queries.Loaded() {
+			return e.standing
+		}
+	}
+	return nil
 }
 
 // neededGroups returns the territories' homes, and the groups to which the plan transfers slots of their cells.
@@ -215,24 +230,36 @@ func (m *Merger) neededGroups() (groups []city.StationID) {
 }
 
 // Lost implements node.Logic.
-func (m *Merger) Lost(now node.Now, peer string) { m.fetcher.Lost(now, peer) }
+func (m *Merger) Lost(now node.Now, peer string) {
+	m.drainInbox(now)
+	m.partner.lost(peer)
+	m.fetcher.Lost(now, peer)
+}
 
 // Advance implements node.Logic.
 func (m *Merger) Advance(now node.Now) time.Duration {
+	m.drainInbox(now)
 	ticked := now.Mono >= m.nextTick
 	if ticked {
 		m.nextTick = now.Mono + tick
 		m.plan(now)
-		m.orders.send(now, m.view, m.engines, m.fetcher)
+		m.recent.Expire(now.Mono)
+		m.partner.send(m.env, &wire.PartnerAlive{})
+		m.fetcher.SetPartner(m.partner.alive(now))
 		m.fetcher.RenewSubscriptions(now)
 	}
 	wake := m.nextTick
-	unbuilt := 0
+	unbuilt, additions := 0, 0
 	for _, e := range m.engines {
+		additions += e.standing.Additions()
 		wake = min(wake, e.advance(now, ticked))
 		unbuilt += e.pending.Unbuilt()
 	}
 	m.outbox.Flush(now)
+	if additions != m.ordered {
+		m.ordered = additions
+		m.orders.Refresh(now)
+	}
 	m.fetcher.Fetch(now, ticked, unbuilt < m.memory.unbuilt)
 	if ticked && m.clock.Known() {
 		m.cache.Forget(oldestRetained(m.view, m.clock.Newest(now)))
@@ -263,6 +290,7 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			layouts = append(layouts, p)
 		}
 	}
+	m.fetcher.SetStandby(slices.ContainsFunc(layouts, func(p wire.LayoutProgress) bool { return p.Backfilling > 0 }))
 	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: &room}
 	m.setGauges(now, layouts)
 }

@@ -218,58 +218,6 @@ func TestAStationThatForgetsItsSubscribersIsSubscribedToAgain(t *testing.T) {
 	w.wantComplete(r, 6, 9, prompt)
 }
 
-func TestThinnedSharesKeepEveryBoundEvenThatOfAStricterNewQuery(t *testing.T) {
-	w := newHarness(t, options{})
-	w.hot = 2000
-	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xffffffff, To: 7}
-	inner := w.addQuery(view.Query{Area: southWest, Epsilon: 0.05})
-	cut := w.addQuery(view.Query{Area: rectangle(1.5, 0, 5, 5), Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}})
-	w.setErrorBudget(hotCell, 0.5)
-	w.run(8.49)
-	if w.thinnedDeliveries < 10 || w.fetchedFrames > stationCount {
-		t.Fatalf("%d deliveries were thinned, and %d frames fetched", w.thinnedDeliveries, w.fetchedFrames)
-	}
-	w.loss = 1
-	w.ignoreRequests = true // the stations do not learn of the new queries
-	strict := w.addQuery(view.Query{Area: southWest})
-	other := w.addQuery(view.Query{Area: rectangle(0, 1.5, 5, 5), Epsilon: 0.05})
-	w.run(0.5)
-	w.loss = 0
-	w.run(8)
-	for _, r := range []*record{inner, cut, strict, other} {
-		w.wantComplete(r, 0, 16, 3*time.Second)
-	}
-	w.wantComplete(inner, 10, 16, prompt)
-	if testutil.ToFloat64(w.hosts["a"].merger.metrics.unusableThinned) == 0 {
-		t.Error("no new query received a share that it could not use")
-	}
-}
-
-func TestAQueryThatCannotUseALateThinnedShareDoesNotCountTheEarlyOnesTwice(t *testing.T) {
-	w := newHarness(t, options{})
-	w.hot = 2000
-	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: reading.AllSlots, To: 7}
-	w.lag[7] = 200 * time.Millisecond
-	w.addQuery(view.Query{Area: southWest, Epsilon: 0.05})
-	w.setErrorBudget(hotCell, 0.5)
-	w.run(3)
-	w.ignoreRequests = true
-	strict := w.addQuery(view.Query{Area: everywhere})
-	w.run(8)
-	w.wantComplete(strict, 0, 10, normal)
-	if testutil.ToFloat64(w.hosts["a"].merger.metrics.unusableThinned) < 5 {
-		t.Error("the strict query was sent exact shares")
-	}
-}
-
-func (w *harness) setErrorBudget(cell grid.Cell, errorBudget float64) {
-	plan := view.CellPlan{ErrorBudget: errorBudget}
-	if transfer := w.transfers[cell]; transfer.Slots != 0 {
-		plan.Transfers = []view.Transfer{{To: transfer.To, Slots: transfer.Slots}}
-	}
-	w.change(&view.Update{Plan: view.Changes[grid.Cell, view.CellPlan]{Put: map[grid.Cell]view.CellPlan{cell: plan}}})
-}
-
 func TestCellSpeedsHaveEachCellsCountAndMedian(t *testing.T) {
 	w := newHarness(t, options{})
 	w.repeats = 0.5

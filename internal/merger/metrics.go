@@ -10,11 +10,11 @@ import (
 )
 
 type metrics struct {
-	deliveredBytes, fetchedBytes       prometheus.Counter
-	unusableThinned, wastedPrecomputes prometheus.Counter
-	answers                            [answer.Statuses]prometheus.Counter
-	rejected, builds                   *prometheus.CounterVec
-	buildWait                          prometheus.Histogram
+	deliveredBytes, fetchedBytes, relayedBytes prometheus.Counter
+	unusable, wastedPrecomputes                prometheus.Counter
+	answers                                    [answer.Statuses]prometheus.Counter
+	rejected, builds                           *prometheus.CounterVec
+	buildWait                                  prometheus.Histogram
 
 	queries, backfilling, pending, silent, newest, history prometheus.Gauge
 	memory, cores, services                                *prometheus.GaugeVec
@@ -31,8 +31,9 @@ func newMetrics(r prometheus.Registerer) *metrics {
 	frames := counters("frame_bytes_total", "Bytes of frames received, by how they arrived.", "by")
 	m := &metrics{
 		deliveredBytes:    frames.WithLabelValues("delivery"),
+		relayedBytes:      frames.WithLabelValues("relay"),
 		fetchedBytes:      frames.WithLabelValues("fetch"),
-		unusableThinned:   counters("unusable_thinned_total", "Times that a query could not use a thinned share, and fetched the exact second.").WithLabelValues(),
+		unusable:          counters("unusable_total", "Times that a query could not use a second as it was delivered, and fetched it again.").WithLabelValues(),
 		wastedPrecomputes: counters("wasted_precomputes_total", "Seconds that were built from speculative frames, and had to be built again.").WithLabelValues(),
 		rejected:          counters("refusals_total", "Data that no correct node sends, and that was not counted. Any increase means a fault.", "kind"),
 		builds:            counters("builds_total", "Times that part or all of a second was built into panes.", "kind"),

@@ -1,34 +1,36 @@
 package merger
 
 import (
-	"errors"
-
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/pending"
-	"github.com/gridline/gridline/internal/merger/query"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/thinning"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // Receive implements node.Logic.
 func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Delivery:
-		if f := m.decode(now, from, message.Frame, message.Thinned); f != nil {
-			m.metrics.deliveredBytes.Add(float64(len(message.Frame) + len(message.Thinned)))
-			m.receiveLive(now, f)
-		}
+		m.relay(&message.Relay, message)
+		m.enqueue(from, message, message.Frame)
 	case *wire.SpeculativeFrame:
-		m.receiveSpeculative(now, from, message)
+		m.relay(&message.Relay, message)
+		m.enqueue(from, message, message.Frame)
 	case *wire.ConfirmFrame:
-		if f := m.speculative.Confirmed(message); f != nil {
-			m.receiveLive(now, f)
+		if m.relay(&message.Relay, message); len(message.More) > 0 {
+			m.enqueue(from, message, message.More)
+		} else {
+			m.enqueue(from, message)
 		}
 	case *wire.FetchReply:
-		m.receiveFetched(now, from, message)
+		if m.fetcher.WorthRelaying(message) {
+			m.partner.send(m.env, &wire.FetchReply{Frames: message.Frames})
+		}
+		m.enqueue(from, message, message.Frames...)
+	case *wire.PartnerAlive:
+		m.partner.heard(now, from)
 	case *wire.Panes:
 		if e := m.engine(message.Layout, message.To); e != nil {
 			if err := e.receivePanes(now, from, message); err != nil {
@@ -48,13 +50,66 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	}
 }
 
+// relay passes a message on to the partner if its flag asks for that.
+func (m *Merger) relay(asked *bool, message wire.Message) {
+	if *asked {
+		*asked = false
+		m.partner.send(m.env, message)
+	}
+}
+
+// receiveFrames handles a message from the inbox, given those of its frames that were well formed.
+func (m *Merger) receiveFrames(now node.Now, a arrival, frames []*form.Frame) {
+	relayed := a.from == m.partner.name
+	bytes := m.metrics.deliveredBytes
+	var only *form.Frame
+	if len(frames) > 0 {
+		only = frames[0]
+	}
+	switch message := a.message.(type) {
+	case *wire.Delivery:
+		if only != nil {
+			m.checkOrders(now, a.from, only)
+			m.receiveLive(now, only, relayed)
+		}
+	case *wire.SpeculativeFrame:
+		if only != nil {
+			m.checkOrders(now, a.from, only)
+			m.receiveSpeculative(now, only, message.Sum())
+		}
+	case *wire.ConfirmFrame:
+		if f := m.speculative.Confirmed(message, only); f != nil && len(frames) == len(a.frames) {
+			m.receiveLive(now, f, relayed)
+		}
+	case *wire.FetchReply:
+		bytes = m.metrics.fetchedBytes
+		for _, f := range frames {
+			m.offer(now, &framecache.Frame{Frame: f}, relayed)
+		}
+		m.fetcher.Fetched(now, message)
+	}
+	if relayed {
+		bytes = m.metrics.relayedBytes
+	}
+	for _, u := range a.frames {
+		bytes.Add(float64(len(u.encoded)))
+	}
+}
+
+// checkOrders corrects the orders by which a live frame was packed, if this merger is the one that its station sends to.
+func (m *Merger) checkOrders(now node.Now, from string, f *form.Frame) {
+	if from != m.partner.name {
+		m.orders.Delivered(now, from, f.Parts)
+	}
+}
+
 // receiveLive handles a frame that a group has just sealed.
-func (m *Merger) receiveLive(now node.Now, f *framecache.Frame) {
+func (m *Merger) receiveLive(now node.Now, f *form.Frame, relayed bool) {
 	if _, exists := m.view.Groups[f.Group]; exists && m.clock.Sealed(now, f.Group, f.Second, m.fetcher.Subscriptions()) {
 		m.outbox.Sealed(f.Second)
 	}
-	m.budget.Observe(&f.Frame)
-	m.fetcher.Delivered(now, f.Group, len(f.Encoded))
+	m.budget.Observe(f)
+	m.fetcher.Delivered(now, f.Group, len(f.Encoded), relayed)
 	for _, e := range m.engines {
 		e.openNewSeconds(now)
 		for _, transfer := range f.Transfers {
@@ -63,67 +118,28 @@ func (m *Merger) receiveLive(now node.Now, f *framecache.Frame) {
 			}
 		}
 	}
-	m.offer(now, f)
+	m.offer(now, &framecache.Frame{Frame: f, Delivered: true}, relayed)
 }
 
-func (m *Merger) receiveSpeculative(now node.Now, from string, message *wire.SpeculativeFrame) {
-	f := m.decode(now, from, message.Frame, message.Thinned)
-	if f == nil {
-		return
-	}
+func (m *Merger) receiveSpeculative(now node.Now, f *form.Frame, sum uint64) {
 	if _, exists := m.view.Groups[f.Group]; exists {
-		m.metrics.deliveredBytes.Add(float64(len(message.Frame) + len(message.Thinned)))
-		m.speculative.Put(f, message.Sum())
+		m.speculative.Put(f, sum)
 		for _, e := range m.engines {
 			e.receiveSpeculative(now, f)
 		}
 	}
 }
 
-func (m *Merger) receiveFetched(now node.Now, from string, reply *wire.FetchReply) {
-	for _, encoded := range reply.Frames {
-		m.metrics.fetchedBytes.Add(float64(len(encoded)))
-		if f := m.decode(now, from, encoded, nil); f != nil {
-			m.offer(now, f)
-		}
-	}
-	for _, encoded := range reply.Extracts {
-		m.metrics.fetchedBytes.Add(float64(len(encoded)))
-		x, err := thinning.ReadExtract(encoded)
-		if err != nil {
-			m.rejections.malformed(now, from, err)
-			continue
-		}
-		for _, e := range m.engines {
-			e.pending.OfferExtract(now, x)
-		}
-	}
-	m.fetcher.Fetched(now, reply)
-}
-
-// decode returns nil if the frame is malformed.
-func (m *Merger) decode(now node.Now, from string, encoded, thinned []byte) *framecache.Frame {
-	decoded, err := frame.Decode(encoded)
-	f := &framecache.Frame{Frame: decoded, Encoded: encoded}
-	if err == nil && len(thinned) > 0 {
-		f.Thinned, err = thinning.Read(thinned)
-	}
-	if err == nil && (f.Second < 0 || f.Second > query.LastSecond) {
-		err = errors.New("frame's second is out of range")
-	}
-	if err != nil {
-		m.rejections.malformed(now, from, err)
-		return nil
-	}
-	return f
-}
-
-// offer offers a frame to the seconds that are pending now, and caches it for those that are opened later.
-func (m *Merger) offer(now node.Now, f *framecache.Frame) {
+// offer offers a frame to the seconds that are pending now, and keeps it if it may serve those that are opened later.
+func (m *Merger) offer(now node.Now, f *framecache.Frame, relayed bool) {
 	for _, e := range m.engines {
 		e.pending.Offer(now, f)
 	}
-	m.cache.Add(f)
+	if f.Delivered || len(f.Parts) == 0 {
+		m.cache.Add(f)
+	} else if relayed {
+		m.recent.Add(f)
+	}
 }
 
 // serveCellSpeeds uses only the oldest layout, so that no cell is counted twice.

@@ -63,9 +63,11 @@ func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []
 			q.Admitted = e.clock.Millis(now)
 		}
 		q.Account.Service = d.Service
-		if d.Service == answer.Prompt && q.NeedsFrom(newest-pending.LiveSeconds) {
-			e.live.Add(q)
-			e.orders.invalidate(q)
+		if !q.Suspended() && q.NeedsFrom(newest-pending.LiveSeconds) {
+			e.standing.Add(q)
+			if d.Service == answer.Prompt {
+				e.live.Add(q)
+			}
 		}
 		changed = append(changed, q)
 	}

@@ -4,21 +4,21 @@ import (
 	"bytes"
 	"maps"
 	"slices"
+	"testing"
 	"time"
-
-	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/thinning"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 const (
 	stationCount = 9
-	// hotCell is in station 0's cells, and has enough readings to be worth thinning.
+	// hotCell is in station 0's cells, and has enough readings to be worth making into panes.
 	hotCell = grid.Cell(13)
 )
 
@@ -35,15 +35,17 @@ type stations struct {
 	silent         [stationCount]bool          // groups that neither deliver nor answer
 	lag            [stationCount]time.Duration // of groups' deliveries
 	down           [stationCount]bool          // stations
-	ignoreRequests bool                        // stations ignore subscriptions and thinning orders
+	ignoreRequests bool                        // stations ignore subscriptions and orders
+	packers        [stationCount]*form.Packer
 	contacts       map[[2]string]bool
 
 	speculating         bool    // groups send speculative frames and extracts
 	misspeculation      float64 // the chance that a speculative frame differs from the sealed one
 	speculativeReadings map[reading.Second][]reading.Reading
+	speculativeSums     [stationCount]uint64
 	speculativeFrames   [stationCount][]byte
 
-	fetchedFrames, extracts, thinnedDeliveries int
+	fetchedFrames, extracts, sketchedDeliveries, deliveries int
 }
 
 type subscriber struct {
@@ -52,14 +54,16 @@ type subscriber struct {
 }
 
 type lease struct {
-	groups []wire.GroupSubscription
-	until  time.Duration
+	groups  []wire.GroupSubscription
+	partner string
+	until   time.Duration
 }
 
 func (w *harness) startStations() {
 	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, subscriptions: map[subscriber]lease{}, transfers: map[grid.Cell]frame.Transfer{}, contacts: map[[2]string]bool{}}
 	w.unobserved = map[reading.Second][]frame.Share{}
 	for group := range w.archives {
+		w.packers[group] = form.NewPacker(w.view.City)
 		w.archives[group] = map[reading.Second][][]byte{}
 	}
 	w.after(time.Second+time.Duration(w.view.City.GraceMS)*time.Millisecond, func() { w.seal(origin) })
@@ -95,11 +99,11 @@ func (w *harness) speculate(s reading.Second) {
 	}
 	for _, f := range w.frames(s, readings)[:stationCount] {
 		w.speculativeFrames[f.Group] = f.Encode()
-		for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
-			if !w.silent[f.Group] {
-				w.send(f.Group.Name(), merger, &wire.SpeculativeFrame{Frame: w.speculativeFrames[f.Group]})
-			}
-		}
+		w.route(f.Group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
+			m := &wire.SpeculativeFrame{Frame: w.pack(leader, g, w.speculativeFrames[f.Group]), Relay: relay}
+			w.speculativeSums[f.Group] = m.Sum()
+			return m
+		})
 	}
 }
 
@@ -161,30 +165,52 @@ func (w *harness) frames(s reading.Second, readings []reading.Reading) []frame.F
 }
 
 func (w *harness) deliver(group city.StationID, encoded []byte) {
+	w.route(group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
+		w.deliveries++
+		_, second, _ := frame.Peek(encoded)
+		confirm := &wire.ConfirmFrame{Group: group, Second: second, Sum: w.speculativeSums[group], Relay: relay}
+		if bytes.Equal(encoded, w.speculativeFrames[group]) {
+			return confirm
+		}
+		if more, ok := form.Difference(w.speculativeFrames[group], encoded); ok {
+			confirm.More = w.packers[leader].Pack(more, min(g.Form, view.Compact), 0)
+			return confirm
+		}
+		return &wire.Delivery{Frame: w.pack(leader, g, encoded), Relay: relay}
+	})
+}
+
+func (w *harness) pack(leader city.StationID, g wire.GroupSubscription, plain []byte) []byte {
+	packed := w.packers[leader].Pack(plain, g.Form, g.ErrorBudget)
+	f, err := form.Unpack(w.view.City, packed)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	if slices.ContainsFunc(f.Parts, func(p form.Part) bool { return p.Kind == form.Sketched }) {
+		w.sketchedDeliveries++
+	}
+	return packed
+}
+
+// route sends a message to each subscriber of a group, or to one of two that are partners.
+func (w *harness) route(group city.StationID, message func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message) {
 	members := w.view.Groups[group].Members
-	leader := slices.IndexFunc(members, func(id city.StationID) bool { return !w.down[id] })
-	if w.silent[group] || leader < 0 {
+	first := slices.IndexFunc(members, func(id city.StationID) bool { return !w.down[id] })
+	if w.silent[group] || first < 0 {
 		return
 	}
+	leader := members[first]
+	subscription := func(merger string) (lease, int) {
+		l := w.subscriptions[subscriber{merger, leader}]
+		return l, slices.IndexFunc(l.groups, func(g wire.GroupSubscription) bool { return g.Group == group && l.until >= w.now })
+	}
 	for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
-		l := w.subscriptions[subscriber{merger, members[leader]}]
-		i := slices.IndexFunc(l.groups, func(f wire.GroupSubscription) bool { return f.Group == group })
-		if i < 0 || l.until < w.now {
-			continue
+		l, i := subscription(merger)
+		other, j := subscription(l.partner)
+		paired := j >= 0 && other.partner == merger
+		if i >= 0 && (!paired || (merger < l.partner) == (group%2 == 0)) {
+			w.send(leader.Name(), merger, message(leader, l.groups[i], paired))
 		}
-		orders, err := thinning.ReadOrders(l.groups[i].Thinning)
-		if err != nil {
-			w.t.Fatal(err)
-		}
-		if _, second, _ := frame.Peek(encoded); len(l.groups[i].Thinning) == 0 && bytes.Equal(encoded, w.speculativeFrames[group]) {
-			w.send(members[leader].Name(), merger, &wire.ConfirmFrame{Group: group, Second: second, Sum: xxhash.Sum64(encoded)})
-			continue
-		}
-		var d wire.Delivery
-		if d.Frame, d.Thinned = orders.Apply(encoded); d.Thinned != nil {
-			w.thinnedDeliveries++
-		}
-		w.send(members[leader].Name(), merger, &d)
 	}
 }
 
@@ -196,12 +222,14 @@ func (w *harness) stationReceives(from, to string, m wire.Message) {
 		switch m := m.(type) {
 		case *wire.SubscribeFrames:
 			if !w.ignoreRequests {
-				w.subscriptions[subscriber{from, id}] = lease{m.Groups, w.now + wire.FrameLeaseSeconds*time.Second}
+				w.subscriptions[subscriber{from, id}] = lease{m.Groups, m.Partner, w.now + wire.FrameLeaseSeconds*time.Second}
 			}
-		case *wire.UpdateThinning: // of two orders for a cell, the later is read
-			groups := w.subscriptions[subscriber{from, id}].groups
-			if i := slices.IndexFunc(groups, func(g wire.GroupSubscription) bool { return g.Group == m.Group }); i >= 0 && !w.ignoreRequests {
-				groups[i].Thinning = slices.Concat(groups[i].Thinning, m.Thinning)
+		case *wire.Orders:
+			if w.ignoreRequests {
+				break
+			}
+			if err := w.packers[id].Apply(m.Orders); err != nil {
+				w.t.Fatal(err)
 			}
 		case *wire.FetchRequest:
 			if !w.silent[m.Group] {
@@ -220,26 +248,27 @@ func (w *harness) fetch(m *wire.FetchRequest) *wire.FetchReply {
 		}
 		reply.Through = s
 	}
-	if w.speculating {
-		extract(m, reply)
+	if m.Form == view.Panes && w.speculating {
+		w.extracts += len(reply.Frames)
+	} else {
+		w.fetchedFrames += len(reply.Frames)
 	}
-	w.fetchedFrames += len(reply.Frames)
-	w.extracts += len(reply.Extracts)
+	if m.Form == view.Compact || m.Form == view.Panes && w.speculating {
+		packReply(w.t, w.view.City, m, reply)
+	}
 	return reply
 }
 
-// extract replaces a reply's frames by their extracts, if the fetch has a pushdown.
-func extract(m *wire.FetchRequest, reply *wire.FetchReply) {
-	pushdown, err := thinning.ReadPushdown(m.Pushdown)
+// packReply packs a reply's frames as the fetch asks.
+func packReply(t testing.TB, c *city.City, m *wire.FetchRequest, reply *wire.FetchReply) {
+	packer, err := form.NewFetchPacker(c, m.Orders)
 	if err != nil {
-		return
+		t.Fatal(err)
 	}
-	for _, encoded := range reply.Frames {
-		extract, _ := pushdown.AppendExtract(nil, encoded)
-		reply.Extracts = append(reply.Extracts, extract)
-		reply.Read += len(encoded)
+	for i, plain := range reply.Frames {
+		reply.Frames[i] = packer.Pack(plain, m.Form, m.ErrorBudget)
+		reply.Read += len(plain)
 	}
-	reply.Frames = nil
 }
 
 func filter(encoded []byte, cells []grid.Span) []byte {
@@ -254,5 +283,6 @@ func filter(encoded []byte, cells []grid.Span) []byte {
 
 // restartStation forgets who subscribes to a station, and tells nobody.
 func (w *harness) restartStation(id city.StationID) {
+	w.packers[id] = form.NewPacker(w.view.City)
 	maps.DeleteFunc(w.subscriptions, func(f subscriber, _ lease) bool { return f.member == id })
 }

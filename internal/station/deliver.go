@@ -1,99 +1,106 @@
 package station
 
 import (
-	"cmp"
-	"iter"
-	"slices"
-	"time"
+	"bytes"
 
-	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/thinning"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-const (
-	// After an outage or a slow slot transfer, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
-	deliveredBack = 10
-	// maxSubscribers is far above the need: two mergers for each territory in which the station's groups own slots.
-	maxSubscribers = 256
-)
+// After an outage or a slow slot transfer, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
+const deliveredBack = 10
 
-// A subscriber is a merger that wants some groups' frames.
-type subscriber struct {
-	name   string
-	expiry time.Duration
-	orders map[city.StationID]*thinning.Orders // by group; nil for exact frames
-}
-
-func (s *Station) subscribe(now node.Now, from string, m *wire.SubscribeFrames) {
-	sub := &subscriber{name: from, expiry: now.Mono + wire.FrameLeaseSeconds*time.Second, orders: map[city.StationID]*thinning.Orders{}}
-	for _, g := range m.Groups {
-		sub.orders[g.Group] = nil
-		if len(g.Thinning) == 0 {
-			continue
-		}
-		if orders, err := thinning.ReadOrders(g.Thinning); err != nil {
-			s.Log.Warn("delivering exact frames in place of thinned ones", "merger", from, "error", err)
-		} else {
-			sub.orders[g.Group] = orders
-		}
-	}
-	s.subscribers = slices.DeleteFunc(s.subscribers, func(old *subscriber) bool { return old.name == from || old.expiry <= now.Mono })
-	if len(s.subscribers) < maxSubscribers {
-		s.subscribers = append(s.subscribers, sub)
-		slices.SortFunc(s.subscribers, func(a, b *subscriber) int { return cmp.Compare(a.name, b.name) })
+func (s *Station) receiveOrders(from string, m *wire.Orders) {
+	if err := s.packer.Apply(m.Orders); err != nil {
+		s.Log.Warn("ignoring an order for the packing of frames", "merger", from, "error", err)
 	}
 }
 
-func (s *Station) updateThinning(from string, m *wire.UpdateThinning) {
-	changes, err := thinning.ReadOrders(m.Thinning)
-	if err != nil {
-		s.Log.Warn("ignoring a change to the thinning of frames", "merger", from, "error", err)
+// A sentCopy is a speculative frame as it was sent to one subscriber.
+type sentCopy struct {
+	sum  uint64
+	form view.Form
+	size int
+}
+
+func (l *leader) sendSpeculativeFrame(now node.Now) {
+	s := l.station
+	plain := l.ledger.SpeculativeFrame()
+	if plain == nil {
 		return
 	}
-	for _, sub := range s.subscribers {
-		if orders, subscribed := sub.orders[m.Group]; subscribed && sub.name == from {
-			sub.orders[m.Group] = orders.With(changes)
+	sp := &l.speculation
+	sp.sent = plain
+	sp.copies = map[string]sentCopy{}
+	for _, r := range s.routes(now, l.log.ID) {
+		m := &wire.SpeculativeFrame{Frame: s.packer.Pack(plain, r.Form, r.ErrorBudget), Relay: r.relayTo != ""}
+		if !s.Env.Send(r.to, m) {
+			continue
 		}
-	}
-}
-
-func (s *Station) unsubscribe(name string) {
-	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub *subscriber) bool { return sub.name == name })
-	for l := range s.leaders {
-		delete(l.speculation.confirms, name)
-	}
-}
-
-// subscribersOf yields the name of each subscriber to a group, and how its frames are thinned.
-func (s *Station) subscribersOf(now node.Now, group city.StationID) iter.Seq2[string, *thinning.Orders] {
-	return func(yield func(string, *thinning.Orders) bool) {
-		for _, sub := range s.subscribers {
-			if orders, subscribed := sub.orders[group]; subscribed && now.Mono < sub.expiry && !yield(sub.name, orders) {
-				return
-			}
+		s.metrics.delivered.Add(float64(len(m.Frame)))
+		sp.copies[r.to] = sentCopy{m.Sum(), r.Form, len(m.Frame)}
+		// If the receiver is lost before the seal, its partner probably has the frame. Only a narrow link is worth that bet.
+		if m.Relay && r.Form != view.Plain {
+			sp.copies[r.relayTo] = sp.copies[r.to]
 		}
 	}
 }
 
 // deliver sends a frame to the group's subscribers. A merger that does not get it will fetch it.
-func (l *leader) deliver(now node.Now, frame []byte) {
-	s := l.station
-	for name, orders := range s.subscribersOf(now, l.log.ID) {
-		var m wire.Message
-		size := 0
-		if confirm := l.speculation.confirmation(name, frame); confirm != nil {
-			m = confirm
-		} else {
-			exact, thinned := orders.Apply(frame)
-			m = &wire.Delivery{Frame: exact, Thinned: thinned}
-			size = len(exact) + len(thinned)
+func (l *leader) deliver(now node.Now, plain []byte) {
+	for _, r := range l.station.routes(now, l.log.ID) {
+		sent := l.send(r, plain)
+		if !sent && r.relayTo != "" {
+			r.to, r.relayTo = r.relayTo, r.to
+			sent = l.send(r, plain)
 		}
-		if s.Env.Send(name, m) {
-			s.metrics.delivered.Add(float64(size))
-		} else {
-			s.metrics.undelivered.Inc()
+		if !sent {
+			l.station.metrics.undelivered.Inc()
 		}
 	}
+}
+
+func (l *leader) send(r route, plain []byte) bool {
+	s := l.station
+	var m wire.Message
+	var readings []byte
+	if confirm := l.confirmation(r, plain); confirm != nil {
+		m = confirm
+		readings = confirm.More
+	} else {
+		readings = s.packer.Pack(plain, r.Form, r.ErrorBudget)
+		m = &wire.Delivery{Frame: readings, Relay: r.relayTo != ""}
+	}
+	if !s.Env.Send(r.to, m) {
+		return false
+	}
+	s.metrics.delivered.Add(float64(len(readings)))
+	return true
+}
+
+// confirmation returns the message that can replace a frame on a route, or nil if the frame itself is needed.
+func (l *leader) confirmation(r route, plain []byte) *wire.ConfirmFrame {
+	sp := &l.speculation
+	sent, has := sp.copies[r.to]
+	if !has {
+		return nil
+	}
+	_, second, _ := frame.Peek(plain)
+	m := &wire.ConfirmFrame{Group: l.log.ID, Second: second, Sum: sent.sum, Relay: r.relayTo != ""}
+	if bytes.Equal(plain, sp.sent) {
+		return m
+	}
+	more, ok := form.Difference(sp.sent, plain)
+	if !ok {
+		return nil
+	}
+	m.More = l.station.packer.Pack(more, min(sent.form, view.Compact), 0)
+	// Panes are as small for all the readings as for a few of them.
+	if sent.form == view.Panes && len(m.More) > sent.size {
+		return nil
+	}
+	return m
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // A recorder keeps what the cluster's senders were told, and what its merger was sent.
@@ -117,6 +118,10 @@ func (w *testCluster) merge(m wire.Message) {
 		w.speculative[m.Sum()] = m.Frame
 	case *wire.ConfirmFrame:
 		frames = [][]byte{w.speculative[m.Sum]}
+		if len(m.More) > 0 {
+			early, more := form.Frame{Frame: frame.Reopen(frames[0])}, form.Frame{Frame: frame.Reopen(m.More)}
+			frames[0] = early.With(&more).Encoded
+		}
 	case *wire.FetchReply:
 		frames = m.Frames
 		w.fetched = m.Through

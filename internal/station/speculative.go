@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
@@ -29,7 +28,7 @@ const (
 //  2. Just before the grace ends, it has a majority pin the intent, which means that they remember it
 //     and tell any later leader (replica/pin.go).
 //  3. When the grace ends, if nothing that could change the frame is uncommitted, it closes the second
-//     and delivers the frame. A merger that already has the same bytes is only sent a confirmation.
+//     and delivers the frame. A merger that has the speculative frame is sent a confirmation, with any readings that came since.
 //  4. It commits the seal in its next round.
 //
 // The delivered frame must be final, even if the leader has been deposed and does not know. A successor that
@@ -43,8 +42,8 @@ type speculation struct {
 	pinIndex   uint64         // the index that it asked them to pin
 	lastMinute reading.Second // the newest of which readings came just before its seal
 
-	sent     []byte                        // the last speculative frame
-	confirms map[string]*wire.ConfirmFrame // for each subscriber that was sent it
+	sent   []byte              // the last speculative frame
+	copies map[string]sentCopy // what each subscriber was sent of it
 
 	delivered      reading.Second // the newest second whose frame was delivered before its seal
 	deliveredFrame []byte
@@ -52,14 +51,6 @@ type speculation struct {
 
 func (sp *speculation) hasDelivered(second reading.Second, frame []byte) bool {
 	return second == sp.delivered && bytes.Equal(frame, sp.deliveredFrame)
-}
-
-// confirmation returns the message that can replace a frame for a subscriber, or nil if it needs the frame itself.
-func (sp *speculation) confirmation(subscriber string, frame []byte) *wire.ConfirmFrame {
-	if c := sp.confirms[subscriber]; c != nil && bytes.Equal(frame, sp.sent) {
-		return c
-	}
-	return nil
 }
 
 // honourPin keeps a new leader from changing a frame that an earlier one may have delivered.
@@ -79,25 +70,6 @@ func (l *leader) proposeIntent(now node.Now) {
 	}
 	if l.propose(now, proposal{entry: ledger.SealIntentEntry(second), oldest: ownership.Forever, then: l.sendSpeculativeFrame}) {
 		sp.intended = second
-	}
-}
-
-func (l *leader) sendSpeculativeFrame(now node.Now) {
-	s := l.station
-	frame := l.ledger.SpeculativeFrame()
-	if frame == nil {
-		return
-	}
-	sp := &l.speculation
-	sp.sent = frame
-	sp.confirms = map[string]*wire.ConfirmFrame{}
-	for name, orders := range s.subscribersOf(now, l.log.ID) {
-		var m wire.SpeculativeFrame
-		m.Frame, m.Thinned = orders.Apply(frame)
-		if s.Env.Send(name, &m) {
-			sp.confirms[name] = &wire.ConfirmFrame{Group: l.log.ID, Second: l.ledger.SealIntent(), Sum: m.Sum()}
-			s.metrics.delivered.Add(float64(len(m.Frame) + len(m.Thinned)))
-		}
 	}
 }
 

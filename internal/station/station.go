@@ -26,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/archive"
 	"github.com/gridline/gridline/internal/station/outbox"
@@ -67,6 +68,7 @@ type Station struct {
 
 	members     []*member     // in order of group
 	subscribers []*subscriber // in order of name
+	packer      *form.Packer
 	acks        outbox.Outbox[wire.Acks]
 	loopback    []wire.Message // sent by the station to itself
 	syncAt      time.Duration  // when the archive is next synced
@@ -123,6 +125,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view = v
+	s.packer = form.NewPacker(v.City)
 	s.schedule = rounds.New(now, v, s.ID)
 	s.router = router.New(router.Config{
 		Self:         s.name,
@@ -156,8 +159,8 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		if l := s.leaderOf(m.Ack.To.Group); l != nil {
 			l.receiveTransferAck(now, m.Ack)
 		}
-	case *wire.UpdateThinning:
-		s.updateThinning(from, m)
+	case *wire.Orders:
+		s.receiveOrders(from, m)
 	case *wire.SubscribeFrames:
 		s.subscribe(now, from, m)
 	default:

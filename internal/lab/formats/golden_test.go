@@ -24,8 +24,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"
-	"github.com/gridline/gridline/internal/quantile/thinning"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
@@ -114,16 +115,31 @@ func TestAnswers(t *testing.T) {
 	})
 }
 
-// Thinned shares hold panes, in the form in which they also cross between territories.
-func TestThinningOrdersAndThinnedShares(t *testing.T) {
+func TestOrdersAndPackedFrames(t *testing.T) {
 	corner := view.Query{Key: 5, Epsilon: 0.1, Area: [][][]grid.Point{{{{X: 0, Y: 0}, {X: 20000, Y: 0}, {X: 0, Y: 20000}}}}}
-	orders := thinning.AppendOrder(nil, 0, 0.5, []*pane.Query{pane.Compile(&sampleCity.Grid, &corner, nil)})
-	readsAlike(t, "orders.1", orders, thinning.ReadOrders)
-	_, thinned := must(thinning.ReadOrders(orders)).Apply(sampleFrame(400))
-	if len(thinned) == 0 {
-		t.Fatal("nothing was thinned")
+	order := form.Order{Demand: form.Demand{Keys: []uint64{5}, Strictest: 0.2}}
+	order.Define(&sampleCity.Grid, &corner)
+	pack := func(orders []byte, f view.Form) ([]byte, error) {
+		packer := form.NewPacker(sampleCity)
+		err := packer.Apply(orders)
+		return packer.Pack(sampleFrame(400), f, 0.5), err
 	}
-	readsAlike(t, "thinned.2", thinned, thinning.Read)
+	orders := form.EncodeOrders(order)
+	readsAlike(t, "orders.2", orders, func(b []byte) ([]byte, error) { return pack(b, view.Panes) })
+	for _, f := range []view.Form{view.Compact, view.Panes} {
+		readsAlike(t, f.String()+".2", must(pack(orders, f)), func(b []byte) (*form.Frame, error) { return form.Unpack(sampleCity, b) })
+	}
+}
+
+// Panes cross between territories as they are stored.
+func TestPanes(t *testing.T) {
+	c := pane.GetCollector()
+	defer c.Release()
+	c.Add(&frame.Reopen(sampleFrame(400)).Shares[0], reading.Filter{})
+	readsAlike(t, "pane.2", c.Pane(0.05).Append(nil), func(b []byte) (sketch.Pane, error) {
+		p, _, err := sketch.ReadPane(b)
+		return p, err
+	})
 }
 
 // frames is a ledger.Observer.

@@ -39,6 +39,7 @@ const (
 
 type cluster struct {
 	*sim.World
+	seed         uint64
 	city         *city.City
 	replaceAfter time.Duration
 	machines     []*machine
@@ -71,7 +72,7 @@ type machine struct {
 }
 
 func newCluster(seed uint64) *cluster {
-	c := &cluster{World: sim.New(seed), observer: newObserver(), eventLog: eventLog{tally: tally{}}}
+	c := &cluster{World: sim.New(seed), seed: seed, observer: newObserver(), eventLog: eventLog{tally: tally{}}}
 	c.Delay = pick(c, 100*time.Microsecond, ms, 10*ms)
 	c.Jitter = c.Delay / 2
 	c.Tap = c.observe
@@ -160,7 +161,7 @@ func (c *cluster) start(m *machine) {
 			m.Knows = func(peer string) bool { return slices.Contains(coordinators, peer) }
 			m.coordinator = coordinator.New(coordinator.Config{
 				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
-				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
+				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
 			}, env)
 			return m.coordinator
 		}
@@ -172,6 +173,16 @@ func (c *cluster) start(m *machine) {
 		}
 		return attached
 	})
+}
+
+// formOf returns the form of delivery that a coordinator forces, if any. In some seeds all agree, and in
+// others the form changes with the leader. It draws no random number, so it does not change a seed's faults.
+func (c *cluster) formOf(coordinator *machine) *view.Form {
+	forms := []*view.Form{nil, new(view.Compact), new(view.Panes)}
+	if c.seed%4 < 3 {
+		return forms[c.seed%4]
+	}
+	return forms[(slices.Index(c.machines, coordinator)+coordinator.Starts())%len(forms)]
 }
 
 func (c *cluster) role(m *machine, env node.Env) node.Role {

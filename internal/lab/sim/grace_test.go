@@ -5,11 +5,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // lastOfGrace is how much of the end of the grace a change of leader may cost: how early a seal intent is pinned (see package
@@ -88,10 +88,10 @@ func lostAfterSpeculation(c *cluster, _ *machine) func() {
 	c.announce("a leader is about to be lost after a speculative frame")
 	c.triggers = append(c.triggers, func(from, _ string, m wire.Message) bool {
 		speculative, is := m.(*wire.SpeculativeFrame)
-		if !is {
+		if !is || c.machine(from).self.Role != view.Station {
 			return false
 		}
-		f, err := frame.Decode(speculative.Frame)
+		f, err := form.Unpack(c.city, speculative.Frame)
 		must(err)
 		if len(f.Shares) == 0 {
 			return false

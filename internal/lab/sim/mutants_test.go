@@ -27,6 +27,8 @@ var mutantBugs = []mutants.Bug{
 	bug("an-outage-is-called-observed", "station", "func (l *leader) noteOutage(now node.Now, quorumTime int64) {", "return"),
 	bug("a-share-is-taken-twice", "merger/coverage", "func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {",
 		"if _, _, missing := c.find(cell); missing&slots == 0 && slots != reading.AllSlots { return Taken }"),
+	bug("a-packed-part-serves-any-query", "quantile/form", "needsAll bool) (_ sketch.Pane, ok bool) {", "if p.Kind == Compact { return sketch.Pane{}, true }"),
+	bug("a-difference-is-left-out", "quantile/form", "func (f *Frame) With(more *Frame) *Frame {", "if len(f.Parts) > 0 && f.Unobserved == more.Unobserved { return f }"),
 	bug("a-query-is-acknowledged-before-its-commit", "coordinator", "c.result = serve(c.request)", "c.reply(c.result)"),
 	bug("an-offset-runs-ahead-of-a-waiting-query", "gateway", "Key: s.gateway.maxKey}", "p.After -= 2; return p"),
 	bug("a-restart-forgets-patient-windows", "merger/query", "func (q *State) SkipOld(newest reading.Second) {", "q.SkipTo(newest - lookback); return"),

@@ -10,12 +10,12 @@ import (
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // An observer sees every message on the network, which no client can. That tells which incomplete answers the faults justify.
@@ -26,9 +26,9 @@ type observer struct {
 	epochs            map[city.StationID]uint32      // the newest of each group
 	ledAt             map[control.GroupRef]time.Duration
 	voters            map[control.GroupRef][]city.StationID
-	shares            map[cellSecond][]frame.Share
+	shares            map[cellSecond][]seenShare
 	unobserved        map[shareSecond]bool
-	speculativeFrames map[uint64][]byte
+	speculativeFrames map[uint64]*form.Frame
 	completeFrom      reading.Second // earlier seconds may have been lost with a group
 	replacedAt        reading.Second // the newest first second of a successor
 	// Lost groups that had transferred slots out. Their next epochs begin only when the destinations can be reached.
@@ -62,7 +62,7 @@ type shareSecond struct {
 func newObserver() observer {
 	return observer{
 		destinations: map[grid.Cell][]city.StationID{}, ledAt: map[control.GroupRef]time.Duration{},
-		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]frame.Share{}, speculativeFrames: map[uint64][]byte{},
+		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]seenShare{}, speculativeFrames: map[uint64]*form.Frame{},
 		unobserved: map[shareSecond]bool{}, epochs: map[city.StationID]uint32{},
 		regrouped: map[city.StationID]bool{}, lostSources: map[city.StationID]bool{},
 		graces: newGraces(),
@@ -86,19 +86,21 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 			c.observeLoad(m.Station)
 		}
 	case *wire.Delivery:
-		c.observeFrames(from, m.Frame)
-		c.tally["thinned deliveries"] += min(1, len(m.Thinned))
+		c.observeFrames(from, c.unpack(from, "delivered", m.Frame))
 	case *wire.SpeculativeFrame:
-		c.speculativeFrames[m.Sum()] = m.Frame
-		c.tally["thinned speculative frames"] += min(1, len(m.Thinned))
+		c.speculativeFrames[m.Sum()] = c.unpack(from, "speculative", m.Frame)
 	case *wire.ConfirmFrame:
 		if speculative, arrived := c.speculativeFrames[m.Sum]; arrived {
+			if len(m.More) > 0 {
+				speculative = speculative.With(c.unpack(from, "added", m.More))
+			}
 			c.observeFrames(from, speculative)
 			c.tally["confirmed speculative frames"]++
 		}
 	case *wire.FetchReply:
-		c.observeFrames(from, m.Frames...)
-		c.tally["extracts"] += len(m.Extracts)
+		for _, encoded := range m.Frames {
+			c.observeFrames(from, c.unpack(from, "fetched", encoded))
+		}
 	case *wire.Forward:
 		c.observeForward(from, to, m)
 	case *wire.Raft:
@@ -161,26 +163,50 @@ func (c *cluster) observeLoad(load *wire.StationLoad) {
 }
 
 // observeFrames checks that no two stations ever send different data for one slot in one second.
-func (c *cluster) observeFrames(from string, frames ...[]byte) {
-	for _, encoded := range frames {
-		f, err := frame.Decode(encoded)
-		must(err)
-		if early := (f.Second + 1).Millis() + int64(c.city.GraceMS) - c.Millis(); early > 10 {
-			c.violation("%s has sealed second %.0f of group %d, %d ms early", from, at(f.Second.Millis()), f.Group, early)
+// unpack decodes a frame on its way, and counts its form.
+func (c *cluster) unpack(from, how string, encoded []byte) *form.Frame {
+	f, err := form.Unpack(c.city, encoded)
+	must(err)
+	if c.machine(from).self.Role == view.Merger {
+		c.tally[how+" frames relayed"]++
+		return f
+	}
+	if len(f.Parts) == 0 {
+		c.tally[how+" frames: plain"]++
+	}
+	for _, part := range f.Parts {
+		c.tally[how+" parts: "+[...]string{form.Empty: "empty", form.Exact: "exact", form.Compact: "compact", form.Sketched: "panes"}[part.Kind]]++
+	}
+	return f
+}
+
+// A seenShare is the first account of some slots. Its speeds are not known for as long as they have come only as panes.
+type seenShare struct {
+	slots  reading.Slots
+	speeds []reading.Speed
+	known  bool
+}
+
+func (c *cluster) observeFrames(from string, f *form.Frame) {
+	if early := (f.Second + 1).Millis() + int64(c.city.GraceMS) - c.Millis(); early > 10 {
+		c.violation("%s has sealed second %.0f of group %d, %d ms early", from, at(f.Second.Millis()), f.Group, early)
+	}
+	for n, share := range f.Shares {
+		where := cellSecond{share.Cell, f.Second}
+		which := shareSecond{where, share.Slots}
+		if was, known := c.unobserved[which]; known && was != f.Unobserved {
+			c.violation("%s disagrees on whether cell %d was observed in second %.0f", from, share.Cell, at(f.Second.Millis()))
 		}
-		for _, share := range f.Shares {
-			where := cellSecond{share.Cell, f.Second}
-			which := shareSecond{where, share.Slots}
-			if was, known := c.unobserved[which]; known && was != f.Unobserved {
-				c.violation("%s disagrees on whether cell %d was observed in second %.0f", from, share.Cell, at(f.Second.Millis()))
-			}
-			c.unobserved[which] = f.Unobserved
-			switch i := slices.IndexFunc(c.shares[where], func(old frame.Share) bool { return old.Slots&share.Slots != 0 }); {
-			case i < 0:
-				c.shares[where] = append(c.shares[where], frame.Share{Slots: share.Slots, Speeds: slices.Clone(share.Speeds)})
-			case c.shares[where][i].Slots != share.Slots || !slices.Equal(c.shares[where][i].Speeds, share.Speeds):
-				c.violation("%s gives different data for cell %d in second %.0f, for group %d", from, share.Cell, at(f.Second.Millis()), f.Group)
-			}
+		c.unobserved[which] = f.Unobserved
+		sketched := slices.ContainsFunc(f.Parts, func(p form.Part) bool { return p.Kind == form.Sketched && p.First <= n && n < p.End })
+		seen := seenShare{share.Slots, slices.Clone(share.Speeds), !sketched}
+		switch i := slices.IndexFunc(c.shares[where], func(old seenShare) bool { return old.slots&share.Slots != 0 }); {
+		case i < 0:
+			c.shares[where] = append(c.shares[where], seen)
+		case c.shares[where][i].slots != seen.slots || c.shares[where][i].known && seen.known && !slices.Equal(c.shares[where][i].speeds, seen.speeds):
+			c.violation("%s gives different data for cell %d in second %.0f, for group %d", from, share.Cell, at(f.Second.Millis()), f.Group)
+		case seen.known:
+			c.shares[where][i] = seen
 		}
 	}
 }

@@ -70,7 +70,10 @@ var mustHappen = []string{
 	"slot transfers", "targeted faults at a transfer's offer", "targeted faults at a change of a membership",
 	"leaders lost after a speculative frame", "stations stopped by a peer as superseded",
 	"queries made again under their ids",
-	"confirmed speculative frames", "extracts", "thinned deliveries", "panes between territories", "frames repaired",
+	"confirmed speculative frames", "panes between territories", "frames repaired",
+	"speculative frames: plain", "speculative parts: exact", "speculative parts: compact", "speculative parts: panes",
+	"added frames: plain", "added parts: compact", "fetched parts: compact", "fetched parts: panes",
+	"speculative frames relayed", "delivered frames relayed", "fetched frames relayed",
 	"coordinator: changing a group", "coordinator: replacing a lost group", "coordinator: retiring a layout",
 }
 

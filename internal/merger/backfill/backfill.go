@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
@@ -218,6 +219,12 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	if oldest, _ := b.config.Cache.Oldest(); k == cached {
 		from = max(from, oldest)
 	}
+	book := orders.NewBook(b.config.View.City, b.config.Territory)
+	for _, t := range tasks {
+		if t.end() > from {
+			book.Add(t.query)
+		}
+	}
 	r := &openRange{kind: k}
 	var queries []*query.State
 	for s := to - 1; s >= from; s-- {
@@ -227,7 +234,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 				queries = append(queries, t.query)
 			}
 		}
-		if p := b.config.Pending.OpenPast(now, s, priority, queries, footprint, k == remote); p != nil {
+		if p := b.config.Pending.OpenPast(now, s, priority, queries, book, footprint, k == cached || k == remote); p != nil {
 			b.rangeOf[p] = r
 			r.unbuilt++
 			b.charge(now, k, p)

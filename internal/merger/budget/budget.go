@@ -17,11 +17,11 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
@@ -78,7 +78,7 @@ func New(c Config, g *grid.Grid) *Scheduler {
 }
 
 // Observe notes the traffic in a frame that has just been sealed.
-func (s *Scheduler) Observe(f *frame.Frame) { s.meter.observe(f) }
+func (s *Scheduler) Observe(f *form.Frame) { s.meter.observe(f) }
 
 // Due reports whether it is a query's turn to be counted in a second.
 func Due(q *query.State, second reading.Second) bool { return (q.Key+uint64(second))%recountEvery == 0 }

@@ -1,9 +1,9 @@
 package budget
 
 import (
-	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
@@ -20,9 +20,8 @@ type cellTraffic struct {
 	baseline int32 // the readings at the last surge, or the fewest since
 }
 
-func (m trafficMeter) observe(f *frame.Frame) {
-	for i := range f.Shares {
-		s := &f.Shares[i]
+func (m trafficMeter) observe(f *form.Frame) {
+	for s, summary := range f.Summaries {
 		if int(s.Cell) >= len(m) {
 			continue
 		}
@@ -32,7 +31,7 @@ func (m trafficMeter) observe(f *frame.Frame) {
 		}
 		if c.slots&s.Slots == 0 {
 			c.slots |= s.Slots
-			c.readings += int32(len(s.Speeds))
+			c.readings += int32(len(s.Speeds)) + int32(summary.Count)
 		}
 	}
 }

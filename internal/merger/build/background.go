@@ -72,7 +72,7 @@ func (b *Background) Start() {
 func (b *Background) startShared(q *queue, workers int) {
 	if len(q.waiting) > 0 && q.running == 0 {
 		if q.set == nil {
-			q.set = &sharedSet{set: pane.NewSet(b.grid, max(1, workers))}
+			q.set = &sharedSet{set: pane.NewSet(b.grid, max(1, workers)), workers: max(1, workers)}
 		}
 		b.startJob(q, q.set.build)
 	}
@@ -109,12 +109,14 @@ func (b *Background) startJob(q *queue, build func(*Increment)) {
 // A sharedSet is a pane.Set that keeps the queries of the last increment, since the next one usually has nearly the same.
 type sharedSet struct {
 	set     *pane.Set
+	workers int
 	members []*pane.Query // in order of key
 	scratch []frame.Share
 }
 
 func (s *sharedSet) build(in *Increment) {
-	if len(in.Shares)+len(in.Thinned) == 0 {
+	in.useReduced(s.workers)
+	if len(in.Shares) == 0 {
 		return
 	}
 	old := s.members

@@ -9,7 +9,9 @@ import (
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
@@ -26,9 +28,10 @@ type Increment struct {
 // A Result is what an increment adds to one query.
 type Result struct {
 	Pane     sketch.Pane
-	Prebuilt sketch.Pane      // of other readings, which were precomputed or came as extracts
+	Prebuilt sketch.Pane      // of other readings, which were precomputed
+	Sketched sketch.Pane      // of others again, which the stations sent as panes
 	Missing  timeline.Missing // what the second is still missing after this increment
-	Unusable bool             // the pane lacks some readings, so the query must start the second again with exact shares
+	Unusable bool             // the pane lacks some readings, so the query must start the second again
 }
 
 // Peek returns the next increment of a pending second, but leaves the data in the pending second too.
@@ -61,6 +64,7 @@ func (in *Increment) Apply(i int) {
 	}
 	q.Add(local, s, r.Prebuilt)
 	q.Add(local, s, r.Pane)
+	q.Add(local, s, r.Sketched)
 	if r.Missing.None() {
 		local.MarkComplete(s, in.Pending.Coverage.Unobserved(q.Footprint))
 	} else {
@@ -68,31 +72,62 @@ func (in *Increment) Apply(i int) {
 	}
 }
 
-// buildEach builds each query's pane separately. There must be no thinned shares.
+// useReduced finds the queries that cannot use some reduced part, and gives the others their panes from the sketched ones.
+func (in *Increment) useReduced(workers int) {
+	if len(in.Reduced) == 0 {
+		return
+	}
+	byHome := map[city.StationID][]*form.Part{}
+	for _, part := range in.Reduced {
+		byHome[part.Home] = append(byHome[part.Home], part)
+	}
+	territory := in.Pending.Coverage.Territory()
+	const queriesPerWorker = 200
+	parallel.For(min(workers, 1+len(in.Queries)/queriesPerWorker), len(in.Queries), func(i int) {
+		q, r := in.Queries[i], &in.Results[i]
+		var panes []sketch.Pane
+		for home, needsAll := range q.Homes(territory) {
+			for _, part := range byHome[home] {
+				p, ok := part.Use(q.Key, q.Epsilon, needsAll)
+				if !ok {
+					r.Unusable = true
+					return
+				}
+				if p.Count() > 0 {
+					panes = append(panes, p)
+				}
+			}
+		}
+		if len(panes) > 0 {
+			r.Sketched = sketch.Merge(q.Epsilon, panes...)
+		}
+	})
+}
+
+// buildEach builds each query's pane separately.
 func (in *Increment) buildEach() {
+	in.useReduced(1)
 	for i, q := range in.Queries {
 		in.Results[i].Pane = q.Compiled.Pane(in.Shares...)
-		in.Results[i].Prebuilt = sketch.Merge(q.Epsilon, in.Extracted...)
 	}
 }
 
 // buildTogether builds all the panes with a method of a pane.Set, which must hold every
 // query of the increment that still needs its second. It returns scratch for reuse.
-func (in *Increment) buildTogether(panes func([]frame.Share, []pane.Thinned) []pane.Result, scratch []frame.Share) []frame.Share {
+func (in *Increment) buildTogether(panes func([]frame.Share) []pane.Result, scratch []frame.Share) []frame.Share {
 	for _, shares := range in.Shares {
 		scratch = append(scratch, shares...)
 	}
-	if len(scratch)+len(in.Thinned) == 0 {
+	if len(scratch) == 0 {
 		return scratch
 	}
 	i := 0
-	for _, r := range panes(scratch, in.Thinned) {
+	for _, r := range panes(scratch) {
 		for i < len(in.Queries) && in.Queries[i].Key < r.Query.Key {
 			i++
 		}
 		if i < len(in.Queries) && in.Queries[i].Compiled == r.Query {
 			in.Results[i].Pane = r.Pane
-			in.Results[i].Unusable = len(r.Unmet) > 0
 		}
 	}
 	clear(scratch)

@@ -17,13 +17,14 @@ const typicalReadings = 100
 // Live builds live seconds. It holds the prompt queries that need new seconds.
 type Live struct {
 	set     *pane.Set
+	workers int
 	members map[*query.State]bool
 	scratch []frame.Share
 }
 
 // NewLive returns a builder without queries, for a territory with the given number of cells.
 func NewLive(g *grid.Grid, cells, workers int) *Live {
-	l := &Live{set: pane.NewSet(g, workers), members: map[*query.State]bool{}}
+	l := &Live{set: pane.NewSet(g, workers), workers: workers, members: map[*query.State]bool{}}
 	l.set.Reserve(typicalReadings * cells)
 	return l
 }
@@ -34,22 +35,18 @@ func (l *Live) Add(q *query.State) {
 	l.set.Add(q.Compiled)
 }
 
-// Remove removes a query, and reports whether it was there.
-func (l *Live) Remove(q *query.State) bool {
-	if !l.members[q] {
-		return false
+// Remove removes a query, if it is there.
+func (l *Live) Remove(q *query.State) {
+	if l.members[q] {
+		delete(l.members, q)
+		l.set.Remove(q.Key)
 	}
-	delete(l.members, q)
-	l.set.Remove(q.Key)
-	return true
 }
-
-// Touching returns the queries that touch a cell.
-func (l *Live) Touching(cell grid.Cell) []*pane.Query { return l.set.Touching(cell) }
 
 // Build builds an increment's panes as quickly as it can.
 func (l *Live) Build(in *Increment) {
 	if len(in.Queries) > 0 {
+		in.useReduced(l.workers)
 		l.scratch = in.buildTogether(l.set.Panes, l.scratch)
 	}
 	// A query that was deferred or suspended after the second was opened has left the set, so its pane was not built.

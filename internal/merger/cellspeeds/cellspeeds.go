@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 const (
@@ -93,7 +93,7 @@ func (s *Server) start(now node.Now, territories []*coverage.Territory, end read
 type sample struct {
 	count   uint64
 	speeds  [][]reading.Speed // each in order
-	thinned sketch.Pane       // the largest thinned share
+	largest form.Summary      // of the shares that came as panes
 }
 
 func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, seconds [][]*framecache.Frame) {
@@ -115,32 +115,25 @@ func compute(reply *wire.CellSpeedsReply, territories []*coverage.Territory, sec
 }
 
 func collect(samples map[grid.Cell]sample, covered *coverage.Coverage, f *framecache.Frame) {
-	for _, share := range f.Shares {
-		if covered.Take(share.Cell, share.Slots) == coverage.Taken && len(share.Speeds) > 0 {
-			s := samples[share.Cell]
-			s.count += uint64(len(share.Speeds))
-			s.speeds = append(s.speeds, share.Speeds)
-			samples[share.Cell] = s
+	for share, summary := range f.Summaries {
+		count := uint64(len(share.Speeds)) + uint64(summary.Count)
+		if covered.Take(share.Cell, share.Slots) != coverage.Taken || count == 0 {
+			continue
 		}
-	}
-	for _, t := range f.Thinned {
-		if covered.Take(t.Cell, t.Slots) == coverage.Taken && t.Whole.Count() > 0 {
-			s := samples[t.Cell]
-			s.count += t.Whole.Count()
-			if t.Whole.Count() > s.thinned.Count() {
-				s.thinned = t.Whole
-			}
-			samples[t.Cell] = s
+		s := samples[share.Cell]
+		s.count += count
+		s.speeds = append(s.speeds, share.Speeds)
+		if summary.Count > s.largest.Count {
+			s.largest = summary
 		}
+		samples[share.Cell] = s
 	}
 }
 
-// median is exact unless the cell was thinned. Then it is the median of one share, which is a fair sample of the vehicles.
+// median is exact unless the cell came as panes. Then it is the median of one share, which is a fair sample of the vehicles.
 func (s *sample) median() reading.Speed {
-	if s.thinned.Count() > 0 {
-		var w sketch.Window
-		w.Add(s.thinned)
-		return w.Quantile(0.5).Speed
+	if s.largest.Count > 0 {
+		return s.largest.Median
 	}
 	return reading.Speed(sort.Search(int(reading.MaxSpeed), func(v int) bool {
 		atMost := 0

@@ -48,6 +48,9 @@ func (t *Territory) Open(f Footprint) *Coverage {
 	return c
 }
 
+// Territory is the territory whose cells it tracks.
+func (c *Coverage) Territory() *Territory { return c.territory }
+
 // Complete reports whether nothing is missing.
 func (c *Coverage) Complete() bool { return c.open == 0 }
 

@@ -1,6 +1,7 @@
 package coverage
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/timeline"
@@ -58,6 +59,9 @@ func (t *Territory) Cells() []grid.Cell {
 	return cells
 }
 
+// CellsOf returns, in order, the cells of one of the Homes. The caller must not change them.
+func (t *Territory) CellsOf(home city.StationID) []grid.Cell { return t.cells[t.index[home]] }
+
 // Has reports whether a cell, which may not even be in the grid, is in the territory.
 func (t *Territory) Has(cell grid.Cell) bool {
 	_, ok := t.homeOf(cell)
@@ -82,6 +86,7 @@ type homePart struct {
 	home   int // its index in the territory
 	cells  []grid.Cell
 	weight float64 // how much of the area lies in these cells, in whole cells
+	whole  bool    // all the home's cells lie wholly in the area
 }
 
 // Footprint returns the cells of the territory that an area touches.
@@ -106,6 +111,7 @@ func (t *Territory) Footprint(cover *area.Cover) Footprint {
 	for _, part := range parts {
 		if all := t.cells[part.home]; len(part.cells) == len(all) {
 			part.cells = all // large areas share one copy
+			part.whole = !slices.ContainsFunc(all, func(cell grid.Cell) bool { _, clipped := cover.ClipOf(cell); return clipped })
 		}
 		f.parts = append(f.parts, *part)
 	}
@@ -134,6 +140,17 @@ func (t *Territory) homesWhere(wanted func(home int) bool) (f Footprint) {
 		}
 	}
 	return f
+}
+
+// HomesOf yields the homes of an area's footprint, and whether all of each one's cells lie wholly in the area.
+func (t *Territory) HomesOf(f Footprint) iter.Seq2[city.StationID, bool] {
+	return func(yield func(city.StationID, bool) bool) {
+		for i := range f.parts {
+			if !yield(t.homes[f.parts[i].home], f.parts[i].whole) {
+				return
+			}
+		}
+	}
 }
 
 // Empty reports whether the footprint has no cells.

@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -17,10 +18,14 @@ type Request interface {
 	Second() reading.Second
 	// MissingFrom returns the cells that are still wanted from a group. If there are none, the request is done.
 	MissingFrom(group city.StationID) []grid.Cell
-	// Extractor returns the key of a query, if that query's thinning.Extract of each frame would do in place of the frame.
-	Extractor() (key uint64, ok bool)
-	// Pushdown returns that query's encoded thinning.Pushdown for some of the missing cells.
-	Pushdown(cells []grid.Span) []byte
+	// Book returns the queries that the frames must serve. With pushdown there is one, whose panes are better than readings.
+	Book() (_ Book, pushdown bool)
+}
+
+// A Book is some queries.
+type Book interface {
+	// Orders returns their encoded orders for the homes of some cells.
+	Orders(cells []grid.Span) []byte
 }
 
 // A Priority is a kind of fetch. Each has its own limits, so that none waits behind another.
@@ -37,7 +42,7 @@ func (p Priority) String() string { return [...]string{"live", "new query", "bul
 
 const (
 	maxSeconds   = 64              // in one fetch
-	readsPerByte = 16              // bytes that a station reads to make extracts are charged as one byte fetched
+	readsPerByte = 16              // bytes that a station reads to pack frames are charged as one byte fetched
 	demoteAfter  = 4 * time.Second // a request that still fails by then gets Bulk priority
 	maxBackoff   = time.Second     // of a queue that keeps failing
 	maxRetryWait = 8 * time.Second // between attempts at a request that no member can satisfy
@@ -89,20 +94,24 @@ type pending struct {
 	member     int // the index of the one to try next, once one has been tried
 }
 
-// A form says whether a request asks for frames or for one query's extracts. Only requests of one form can share a
-// fetch.
-type form struct {
-	extract bool
-	key     uint64
+// A packing is how a request wants its frames. Only requests with the same packing can share a fetch.
+type packing struct {
+	form view.Form
+	book Book
 }
 
-// form is always that of frames after the first try, since an extract is of no use if some of its slots have arrived
-// already.
-func (r *pending) form() form {
-	if key, ok := r.Extractor(); ok && r.tries == 0 {
-		return form{true, key}
+// pushdownBudget is the part of a query's bound that stations spend on its past. The rest rounds the sum of their panes.
+const pushdownBudget = 0.5
+
+// packingOf is never panes after the first try, since they are of no use if some of their slots have arrived already.
+func (q *queue) packingOf(r *pending) packing {
+	switch book, pushdown := r.Book(); {
+	case pushdown && r.tries == 0:
+		return packing{view.Panes, book}
+	case q.group.narrow():
+		return packing{view.Compact, book}
 	}
-	return form{}
+	return packing{}
 }
 
 // A flight is a fetch that has been sent and not yet answered.
@@ -116,9 +125,17 @@ type flight struct {
 }
 
 // Ask fetches from a group until r misses nothing from it.
+//
+// Both mergers of a pair usually need the same. So across a narrow link, the one to which the group's
+// frames are relayed gives the other time to fetch them first, and to relay the reply (WorthRelaying).
 func (f *Fetcher) Ask(now node.Now, id city.StationID, p Priority, r Request) {
 	if _, exists := f.view.Groups[id]; exists {
-		f.enqueue(&f.group(id).queues[p], &pending{Request: r, since: now.Mono})
+		g := f.group(id)
+		waiting := &pending{Request: r, since: now.Mono}
+		if g.narrow() && g.relayed && f.partner != "" {
+			waiting.due = now.Mono + f.schedulers[p].timeout
+		}
+		f.enqueue(&g.queues[p], waiting)
 	}
 }
 
@@ -179,10 +196,12 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	}
 	f.lastID++
 	m := &wire.FetchRequest{ID: f.lastID, Group: q.group.id, From: requests[0].Second(), To: requests[len(requests)-1].Second(), Cells: missingSpans(requests, q.group.id)}
-	if requests[0].form().extract {
-		m.Pushdown = requests[0].Pushdown(m.Cells)
-		if len(m.Pushdown) > limits.PushdownBytes {
-			m.Pushdown = nil
+	if p := q.packingOf(requests[0]); p.form != view.Plain {
+		m.Form = p.form
+		m.ErrorBudget = pushdownBudget
+		if m.Orders = p.book.Orders(m.Cells); len(m.Orders) > limits.FetchOrdersBytes {
+			m.Orders = nil
+			m.Form = min(q.group.delivery.Form, view.Compact)
 		}
 	}
 	members := slices.DeleteFunc(slices.Concat(q.group.members, q.group.formers), func(id city.StationID) bool {
@@ -243,8 +262,8 @@ func (q *queue) choose(now node.Now) (requests []*pending, next int) {
 	if lead.tries == 0 {
 		next = q.preferred
 	}
-	form := lead.form()
-	requests = slices.DeleteFunc(slices.Clone(q.requests), func(r *pending) bool { return r.form() != form })
+	wanted := q.packingOf(lead)
+	requests = slices.DeleteFunc(slices.Clone(q.requests), func(r *pending) bool { return q.packingOf(r) != wanted })
 	first := slices.Index(requests, lead)
 	last := first
 	second := func(i int) reading.Second { return requests[i].Second() }
@@ -276,13 +295,19 @@ func missingSpans(requests []*pending, id city.StationID) (spans []grid.Span) {
 	return spans
 }
 
+// WorthRelaying reports whether the partner may be waiting for a reply's frames, to spare a narrow link a second copy.
+func (f *Fetcher) WorthRelaying(m *wire.FetchReply) bool {
+	q := f.flights[m.ID]
+	return q != nil && q.group.narrow() && f.partner != "" && len(m.Frames) > 0
+}
+
 // Fetched handles the reply to a fetch. The caller must have offered the reply's frames to its requests first.
 func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 	q := f.flights[m.ID]
 	switch {
 	case q == nil:
 		return
-	case len(m.Frames)+len(m.Extracts) == 0:
+	case len(m.Frames) == 0:
 		f.fail(now, q)
 		return
 	}
@@ -304,7 +329,7 @@ func (f *Fetcher) pace(now node.Now, q *queue, took time.Duration, m *wire.Fetch
 	const burst, quickReply = 250 * time.Millisecond, 40 * time.Millisecond
 	s := &f.schedulers[q.priority]
 	bytes := max(m.Read, 0) / readsPerByte
-	for _, encoded := range slices.Concat(m.Frames, m.Extracts) {
+	for _, encoded := range m.Frames {
 		bytes += len(encoded)
 	}
 	s.throttledUntil = max(s.throttledUntil, now.Mono-burst) + time.Duration(float64(bytes)/s.rate*float64(time.Second))

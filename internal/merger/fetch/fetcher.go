@@ -6,6 +6,7 @@
 package fetch
 
 import (
+	"maps"
 	"slices"
 	"time"
 
@@ -30,6 +31,9 @@ type Fetcher struct {
 	groups map[city.StationID]*group
 
 	subscriptions
+	partner string // the other merger of the pair, while it is alive
+	standby bool
+
 	schedulers [priorityCount]scheduler
 	flights    map[uint64]*queue // by the id of the fetch
 	lastID     uint64
@@ -45,7 +49,8 @@ type group struct {
 	subscribed      bool
 	needed          bool          // it is a home of the territory, or the plan transfers slots to it
 	transfereeUntil time.Duration // until when the subscription is kept because frames list transfers to it
-	orders          Orders
+	delivery        view.Delivery
+	relayed         bool // its last frame came through the partner
 	queues          [priorityCount]queue
 }
 
@@ -59,7 +64,7 @@ func New(env node.Env, v *view.View, rate int) *Fetcher {
 func (f *Fetcher) group(id city.StationID) *group {
 	g := f.groups[id]
 	if g == nil {
-		g = &group{id: id, members: f.view.Groups[id].InitialMembers}
+		g = &group{id: id, members: f.view.Groups[id].InitialMembers, delivery: f.view.Deliveries[id]}
 		for p := range g.queues {
 			g.queues[p] = newQueue(g, Priority(p))
 		}
@@ -78,11 +83,20 @@ func (g *group) setMembers(members []city.StationID) {
 	g.formers = formers[:min(len(formers), maxFormers)]
 }
 
+// narrow reports whether the plan finds the group's bytes worth saving.
+func (g *group) narrow() bool { return g.delivery.Form != view.Plain }
+
 // after returns the index of the next current member.
 func (g *group) after(member int) int { return (member + 1) % max(1, len(g.members)) }
 
-// ApplyView takes note of changes to the groups' members.
+// ApplyView takes note of changes to the groups' members, and to their forms of delivery.
 func (f *Fetcher) ApplyView(u *view.Update) {
+	for _, id := range slices.AppendSeq(slices.Clone(u.Deliveries.Drop), maps.Keys(u.Deliveries.Put)) {
+		if g := f.groups[id]; g != nil && g.delivery != f.view.Deliveries[id] {
+			g.delivery = f.view.Deliveries[id]
+			f.resubscribe(g)
+		}
+	}
 	for id, row := range u.Groups.Put {
 		if g := f.groups[id]; g != nil && !slices.Equal(g.members, row.Members) {
 			g.setMembers(row.Members)
@@ -93,7 +107,7 @@ func (f *Fetcher) ApplyView(u *view.Update) {
 
 // Delivered notes a frame that came by subscription. A group that delivers again after a silence has probably sealed
 // all its missing seconds, so it is asked at once, however often it has failed.
-func (f *Fetcher) Delivered(now node.Now, id city.StationID, size int) {
+func (f *Fetcher) Delivered(now node.Now, id city.StationID, size int, relayed bool) {
 	g := f.groups[id]
 	if g == nil {
 		return
@@ -105,6 +119,7 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, size int) {
 	}
 	g.lastDelivery = now.Mono
 	g.size = size
+	g.relayed = relayed
 }
 
 // Silent reports whether a group that should be delivering is not.

@@ -40,8 +40,7 @@ func (n *need) MissingFrom(city.StationID) []grid.Cell {
 	return []grid.Cell{3, 4}
 }
 
-func (n *need) Extractor() (uint64, bool)   { return 0, false }
-func (n *need) Pushdown([]grid.Span) []byte { return nil }
+func (n *need) Book() (Book, bool) { return nil, false }
 
 const rate = 1 << 20
 

@@ -71,18 +71,55 @@ func (f *Fetcher) RenewSubscriptions(now node.Now) {
 		}
 		m.sent = now.Mono
 		m.due = now.Mono + renewAfter
-		if !f.env.Send(m.name, m.subscription()) {
+		if !f.env.Send(m.name, f.subscription(now, m)) {
 			m.due = now.Mono + resubscribeAfter
 		}
 	}
 }
 
-func (m *member) subscription() *wire.SubscribeFrames {
-	var f wire.SubscribeFrames
+func (f *Fetcher) subscription(now node.Now, m *member) *wire.SubscribeFrames {
+	s := &wire.SubscribeFrames{Partner: f.partner, Standby: f.standby}
 	for _, g := range m.groups {
-		f.Groups = append(f.Groups, wire.GroupSubscription{Group: g.id, Thinning: g.orders.changedSince(nil)})
+		s.Groups = append(s.Groups, wire.GroupSubscription{Group: g.id, Form: g.delivery.Form, ErrorBudget: g.delivery.ErrorBudget, Claim: g.claims(now)})
 	}
-	return &f
+	return s
+}
+
+// claims reports whether to ask for the group's frames directly, in case the partner is cut off from it. The merger
+// that had them directly waits longer, so that a group which is merely slow is not passed back and forth.
+func (g *group) claims(now node.Now) bool {
+	silent := now.Mono - g.lastDelivery
+	return g.relayed && silent > silence || silent > 2*silence
+}
+
+// SetPartner names the merger with which to share the subscriptions, or none.
+func (f *Fetcher) SetPartner(name string) {
+	if name != f.partner {
+		f.partner = name
+		f.resubscribeAll()
+	}
+}
+
+// SetStandby says whether the partner had better receive all frames, because this merger is busy catching up.
+func (f *Fetcher) SetStandby(standby bool) {
+	if standby != f.standby {
+		f.standby = standby
+		f.resubscribeAll()
+	}
+}
+
+func (f *Fetcher) resubscribeAll() {
+	for _, m := range f.members {
+		m.due = 0
+	}
+}
+
+func (f *Fetcher) resubscribe(g *group) {
+	for _, id := range g.members {
+		if m := f.byName[id.Name()]; m != nil {
+			m.due = 0
+		}
+	}
 }
 
 // regroup works out each member's subscription. Those that did not change are not sent early.

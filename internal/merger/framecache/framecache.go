@@ -15,30 +15,27 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/quantile/pane"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-// A Frame is a decoded frame, and the thinned shares that came beside it. It is immutable.
+// A Frame is an unpacked frame. It is immutable.
 type Frame struct {
-	frame.Frame
-	Encoded []byte // what the frame's columns point into
-	Thinned []pane.Thinned
+	*form.Frame
+	Delivered bool // it came by subscription, so it was packed for the standing queries of its time
 }
 
 // An entry is a cached frame. It was checked when it was first decoded.
 type entry struct {
-	encoded []byte
-	thinned []pane.Thinned
+	encoded   []byte
+	parts     []form.Part
+	delivered bool
 }
 
 // size is about the memory that the frame takes.
 func (k *entry) size() int {
 	size := int(unsafe.Sizeof(*k)) + cap(k.encoded)
-	for _, t := range k.thinned {
-		size += t.Whole.Size()
-		for _, c := range t.Cuts {
-			size += c.Pane.Size()
-		}
+	for i := range k.parts {
+		size += int(unsafe.Sizeof(k.parts[i])) + k.parts[i].Size()
 	}
 	return size
 }
@@ -69,7 +66,7 @@ func (s *Store) Add(f *Frame) {
 		i, _ := slices.BinarySearch(s.order, f.Second)
 		s.order = slices.Insert(s.order, i, f.Second)
 	}
-	k := entry{f.Encoded, f.Thinned}
+	k := entry{f.Encoded, f.Parts, f.Delivered}
 	groups[f.Group] = append(groups[f.Group], k)
 	s.size += k.size()
 	for s.size > s.budget {
@@ -93,7 +90,7 @@ func (s *Store) Forget(before reading.Second) {
 // Frames returns what is kept of one group's second.
 func (s *Store) Frames(second reading.Second, group city.StationID) (frames []*Frame) {
 	for _, k := range s.seconds[second][group] {
-		frames = append(frames, &Frame{frame.Reopen(k.encoded), k.encoded, k.thinned})
+		frames = append(frames, &Frame{&form.Frame{Frame: frame.Reopen(k.encoded), Encoded: k.encoded, Parts: k.parts}, k.delivered})
 	}
 	return frames
 }

@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // Offer lets each pending second take what it is missing from a frame.
@@ -22,7 +23,7 @@ func (t *Table) Offer(now node.Now, f *framecache.Frame) {
 
 func (t *Table) offerCached(now node.Now, p *Second, groups []city.StationID) {
 	for _, group := range groups {
-		for _, f := range t.config.Cache.Frames(p.second, group) {
+		for _, f := range append(t.config.Cache.Frames(p.second, group), t.config.Recent.Frames(p.second, group)...) {
 			t.offer(now, p, f)
 		}
 	}
@@ -33,17 +34,51 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 		return
 	}
 	before := p.Data.Bytes
-	took := t.takeShares(now, p, f)
-	// Backfill takes only exact shares, because these were thinned for the queries that existed at the time.
-	for _, thinned := range f.Thinned {
-		if p.Priority == fetch.Live && t.take(now, p, f, thinned.Cell, thinned.Slots) {
-			p.Data.Thinned = append(p.Data.Thinned, thinned)
-			p.Data.Bytes += thinned.Whole.Size()
-			took = true
-		}
+	took := len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
+	for i := range f.Parts {
+		took = t.takePart(now, p, f, &f.Parts[i]) || took
 	}
 	t.unbuilt += p.Data.Bytes - before
 	t.finishOffer(now, p, f.Transfers, took)
+}
+
+// takePart takes a reduced part only if all the queries can use it. The exception is a live delivery,
+// which suits all but the newest of them. Those find out when it is built, and fetch the second again.
+func (t *Table) takePart(now node.Now, p *Second, f *framecache.Frame, part *form.Part) (took bool) {
+	shares := f.Shares[part.First:part.End]
+	switch {
+	case !part.Reduced():
+		return t.takeShares(now, p, f, shares)
+	case !(f.Delivered && p.Priority == fetch.Live) && !p.book.Accepts(part):
+	case part.Kind == form.Sketched:
+		took = takeSketched(p, f, shares)
+	default:
+		took = t.takeShares(now, p, f, shares)
+	}
+	if took {
+		p.Data.Reduced = append(p.Data.Reduced, part)
+		p.Data.Bytes += part.Size()
+	}
+	return took
+}
+
+// takeSketched takes all the shares or none, because a pane cannot be split.
+func takeSketched(p *Second, f *framecache.Frame, shares []frame.Share) bool {
+	if !p.Coverage.TakeAll(shares) {
+		return false
+	}
+	hasReadings := false
+	for i := range shares {
+		if f.Unobserved {
+			p.Coverage.MarkUnobserved(shares[i].Cell, shares[i].Slots)
+		}
+		p.Data.Bytes += shares[i].Size()
+		hasReadings = hasReadings || len(shares[i].Speeds) > 0
+	}
+	if hasReadings {
+		p.Data.Shares = append(p.Data.Shares, shares)
+	}
+	return true
 }
 
 // finishOffer marks a pending second dirty if it has learnt anything, and
@@ -66,16 +101,16 @@ func (t *Table) finishOffer(now node.Now, p *Second, transfers []frame.Transfer,
 	}
 }
 
-// takeShares copies nothing: it keeps subslices of the frame's shares, and usually just one, of them all.
-func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame) (took bool) {
+// takeShares copies nothing: it keeps subslices of some of a frame's shares, and usually just one, of them all.
+func (t *Table) takeShares(now node.Now, p *Second, f *framecache.Frame, shares []frame.Share) (took bool) {
 	start := 0
-	for i := 0; i <= len(f.Shares); i++ {
-		if i < len(f.Shares) && t.take(now, p, f, f.Shares[i].Cell, f.Shares[i].Slots) {
-			p.Data.Bytes += f.Shares[i].Size()
+	for i := 0; i <= len(shares); i++ {
+		if i < len(shares) && t.take(now, p, f, shares[i].Cell, shares[i].Slots) {
+			p.Data.Bytes += shares[i].Size()
 			continue
 		}
 		if start < i {
-			p.Data.Shares = append(p.Data.Shares, f.Shares[start:i])
+			p.Data.Shares = append(p.Data.Shares, shares[start:i])
 			took = true
 		}
 		start = i + 1

@@ -13,14 +13,14 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/quantile/pane"
-	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // A Second is one second of which some queries are still missing data. It is a fetch.Request.
@@ -36,21 +36,24 @@ type Second struct {
 	Building bool
 
 	second   reading.Second
-	pushdown *pane.Query // the only query, if the stations may compute its panes
-	fetching bool        // the fetcher has been asked for what is missing
+	book     *orders.Book // has at least its queries
+	pushdown bool         // there is one query, and the stations may compute its panes
+	fetching bool         // the fetcher has been asked for what is missing
 
 	dirty      bool
 	dirtySince time.Duration
 	due        time.Duration // when to build, if it is dirty
 }
 
-// Data is the shares that a pending second has taken, in each of the forms in which they arrive.
+// Data is what a pending second has taken.
 type Data struct {
-	Shares    [][]frame.Share
-	Thinned   []pane.Thinned
-	Extracted []sketch.Pane // computed by the stations for the only query
-	Bytes     int
+	Shares  [][]frame.Share
+	Reduced []*form.Part // of which shares or panes were taken, and that not every query can use
+	Bytes   int
 }
+
+// Book implements fetch.Request.
+func (p *Second) Book() (_ fetch.Book, pushdown bool) { return p.book, p.pushdown }
 
 // Second implements fetch.Request.
 func (p *Second) Second() reading.Second { return p.second }

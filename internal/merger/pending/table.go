@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
+	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -42,6 +43,8 @@ type Config struct {
 	Territory   *coverage.Territory
 	Fetcher     *fetch.Fetcher
 	Cache       *framecache.Store
+	Recent      *framecache.Recent
+	Standing    *orders.Book                                            // of the queries that need new seconds
 	Precomputed func(reading.Second) bool                               // whether a second is cheap to build, and so should wait less
 	Overlap     func(now node.Now, f *framecache.Frame, cell grid.Cell) // reports a share of which only some slots were missing
 }
@@ -84,7 +87,7 @@ func (t *Table) IsLive(p *Second) bool {
 // The deferred queries get a pending second of their own, so that the prompt ones never wait for them.
 func (t *Table) OpenLive(now node.Now, s reading.Second, prompt, deferred []*query.State) {
 	t.newest = s
-	if p := t.add(now, s, fetch.Live, prompt, t.config.Territory.Everything()); p != nil {
+	if p := t.add(now, s, fetch.Live, prompt, t.config.Standing, t.config.Territory.Everything()); p != nil {
 		t.unfetched = append(t.unfetched, p)
 	} else {
 		t.newestBuilt = max(t.newestBuilt, s)
@@ -96,29 +99,27 @@ func (t *Table) OpenLive(now node.Now, s reading.Second, prompt, deferred []*que
 	for i, q := range deferred {
 		footprints[i] = q.Footprint
 	}
-	if p := t.add(now, s, fetch.Live, deferred, t.config.Territory.Around(footprints)); p != nil {
+	if p := t.add(now, s, fetch.Live, deferred, t.config.Standing, t.config.Territory.Around(footprints)); p != nil {
 		p.Deferred = true
 		t.unfetched = append(t.unfetched, p)
 	}
 }
 
 // OpenPast opens and fetches a past second for those of the queries that need it, or returns nil if none does. They must
-// be in no other pending second for it. With pushdown there must be one query, and the stations may compute its panes.
-func (t *Table) OpenPast(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, f coverage.Footprint, pushdown bool) *Second {
-	p := t.add(now, s, priority, queries, f)
+// be in no other pending second for it, and in the book. With pushdown there must be one query, and the stations may compute its panes.
+func (t *Table) OpenPast(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint, pushdown bool) *Second {
+	p := t.add(now, s, priority, queries, book, f)
 	if p == nil {
 		return nil
 	}
-	if pushdown {
-		p.pushdown = p.Queries[0].Compiled
-	}
+	p.pushdown = pushdown
 	t.fetch(now, p)
 	t.markDirty(now, p)
 	return p
 }
 
-func (t *Table) add(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, f coverage.Footprint) *Second {
-	p := &Second{second: s, Priority: priority, Queries: make([]*query.State, 0, len(queries))}
+func (t *Table) add(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint) *Second {
+	p := &Second{second: s, book: book, Priority: priority, Queries: make([]*query.State, 0, len(queries))}
 	for _, q := range queries {
 		if q.Needs(s) {
 			p.Queries = append(p.Queries, q)

@@ -5,11 +5,13 @@
 package query
 
 import (
+	"iter"
 	"slices"
 
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/timeline"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/pane"
@@ -108,6 +110,17 @@ func (q *State) Done() bool { return q.done }
 
 // Local returns this territory's part. The query must not be done.
 func (q *State) Local() *Part { return &q.Parts[0] }
+
+// Homes yields the homes of this territory that the query touches, and whether it needs all of each one's readings.
+func (q *State) Homes(t *coverage.Territory) iter.Seq2[city.StationID, bool] {
+	return func(yield func(city.StationID, bool) bool) {
+		for home, whole := range t.HomesOf(q.Footprint) {
+			if !yield(home, whole && q.Filter.KeepsAll()) {
+				return
+			}
+		}
+	}
+}
 
 // Needs reports whether a second is in a window that is not answered yet.
 func (q *State) Needs(s reading.Second) bool {

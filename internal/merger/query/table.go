@@ -139,6 +139,9 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 // Counted returns the key up to which every query of the view has been admitted, or is not this territory's.
 func (t *Table) Counted() uint64 { return t.countedKey }
 
+// Loaded reports whether the queries that were in the view at the start have been admitted.
+func (t *Table) Loaded() bool { return t.loaded }
+
 // Idle reports whether the table has loaded the view's queries, and holds none.
 func (t *Table) Idle() bool { return t.loaded && len(t.admitted) == 0 }
 

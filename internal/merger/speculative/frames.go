@@ -8,27 +8,31 @@
 package speculative
 
 import (
-	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // Frames holds each group's latest speculative frame.
 type Frames map[city.StationID]checksummed
 
 type checksummed struct {
-	*framecache.Frame
+	*form.Frame
 	sum uint64
 }
 
 // Put replaces a group's speculative frame.
-func (frames Frames) Put(f *framecache.Frame, sum uint64) { frames[f.Group] = checksummed{f, sum} }
+func (frames Frames) Put(f *form.Frame, sum uint64) { frames[f.Group] = checksummed{f, sum} }
 
 // Confirmed returns the frame that a group has confirmed, or nil if it never arrived.
-// In that case it is later fetched, like any other missing frame.
-func (frames Frames) Confirmed(c *wire.ConfirmFrame) *framecache.Frame {
-	if f, held := frames[c.Group]; held && f.Second == c.Second && f.sum == c.Sum {
+// In that case it is later fetched, like any other missing frame. more is the confirmation's difference, or nil.
+func (frames Frames) Confirmed(c *wire.ConfirmFrame, more *form.Frame) *form.Frame {
+	switch f, held := frames[c.Group]; {
+	case !held || f.Second != c.Second || f.sum != c.Sum:
+		return nil
+	case more != nil:
+		return f.With(more)
+	default:
 		return f.Frame
 	}
-	return nil
 }

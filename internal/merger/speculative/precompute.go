@@ -6,7 +6,6 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
-	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
@@ -14,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -55,7 +55,7 @@ func NewPrecomputer(frames Frames, territory *coverage.Territory, workers int) *
 }
 
 // Received notes a speculative frame of the next second to be sealed, and decides when to build.
-func (p *Precomputer) Received(now node.Now, f *framecache.Frame, untilSeal time.Duration) {
+func (p *Precomputer) Received(now node.Now, f *form.Frame, untilSeal time.Duration) {
 	if !p.territory.IsHome(f.Group) {
 		return
 	}
@@ -116,7 +116,7 @@ func (p *Precomputer) Split(now node.Now, second *pending.Second) (complete *bui
 		return nil, nil
 	}
 	all := build.Peek(second, p.workers)
-	complete = &build.Increment{Pending: second, Data: pending.Data{Shares: all.Shares, Thinned: all.Thinned}}
+	complete = &build.Increment{Pending: second, Data: pending.Data{Shares: all.Shares, Reduced: all.Reduced}}
 	for i, q := range all.Queries {
 		if all.Results[i].Missing.None() {
 			complete.Queries = append(complete.Queries, q)

@@ -94,6 +94,29 @@ func (s *Share) Without(earlier *Share) (rest Share, ok bool) {
 	return rest, next == len(earlier.Speeds)
 }
 
+// With returns the share with more readings merged in. Among equal speeds, the share's own come first.
+func (s *Share) With(more *Share) Share {
+	sum := Share{Cell: s.Cell, Slots: s.Slots}
+	take := func(from *Share, i int) {
+		sum.Speeds = append(sum.Speeds, from.Speeds[i])
+		sum.X, sum.Y = append(sum.X, from.X[i]), append(sum.Y, from.Y[i])
+		if len(s.Attributes)+len(more.Attributes) > 0 {
+			sum.Attributes = append(sum.Attributes, from.AttributesAt(i))
+		}
+	}
+	next := 0
+	for i, speed := range more.Speeds {
+		for ; next < len(s.Speeds) && s.Speeds[next] <= speed; next++ {
+			take(s, next)
+		}
+		take(more, i)
+	}
+	for ; next < len(s.Speeds); next++ {
+		take(s, next)
+	}
+	return sum
+}
+
 // Columns are read and written without copying, which needs a little-endian machine that allows unaligned loads.
 
 func bytesOf[T ~uint16](column []T) []byte {

@@ -7,3 +7,6 @@ type Filter struct {
 
 // KeepsAll reports whether the filter leaves no reading out.
 func (f Filter) KeepsAll() bool { return f == Filter{} }
+
+// ReadsAttributes reports whether the filter depends on anything but a reading's speed.
+func (f Filter) ReadsAttributes() bool { return f != Filter{MinSpeed: f.MinSpeed} }

@@ -103,11 +103,10 @@ func (q *Query) Wait(grace int64) int64 {
 	return max(q.Patience, grace+min(max(q.Patience-defaultGrace, 0), failover))
 }
 
-// A CellPlan is what the planner wants for a cell that is split among groups or may be thinned.
+// A CellPlan is what the planner wants for a cell that is split among groups.
 type CellPlan struct {
-	Transfers   []Transfer // with disjoint slots; the rest stay at home
-	ErrorBudget float64    // the part (0 to 1) of each query's bound that stations may spend on thinning this cell
-	Reason      string
+	Transfers []Transfer // with disjoint slots; the rest stay at home
+	Reason    string
 }
 
 // SlotsFor returns the slots that the plan transfers to a group.

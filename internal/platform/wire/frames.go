@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // Between a merger and a station: kinds 60 to 79.
@@ -16,7 +17,8 @@ func init() {
 	register[FetchReply](63)
 	register[SpeculativeFrame](64)
 	register[ConfirmFrame](65)
-	register[UpdateThinning](66)
+	register[Orders](66)
+	register[PartnerAlive](67)
 }
 
 // FrameLeaseSeconds is how long a SubscribeFrames lasts unless it is renewed.
@@ -26,65 +28,71 @@ const FrameLeaseSeconds = 30
 // groups. A merger tells every member, so that a new leader delivers at once; a new leader also
 // delivers its newest two seconds again. Whatever a merger still misses, it fetches.
 // A SubscribeFrames replaces the sender's last one, and ends early if the connection is lost.
+//
+// If two subscribers to a group name each other as partners, only one is sent its frames, and relays them to the other.
 type SubscribeFrames struct {
-	Groups []GroupSubscription
+	Groups  []GroupSubscription
+	Partner string `cbor:",omitempty"`
+	Standby bool   `cbor:",omitempty"` // the sender is busy catching up, and would rather not be the one
 }
 
 // GroupSubscription is one group of a SubscribeFrames.
 type GroupSubscription struct {
-	Group    city.StationID
-	Thinning []byte `cbor:",omitempty"` // the thinning settings, in the encoding of package thinning
+	Group       city.StationID
+	Form        view.Form `cbor:",omitempty"`
+	ErrorBudget float64   `cbor:",omitempty"`
+	Claim       bool      `cbor:",omitempty"` // the sender hears nothing of the group, and wants to be the one
 }
 
-// UpdateThinning replaces the thinning settings for some cells of a group that the sender subscribes to.
-// If it is lost, the next SubscribeFrames has the same effect.
-type UpdateThinning GroupSubscription
+// Orders tell a station how to pack the live frames that it delivers. If they are lost, its frames will show it.
+type Orders struct {
+	Orders []byte // in the encoding of package form
+}
 
-// A Delivery is one live frame. With thinning, Frame lacks the shares that are in Thinned.
+// PartnerAlive is what the mergers of a pair tell each other a few times a second.
+type PartnerAlive struct{}
+
+// A Delivery is one live frame, in any of the forms of package form.
 type Delivery struct {
-	Frame   []byte
-	Thinned []byte `cbor:",omitempty"`
+	Frame []byte
+	Relay bool `cbor:",omitempty"` // the receiver is to pass the message on to its partner
 }
 
 // A SpeculativeFrame is what a frame will be, unless more is saved before its seal. No answer uses it until it is confirmed.
-type SpeculativeFrame struct {
-	Frame   []byte
-	Thinned []byte `cbor:",omitempty"` // as in a Delivery
-}
+type SpeculativeFrame Delivery
 
 // Sum is a hash that identifies the speculative frame.
-func (d *SpeculativeFrame) Sum() uint64 {
-	h := xxhash.New()
-	h.Write(d.Frame)
-	h.Write(d.Thinned)
-	return h.Sum64()
-}
+func (d *SpeculativeFrame) Sum() uint64 { return xxhash.Sum64(d.Frame) }
 
-// A ConfirmFrame replaces the Delivery of a frame that was sent as a SpeculativeFrame, and has not changed.
+// A ConfirmFrame replaces the Delivery of a frame that was sent as a SpeculativeFrame.
 type ConfirmFrame struct {
 	_      struct{} `cbor:",toarray"`
 	Group  city.StationID
 	Second reading.Second
 	Sum    uint64 // of the SpeculativeFrame
+	More   []byte // the form.Difference between the two, if there is any
+	Relay  bool
 }
 
-// FetchRequest asks any member for a group's exact frames of the seconds From to To inclusive.
+// FetchRequest asks any member for a group's frames of the seconds From to To inclusive.
 type FetchRequest struct {
 	ID       uint64
 	Group    city.StationID
 	From, To reading.Second
 	Cells    []grid.Span `cbor:",omitempty"` // in order; only these cells' shares and slot transfers are wanted. None means all.
-	Pushdown []byte      `cbor:",omitempty"` // in the encoding of package thinning; the member may apply it and reply with Extracts
+
+	// The member may pack the frames in this form, by these orders.
+	Form        view.Form `cbor:",omitempty"`
+	ErrorBudget float64   `cbor:",omitempty"`
+	Orders      []byte    `cbor:",omitempty"`
 }
 
 // FetchReply answers a FetchRequest with the frames that the member has of the seconds From to Through, oldest
 // first. Through is less than To when the rest would exceed about a megabyte, or is not sealed yet.
-// Another member may have a frame that this one lacks.
+// Another member may have a frame that this one lacks. A reply that a merger relays to its partner has no ID.
 type FetchReply struct {
 	ID      uint64
 	Frames  [][]byte
 	Through reading.Second
-
-	Extracts [][]byte `cbor:",omitempty"` // the results of the request's Pushdown, in place of the frames
-	Read     int      `cbor:",omitempty"` // the bytes of frames that they were made from
+	Read    int `cbor:",omitempty"` // if they were packed, the bytes of the plain frames that were read for them
 }

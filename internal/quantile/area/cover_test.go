@@ -156,14 +156,10 @@ func checkScene(t *testing.T, seed uint64) {
 }
 
 func checkSelect(t *testing.T, seed uint64, clip Clip, all []reading.Speed, xs, ys []uint16, want []reading.Speed) {
-	sent, rest, err := ReadClip(clip.Append(nil))
-	if err != nil || len(rest) > 0 {
-		t.Fatalf("seed %d: reading a clip back: %v", seed, err)
-	}
 	for i, run := range implementations {
 		var s Selection
 		s.Add(clip, all, xs, ys)
-		s.Add(sent, all, xs, ys)
+		s.Add(clip, all, xs, ys)
 		s.prepare()
 		run(&s)
 		once := slices.DeleteFunc(slices.Clone(want), func(s reading.Speed) bool { return s == 0 })
@@ -188,20 +184,17 @@ func FuzzCover(f *testing.F) {
 	f.Fuzz(checkScene)
 }
 
-func FuzzReadClip(f *testing.F) {
-	for seed := range uint64(8) {
+func TestATrimmedAreaHoldsTheSamePointsOfItsBox(t *testing.T) {
+	for seed := range uint64(300) {
 		s := newScene(seed)
-		if cover := NewCover(&s.grid, s.area); len(cover.Border()) > 0 {
-			f.Add(cover.Clip(0).Append(nil))
+		box := s.grid.Bounds(grid.Cell(s.IntN(s.grid.Cells())))
+		trimmed := Trim(s.area, box)
+		for _, p := range s.probes(box) {
+			if bruteForce(trimmed, p) != bruteForce(s.area, p) {
+				t.Fatalf("seed %d: %v is in only one of %v and %v", seed, p, s.area, trimmed)
+			}
 		}
 	}
-	f.Fuzz(func(t *testing.T, b []byte) {
-		if clip, _, err := ReadClip(b); err == nil {
-			var s Selection
-			s.Add(clip, []reading.Speed{0, 1, 2}, []uint16{0, 9, 65535}, []uint16{0, 9, 65535})
-			s.Select(func([]reading.Speed) {})
-		}
-	})
 }
 
 func totalWeight(c *Cover) (total float64) {

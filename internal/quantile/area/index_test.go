@@ -23,11 +23,7 @@ func TestAnIndexAgreesWithTheTerms(t *testing.T) {
 		for i, cell := range cover.Border() {
 			clip := cover.Clip(i)
 			var in index
-			if sent, _, _ := ReadClip(clip.Append(nil)); seed%2 == 1 {
-				in.build(sent)
-			} else {
-				in.build(clip)
-			}
+			in.build(clip)
 			for _, p := range s.probes(s.grid.Bounds(cell)) {
 				_, x, y := s.grid.Locate(p)
 				want := clip.Contains(x, y)

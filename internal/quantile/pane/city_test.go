@@ -89,7 +89,7 @@ func BenchmarkCity(b *testing.B) {
 	})
 	b.Run("fifty-late-cells", func(b *testing.B) {
 		set := l.set()
-		loop(b, func(i int) { set.Panes(l.seconds[0][i*977%(l.grid.Cells()-50):][:50], nil) })
+		loop(b, func(i int) { set.Panes(l.seconds[0][i*977%(l.grid.Cells()-50):][:50]) })
 	})
 	b.Run("one-past-second-of-one-query", func(b *testing.B) {
 		loop(b, func(i int) {
@@ -105,10 +105,10 @@ func BenchmarkCity(b *testing.B) {
 
 func (l *load) benchmarkPanes(b *testing.B) {
 	set, size := l.set(), 0
-	for _, r := range set.Panes(l.seconds[0], nil) {
+	for _, r := range set.Panes(l.seconds[0]) {
 		size += r.Pane.Size()
 	}
-	loop(b, func(i int) { set.Panes(l.seconds[i%len(l.seconds)], nil) })
+	loop(b, func(i int) { set.Panes(l.seconds[i%len(l.seconds)]) })
 	b.ReportMetric(float64(size)/float64(len(l.queries)), "B/pane")
 }
 
@@ -131,7 +131,7 @@ func (l *load) benchmarkWindows(b *testing.B) {
 	windows := make([]sketch.Window, len(l.queries))
 	for second := range panes {
 		panes[second] = make([]sketch.Pane, len(l.queries))
-		for _, r := range set.Panes(l.seconds[second%len(l.seconds)], nil) {
+		for _, r := range set.Panes(l.seconds[second%len(l.seconds)]) {
 			panes[second][r.Query.Key] = r.Pane
 			windows[r.Query.Key].Add(r.Pane)
 		}

@@ -25,7 +25,6 @@ type Set struct {
 type Result struct {
 	Query *Query
 	Pane  sketch.Pane
-	Unmet []int // indexes of thinned shares that it touches but cannot use; Pane leaves them out
 }
 
 // NewSet returns an empty set whose Panes uses up to the given number of goroutines.
@@ -68,33 +67,21 @@ func (s *Set) Remove(key uint64) {
 	s.pyramid.addUser(q, -1)
 }
 
-// Touching returns the queries that touch a cell, in order of key. It looks at every query.
-func (s *Set) Touching(cell grid.Cell) []*Query {
-	var touching []*Query
-	at := s.tileOf(cell)
-	for _, r := range s.byKey {
-		if r.Query.extent.overlaps(at) && r.Query.Cover.Touches(cell) {
-			touching = append(touching, r.Query)
-		}
-	}
-	return touching
-}
-
 func (s *Set) tileOf(cell grid.Cell) tile {
 	col, row := s.pyramid.grid.ColRow(cell)
 	return tile{col: col, row: row, cols: 1, rows: 1}
 }
 
-// Panes returns, in order of key, a Result for every query that has readings in the given shares or cannot use one of
-// the thinned ones. The shares may be a whole second or a few late ones, in any order, several to a cell; the cost is
+// Panes returns, in order of key, a Result for every query that has readings in the given shares.
+// The shares may be a whole second or a few late ones, in any order, several to a cell; the cost is
 // in proportion to them. They are not kept. The returned slice is valid until the next call, and the panes for ever.
-func (s *Set) Panes(shares []frame.Share, thinned []Thinned) []Result {
-	return s.panes(shares, thinned, s.workers)
+func (s *Set) Panes(shares []frame.Share) []Result {
+	return s.panes(shares, s.workers)
 }
 
 // PanesInBackground is Panes on as few goroutines as will take some tens of milliseconds. That
 // costs less in all, because each core that takes part has to fetch most of the readings for itself.
-func (s *Set) PanesInBackground(shares []frame.Share, thinned []Thinned) []Result {
+func (s *Set) PanesInBackground(shares []frame.Share) []Result {
 	const (
 		readingsPerPair = 150        // visiting a tile or border cell costs as much as this many readings
 		workerReadings  = 50_000_000 // the work for one goroutine, in readings
@@ -103,25 +90,21 @@ func (s *Set) PanesInBackground(shares []frame.Share, thinned []Thinned) []Resul
 	for i := range shares {
 		work += s.pyramid.pointTests(&shares[i])
 	}
-	return s.panes(shares, thinned, min(s.workers, 1+work/workerReadings))
+	return s.panes(shares, min(s.workers, 1+work/workerReadings))
 }
 
-func (s *Set) panes(shares []frame.Share, thinned []Thinned, workers int) []Result {
+func (s *Set) panes(shares []frame.Share, workers int) []Result {
 	p := s.pyramid
 	roots := p.load(shares)
 	defer p.unload(roots)
 	// Waking a goroutine costs about as much as this many readings do.
 	const readingsPerWorker = 10_000
-	workers = min(workers, 1+p.starts[len(p.shares)]/readingsPerWorker+len(thinned)/4)
+	workers = min(workers, 1+p.starts[len(p.shares)]/readingsPerWorker)
 	inParallel(workers, len(roots), 1, func(_ *Collector, i int) { p.build(roots[i], 0, false) })
 
-	call := call{pyramid: p, thinned: thinned}
+	call := call{pyramid: p}
 	for i := range p.shares {
 		call.extent = call.extent.around(s.tileOf(p.shares[i].Cell))
-	}
-	for i := range thinned {
-		call.thinnedAt = append(call.thinnedAt, s.tileOf(thinned[i].Cell))
-		call.thinnedExtent = call.thinnedExtent.around(call.thinnedAt[i])
 	}
 	const neighbours = 16
 	subjects := s.subjects.byPosition()
@@ -130,7 +113,7 @@ func (s *Set) panes(shares []frame.Share, thinned []Thinned, workers int) []Resu
 	clear(s.results)
 	s.results = s.results[:0]
 	for _, r := range s.byKey {
-		if r.Pane != (sketch.Pane{}) || r.Unmet != nil {
+		if r.Pane != (sketch.Pane{}) {
 			s.results = append(s.results, *r)
 			*r = Result{Query: r.Query}
 		}
@@ -141,10 +124,7 @@ func (s *Set) panes(shares []frame.Share, thinned []Thinned, workers int) []Resu
 // A call is what all queries read during one call of Panes.
 type call struct {
 	*pyramid
-	extent        tile // around the shares
-	thinned       []Thinned
-	thinnedAt     []tile
-	thinnedExtent tile
+	extent tile // around the shares
 }
 
 // makePanes makes the panes of queries that have the same subject, and are in order of bound. Only the first reads
@@ -154,8 +134,6 @@ func (c *call) makePanes(g *Collector, results []*Result) {
 	c.makePane(g, first)
 	for i, r := range results[1:] {
 		switch before := results[i]; {
-		case r.Query.extent.overlaps(c.thinnedExtent): // a thinned share may suit one query and not another
-			c.makePane(g, r)
 		case r.Query.Epsilon == before.Query.Epsilon:
 			r.Pane = before.Pane
 		default:
@@ -170,9 +148,6 @@ func (c *call) makePane(g *Collector, r *Result) {
 	if q.extent.overlaps(c.extent) {
 		c.collectInner(g, q)
 		c.collectBorder(g, q)
-	}
-	if q.extent.overlaps(c.thinnedExtent) {
-		r.Unmet = c.collectThinned(g, q)
 	}
 	r.Pane = g.Pane(q.Epsilon)
 }
@@ -197,20 +172,6 @@ func (c *call) collectBorder(g *Collector, q *Query) {
 			g.AddClipped(&c.shares[i], q.Cover.Clip(int(b.clip)), q.Filter)
 		}
 	}
-}
-
-func (c *call) collectThinned(g *Collector, q *Query) (unusable []int) {
-	for i, at := range c.thinnedAt {
-		if !q.extent.overlaps(at) {
-			continue
-		}
-		if p, ok := q.Use(&c.thinned[i]); ok {
-			g.builder.AddPane(p)
-		} else {
-			unusable = append(unusable, i)
-		}
-	}
-	return unusable
 }
 
 // inParallel calls do for each number below n. A worker takes a chunk of numbers at a time, and has its own collector.

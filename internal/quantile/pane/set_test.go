@@ -84,7 +84,7 @@ func checkPanes(t *testing.T, q *Query, truth []reading.Speed, panes ...sketch.P
 
 func panesOf(s *Set, shares []frame.Share) map[uint64]sketch.Pane {
 	panes := map[uint64]sketch.Pane{}
-	for _, r := range s.Panes(shares, nil) {
+	for _, r := range s.Panes(shares) {
 		panes[r.Query.Key] = r.Pane
 	}
 	return panes
@@ -211,7 +211,7 @@ func TestQueriesWithOneAreaKeepTheirOwnBounds(t *testing.T) {
 		set.Add(Compile(g, q, nil))
 	}
 	for removed := range uint64(3) {
-		for _, r := range set.Panes(shares, nil) {
+		for _, r := range set.Panes(shares) {
 			checkPanes(t, r.Query, exactSpeeds(r.Query, shares), r.Pane)
 		}
 		if n := len(set.subjects.byPosition()); n != 2*areas {

@@ -53,7 +53,7 @@ func BenchmarkWork(b *testing.B) {
 				set.Add(compiled)
 				counted += compiled.Cost(traffic).Work
 			}
-			loop(b, func(int) { set.Panes(shares, nil) })
+			loop(b, func(int) { set.Panes(shares) })
 			b.ReportMetric(counted.Seconds()*1000, "counted-ms/op")
 		})
 	}

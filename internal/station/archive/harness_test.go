@@ -51,7 +51,10 @@ type station struct {
 
 func newTestCluster(t *testing.T, seed uint64, stations int) *testCluster {
 	c := &testCluster{T: t, random: rand.New(rand.NewPCG(seed, 0)), next: first, sent: map[string]int{}}
-	c.view.City = &city.City{File: city.File{RetentionS: 3600}}
+	var err error
+	if c.view.City, err = city.New(city.File{BBox: []float64{0, 0, 0.01, 0.01}, CellM: 100, RetentionS: 3600, Stations: []city.Station{{ID: 0}, {ID: 1, Lon: 0.01}, {ID: 2, Lat: 0.01}}}); err != nil {
+		t.Fatal(err)
+	}
 	var members []city.StationID
 	for id := range city.StationID(stations) {
 		s := &station{cluster: c, id: id, disk: memdisk.New(seed + uint64(id)), backedUp: map[string]int{}}

@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/disk"
-	"github.com/gridline/gridline/internal/quantile/thinning"
 )
 
 // chunkBytes is about the most that is read in one call.
@@ -29,15 +28,15 @@ func (it item) onDisk() bool { return it.segment != 0 }
 type readJob struct {
 	items     []item // in order of second
 	cells     []grid.Span
-	pushdown  *thinning.Pushdown
+	packing   *packing
 	limit     int // of the reply's bytes
 	workLimit time.Duration
 	checkOnly bool
 
-	frames, extracts [][]byte      // valid until release
-	work             time.Duration // counted, not timed
-	frameBytes       int           // bytes of whole frames
-	through          reading.Second
+	frames     [][]byte      // valid until release
+	work       time.Duration // counted, not timed
+	frameBytes int           // bytes of whole frames
+	through    reading.Second
 
 	*buffers
 	file    disk.File // nil if it could not be opened
@@ -112,15 +111,13 @@ func (j *readJob) take(b []byte) {
 	j.work += time.Duration(len(b)) * workPerKB / 1000
 	switch j.frameBytes += len(b); {
 	case j.checkOnly:
-	case j.pushdown != nil:
-		j.selected, _ = frame.Select(j.selected[:0], b, j.cells)
-		var work time.Duration
-		if j.reply, work = j.pushdown.AppendExtract(j.reply, j.selected); len(j.reply) > start {
-			j.work += work
-			j.extracts = append(j.extracts, j.reply[start:])
-			return
+	case j.packing != nil:
+		if len(j.cells) > 0 {
+			j.selected, _ = frame.Select(j.selected[:0], b, j.cells)
+			b = j.selected
 		}
-		j.reply = append(j.reply, j.selected...)
+		j.reply = append(j.reply, j.packing.Pack(b, j.packing.form, j.packing.errorBudget)...)
+		j.work += j.packing.TakeWork()
 	case len(j.cells) == 0:
 		j.reply = append(j.reply, b...)
 	default:

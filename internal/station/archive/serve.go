@@ -8,9 +8,10 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/thinning"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 const (
@@ -45,12 +46,19 @@ type request struct {
 	peer     string // none for a scrub
 	group    city.StationID
 	from, to reading.Second
-	cells    []grid.Span        // none means all
-	except   []uint64           // sorted checksums of the frames to leave out
-	pushdown *thinning.Pushdown // if set, each frame is reduced to an extract: the one pane that a query needs
-	live     bool               // for the newest few seconds, and so not throttled
+	cells    []grid.Span // none means all
+	except   []uint64    // sorted checksums of the frames to leave out
+	packing  *packing    // nil for plain frames
+	live     bool        // for the newest few seconds, and so not throttled
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
+}
+
+// A packing is how a fetch wants its frames.
+type packing struct {
+	*form.Packer
+	form        view.Form
+	errorBudget float64
 }
 
 func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
@@ -58,14 +66,17 @@ func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) 
 	if idx := a.index(m.Group); idx != nil {
 		r.live = m.From > idx.newest-liveSeconds
 	}
-	if len(m.Pushdown) > 0 && len(m.Pushdown) <= limits.PushdownBytes && len(m.Cells) > 0 {
-		r.pushdown, _ = thinning.ReadPushdown(m.Pushdown) // if it is unreadable, frames are sent instead
+	if m.Form != view.Plain && len(m.Orders) <= limits.FetchOrdersBytes {
+		if packer, err := form.NewFetchPacker(a.view.City, m.Orders); err == nil {
+			r.packing = &packing{packer, m.Form, m.ErrorBudget}
+		}
 	}
 	r.reply = func(j *readJob) wire.Message {
-		if j.pushdown != nil {
-			return &wire.FetchReply{ID: m.ID, Frames: j.frames, Extracts: j.extracts, Read: j.frameBytes, Through: j.through}
+		reply := &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
+		if j.packing != nil {
+			reply.Read = j.frameBytes
 		}
-		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
+		return reply
 	}
 	a.request(now, r)
 }
@@ -133,7 +144,7 @@ func (a *Archive) start(now node.Now, r request) {
 
 // prepareRead copies from the index all that a read needs.
 func (a *Archive) prepareRead(r request) *readJob {
-	job := &readJob{cells: r.cells, pushdown: r.pushdown, limit: a.throttle.replyLimit(), workLimit: a.throttle.workLimit(), checkOnly: r.peer == "", through: r.from - 1}
+	job := &readJob{cells: r.cells, packing: r.packing, limit: a.throttle.replyLimit(), workLimit: a.throttle.workLimit(), checkOnly: r.peer == "", through: r.from - 1}
 	idx := a.index(r.group)
 	if idx == nil {
 		return job

@@ -1,37 +1,39 @@
 package archive
 
 import (
+	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/pane"
-	"github.com/gridline/gridline/internal/quantile/thinning"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // pushdownOf returns a fetch of the first minute, for an area in cell 0 that is a row of so many slivers.
-func pushdownOf(t *testing.T, slivers int32) *wire.FetchRequest {
-	g, err := grid.New(grid.Box{Max: grid.Point{X: 100_000, Y: 100_000}}, 100)
-	if err != nil {
-		t.Fatal(err)
-	}
+func pushdownOf(c *city.City, slivers int32) *wire.FetchRequest {
 	q := &view.Query{Key: 1, Epsilon: 0.01}
 	for i := range slivers {
 		q.Area = append(q.Area, [][]grid.Point{{{X: i, Y: 1}, {X: i + 1, Y: 1}, {X: 8000 - i, Y: 8000}}})
 	}
-	cells := []grid.Span{{}}
-	return &wire.FetchRequest{From: first, To: first + 59, Cells: cells, Pushdown: thinning.AppendPushdown(nil, pane.Compile(&g, q, nil), cells)}
+	order := form.Order{Home: c.Home(0), Demand: form.Demand{Keys: []uint64{q.Key}, Strictest: form.NoBound}}
+	order.Define(&c.Grid, q)
+	return &wire.FetchRequest{From: first, To: first + 59, Cells: []grid.Span{{}}, Form: view.Panes, ErrorBudget: 0.5, Orders: form.EncodeOrders(order)}
 }
 
-func TestAQueryThatIsCostlyToClipGetsFramesAndNotExtracts(t *testing.T) {
+func TestAQueryThatIsCostlyToClipGetsPlainFramesAndNotPanes(t *testing.T) {
 	c, s := singleStation(t, 1)
 	c.seal(10, 2000)
-	if reply := s.fetch(pushdownOf(t, 1)); len(reply.Extracts) == 0 || len(reply.Frames) > 0 {
-		t.Errorf("a triangle got %d extracts and %d frames", len(reply.Extracts), len(reply.Frames))
+	packed := func(slivers int32) (n, of int) {
+		frames := s.fetch(pushdownOf(s.view.City, slivers)).Frames
+		return len(slices.DeleteFunc(slices.Clone(frames), func(b []byte) bool { return !form.IsPacked(b) })), len(frames)
 	}
-	if reply := s.fetch(pushdownOf(t, 1000)); len(reply.Extracts) > 1 || len(reply.Frames) == 0 {
-		t.Errorf("a thousand triangles got %d extracts and %d frames", len(reply.Extracts), len(reply.Frames))
+	if n, of := packed(1); n == 0 || n < of {
+		t.Errorf("for a triangle, %d of %d frames were packed", n, of)
+	}
+	if n, of := packed(1000); n > 1 || n == of {
+		t.Errorf("for a thousand triangles, %d of %d frames were packed", n, of)
 	}
 }
 
@@ -41,7 +43,7 @@ func TestRepliesAboutThePastUseOnlyTheSpareCPU(t *testing.T) {
 	const cores = 0.002
 	s.SpareCores(cores)
 	began := c.now.Mono
-	for m := pushdownOf(t, 1); m.From <= m.To; {
+	for m := pushdownOf(s.view.City, 1); m.From <= m.To; {
 		m.From = s.fetch(m).Through + 1
 	}
 	if least := 59 * 120 * workPerKB; float64(c.now.Mono-began) < float64(least)/cores {

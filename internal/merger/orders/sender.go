@@ -1,0 +1,103 @@
+package orders
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
+)
+
+const (
+	// An order that the station's frames do not reflect after this long is taken to be lost.
+	resendAfter = 2500 * time.Millisecond
+	// A station that has delivered nothing of a home for this long is no longer sent changes.
+	idleAfter = 3 * time.Second
+)
+
+// A Sender keeps up to date the orders of the stations that deliver packed frames to this merger.
+//
+// Every such frame lists the queries that its station knows, so there is no other record to lose. The sender
+// compares that list with the book, and sends what is missing. It also sends each new query as soon as it has it.
+type Sender struct {
+	env       node.Env
+	bookOf    func(home city.StationID) *Book
+	followers map[address]*follower
+}
+
+type address struct {
+	station string
+	home    city.StationID
+}
+
+// A follower is one station's order for one home.
+type follower struct {
+	heardAt time.Duration
+	ordered bool
+	listed  form.Demand // in its last frame
+
+	sentAt  time.Duration
+	sent    form.Demand
+	defined map[uint64]time.Duration // when each query was sent, of those sent recently
+}
+
+// NewSender returns a sender. bookOf returns nil for a home of which this merger does not know all the queries.
+func NewSender(env node.Env, bookOf func(home city.StationID) *Book) *Sender {
+	return &Sender{env: env, bookOf: bookOf, followers: map[address]*follower{}}
+}
+
+// Delivered takes the parts of a live frame that came straight from a station.
+func (s *Sender) Delivered(now node.Now, station string, parts []form.Part) {
+	for i := range parts {
+		at := address{station, parts[i].Home}
+		f := s.followers[at]
+		if f == nil {
+			f = &follower{sentAt: -resendAfter, defined: map[uint64]time.Duration{}}
+			s.followers[at] = f
+		}
+		f.heardAt = now.Mono
+		f.ordered = parts[i].Ordered
+		f.listed = parts[i].Demand
+		s.update(now, at, f)
+	}
+}
+
+// Refresh sends the orders that new queries have changed.
+func (s *Sender) Refresh(now node.Now) {
+	maps.DeleteFunc(s.followers, func(_ address, f *follower) bool { return now.Mono-f.heardAt > idleAfter })
+	byName := func(a, b address) int { return cmp.Or(cmp.Compare(a.station, b.station), cmp.Compare(a.home, b.home)) }
+	for _, at := range slices.SortedFunc(maps.Keys(s.followers), byName) {
+		s.update(now, at, s.followers[at])
+	}
+}
+
+func (s *Sender) update(now node.Now, at address, f *follower) {
+	book := s.bookOf(at.home)
+	if book == nil {
+		return
+	}
+	maps.DeleteFunc(f.defined, func(_ uint64, sent time.Duration) bool { return now.Mono-sent >= resendAfter })
+	o := book.order(at.home, func(key uint64) bool {
+		_, listed := slices.BinarySearch(f.listed.Keys, key)
+		_, sent := f.defined[key]
+		return !listed && !sent
+	})
+	upToDate := f.ordered && same(o.Demand, f.listed)
+	if now.Mono-f.sentAt < resendAfter {
+		upToDate = len(o.Queries) == 0 && same(o.Demand, f.sent)
+	}
+	if upToDate || !s.env.Send(at.station, &wire.Orders{Orders: form.EncodeOrders(o)}) {
+		return
+	}
+	f.sent = o.Demand
+	f.sentAt = now.Mono
+	for _, q := range o.Queries {
+		f.defined[q.Key] = now.Mono
+	}
+}
+
+func same(a, b form.Demand) bool { return a.Strictest == b.Strictest && slices.Equal(a.Keys, b.Keys) }

@@ -1,0 +1,60 @@
+package merger
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// partnerTimeout is how long the other merger may be silent before this one has all frames sent to itself.
+const partnerTimeout = 5 * tick
+
+// A partner is the other merger of the pair. The link from the stations may be narrow, so
+// each frame crosses it once: a station sends it to one of the two, which relays it to the other.
+type partner struct {
+	name       string // empty if there is none
+	aliveUntil time.Duration
+}
+
+// applyLayouts chooses the partner: the other merger of this one's first territory.
+func (p *partner) applyLayouts(v *view.View, self string, engines []*engine) {
+	name := ""
+	if len(engines) > 0 {
+		pair := v.Layouts[engines[0].layout.ID].Territories[engines[0].index].Mergers
+		if i := slices.Index(pair, self); len(pair) == 2 {
+			name = pair[1-i]
+		}
+	}
+	if name != p.name && name != self {
+		*p = partner{name: name}
+	}
+}
+
+func (p *partner) heard(now node.Now, from string) {
+	if from == p.name {
+		p.aliveUntil = now.Mono + partnerTimeout
+	}
+}
+
+func (p *partner) lost(peer string) {
+	if peer == p.name {
+		p.aliveUntil = 0
+	}
+}
+
+// alive returns the partner's name, or nothing if it cannot be relied on to relay.
+func (p *partner) alive(now node.Now) string {
+	if now.Mono < p.aliveUntil {
+		return p.name
+	}
+	return ""
+}
+
+func (p *partner) send(env node.Env, m wire.Message) {
+	if p.name != "" {
+		env.Send(p.name, m)
+	}
+}

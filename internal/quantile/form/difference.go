@@ -1,0 +1,80 @@
+package form
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// Difference returns a plain frame of the readings that were added between two states of
+// a plain frame. It reports false if anything else has changed but whether it was observed.
+func Difference(earlier, later []byte) ([]byte, bool) {
+	old, f := frame.Reopen(earlier), frame.Reopen(later)
+	if len(f.Shares) == 0 || old.Second != f.Second || !slices.EqualFunc(old.Shares, f.Shares, sameRow) || !slices.Equal(old.Transfers, f.Transfers) {
+		return nil, false
+	}
+	more := frame.Frame{Group: f.Group, Second: f.Second, Unobserved: f.Unobserved}
+	for i := range f.Shares {
+		added, ok := f.Shares[i].Without(&old.Shares[i])
+		if !ok {
+			return nil, false
+		}
+		if len(added.Speeds) > 0 {
+			more.Shares = append(more.Shares, added)
+		}
+	}
+	return more.Encode(), true
+}
+
+func sameRow(a, b frame.Share) bool { return a.Cell == b.Cell && a.Slots == b.Slots }
+
+// With returns the frame with a Difference added, or nil if that does not fit it. The
+// difference may be packed only if the frame was, and not as panes.
+func (f *Frame) With(more *Frame) *Frame {
+	if more.Group != f.Group || more.Second != f.Second {
+		return nil
+	}
+	sum := &Frame{Frame: f.Frame, Parts: slices.Clone(f.Parts)}
+	sum.Shares = slices.Clone(f.Shares)
+	sum.Unobserved = more.Unobserved
+	for _, added := range more.Shares {
+		i := slices.IndexFunc(sum.Shares, func(s frame.Share) bool { return sameRow(s, added) })
+		if i < 0 {
+			return nil
+		}
+		sum.Shares[i] = sum.Shares[i].With(&added)
+	}
+	for _, added := range more.Parts {
+		i := slices.IndexFunc(sum.Parts, func(p Part) bool { return p.Home == added.Home })
+		if i < 0 || added.Kind == Sketched {
+			return nil
+		}
+		sum.Parts[i].include(&added)
+	}
+	sum.flatten()
+	return sum
+}
+
+// include leaves the part valid only for the queries for which some added readings are valid too.
+func (p *Part) include(added *Part) {
+	switch {
+	case !p.Reduced():
+		p.Kind = max(p.Kind, added.Kind)
+		p.Ordered = added.Ordered
+		p.Demand = added.Demand
+	case added.Reduced():
+		var keys []uint64
+		var panes []sketch.Pane
+		for i, key := range p.Keys {
+			if _, both := slices.BinarySearch(added.Keys, key); !both {
+				continue
+			}
+			if keys = append(keys, key); p.Kind == Sketched {
+				panes = append(panes, p.Panes[i])
+			}
+		}
+		p.Keys = keys
+		p.Panes = panes
+	}
+}

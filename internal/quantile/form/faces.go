@@ -1,0 +1,217 @@
+package form
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// A node is a box in the k-d tree that halves a cell again and again, across x and y in turn. It stands for the point at its middle.
+type node struct {
+	x, y  uint16 // its south-west corner, in 65536ths of the cell
+	depth uint8
+}
+
+// maxDepth is where each point of a cell has a node of its own.
+const maxDepth = 32
+
+// A cellSize is the width and the height of one cell.
+type cellSize struct{ width, height uint64 }
+
+func cellSizeOf(g *grid.Grid, cell grid.Cell) cellSize {
+	box := g.Bounds(cell)
+	return cellSize{uint64(box.Max.X-box.Min.X) + 1, uint64(box.Max.Y-box.Min.Y) + 1}
+}
+
+// leaf returns the node of greatest depth that stands for a point.
+func (c cellSize) leaf(x, y uint16) node {
+	return node{uint16((uint64(x)<<16 + 1<<15) / c.width), uint16((uint64(y)<<16 + 1<<15) / c.height), maxDepth}
+}
+
+func (c cellSize) middle(n node) (x, y uint16) {
+	return uint16((2*uint64(n.x) + 1<<16>>((n.depth+1)/2)) * c.width >> 17), uint16((2*uint64(n.y) + 1<<16>>(n.depth/2)) * c.height >> 17)
+}
+
+func (n node) ancestor(depth uint8) node {
+	return node{n.x &^ (0xffff >> ((depth + 1) / 2)), n.y &^ (0xffff >> (depth / 2)), depth}
+}
+
+func (n node) children() (low, high node) {
+	low = node{n.x, n.y, n.depth + 1}
+	high = low
+	if n.depth%2 == 0 {
+		high.x |= 0x8000 >> (n.depth / 2)
+	} else {
+		high.y |= 0x8000 >> (n.depth / 2)
+	}
+	return low, high
+}
+
+// preorder sorts a node before its descendants, and a low child's before a high child's.
+func (n node) preorder() uint64 { return spread(n.x)<<9 | spread(n.y)<<8 | uint64(n.depth) }
+
+// spread moves each bit to twice its place.
+func spread(v uint16) uint64 {
+	s := uint64(v)
+	s = (s | s<<8) & 0x00ff00ff
+	s = (s | s<<4) & 0x0f0f0f0f
+	s = (s | s<<2) & 0x33333333
+	return (s | s<<1) & 0x55555555
+}
+
+// A face is those of a share's readings that lie in the same clips.
+type face struct {
+	node    node // whose point lies in exactly those clips too
+	found   bool
+	count   uint32
+	samples [3]node // the leaves of some of its readings
+	number  uint32  // in the order of discovery
+}
+
+// A division is the faces of one share.
+type division struct {
+	faces  []face   // in preorder of their nodes
+	labels []uint32 // for each reading, the index of its face
+}
+
+// faces divides each of a batch's shares.
+func (b *batch) faces(g *grid.Grid) []division {
+	divisions := make([]division, len(b.shares))
+	d := divider{bySignature: map[string]uint32{}}
+	for i := range b.shares {
+		if s := &b.shares[i]; len(s.Speeds) > 0 {
+			d.clips = b.clips(i, d.clips[:0])
+			divisions[i] = d.divide(s, cellSizeOf(g, s.Cell))
+		}
+	}
+	return divisions
+}
+
+// A divider finds faces. A point's signature has a bit for each of the clips, which is set if the point lies in it.
+type divider struct {
+	clips       []area.Clip
+	bySignature map[string]uint32 // the number of each face
+
+	selection  area.Selection
+	signatures []byte
+	candidates []node
+	x, y       []uint16
+}
+
+func (d *divider) divide(s *frame.Share, size cellSize) division {
+	labels := make([]uint32, len(s.Speeds))
+	if len(d.clips) == 0 {
+		return division{[]face{{count: uint32(len(labels))}}, labels}
+	}
+	var faces []face
+	clear(d.bySignature)
+	d.sign(s.X, s.Y)
+	for i := range labels {
+		number, known := d.bySignature[string(d.signature(i))]
+		if !known {
+			number = uint32(len(faces))
+			d.bySignature[string(d.signature(i))] = number
+			faces = append(faces, face{number: number})
+		}
+		f := &faces[number]
+		if f.count < uint32(len(f.samples)) {
+			f.samples[f.count] = size.leaf(s.X[i], s.Y[i])
+		}
+		f.count++
+		labels[i] = number
+	}
+	d.findNodes(faces, size)
+
+	slices.SortFunc(faces, func(a, b face) int { return cmp.Compare(a.node.preorder(), b.node.preorder()) })
+	indexes := make([]uint32, len(faces))
+	for i, f := range faces {
+		indexes[f.number] = uint32(i)
+	}
+	for i, number := range labels {
+		labels[i] = indexes[number]
+	}
+	return division{faces, labels}
+}
+
+// findNodes gives each face a shallow node. It tries the ancestors of the faces' samples, a few
+// depths at a time. It always succeeds, because the last to be tried is a reading's own position.
+func (d *divider) findNodes(faces []face, size cellSize) {
+	var first uint8
+	for _, last := range [...]uint8{5, 8, 11, 15, 21, maxDepth} {
+		d.candidates = d.candidates[:0]
+		for depth := first; depth <= last; depth++ {
+			d.addCandidates(faces, depth)
+		}
+		if len(d.candidates) == 0 {
+			return
+		}
+		first = last + 1
+		d.x, d.y = d.x[:0], d.y[:0]
+		for _, n := range d.candidates {
+			x, y := size.middle(n)
+			d.x, d.y = append(d.x, x), append(d.y, y)
+		}
+		d.sign(d.x, d.y)
+		for i, n := range d.candidates {
+			if number, known := d.bySignature[string(d.signature(i))]; known && !faces[number].found {
+				faces[number].node = n
+				faces[number].found = true
+			}
+		}
+	}
+}
+
+// addCandidates adds the ancestors, at one depth, of the samples of the faces that have no node yet. It leaves out most repeats.
+func (d *divider) addCandidates(faces []face, depth uint8) {
+	var recent [256]node
+	for i := range faces {
+		f := &faces[i]
+		for j := 0; !f.found && j < min(int(f.count), len(f.samples)); j++ {
+			n := f.samples[j].ancestor(depth)
+			seen := &recent[(uint32(n.x)<<16|uint32(n.y))>>(16-(depth+1)/2)*0x9e3779b1>>24]
+			if *seen != n || depth == 0 && len(d.candidates) == 0 {
+				*seen = n
+				d.candidates = append(d.candidates, n)
+			}
+		}
+	}
+}
+
+// ordinals are 1, 2, 3 and so on. Given to an area.Selection in place of speeds, they tell which points it takes.
+var ordinals = func() (list [2048]reading.Speed) {
+	for i := range list {
+		list[i] = reading.Speed(i + 1)
+	}
+	return list
+}()
+
+func (d *divider) signatureSize() int { return (len(d.clips) + 7) / 8 }
+
+func (d *divider) signature(point int) []byte {
+	return d.signatures[point*d.signatureSize():][:d.signatureSize()]
+}
+
+// sign works out the signatures of some points.
+func (d *divider) sign(x, y []uint16) {
+	size := d.signatureSize()
+	d.signatures = slices.Grow(d.signatures[:0], size*len(x))[:size*len(x)]
+	clear(d.signatures)
+	for start := 0; start < len(x); start += len(ordinals) {
+		n := min(len(x)-start, len(ordinals))
+		for _, clip := range d.clips {
+			d.selection.Add(clip, ordinals[:n], x[start:], y[start:])
+		}
+		clip := 0
+		d.selection.Select(func(inside []reading.Speed) {
+			column, bit := d.signatures[start*size+clip/8:], byte(1)<<(clip%8)
+			for _, ordinal := range inside {
+				column[int(ordinal-1)*size] |= bit
+			}
+			clip++
+		})
+	}
+}

@@ -1,0 +1,200 @@
+package form
+
+import (
+	"math"
+	"math/bits"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/rangecode"
+)
+
+// A packed frame is packedMark and then range-coded values: a header, the transfers, and each home's part.
+// A part is its rows, its kind, its demand and its readings.
+const (
+	packedMark = 0xf2 // no plain frame begins with it
+
+	// maxReadings bounds the memory that unpacking can take. A larger frame stays plain.
+	maxReadings = 1 << 22
+)
+
+// models is what the two sides have learnt of one packed frame so far.
+type models struct {
+	header, cellGap, keyGap rangecode.Number
+	flag, allSlots          rangecode.Bit
+
+	speedGap [speedContexts]rangecode.Number
+	count    rangecode.Number
+	class    rangecode.Number
+	heading  rangecode.Number
+	faces    faceModels
+	panes    paneModels
+}
+
+// IsPacked reports whether a frame is in any form but the plain one.
+func IsPacked(b []byte) bool { return len(b) > 0 && b[0] == packedMark }
+
+type encoder struct {
+	*rangecode.Encoder
+	models
+}
+
+// Pack returns a plain frame in the given form. For a frame that is invalid, it leaves the refusal to the merger.
+func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte {
+	if form == view.Plain {
+		return plain
+	}
+	f, err := frame.Decode(plain)
+	outside := func(s frame.Share) bool { return int(s.Cell) >= p.city.Grid.Cells() }
+	if err != nil || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) {
+		return plain
+	}
+	p.forgetStale(f.Second)
+	batches := p.byHome(&f)
+	if !p.charge(batches, form) {
+		return plain
+	}
+
+	e := &encoder{Encoder: rangecode.NewEncoder([]byte{packedMark})}
+	e.Number(&e.header, uint64(f.Group))
+	e.Number(&e.header, uint64(f.Second))
+	e.Bit(&e.flag, f.Unobserved)
+	e.Number(&e.header, uint64(len(f.Transfers)))
+	var last grid.Cell
+	for _, t := range f.Transfers {
+		e.row(t.Cell-last, t.Slots)
+		e.Number(&e.header, uint64(t.To))
+		last = t.Cell
+	}
+	e.Number(&e.header, uint64(len(batches)))
+	for i := range batches {
+		e.part(p, &batches[i], form, errorBudget)
+	}
+	return e.Finish()
+}
+
+func (e *encoder) row(gap grid.Cell, slots reading.Slots) {
+	e.Number(&e.cellGap, uint64(gap))
+	if !e.Bit(&e.allSlots, slots == reading.AllSlots) {
+		e.Raw(uint64(slots), 64)
+	}
+}
+
+func (e *encoder) part(p *Packer, b *batch, form view.Form, errorBudget float64) {
+	e.Number(&e.header, uint64(len(b.shares)-1))
+	var last grid.Cell
+	for _, s := range b.shares {
+		e.row(s.Cell-last, s.Slots)
+		last = s.Cell
+	}
+	kind, readings := b.choose(p, form, errorBudget)
+	e.Uniform(uint32(kind), kinds)
+	if e.Bit(&e.flag, b.order != nil) {
+		e.demand(b.order)
+	}
+	readings(e)
+}
+
+func (e *encoder) demand(h *home) {
+	if e.Bit(&e.flag, h.strictest < NoBound) {
+		e.Raw(math.Float64bits(h.strictest), 64)
+	}
+	e.Number(&e.header, uint64(len(h.queries)))
+	var last uint64
+	for _, q := range h.queries {
+		e.Number(&e.keyGap, q.key-last)
+		last = q.key
+	}
+}
+
+// minCompactBits is less than any realistic reading takes in the compact form.
+const minCompactBits = 3
+
+// choose returns the smallest kind that the form allows, and a function that encodes the readings as that kind.
+func (b *batch) choose(p *Packer, form view.Form, errorBudget float64) (Kind, func(*encoder)) {
+	if b.readings() == 0 {
+		return Empty, func(*encoder) {}
+	}
+	if !b.reducible {
+		return Exact, func(e *encoder) { e.exact(b) }
+	}
+	var asPanes func(*encoder)
+	size := math.MaxInt
+	if form == view.Panes {
+		panes := b.panes(errorBudget)
+		asPanes = func(e *encoder) { e.sketched(b, panes, !p.forFetch) }
+		if p.forFetch {
+			return Sketched, asPanes
+		}
+		if size = sizeOf(asPanes); 8*size < minCompactBits*b.readings() {
+			return Sketched, asPanes
+		}
+	}
+	faces := b.faces(&p.city.Grid)
+	asFaces := func(e *encoder) { e.compact(b, faces) }
+	if asPanes != nil && size < sizeOf(asFaces) {
+		return Sketched, asPanes
+	}
+	return Compact, asFaces
+}
+
+func sizeOf(encode func(*encoder)) int {
+	e := &encoder{Encoder: rangecode.NewEncoder(nil)}
+	encode(e)
+	return e.Len()
+}
+
+func (e *encoder) exact(b *batch) {
+	for i := range b.shares {
+		s := &b.shares[i]
+		e.Number(&e.count, uint64(len(s.Speeds)))
+		if len(s.Speeds) == 0 {
+			continue
+		}
+		e.speeds(s.Speeds)
+		for j := range s.Speeds {
+			e.Raw(uint64(s.X[j])<<16|uint64(s.Y[j]), 32)
+		}
+		e.attributes(s.Attributes)
+	}
+}
+
+// speeds encodes some ascending speeds, whose number the decoder knows, and returns how many are 0.
+func (e *encoder) speeds(ascending []reading.Speed) (stopped int) {
+	stopped, _ = slices.BinarySearch(ascending, 1)
+	e.Uniform(uint32(stopped), uint32(len(ascending)+1))
+	var last reading.Speed
+	trend := newTrend(len(ascending) - stopped)
+	for _, speed := range ascending[stopped:] {
+		e.Number(&e.speedGap[trend.context()], uint64(speed-last))
+		trend.add(uint64(speed - last))
+		last = speed
+	}
+	return stopped
+}
+
+func (e *encoder) attributes(column []reading.Attributes) {
+	e.Bit(&e.flag, len(column) > 0)
+	for _, a := range column {
+		e.Number(&e.class, uint64(a.Class()))
+		e.Number(&e.heading, uint64(a.Heading()))
+	}
+}
+
+// A trend is a moving average of the gaps between sorted speeds, in sixteenths. Gaps
+// are small where speeds are common, so it predicts the next gap whatever the traffic.
+type trend uint32
+
+const speedContexts = 16
+
+func newTrend(speeds int) trend {
+	const usualRange = 2000
+	return trend(16 * usualRange / (speeds + 1))
+}
+
+func (t trend) context() int { return min(bits.Len32(uint32(t)/4), speedContexts-1) }
+
+func (t *trend) add(gap uint64) { *t = (2**t + trend(16*gap)) / 3 }

@@ -1,0 +1,157 @@
+package form
+
+import (
+	"errors"
+	"math"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/rangecode"
+)
+
+// A decoder is the mirror of an encoder.
+type decoder struct {
+	*rangecode.Decoder
+	models
+	city   *city.City
+	budget int // how many more readings, rows and keys there may be
+	failed bool
+}
+
+// Unpack checks and decodes a frame in any form.
+func Unpack(c *city.City, b []byte) (*Frame, error) {
+	if !IsPacked(b) {
+		f, err := frame.Decode(b)
+		return &Frame{Frame: f, Encoded: b}, err
+	}
+	d := &decoder{Decoder: rangecode.NewDecoder(b[1:]), city: c, budget: 2 * maxReadings}
+	f := &Frame{}
+	f.Group = city.StationID(d.Number(&d.header))
+	f.Second = reading.Second(d.Number(&d.header))
+	f.Unobserved = d.Bit(&d.flag)
+	var last grid.Cell
+	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
+		cell, slots := d.row(last)
+		f.Transfers = append(f.Transfers, frame.Transfer{Cell: cell, Slots: slots, To: city.StationID(d.Number(&d.header))})
+		last = cell
+	}
+	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
+		d.part(f)
+	}
+	if !d.ok() || !d.Finished() {
+		return nil, errors.New("malformed packed frame")
+	}
+	f.flatten()
+	return f, nil
+}
+
+func (d *decoder) ok() bool { return !d.failed && !d.Overrun() }
+
+// length decodes the length of a list, and charges it to the budget.
+func (d *decoder) length(m *rangecode.Number) int {
+	n := d.Number(m)
+	if n > uint64(d.budget) {
+		d.failed = true
+		return 0
+	}
+	d.budget -= int(n)
+	return int(n)
+}
+
+// upTo decodes a number that may be at most limit.
+func (d *decoder) upTo(m *rangecode.Number, limit uint64) uint64 {
+	n := d.Number(m)
+	d.failed = d.failed || n > limit
+	return min(n, limit)
+}
+
+func (d *decoder) row(last grid.Cell) (grid.Cell, reading.Slots) {
+	cell := last + grid.Cell(d.upTo(&d.cellGap, uint64(d.city.Grid.Cells()-1)-uint64(last)))
+	if d.Bit(&d.allSlots) {
+		return cell, reading.AllSlots
+	}
+	return cell, reading.Slots(d.Raw(64))
+}
+
+func (d *decoder) part(f *Frame) {
+	p := Part{First: len(f.Shares), Demand: Demand{Strictest: NoBound}}
+	var last grid.Cell
+	for n := d.length(&d.header); n >= 0 && d.ok(); n-- {
+		cell, slots := d.row(last)
+		home := d.city.Home(cell)
+		d.failed = d.failed || len(f.Shares) > p.First && home != p.Home
+		f.Shares = append(f.Shares, frame.Share{Cell: cell, Slots: slots})
+		p.Home = home
+		last = cell
+	}
+	p.End = len(f.Shares)
+	p.Kind = Kind(d.Uniform(kinds))
+	if p.Ordered = d.Bit(&d.flag); p.Ordered {
+		d.demand(&p.Demand)
+	}
+	switch shares := f.Shares[p.First:]; p.Kind {
+	case Exact:
+		d.exact(shares)
+	case Compact:
+		d.compact(shares)
+	case Sketched:
+		d.sketched(&p)
+	}
+	f.Parts = append(f.Parts, p)
+}
+
+func (d *decoder) demand(demand *Demand) {
+	if d.Bit(&d.flag) {
+		demand.Strictest = math.Float64frombits(d.Raw(64))
+	}
+	var key uint64
+	for n := d.length(&d.header); n > 0 && d.ok(); n-- {
+		key += d.upTo(&d.keyGap, math.MaxUint64-key)
+		demand.Keys = append(demand.Keys, key)
+	}
+}
+
+func (d *decoder) exact(shares []frame.Share) {
+	for i := 0; i < len(shares) && d.ok(); i++ {
+		s := &shares[i]
+		n := d.length(&d.count)
+		if n == 0 {
+			continue
+		}
+		d.speeds(s, n)
+		for j := range n {
+			both := d.Raw(32)
+			s.X[j], s.Y[j] = uint16(both>>16), uint16(both)
+		}
+		d.attributes(s)
+	}
+}
+
+// speeds gives a share n readings and decodes their speeds. It returns how many are 0.
+func (d *decoder) speeds(s *frame.Share, n int) (stopped int) {
+	s.Speeds = make([]reading.Speed, n)
+	s.X, s.Y = make([]uint16, n), make([]uint16, n)
+	stopped = int(d.Uniform(uint32(n + 1)))
+	var last reading.Speed
+	trend := newTrend(n - stopped)
+	for i := stopped; i < n; i++ {
+		gap := d.upTo(&d.speedGap[trend.context()], uint64(reading.MaxSpeed-last))
+		trend.add(gap)
+		last += reading.Speed(gap)
+		s.Speeds[i] = last
+	}
+	return stopped
+}
+
+func (d *decoder) attributes(s *frame.Share) {
+	if !d.Bit(&d.flag) {
+		return
+	}
+	s.Attributes = make([]reading.Attributes, len(s.Speeds))
+	for i := range s.Attributes {
+		class := reading.Class(d.upTo(&d.class, uint64(reading.Bicycle)))
+		s.Attributes[i] = reading.AttributesOf(reading.Heading(d.upTo(&d.heading, 360)), class)
+	}
+}

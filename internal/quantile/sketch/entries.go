@@ -1,0 +1,64 @@
+package sketch
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// An Entry is the weight that a pane has at one speed.
+type Entry struct {
+	Speed  reading.Speed
+	Weight uint64
+}
+
+// Slack is the most by which any rank in the pane is wrong.
+func (p Pane) Slack() uint64 { return p.decode().slack }
+
+// Entries returns the pane's entries, one for each speed, in ascending order.
+func (p Pane) Entries() []Entry {
+	c := p.decode()
+	all := make([]Entry, 0, len(c.heavy)+len(c.light))
+	for _, e := range c.light {
+		all = append(all, Entry{reading.Speed(e.speed()), e.units() * c.unit})
+	}
+	for speed, units := range c.packedCounts() {
+		all = append(all, Entry{reading.Speed(speed), units * c.unit})
+	}
+	for _, e := range c.heavy {
+		all = append(all, Entry{reading.Speed(e.speed()), e.weight()})
+	}
+	slices.SortFunc(all, func(a, b Entry) int { return cmp.Compare(a.Speed, b.Speed) })
+	distinct := all[:0]
+	for _, e := range all {
+		if n := len(distinct); n > 0 && distinct[n-1].Speed == e.Speed {
+			distinct[n-1].Weight += e.Weight
+		} else {
+			distinct = append(distinct, e)
+		}
+	}
+	return distinct
+}
+
+// PaneOf is the inverse of Entries and Slack. The pane is smallest if the weights are multiples of 2·slack + 1.
+func PaneOf(ascending []Entry, slack uint64) (Pane, error) {
+	if len(ascending) == 0 {
+		return Pane{}, nil
+	}
+	c := contents{unit: 2*slack + 1}
+	c.summary = summary{slack: slack, least: uint64(ascending[0].Speed), greatest: uint64(ascending[len(ascending)-1].Speed)}
+	for _, e := range ascending {
+		c.count += e.Weight
+		if units := e.Weight / c.unit; units-1 < maxLight && units*c.unit == e.Weight {
+			c.light = append(c.light, light(e.Speed)<<lightBits|light(units-1))
+		} else {
+			c.addHeavy(uint(e.Speed), e.Weight)
+		}
+	}
+	if !c.consistent() {
+		return Pane{}, errors.New("malformed pane")
+	}
+	return c.encode(), nil
+}
