@@ -1,6 +1,7 @@
 package area
 
 import (
+	"bytes"
 	"math/bits"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,7 @@ const (
 	maxPlainTerms = 48
 	// Building an index costs about as much as testing this many points without it, so it waits until so many have come.
 	pointsBeforeIndex = 2048
-	maxRasterBits     = 8
+	maxRasterBits     = 9
 )
 
 // An index tests points against a clip that has many edges. A raster decides the points that are near no edge, and
@@ -34,7 +35,7 @@ type index struct {
 }
 
 // A pixel says whether all of its points are outside the area or inside, or that an edge may pass through it.
-type pixel uint8
+type pixel = byte
 
 const (
 	outside pixel = iota
@@ -142,15 +143,44 @@ func (in *index) search(x, y uint16) pixel {
 
 // filter copies to kept the speeds of the readings that are in the area, and returns their number.
 func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16) (n int) {
-	raster, mask := in.raster, uint(len(in.raster)-1) // the mask makes a point beyond the cell harmless
-	bits, shiftX, shiftY := in.bits%16, in.shiftX%16, in.shiftY%16
-	xs, ys = xs[:len(speeds)], ys[:len(speeds)]
-	for i, speed := range speeds {
-		p := raster[(uint(ys[i])>>shiftY<<bits+uint(xs[i])>>shiftX)&mask]
-		if p == mixed {
-			p = in.search(xs[i], ys[i])
+	const chunk = 256
+	var pixels [chunk]pixel
+	for len(speeds) > 0 {
+		found := pixels[:min(chunk, len(speeds))]
+		in.lookUp(found, xs, ys)
+		for at := 0; ; at++ {
+			next := bytes.IndexByte(found[at:], mixed)
+			if next < 0 {
+				break
+			}
+			at += next
+			found[at] = in.search(xs[at], ys[at])
 		}
-		kept[n] = speed
+		n += keepInside(kept[n:], speeds, found)
+		speeds, xs, ys = speeds[len(found):], xs[len(found):], ys[len(found):]
+	}
+	return n
+}
+
+// lookUp and keepInside are loops without branches, which the processor runs several points at a time.
+
+//go:noinline
+func (in *index) lookUp(pixels []pixel, xs, ys []uint16) {
+	raster := in.raster
+	mask := uint(len(raster) - 1) // it makes a point beyond the cell harmless
+	perX, perY := uint(1)<<(16-in.shiftX), uint(1)<<(16-in.shiftY)
+	side := uint(1) << in.bits
+	xs, ys = xs[:len(pixels)], ys[:len(pixels)]
+	for i := range pixels {
+		pixels[i] = raster[(uint(ys[i])*perY>>16*side+uint(xs[i])*perX>>16)&mask]
+	}
+}
+
+//go:noinline
+func keepInside(kept, speeds []reading.Speed, pixels []pixel) (n int) {
+	speeds = speeds[:len(pixels)]
+	for i, p := range pixels {
+		kept[n] = speeds[i]
 		n += int(p)
 	}
 	return n

@@ -18,6 +18,7 @@ import (
 var (
 	rateFlag    = flag.Int("rate", 2_000_000, "readings a second in the benchmarks' city")
 	tightFlag   = flag.Bool("tight", false, "use the traffic and queries of the tight profile")
+	exactFlag   = flag.Bool("exact", false, "give every query a bound of 0")
 	streetsFlag = flag.Int("streets", 0, "further queries about stretches of street")
 	queriesFlag = flag.Int("queries", 5000, "queries in the benchmarks' city")
 )
@@ -37,6 +38,10 @@ func newLoad(b *testing.B) *load {
 		m = traffic.NewTight(m.City, *rateFlag, 1)
 		draw = m.TightQuery
 	}
+	var mix traffic.Mix
+	if *exactFlag {
+		mix.Epsilon = new(float64)
+	}
 	l := &load{grid: g}
 	for second := range reading.Second(4) {
 		l.seconds = append(l.seconds, sharesOf(g, m.Readings(nil, second, 0), 1))
@@ -45,7 +50,7 @@ func newLoad(b *testing.B) *load {
 		if n == *queriesFlag {
 			draw = m.StreetQuery
 		}
-		l.queries = append(l.queries, rowOf(draw(n, traffic.Mix{}), n))
+		l.queries = append(l.queries, rowOf(draw(n, mix), n))
 		l.compiled = append(l.compiled, Compile(g, l.queries[n], nil))
 	}
 	return l
