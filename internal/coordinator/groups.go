@@ -18,20 +18,33 @@ const (
 	// lists.
 	stuckAfter = 3 * lostAfter
 	// A new epoch starts this many seconds in the future, after any second for which the old one can have acknowledged a
-	// reading.
-	epochLead = 5
+	// reading. A leader takes readings up to two seconds ahead, and a further second allows for clocks that differ.
+	epochLead = 4
 )
 
 // A groupManager decides the members and epochs of groups.
 type groupManager struct {
 	clusterInfo
+	stalled map[control.GroupRef]time.Duration // since when each log has waited for one station
+	settled map[control.GroupRef]time.Duration // since when each predecessor has had nothing left to do
+}
+
+// row returns a group's row as it will be once b is committed.
+func (gm *groupManager) row(b *batch, id city.StationID) view.Group {
+	g, _ := lookUp(gm.view.Groups, &b.Groups, id)
+	return g
 }
 
 // repair replaces members that are dead or draining, and rebalances the rest.
 func (gm *groupManager) repair(now node.Now, b *batch) {
 	for _, move := range gm.topology.Repair(gm.registry.clusterState(now), gm.clock.Second(now)) {
 		gm.log.Info("changing a group", "group", move.Group, "members", move.To.Members, "reason", move.Reason)
-		put(&b.Groups, move.Group, move.To)
+		g := gm.row(b, move.Group)
+		if len(g.Members) == 0 {
+			g = move.To
+		}
+		g.Members, g.Leaving = move.To.Members, move.To.Leaving
+		put(&b.Groups, move.Group, g)
 	}
 }
 
@@ -56,6 +69,7 @@ func (gm *groupManager) replace(now node.Now, b *batch, ref control.GroupRef) (*
 		return nil, control.ErrConflict.WithDetail("a new group needs %d healthy stations", city.GroupSize)
 	}
 	g = gm.nextEpoch(now, ref.Group, g, members)
+	g.LostAt = g.First
 	gm.log.Warn("replacing a lost group", "group", ref.Group, "epoch", g.Epoch, "members", members, "first", g.First)
 	put(&b.Groups, ref.Group, g)
 	return &g, nil
@@ -77,6 +91,20 @@ func (gm *groupManager) holders(now node.Now, group city.StationID, g view.Group
 	return holders
 }
 
+// nextEpoch returns a group's row with a new log in place of the current one.
 func (gm *groupManager) nextEpoch(now node.Now, id city.StationID, g view.Group, members []city.StationID) view.Group {
-	return plan.NewGroup(members, g.Epoch+1, max(gm.clock.Second(now), g.First, gm.registry.newestSeal(id))+epochLead)
+	first := max(max(gm.clock.Second(now), gm.registry.newestSeal(id))+epochLead, g.First+1)
+	for _, p := range g.Predecessors {
+		first = max(first, p.Handover)
+	}
+	for _, home := range gm.view.Groups { // The old log may have returned slots from the first second of their home's epoch.
+		if slices.Contains(home.Destinations, id) {
+			first = max(first, home.First)
+		}
+	}
+	next := plan.NewGroup(members, g.Epoch+1, first)
+	next.Destinations = g.Destinations
+	next.LostAt = g.LostAt
+	next.Predecessors = g.Predecessors
+	return next
 }

@@ -40,6 +40,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if h.Station != nil && m.Role == view.Station {
 		l.registry.recordStation(now, m, h.Station)
 		l.indexes.record(h.Station)
+		l.successorsDue = l.successorsDue || l.groups.awaitsStop(h.Station)
 		l.planner.RecordLoad(now.Mono, m.Station, h.Station)
 	}
 	if h.Merger != nil {
@@ -49,11 +50,13 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	l.publisher.reply(now, m, h)
 }
 
-// announceHolder tells a process that it now holds a name that another held. What was sent to the old process no longer
-// counts.
+// announceHolder tells a process that it now holds a name that another held. What was sent to the old process, or by it,
+// no longer counts.
 func (l *leader) announceHolder(m *member, to view.Node) {
 	l.config.Log.Info("a new process holds a name", "name", to.Name, "address", to.Address, "before", m.Address)
 	m.delivery.connected = false
+	m.station = nil
+	m.troubles.noteRestart()
 	if to.Name != l.config.Self.Name {
 		l.env.Send(to.Name, &wire.ViewUpdate{Leading: true, Holder: &to})
 	}

@@ -49,9 +49,10 @@ type leader struct {
 	confirmedAt time.Duration // when the last successful commit was started
 	ended       bool
 
-	nextTick     time.Duration
-	decisionsDue bool  // the last tick's decisions are not yet in a batch
-	nodeRevision int64 // the highest revision that a node has reported above the store's
+	nextTick      time.Duration
+	decisionsDue  bool  // the last tick's decisions are not yet in a batch
+	successorsDue bool  // a log may have stopped, and its successor need not wait for a tick
+	nodeRevision  int64 // the highest revision that a node has reported above the store's
 }
 
 // A termOwner is what a leader needs from its Coordinator.
@@ -82,7 +83,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 
 		publisher: publisher{env: env, state: state, cache: map[cacheKey]*encodedUpdate{}},
 		catalog:   catalog{clusterInfo: info, maxRowBytes: min(store.MaxRowBytes(), control.MaxRowBytes), expiry: map[string]int64{}, owners: owners{}, room: roomKeeper{clusterInfo: info}},
-		groups:    groupManager{info},
+		groups:    groupManager{clusterInfo: info},
 		indexes:   commitIndexes{view: info.view, highest: map[control.GroupRef]uint64{}},
 		layouts:   layoutManager{clusterInfo: info},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.topology, info.view),
@@ -142,7 +143,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	}
 	serving := len(l.queue.waiting) > 0 && l.clockKnown(now)
 	joining := len(l.registry.joining) > 0 && now.Mono >= l.registry.nextAdmit
-	if !serving && !joining && !l.decisionsDue && !l.mustConfirm && !l.indexes.newLogWaiting && l.planner.Due() > now.Mono {
+	if !serving && !joining && !l.decisionsDue && !l.successorsDue && !l.mustConfirm && !l.indexes.newLogWaiting && l.planner.Due() > now.Mono {
 		return wake
 	}
 
@@ -150,15 +151,21 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	l.skipPastNodes(b)
 	if joining {
 		l.registry.admit(now, b)
+		l.groups.noteRelocations(b)
 	}
 	if l.decisionsDue {
 		l.decisionsDue = false
 		l.decide(now, b)
 	}
+	if l.successorsDue && l.clockKnown(now) {
+		l.groups.startSuccessors(now, b)
+	}
+	l.successorsDue = false
 	l.indexes.write(now, b)
 	if l.planner.Due() <= now.Mono {
 		b.Plan = l.planner.Replan(now.Mono)
 	}
+	l.groups.notePlannedDestinations(b)
 	if serving {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
@@ -179,12 +186,16 @@ func (l *leader) decide(now node.Now, b *batch) {
 	default:
 		l.catalog.expireQueries(now, b)
 		b.Deliveries = l.planner.ChooseDeliveries(now.Mono)
-		l.groups.replaceLostLogs(now, b)
 		// A leader that is new, or gets heartbeats from few stations, knows too little to move any work.
 		if now.Mono-l.registry.started > limits.NodeTimeout && l.registry.mostAlive {
 			l.groups.repair(now, b)
 			l.layouts.reconcile(now, b)
 		}
+		l.groups.replaceLostLogs(now, b)
+		l.groups.noteReportedDestinations(now, b)
+		l.groups.trackVoters(now, b)
+		l.groups.stopStalledLogs(now, b)
+		l.groups.dropPredecessors(now, b)
 	}
 }
 

@@ -77,28 +77,23 @@ func (c *commitIndexes) write(now node.Now, b *batch) {
 // and do not vote, so the old epoch can commit nothing more.
 func (gm *groupManager) replaceLostLogs(now node.Now, b *batch) {
 	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
-		g := gm.view.Groups[id]
-		lost := 0
-		for _, station := range g.Members {
-			if reported := gm.registry.progress(now, station, id); reported != nil && reported.Lost {
-				lost++
-			}
-		}
-		if 2*lost <= len(g.Members) {
+		g := gm.row(b, id)
+		if !gm.registry.mostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
 			continue
 		}
 		if _, reported := gm.registry.groupLeader(now, id); reported == nil {
 			next := gm.nextEpoch(now, id, g, g.Members)
+			next.LostAt = next.First
 			gm.log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", next.Epoch, "first", next.First)
 			put(&b.Groups, id, next)
 		}
 	}
 }
 
-// lostLogs counts the groups whose log was replaced so recently that a window may still need the old one.
+// lostLogs counts the groups whose log was given up so recently that a window may still need the old one.
 func (gm *groupManager) lostLogs(now node.Now) (n int) {
 	for _, g := range gm.view.Groups {
-		if g.Epoch > 0 && g.First > gm.clock.Second(now)-reading.Second(gm.city.RetentionS) {
+		if g.LostAt != 0 && g.LostAt > gm.clock.Second(now)-reading.Second(gm.city.RetentionS) {
 			n++
 		}
 	}

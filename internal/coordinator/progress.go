@@ -32,14 +32,35 @@ func (r *registry) recordStation(now node.Now, m *member, load *wire.StationLoad
 
 // progress returns a station's last status for a group, or nil unless it is alive and has the log of the current epoch.
 func (r *registry) progress(now node.Now, station, group city.StationID) *wire.GroupLoad {
+	return r.progressIn(now, station, group, r.view.Groups[group].Epoch)
+}
+
+// progressIn is progress for the log of any epoch.
+func (r *registry) progressIn(now node.Now, station, group city.StationID, epoch uint32) *wire.GroupLoad {
 	if m := r.byID[station]; m != nil && m.alive(now) && m.station != nil {
 		for i := range m.station.Groups {
-			if g := &m.station.Groups[i]; g.Group == group && g.Epoch == r.view.Groups[group].Epoch {
+			if g := &m.station.Groups[i]; g.Group == group && g.Epoch == epoch {
 				return g
 			}
 		}
 	}
 	return nil
+}
+
+// reports returns the last status of one of a group's logs from each of its members that has one.
+func (r *registry) reports(now node.Now, group city.StationID, log view.Group) (reports []*wire.GroupLoad) {
+	for _, station := range log.Members {
+		if g := r.progressIn(now, station, group, log.Epoch); g != nil {
+			reports = append(reports, g)
+		}
+	}
+	return reports
+}
+
+// mostReport reports whether test is true of the statuses of most of a log's members.
+func (r *registry) mostReport(now node.Now, group city.StationID, log view.Group, test func(*wire.GroupLoad) bool) bool {
+	passed := slices.DeleteFunc(r.reports(now, group, log), func(g *wire.GroupLoad) bool { return !test(g) })
+	return 2*len(passed) > len(log.Members)
 }
 
 // groupLeader returns the station that says it leads a group. If several do, it is the one with the newest seal.
@@ -94,7 +115,7 @@ func (r *registry) hasWork(now node.Now, m *member) bool {
 			return true
 		}
 	}
-	return m.alive(now) && m.station != nil && m.station.PendingHandoffs > 0
+	return m.alive(now) && m.station != nil && (m.station.PendingHandoffs > 0 || slices.ContainsFunc(m.station.Groups, func(g wire.GroupLoad) bool { return g.Stopped }))
 }
 
 func (r *registry) clusterState(now node.Now) plan.ClusterState {

@@ -35,6 +35,7 @@ type member struct {
 	layouts    map[int64]bool    // of a merger: its layouts, and whether it has caught up in each
 	room       *wire.MergerRoom  // of a merger: what it has left for new queries
 
+	troubles troubles // of a station
 	delivery delivery // the publisher's state for this node
 }
 
@@ -128,6 +129,9 @@ func (r *registry) tick(now node.Now) {
 			m.silentFor += elapsed
 		}
 	}
+	if r.mostAlive {
+		r.trackTroubles(now, elapsed)
+	}
 }
 
 // present returns the listed nodes of a role that are alive.
@@ -142,11 +146,11 @@ func (r *registry) present(now node.Now, role view.Role) (present []*member) {
 
 func (r *registry) health(now node.Now, m *member) plan.Health {
 	switch {
-	case m.silentFor >= r.replaceAfter:
+	case m.silentFor >= r.replaceAfter || m.troubles.failing:
 		return plan.Dead
 	case m.Draining:
 		return plan.Draining
-	case !m.alive(now) || !m.listed || now.Mono-m.aliveSince < stableAfter:
+	case !m.alive(now) || !m.listed || now.Mono-m.aliveSince < stableAfter || m.troubles.lagging || m.troubles.restarts > 1:
 		return plan.Suspect
 	}
 	return plan.Alive

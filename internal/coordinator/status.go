@@ -8,6 +8,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -40,6 +41,9 @@ func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
 		Alive: m.alive(now), SilentMS: (now.Mono - m.lastSeen).Milliseconds(),
 		Draining: m.Draining, Drained: m.Draining && !l.registry.hasWork(now, m),
+	}
+	if m.Role == view.Station {
+		s.Repair = l.groups.describeStation(now, m)
 	}
 	if !s.Alive {
 		return s
@@ -74,6 +78,7 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 		s.LagMS -= min(now.Mono-l.registry.byID[leader].lastSeen, tickInterval).Milliseconds()
 	}
 	s.LagMS = max(s.LagMS, 0)
+	s.Repair = l.groups.describeGroup(now, id)
 	return s
 }
 

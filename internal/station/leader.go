@@ -167,6 +167,10 @@ func (l *leader) startSeal(now node.Now) {
 }
 
 func (l *leader) advance(now node.Now) {
+	if l.log.Stopped() {
+		l.settle(now)
+		return
+	}
 	l.pinIntent(now)
 	l.loadForLookups(now)
 	if now.Mono < l.wake {

@@ -49,7 +49,8 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	load := s.load.rates
 	load.PendingHandoffs = s.archive.PendingHandoffs()
 	for _, m := range s.members {
-		g := m.log.Load()
+		g := m.log.Load(now)
+		m.reportSuccession(&g)
 		g.Sealed = m.ledger.Sealed()
 		if m.leader != nil {
 			g.Readings = m.leader.rates.Readings

@@ -49,7 +49,7 @@ func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
 	m := &member{station: s, log: g, watchers: map[string]time.Duration{}, ledger: ledger.New(ledger.Config{
 		City:         s.view.City,
 		ClusterStart: s.view.Cluster.First,
-		Self:         s.epochOf(g.ID),
+		Self:         s.epochNumbered(g.ID, g.Epoch),
 		Salt:         xxhash.Sum64String(s.view.Cluster.ID) ^ s.Run,
 	})}
 	s.members = append(s.members, m)
@@ -59,14 +59,19 @@ func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
 
 // epochOf returns the current epoch of a group that is in the view.
 func (s *Station) epochOf(id city.StationID) ownership.GroupEpoch {
-	g := s.view.Groups[id]
+	return s.epochNumbered(id, s.view.Groups[id].Epoch)
+}
+
+// epochNumbered returns an epoch that is in the view.
+func (s *Station) epochNumbered(id city.StationID, epoch uint32) ownership.GroupEpoch {
+	g, _ := s.view.Groups[id].Log(epoch)
 	return ownership.GroupEpoch{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
 }
 
-// memberOf returns nil unless the station is in the group.
+// memberOf returns nil unless the station is in the log that takes the group's readings.
 func (s *Station) memberOf(id city.StationID) *member {
 	for _, m := range s.members {
-		if m.log.ID == id {
+		if m.log.ID == id && !m.log.Stopped() {
 			return m
 		}
 	}
@@ -81,7 +86,17 @@ func (s *Station) leaderOf(id city.StationID) *leader {
 	return nil
 }
 
-// leaders yields the station's leader of each group that it leads.
+// leaderOfEpoch returns nil unless the station leads that log, which may be a predecessor.
+func (s *Station) leaderOfEpoch(e ownership.GroupEpoch) *leader {
+	for l := range s.leaders {
+		if l.log.ID == e.Group && l.log.Epoch == e.Epoch {
+			return l
+		}
+	}
+	return nil
+}
+
+// leaders yields the station's leader of each log that it leads.
 func (s *Station) leaders(yield func(*leader) bool) {
 	for _, m := range s.members {
 		if m.leader != nil && !yield(m.leader) {
@@ -124,6 +139,9 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	if m.leader != nil {
 		o.proposal = m.leader.committed(now)
 	}
+	if end := m.log.End(); end != 0 {
+		m.ledger.EndAt(end)
+	}
 	sealed := m.ledger.Sealed()
 	intent := m.ledger.SealIntent()
 	if err := m.ledger.Apply(index, entry, &o); err != nil {
@@ -150,7 +168,9 @@ func (m *member) Lead(now node.Now, leading bool) {
 		m.leader.stepDown()
 		m.leader = nil
 	}
-	if leading && !m.awaitsBootstrap() {
+	if leading && m.log.Stopped() {
+		m.leader = newLeader(now, m)
+	} else if leading && !m.awaitsBootstrap() {
 		m.leader = newLeader(now, m)
 		s.router.SetLeader(now, m.log.ID, s.name)
 		for _, f := range m.recent {
@@ -169,7 +189,7 @@ func (m *member) Lead(now node.Now, leading bool) {
 
 // awaitsBootstrap reports whether the coordinators have yet to record that the log exists. An entry proves that they have.
 func (m *member) awaitsBootstrap() bool {
-	return m.checkpoints.applied == 0 && m.station.view.Groups[m.log.ID].Bootstrapping
+	return m.checkpoints.applied == 0 && !m.log.Stopped() && m.station.view.Groups[m.log.ID].Bootstrapping
 }
 
 // Close implements replica.StateMachine.
@@ -205,7 +225,7 @@ func (o *entryObserver) Framed(second reading.Second, encoded []byte) {
 	m := o.member
 	s := m.station
 	age := m.ledger.Sealed() - second
-	if l := m.leader; l != nil && age < deliveredBack && !l.speculation.hasDelivered(second, encoded) {
+	if l := m.leader; l != nil && !m.log.Stopped() && age < deliveredBack && !l.speculation.hasDelivered(second, encoded) {
 		l.deliver(o.now, encoded)
 	}
 	if age < redelivered {
@@ -217,7 +237,7 @@ func (o *entryObserver) Framed(second reading.Second, encoded []byte) {
 func (o *entryObserver) Moved(cell grid.Cell) {
 	m := o.member
 	s := m.station
-	if s.view.City.Home(cell) == m.log.ID {
+	if s.view.City.Home(cell) == m.log.ID && !m.log.Stopped() {
 		s.router.LearnTransfers(cell, m.ledger.Transfers(cell))
 	}
 	if m.leader != nil {

@@ -93,9 +93,13 @@ func (m *metrics) count(routed router.Counts, l load) {
 }
 
 func (s *Station) publishGauges(now node.Now) {
-	var backlog, leading int
+	var backlog, groups, leading int
 	var lag time.Duration
 	for _, m := range s.members {
+		if m.log.End() != 0 {
+			continue
+		}
+		groups++
 		lag = max(lag, -s.schedule.UntilSeal(m.ledger.Sealed()+1, s.schedule.Clock(now)))
 		if m.leader != nil {
 			backlog += m.leader.backlogBytes + m.leader.inflight.bytes
@@ -106,7 +110,7 @@ func (s *Station) publishGauges(now node.Now) {
 	s.metrics.held.Set(float64(held))
 	s.metrics.backlog.Set(float64(backlog))
 	s.metrics.sealLag.Set(lag.Seconds())
-	s.metrics.groups.Set(float64(len(s.members)))
+	s.metrics.groups.Set(float64(groups))
 	s.metrics.leading.Set(float64(leading))
 }
 

@@ -42,7 +42,7 @@ func (s *Station) collect(now node.Now) {
 	if s.Collect != nil {
 		s.Collect(now)
 	}
-	if s.HeartbeatNow != nil && s.load.risesSteeply(now, s.router.Counts) {
+	if s.HeartbeatNow != nil && (s.load.risesSteeply(now, s.router.Counts) || s.awaitsSuccessor()) {
 		s.HeartbeatNow()
 	}
 }

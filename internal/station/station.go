@@ -4,7 +4,8 @@
 // of the groups that own their slots (package router). And as a member of a few groups, it applies their
 // logs to ledgers and archives their frames (member.go, checkpoints.go). Where it leads a group, it also
 // commits batches and seals seconds (leader.go, acks.go), delivers frames to mergers (deliver.go,
-// speculative.go), and transfers slots as the coordinator's plan says (transfers.go).
+// speculative.go), and transfers slots as the coordinator's plan says (transfers.go). The leader of a log that
+// was stopped for a successor only settles its last seconds (predecessor.go).
 //
 // The router and the leaders exchange readings only in messages, even within one station.
 //
@@ -152,11 +153,11 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.Acks:
 		s.router.ReceiveAcks(now, from, m)
 	case *wire.TransferRequest:
-		if l := s.leaderOf(m.Offer.To.Group); l != nil {
+		if l := s.leaderOfEpoch(m.Offer.To); l != nil {
 			l.receiveOffer(now, from, m)
 		}
 	case *wire.TransferReply:
-		if l := s.leaderOf(m.Ack.To.Group); l != nil {
+		if l := s.leaderOfEpoch(m.Ack.To); l != nil {
 			l.receiveTransferAck(now, m.Ack)
 		}
 	case *wire.Orders:

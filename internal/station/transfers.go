@@ -30,10 +30,11 @@ type transfers struct {
 	acks       map[city.StationID]ownership.TransferAck // from each group, while a new epoch waits to begin
 }
 
-// A transferStep is a kind of entry and the other group in it. One of each is proposed at a time.
+// A transferStep is a kind of entry and the other log in it. One of each is proposed at a time.
 type transferStep struct {
 	kind  int
 	group city.StationID
+	epoch uint32
 }
 
 const (
@@ -63,13 +64,13 @@ func (l *leader) reconcile(now node.Now) {
 		t.dirty = len(slots) > 0
 		for _, group := range slices.Sorted(maps.Keys(slots)) {
 			out := ledger.TransferOut{To: l.station.epochOf(group), Parts: slots[group]}
-			l.proposeStep(now, transferStep{stepRelease, group}, out.Entry(), func(node.Now) { l.sendOffersTo(group) })
+			l.proposeStep(now, transferStep{stepRelease, group, out.To.Epoch}, out.Entry(), func(node.Now) { l.sendOffersTo(group) })
 		}
 	}
 	for _, offer := range l.ledger.Offers() {
 		l.sendOffer(offer)
 	}
-	if !l.ledger.Begun() {
+	if !l.ledger.Begun() && !l.log.Stopped() {
 		l.beginEpoch(now)
 	}
 }
@@ -89,6 +90,9 @@ func (l *leader) slotsToRelease() map[city.StationID][]ledger.CellSlots {
 		if v.Groups[peer.Group].Epoch > peer.Epoch {
 			result[peer.Group] = nil
 		}
+	}
+	if l.log.Stopped() {
+		return result
 	}
 	for cell, home := range l.ledger.Cells() {
 		plan := v.Plan[cell]
@@ -129,7 +133,17 @@ func (l *leader) sendOffersTo(group city.StationID) {
 func (l *leader) sendOffer(offer ownership.TransferOffer) {
 	s := l.station
 	group := offer.To.Group
-	members := s.view.Groups[group].Members
+	log, _ := s.view.Groups[group].Log(offer.To.Epoch)
+	members := log.Members
+	if log.End != 0 {
+		for _, id := range members { // Predecessors seldom get offers, so no effort is spent on finding their leaders.
+			s.send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: s.view.Revision})
+		}
+		return
+	}
+	if offer.To.Epoch > s.view.Groups[group].Epoch { // This view is behind.
+		members = s.view.Groups[group].Members
+	}
 	if !l.transfers.unanswered[group] {
 		members = members[:min(1, len(members))]
 	}
@@ -147,7 +161,7 @@ func (l *leader) receiveOffer(now node.Now, from string, m *wire.TransferRequest
 		}
 	}
 	if _, commit := l.ledger.Consider(m.Offer); commit {
-		l.proposeStep(now, transferStep{stepAdopt, m.Offer.From.Group}, ledger.OfferEntry(m.Offer), reply)
+		l.proposeStep(now, transferStep{stepAdopt, m.Offer.From.Group, m.Offer.From.Epoch}, ledger.OfferEntry(m.Offer), reply)
 	} else {
 		reply(now)
 	}
@@ -156,20 +170,20 @@ func (l *leader) receiveOffer(now node.Now, from string, m *wire.TransferRequest
 func (l *leader) receiveTransferAck(now node.Now, ack ownership.TransferAck) {
 	delete(l.transfers.unanswered, ack.From.Group)
 	if l.ledger.Awaits(ack) {
-		l.proposeStep(now, transferStep{stepConfirm, ack.From.Group}, ledger.AckEntry(ack), nil)
+		l.proposeStep(now, transferStep{stepConfirm, ack.From.Group, ack.From.Epoch}, ledger.AckEntry(ack), nil)
 	}
-	if !l.ledger.Begun() && ack.To.Epoch == l.log.Epoch {
+	if !l.ledger.Begun() && ack.To.Epoch == l.log.Epoch && ack.From.Epoch >= l.transfers.acks[ack.From.Group].From.Epoch {
 		l.transfers.acks[ack.From.Group] = ack
 	}
 }
 
-// beginEpoch tells every other group of a new epoch, and takes up the home cells once each has said from when it owns none of them.
-// A group that is not in this view owns none: the lost epoch could have known of it only from an older view.
+// beginEpoch tells the group's destinations of a new epoch, and takes up the home cells once each has said from when it owns none of them.
+// No other group owns any: the old epoch transferred slots only as the plan said, and the view lists every destination of every plan.
 func (l *leader) beginEpoch(now node.Now) {
 	s := l.station
 	begin := ledger.Begin{From: l.ledger.Self.First}
 	allReplied := true
-	for _, group := range slices.Sorted(maps.Keys(s.view.Groups)) {
+	for _, group := range s.view.Groups[l.log.ID].Destinations {
 		peer := s.epochOf(group)
 		if ack, ok := l.transfers.acks[group]; ok && ack.From.Epoch >= peer.Epoch {
 			begin.From = max(begin.From, ack.Clear)

@@ -14,7 +14,7 @@ import (
 type Health uint8
 
 const (
-	Dead     Health = iota // silent for so long that its work should go to others, or forgotten
+	Dead     Health = iota // silent or failing for so long that its work should go to others, or forgotten
 	Draining               // running, but its work is to go to others
 	Suspect                // silent for a while, or only just back
 	Alive
@@ -116,7 +116,7 @@ func (r *repair) replace(group city.StationID) {
 			continue
 		}
 		if next, found := r.successor(group, m); found {
-			r.move(group, m, next, [...]string{Dead: "is down", Draining: "is being drained"}[r.Health[m]])
+			r.move(group, m, next, [...]string{Dead: "is down or failing", Draining: "is being drained"}[r.Health[m]])
 			return
 		}
 	}
@@ -191,6 +191,7 @@ func (r *repair) replaceSubstitute(group, substitute city.StationID) {
 func (r *repair) move(group, from, to city.StationID, why string) {
 	g := r.Groups[group]
 	g.Members = without(g.Members, from)
+	g.Leaving = append(without(g.Leaving, to), from)
 	if to == group {
 		g.Members = slices.Insert(g.Members, 0, to)
 	} else {

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/fxamacker/cbor/v2"
@@ -42,26 +43,29 @@ func TestNoMessageLosesAField(t *testing.T) {
 	}
 }
 
-// fill gives every part of a value something other than zero.
-func fill(v reflect.Value) {
+// fill gives every part of a value something other than zero. A struct that contains its own type is filled only at the top.
+func fill(v reflect.Value, within ...reflect.Type) {
+	if slices.Contains(within, v.Type()) {
+		return
+	}
 	switch v.Kind() {
 	case reflect.Pointer:
 		v.Set(reflect.New(v.Type().Elem()))
-		fill(v.Elem())
+		fill(v.Elem(), within...)
 	case reflect.Struct:
 		for _, field := range v.Fields() {
 			if field.CanSet() {
-				fill(field)
+				fill(field, append(within, v.Type())...)
 			}
 		}
 	case reflect.Slice:
 		v.Set(reflect.MakeSlice(v.Type(), 1, 1))
-		fill(v.Index(0))
+		fill(v.Index(0), within...)
 	case reflect.Map:
 		key := reflect.New(v.Type().Key()).Elem()
 		value := reflect.New(v.Type().Elem()).Elem()
 		fill(key)
-		fill(value)
+		fill(value, within...)
 		v.Set(reflect.MakeMap(v.Type()))
 		v.SetMapIndex(key, value)
 	case reflect.Bool:

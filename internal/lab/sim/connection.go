@@ -89,7 +89,7 @@ func (s *socket) dial(deadline time.Duration) {
 	p := s.owner
 	host := s.owner.Host(s.peer)
 	p.After(p.conditions(p.host.Name, s.peer).Delay+p.conditions(s.peer, p.host.Name).Delay, func() {
-		reached := p.Reaches(p.host.Name, s.peer) && !host.offline
+		reached := p.Reaches(p.host.Name, s.peer) && !host.offline && (!host.Running() || host.process.isolated == p.isolated)
 		switch {
 		case s.closed || s.other != nil:
 		case reached && host.Awake():
@@ -171,7 +171,7 @@ func (s *socket) move() {
 func (s *socket) arrive(deadline time.Duration) {
 	p := s.owner
 	c := p.conditions(p.host.Name, s.peer)
-	stalled := c.Cut || s.other.owner.host.offline
+	stalled := c.Cut || s.other.owner.host.offline || s.other.owner.isolated != p.isolated
 	switch {
 	case len(s.queue) == 0:
 	case stalled && p.now < deadline:

@@ -51,7 +51,8 @@ type process struct {
 	born  time.Duration
 	wake  time.Duration
 
-	failed func(error) // set once it is superseded
+	failed   func(error) // set once it is superseded
+	isolated bool        // it reaches only other isolated processes
 
 	paused    bool
 	suspended time.Duration // since when, or never
@@ -160,6 +161,15 @@ func (h *Host) Supersede(failed func(error)) (wake func()) {
 	h.process = nil
 	h.superseded = append(h.superseded, p)
 	return p.resume
+}
+
+// Isolate supersedes the process without pausing it. Until rejoin is called, it and
+// the process of a partner reach each other, and nothing else.
+func (h *Host) Isolate(partner *Host, failed func(error)) (rejoin func()) {
+	old, other := h.process, partner.process
+	old.isolated, other.isolated = true, true
+	h.Supersede(failed)()
+	return func() { old.isolated, other.isolated = false, false }
 }
 
 // Superseded counts the superseded processes that have not stopped.

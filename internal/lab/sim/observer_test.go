@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -20,10 +21,14 @@ import (
 
 // An observer sees every message on the network, which no client can. That tells which incomplete answers the faults justify.
 type observer struct {
-	view              view.View                      // the newest that any gateway was sent
-	destinations      map[grid.Cell][]city.StationID // that any plan has named
-	regrouped         map[city.StationID]bool        // its members have changed
-	epochs            map[city.StationID]uint32      // the newest of each group
+	view              view.View                         // the newest that any gateway was sent
+	destinations      map[grid.Cell][]city.StationID    // that any plan has named
+	regrouped         map[city.StationID]bool           // its members have changed
+	epochs            map[city.StationID]uint32         // the newest of each group
+	begun             map[city.StationID]reading.Second // from when that epoch owns the group's cells
+	sealed            map[city.StationID]reading.Second
+	lostAt            map[city.StationID]reading.Second
+	inDoubt           map[city.StationID]reading.Second // the end of the last seconds that a station's return would settle
 	ledAt             map[control.GroupRef]time.Duration
 	voters            map[control.GroupRef][]city.StationID
 	shares            map[cellSecond][]seenShare
@@ -65,7 +70,8 @@ func newObserver() observer {
 		voters: map[control.GroupRef][]city.StationID{}, shares: map[cellSecond][]seenShare{}, speculativeFrames: map[uint64]*form.Frame{},
 		unobserved: map[shareSecond]bool{}, epochs: map[city.StationID]uint32{},
 		regrouped: map[city.StationID]bool{}, lostSources: map[city.StationID]bool{},
-		graces: newGraces(),
+		begun: map[city.StationID]reading.Second{}, lostAt: map[city.StationID]reading.Second{}, inDoubt: map[city.StationID]reading.Second{},
+		sealed: map[city.StationID]reading.Second{}, graces: newGraces(),
 	}
 }
 
@@ -131,8 +137,13 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.InitialMembers)
 		if g.Epoch > c.epochs[id] {
 			c.epochs[id] = g.Epoch
-			c.completeFrom = max(c.completeFrom, g.First)
 			c.replacedAt = max(c.replacedAt, g.First)
+			c.begun[id] = ownership.Forever
+		}
+		c.observePredecessors(g)
+		if g.LostAt > c.lostAt[id] {
+			c.lostAt[id] = g.LostAt
+			c.completeFrom = max(c.completeFrom, g.LostAt)
 			if slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.destinations[cell] != nil }) {
 				c.lostSources[id] = true
 			}
@@ -150,11 +161,17 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 // the source's own cells.
 func (c *cluster) lostWithGroup(r reading.Reading) bool {
 	cell, _, _ := c.city.Grid.Locate(r.Position)
-	return r.Second() < c.replacedAt || r.Second() < c.completeFrom && c.lostSources[c.city.Home(cell)]
+	home := c.city.Home(cell)
+	return r.Second() < c.replacedAt || r.Second() < c.begun[home] && len(c.view.Groups[home].Destinations) > 0 ||
+		r.Second() < c.completeFrom && c.lostSources[home]
 }
 
 func (c *cluster) observeLoad(load *wire.StationLoad) {
 	for _, g := range load.Groups {
+		c.observeSeal(g)
+		if g.Begun != 0 && g.Epoch == c.epochs[g.Group] && g.Epoch > 0 {
+			c.begun[g.Group] = g.Begun
+		}
 		if ref := (control.GroupRef{Group: g.Group, Epoch: g.Epoch}); g.Leading {
 			c.ledAt[ref] = c.Elapsed()
 			c.voters[ref] = g.Members

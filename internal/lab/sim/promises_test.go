@@ -77,6 +77,7 @@ func (c *cluster) awaitRecovery() {
 	if !c.await(10*time.Minute, func() bool { return c.unhealed == 0 }) {
 		c.violation("an operator's request is never carried out")
 	}
+	c.demandLeaders()
 	c.replaceLostGroups()
 	c.logf("all has healed")
 	c.healed = true
@@ -85,6 +86,7 @@ func (c *cluster) awaitRecovery() {
 	c.symptomAt = healed
 	calm := c.await(cleanupLimit, func() bool {
 		c.lookForSymptoms()
+		c.giveUpSecondsInDoubt()
 		if c.symptomAt > max(healed+limit, time.Duration(c.completeFrom-sim.StartTime)*s+afterLoss) {
 			c.violation("%v after healing, %s", (c.symptomAt - healed).Round(s), c.lastSymptom())
 		}
@@ -134,6 +136,9 @@ func (c *cluster) pendingCleanup() string {
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {
 		g := c.view.Groups[id]
+		if len(g.Predecessors) > 0 && len(c.lostMachines()) == 0 {
+			return fmt.Sprintf("group %d still has the predecessors %+v", id, g.Predecessors)
+		}
 		if voters := c.voters[control.GroupRef{Group: id, Epoch: g.Epoch}]; !slices.Equal(voters, slices.Sorted(slices.Values(g.Members))) {
 			return fmt.Sprintf("group %d should be kept by %v, and is by %v", id, g.Members, voters)
 		}

@@ -21,7 +21,9 @@ var (
 )
 
 // simulate runs one seed. A panic anywhere in the cluster is one more violation.
-func simulate(seed uint64) (c *cluster) {
+func simulate(seed uint64) *cluster { return simulateWith(seed, (*cluster).runSeed) }
+
+func simulateWith(seed uint64, run func(*cluster)) (c *cluster) {
 	c = newCluster(seed)
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -29,19 +31,19 @@ func simulate(seed uint64) (c *cluster) {
 		}
 		c.tally["seconds of cluster time"] = int(c.Elapsed().Seconds())
 	}()
-	c.runSeed()
+	run(c)
 	return c
 }
 
 // simulateAll runs seeds on all cores, and hands over their outcomes one at a time until take returns false.
-func simulateAll(first, count uint64, take func(seed uint64, c *cluster) bool) {
+func simulateAll(first, count uint64, run func(*cluster), take func(seed uint64, c *cluster) bool) {
 	var next atomic.Uint64
 	var turn sync.Mutex
 	var workers sync.WaitGroup
 	for range runtime.GOMAXPROCS(0) {
 		workers.Go(func() {
 			for i := next.Add(1) - 1; i < count; i = next.Add(1) - 1 {
-				c := simulate(first + i)
+				c := simulateWith(first+i, run)
 				turn.Lock()
 				if !take(first+i, c) {
 					next.Store(count)
@@ -78,10 +80,15 @@ var mustHappen = []string{
 }
 
 func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
-	const normal, maxEventLogs = 270, 3
+	checkSeeds(t, 270, (*cluster).runSeed, mustHappen)
+}
+
+// checkSeeds runs the normal number of seeds, or as many as the flags ask for.
+func checkSeeds(t *testing.T, normal uint64, run func(*cluster), mustHappen []string) {
+	const maxEventLogs = 3
 	count := seeds(4, normal)
 	total := tally{}
-	simulateAll(*firstSeed, count, func(seed uint64, c *cluster) bool {
+	simulateAll(*firstSeed, count, run, func(seed uint64, c *cluster) bool {
 		for name, n := range c.tally {
 			total[name] += n
 		}
@@ -90,7 +97,7 @@ func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
 			t.Errorf("seed %d: %s", seed, c.violated)
 		}
 		if count == 1 || c.violated != "" && total["seeds that failed"] <= maxEventLogs {
-			t.Logf("go test ./internal/lab/sim -run Promises -v -seeds 1 -seed %d [-logs] [-messages]\n%s", seed, strings.Join(c.lines, "\n"))
+			t.Logf("go test ./internal/lab/sim -run %s -v -seeds 1 -seed %d [-logs] [-messages]\n%s", t.Name(), seed, strings.Join(c.lines, "\n"))
 		}
 		return !t.Failed() || flag.Lookup("test.failfast").Value.String() != "true"
 	})
@@ -105,7 +112,7 @@ func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
 func TestASeedReplaysExactly(t *testing.T) {
 	defer func(was bool) { *verbose = was }(*verbose)
 	*verbose = false
-	simulateAll(*firstSeed, seeds(2, 12), func(seed uint64, c *cluster) bool {
+	simulateAll(*firstSeed, seeds(2, 12), (*cluster).runSeed, func(seed uint64, c *cluster) bool {
 		again := simulate(seed)
 		if c.Trace() != again.Trace() || !slices.Equal(c.lines, again.lines) {
 			t.Errorf("seed %d: the trace is %x, and then %x", seed, c.Trace(), again.Trace())

@@ -39,6 +39,7 @@ func zombieStation(c *cluster, m *machine) func() {
 		replacement.Rollback(m.disk.Snapshot())
 	}
 	m.disk = replacement
+	m.self.Machine += "'"
 	c.start(m)
 	if c.Chance(0.3) {
 		return wake

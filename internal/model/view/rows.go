@@ -33,25 +33,6 @@ type Node struct {
 	Incarnation int64  `cbor:",omitempty"` // the revision at which the process was given the name
 }
 
-// A Group is the stations that should keep one station's log. Its leader changes the log's actual membership to match,
-// one member at a time.
-type Group struct {
-	Members        []city.StationID // in order of preference as leader
-	InitialMembers []city.StationID // the members with which this epoch's log began
-
-	// A group that is lost for good is replaced by a new epoch, which has
-	// a new log and is responsible for the seconds from First on.
-	Epoch uint32
-	First reading.Second
-
-	// Committed is an index that this epoch's log is known to have committed. If no member has reached it, the group has
-	// lost data.
-	Committed uint64 `cbor:",omitempty"`
-	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could
-	// tell if they were lost.
-	Bootstrapping bool `cbor:",omitempty"`
-}
-
 // A Layout divides the city among pairs of mergers. Each layout can answer every query by
 // itself, so mergers are added or drained by running a new layout beside the old one until it has caught up.
 type Layout struct {

@@ -62,8 +62,17 @@ type GroupLoad struct {
 	Committed uint64 `cbor:",omitempty"` // an index of the log that is committed
 	Lost      bool   `cbor:",omitempty"` // no member has as much of the log as the view says was committed
 
+	// Awaited are the stations that the member waits for. While the log is being stopped, those are the ones that may not have stopped.
+	Awaited  []city.StationID `cbor:",omitempty"`
+	Stopped  bool             `cbor:",omitempty"` // the member's disk says that the log is stopped
+	Begun    reading.Second   `cbor:",omitempty"` // the log owns the group's cells from this second on; 0 until it does
+	Closed   bool             `cbor:",omitempty"` // of a predecessor: it has sealed all its seconds, and Begun is final
+	Settled  bool             `cbor:",omitempty"` // of a predecessor: it has made all its frames, and they are on the member's disk
+	Offering bool             `cbor:",omitempty"` // it has released slots that their destination has yet to adopt
+
 	// From the leader only.
 	Members  []city.StationID `cbor:",omitempty"` // the voters that are caught up
+	Involved []city.StationID `cbor:",omitempty"` // all that are in the membership, or that the leader's view wants in it
 	Readings int              `cbor:",omitempty"` // offered to the group, whether saved or refused
 	Cells    []CellLoad       `cbor:",omitempty"` // the busiest cells and all that are part of a slot transfer
 }

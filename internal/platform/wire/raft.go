@@ -51,6 +51,8 @@ type RaftMessage struct {
 	// later leader learns of it without a commit (station/replica/pin.go). In a heartbeat Pin is an index to pin. In the reply, or in a
 	// vote, it is the highest index that the sender has pinned.
 	Pin uint64 `cbor:"20,keyasint,omitempty"`
+	// Ended says that the sender knows the second at which the log ends: see station/replica/stop.go.
+	Ended bool `cbor:"21,keyasint,omitempty"`
 }
 
 // An Entry is one entry of a log. Its index follows from its place in the list.
@@ -99,6 +101,8 @@ type LogStatus struct {
 	Membership Membership       `cbor:"8,keyasint"`            // as of Applied
 	Promoted   []city.StationID `cbor:"9,keyasint,omitempty"`  // made voters by the entries after Applied
 	WantChunk  bool             `cbor:"10,keyasint,omitempty"` // asks the receiver to reply with a LogChunk
+	Stopped    bool             `cbor:"11,keyasint,omitempty"` // the station's disk says that the log is stopped
+	Dropped    bool             `cbor:"12,keyasint,omitempty"` // the log is no longer needed, and nothing else is said of it
 
 	// Pin is the highest index that the station has pinned, or nil if a restart may have erased it. See RaftMessage.Pin.
 	Pin *uint64 `cbor:"20,keyasint,omitempty"`

@@ -23,6 +23,7 @@ const (
 	kindBegin
 	kindSealIntent // then a second
 	kindUnobserved // then CBOR
+	kindClose      // then CBOR
 )
 
 // BatchesEntry makes an entry in buf of any number of checked batches that lie end to end. The log must have all of an
@@ -81,6 +82,8 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 		return applyCBOR(l.begin, body, o)
 	case kindUnobserved:
 		return applyCBOR(l.markUnobserved, body, o)
+	case kindClose:
+		return applyCBOR(l.close, body, o)
 	default:
 		return fmt.Errorf("entry is of kind %d, which a newer version must have written", kind)
 	}

@@ -32,9 +32,10 @@ func testCity(t testing.TB) *city.City {
 // A harness is some groups, and a record of all their statuses and frames, which is checked against a model:
 // the saved readings are those that were told so, with the speed and attributes that they had the first time.
 type harness struct {
-	t      testing.TB
-	city   *city.City
-	groups []*group // the last has no cells of its own
+	t            testing.TB
+	city         *city.City
+	groups       []*group // the last has no cells of its own
+	predecessors []*group
 
 	saved  map[reading.Reading]reading.Reading // by identity
 	late   map[reading.Reading]bool
@@ -74,6 +75,16 @@ func (w *harness) newGroup(self ownership.GroupEpoch) *group {
 func (w *harness) replace(id city.StationID, first reading.Second) *group {
 	w.groups[id] = w.newGroup(ownership.GroupEpoch{Group: id, Epoch: w.groups[id].Self.Epoch + 1, First: first})
 	return w.groups[id]
+}
+
+// log returns nil for an epoch that is lost.
+func (w *harness) log(epoch ownership.GroupEpoch) *group {
+	for _, g := range slices.Concat(w.groups, w.predecessors) {
+		if g.is(epoch) {
+			return g
+		}
+	}
+	return nil
 }
 
 func (w *harness) reading(vehicle uint64, cell grid.Cell, second reading.Second, speed reading.Speed) reading.Reading {
@@ -177,6 +188,7 @@ func (g *group) restart(from checkpoint) {
 		t.Fatal(err)
 	}
 	restored.Salt++
+	restored.EndAt(g.end)
 	again := &group{Ledger: restored, log: g.log}
 	for i, entry := range g.log[from.entries:] {
 		if err := again.Apply(uint64(from.entries+i), entry, again); err != nil {
@@ -196,12 +208,12 @@ func (g *group) restart(from checkpoint) {
 
 // deliverOffer carries an offer to a group, and its ack back.
 func (w *harness) deliverOffer(o ownership.TransferOffer) *ownership.TransferAck {
-	destination := w.groups[o.To.Group]
+	destination := w.log(o.To)
 	if _, commit := destination.Consider(o); commit {
 		destination.commit(OfferEntry(o))
 	}
 	ack, _ := destination.Consider(o)
-	if source := w.groups[o.From.Group]; ack != nil && source.Awaits(*ack) {
+	if source := w.log(o.From); ack != nil && source.Awaits(*ack) {
 		source.commit(AckEntry(*ack))
 	}
 	return ack
@@ -220,19 +232,31 @@ func (g *group) begin() {
 
 // finishTransfers completes all slot transfers, and seals everywhere.
 func (w *harness) finishTransfers(through reading.Second) {
-	for _, g := range w.groups {
+	logs := slices.Concat(w.groups, w.predecessors)
+	for _, g := range logs {
 		for _, other := range w.groups {
 			g.commit(TransferOut{To: other.Self}.Entry())
 		}
-		if !g.Begun() {
+		if !g.Begun() && slices.Contains(w.groups, g) {
 			g.begin()
 		}
 	}
-	for _, g := range w.groups {
-		for _, o := range g.Offers() {
+	for _, g := range w.predecessors {
+		g.commit(Close{Until: g.end}.Entry())
+	}
+	for _, g := range w.predecessors {
+		g.commit(Close{Until: w.handover(g)}.Entry())
+	}
+	deliverable := func(g *group) []ownership.TransferOffer {
+		return slices.DeleteFunc(g.Offers(), func(o ownership.TransferOffer) bool { return w.log(o.To) == nil })
+	}
+	for _, g := range slices.Concat(logs, logs) { // Slots that a former epoch offers go back in a second offer.
+		for _, o := range deliverable(g) {
 			w.deliverOffer(o)
 		}
-		if left := g.Offers(); len(left) > 0 {
+	}
+	for _, g := range logs {
+		if left := deliverable(g); len(left) > 0 {
 			w.t.Fatalf("offers are left: %+v", left)
 		}
 	}

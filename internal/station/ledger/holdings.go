@@ -22,7 +22,7 @@ type holding struct {
 
 // owned returns the slots of a cell that are the group's in a second. The holding may be nil.
 func (l *Ledger) owned(h *holding, second reading.Second) reading.Slots {
-	if h == nil {
+	if h == nil || !h.home && second >= l.end {
 		return 0
 	}
 	var transferred reading.Slots
@@ -73,6 +73,22 @@ func (h *holding) end(to city.StationID, slots reading.Slots, until reading.Seco
 	}
 	h.transfers = append(slices.DeleteFunc(h.transfers, func(t ownership.Transfer) bool { return t.Slots == 0 }), ended...)
 	return ended
+}
+
+// takeBack ends, at a second, those transfers of some slots of a home cell to one group that would have
+// lasted until later, and of which wanted is true. It returns the slots and seconds that the home has gained.
+func (h *holding) takeBack(from city.StationID, slots reading.Slots, at reading.Second, wanted func(ownership.Transfer) bool) (gained []ownership.Transfer) {
+	var shortened []ownership.Transfer
+	for i := range h.transfers {
+		t := &h.transfers[i]
+		if end := max(at, t.From); t.To == from && t.Slots&slots != 0 && end < t.Until && wanted(*t) {
+			shortened = append(shortened, ownership.Transfer{Cell: h.cell, Slots: t.Slots & slots, To: from, From: t.From, Until: end})
+			gained = append(gained, ownership.Transfer{Cell: h.cell, Slots: t.Slots & slots, From: end, Until: t.Until})
+			t.Slots &^= slots
+		}
+	}
+	h.transfers = append(slices.DeleteFunc(h.transfers, func(t ownership.Transfer) bool { return t.Slots == 0 }), shortened...)
+	return gained
 }
 
 // holdings finds a holding by its cell, and in one step by a record's place in its block.

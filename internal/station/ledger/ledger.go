@@ -75,7 +75,11 @@ type Ledger struct {
 	intent   reading.Second // the newest second that has a seal intent
 	begun    reading.Second // the group owns its home cells from here on
 	holdings holdings
-	peers    []*peer // in order of group
+	peers    []*peer // the newest known epoch of each, in order of group
+	former   []*peer // their earlier epochs
+
+	end    reading.Second // nothing is saved from here on: see close.go
+	closed bool
 
 	unobserved []Unobserved // those that end after the newest sealed second
 
@@ -99,6 +103,7 @@ func New(c Config) *Ledger {
 		accepted: c.Self.First - 1,
 		begun:    c.Self.First,
 		known:    c.Self.First,
+		end:      ownership.Forever,
 		holdings: newHoldings(&c.City.Grid, c.City.CellsOf(c.Self.Group)),
 		saved:    map[reading.Second]*savedSecond{},
 		decoder:  packed.NewDecoder(&c.City.Grid),

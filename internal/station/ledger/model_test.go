@@ -1,6 +1,7 @@
 package ledger
 
 import (
+	"cmp"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -61,7 +62,7 @@ func (h *history) step() {
 	case 9:
 		for range min(3, len(h.offers)) {
 			o := h.offers[len(h.offers)-1-h.IntN(min(len(h.offers), 8))]
-			destination := h.groups[o.To.Group]
+			destination := cmp.Or(h.log(o.To), h.groups[o.To.Group])
 			destination.commit(OfferEntry(o))
 			if ack, _ := destination.Consider(o); ack != nil {
 				h.acks = append(h.acks, *ack)
@@ -70,7 +71,7 @@ func (h *history) step() {
 	case 10:
 		if len(h.acks) > 0 {
 			r := h.acks[h.IntN(len(h.acks))]
-			h.groups[r.To.Group].commit(AckEntry(r))
+			cmp.Or(h.log(r.To), h.groups[r.To.Group]).commit(AckEntry(r))
 		}
 	case 11:
 		// As in a station, a checkpoint is used only once what was open in it is sealed.

@@ -44,6 +44,9 @@ type savedBatch struct {
 func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
 	var statuses []reading.Status
 	second := b.Second()
+	if second >= l.end {
+		return slices.Repeat([]reading.Status{ownership.NotOwner}, b.Len())
+	}
 	places := l.holdings.in(b.Block())
 	saved := b.Len()
 	for i := range b.Len() {
@@ -137,7 +140,7 @@ func (l *Ledger) refusal(h *holding, second reading.Second, r packed.Record) rea
 	case !r.Valid():
 		return reading.Invalid
 	case h != nil && h.home && second < l.begun && l.begun != ownership.Forever:
-		return reading.Expired // it belonged to a lost epoch, or to a group that had slots from it
+		return reading.Expired // it belonged to an earlier epoch, or to a group that had slots from it
 	}
 	return ownership.NotOwner
 }

@@ -10,8 +10,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/highwater"
 )
 
-// seal closes every second up to through, and makes the frames of those that are within retention.
-func (l *Ledger) seal(through reading.Second, o Observer) {
+func (l *Ledger) seal(through reading.Second, o Observer) { l.sealThrough(min(through, l.end-1), o) }
+
+// sealThrough closes every second up to through, and makes the frames of those that are within retention.
+func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	if through <= l.sealed {
 		return
 	}

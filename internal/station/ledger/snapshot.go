@@ -15,6 +15,8 @@ type snapshot struct {
 	SealIntent              reading.Second       `cbor:",omitempty"`
 	Transfers               []ownership.Transfer `cbor:",omitempty"`
 	Peers                   []peer               `cbor:",omitempty"`
+	Former                  []peer               `cbor:",omitempty"`
+	Closed                  bool                 `cbor:",omitempty"`
 	Unobserved              []Unobserved         `cbor:",omitempty"`
 }
 
@@ -24,12 +26,15 @@ func (l *Ledger) CanSnapshot() bool { return l.decoder.Len() == 0 }
 // Snapshot returns all the ledger's state apart from its readings. A ledger that is restored
 // from it has no frames or statuses for the seconds before the current FirstUnusedSecond.
 func (l *Ledger) Snapshot() []byte {
-	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Unobserved: l.unobserved}
+	s := snapshot{Sealed: l.sealed, Accepted: l.accepted, Begun: l.begun, SealIntent: l.intent, Unobserved: l.unobserved, Closed: l.closed}
 	for _, h := range l.holdings.all {
 		s.Transfers = append(s.Transfers, h.transfers...)
 	}
 	for _, p := range l.peers {
 		s.Peers = append(s.Peers, *p)
+	}
+	for _, p := range l.former {
+		s.Former = append(s.Former, *p)
 	}
 	return encode(snapshotVersion, s)
 }
@@ -51,6 +56,7 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	l.accepted = s.Accepted
 	l.begun = s.Begun
 	l.intent = s.SealIntent
+	l.closed = s.Closed
 	l.unobserved = s.Unobserved
 	l.known = l.FirstUnusedSecond()
 	for _, t := range s.Transfers {
@@ -62,6 +68,9 @@ func Restore(c Config, b []byte) (*Ledger, error) {
 	}
 	for i := range s.Peers {
 		l.peers = append(l.peers, &s.Peers[i])
+	}
+	for i := range s.Former {
+		l.former = append(l.former, &s.Former[i])
 	}
 	return l, nil
 }

@@ -34,7 +34,7 @@ type CellSlots struct {
 // maxUnconfirmed bounds the releases to one peer that wait for an ack. The rest of a TransferOut is left out.
 const maxUnconfirmed = 1 << 12
 
-// A peer is the state of the slot transfers with the newest known epoch of another group.
+// A peer is the state of the slot transfers with one epoch of another group.
 type peer struct {
 	ID          ownership.GroupEpoch
 	Confirmed   uint64              // how many releases to it have an ack
@@ -43,6 +43,9 @@ type peer struct {
 
 	Returned reading.Second // the latest end of any transfer from any of its epochs
 	Clear    reading.Second // what Returned was when this epoch became known
+
+	Former bool           `cbor:",omitempty"` // a later epoch is known
+	End    reading.Second `cbor:",omitempty"` // from which the slots that had been transferred to it were then taken back
 }
 
 func (l *Ledger) findPeer(group city.StationID) (int, bool) {
@@ -55,7 +58,7 @@ func (l *Ledger) firstTransferable() reading.Second { return max(l.accepted, l.s
 
 func (l *Ledger) release(out TransferOut, o Observer) {
 	p := l.peerFor(out.To, o)
-	if p == nil {
+	if p == nil || p.Former || l.closed {
 		return
 	}
 	for _, part := range out.Parts {
@@ -66,10 +69,7 @@ func (l *Ledger) release(out TransferOut, o Observer) {
 		case h.home:
 			l.transferOut(h, part.Slots, p)
 		case l.City.Home(h.cell) == p.ID.Group:
-			for _, t := range h.end(l.Self.Group, part.Slots, l.firstTransferable()) {
-				p.Unconfirmed = append(p.Unconfirmed, ownership.Release{Cell: h.cell, Slots: t.Slots, From: t.Until})
-				p.Returned = max(p.Returned, t.Until)
-			}
+			l.transferBack(h, part.Slots, p, l.firstTransferable())
 		}
 		o.Moved(h.cell)
 	}
@@ -90,6 +90,14 @@ func (l *Ledger) transferOut(h *holding, slots reading.Slots, to *peer) {
 	}
 }
 
+// transferBack releases adopted slots to their home.
+func (l *Ledger) transferBack(h *holding, slots reading.Slots, home *peer, from reading.Second) {
+	for _, t := range h.end(l.Self.Group, slots, min(from, l.end)) {
+		home.Unconfirmed = append(home.Unconfirmed, ownership.Release{Cell: h.cell, Slots: t.Slots, From: t.Until})
+		home.Returned = max(home.Returned, t.Until)
+	}
+}
+
 func (l *Ledger) adopt(offer ownership.TransferOffer, o Observer) {
 	if !l.is(offer.To) {
 		return
@@ -98,19 +106,22 @@ func (l *Ledger) adopt(offer ownership.TransferOffer, o Observer) {
 	if p == nil || !p.awaits(offer) {
 		return
 	}
-	var gained []ownership.Release
+	var gained []ownership.Transfer
 	for _, release := range offer.Releases[p.Adopted-offer.Before:] {
 		p.Adopted++
 		if int(release.Cell) >= l.City.Grid.Cells() || !plausible(release.From) {
 			continue
 		}
-		switch l.City.Home(release.Cell) {
-		case p.ID.Group:
+		switch home := l.City.Home(release.Cell); {
+		case home == p.ID.Group && (p.Former || l.closed):
+			p.Unconfirmed = append(p.Unconfirmed, release) // The slots go straight back.
+		case home == p.ID.Group:
+			t := ownership.Transfer{Cell: release.Cell, Slots: release.Slots, To: l.Self.Group, From: release.From, Until: ownership.Forever}
 			h := l.holdings.add(release.Cell)
-			h.transfers = append(h.transfers, ownership.Transfer{Cell: release.Cell, Slots: release.Slots, To: l.Self.Group, From: release.From, Until: ownership.Forever})
-			gained = append(gained, release)
-		case l.Self.Group:
-			gained = append(gained, l.holdings.of(release.Cell).takeBack(p.ID.Group, release.Slots, release.From)...)
+			h.transfers = append(h.transfers, t)
+			gained = append(gained, t)
+		case home == l.Self.Group:
+			gained = append(gained, l.receiveBack(p, release)...)
 		}
 		o.Moved(release.Cell)
 	}
@@ -122,44 +133,47 @@ func (p *peer) awaits(offer ownership.TransferOffer) bool {
 	return offer.Before <= p.Adopted && p.Adopted-offer.Before < uint64(len(offer.Releases))
 }
 
-// takeBack ends transfers of a home cell, and returns what the home has gained.
-func (h *holding) takeBack(holder city.StationID, slots reading.Slots, from reading.Second) []ownership.Release {
-	var gained []ownership.Release
-	for _, t := range h.end(holder, slots, from) {
-		gained = append(gained, ownership.Release{Cell: h.cell, Slots: t.Slots, From: t.Until})
+// receiveBack ends transfers of a home cell that a peer has released, and returns what the home has gained.
+func (l *Ledger) receiveBack(p *peer, release ownership.Release) []ownership.Transfer {
+	until := ownership.Forever
+	if p.Former {
+		until = p.End
 	}
-	return gained
+	l.holdings.of(release.Cell).takeBack(p.ID.Group, release.Slots, release.From, func(t ownership.Transfer) bool { return t.Until == until })
+	// The transfer itself is forgotten if it ended long ago.
+	return []ownership.Transfer{{Cell: release.Cell, Slots: release.Slots, From: release.From, Until: until}}
 }
 
 // declareEmpty makes an additional frame for each sealed second in which slots were gained. Those slots are
 // truly empty: the source saved nothing in them, and this group answered NotOwner to all their readings.
 // For the same reason the frames are marked as unobserved.
-func (l *Ledger) declareEmpty(gained []ownership.Release, o Observer) {
-	slices.SortStableFunc(gained, func(a, b ownership.Release) int { return cmp.Compare(a.Cell, b.Cell) })
+func (l *Ledger) declareEmpty(gained []ownership.Transfer, o Observer) {
+	slices.SortStableFunc(gained, func(a, b ownership.Transfer) int { return cmp.Compare(a.Cell, b.Cell) })
 	first := ownership.Forever
-	for _, release := range gained {
-		first = min(first, release.From)
+	for _, t := range gained {
+		first = min(first, t.From)
 	}
 	for second := max(first, l.retained()); second <= l.sealed; second++ {
 		f := frame.Frame{Group: l.Self.Group, Second: second, Unobserved: true}
-		for _, release := range gained {
-			if release.From > second {
+		for _, t := range gained {
+			if !t.Covers(second) {
 				continue
 			}
-			if last := len(f.Shares) - 1; last >= 0 && f.Shares[last].Cell == release.Cell {
-				f.Shares[last].Slots |= release.Slots
+			if last := len(f.Shares) - 1; last >= 0 && f.Shares[last].Cell == t.Cell {
+				f.Shares[last].Slots |= t.Slots
 			} else {
-				f.Shares = append(f.Shares, frame.Share{Cell: release.Cell, Slots: release.Slots})
+				f.Shares = append(f.Shares, frame.Share{Cell: t.Cell, Slots: t.Slots})
 			}
 		}
-		o.Framed(second, f.Encode())
+		if len(f.Shares) > 0 {
+			o.Framed(second, f.Encode())
+		}
 	}
 }
 
 func (l *Ledger) confirm(ack ownership.TransferAck, _ Observer) {
 	if l.Awaits(ack) {
-		at, _ := l.findPeer(ack.From.Group)
-		p := l.peers[at]
+		p := l.knownPeer(ack.From)
 		p.Unconfirmed = slices.Clone(p.Unconfirmed[ack.Adopted-p.Confirmed:])
 		p.Confirmed = ack.Adopted
 	}
@@ -167,18 +181,14 @@ func (l *Ledger) confirm(ack ownership.TransferAck, _ Observer) {
 
 // Awaits reports whether an ack confirms anything new.
 func (l *Ledger) Awaits(ack ownership.TransferAck) bool {
-	at, found := l.findPeer(ack.From.Group)
-	if !found || !l.is(ack.To) {
-		return false
-	}
-	p := l.peers[at]
-	return p.ID.Epoch == ack.From.Epoch && ack.Adopted > p.Confirmed && ack.Adopted-p.Confirmed <= uint64(len(p.Unconfirmed))
+	p := l.knownPeer(ack.From)
+	return p != nil && l.is(ack.To) && ack.Adopted > p.Confirmed && ack.Adopted-p.Confirmed <= uint64(len(p.Unconfirmed))
 }
 
-// Offers returns one offer for each peer that has something to adopt. They are valid until the next Apply.
+// Offers returns one offer for each epoch of a peer that has something to adopt. They are valid until the next Apply.
 func (l *Ledger) Offers() []ownership.TransferOffer {
 	var offers []ownership.TransferOffer
-	for _, p := range l.peers {
+	for _, p := range slices.Concat(l.peers, l.former) {
 		if len(p.Unconfirmed) > 0 {
 			offers = append(offers, ownership.TransferOffer{From: l.Self, To: p.ID, Before: p.Confirmed, Releases: p.Unconfirmed})
 		}
@@ -187,25 +197,21 @@ func (l *Ledger) Offers() []ownership.TransferOffer {
 }
 
 // Consider returns the ack for an offer, or else says whether committing the offer would lead to one.
-// An offer from or to an epoch that has been replaced gets neither.
+// An offer to another epoch gets neither.
 func (l *Ledger) Consider(offer ownership.TransferOffer) (ack *ownership.TransferAck, commit bool) {
 	if !l.is(offer.To) || offer.From.Group == l.Self.Group {
 		return nil, false
 	}
-	at, found := l.findPeer(offer.From.Group)
-	if !found {
-		return nil, true
-	}
-	p := l.peers[at]
-	if p.ID.Epoch > offer.From.Epoch {
-		return nil, false
-	}
-	if p.ID.Epoch < offer.From.Epoch || p.awaits(offer) {
+	p := l.knownPeer(offer.From)
+	if p == nil || p.awaits(offer) {
 		return nil, true
 	}
 	ack = &ownership.TransferAck{From: l.Self, To: p.ID, Adopted: p.Adopted, Clear: p.Clear}
-	if l.Self.Epoch > 0 { // What this group's own lost epochs had adopted is unknown, but they saved nothing from First on.
+	if l.Self.Epoch > 0 { // What this group's own earlier epochs had adopted is unknown, but they saved nothing from First on.
 		ack.Clear = max(p.Clear, l.Self.First)
+	}
+	if p.Former { // An epoch that is over must not begin.
+		ack.Clear = ownership.Forever
 	}
 	return ack, false
 }

@@ -22,8 +22,9 @@
 // copy does not, and the last cannot be told from a good one. So every member, even at its first start, stays out
 // of Raft until it has learnt from all the other voters what it may have promised. This keeps every committed entry
 // as long as, in each group, at most one member at a time has lost data and not yet caught up. The price is that a
-// member cannot return while another is away: the group then waits until that one is back as well. If more was
-// lost, the commit index in the view shows it, and the members do not start Raft.
+// member cannot return while another is away: the log then waits until that one is back as well, and is stopped so
+// that a successor can take the later seconds (stop.go). If more was lost, the commit index in the view shows it,
+// and the members do not start Raft.
 //
 // # One process for each member
 //

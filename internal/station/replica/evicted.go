@@ -119,7 +119,7 @@ func (g *Group) read(indexes []uint64, done func(now node.Now, entries []*raftpb
 		switch {
 		case err == nil:
 			done(now, append(entries, inMemory...), true)
-		case errors.Is(err, wal.ErrGone) && g.host.store.copy(g.ID) == c && indexes[0] > c.base.At.Index:
+		case errors.Is(err, wal.ErrGone) && g.host.store.copy(g.ID, g.Epoch) == c && indexes[0] > c.base.At.Index:
 			g.host.stop(fmt.Errorf("reading group %d from the write-ahead log: %w", g.ID, err))
 		default:
 			g.logger.Debug("cannot read entries", "error", err)

@@ -73,6 +73,7 @@ func (h *Host) beginRun(now node.Now, above uint64) {
 	h.store.saveRuns(now, func(node.Now) { h.fence.savedRun = run })
 	for _, g := range h.groups {
 		clear(g.recovery.statuses)
+		g.stoppedPeers = nil
 		g.pollNow()
 	}
 }
@@ -104,6 +105,7 @@ func (h *Host) raiseRun(now node.Now, p *peer, run uint64) {
 	})
 	for _, g := range h.groups {
 		delete(g.recovery.statuses, p.id)
+		g.stoppedPeers = without(g.stoppedPeers, p.id)
 		g.pollNow()
 	}
 }

@@ -34,7 +34,7 @@ type StateMachine interface {
 	// it no longer does. In between, what it proposes is applied in order, with no other entries.
 	// What is outstanding at the end may or may not be applied later.
 	Lead(now node.Now, leading bool)
-	// Close says that the station has left the group, or that a new epoch has replaced this one.
+	// Close says that the station has left the group, or that this epoch's log is no longer needed.
 	Close(now node.Now)
 }
 
@@ -54,6 +54,7 @@ type Group struct {
 	logger  *slog.Logger
 	machine StateMachine
 	wanted  []city.StationID // the members that the view asks for, in order of preference as leader
+	leaving []city.StationID // the former members that, by the view, may still be in the membership
 
 	node      *raft.RawNode // nil until recovery starts it, and once closing
 	soft      raft.SoftState
@@ -64,7 +65,8 @@ type Group struct {
 	leader    *leader // set while Raft leads
 	catchUp   catchUp
 
-	sendingChunk bool // one is being read: see logchunk.go
+	stoppedPeers []city.StationID // those whose current runs have said that they have stopped: see stop.go
+	sendingChunk bool             // one is being read: see logchunk.go
 
 	applied     uint64
 	membership  wire.Membership // as of applied
@@ -84,8 +86,8 @@ func newGroup(h *Host, c *logCopy) *Group {
 		recovery: recovery{self: h.Self, statuses: map[city.StationID]wire.LogStatus{}},
 		election: election{random: h.random},
 	}
-	if row := h.view.Groups[c.group]; row.Epoch == c.epoch {
-		g.recovery.committed = row.Committed
+	if log, ok := h.view.Groups[c.group].Log(c.epoch); ok {
+		g.recovery.committed = log.Committed
 	}
 	return g
 }
@@ -146,9 +148,12 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 }
 
 // Load fills in what the log knows, and nothing about readings.
-func (g *Group) Load() wire.GroupLoad {
+func (g *Group) Load(now node.Now) wire.GroupLoad {
 	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.voting(), Committed: g.applied, Lost: g.recovery.lost}
+	load.Stopped = g.log.stop.saved
+	load.Awaited = g.awaited(now)
 	if g.leads() {
+		load.Involved = union(g.membership.Voters, g.membership.Learners, g.membership.Leaving, g.wanted)
 		load.Members = slices.DeleteFunc(slices.Clone(g.membership.Voters), func(s city.StationID) bool { return !g.leader.inSync(s) })
 	}
 	return load
@@ -160,12 +165,14 @@ func (g *Group) voting() bool {
 
 func (g *Group) healthy() error {
 	switch {
-	case !slices.Contains(g.wanted, g.host.Self):
+	case !slices.Contains(g.wanted, g.host.Self) || g.End() != 0:
 		return nil
+	case g.suspended():
+		return errors.New("its log is stopped, and it waits for the coordinators to begin a successor")
 	case g.recovery.lost:
 		return errors.New("its log is lost, and it waits for the coordinators to begin a new one")
 	case g.node == nil:
-		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.awaited(), " and "))
+		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.unansweredNames(), " and "))
 	case !g.voting() || g.applied < g.log.commit:
 		return errors.New("catching up")
 	case g.soft.Lead == raft.None:
@@ -183,7 +190,7 @@ func (g *Group) advance(now node.Now) {
 	switch {
 	case g.leader != nil:
 		g.due = min(g.due, g.advanceLeader(now))
-	case g.node != nil:
+	case g.node != nil && !g.suspended():
 		g.due = min(g.due, g.advanceElection(now))
 	}
 	g.processReady(now)

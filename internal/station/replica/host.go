@@ -38,7 +38,7 @@ type Host struct {
 	random *rand.Rand
 	view   *view.View
 
-	groups        []*Group // in order of id
+	groups        []*Group // in order of id and epoch
 	groupsChanged bool     // a group may have to be joined or left
 	peers         []*peer
 	sent          uint64 // messages, in this run
@@ -67,9 +67,9 @@ func Open(c Config) (*Host, error) {
 // Close releases the files. No background work may be running.
 func (h *Host) Close() error { return h.store.wal.Close() }
 
-// Group returns nil unless the station is a member.
+// Group returns the station's member of the newest epoch that it is in, or nil.
 func (h *Host) Group(id city.StationID) *Group {
-	for _, g := range h.groups {
+	for _, g := range slices.Backward(h.groups) {
 		if g.ID == id {
 			return g
 		}
@@ -77,7 +77,17 @@ func (h *Host) Group(id city.StationID) *Group {
 	return nil
 }
 
-// Groups returns the station's groups in order of id. The caller must not keep or change the list.
+// member returns nil unless the station is in that epoch of the group.
+func (h *Host) member(id city.StationID, epoch uint32) *Group {
+	for _, g := range h.groups {
+		if g.ID == id && g.Epoch == epoch {
+			return g
+		}
+	}
+	return nil
+}
+
+// Groups returns the station's groups in order of id and epoch. The caller must not keep or change the list.
 func (h *Host) Groups() []*Group { return h.groups }
 
 // Healthy returns nil when the station votes in each of its groups and each has a leader.
@@ -151,24 +161,28 @@ func (h *Host) stop(err error) {
 	h.Env.Fail(err)
 }
 
-// followView joins and leaves groups. The view alone is enough to join, which promises nothing, and to end an epoch.
-// Leaving a group that goes on needs a committed membership change: see Group.removedBy.
+// followView joins and leaves groups. The view alone is enough to join, which promises nothing, and to stop or drop a log.
+// Leaving a log that goes on needs a committed membership change: see Group.removedBy.
 func (h *Host) followView(now node.Now) {
-	h.groupsChanged = false
-	for _, id := range slices.Sorted(maps.Keys(h.view.Groups)) {
-		row, c := h.view.Groups[id], h.store.copy(id)
-		initial := slices.Contains(row.InitialMembers, h.Self) && (c == nil || c.epoch < row.Epoch || c.statusAtRemoval == nil)
-		listed := initial || slices.Contains(row.Members, h.Self)
-		if c == nil && listed || c != nil && c.epoch < row.Epoch {
-			c = h.replaceCopy(&logCopy{group: id, epoch: row.Epoch})
-		}
-		if listed && c.epoch == row.Epoch && !c.exists() && len(row.InitialMembers) > 0 {
-			c.install(&wire.Snapshot{Membership: wire.Membership{Voters: slices.Sorted(slices.Values(row.InitialMembers))}})
-			h.store.markDirty(now, true)
+	for _, c := range h.store.copies {
+		if !c.dropped && h.view.Groups[c.group].HasDropped(c.epoch) {
+			h.drop(c)
 		}
 	}
+	for _, id := range slices.Sorted(maps.Keys(h.view.Groups)) {
+		row := h.view.Groups[id]
+		for log := range row.Logs {
+			if h.store.copy(id, log.Epoch) == nil && needsCopy(log, h.Self) && !h.store.hasLater(id, row.Epoch) {
+				h.store.put(&logCopy{group: id, epoch: log.Epoch})
+			}
+			if c := h.store.copy(id, log.Epoch); c != nil && !c.dropped {
+				h.followLog(now, c, log)
+			}
+		}
+	}
+	h.groupsChanged = false
 	for _, g := range slices.Clone(h.groups) {
-		if g.log != h.store.copy(g.ID) {
+		if g.closing {
 			h.groups = slices.DeleteFunc(h.groups, func(o *Group) bool { return o == g })
 			h.store.markDirty(now, true)
 			g.close(now)
@@ -181,26 +195,50 @@ func (h *Host) followView(now node.Now) {
 	}
 }
 
-func (h *Host) join(now node.Now, c *logCopy) {
-	g := h.Group(c.group)
-	if g == nil {
-		g = newGroup(h, c)
-		h.groups = append(h.groups, g)
-		slices.SortFunc(h.groups, func(a, b *Group) int { return cmp.Compare(a.ID, b.ID) })
-		g.machine = h.Join(now, g)
+// needsCopy reports whether a station is to take part in a log, or to promise that it never will again.
+func needsCopy(log view.Group, s city.StationID) bool {
+	return slices.Contains(log.Members, s) || slices.Contains(log.InitialMembers, s) || log.Stopping && slices.Contains(log.Leaving, s)
+}
+
+func (h *Host) followLog(now node.Now, c *logCopy, log view.Group) {
+	initial := slices.Contains(log.InitialMembers, h.Self) && c.statusAtRemoval == nil
+	if (initial || slices.Contains(log.Members, h.Self)) && !c.exists() && len(log.InitialMembers) > 0 {
+		c.install(&wire.Snapshot{Membership: wire.Membership{Voters: log.InitialVoters()}})
+		h.store.markDirty(now, true)
 	}
-	if row, ok := h.view.Groups[g.ID]; ok && row.Epoch == g.Epoch {
-		g.setWanted(row.Members)
+	if log.Stopping || log.End != 0 {
+		h.stopLog(now, c)
+	}
+	if log.End != 0 {
+		h.endLog(now, c, log.End)
 	}
 }
 
-// replaceCopy discards a group's log. Its member leaves Raft at once, and followView closes it.
-func (h *Host) replaceCopy(c *logCopy) *logCopy {
+func (h *Host) join(now node.Now, c *logCopy) {
+	g := h.member(c.group, c.epoch)
+	if g == nil {
+		g = newGroup(h, c)
+		h.groups = append(h.groups, g)
+		slices.SortFunc(h.groups, func(a, b *Group) int { return cmp.Or(cmp.Compare(a.ID, b.ID), cmp.Compare(a.Epoch, b.Epoch)) })
+		g.machine = h.Join(now, g)
+	}
+	if log, ok := h.view.Groups[g.ID].Log(g.Epoch); ok && len(log.Members) > 0 {
+		g.setWanted(log.Members)
+		g.leaving = log.Leaving
+	}
+}
+
+// drop discards a log for good.
+func (h *Host) drop(c *logCopy) {
+	h.replaceCopy(&logCopy{group: c.group, epoch: c.epoch, dropped: true})
+}
+
+// replaceCopy discards the entries of a log. Its member leaves Raft at once, and followView closes it.
+func (h *Host) replaceCopy(c *logCopy) {
 	h.store.put(c)
-	if g := h.Group(c.group); g != nil {
+	if g := h.member(c.group, c.epoch); g != nil {
 		g.node = nil
 		g.closing = true
 		h.groupsChanged = true
 	}
-	return c
 }

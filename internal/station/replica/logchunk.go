@@ -25,7 +25,7 @@ const copyAfter = time.Second
 // requestChunk asks for the next part of the best log, if there is no other way to get it.
 func (g *Group) requestChunk(now node.Now) {
 	r := &g.recovery
-	if g.node == nil || r.reached || now.Mono < g.election.campaignAt+copyAfter {
+	if g.node == nil || g.suspended() || r.reached || now.Mono < g.election.campaignAt+copyAfter {
 		return
 	}
 	if slices.ContainsFunc(r.answered(), func(s city.StationID) bool { return r.statuses[s].Leading && g.host.heardRecently(now, s) }) {
@@ -34,7 +34,7 @@ func (g *Group) requestChunk(now node.Now) {
 	sources := slices.DeleteFunc(r.answered(), func(s city.StationID) bool { return r.statuses[s].Last.Compare(r.target) < 0 })
 	if len(sources) > 0 {
 		out := &g.host.peer(sources[r.polls%len(sources)]).out
-		out.Statuses = append(out.Statuses, wire.LogStatus{Group: g.ID, Epoch: g.Epoch, WantChunk: true, Last: g.log.last(), Applied: g.log.at(g.applied)})
+		out.Statuses = append(out.Statuses, wire.LogStatus{Group: g.ID, Epoch: g.Epoch, WantChunk: true, Stopped: g.log.stop.stopped, Last: g.log.last(), Applied: g.log.at(g.applied)})
 	}
 }
 
@@ -42,6 +42,9 @@ func (g *Group) requestChunk(now node.Now) {
 // goes on until about maxMessage bytes past the end of the requester's log.
 func (g *Group) sendChunk(to *peer, requester wire.LogStatus) {
 	c := g.log
+	if requester.Stopped != c.stop.stopped {
+		return
+	}
 	if c.last().Compare(requester.Last) <= 0 || requester.Applied.Index > c.last().Index || g.host.backedUp(to) || g.sendingChunk {
 		return
 	}
@@ -66,7 +69,7 @@ func (g *Group) sendChunk(to *peer, requester wire.LogStatus) {
 }
 
 func (g *Group) receiveChunk(now node.Now, chunk *wire.LogChunk) {
-	if g.node == nil || g.recovery.reached {
+	if g.node == nil || g.suspended() || g.recovery.reached {
 		return
 	}
 	g.processReady(now)

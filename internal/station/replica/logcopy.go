@@ -12,12 +12,14 @@ import (
 	"github.com/gridline/gridline/internal/station/replica/wal"
 )
 
-// A logCopy is all that a station remembers of one group. The disk follows it.
+// A logCopy is all that a station remembers of one epoch of one group. The disk follows it.
 // Entries that are durable and applied are evicted from memory, and read back if they are needed (evicted.go).
 type logCopy struct {
 	group           city.StationID
 	epoch           uint32
 	statusAtRemoval *wire.LogStatus // set if the station has ever left this epoch
+	stop            stopState
+	dropped         bool // nothing else is remembered, and the station never joins the log again
 
 	term, vote, commit uint64
 	base               *wire.Snapshot  // nil if the station is not in the group
@@ -35,6 +37,7 @@ type logCopy struct {
 func copyFrom(r wal.Record) *logCopy {
 	c := &logCopy{
 		group: r.Group, epoch: r.Epoch, statusAtRemoval: r.Base.StatusAtRemoval,
+		stop: stopState{stopped: r.Base.Stopped, saved: r.Base.Stopped, end: r.Base.End}, dropped: r.Base.Dropped,
 		term: r.Term, vote: r.Vote, commit: r.Commit,
 		base: r.Base.Snapshot, entries: raftEntries(r.After.Index, r.Entries), evicted: r.After.Index,
 	}
@@ -53,7 +56,7 @@ func (c *logCopy) record(checkpoint bool) wal.Record {
 		r.Entries = wireEntries(c.after(c.saved))
 	}
 	if checkpoint || c.baseUnsaved {
-		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval}
+		r.Base = &wal.Base{Snapshot: c.base, StatusAtRemoval: c.statusAtRemoval, Stopped: c.stop.stopped, End: c.stop.end, Dropped: c.dropped}
 	}
 	c.unsaved, c.baseUnsaved = false, false
 	c.saved = c.last().Index

@@ -86,15 +86,16 @@ func (h *Host) Receive(now node.Now, from string, m wire.Message) {
 		return
 	}
 	for _, x := range in.Chunks {
-		if g := h.Group(x.Group); g != nil && g.Epoch == x.Epoch {
+		if g := h.member(x.Group, x.Epoch); g != nil {
 			g.receiveChunk(now, &x)
 		}
 	}
 	for i := range in.Messages {
 		s := &in.Messages[i]
-		if g := h.Group(s.Group); g != nil && g.Epoch == s.Epoch {
+		if g := h.member(s.Group, s.Epoch); g != nil {
 			g.receive(now, p.id, s)
-		} else if c := h.store.copy(s.Group); c != nil && c.epoch > s.Epoch {
+		}
+		if c := h.store.copy(s.Group, s.Epoch); h.hasDropped(s.Group, s.Epoch) || c != nil && c.stop.saved && !s.Ended {
 			h.sendStatus(p, s.Group, s.Epoch, false)
 		}
 	}

@@ -41,7 +41,7 @@ func (g *Group) stepRaft(m *raftpb.Message) { _ = g.node.Step(m) }
 
 // receive takes a message from another member.
 func (g *Group) receive(now node.Now, from city.StationID, s *wire.RaftMessage) {
-	if g.node == nil || s.Term == 0 {
+	if g.node == nil || s.Term == 0 || !g.speaksWith(s) {
 		return
 	}
 	g.processReady(now)
@@ -200,6 +200,7 @@ func (g *Group) send(now node.Now, m *raftpb.Message) {
 
 func (g *Group) enqueue(now node.Now, to city.StationID, s wire.RaftMessage) {
 	s.Group, s.Epoch = g.ID, g.Epoch
+	s.Ended = g.End() != 0
 	if f := g.leader.follower(to); f != nil && raftpb.MessageType(s.Type) != raftpb.MsgAppResp {
 		if f.hold(s) {
 			g.due = min(g.due, g.host.sendHeld(now, f))

@@ -10,16 +10,16 @@ import (
 )
 
 // Members exchange log statuses for two purposes: to rejoin Raft after a start, by the rules
-// in recovery.go, and to learn that they have been removed or that their epoch is over.
+// in recovery.go, and to learn that they have been removed or that their log is stopped (stop.go) or dropped.
 
 // status says how far the station's copy of a group's log goes, to a peer that asks about an epoch.
 func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
-	c := h.store.copy(group)
-	if c == nil || c.epoch < epoch {
-		return wire.LogStatus{Group: group, Epoch: epoch}
+	c := h.store.copy(group, epoch)
+	if dropped := h.hasDropped(group, epoch); c == nil || dropped {
+		return wire.LogStatus{Group: group, Epoch: epoch, Dropped: dropped}
 	}
-	s := wire.LogStatus{Group: group, Epoch: c.epoch, Term: c.term}
-	if g := h.Group(group); g != nil && !g.closing {
+	s := wire.LogStatus{Group: group, Epoch: epoch, Term: c.term, Stopped: c.stop.saved}
+	if g := h.member(group, epoch); g != nil && !g.closing {
 		s.Last, s.Applied = c.last(), c.at(g.applied)
 		s.Membership = g.membership
 		s.Leading = g.leader != nil
@@ -39,6 +39,12 @@ func (h *Host) status(group city.StationID, epoch uint32) wire.LogStatus {
 	return s
 }
 
+// hasDropped reports whether the station knows that a log is no longer needed.
+func (h *Host) hasDropped(group city.StationID, epoch uint32) bool {
+	c := h.store.copy(group, epoch)
+	return c != nil && c.dropped || h.view.Groups[group].HasDropped(epoch)
+}
+
 func (h *Host) sendStatus(to *peer, group city.StationID, epoch uint32, ask bool) {
 	s := h.status(group, epoch)
 	s.Ask = ask
@@ -47,21 +53,25 @@ func (h *Host) sendStatus(to *peer, group city.StationID, epoch uint32, ask bool
 
 // receiveStatus takes a status that was addressed to this run. Fenced says that its sender has saved the run number.
 func (h *Host) receiveStatus(now node.Now, from *peer, s wire.LogStatus, fenced bool) {
-	g := h.Group(s.Group)
+	g := h.member(s.Group, s.Epoch)
 	switch {
-	case g == nil || g.closing || s.Epoch < g.Epoch:
-	case s.Epoch > g.Epoch:
-		h.replaceCopy(&logCopy{group: s.Group, epoch: s.Epoch})
+	case g == nil || g.closing:
+	case s.Dropped:
+		h.drop(g.log)
 	case s.WantChunk:
 		g.sendChunk(from, s)
-	case g.removedBy(s):
+	case g.removedBy(s) && !g.suspended() && s.Stopped == g.log.stop.stopped:
 		final := &wire.LogStatus{Last: s.Applied, Applied: s.Applied, Membership: s.Membership}
 		if old := g.log.statusAtRemoval; old != nil && compareStatuses(*old, *final) > 0 {
 			final = old
 		}
 		term := max(g.log.term, s.Term)
-		h.replaceCopy(&logCopy{group: g.ID, epoch: g.Epoch, statusAtRemoval: final, term: term, vote: raftID(h.Self)})
+		h.replaceCopy(&logCopy{group: g.ID, epoch: g.Epoch, statusAtRemoval: final, stop: g.log.stop, term: term, vote: raftID(h.Self)})
 	default:
+		if s.Stopped {
+			h.stopLog(now, g.log)
+			g.stoppedPeers = with(g.stoppedPeers, from.id)
+		}
 		if !s.Leading && s.Term >= g.log.term {
 			g.suspectLeader(now, from.id)
 		}
@@ -82,14 +92,14 @@ func (g *Group) removedBy(s wire.LogStatus) bool {
 // pollStatuses advances recovery, asks for the statuses that the member needs, and returns when to ask again.
 func (g *Group) pollStatuses(now node.Now) time.Duration {
 	r := &g.recovery
-	if !r.reached {
+	if !r.reached && !g.suspended() {
 		g.advanceRecovery(now)
 	}
-	if r.reached && slices.Contains(g.wanted, g.host.Self) {
+	if !g.needsPeers() && slices.Contains(g.wanted, g.host.Self) {
 		return never
 	}
 	if now.Mono >= r.pollAt {
-		for _, s := range union(g.wanted, recentVoters(g.summary().best), g.membership.Voters) {
+		for _, s := range union(g.wanted, g.leaving, recentVoters(g.summary().best), g.membership.Voters) {
 			if s != g.host.Self {
 				g.host.sendStatus(g.host.peer(s), g.ID, g.Epoch, true)
 			}
@@ -148,8 +158,8 @@ func (g *Group) rejoin(now node.Now, sum statusSummary) {
 	g.election.started(now)
 }
 
-// awaited names the stations whose status recovery is waiting for. The view may no longer list them.
-func (g *Group) awaited() (names []string) {
+// unansweredNames names the stations whose status recovery is waiting for. The view may no longer list them.
+func (g *Group) unansweredNames() (names []string) {
 	for _, s := range g.recovery.unanswered(recentVoters(g.summary().best)) {
 		names = append(names, s.Name())
 	}

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 )
 
 // All times in these tests are simulated.
@@ -161,7 +162,9 @@ func TestALostMemberIsReplacedAndDeletesItsCopyWhenItReturns(t *testing.T) {
 	c.run(10 * sec)
 	c.stations[0].powerOff()
 	c.setMembers(0, 1, 2, 3)
-	c.await("the newcomer votes", 2*sec, func() bool { return c.leads(1, 0) && slices.Equal(c.member(1, 0).Load().Members, ids{1, 2, 3}) })
+	c.await("the newcomer votes", 2*sec, func() bool {
+		return c.leads(1, 0) && slices.Equal(c.member(1, 0).Load(node.Now{}).Members, ids{1, 2, 3})
+	})
 	c.stations[0].start()
 	c.settle(6 * sec)
 }

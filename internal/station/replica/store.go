@@ -30,7 +30,7 @@ type store struct {
 	runs func() []wire.StationRun // the run numbers to save: see fencing.go
 	fail func(error)
 
-	copies      []*logCopy // in order of group; one for each group that the station is or was in
+	copies      []*logCopy // in order of group and epoch; one for each log that the station is or was in
 	runsUnsaved bool
 
 	dirty, urgent bool
@@ -44,22 +44,29 @@ type store struct {
 	segmentAt time.Duration
 }
 
-func (s *store) find(group city.StationID) (int, bool) {
-	return slices.BinarySearchFunc(s.copies, group, func(c *logCopy, id city.StationID) int { return cmp.Compare(c.group, id) })
+func (s *store) find(group city.StationID, epoch uint32) (int, bool) {
+	return slices.BinarySearchFunc(s.copies, group, func(c *logCopy, id city.StationID) int {
+		return cmp.Or(cmp.Compare(c.group, id), cmp.Compare(c.epoch, epoch))
+	})
 }
 
-// copy returns nil if the station was never in the group.
-func (s *store) copy(group city.StationID) *logCopy {
-	if i, ok := s.find(group); ok {
+// copy returns nil if the station was never in that epoch of the group.
+func (s *store) copy(group city.StationID, epoch uint32) *logCopy {
+	if i, ok := s.find(group, epoch); ok {
 		return s.copies[i]
 	}
 	return nil
 }
 
-// put adds a copy, in place of any other of the same group.
+// hasLater reports whether the station has been in a later epoch of a group.
+func (s *store) hasLater(group city.StationID, epoch uint32) bool {
+	return slices.ContainsFunc(s.copies, func(c *logCopy) bool { return c.group == group && c.epoch > epoch })
+}
+
+// put adds a copy, in place of any other of the same log.
 func (s *store) put(c *logCopy) {
 	c.baseUnsaved, c.unsaved = true, true
-	if i, ok := s.find(c.group); ok {
+	if i, ok := s.find(c.group, c.epoch); ok {
 		s.copies[i] = c
 	} else {
 		s.copies = slices.Insert(s.copies, i, c)

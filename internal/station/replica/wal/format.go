@@ -10,10 +10,11 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A Record describes one group's log: it is as the earlier records left it up to After, and then has Entries and no
+// A Record describes one epoch's log: it is as the earlier records left it up to After, and then has Entries and no
 // more. A record with Runs belongs to no group, and has no other field set.
 type Record struct {
 	Group   city.StationID `cbor:"1,keyasint"`
@@ -34,6 +35,9 @@ type Record struct {
 type Base struct {
 	Snapshot        *wire.Snapshot  `cbor:"1,keyasint,omitempty"` // where the entries begin; nil if no copy is kept
 	StatusAtRemoval *wire.LogStatus `cbor:"2,keyasint,omitempty"` // the group's status when the station last left it
+	Stopped         bool            `cbor:"3,keyasint,omitempty"` // the station takes no part in the log until it knows End
+	End             reading.Second  `cbor:"4,keyasint,omitempty"` // the first second of the log's successor
+	Dropped         bool            `cbor:"5,keyasint,omitempty"` // the log is no longer needed
 }
 
 func (r *Record) lastIndex() uint64 { return r.After.Index + uint64(len(r.Entries)) }

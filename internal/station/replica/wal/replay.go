@@ -15,7 +15,7 @@ import (
 
 const suffix = ".wal"
 
-// Open reads a station's log. It returns one record for each group, in order, which has a Base and all
+// Open reads a station's log. It returns one record for each epoch of each group, in order, which has a Base and all
 // the entries after the snapshot. What it returns is durable. Run must differ from every earlier one.
 func Open(folder disk.Folder, station city.StationID, run uint64) (*Log, []Record, error) {
 	l := &Log{folder: folder, header: header{version: version, station: station, run: run}}
@@ -111,13 +111,13 @@ func (l *Log) resync(newest contents) error {
 	return errors.Join(err, f.Close())
 }
 
-// A replay folds each group's records into one. Until the end, that record's entries are the newest
+// A replay folds each log's records into one. Until the end, that record's entries are the newest
 // unbroken chain, wherever it starts: the snapshot that they follow is written long after them.
-type replay map[city.StationID]*Record
+type replay map[copyID]*Record
 
 func (p replay) add(r Record) {
-	old := p[r.Group]
-	if old != nil && old.Epoch == r.Epoch {
+	id := copyID{r.Group, r.Epoch}
+	if old := p[id]; old != nil {
 		r.Base = cmp.Or(r.Base, old.Base)
 		// Equal positions mean equal logs, so a chain that is joined here is right even if records were lost.
 		if n, ok := old.find(r.After); ok {
@@ -125,7 +125,7 @@ func (p replay) add(r Record) {
 			r.Locations = append(old.Locations[:n], r.Locations...)
 		}
 	}
-	p[r.Group] = &r
+	p[id] = &r
 }
 
 // find returns how many of the record's entries come up to and include a position.
@@ -139,8 +139,8 @@ func (r *Record) find(p wire.Position) (int, bool) {
 
 func (p replay) result() []Record {
 	var records []Record
-	for _, group := range slices.Sorted(maps.Keys(p)) {
-		r := *p[group]
+	for _, id := range slices.SortedFunc(maps.Keys(p), copyID.compare) {
+		r := *p[id]
 		r.Base = cmp.Or(r.Base, &Base{})
 		var start wire.Position
 		if r.Base.Snapshot != nil {

@@ -14,6 +14,7 @@ package wal
 
 import (
 	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -60,6 +61,10 @@ type copyID struct {
 	epoch uint32
 }
 
+func (a copyID) compare(b copyID) int {
+	return cmp.Or(cmp.Compare(a.group, b.group), cmp.Compare(a.epoch, b.epoch))
+}
+
 func (s *segment) note(records []Record) {
 	for i := range records {
 		if r := &records[i]; len(r.Entries) > 0 {
@@ -76,7 +81,7 @@ func (s *segment) neededAfter(checkpoint []Record) bool {
 }
 
 // WantsCheckpoint reports whether the next batch begins a segment. That batch
-// must have a record, with a Base, for every group that is to be remembered, and one with the runs.
+// must have a record, with a Base, for every log that is to be remembered, and one with the runs.
 func (l *Log) WantsCheckpoint() bool { return l.open == nil }
 
 // Append makes a batch durable, all or nothing. If end is set, the batch is its segment's last.

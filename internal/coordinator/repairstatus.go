@@ -1,0 +1,115 @@
+package coordinator
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// describeStation tells an operator what is being done about a station that is down or failing. It is empty for any other.
+func (gm *groupManager) describeStation(now node.Now, m *member) string {
+	var problem string
+	left := gm.registry.replaceAfter - m.troubles.lasted
+	switch {
+	case m.troubles.restarts > 1:
+		problem = "It keeps restarting."
+	case !m.alive(now):
+		problem = "It is down."
+		left = gm.registry.replaceAfter - m.silentFor
+	case m.troubles.lagging && m.troubles.lasted >= stableAfter, m.troubles.failing:
+		problem = "It has not kept up with its groups."
+	default:
+		return ""
+	}
+	seats, inDoubt := 0, false
+	for _, g := range gm.view.Groups {
+		if slices.Contains(g.Members, m.Station) {
+			seats++
+		}
+		inDoubt = inDoubt || slices.ContainsFunc(g.Predecessors, func(p view.Group) bool { return slices.Contains(p.Members, m.Station) })
+	}
+	var action string
+	switch {
+	case seats == 0:
+		action = "Other stations have taken its seats."
+	case !gm.registry.mostAlive:
+		action = "Its seats stay with it while most stations are down."
+	case gm.registry.health(now, m) == plan.Dead:
+		action = "Each of its seats goes to another station as soon as one is free and that group has a leader."
+	default:
+		action = fmt.Sprintf("Its seats go to other stations in %v, unless it recovers.", max(left, time.Second).Round(time.Second))
+	}
+	if inDoubt && !m.alive(now) {
+		action += " Some seconds are incomplete until it returns with its disk."
+	}
+	return problem + " " + action
+}
+
+// describeGroup does the same for a group that saves no readings, or has seconds in doubt.
+func (gm *groupManager) describeGroup(now node.Now, id city.StationID) string {
+	g := gm.view.Groups[id]
+	sentences := []string{gm.describeLog(now, id, g)}
+	for _, p := range g.Predecessors {
+		sentences = append(sentences, gm.describePredecessor(now, id, p))
+	}
+	return strings.TrimSpace(strings.Join(sentences, " "))
+}
+
+func (gm *groupManager) describeLog(now node.Now, id city.StationID, g view.Group) string {
+	if _, leader := gm.registry.groupLeader(now, id); leader != nil {
+		if leader.Begun == 0 && len(g.Destinations) > 0 {
+			return fmt.Sprintf("Its new log waits to hear from groups %v, which may have slots of its cells.", g.Destinations)
+		}
+		return ""
+	}
+	down := gm.down(now, g.Members)
+	absent, awaitsOne := gm.awaitsOne(now, id, g)
+	switch {
+	case len(down) > 1:
+		return fmt.Sprintf("It saves nothing while %s are down. If neither will return, run replace-group %d.", joinNames(down), id)
+	case awaitsOne && slices.ContainsFunc(g.Unfenced, func(s city.StationID) bool { return s != absent }):
+		return fmt.Sprintf("It waits for %s, because the earlier process of %s ran elsewhere and may still be working with it. "+
+			"If %[1]s will not return, start an empty station in its name.", absent.Name(), joinNames(g.Unfenced))
+	case g.Stopping:
+		return "Its log is being stopped, so that a successor can begin."
+	case awaitsOne:
+		return fmt.Sprintf("It waits for %s, and goes on without it in a few seconds.", absent.Name())
+	}
+	return "It has no leader at the moment."
+}
+
+func (gm *groupManager) describePredecessor(now node.Now, id city.StationID, p view.Group) string {
+	from := p.First
+	for _, r := range gm.registry.reports(now, id, p) {
+		from = max(from, r.Sealed+1)
+	}
+	if from >= p.End {
+		return ""
+	}
+	span := fmt.Sprintf("The %d s before %s", p.End-from, time.UnixMilli(p.End.Millis()).UTC().Format("15:04:05 UTC"))
+	if down := gm.down(now, p.Members); len(down) > 0 {
+		return fmt.Sprintf("%s are incomplete until the return of %s.", span, joinNames(down))
+	}
+	return span + " are being settled."
+}
+
+func (gm *groupManager) down(now node.Now, stations []city.StationID) []city.StationID {
+	return slices.DeleteFunc(slices.Clone(stations), func(s city.StationID) bool {
+		m := gm.registry.byID[s]
+		return m != nil && m.alive(now)
+	})
+}
+
+func joinNames(stations []city.StationID) string {
+	var names []string
+	for _, s := range stations {
+		names = append(names, s.Name())
+	}
+	return strings.Join(names, " and ")
+}

@@ -1,0 +1,81 @@
+package view
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// A Group is the stations that should keep one station's log. Its leader changes the log's actual membership to match,
+// one member at a time.
+type Group struct {
+	Members        []city.StationID // in order of preference as leader
+	InitialMembers []city.StationID // the members with which this epoch began
+	Absent         []city.StationID `cbor:",omitempty"` // the initial member that was away, and so was no voter at first
+	Leaving        []city.StationID `cbor:",omitempty"` // former members that may still be in the log's actual membership
+
+	// Unfenced members were started in another place than before, and have not voted since.
+	// Their earlier processes may still be running.
+	Unfenced []city.StationID `cbor:",omitempty"`
+	// Destinations are the groups to which any plan has ever transferred slots of this group's cells.
+	Destinations []city.StationID `cbor:",omitempty"`
+
+	// A log that cannot go on is followed by a new epoch, which has
+	// a new log and is responsible for the seconds from First on.
+	Epoch uint32
+	First reading.Second
+
+	// Committed is an index that this epoch's log is known to have committed. If no member has reached it, the group has
+	// lost data.
+	Committed uint64 `cbor:",omitempty"`
+	// Bootstrapping is true until Committed is first recorded. The log saves no readings until then, because nobody could
+	// tell if they were lost.
+	Bootstrapping bool `cbor:",omitempty"`
+
+	// LostAt is the first second after the newest log that was given up, or 0.
+	LostAt reading.Second `cbor:",omitempty"`
+
+	// Stopping asks the members to take no more part in this log, so that a successor can be started.
+	Stopping bool `cbor:",omitempty"`
+	// Predecessors are the stopped logs that have yet to settle their last seconds, oldest first.
+	Predecessors []Group `cbor:",omitempty"`
+	// End is set only in a predecessor. It is the First of its successor.
+	End reading.Second `cbor:",omitempty"`
+	// Handover is the second from which a later log owns the group's cells. It is set in a predecessor once it is known.
+	// It is later than End if the successor had to wait for a destination.
+	Handover reading.Second `cbor:",omitempty"`
+}
+
+// InitialVoters returns the membership with which the log began.
+func (g Group) InitialVoters() []city.StationID {
+	voters := slices.DeleteFunc(slices.Clone(g.InitialMembers), func(s city.StationID) bool { return slices.Contains(g.Absent, s) })
+	slices.Sort(voters)
+	return voters
+}
+
+// Logs yields the group's predecessors, and then its current log.
+func (g Group) Logs(yield func(Group) bool) {
+	for _, p := range g.Predecessors {
+		if !yield(p) {
+			return
+		}
+	}
+	yield(g)
+}
+
+// Log returns the current log or the predecessor that has an epoch.
+func (g Group) Log(epoch uint32) (Group, bool) {
+	for log := range g.Logs {
+		if log.Epoch == epoch {
+			return log, true
+		}
+	}
+	return Group{}, false
+}
+
+// HasDropped reports whether an epoch is over, and its log no longer needed.
+func (g Group) HasDropped(epoch uint32) bool {
+	_, kept := g.Log(epoch)
+	return epoch < g.Epoch && !kept
+}

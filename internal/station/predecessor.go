@@ -1,0 +1,59 @@
+package station
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+// awaitsSuccessor reports whether the coordinators should hear at once that a log has stopped.
+func (s *Station) awaitsSuccessor() bool {
+	return slices.ContainsFunc(s.members, func(m *member) bool { return m.log.Stopped() && m.log.End() == 0 })
+}
+
+// settle is a round's work for the leader of a predecessor. It seals the seconds that were in doubt, and winds up slot transfers.
+func (l *leader) settle(now node.Now) {
+	if now.Mono < l.wake {
+		return
+	}
+	l.wake = rounds.Never
+	if l.log.End() == 0 {
+		return // It has only just stopped, and is about to be told that it no longer leads.
+	}
+	until := max(l.log.End(), l.handover())
+	quorumTime, ok := l.log.QuorumTime(now)
+	if ok && len(l.proposed) == 0 && (!l.ledger.Closed() || l.ledger.Sealed() < until-1) && l.schedule.Sealable(quorumTime) >= until-1 {
+		entry := ledger.Close{Unobserved: l.closed + 1, Until: until}.Entry()
+		if l.propose(now, proposal{entry: entry}) {
+			l.sealing = until - 1
+			l.closed = until - 1
+		}
+	}
+	if l.ledger.Closed() {
+		l.reconcile(now)
+	}
+}
+
+// handover returns the second from which a later log owns the group's cells, or 0 if that is not known.
+func (m *member) handover() reading.Second {
+	log, _ := m.station.view.Groups[m.log.ID].Log(m.log.Epoch)
+	return log.Handover
+}
+
+// reportSuccession adds what the coordinators need in order to tell when a predecessor has done its work.
+func (m *member) reportSuccession(g *wire.GroupLoad) {
+	if m.ledger.Begun() {
+		g.Begun = m.ledger.Beginning()
+	}
+	g.Offering = slices.ContainsFunc(m.ledger.Offers(), func(o ownership.TransferOffer) bool {
+		return !m.station.view.Groups[o.To.Group].HasDropped(o.To.Epoch)
+	})
+	g.Closed = m.ledger.Closed()
+	g.Settled = g.Closed && m.handover() != 0 && m.ledger.Sealed() >= m.handover()-1 &&
+		!g.Offering && !m.ledger.HasOpenTransfers() && m.checkpoints.synced.index >= m.checkpoints.applied
+}
