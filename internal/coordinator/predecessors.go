@@ -15,7 +15,7 @@ import (
 )
 
 // A log that was stopped for a successor stays in the view until it has made the frames of
-// its last seconds, or until those seconds are beyond the retention.
+// its last seconds and no resend can need it, or until those seconds are beyond the retention.
 
 // settledAfter is how long a predecessor must have had nothing to do. Heartbeats from different stations are not of one moment.
 const settledAfter = 3 * time.Second
@@ -41,10 +41,11 @@ func (gm *groupManager) dropPredecessors(now node.Now, b *batch) {
 				}
 				settled[ref] = since
 			}
+			age := int(gm.clock.Second(now) - max(p.End, p.Handover))
 			switch since, ok := settled[ref]; {
-			case ok && now.Mono-since >= settledAfter:
+			case ok && now.Mono-since >= settledAfter && age > gm.city.ResendHorizonS:
 				gm.log.Info("a stopped log has settled its last seconds", "group", id, "epoch", p.Epoch)
-			case max(p.End, p.Handover) < gm.clock.Second(now)-reading.Second(gm.city.RetentionS):
+			case age > max(gm.city.RetentionS, gm.city.ResendHorizonS):
 				gm.log.Info("the seconds of a stopped log are beyond the retention", "group", id, "epoch", p.Epoch)
 			case gm.registry.mostReport(now, id, p, func(r *wire.GroupLoad) bool { return r.Lost }):
 				gm.log.Error("saved readings are lost with a stopped log", "group", id, "epoch", p.Epoch)

@@ -58,22 +58,23 @@ func (s *Station) sendAcks(now node.Now) {
 }
 
 // ack gives a router the statuses of a batch. Nil means that all its readings were saved.
-func (l *leader) ack(to origin, b packed.Batch, statuses []reading.Status) {
-	reply := l.station.acks.For(to.router)
+func (m *member) ack(to origin, b packed.Batch, statuses []reading.Status) {
+	reply := m.station.acks.For(to.router)
 	if statuses == nil {
 		reply.Saved = append(reply.Saved, to.id)
 		return
 	}
+	statuses = m.withholdExpired(b.Second(), statuses)
 	ack := wire.Ack{ID: to.id, Statuses: to.inSentOrder(statuses)}
-	for _, cell := range b.CellsWith(&l.ledger.City.Grid, statuses, ownership.NotOwner) {
-		ack.Transfers = append(ack.Transfers, l.ledger.Transfers(cell)...)
+	for _, cell := range b.CellsWith(&m.ledger.City.Grid, statuses, ownership.NotOwner) {
+		ack.Transfers = append(ack.Transfers, m.transfersOf(cell)...)
 	}
 	reply.Others = append(reply.Others, ack)
 }
 
 // refuse tells a router that the status of a batch's readings is unknown.
-func (l *leader) refuse(to origin) {
-	reply := l.station.acks.For(to.router)
+func (m *member) refuse(to origin) {
+	reply := m.station.acks.For(to.router)
 	reply.Others = append(reply.Others, wire.Ack{ID: to.id})
 }
 
@@ -87,6 +88,8 @@ func (l *leader) stepDown() {
 	for _, p := range l.lookups.waiting {
 		l.station.returnBatch(p.from)
 	}
+	l.lookups.waiting = nil
+	l.lookups.bytes = 0
 }
 
 // returnBatch tells a router to find the group's leader, and to send the batch there.

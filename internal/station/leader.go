@@ -55,7 +55,6 @@ type leader struct {
 	sealing     reading.Second // the newest second that it has proposed to seal
 	closed      reading.Second // the newest whose frame must not change; only speculation takes it beyond sealing
 
-	lookups     lookups
 	speculation speculation
 	unobserved  unobserved
 	transfers   transfers
@@ -117,6 +116,7 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 	switch {
 	case b.Second() > l.ledger.Sealed() && l.backlogBytes+len(b) > maxBacklog:
 		l.shed(now, from, b)
+	case b.Second() < l.ledger.Self.First && l.askPredecessor(now, from, b):
 	case b.Second() <= l.closed:
 		l.lookUp(now, from, b)
 	default:
@@ -172,7 +172,6 @@ func (l *leader) advance(now node.Now) {
 		return
 	}
 	l.pinIntent(now)
-	l.loadForLookups(now)
 	if now.Mono < l.wake {
 		return
 	}

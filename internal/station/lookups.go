@@ -38,88 +38,88 @@ type pendingLookup struct {
 }
 
 // lookUp answers a batch of a closed second, at once if it can.
-func (l *leader) lookUp(now node.Now, from origin, b packed.Batch) {
+func (m *member) lookUp(now node.Now, from origin, b packed.Batch) {
 	switch {
-	case l.answer(from, b):
-	case l.lookups.bytes+len(b) > maxLookupBytes:
-		l.refuse(from)
+	case m.answer(from, b):
+	case m.lookups.bytes+len(b) > maxLookupBytes:
+		m.refuse(from)
 	default:
-		l.lookups.waiting = append(l.lookups.waiting, pendingLookup{from, slices.Clone(b), now.Mono})
-		l.lookups.bytes += len(b)
+		m.lookups.waiting = append(m.lookups.waiting, pendingLookup{from, slices.Clone(b), now.Mono})
+		m.lookups.bytes += len(b)
 	}
 }
 
 // answer reports false if the ledger cannot tell yet.
-func (l *leader) answer(from origin, b packed.Batch) bool {
-	if b.Second() > l.ledger.Sealed() {
+func (m *member) answer(from origin, b packed.Batch) bool {
+	if b.Second() > m.ledger.Sealed() {
 		return false
 	}
-	statuses, ok := l.ledger.Lookup(b)
+	statuses, ok := m.ledger.Lookup(b)
 	if ok {
-		l.ack(from, b, statuses)
+		m.ack(from, b, statuses)
 	}
 	return ok
 }
 
 // retryLookups answers those that it can, and drops those that their routers have given up on.
-func (l *leader) retryLookups(now node.Now) {
-	l.lookups.waiting = slices.DeleteFunc(l.lookups.waiting, func(p pendingLookup) bool {
-		if !l.answer(p.from, p.batch) {
+func (m *member) retryLookups(now node.Now) {
+	m.lookups.waiting = slices.DeleteFunc(m.lookups.waiting, func(p pendingLookup) bool {
+		if !m.answer(p.from, p.batch) {
 			if now.Mono-p.since < limits.RoutingTimeout {
 				return false
 			}
-			l.refuse(p.from)
+			m.refuse(p.from)
 		}
-		l.lookups.bytes -= len(p.batch)
+		m.lookups.bytes -= len(p.batch)
 		return true
 	})
 }
 
 // loadForLookups starts to read the evicted second that has been awaited longest.
-func (l *leader) loadForLookups(now node.Now) {
-	if l.lookups.loading || now.Mono < l.lookups.resumeAt {
+func (m *member) loadForLookups(now node.Now) {
+	if m.lookups.loading || now.Mono < m.lookups.resumeAt {
 		return
 	}
-	i := slices.IndexFunc(l.lookups.waiting, func(p pendingLookup) bool { return l.ledger.Evicted(p.batch.Second()) != nil })
+	i := slices.IndexFunc(m.lookups.waiting, func(p pendingLookup) bool { return m.ledger.Evicted(p.batch.Second()) != nil })
 	if i < 0 {
 		return
 	}
-	second := l.lookups.waiting[i].batch.Second()
+	second := m.lookups.waiting[i].batch.Second()
 	started := now.Mono
-	l.lookups.loading = true
-	indexes := l.ledger.Evicted(second)
-	g := &l.ledger.City.Grid
-	l.log.Read(indexes, func(now node.Now, entries [][]byte) {
+	m.lookups.loading = true
+	indexes := m.ledger.Evicted(second)
+	g := &m.ledger.City.Grid
+	m.log.Read(indexes, func(now node.Now, entries [][]byte) {
 		if entries == nil {
-			l.lookups.loading = false
-			l.lookups.resumeAt = now.Mono + maxLoadPause
+			m.lookups.loading = false
+			m.lookups.resumeAt = now.Mono + maxLoadPause
 			return
 		}
 		var x *ledger.Excerpt
 		var err error
-		l.station.Env.Background(func() { x, err = ledger.ReadExcerpt(g, second, indexes, entries) }, func(now node.Now) {
-			if err != nil {
-				l.station.Env.Fail(fmt.Errorf("group %d, second %d: %w", l.log.ID, second, err))
-			} else if l.member.leader == l {
-				l.loaded(now, x, now.Mono-started)
+		m.station.Env.Background(func() { x, err = ledger.ReadExcerpt(g, second, indexes, entries) }, func(now node.Now) {
+			switch m.lookups.loading = false; {
+			case err != nil:
+				m.station.Env.Fail(fmt.Errorf("group %d, second %d: %w", m.log.ID, second, err))
+			case slices.Equal(m.ledger.Evicted(second), indexes): // unless a snapshot has replaced the ledger
+				m.loaded(now, x, now.Mono-started)
 			}
 		})
 	})
 }
 
-func (l *leader) loaded(now node.Now, x *ledger.Excerpt, took time.Duration) {
-	l.lookups.loading = false
+func (m *member) loaded(now node.Now, x *ledger.Excerpt, took time.Duration) {
 	if took > slowLoad {
-		l.lookups.resumeAt = now.Mono + min(took, maxLoadPause)
+		m.lookups.resumeAt = now.Mono + min(took, maxLoadPause)
 	}
-	l.ledger.Load(x)
-	l.retryLookups(now)
+	m.ledger.Load(x)
+	m.retryLookups(now)
 }
 
 // lookupsDue returns when a pause between reads ends, if any lookup waits for that.
-func (l *leader) lookupsDue(now node.Now) time.Duration {
-	if len(l.lookups.waiting) > 0 && l.lookups.resumeAt > now.Mono {
-		return l.lookups.resumeAt
+func (m *member) lookupsDue(now node.Now) time.Duration {
+	if len(m.lookups.waiting) > 0 && m.lookups.resumeAt > now.Mono {
+		return m.lookups.resumeAt
 	}
 	return rounds.Never
 }

@@ -3,8 +3,11 @@ package station
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
@@ -56,4 +59,58 @@ func (m *member) reportSuccession(g *wire.GroupLoad) {
 	g.Closed = m.ledger.Closed()
 	g.Settled = g.Closed && m.handover() != 0 && m.ledger.Sealed() >= m.handover()-1 &&
 		!g.Offering && !m.ledger.HasOpenTransfers() && m.checkpoints.synced.index >= m.checkpoints.applied
+}
+
+// askPredecessor answers a batch whose second belongs to a predecessor, and reports false if it does not.
+// Any member knows the seconds whose seal it has applied. The status of the others is unknown for now.
+func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool {
+	s := l.station
+	predecessors := s.view.Groups[l.log.ID].Predecessors
+	i := slices.IndexFunc(predecessors, func(p view.Group) bool { return p.First <= b.Second() && b.Second() < p.End })
+	if i < 0 {
+		return false
+	}
+	for _, m := range s.members {
+		if m.log.ID == l.log.ID && m.log.Epoch == predecessors[i].Epoch && b.Second() <= m.ledger.Sealed() {
+			m.lookUp(now, from, b)
+			return true
+		}
+	}
+	l.refuse(from)
+	return true
+}
+
+// withholdExpired keeps a sender from giving up on a reading of the seconds in which a successor waited for its
+// destinations. Such a reading has not expired, and one of the destinations may have saved it.
+func (m *member) withholdExpired(second reading.Second, statuses []reading.Status) []reading.Status {
+	if second < m.ledger.Self.First || second < m.ledger.Horizon() || !m.followsPredecessor() {
+		return statuses
+	}
+	statuses = slices.Clone(statuses)
+	for i, status := range statuses {
+		if status == reading.Expired {
+			statuses[i] = reading.Unknown
+		}
+	}
+	return statuses
+}
+
+func (m *member) followsPredecessor() bool {
+	_, kept := m.station.view.Groups[m.log.ID].Log(m.log.Epoch - 1)
+	return kept
+}
+
+// transfersOf returns the transfers of a cell that a router should be told of.
+// A predecessor's end with its log, and are followed by those of the current one.
+func (m *member) transfersOf(cell grid.Cell) []ownership.Transfer {
+	transfers := m.ledger.Transfers(cell)
+	current := m.station.memberOf(m.log.ID)
+	if current == nil || current == m {
+		return transfers
+	}
+	transfers = slices.Clone(transfers)
+	for i := range transfers {
+		transfers[i].Until = min(transfers[i].Until, m.log.End())
+	}
+	return append(transfers, current.ledger.Transfers(cell)...)
 }

@@ -192,6 +192,9 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.receiveLoopback(now)
 	s.advanceRound(now)
 	s.router.Advance(now)
+	for _, m := range s.members {
+		m.loadForLookups(now)
+	}
 	for l := range s.leaders {
 		l.advance(now)
 	}
@@ -201,7 +204,10 @@ func (s *Station) Advance(now node.Now) time.Duration {
 
 	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	for l := range s.leaders {
-		wake = min(wake, l.wake, l.lookupsDue(now))
+		wake = min(wake, l.wake)
+	}
+	for _, m := range s.members {
+		wake = min(wake, m.lookupsDue(now))
 	}
 	if len(s.loopback) > 0 {
 		return 0

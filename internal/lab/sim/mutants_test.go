@@ -4,6 +4,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/mutants"
@@ -37,6 +38,20 @@ var mutantBugs = []mutants.Bug{
 		"if p, placed := s.sub.AfterOf[r.ID]; placed { return r.after(p.After) }"),
 }
 
+// These need a member to be dead for long enough that its group starts a successor log.
+var successorBugs = []mutants.Bug{
+	bug("a-stopped-member-stays-in-raft", "station/replica", "func (g *Group) suspended() bool {", "return false"),
+	bug("a-predecessor-has-no-end", "station/ledger", "func (l *Ledger) seal(through reading.Second, o Observer) {", "l.sealThrough(through, o); return"),
+	bug("a-predecessor-trusts-two-members", "station/replica", "r, sum := &g.recovery, g.summary()",
+		"sum.enough = sum.enough || g.End() != 0 && len(r.statuses) > 0; r.committed = min(r.committed, sum.best.Last.Index)"),
+	bug("a-relocated-station-can-promise", "coordinator", "func (gm *groupManager) noteRelocations(b *batch) {", "return"),
+	bug("a-successor-begins-too-soon", "coordinator", "next.Absent = absent", "next.First -= epochLead + 4"),
+	bug("a-successor-asks-no-destination", "coordinator", "func (gm *groupManager) noteDestination(b *batch, cell grid.Cell, to city.StationID) {", "return"),
+	bug("a-second-in-doubt-is-late", "station", "func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool {",
+		"l.ack(from, b, slices.Repeat([]reading.Status{reading.Late}, b.Len())); return true"),
+	bug("a-restart-resets-the-timer", "coordinator", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
+}
+
 var firstViolation = regexp.MustCompile(`seed \d+: .*`)
 
 func TestTheSimulationCatchesMutants(t *testing.T) {
@@ -44,12 +59,17 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 		t.Skip("the tests are built again, with bugs in the cluster")
 	}
 	programs := t.TempDir()
-	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", mutantBugs...); err != nil {
+	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", slices.Concat(mutantBugs, successorBugs)...); err != nil {
 		t.Fatal(err)
 	}
-	for _, b := range mutantBugs {
+	catchAll(t, programs, "PromisesHoldThroughAnyFaults", mutantBugs)
+	catchAll(t, programs, "PromisesHoldWhileAMemberIsDead", successorBugs)
+}
+
+func catchAll(t *testing.T, programs, test string, bugs []mutants.Bug) {
+	for _, b := range bugs {
 		t.Run(b.Name, func(t *testing.T) {
-			output, _ := exec.CommandContext(t.Context(), filepath.Join(programs, b.Name), "-test.run=Promises", "-test.failfast", "-seeds=1000").CombinedOutput()
+			output, _ := exec.CommandContext(t.Context(), filepath.Join(programs, b.Name), "-test.run="+test, "-test.failfast", "-seeds=1000").CombinedOutput()
 			if !firstViolation.Match(output) {
 				t.Fatalf("no seed failed:\n%s", output)
 			}

@@ -35,7 +35,8 @@ type observer struct {
 	unobserved        map[shareSecond]bool
 	speculativeFrames map[uint64]*form.Frame
 	completeFrom      reading.Second // earlier seconds may have been lost with a group
-	replacedAt        reading.Second // the newest first second of a successor
+	replacedAt        reading.Second // the newest first second after a lost log
+	succeededAt       reading.Second // the newest first second of any epoch
 	// Lost groups that had transferred slots out. Their next epochs begin only when the destinations can be reached.
 	lostSources map[city.StationID]bool
 
@@ -137,12 +138,13 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.InitialMembers)
 		if g.Epoch > c.epochs[id] {
 			c.epochs[id] = g.Epoch
-			c.replacedAt = max(c.replacedAt, g.First)
+			c.succeededAt = max(c.succeededAt, g.First)
 			c.begun[id] = ownership.Forever
 		}
 		c.observePredecessors(g)
 		if g.LostAt > c.lostAt[id] {
 			c.lostAt[id] = g.LostAt
+			c.replacedAt = max(c.replacedAt, g.LostAt)
 			c.completeFrom = max(c.completeFrom, g.LostAt)
 			if slices.ContainsFunc(c.city.CellsOf(id), func(cell grid.Cell) bool { return c.destinations[cell] != nil }) {
 				c.lostSources[id] = true
@@ -161,9 +163,14 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 // the source's own cells.
 func (c *cluster) lostWithGroup(r reading.Reading) bool {
 	cell, _, _ := c.city.Grid.Locate(r.Position)
+	return r.Second() < c.replacedAt || r.Second() < c.completeFrom && c.lostSources[c.city.Home(cell)]
+}
+
+// beforeSuccessor reports whether a reading may be of a second for which no running log knows the statuses.
+func (c *cluster) beforeSuccessor(r reading.Reading) bool {
+	cell, _, _ := c.city.Grid.Locate(r.Position)
 	home := c.city.Home(cell)
-	return r.Second() < c.replacedAt || r.Second() < c.begun[home] && len(c.view.Groups[home].Destinations) > 0 ||
-		r.Second() < c.completeFrom && c.lostSources[home]
+	return r.Second() < c.succeededAt || r.Second() < c.begun[home] && len(c.view.Groups[home].Destinations) > 0
 }
 
 func (c *cluster) observeLoad(load *wire.StationLoad) {

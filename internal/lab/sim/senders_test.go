@@ -130,6 +130,7 @@ func (c *cluster) takeAcks(from *machine, batch []reading.Reading, statuses []re
 		switch {
 		case v == reading.Expired && within && c.wrongClock != from && !c.lostWithGroup(r):
 			c.violation("%s calls a reading of %.3f expired", from.Name, at(r.Time))
+		case v == reading.Unknown && !fresh && c.beforeSuccessor(r):
 		case v == reading.Unknown || fresh && v != reading.Saved:
 			c.symptom("%s calls a reading of %.3f %v", from.Name, at(r.Time), v)
 		}
