@@ -14,6 +14,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"net"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -52,6 +53,8 @@ type Mesh struct {
 	handler         Handler
 	log             *slog.Logger
 	uplink          *rate.Limiter // nil without a limit
+	// A process with one thread gains nothing by writing from another goroutine, unless it has to wait.
+	writeInline bool
 
 	versionWarning rate.Sometimes
 
@@ -76,6 +79,7 @@ func New(name string, listener net.Listener, uplink float64, handler Handler, lo
 		log:      log,
 		peers:    map[string]*peer{},
 
+		writeInline:    uplink == 0 && runtime.GOMAXPROCS(0) == 1,
 		versionWarning: rate.Sometimes{Interval: 10 * time.Second},
 	}
 	if uplink > 0 {

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/platform/rawconn"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -68,32 +69,67 @@ func (p *peer) send(address string, m wire.Message) bool {
 }
 
 func (p *peer) startWriter() {
-	if !p.hasWriter && p.queue.Len() > 0 && len(p.conns) > 0 {
-		p.hasWriter = true
-		go p.write()
+	if p.hasWriter || !p.canWrite() {
+		return
+	}
+	var begun chunk
+	if p.mesh.writeInline {
+		begun = p.takeQueue()
+		n := rawconn.TryWrite(begun.conn.Conn, begun.bytes.Bytes())
+		p.mesh.Sent.Add(uint64(n))
+		begun.bytes.Next(n)
+		if p.writing -= n; p.writing == 0 {
+			begun.release()
+			return
+		}
+	}
+	p.hasWriter = true
+	go p.write(begun)
+}
+
+// A chunk is messages that have been taken from the queue. They must all go to one connection.
+type chunk struct {
+	conn  *conn
+	bytes *bytes.Buffer
+}
+
+func (c chunk) release() {
+	if c.bytes.Reset(); c.bytes.Cap() <= maxKeptBuffer {
+		buffers.Put(c.bytes)
 	}
 }
 
-// write empties the queue. What is sent while it is busy leaves in one further write.
-func (p *peer) write() {
+func (p *peer) canWrite() bool { return p.queue.Len() > 0 && len(p.conns) > 0 }
+
+func (p *peer) takeQueue() chunk {
+	taken := chunk{p.conns[len(p.conns)-1], p.queue}
+	p.queue = &emptyQueue
+	p.writing = taken.bytes.Len()
+	return taken
+}
+
+// write finishes a chunk, if one is begun, and empties the queue. What is sent while it is busy leaves in one further write.
+func (p *peer) write(begun chunk) {
+	if begun.conn != nil {
+		p.writeChunk(begun)
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
-	for p.queue.Len() > 0 && len(p.conns) > 0 {
-		c := p.conns[len(p.conns)-1]
-		out := p.queue
-		p.queue = &emptyQueue
-		p.writing = out.Len()
+	for p.canWrite() {
+		next := p.takeQueue()
 		p.mu.Unlock()
-		if err := p.mesh.write(c, out.Bytes()); err != nil {
-			p.drop(c)
-		}
-		if out.Reset(); out.Cap() <= maxKeptBuffer {
-			buffers.Put(out)
-		}
+		p.writeChunk(next)
 		p.mu.Lock()
 	}
 	p.hasWriter = false
 	p.writing = 0
+}
+
+func (p *peer) writeChunk(c chunk) {
+	if err := p.mesh.write(c.conn, c.bytes.Bytes()); err != nil {
+		p.drop(c.conn)
+	}
+	c.release()
 }
 
 func (p *peer) dial(address string) {

@@ -40,6 +40,15 @@ func (c conn) Write(b []byte) (written int, err error) {
 	return written, err
 }
 
+// TryWrite writes as much as a connection from Conn takes without waiting. To any other it writes nothing.
+// It leaves errors for the next Write to find, and must not be called during one.
+func TryWrite(c net.Conn, b []byte) (n int) {
+	if plain, ok := c.(conn); ok {
+		_ = plain.raw.Control(func(fd uintptr) { n, _ = transfer(syscall.SYS_WRITE, fd, b) })
+	}
+	return n
+}
+
 // Read is syscall.Read for a descriptor that does not block.
 func Read(fd uintptr, b []byte) (int, error) { return transfer(syscall.SYS_READ, fd, b) }
 

@@ -6,3 +6,6 @@ import "net"
 
 // Conn returns c: raw system calls are used only on Linux.
 func Conn(c net.Conn) net.Conn { return c }
+
+// TryWrite writes nothing.
+func TryWrite(net.Conn, []byte) int { return 0 }

@@ -9,8 +9,10 @@ import (
 // Messages between the members of a group have the type numbers 20 to 39. These are the commonest messages of all, and
 // their parts are also written to disk, so fields are keyed by number, not by name. A number is never reused.
 func init() {
-	register[Raft](20)
+	register[Raft](raftKind)
 }
+
+const raftKind = 20
 
 // Raft carries everything that one station currently has to send another about the logs that they share.
 type Raft struct {

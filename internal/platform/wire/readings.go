@@ -9,11 +9,16 @@ import (
 
 // Between a station and the leader of another group: kinds 40 to 59.
 func init() {
-	register[Forward](40)
-	register[Acks](41)
+	register[Forward](forwardKind)
+	register[Acks](acksKind)
 	register[TransferRequest](42)
 	register[TransferReply](43)
 }
+
+const (
+	forwardKind = 40
+	acksKind    = 41
+)
 
 // Forward is all that one station has for another in a round. Each batch is answered in an Acks.
 type Forward struct {

@@ -74,6 +74,13 @@ func Decode(b []byte) (Message, error) {
 	if len(b) == 0 || typeOf[b[0]] == nil {
 		return nil, ErrUnknownKind
 	}
+	if m := decodeQuickly(b); m != nil {
+		return m, nil
+	}
+	return decodeByReflection(b)
+}
+
+func decodeByReflection(b []byte) (Message, error) {
 	m := reflect.New(typeOf[b[0]]).Interface()
 	if err := decoding.Unmarshal(b[1:], m); err != nil {
 		return nil, fmt.Errorf("decoding %T: %w", m, err)

@@ -1,0 +1,210 @@
+package wire
+
+import (
+	"bytes"
+	"math"
+
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+// A station receives some fifty messages a second, of three kinds, and each finds the processor's caches cold. Decoding
+// them by reflection then takes several times as long as it should. So their usual forms are decoded here by hand.
+// A message with any other field, or anything wrong with it, is left to the CBOR library, which defines the format.
+
+// decodeQuickly returns nil unless b is one of those forms.
+func decodeQuickly(b []byte) (m Message) {
+	r := reader{rest: b[1:]}
+	switch b[0] {
+	case raftKind:
+		m = r.raft()
+	case forwardKind:
+		m = r.forward()
+	case acksKind:
+		m = r.acks()
+	}
+	if r.failed || len(r.rest) > 0 {
+		return nil
+	}
+	return m
+}
+
+func (r *reader) forward() *Forward {
+	r.onlyField("Batches")
+	return &Forward{Batches: list(r, func(b *ForwardedBatch) {
+		r.expect(majorArray, 3)
+		b.ID = r.uint(math.MaxUint64)
+		b.Group = r.station()
+		b.Batch = r.bytes()
+	})}
+}
+
+func (r *reader) acks() *Acks {
+	r.onlyField("Saved")
+	return &Acks{Saved: list(r, func(id *uint64) { *id = r.uint(math.MaxUint64) })}
+}
+
+func (r *reader) raft() *Raft {
+	m := new(Raft)
+	for key := range r.keys {
+		switch key {
+		case 1:
+			m.From = r.station()
+		case 2:
+			m.Run = r.uint(math.MaxUint64)
+		case 3:
+			m.ToRun = r.uint(math.MaxUint64)
+		case 4:
+			m.Number = r.uint(math.MaxUint64)
+		case 5:
+			m.Wall = int64(r.uint(math.MaxInt64))
+		case 6:
+			m.Messages = list(r, r.raftMessage)
+		case 10:
+			m.Runs = list(r, func(run *StationRun) {
+				r.expect(majorArray, 2)
+				run.Station = r.station()
+				run.Run = r.uint(math.MaxUint64)
+			})
+		default:
+			r.fail()
+		}
+	}
+	return m
+}
+
+func (r *reader) raftMessage(m *RaftMessage) {
+	for key := range r.keys {
+		switch key {
+		case 1:
+			m.Group = r.station()
+		case 2:
+			m.Epoch = uint32(r.uint(math.MaxUint32))
+		case 3:
+			m.Type = int32(r.uint(math.MaxInt32))
+		case 4:
+			m.Term = r.uint(math.MaxUint64)
+		case 5:
+			m.LogTerm = r.uint(math.MaxUint64)
+		case 6:
+			m.Index = r.uint(math.MaxUint64)
+		case 7:
+			m.Commit = r.uint(math.MaxUint64)
+		case 10:
+			m.Entries = list(r, func(e *Entry) {
+				r.expect(majorArray, 3)
+				e.Term = r.uint(math.MaxUint64)
+				r.expectFalse()
+				e.Data = r.bytes()
+			})
+		case 20:
+			m.Pin = r.uint(math.MaxUint64)
+		default:
+			r.fail()
+		}
+	}
+}
+
+// CBOR's major types (RFC 8949, section 3.1).
+const (
+	majorUint  = 0
+	majorBytes = 2
+	majorText  = 3
+	majorArray = 4
+	majorMap   = 5
+)
+
+// A reader takes CBOR items from a message. Once it has failed, it returns only zeros.
+type reader struct {
+	rest   []byte
+	failed bool
+}
+
+func (r *reader) fail() { *r = reader{failed: true} }
+
+func (r *reader) take(n uint64) []byte {
+	if n > uint64(len(r.rest)) {
+		r.fail()
+		return nil
+	}
+	taken := r.rest[:n]
+	r.rest = r.rest[n:]
+	return taken
+}
+
+// head returns the argument of an item of the given major type: its value, or its length.
+func (r *reader) head(major byte) (argument uint64) {
+	const firstSized, lastSized = 24, 27 // these say that 1, 2, 4 or 8 bytes follow
+	first := r.take(1)
+	if r.failed || first[0]>>5 != major || first[0]&31 > lastSized {
+		r.fail()
+		return 0
+	}
+	short := first[0] & 31
+	if short < firstSized {
+		return uint64(short)
+	}
+	for _, b := range r.take(1 << (short - firstSized)) {
+		argument = argument<<8 | uint64(b)
+	}
+	return argument
+}
+
+func (r *reader) expect(major byte, argument uint64) {
+	if r.head(major) != argument {
+		r.fail()
+	}
+}
+
+func (r *reader) expectFalse() {
+	if string(r.take(1)) != "\xf4" {
+		r.fail()
+	}
+}
+
+func (r *reader) uint(limit uint64) uint64 {
+	value := r.head(majorUint)
+	if value > limit {
+		r.fail()
+	}
+	return value
+}
+
+func (r *reader) station() city.StationID { return city.StationID(r.uint(math.MaxInt32)) }
+
+func (r *reader) bytes() []byte { return bytes.Clone(r.take(r.head(majorBytes))) }
+
+// onlyField reads up to the value of a struct that has one field.
+func (r *reader) onlyField(name string) {
+	if r.expect(majorMap, 1); string(r.take(r.head(majorText))) != name {
+		r.fail()
+	}
+}
+
+// keys yields the numbers of a struct's fields, which must rise. The caller reads each value.
+func (r *reader) keys(yield func(uint64) bool) {
+	var last uint64
+	for n := r.head(majorMap); n > 0 && !r.failed; n-- {
+		key := r.head(majorUint)
+		if key <= last {
+			r.fail()
+		} else if !yield(key) {
+			return
+		}
+		last = key
+	}
+}
+
+// list reads an array. A long one is left to the library, which checks the whole message before it allocates.
+func list[T any](r *reader, read func(*T)) []T {
+	const longest = 1 << 10
+	n := r.head(majorArray)
+	if n > min(longest, uint64(len(r.rest))) {
+		r.fail()
+		return nil
+	}
+	items := make([]T, n)
+	for i := range items {
+		read(&items[i])
+	}
+	return items
+}
