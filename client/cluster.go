@@ -47,6 +47,12 @@ func (c *Client) Forget(ctx context.Context, node string) error {
 	return c.call(ctx, http.MethodDelete, "/v1/nodes/"+segment(node), nil, nil)
 }
 
+// ResumeCoordinators makes two coordinators go on without a third that is lost, when the status asks for that.
+// The newest queries, alert rules and revocations of tokens may be lost with it.
+func (c *Client) ResumeCoordinators(ctx context.Context) error {
+	return c.call(ctx, http.MethodPost, "/v1/coordinators/resume", nil, nil)
+}
+
 // ReplaceGroup gives up one epoch of a station's log as lost for good, and returns the next.
 // Windows that need the lost seconds stay incomplete.
 func (c *Client) ReplaceGroup(ctx context.Context, group int, epoch uint32) (g api.Group, err error) {

@@ -2140,6 +2140,53 @@ paths:
         - token:
             - read
       summary: Show the city's box, stations, grid and settings
+  /v1/coordinators/resume:
+    post:
+      description: The newest queries, alert rules and revocations of tokens may be lost with it. It is refused unless the status asks for it.
+      operationId: resume-coordinators
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - administer
+      summary: Go on without a coordinator that is lost
   /v1/export:
     get:
       description: By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.
@@ -3075,7 +3122,7 @@ paths:
       summary: Show a query's newest answer
   /v1/status:
     get:
-      description: While no coordinator leads, leader is empty and the rest is only what this gateway remembers.
+      description: While no coordinator leads, leader is empty and the rest is only what this gateway remembers, and what each coordinator says of itself.
       operationId: status
       responses:
         "200":

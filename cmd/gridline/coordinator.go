@@ -68,7 +68,8 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	backend, err := c.backend(p)
+	witnesses := coordinator.NewWitnesses(p, place)
+	backend, err := c.backend(p, witnesses)
 	if err != nil {
 		return err
 	}
@@ -79,10 +80,10 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log,
 		Plan: settings, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
-	}, backend)
+	}, backend, witnesses)
 }
 
-func (c *coordinatorCommand) backend(p *process.Process) (etcd.Backend, error) {
+func (c *coordinatorCommand) backend(p *process.Process, witnesses etcd.Witnesses) (etcd.Backend, error) {
 	if len(c.Etcd) > 0 {
 		security, err := c.toOutsideEtcd()
 		if err != nil {
@@ -98,6 +99,7 @@ func (c *coordinatorCommand) backend(p *process.Process) (etcd.Backend, error) {
 	return etcd.Embed(etcd.Config{
 		Name: c.Name, Dir: filepath.Join(c.Dir, "etcd"), Log: p.Log, Identity: p.Identity,
 		Peers: c.EtcdPeers, Listen: c.EtcdListen, ClientURL: c.EtcdClient,
+		Witnesses: witnesses, RevisionOf: coordinator.RevisionOf,
 	})
 }
 

@@ -34,9 +34,11 @@ func (c *statusCommand) Run(ctx context.Context, apiClient *client.Client) error
 		if s.Leader == "" {
 			fmt.Fprintf(w, "No coordinator leads. Readings and standing queries go on, but nothing can be changed.\n")
 			fmt.Fprintf(w, "%s knows %d queries and is connected to %d mergers.\n", s.Gateway.Name, s.Queries, len(s.Gateway.Mergers))
+			listNotes(w, coordinatorNotes(&s))
 			return
 		}
 		summarise(w, &s)
+		listNotes(w, repairNotes(&s))
 		c.listStations(w, &s)
 	})
 }
@@ -62,6 +64,50 @@ func summarise(w io.Writer, s *api.Status) {
 			}
 		}
 		fmt.Fprintf(w, "%ss\t%d of %d up\t%s\n", role, up, all, strings.Join(notes, ", "))
+	}
+}
+
+// A note says what is wrong with a node or a group, and what is being done about it.
+type note struct{ subject, sentence string }
+
+// coordinatorNotes are what the coordinators say of themselves while none leads.
+func coordinatorNotes(s *api.Status) (notes []note) {
+	for _, n := range s.Nodes {
+		switch {
+		case view.Role(n.Role) != view.Coordinator:
+		case !n.Alive:
+			notes = append(notes, note{n.Name, "It does not answer."})
+		default:
+			notes = append(notes, note{n.Name, cmp.Or(n.Repair, "It is up.")})
+		}
+	}
+	return notes
+}
+
+// repairNotes are the leader's sentences on nodes and groups.
+func repairNotes(s *api.Status) (notes []note) {
+	for _, n := range s.Nodes {
+		if n.Repair != "" {
+			notes = append(notes, note{n.Name, n.Repair})
+		}
+	}
+	for _, g := range s.Groups {
+		if g.Repair != "" {
+			notes = append(notes, note{fmt.Sprint("group ", g.Group), g.Repair})
+		}
+	}
+	return notes
+}
+
+func listNotes(w io.Writer, notes []note) {
+	if len(notes) > 0 {
+		fmt.Fprintln(w)
+	}
+	for _, n := range notes[:min(len(notes), 2*listed)] {
+		fmt.Fprintf(w, "%s: %s\n", n.subject, n.sentence)
+	}
+	if more := len(notes) - 2*listed; more > 0 {
+		fmt.Fprintf(w, "... and %d more; --json lists them.\n", more)
 	}
 }
 

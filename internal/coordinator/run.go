@@ -14,17 +14,30 @@ import (
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // Run runs a coordinator in a process until ctx ends or it fails. It closes the backend.
-func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Backend) error {
+func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Backend, witnesses *Witnesses) error {
 	c := New(config, p)
-	p.Ready(c.Ready)
+	p.Ready(func(now node.Now) error {
+		if obstacle := backend.Obstacle(); obstacle != "" {
+			return errors.New(obstacle)
+		}
+		return c.Ready(now)
+	})
+	p.Mux.HandleFunc("POST "+control.ResumePath, access.Administer, func(w http.ResponseWriter, _ *http.Request) {
+		if !backend.Force() {
+			(&access.Refusal{Status: http.StatusConflict, Detail: p.Self.Name + " is not waiting for an operator"}).Write(w)
+			return
+		}
+		w.WriteHeader(http.StatusNoContent)
+	})
 	p.Mux.Handle("POST "+control.Path, access.Administer, controlHandler{p, c})
 	p.Metrics.MustRegister(metrics{p, c})
 
 	ctx, stop := context.WithCancel(ctx)
-	logic := &startSignal{Logic: c, started: make(chan struct{})}
+	logic := &processLogic{Logic: c, witnesses: witnesses, started: make(chan struct{})}
 	campaigned := make(chan struct{})
 	go func() {
 		defer close(campaigned)
@@ -43,14 +56,21 @@ func Run(ctx context.Context, p *process.Process, config Config, backend etcd.Ba
 	return err
 }
 
-// startSignal closes a channel once the process is running its logic. Until then Process.Do does nothing.
-type startSignal struct {
+// processLogic is a Coordinator in a process. It shows the witnesses its messages, and closes a channel once the process is
+// running it. Until then Process.Do does nothing.
+type processLogic struct {
 	node.Logic
-	started chan struct{}
-	running bool
+	witnesses *Witnesses
+	started   chan struct{}
+	running   bool
 }
 
-func (a *startSignal) Advance(now node.Now) time.Duration {
+func (a *processLogic) Receive(now node.Now, from string, m wire.Message) {
+	a.witnesses.observe(from, m)
+	a.Logic.Receive(now, from, m)
+}
+
+func (a *processLogic) Advance(now node.Now) time.Duration {
 	if !a.running {
 		a.running = true
 		close(a.started)

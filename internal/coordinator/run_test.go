@@ -88,13 +88,17 @@ func (r *realCluster) launch(name string, run func(context.Context) error) {
 
 func (r *realCluster) startCoordinator(name string) {
 	p := r.open(view.Node{Name: name, Role: view.Coordinator}, r.nodes[name], r.hosts[name])
-	backend, err := etcd.Embed(etcd.Config{Name: name, Dir: filepath.Join(r.dir, name, "etcd"), Peers: r.peers, Election: 500 * time.Millisecond, Log: p.Log})
+	witnesses := NewWitnesses(p, r.city)
+	backend, err := etcd.Embed(etcd.Config{
+		Name: name, Dir: filepath.Join(r.dir, name, "etcd"), Peers: r.peers, Election: 500 * time.Millisecond, Log: p.Log,
+		Witnesses: witnesses, RevisionOf: RevisionOf,
+	})
 	must(r, err)
 	config := Config{
 		Self: p.Self, City: r.city, ClusterID: name, Log: p.Log,
 		Plan: plan.Settings{Mode: plan.Off}, ReplaceAfter: time.Minute, BootstrapAfter: time.Minute,
 	}
-	r.launch(name, func(ctx context.Context) error { return Run(ctx, p, config, backend) })
+	r.launch(name, func(ctx context.Context) error { return Run(ctx, p, config, backend, witnesses) })
 }
 
 // A listener is a role that does nothing but count its queries.

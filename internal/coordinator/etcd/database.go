@@ -14,17 +14,20 @@ import (
 	"time"
 
 	"go.etcd.io/bbolt"
+	"go.etcd.io/etcd/api/v3/etcdserverpb"
 	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/client/pkg/v3/types"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/storage/backend"
 	"go.etcd.io/etcd/server/v3/storage/mvcc"
 	"go.etcd.io/etcd/server/v3/storage/schema"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.uber.org/zap"
 	"google.golang.org/protobuf/proto"
 )
 
 // checkDatabase detects corruption that etcd would miss or crash on, because its database has no checksums.
-func checkDatabase(path string, log *raftLog, members *membership.RaftCluster) error {
+func checkDatabase(path string, log *raftLog, peers map[string]string) error {
 	applied, err := appliedIndex(path)
 	if err != nil {
 		return err
@@ -36,7 +39,7 @@ func checkDatabase(path string, log *raftLog, members *membership.RaftCluster) e
 		if err := checkTree(tx); err != nil || applied == 0 {
 			return err
 		}
-		return errors.Join(checkMembers(tx, applied, members), checkSettings(tx), checkRows(tx))
+		return errors.Join(checkMembers(tx, applied, peers), checkSettings(tx), checkRows(tx))
 	})
 }
 
@@ -146,16 +149,16 @@ func recoverAsError(err *error) {
 }
 
 // checkMembers checks the list of members, which the log's first entries make.
-func checkMembers(tx *bbolt.Tx, applied uint64, members *membership.RaftCluster) error {
+func checkMembers(tx *bbolt.Tx, applied uint64, peers map[string]string) error {
 	found := 0
-	want := len(members.Members())
+	want := len(peers)
 	err := tx.Bucket(schema.Members.Name()).ForEach(func(id, text []byte) error {
 		var m membership.Member
 		if json.Unmarshal(text, &m) != nil || m.ID.String() != string(id) {
 			return fmt.Errorf("member %q is unreadable", id)
 		}
-		if named := members.Member(m.ID); named == nil || !slices.Equal(named.PeerURLs, m.PeerURLs) || m.IsLearner {
-			return fmt.Errorf("its member at %v is not one of --etcd-peers, which cannot be changed", m.PeerURLs)
+		if peers[m.Name] == "" || m.IsLearner {
+			return fmt.Errorf("its member %q is not one of --etcd-peers, whose names cannot be changed", m.Name)
 		}
 		found++
 		return nil
@@ -198,4 +201,72 @@ func checkRows(tx *bbolt.Tx) error {
 		return ErrDamaged
 	}
 	return err
+}
+
+// readdress gives the members in a database their present URLs, and returns the id of one. etcd derives an id from the URL
+// that a member first had, so a member that has moved keeps its id, and the membership never changes.
+func readdress(path string, peers map[string]string, name string) (id types.ID, _ error) {
+	urls, _ := types.NewURLsMapFromStringMap(peers, ",")
+	founders, err := membership.NewClusterFromURLsMap(zap.NewNop(), token, urls)
+	if err != nil {
+		return 0, err
+	}
+	id = founders.MemberByName(name).ID // for a database so new that it lists no members
+	db, err := bbolt.Open(path, 0o600, &bbolt.Options{NoFreelistSync: true})
+	if err != nil {
+		return 0, err
+	}
+	err = db.Update(func(tx *bbolt.Tx) error {
+		bucket := tx.Bucket(schema.Members.Name())
+		if bucket == nil {
+			return nil
+		}
+		var members []membership.Member
+		err := bucket.ForEach(func(_, text []byte) error {
+			members = append(members, membership.Member{})
+			return json.Unmarshal(text, &members[len(members)-1])
+		})
+		for _, m := range members {
+			if m.Name == name {
+				id = m.ID
+			}
+			m.PeerURLs = urls[m.Name].StringSlice()
+			text, _ := json.Marshal(m)
+			err = errors.Join(err, bucket.Put([]byte(m.ID.String()), text))
+		}
+		return err
+	})
+	return id, errors.Join(err, db.Close())
+}
+
+// newestRevision is the highest revision among the rows of a database, and those that its log has yet to write.
+func newestRevision(path string, log *raftLog, revisionOf func(Row) int64) (newest int64, _ error) {
+	if revisionOf == nil {
+		return 0, nil
+	}
+	note := func(key, value []byte) {
+		if name, isRow := strings.CutPrefix(string(key), Prefix+rowsKey); isRow {
+			newest = max(newest, revisionOf(Row{name, value}))
+		}
+	}
+	for _, entry := range log.entries {
+		var request etcdserverpb.InternalRaftRequest
+		if entry.GetType() == raftpb.EntryNormal && proto.Unmarshal(entry.GetData(), &request) == nil {
+			for _, op := range request.GetTxn().GetSuccess() {
+				note(op.GetRequestPut().GetKey(), op.GetRequestPut().GetValue())
+			}
+		}
+	}
+	if applied, err := appliedIndex(path); applied == 0 {
+		return newest, err
+	}
+	err := readDatabase(path, func(tx *bbolt.Tx) error {
+		return tx.Bucket(schema.Key.Name()).ForEach(func(_, text []byte) error {
+			var kv mvccpb.KeyValue
+			err := proto.Unmarshal(text, &kv)
+			note(kv.Key, kv.Value)
+			return err
+		})
+	})
+	return newest, err
 }

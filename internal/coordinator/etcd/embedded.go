@@ -24,7 +24,6 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/server/v3/embed"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/etcdhttp"
-	"go.etcd.io/etcd/server/v3/etcdserver/api/membership"
 	"go.etcd.io/etcd/server/v3/etcdserver/api/v3client"
 	"go.etcd.io/etcd/server/v3/storage/wal"
 	"go.uber.org/zap"
@@ -59,30 +58,51 @@ type Config struct {
 	Election  time.Duration     // silence after which a member stands for election; 0 for the default
 	Log       *slog.Logger
 
+	// Three members need both of these.
+	Witnesses  Witnesses
+	RevisionOf func(Row) int64 // the revision that wrote a row
+
 	// Identity, if set, makes the member talk to coordinators only. All URLs must then be https.
 	Identity *trust.Identity
 }
 
 // Embedded is a member of an etcd cluster that runs in this process.
 type Embedded struct {
-	config Config
-	id     types.ID
-	peers  *membership.RaftCluster
-	server *http.Server
-	http   *http.Client
-	run    uint64 // a random id that distinguishes this process from others with the same name
-	fence  fence
+	config    Config
+	server    *http.Server
+	http      *http.Client
+	keepAlive *http.Client // for the calls that follow every write
 
-	disk    sync.RWMutex // held to replace the member's files, or to start on them
-	running atomic.Pointer[running]
+	run        atomic.Uint64 // a random id that distinguishes this start from all others with the same name
+	generation atomic.Uint64 // of the log on the disk
+	fence      fence
+
+	disk        sync.RWMutex // held to replace the member's files, or to start or stop on them
+	running     atomic.Pointer[running]
+	earlierRuns []uint64 // guarded by disk
+
+	attempt    sync.Mutex // held during an attempt to recover
+	recovered  func()     // nil unless the member is recovering; guarded by attempt
+	waitingFor atomic.Pointer[string]
+
+	obstacle      atomic.Pointer[string]
+	forced        atomic.Bool
+	announcements atomic.Uint64 // of in-sync sets
 }
 
 type running struct {
 	*embed.Etcd
-	client *clientv3.Client
-	raft   http.Handler
+	client          *clientv3.Client
+	raft            http.Handler
+	run, generation uint64
 
-	superseded atomic.Bool
+	superseded, left atomic.Bool
+}
+
+// leave takes the member out of Raft. Campaign then starts it again.
+func (r *running) leave() {
+	r.left.Store(true)
+	r.Server.HardStop()
 }
 
 // Embed opens the member's port, where it tells its peers the status of its log. It takes no part in Raft before Start.
@@ -101,13 +121,14 @@ func Embed(c Config) (*Embedded, error) {
 	if err != nil {
 		return nil, err
 	}
-	e := &Embedded{config: c, http: &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}}}
-	if e.peers, err = membership.NewClusterFromURLsMap(zap.NewNop(), token, urls); err != nil {
-		return nil, fmt.Errorf("--etcd-peers: %w", err)
+	c.Election = cmp.Or(c.Election, defaultElection)
+	e := &Embedded{
+		config:    c,
+		http:      &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}},
+		keepAlive: &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute, TLSClientConfig: security}},
+		fence:     fence{holders: map[string]incarnation{}, conns: map[net.Conn]string{}},
 	}
-	e.run = rand.Uint64() | 1
-	e.fence = fence{holders: map[string]incarnation{}, conns: map[net.Conn]string{}}
-	e.id = e.peers.MemberByName(c.Name).ID
+	e.run.Store(rand.Uint64() | 1)
 	if c.Listen == "" {
 		c.Listen = urls[c.Name][0].Host
 	}
@@ -122,6 +143,8 @@ func Embed(c Config) (*Embedded, error) {
 	mux.HandleFunc("GET "+statusPath, e.serveStatus)
 	mux.HandleFunc("GET "+imagePath, e.serveImage)
 	mux.HandleFunc("GET "+registerPath, e.serveRegister)
+	mux.HandleFunc("GET "+syncPath, e.serveSync)
+	mux.HandleFunc("GET "+resumePath, e.serveResume)
 	mux.HandleFunc("/", e.serveRaft)
 	e.server = &http.Server{Handler: mux, ConnContext: withConn, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
 	go e.server.Serve(listener)
@@ -163,7 +186,7 @@ func (e *Embedded) Start(ctx context.Context) error {
 		if err := e.bootstrap(folder); err != nil {
 			return fmt.Errorf("starting etcd: %w", err)
 		}
-		config.AdvertisePeerUrls[0].RawQuery = fmt.Sprint(runParameter, "=", e.run)
+		config.AdvertisePeerUrls[0].RawQuery = url.Values{runParameter: {fmt.Sprint(e.run.Load())}, generationParameter: {fmt.Sprint(e.generation.Load())}}.Encode()
 	}
 	member, err := embed.StartEtcd(config)
 	if err != nil {
@@ -173,12 +196,29 @@ func (e *Embedded) Start(ctx context.Context) error {
 		member.Close()
 		return err
 	}
-	started := &running{Etcd: member, client: v3client.New(member.Server), raft: etcdhttp.NewPeerHandler(member.GetLogger(), member.Server)}
+	started := &running{
+		Etcd: member, client: v3client.New(member.Server), raft: etcdhttp.NewPeerHandler(member.GetLogger(), member.Server),
+		run: e.run.Load(), generation: e.generation.Load(),
+	}
 	e.running.Store(started)
-	for _, peer := range e.otherNames() {
-		go e.stopIfSuperseded(started, peer)
+	if len(e.config.Peers) > 1 {
+		go e.watchPeers(started)
 	}
 	return nil
+}
+
+// restart makes a member that has left Raft recover as a new process would.
+func (e *Embedded) restart(ctx context.Context, member *running) error {
+	e.config.Log.Warn("leaving etcd's Raft group, to compare logs again")
+	e.disk.Lock()
+	member.client.Close()
+	member.Close()
+	e.earlierRuns = append(e.earlierRuns, member.run)
+	e.run.Store(rand.Uint64() | 1)
+	e.running.Store(nil)
+	e.fence.reset()
+	e.disk.Unlock()
+	return e.Start(ctx)
 }
 
 // bootstrap makes etcd write the first entries of a new log, which list the members. This needs a separate short run:
@@ -232,7 +272,6 @@ func (e *Embedded) settings() (*embed.Config, error) {
 		c.ClientTLSInfo = c.PeerTLSInfo
 	}
 	election := e.config.Election
-	election = cmp.Or(election, defaultElection)
 	c.ElectionMs = uint(election.Milliseconds())
 	c.TickMs = uint(election.Milliseconds() / 10)
 
@@ -260,11 +299,16 @@ func (e *Embedded) Close() {
 		forceStop.Stop()
 	}
 	e.server.Close()
+	e.keepAlive.CloseIdleConnections()
 }
 
 // ReadLocal implements Backend. It must follow Start.
 func (e *Embedded) ReadLocal(ctx context.Context, prefix string) ([]Row, error) {
-	return readLocal(ctx, e.running.Load().client, Prefix+rowsKey, prefix)
+	member := e.running.Load()
+	if member == nil {
+		return nil, ErrStopped
+	}
+	return readLocal(ctx, member.client, Prefix+rowsKey, prefix)
 }
 
 // ErrStopped means that the embedded member has stopped.
@@ -274,15 +318,25 @@ var ErrStopped = errors.New("the embedded etcd has stopped")
 func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
 	member := e.running.Load()
 	for {
+		if member == nil {
+			return nil, ErrStopped
+		}
 		if member.superseded.Load() {
 			return nil, ErrSuperseded
 		}
+		if member.left.Load() {
+			follow("")
+			if err := e.restart(ctx, member); err != nil {
+				return nil, errors.Join(ErrStopped, err)
+			}
+			member = e.running.Load()
+		}
 		leader := member.Server.Leader()
-		if leader == e.id {
+		if leader == member.Server.MemberID() {
 			break
 		}
-		follow(e.nameOf(leader))
-		if err := member.awaitOtherLeader(ctx, leader); err != nil && !member.superseded.Load() {
+		follow(member.nameOf(leader))
+		if err := member.awaitOtherLeader(ctx, leader); err != nil && !member.superseded.Load() && !member.left.Load() {
 			return nil, err
 		}
 	}
@@ -293,15 +347,20 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 		return nil, err
 	}
 	term := newTerm(ctx, member.client, Prefix, embeddedLimits, r.Header.Revision)
+	if len(e.config.Peers) > 1 {
+		set := &inSyncSet{e: e, member: member, term: r.Header.RaftTerm}
+		term.awaitInSync = set.await
+		go set.readmit(term.ctx)
+	}
 	go func() {
-		member.awaitOtherLeader(term.ctx, e.id)
+		member.awaitOtherLeader(term.ctx, member.Server.MemberID())
 		term.cancel(errors.New("this member no longer leads etcd"))
 	}()
 	return term, nil
 }
 
-func (e *Embedded) nameOf(id types.ID) string {
-	if m := e.peers.Member(id); m != nil {
+func (r *running) nameOf(id types.ID) string {
+	if m := r.Server.Cluster().Member(id); m != nil {
 		return m.Name
 	}
 	return ""

@@ -38,6 +38,12 @@ func Dial(urls []string, prefix, name string, security *tls.Config) (*External, 
 // Start implements Backend.
 func (o *External) Start(context.Context) error { return nil }
 
+// Obstacle implements Backend.
+func (o *External) Obstacle() string { return "" }
+
+// Force implements Backend.
+func (o *External) Force() bool { return false }
+
 // Close implements Backend.
 func (o *External) Close() { o.client.Close() }
 

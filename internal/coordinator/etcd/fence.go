@@ -4,7 +4,6 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"maps"
@@ -32,7 +31,8 @@ const (
 	registerPath = "/gridline/register"
 	// runParameter is added to the URL that a member advertises, the only field of etcd's requests that we control.
 	runParameter = "run"
-	checkEvery   = time.Second
+	// generationParameter is added likewise.
+	generationParameter = "generation"
 )
 
 // ErrSuperseded means that the peers have registered another process under this member's name.
@@ -64,6 +64,13 @@ func (f *fence) register(name string, process incarnation) {
 	}
 }
 
+// reset forgets all registrations.
+func (f *fence) reset() {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	clear(f.holders)
+}
+
 func (f *fence) list() map[string]incarnation {
 	f.mu.Lock()
 	defer f.mu.Unlock()
@@ -88,6 +95,9 @@ func (f *fence) leave(conn net.Conn) {
 type registrations struct {
 	Holders map[string]incarnation
 	Running bool // it has checked them with the other peer
+
+	Generation uint64 // of its log
+	WaitingFor string // the one peer that it reaches, with which it wants to resume
 }
 
 // serveRegister registers the caller, and replies with the registrations. With number 0 it only replies.
@@ -98,14 +108,19 @@ func (e *Embedded) serveRegister(w http.ResponseWriter, r *http.Request) {
 	if name != e.config.Name && e.config.Peers[name] != "" {
 		e.fence.register(name, incarnation{number, run})
 	}
-	running := e.running.Load() != nil
-	json.NewEncoder(w).Encode(registrations{Holders: e.fence.list(), Running: running})
+	reply := registrations{Running: e.running.Load() != nil}
+	reply.Holders = e.fence.list()
+	reply.Generation = e.generation.Load()
+	if peer := e.waitingFor.Load(); peer != nil {
+		reply.WaitingFor = *peer
+	}
+	json.NewEncoder(w).Encode(reply)
 }
 
 func (e *Embedded) callRegister(ctx context.Context, peer string, number uint64) (r registrations, _ error) {
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, max(e.config.Election, time.Second))
 	defer cancel()
-	form := url.Values{"name": {e.config.Name}, "number": {fmt.Sprint(number)}, runParameter: {fmt.Sprint(e.run)}}
+	form := url.Values{"name": {e.config.Name}, "number": {fmt.Sprint(number)}, runParameter: {fmt.Sprint(e.run.Load())}}
 	body, err := e.get(ctx, peer, registerPath+"?"+form.Encode())
 	if err != nil {
 		return r, err
@@ -125,18 +140,39 @@ func (e *Embedded) otherNames() (names []string) {
 	return names
 }
 
-// register registers this process with both peers, and learns which processes they are. It replaces no earlier process until
-// both peers have answered, since it could not start without them.
-func (e *Embedded) register(ctx context.Context) error {
-	name := e.config.Name
-	self := incarnation{max(1, e.fence.list()[name].Number), e.run}
+// survey returns the registrations of the peers that answer.
+func (e *Embedded) survey(ctx context.Context) map[string]registrations {
+	var mu sync.Mutex
+	var calls sync.WaitGroup
+	replies := map[string]registrations{}
 	for _, peer := range e.otherNames() {
-		r, err := e.callRegister(ctx, peer, 0)
-		if err != nil {
-			return err
-		}
-		if holder := r.Holders[name]; holder.Run != e.run {
+		calls.Go(func() {
+			if r, err := e.callRegister(ctx, peer, 0); err == nil {
+				mu.Lock()
+				defer mu.Unlock()
+				replies[peer] = r
+			}
+		})
+	}
+	calls.Wait()
+	return replies
+}
+
+// register registers this process with both peers, and learns which processes they are. It replaces no earlier process until
+// both peers have answered a survey, since it could not start without them.
+func (e *Embedded) register(ctx context.Context, surveyed map[string]registrations) error {
+	name := e.config.Name
+	self := incarnation{max(1, e.fence.list()[name].Number), e.run.Load()}
+	generation := e.generation.Load()
+	for _, r := range surveyed {
+		generation = max(generation, r.Generation)
+		if holder := r.Holders[name]; holder.Run != self.Run {
 			self.Number = max(self.Number, holder.Number+1)
+		}
+	}
+	for peer, r := range surveyed {
+		if r.Running && r.Generation < generation {
+			return fmt.Errorf("%s has yet to leave an earlier generation", peer)
 		}
 	}
 	e.fence.register(name, self)
@@ -160,28 +196,41 @@ func (e *Embedded) register(ctx context.Context) error {
 }
 
 // confirm asks a peer whether this process is still the member.
-func (e *Embedded) confirm(ctx context.Context, peer string) error {
+func (e *Embedded) confirm(ctx context.Context, member *running, peer string) error {
 	r, err := e.callRegister(ctx, peer, 0)
-	switch {
-	case err != nil || r.Holders[e.config.Name].Run == e.run:
-		return err
-	case r.Running:
-		return ErrSuperseded
+	if err == nil && r.Holders[e.config.Name].Run != member.run {
+		err = fmt.Errorf("%s has not registered this process", peer)
 	}
-	return fmt.Errorf("%s is still starting", peer)
+	return err
 }
 
-// stopIfSuperseded stops a member that was replaced, so that the operator notices. Safety does not depend on it.
-func (e *Embedded) stopIfSuperseded(member *running, peer string) {
+// watchPeers stops a member that was replaced, and takes it out of Raft when it has to recover again. Safety does not depend on it.
+func (e *Embedded) watchPeers(member *running) {
 	for {
 		select {
 		case <-member.Server.StoppingNotify():
 			return
-		case <-time.After(checkEvery):
+		case <-time.After(e.config.Election / 3):
 		}
-		if errors.Is(e.confirm(context.Background(), peer), ErrSuperseded) {
-			member.superseded.Store(true)
-			member.Server.HardStop()
+		peers := e.survey(context.Background())
+		if len(peers) == 2 {
+			e.forced.Store(false)
+		}
+		for _, r := range peers {
+			holder := r.Holders[e.config.Name].Run
+			switch {
+			case r.Running && holder != 0 && holder != member.run && r.Generation >= member.generation:
+				member.superseded.Store(true)
+				member.Server.HardStop()
+			case r.Generation > member.generation,
+				len(peers) == 1 && r.WaitingFor == e.config.Name && member.Server.Leader() == 0:
+				member.leave()
+			}
+		}
+		if len(peers) == 0 && member.Server.Leader() == 0 {
+			e.setObstacle(awaitingPeers)
+		} else if e.Obstacle() == awaitingPeers {
+			e.setObstacle("")
 		}
 	}
 }
@@ -203,21 +252,23 @@ func (e *Embedded) serveRaft(w http.ResponseWriter, r *http.Request) {
 		panic(http.ErrAbortHandler) // to its peers, a member that has not started is down
 	}
 	if strings.HasPrefix(r.URL.Path, "/raft") && r.URL.Path != "/raft/probing" {
-		peer, run := e.senderOf(r)
+		peer, run := member.senderOf(r)
 		conn := r.Context().Value(connKey{}).(net.Conn)
 		defer e.fence.leave(conn)
 		// Most messages go out on a stream that their receiver has opened. The rest are posted to whoever has the URL.
-		if !e.fence.enter(conn, peer, run) || r.Method == http.MethodPost && e.confirm(r.Context(), peer) != nil {
+		if !e.fence.enter(conn, peer, run) || r.Method == http.MethodPost && e.confirm(r.Context(), member, peer) != nil {
 			panic(http.ErrAbortHandler)
 		}
 	}
 	member.raft.ServeHTTP(w, r)
 }
 
-func (e *Embedded) senderOf(r *http.Request) (name string, run uint64) {
-	id, _ := types.IDFromString(r.Header.Get("X-Server-From"))
-	if advertised, err := url.Parse(r.Header.Get("X-PeerURLs")); err == nil {
+// senderOf returns no run for a member of another generation.
+func (r *running) senderOf(request *http.Request) (name string, run uint64) {
+	id, _ := types.IDFromString(request.Header.Get("X-Server-From"))
+	advertised, err := url.Parse(request.Header.Get("X-PeerURLs"))
+	if err == nil && advertised.Query().Get(generationParameter) == fmt.Sprint(r.generation) {
 		run, _ = strconv.ParseUint(advertised.Query().Get(runParameter), 10, 64)
 	}
-	return e.nameOf(id), run
+	return r.nameOf(id), run
 }

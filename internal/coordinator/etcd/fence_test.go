@@ -53,20 +53,26 @@ func (r *route) move(to string) {
 	r.conns = nil
 }
 
+// newRoutedTestCluster starts members that are each behind a route.
+func newRoutedTestCluster(t *testing.T) (c *testCluster, routes [3]*route) {
+	c = newStoppedTestCluster(t)
+	for i := range routes {
+		routes[i] = newRoute(t, c.configs[i].Peers[c.configs[i].Name])
+		c.listenAnew(i, routes[i])
+	}
+	c.start(0, 1, 2)
+	return c, routes
+}
+
+func (c *testCluster) listenAnew(member int, r *route) {
+	c.configs[member].Listen = strings.TrimPrefix(freeURL(c.T), "http://")
+	r.move(c.configs[member].Listen)
+}
+
 // The last rows are on the disks of the leader and the new process alone. Plain etcd
 // would let the old process elect the member that never had them.
 func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
-	c := newStoppedTestCluster(t)
-	var routes [3]*route
-	listenAnew := func(i int) {
-		c.configs[i].Listen = strings.TrimPrefix(freeURL(t), "http://")
-		routes[i].move(c.configs[i].Listen)
-	}
-	for i := range routes {
-		routes[i] = newRoute(t, c.configs[i].Peers[c.configs[i].Name])
-		listenAnew(i)
-	}
-	c.start(0, 1, 2)
+	c, routes := newRoutedTestCluster(t)
 	c.write(3)
 	c.awaitRunning(0, 1, 2)
 	replaced, behind := c.others()
@@ -76,7 +82,7 @@ func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
 	t.Cleanup(c.stops[replaced])
 	c.isolate(replaced, true)
 	c.configs[replaced].Dir = t.TempDir()
-	listenAnew(replaced)
+	c.listenAnew(replaced, routes[replaced])
 	c.start(replaced)
 	c.awaitRunning(replaced)
 	c.isolate(behind, true)
@@ -104,11 +110,11 @@ func TestASupersededMemberNeverVotesAgainAndStops(t *testing.T) {
 // isolate drops, or stops dropping, all Raft messages to and from a member.
 func (c *testCluster) isolate(member int, isolated bool) {
 	e := c.members[member]
-	for _, id := range e.peers.MemberIDs() {
+	for _, m := range e.running.Load().Server.Cluster().Members() {
 		if isolated {
-			e.running.Load().Server.CutPeer(id)
+			e.running.Load().Server.CutPeer(m.ID)
 		} else {
-			e.running.Load().Server.MendPeer(id)
+			e.running.Load().Server.MendPeer(m.ID)
 		}
 	}
 }

@@ -8,10 +8,13 @@ import (
 	"maps"
 	"os"
 	"path/filepath"
+	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/cluster"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const waitLimit = 60 * time.Second
@@ -25,9 +28,31 @@ type testCluster struct {
 	terms   chan heldTerm
 	failed  chan error
 
-	leader heldTerm
-	saved  map[string]string // what has been acknowledged
+	leader  heldTerm
+	witness witness
+	saved   map[string]string // what has been acknowledged
 }
+
+// A witness stands for a majority of them.
+type witness struct {
+	mu       sync.Mutex
+	record   wire.WitnessRecord
+	down     atomic.Bool
+	revision atomic.Int64
+}
+
+func (w *witness) Ask(request wire.WitnessRequest) <-chan wire.WitnessReply {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	reply := make(chan wire.WitnessReply, 1)
+	if !w.down.Load() {
+		granted, _ := w.record.Grant(&request)
+		reply <- wire.WitnessReply{Granted: granted, Record: w.record}
+	}
+	return reply
+}
+
+func (w *witness) NewestRevision() int64 { return w.revision.Load() }
 
 type heldTerm struct {
 	*Term
@@ -65,6 +90,11 @@ func newStoppedTestCluster(t *testing.T) *testCluster {
 	peers := map[string]string{}
 	for i := range c.configs {
 		c.configs[i] = testConfig(t, fmt.Sprint("member-", i), peers)
+		c.configs[i].Witnesses = &c.witness
+		c.configs[i].RevisionOf = func(row Row) (n int64) {
+			fmt.Sscanf(row.Key, "row-%d", &n)
+			return n
+		}
 	}
 	t.Cleanup(func() { c.stop(0, 1, 2) })
 	return c

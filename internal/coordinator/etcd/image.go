@@ -96,18 +96,26 @@ func (e *Embedded) stage(image io.Reader, source logStatus) error {
 	if log.last().before(source.Last) {
 		return errors.New("the log is shorter than the peer reported")
 	}
-	if err := checkDatabase(database.Name(), log, e.peers); err != nil {
+	if err := checkDatabase(database.Name(), log, e.config.Peers); err != nil {
 		return err
 	}
 	if err := errors.Join(rebuildDatabase(database.Name(), staged.path("snap", "db")), os.Remove(database.Name())); err != nil {
 		return err
 	}
-	log.owner.NodeID = new(uint64(e.id))
+	id, err := readdress(staged.path("snap", "db"), e.config.Peers, e.config.Name)
+	if err != nil {
+		return err
+	}
+	if source.begins != 0 {
+		log.entries = append(log.entries, &raftpb.Entry{Term: new(source.begins << generationShift), Index: new(log.last().Index + 1)})
+	}
+	log.owner.NodeID = new(uint64(id))
 	log.state.Term = new(max(log.state.GetTerm(), source.Term, log.last().Term))
-	log.state.Vote = new(uint64(e.id))
+	log.state.Vote = new(uint64(id))
 	if err := errors.Join(staged.writeLog(log), staged.sync()); err != nil {
 		return err
 	}
+	e.generation.Store(log.state.GetTerm() >> generationShift)
 	return rename(string(staged), filepath.Join(e.config.Dir, "ready"))
 }
 

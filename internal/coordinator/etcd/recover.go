@@ -6,8 +6,10 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"net/http"
 	"os"
+	"slices"
 	"time"
 )
 
@@ -24,7 +26,7 @@ import (
 //
 // The member adopts that log, and records a vote for itself in the highest term, so that it cannot vote twice in it. It
 // keeps its identity, so etcd's membership never changes and an interrupted recovery cannot leave the cluster a member
-// short.
+// short. When only one peer answers, resume.go takes over.
 
 const (
 	statusPath = "/gridline/log-status"
@@ -42,8 +44,16 @@ type logStatus struct {
 	Last    position // zero for an empty or damaged disk
 	Term    uint64
 
-	peer string // empty for this member
-	err  error
+	// From a member that is out of Raft.
+	Name        string
+	Run         uint64
+	EarlierRuns []uint64 // with which this process has taken part
+	Waiting     bool     // to resume with its one peer
+	Revision    int64    // the highest among its rows
+
+	peer   string // empty for this member
+	begins uint64 // the generation that the adopted log is to begin, if any
+	err    error
 }
 
 // A position is the term and index of a log's last entry.
@@ -70,25 +80,79 @@ func (e *Embedded) recover(ctx context.Context) error {
 	if own.Damage != "" {
 		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", own.Damage)
 	}
-	nextWarning := time.Now().Add(3 * time.Second)
-	for wait := 20 * time.Millisecond; ; wait = min(2*wait, 500*time.Millisecond) {
-		err := e.register(ctx)
-		if err == nil {
-			err = e.catchUp(ctx, own)
-		}
-		if err == nil || errors.Is(err, errAllDamaged) {
+	e.generation.Store(own.Term >> generationShift)
+	ctx, recovered := context.WithCancelCause(ctx)
+	defer recovered(nil)
+	e.attempt.Lock()
+	e.recovered = func() { recovered(errRecovered) }
+	e.attempt.Unlock()
+
+	began := time.Now()
+	nextWarning := began.Add(3 * time.Second)
+	for wait := 20 * time.Millisecond; ctx.Err() == nil; wait = min(2*wait, 250*time.Millisecond) {
+		err := e.tryToRecover(ctx, own, time.Since(began) > e.config.Election)
+		if errors.Is(err, errAllDamaged) {
 			return err
 		}
-		if time.Now().After(nextWarning) {
-			e.config.Log.Warn("waiting for both other coordinators, to compare logs", "error", err)
+		if ctx.Err() == nil && time.Now().After(nextWarning) {
+			e.config.Log.Warn("waiting for other coordinators, to compare logs", "error", err)
 			nextWarning = time.Now().Add(30 * time.Second)
 		}
 		select {
 		case <-time.After(wait):
 		case <-ctx.Done():
-			return ctx.Err()
 		}
 	}
+	if !errors.Is(context.Cause(ctx), errRecovered) {
+		return ctx.Err()
+	}
+	return nil
+}
+
+var errRecovered = errors.New("the member has a safe log")
+
+// finishRecovery makes recover return. The caller holds e.attempt.
+func (e *Embedded) finishRecovery() {
+	e.recovered()
+	e.recovered = nil
+	e.waitingFor.Store(nil)
+	e.setObstacle("")
+}
+
+// tryToRecover makes one attempt with the peers that answer. It settles for one peer only when the other is overdue.
+func (e *Embedded) tryToRecover(ctx context.Context, own logStatus, overdue bool) (err error) {
+	peers := e.survey(ctx)
+	e.attempt.Lock()
+	defer e.attempt.Unlock()
+	if ctx.Err() != nil {
+		return ctx.Err()
+	}
+	switch {
+	case len(peers) == 2:
+		e.waitingFor.Store(nil)
+		e.forced.Store(false)
+		e.setObstacle("")
+		if err = e.register(ctx, peers); err == nil {
+			err = e.catchUp(ctx, own)
+		}
+	case len(peers) == 1 && overdue:
+		peer := slices.Collect(maps.Keys(peers))[0]
+		if before := e.waitingFor.Swap(&peer); before == nil || *before != peer {
+			e.setObstacle("")
+		}
+		if peer < e.config.Name || peers[peer].WaitingFor != e.config.Name {
+			return fmt.Errorf("only %s answers", peer)
+		}
+		err = e.resumeWith(ctx, own, peer)
+	default:
+		e.waitingFor.Store(nil)
+		e.setObstacle(awaitingPeers)
+		return errors.New("not all of them answer")
+	}
+	if err == nil {
+		e.finishRecovery()
+	}
+	return err
 }
 
 func (e *Embedded) catchUp(ctx context.Context, own logStatus) error {
@@ -172,11 +236,15 @@ func (e *Embedded) fetchStatus(ctx context.Context, peer string) logStatus {
 }
 
 func (e *Embedded) get(ctx context.Context, peer, path string) (io.ReadCloser, error) {
+	return e.getWith(ctx, e.http, peer, path)
+}
+
+func (e *Embedded) getWith(ctx context.Context, client *http.Client, peer, path string) (io.ReadCloser, error) {
 	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.config.Peers[peer]+path, nil)
 	if err != nil {
 		return nil, err
 	}
-	response, err := e.http.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return nil, err
 	}
@@ -224,18 +292,24 @@ func (e *Embedded) logStatus(ctx context.Context) (logStatus, error) {
 func (e *Embedded) inspect() logStatus {
 	e.disk.RLock()
 	defer e.disk.RUnlock()
+	s := logStatus{Name: e.config.Name, Run: e.run.Load(), EarlierRuns: e.earlierRuns, Waiting: e.waitingFor.Load() != nil}
 	folder := memberFolder(e.config.Dir)
 	if folder.empty() {
-		return logStatus{}
+		return s
 	}
 	log, err := folder.readLog()
 	if err == nil && e.running.Load() == nil {
-		err = checkDatabase(folder.database(log), log, e.peers)
+		if err = checkDatabase(folder.database(log), log, e.config.Peers); err == nil {
+			s.Revision, err = newestRevision(folder.database(log), log, e.config.RevisionOf)
+		}
 	}
 	if err != nil {
-		return logStatus{Damage: err.Error()}
+		s.Damage = err.Error()
+		return s
 	}
-	return logStatus{Last: log.last(), Term: log.state.GetTerm()}
+	s.Last = log.last()
+	s.Term = log.state.GetTerm()
+	return s
 }
 
 func (e *Embedded) serveImage(w http.ResponseWriter, _ *http.Request) {

@@ -7,7 +7,8 @@
 //
 // Raft assumes that a disk never loses writes. An embedded member does not: before every start it obtains a log that is
 // known to hold everything it ever acknowledged (recover.go). Every transaction also writes a digest of all rows, so a
-// damaged database is detected before it is used.
+// damaged database is detected before it is used. A write waits for all three members, or for two that are on record as the
+// only ones in sync (insync.go), so that any two can usually resume by themselves (resume.go).
 package etcd
 
 import (
@@ -56,6 +57,10 @@ type Backend interface {
 	Campaign(ctx context.Context, follow func(leader string)) (*Term, error)
 	// ReadLocal returns the rows whose keys have a prefix. It needs no leader, and may be out of date.
 	ReadLocal(ctx context.Context, prefix string) ([]Row, error)
+	// Obstacle says, for the operator, why this coordinator can neither lead nor follow. It is usually empty.
+	Obstacle() string
+	// Force makes two coordinators go on without the third, though writes may be lost. It reports whether that was the obstacle.
+	Force() bool
 	Close()
 }
 
@@ -84,6 +89,8 @@ type Term struct {
 
 	ctx    context.Context
 	cancel context.CancelCauseFunc
+
+	awaitInSync func(context.Context) error // nil unless there are three embedded members
 
 	hashes map[string]uint64
 	digest uint64 // the sum of the hashes
@@ -152,7 +159,7 @@ func (t *Term) Load() ([]Row, error) {
 	if written != encodeDigest(t.digest) {
 		return nil, ErrDamaged
 	}
-	return rows, nil
+	return rows, t.secure() // the last leader may have left rows that only two members have
 }
 
 // Commit makes rows with distinct keys durable, in order. Without rows it only confirms that
@@ -180,6 +187,18 @@ func (t *Term) Commit(rows []Row) error {
 		if _, err := t.fenced(append(ops, clientv3.OpPut(t.prefix+digestKey, encodeDigest(t.digest)))...); err != nil {
 			return err
 		}
+	}
+	return t.secure()
+}
+
+// secure waits until all that is committed may be acknowledged.
+func (t *Term) secure() error {
+	if t.awaitInSync == nil {
+		return nil
+	}
+	if err := t.awaitInSync(t.ctx); err != nil {
+		t.cancel(err)
+		return t.Err()
 	}
 	return nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -17,6 +18,9 @@ import (
 
 // statusTimeout is short, because the status is wanted most when no coordinator leads.
 const statusTimeout = 1500 * time.Millisecond
+
+// healthTimeout is how long each coordinator then has to say why.
+const healthTimeout = 400 * time.Millisecond
 
 // clusterHandlers describe the cluster, and pass an operator's commands to the leading coordinator.
 type clusterHandlers struct {
@@ -27,7 +31,7 @@ type clusterHandlers struct {
 func (h *clusterHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "GET /v1/status", right: Read, id: "status", summary: "Show the state of the cluster",
-		details: "While no coordinator leads, leader is empty and the rest is only what this gateway remembers.",
+		details: "While no coordinator leads, leader is empty and the rest is only what this gateway remembers, and what each coordinator says of itself.",
 	}, h.status)
 	register(rs, operation{route: "GET /v1/plan", right: Read, id: "plan", summary: "Show the cells that are split and the forms of delivery, and why"}, h.plan)
 	register(rs, operation{route: "GET /v1/city", right: Read, id: "city", summary: "Show the city's box, stations, grid and settings"}, h.describeCity)
@@ -49,6 +53,11 @@ func (h *clusterHandlers) register(rs *routes) {
 		details:  "A new log takes over the future. Windows that need the lost seconds stay incomplete. It is refused while a majority of the group is alive.",
 		refusals: refusals(), maxBody: 1 << 10,
 	}, h.replaceGroup)
+	register(rs, operation{
+		route: "POST " + control.ResumePath, right: Administer, id: "resume-coordinators", summary: "Go on without a coordinator that is lost",
+		details:  "The newest queries, alert rules and revocations of tokens may be lost with it. It is refused unless the status asks for it.",
+		refusals: []int{http.StatusConflict},
+	}, func(ctx context.Context, _ *struct{}) (*struct{}, error) { return nil, h.backend.control.Resume(ctx) })
 }
 
 type nodeRequest struct {
@@ -82,9 +91,15 @@ type ClusterReport api.Status
 
 func (h *clusterHandlers) status(ctx context.Context, _ *struct{}) (*reply[ClusterReport], error) {
 	clusterStatus, leaderErr := h.backend.leaderStatus(ctx)
+	var health map[string]string
+	if leaderErr != nil {
+		ctx, cancel := context.WithTimeout(ctx, healthTimeout)
+		defer cancel()
+		health = h.backend.control.Health(ctx)
+	}
 	status, err := inspect(h.backend, func(now node.Now) ClusterReport {
 		if leaderErr != nil {
-			clusterStatus = h.statusFromView(now)
+			clusterStatus = h.statusFromView(now, health)
 		}
 		state := h.backend.State(now)
 		return ClusterReport{ClusterStatus: *clusterStatus, Gateway: api.GatewayStatus{
@@ -94,11 +109,14 @@ func (h *clusterHandlers) status(ctx context.Context, _ *struct{}) (*reply[Clust
 	return &reply[ClusterReport]{status}, err
 }
 
-func (h *clusterHandlers) statusFromView(now node.Now) *api.ClusterStatus {
+// statusFromView is the status without a leader. Health is what the coordinators that are up say of themselves, by URL.
+func (h *clusterHandlers) statusFromView(now node.Now, health map[string]string) *api.ClusterStatus {
 	v := h.backend.View()
 	status := &api.ClusterStatus{Cluster: v.Cluster.ID, Revision: v.Revision, TimeMS: h.backend.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries)}
 	for _, n := range v.Nodes {
-		status.Nodes = append(status.Nodes, api.NodeStatus{Name: n.Name, Role: string(n.Role), HTTP: n.HTTP, Machine: n.Machine, Zone: n.Zone, Draining: n.Draining})
+		s := api.NodeStatus{Name: n.Name, Role: string(n.Role), HTTP: n.HTTP, Machine: n.Machine, Zone: n.Zone, Draining: n.Draining}
+		s.Repair, s.Alive = health[n.HTTP]
+		status.Nodes = append(status.Nodes, s)
 	}
 	slices.SortFunc(status.Nodes, func(a, b api.NodeStatus) int { return strings.Compare(a.Name, b.Name) })
 	return status

@@ -2,6 +2,7 @@ package harness
 
 import (
 	"context"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -157,6 +158,9 @@ func (c *Cluster) CheckAnswers() {
 		c.t.Error("too little was checked")
 	}
 }
+
+// EmptyFolder removes the data of a node that is not running.
+func (c *Cluster) EmptyFolder(name string) { Check(c.t, os.RemoveAll(c.Node(name).DataDir)) }
 
 // Command starts gridline with the flags that find the cluster.
 func (c *Cluster) Command(line string) *Program { return launch(c.t, Gridline, line+" --dir "+c.Dir()) }

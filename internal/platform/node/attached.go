@@ -8,10 +8,14 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
+	// Folder is the name of the folder, within a node's own, that is given to UseDisk.
+	Folder = "metadata"
+
 	// The least time between tries of different coordinators. It doubles at each try, up to half a heartbeat interval.
 	firstRetry = 50 * time.Millisecond
 )
@@ -33,6 +37,7 @@ type Attached struct {
 	coordinators []string
 	view         view.View
 	started      bool
+	witness      *witness // nil unless the node is a station with a disk
 
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
@@ -53,6 +58,13 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 	}
 }
 
+// UseDisk gives the node a folder for what it keeps on behalf of the coordinators. It must come before any other call.
+func (a *Attached) UseDisk(folder disk.Folder) {
+	if a.registration.Self.Role == view.Station {
+		a.witness = loadWitness(a.env, folder)
+	}
+}
+
 // View is the role's view.
 func (a *Attached) View() *view.View { return &a.view }
 
@@ -64,10 +76,17 @@ func (a *Attached) HeartbeatNow() { a.due = 0 }
 
 // Receive handles view updates, and gives the role everything else.
 func (a *Attached) Receive(now Now, from string, m wire.Message) {
-	if update, ok := m.(*wire.ViewUpdate); ok {
-		a.receiveViewUpdate(now, from, update)
-	} else if a.started {
-		a.role.Receive(now, from, m)
+	switch m := m.(type) {
+	case *wire.ViewUpdate:
+		a.receiveViewUpdate(now, from, m)
+	case *wire.WitnessRequest:
+		if a.witness != nil {
+			a.witness.receive(from, m)
+		}
+	default:
+		if a.started {
+			a.role.Receive(now, from, m)
+		}
 	}
 }
 

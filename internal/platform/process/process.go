@@ -15,6 +15,7 @@ import (
 	"net"
 	"net/http"
 	"os"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/mesh"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -154,6 +156,11 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
 	p.attached.OnFirstJoin = p.folder.join
+	folder, err := disk.OS(filepath.Join(p.options.Dir, node.Folder))
+	if err != nil {
+		return fmt.Errorf("--dir: %w", err)
+	}
+	p.attached.UseDisk(folder)
 	return p.Run(ctx, p.attached)
 }
 

@@ -138,7 +138,7 @@ func maySend(from view.Role, m wire.Message) bool {
 	switch m.(type) {
 	case *wire.Heartbeat:
 		return true
-	case *wire.ViewUpdate:
+	case *wire.ViewUpdate, *wire.WitnessRequest:
 		return from == view.Coordinator
 	case *wire.SubscribeAnswers, *wire.ReplayRequest, *wire.CellSpeedsRequest:
 		return from == view.Gateway

@@ -21,6 +21,8 @@ type Heartbeat struct {
 	Clock    int64      // Unix milliseconds
 	City     uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
+	SavedRevision int64 `cbor:",omitempty"` // of the view on its disk, until the leader has sent it one
+
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
 	Replaces    int64  `cbor:",omitempty"` // until then: the incarnation from which it asks to take the name

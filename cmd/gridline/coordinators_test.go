@@ -1,0 +1,107 @@
+package main
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/harness"
+)
+
+func TestEverythingRestartsButOneCoordinatorAndThenAnotherLosesItsDisk(t *testing.T) {
+	t.Parallel()
+	tc := harness.Start(t, harness.City(3), nil)
+	tc.AddQuery("before", wholeCity(tc))
+	dead := tc.AwaitStatus("a leader", func(api.Status) bool { return true }).Leader
+	killAll(tc)
+	began := time.Now()
+	restartAllBut(t, tc, dead)
+	leader := awaitQueries(t, tc, "before")
+	t.Logf("%s leads after %v", leader, time.Since(began))
+	saveAndCount(t, tc, "station-0")
+
+	tc.AddQuery("after", wholeCity(tc))
+	tc.Kill(leader)
+	tc.EmptyFolder(leader)
+	began = time.Now()
+	check(t, tc.Restart(leader))
+	leader = awaitQueries(t, tc, "after", "before")
+	t.Logf("%s leads after %v", leader, time.Since(began))
+
+	check(t, tc.Restart(dead))
+	check(t, tc.AwaitHealthy(t.Context(), dead))
+	tc.Kill(leader)
+	awaitQueries(t, tc, "after", "before")
+}
+
+func TestTheStatusNamesTheCommandWhenTwoCoordinatorsMayLackAQuery(t *testing.T) {
+	t.Parallel()
+	tc := harness.Start(t, harness.City(3), nil)
+	if refused := tc.Gateways.ResumeCoordinators(t.Context()); refused == nil {
+		t.Error("a healthy cluster took the order to resume")
+	}
+	tc.Kill("coordinator-0")
+	tc.AddQuery("on-two-disks", wholeCity(tc))
+	tc.Kill("coordinator-1")
+	tc.Kill("coordinator-2")
+	check(t, tc.Restart("coordinator-0"))
+	check(t, tc.Restart("coordinator-1"))
+	tc.Await("the status to say what to do", func() bool {
+		said := string(tc.Command("status").MustSucceed(t))
+		return strings.Contains(said, "coordinator-2 is down, and may have changes") && strings.Contains(said, "gridline resume-coordinators")
+	})
+	tc.Command("resume-coordinators").MustSucceed(t)
+	awaitQueries(t, tc, "on-two-disks")
+}
+
+func wholeCity(tc *harness.Cluster) api.Query {
+	box := tc.Target.City.BBox
+	return api.Query{Area: api.Box(box[0], box[1], box[2], box[3]), Quantiles: []float64{0.5}, WindowS: 1}
+}
+
+func killAll(tc *harness.Cluster) {
+	for _, n := range tc.Nodes() {
+		tc.Kill(n.Name)
+	}
+}
+
+func restartAllBut(t *testing.T, tc *harness.Cluster, dead ...string) {
+	for _, n := range tc.Nodes() {
+		if !slices.Contains(dead, n.Name) {
+			check(t, tc.Restart(n.Name))
+		}
+	}
+}
+
+// awaitQueries waits for a leader, checks that it has exactly the given queries, and returns its name.
+func awaitQueries(t *testing.T, tc *harness.Cluster, ids ...string) (leader string) {
+	t.Helper()
+	s := tc.AwaitStatus("a leader", func(api.Status) bool { return true })
+	if s.Queries != len(ids) {
+		t.Fatalf("%s leads with %d queries, and %v were acknowledged", s.Leader, s.Queries, ids)
+	}
+	return s.Leader
+}
+
+// saveAndCount sends readings to a station until some are saved, and checks that the query "before" counts exactly those.
+func saveAndCount(t *testing.T, tc *harness.Cluster, station string) {
+	t.Helper()
+	var saved []client.Reading
+	tc.Await("readings to be saved", func() bool {
+		saved = savedBy(t, tc, station, readingsAtEveryStation(t, tc, 100))
+		return len(saved) > 0
+	})
+	ctx, cancel := context.WithTimeout(t.Context(), harness.Timeout)
+	defer cancel()
+	answers, err := tc.Gateways.Watch(ctx, client.WatchOptions{Queries: []string{"before"}, AfterMS: saved[0].Second().Millis()})
+	check(t, err)
+	defer answers.Close()
+	a, err := answers.Next()
+	if check(t, err); a.Status != api.OK || int(a.Count) != len(saved) {
+		t.Errorf("%d readings were saved, and the answer is %+v", len(saved), a)
+	}
+}

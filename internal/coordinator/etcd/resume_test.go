@@ -1,0 +1,183 @@
+package etcd
+
+import (
+	"strings"
+	"testing"
+	"time"
+)
+
+func (c *testCluster) await(what string, happened func() bool) {
+	c.Helper()
+	for deadline := time.Now().Add(waitLimit); !happened(); time.Sleep(10 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			c.Fatal("still waiting for ", what)
+		}
+	}
+}
+
+// awaitAllInSync waits until the witnesses know that the three members, as they now run, are in sync.
+func (c *testCluster) awaitAllInSync() {
+	c.Helper()
+	c.await("all to be in sync", func() bool {
+		c.lead()
+		c.witness.mu.Lock()
+		defer c.witness.mu.Unlock()
+		for _, e := range c.members {
+			if c.witness.record.InSync.Runs[e.config.Name] != e.run.Load() {
+				return false
+			}
+		}
+		return true
+	})
+}
+
+// force gives the operator's order once one of the members asks for it.
+func (c *testCluster) force(a, b int) {
+	c.Helper()
+	c.await("the need for an operator", func() bool { return c.members[a].Force() || c.members[b].Force() })
+}
+
+func TestTwoMembersResumeAfterAPowerCutWhicheverOfTheirDisksIsBad(t *testing.T) {
+	for name, damage := range map[string]func(c *testCluster, member int, restore func()){
+		"neither":     func(*testCluster, int, func()) {},
+		"emptied":     func(c *testCluster, member int, _ func()) { c.wipe(member) },
+		"rolled back": func(_ *testCluster, _ int, restore func()) { restore() },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t)
+			c.write(3)
+			bad, good := c.others()
+			lost := 3 - bad - good
+			c.stop(bad)
+			restore := c.backUp(bad)
+			c.start(bad)
+			c.awaitAllInSync()
+			c.write(10)
+			c.awaitAllInSync()
+			c.stop(0, 1, 2)
+
+			damage(c, bad, restore)
+			c.start(bad, good)
+			c.write(5)
+			c.start(lost)
+			c.awaitAllInSync()
+			c.stop(good)
+			c.write(1)
+		})
+	}
+}
+
+func TestAMemberRestartsEmptyWhileAnotherIsDead(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(3)
+	c.awaitAllInSync()
+	c.stop(0)
+	for _, member := range []int{1, 2, 1} {
+		c.write(3)
+		c.stop(member)
+		c.wipe(member)
+		c.start(member)
+	}
+	c.write(1)
+}
+
+func TestAMemberThatNeverStoppedVouchesForOneThatWasOutOfSync(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(3)
+	c.awaitAllInSync()
+	c.stop(0)
+	c.write(3)
+	c.stop(1)
+	c.start(0)
+	c.write(1)
+}
+
+func TestTwoMembersThatMayLackWritesWaitForTheOperator(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(3)
+	c.awaitAllInSync()
+	c.stop(0)
+	c.write(3)
+	c.stop(1, 2)
+	c.start(0, 1)
+	c.await("advice", func() bool { return strings.Contains(c.members[0].Obstacle(), "may have changes") })
+	c.expectNoLeader()
+	c.force(0, 1)
+	c.write(1)
+}
+
+func TestTwoOldDisksAreExposedByANodesRevision(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(3)
+	c.awaitAllInSync()
+	c.stop(0, 1, 2)
+	restore0, restore1 := c.backUp(0), c.backUp(1)
+	c.start(0, 1, 2)
+	c.write(3)
+	c.awaitAllInSync()
+	c.witness.revision.Store(5)
+	c.stop(0, 1, 2)
+	restore0()
+	restore1()
+	c.start(0, 1)
+	c.await("advice", func() bool { return strings.Contains(c.members[0].Obstacle(), "may have changes") })
+	c.start(2)
+	c.write(1)
+}
+
+func TestTwoMembersAcknowledgeNothingThatTheWitnessesDoNotKnowOf(t *testing.T) {
+	c := newTestCluster(t)
+	c.awaitAllInSync()
+	leader := c.lead()
+	a, b := c.others()
+	c.witness.down.Store(true)
+	c.stop(a)
+	committed := make(chan error, 1)
+	go func() { committed <- leader.Commit([]Row{{"row", []byte("x")}}) }()
+	select {
+	case err := <-committed:
+		if err == nil {
+			t.Fatal("the write was acknowledged")
+		}
+	case <-time.After(5 * c.configs[0].Election):
+		c.force(leader.member, b)
+		<-committed
+	}
+}
+
+func TestAMemberThatWasOnlyCutOffJoinsTheNewGeneration(t *testing.T) {
+	c, routes := newRoutedTestCluster(t)
+	c.write(3)
+	c.awaitAllInSync()
+	a, b := c.others()
+	away := 3 - a - b
+	c.isolate(away, true)
+	routes[away].move("")
+	c.stop(a)
+	c.start(a)
+	c.write(5)
+	routes[away].move(c.configs[away].Listen)
+	c.awaitAllInSync()
+	c.stop(b)
+	c.write(1)
+}
+
+func TestADeadMemberIsReplacedAtAnotherAddress(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(3)
+	c.awaitAllInSync()
+	c.stop(0)
+	peers := map[string]string{"member-0": freeURL(t), "member-1": c.configs[0].Peers["member-1"], "member-2": c.configs[0].Peers["member-2"]}
+	for _, member := range []int{1, 2} {
+		c.stop(member)
+		c.configs[member].Peers = peers
+		c.start(member)
+		c.write(3)
+	}
+	c.wipe(0)
+	c.configs[0].Peers = peers
+	c.start(0)
+	c.awaitAllInSync()
+	c.stop(1)
+	c.write(1)
+}

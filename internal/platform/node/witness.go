@@ -1,0 +1,73 @@
+package node
+
+import (
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const witnessFile = "witness"
+
+// A witness keeps, for the coordinators, the record of which of them are in sync. Their package etcd says why.
+type witness struct {
+	env    Env
+	folder disk.Folder
+	record wire.WitnessRecord
+
+	unsaved bool
+	saving  bool
+	replies []witnessReply // that wait for the next write
+}
+
+type witnessReply struct {
+	to    string
+	reply *wire.WitnessReply
+}
+
+func loadWitness(env Env, folder disk.Folder) *witness {
+	w := &witness{env: env, folder: folder}
+	text, _ := disk.ReadFile(folder, witnessFile) // without one, it is like a new station
+	for m := range records(text) {
+		if saved, ok := m.(*wire.WitnessReply); ok {
+			w.record = saved.Record
+		}
+	}
+	return w
+}
+
+func (w *witness) receive(from string, request *wire.WitnessRequest) {
+	granted, changed := w.record.Grant(request)
+	w.unsaved = w.unsaved || changed
+	w.replies = append(w.replies, witnessReply{from, &wire.WitnessReply{ID: request.ID, Granted: granted, Record: w.record}})
+	w.flush()
+}
+
+// flush sends the waiting replies once the record is on the disk. If it cannot be written, they are dropped.
+func (w *witness) flush() {
+	if w.saving || len(w.replies) == 0 {
+		return
+	}
+	replies := w.replies
+	w.replies = nil
+	send := func() {
+		for _, r := range replies {
+			w.env.Send(r.to, r.reply)
+		}
+	}
+	if !w.unsaved {
+		send()
+		return
+	}
+	text := appendRecord(nil, &wire.WitnessReply{Record: w.record})
+	w.unsaved = false
+	w.saving = true
+	var err error
+	w.env.Background(func() { err = disk.WriteFile(w.folder, witnessFile, text) }, func(Now) {
+		w.saving = false
+		if err == nil {
+			send()
+		} else {
+			w.unsaved = true
+		}
+		w.flush()
+	})
+}
