@@ -14,6 +14,8 @@ import (
 type series struct {
 	first  reading.Second // of the first chunk
 	chunks []chunk
+
+	open, panes, bytes int // totals: of open chunks, of panes that are not empty, and of their memory
 }
 
 const chunkSeconds = sketch.BundleLength
@@ -74,9 +76,11 @@ func (r *series) set(s reading.Second, p sketch.Pane, bundling bool) {
 		if spare == nil {
 			spare = new([chunkSeconds]sketch.Pane)
 		}
+		r.open++
+		r.bytes -= c.bundle.Overhead()
 		c.unbundle(spare)
 	}
-	r.chunks[i].open[int(s-r.first)%chunkSeconds] = p
+	r.put(&r.chunks[i].open[int(s-r.first)%chunkSeconds], p)
 }
 
 // bundleOlder bundles all chunks but the newest, and returns an array that this has freed, if there is one.
@@ -85,6 +89,8 @@ func (r *series) bundleOlder() (spare *[chunkSeconds]sketch.Pane) {
 		if c := &r.chunks[i]; c.open != nil {
 			spare = c.open
 			*c = chunk{bundle: sketch.NewBundle(c.open)}
+			r.open--
+			r.bytes += c.bundle.Overhead()
 		}
 	}
 	return spare
@@ -98,29 +104,43 @@ func (r *series) forget(before reading.Second) {
 	whole := (before - r.first) / chunkSeconds
 	r.first += whole * chunkSeconds
 	gone := r.chunks[:min(int(whole), len(r.chunks))]
-	clear(gone)
+	for i := range gone {
+		r.drop(&gone[i])
+	}
 	r.chunks = r.chunks[len(gone):]
 	if len(r.chunks) > 0 && r.chunks[0].open != nil {
-		clear(r.chunks[0].open[:before-r.first])
+		for i := range before - r.first {
+			r.put(&r.chunks[0].open[i], sketch.Pane{})
+		}
 	}
 }
 
 // size returns the bytes of the series' own lists and of its panes, and the number of those that are not empty.
 func (r *series) size() (lists, bytes, panes int) {
-	lists = cap(r.chunks) * int(unsafe.Sizeof(chunk{}))
-	for i := range r.chunks {
-		c := &r.chunks[i]
-		if c.open != nil {
-			lists += int(unsafe.Sizeof(*c.open))
-		}
-		bytes += c.bundle.Size()
-		for n := range chunkSeconds {
-			size := c.at(n).Size()
-			panes += min(size, 1)
-			if c.open != nil {
-				bytes += size
-			}
-		}
+	return cap(r.chunks)*int(unsafe.Sizeof(chunk{})) + r.open*int(unsafe.Sizeof(*chunk{}.open)), r.bytes, r.panes
+}
+
+// drop empties a chunk.
+func (r *series) drop(c *chunk) {
+	if c.open != nil {
+		r.open--
 	}
-	return lists, bytes, panes
+	r.bytes -= c.bundle.Overhead()
+	for i := range chunkSeconds {
+		r.tallyPane(c.at(i), -1)
+	}
+	*c = chunk{}
+}
+
+// tallyPane adds a pane to the totals, or with a sign of -1 takes it out.
+func (r *series) tallyPane(p sketch.Pane, sign int) {
+	r.bytes += sign * p.Size()
+	r.panes += sign * min(p.Size(), 1)
+}
+
+// put replaces a pane of an open chunk.
+func (r *series) put(at *sketch.Pane, p sketch.Pane) {
+	r.tallyPane(*at, -1)
+	r.tallyPane(p, 1)
+	*at = p
 }

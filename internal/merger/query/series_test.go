@@ -34,6 +34,9 @@ func TestASeriesReturnsTheLastPaneSetForEachSecond(t *testing.T) {
 				}
 			},
 		})
+		if r.forget(start + 1000); r.open != 0 || r.panes != 0 || r.bytes != 0 {
+			t.Fatalf("an empty series has the totals %+v", r)
+		}
 	})
 }
 

@@ -53,5 +53,5 @@ func (b Bundle) At(i int) Pane {
 
 func (b Bundle) end(i int) int { return int(binary.LittleEndian.Uint32([]byte(b.data[4*i : 4*i+4]))) }
 
-// Size is about the memory that the bundle takes.
-func (b Bundle) Size() int { return len(b.data) }
+// Overhead is the memory that the bundle takes besides that of its panes.
+func (b Bundle) Overhead() int { return min(len(b.data), bundleHeader) }
