@@ -34,7 +34,7 @@ func (m *Merger) plan(now node.Now) {
 		var due, suspended []*query.State
 		for _, q := range e.queries.All() {
 			m.services[q.Account.Service]++
-			if budget.Due(q, m.planned) {
+			if budget.Due(q, m.planned, len(queries)) {
 				due = append(due, q)
 			}
 			if q.Suspended() {

@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -36,6 +37,10 @@ const (
 
 	// Each query is counted again after this many seconds.
 	recountEvery = 4
+	// Costs are reported as often as they are counted, unless that would be more than this many each second.
+	reportsPerSecond = 2500
+	// One goroutine counts the costs of up to this many queries.
+	queriesPerWorker = 10_000
 	// A query is a newcomer until it has been served for this many seconds.
 	newcomerSeconds = 15
 	// A suspended query is resumed only into this part of the capacity, so that it is not suspended again at once.
@@ -80,8 +85,14 @@ func New(c Config, g *grid.Grid) *Scheduler {
 // Observe notes the traffic in a frame that has just been sealed.
 func (s *Scheduler) Observe(f *form.Frame) { s.meter.observe(f) }
 
-// Due reports whether it is a query's turn to be counted in a second.
-func Due(q *query.State, second reading.Second) bool { return (q.Key+uint64(second))%recountEvery == 0 }
+// Due reports whether it is a query's turn, among so many, to have its cost reported in a second.
+func Due(q *query.State, second reading.Second, queries int) bool {
+	return isTurnOf(q, second, recountEvery*uint64(1+queries/(recountEvery*reportsPerSecond)))
+}
+
+func isTurnOf(q *query.State, second reading.Second, every uint64) bool {
+	return (q.Key+uint64(second))%every == 0
+}
 
 // Admit places new queries in the room that is left. They must be suspended, and there is a decision for each.
 func (s *Scheduler) Admit(queries []*query.State) []Decision {
@@ -102,10 +113,12 @@ func (s *Scheduler) Plan(now node.Now, second reading.Second, queries []*query.S
 	s.used = load{}
 	var demand load
 	allPrompt := true
-	for _, q := range queries {
-		if surged || Due(q, second) || q.Done() {
+	parallel.ForChunked(min(int(s.config.Cores), 1+len(queries)/queriesPerWorker), len(queries), func(_, i int) {
+		if q := queries[i]; surged || isTurnOf(q, second, recountEvery) || q.Done() {
 			s.count(q)
 		}
+	})
+	for _, q := range queries {
 		a := &q.Account
 		s.used.bytes += a.Fixed
 		s.held += a.Fixed + a.Held

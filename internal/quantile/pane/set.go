@@ -15,10 +15,15 @@ import (
 type Set struct {
 	workers  int
 	pairs    int // the tiles and border cells of all subjects together: a measure of the work
-	byKey    []*Result
+	members  map[uint64]*Result
 	subjects subjects
 	pyramid  *pyramid
 	results  []Result
+
+	// Thousands of queries may come or go at once, so this list is put in order only when it is used.
+	byKey       []*Result // those without a query have been removed
+	unsorted    bool
+	greatestKey uint64
 }
 
 // A Result is one query's pane of some shares.
@@ -29,7 +34,7 @@ type Result struct {
 
 // NewSet returns an empty set whose Panes uses up to the given number of goroutines.
 func NewSet(g *grid.Grid, workers int) *Set {
-	return &Set{workers: workers, subjects: newSubjects(g), pyramid: newPyramid(g)}
+	return &Set{workers: workers, members: map[uint64]*Result{}, subjects: newSubjects(g), pyramid: newPyramid(g)}
 }
 
 // Reserve allocates and faults in the memory for so many readings now, so that the first call of Panes need not.
@@ -39,14 +44,14 @@ func (s *Set) Reserve(readings int) {
 	clear(s.pyramid.subsamples)
 }
 
-func compareKey(r *Result, key uint64) int { return cmp.Compare(r.Query.Key, key) }
-
 // Add adds a query, in place of any with the same key.
 func (s *Set) Add(q *Query) {
 	s.Remove(q.Key)
 	r := &Result{Query: q}
-	i, _ := slices.BinarySearchFunc(s.byKey, q.Key, compareKey)
-	s.byKey = slices.Insert(s.byKey, i, r)
+	s.members[q.Key] = r
+	s.unsorted = s.unsorted || q.Key < s.greatestKey
+	s.greatestKey = max(s.greatestKey, q.Key)
+	s.byKey = append(s.byKey, r)
 	if s.subjects.add(r) {
 		s.pairs += len(q.tiles) + len(q.border)
 	}
@@ -55,16 +60,34 @@ func (s *Set) Add(q *Query) {
 
 // Remove removes the query with this key, if there is one.
 func (s *Set) Remove(key uint64) {
-	i, found := slices.BinarySearchFunc(s.byKey, key, compareKey)
-	if !found {
+	r := s.members[key]
+	if r == nil {
 		return
 	}
-	q := s.byKey[i].Query
-	if s.subjects.remove(s.byKey[i]) {
+	q := r.Query
+	if s.subjects.remove(r) {
 		s.pairs -= len(q.tiles) + len(q.border)
 	}
-	s.byKey = slices.Delete(s.byKey, i, i+1)
 	s.pyramid.addUser(q, -1)
+	delete(s.members, key)
+	r.Query = nil
+	if len(s.byKey) > 2*len(s.members) {
+		s.dropRemoved()
+	}
+}
+
+func (s *Set) dropRemoved() {
+	s.byKey = slices.DeleteFunc(s.byKey, func(r *Result) bool { return r.Query == nil })
+}
+
+// inOrder returns byKey, after sorting it if that is needed.
+func (s *Set) inOrder() []*Result {
+	if s.unsorted {
+		s.dropRemoved()
+		slices.SortFunc(s.byKey, func(a, b *Result) int { return cmp.Compare(a.Query.Key, b.Query.Key) })
+		s.unsorted = false
+	}
+	return s.byKey
 }
 
 func (s *Set) tileOf(cell grid.Cell) tile {
@@ -112,7 +135,7 @@ func (s *Set) panes(shares []frame.Share, workers int) []Result {
 
 	clear(s.results)
 	s.results = s.results[:0]
-	for _, r := range s.byKey {
+	for _, r := range s.inOrder() {
 		if r.Pane != (sketch.Pane{}) {
 			s.results = append(s.results, *r)
 			*r = Result{Query: r.Query}
