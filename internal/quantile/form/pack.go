@@ -4,12 +4,14 @@ import (
 	"math"
 	"math/bits"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/rangecode"
+	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 // A packed frame is packedMark and then range-coded values: a header, the transfers, and each home's part.
@@ -114,37 +116,40 @@ func (e *encoder) demand(h *home) {
 const minCompactBits = 3
 
 // choose returns the smallest kind that the form allows, and a function that encodes the readings as that kind.
+// To save time it does not make a kind that is sure, or very likely, to be the larger.
 func (b *batch) choose(p *Packer, form view.Form, errorBudget float64) (Kind, func(*encoder)) {
-	if b.readings() == 0 {
+	readings := b.readings()
+	switch {
+	case readings == 0:
 		return Empty, func(*encoder) {}
-	}
-	if !b.reducible {
+	case !b.reducible:
 		return Exact, func(e *encoder) { e.exact(b) }
 	}
-	var asPanes func(*encoder)
-	size := math.MaxInt
-	if form == view.Panes {
-		panes := b.panes(errorBudget)
-		asPanes = func(e *encoder) { e.sketched(b, panes, !p.forFetch) }
-		if p.forFetch {
-			return Sketched, asPanes
-		}
-		if size = sizeOf(asPanes); 8*size < minCompactBits*b.readings() {
-			return Sketched, asPanes
-		}
+	panes := sync.OnceValue(func() []sketch.Pane { return b.panes(errorBudget) })
+	faces := sync.OnceValue(func() []division { return b.faces(&p.city.Grid) })
+	asPanes := func(e *encoder) { e.sketched(b, panes(), !p.forFetch) }
+	asFaces := func(e *encoder) { e.compact(b, faces()) }
+	switch {
+	case form != view.Panes:
+		return Compact, asFaces
+	case p.forFetch:
+		return Sketched, asPanes
 	}
-	faces := b.faces(&p.city.Grid)
-	asFaces := func(e *encoder) { e.compact(b, faces) }
-	if asPanes != nil && size < sizeOf(asFaces) {
+	panesBits := sync.OnceValue(func() int { return bitsOf(asPanes) })
+	guess := b.guessPanesBits(errorBudget)
+	if least := minCompactBits * readings; guess < least && panesBits() < least {
+		return Sketched, asPanes
+	}
+	if compactBits := bitsOf(asFaces); guess < compactBits && panesBits() < compactBits {
 		return Sketched, asPanes
 	}
 	return Compact, asFaces
 }
 
-func sizeOf(encode func(*encoder)) int {
+func bitsOf(encode func(*encoder)) int {
 	e := &encoder{Encoder: rangecode.NewEncoder(nil)}
 	encode(e)
-	return e.Len()
+	return 8 * e.Len()
 }
 
 func (e *encoder) exact(b *batch) {

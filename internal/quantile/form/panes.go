@@ -38,6 +38,22 @@ func (b *batch) panes(errorBudget float64) (panes []sketch.Pane) {
 	return panes
 }
 
+// guessPanesBits is a low estimate of the size of the panes, from the cells' counts alone.
+func (b *batch) guessPanesBits(errorBudget float64) int {
+	const bitsPerEntry, readingsPerEntry = 3, 6
+	entries := 0.0
+	for _, q := range b.order.queries {
+		readings := 0
+		for i, cell := range b.cells {
+			if q.cover.Touches(cell) {
+				readings += len(b.shares[i].Speeds)
+			}
+		}
+		entries += min(float64(readings)/readingsPerEntry, 1/(2*errorBudget*q.epsilon))
+	}
+	return int(bitsPerEntry * entries)
+}
+
 func (e *encoder) sketched(b *batch, panes []sketch.Pane, withSummaries bool) {
 	for _, p := range panes {
 		e.pane(p)
