@@ -19,6 +19,9 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Exact areas](exact-areas.md) | Border cells are clipped in integers. Snapping to cells breaks the bound. |
 | [Inner cells](tiles.md) | A pyramid of sorted speeds, which can be sampled, beat prefix sums. |
 | [Border cells](clipping.md) | Query by query with vectors. Going cell by cell lost, and so did sub-cells. |
+| [Clips with many edges](many-edges.md) | A raster decides most points, and a segment tree the rest. |
+| [Compact windows](compact-windows.md) | Each window and pane takes the smallest form that holds it, and queries with one area share their panes. |
+| [Both mergers answer every query](sharing-a-pair.md) | Sharing the work would save 2% of the cores, and cost latency and failover time. |
 | [When a merger stops waiting](waiting.md) | Build what has come, and add the rest as an instalment. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
 | [Territories](territories.md) | A query has one home, and only its panes cross a border. |

@@ -35,6 +35,8 @@ Any sampling at all is worth a factor of four, and after that the curve is flat.
   quantiles takes 11 to 19 ms. A dense scan for each quantile was the trial's 0.18 s; sums over blocks of 64 speeds remove it.
 - **Rounding the sum** scans about 5,000 speeds for each query. It takes 8 ms with AVX-512 and about 16 ms without.
 
+Windows and panes have since become [more compact](compact-windows.md).
+
 ## Floating point was the subtle part
 
 "Nearest rank" has three readings when q·n is whole. For q = 0.07 and n = 100 a person means 7, and the product in floating point gives 8. For q = 0.1

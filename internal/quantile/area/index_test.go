@@ -116,3 +116,13 @@ func BenchmarkManyEdges(b *testing.B) {
 		}
 	}
 }
+
+func TestEdgesThatDoNotCrossNeedOneSearchAtEachLevelOfTheTree(t *testing.T) {
+	var in index
+	in.build(NewCover(&oneCell, comb(10_000)).Clip(0))
+	for n, lists := range in.trees[0].nodes {
+		if len(lists) > 1 {
+			t.Fatalf("node %d has %d lists", n, len(lists))
+		}
+	}
+}
