@@ -78,9 +78,14 @@ func (k *roomKeeper) refusal(now node.Now, q *view.Query) *control.Failure {
 
 func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Query) *control.Failure {
 	const megabyte = 1e6
-	if free := limits.MemoryFor(q.Memory, room.Memory) - room.MemoryUsed - k.uncounted(now, room.Counted); q.Memory > free {
+	free := limits.MemoryFor(q.Memory, room.Memory) - room.MemoryUsed
+	if q.Memory > free {
 		return control.ErrOverLimit.WithDetail("the mergers are short of memory: this query may need %.2f MB, and %.2f MB are left for one of its size. "+
 			"A shorter window_s, a larger epsilon or a simpler area needs less", float64(q.Memory)/megabyte, float64(max(0, free))/megabyte)
+	}
+	if q.Memory > free-k.uncounted(now, room.Counted) {
+		return control.ErrOverLimit.WithDetail("the mergers may be short of memory, and have yet to measure the newest queries. " +
+			"Try again in a second, or with a shorter window_s or a larger epsilon")
 	}
 	if room.ShortOfCPU && !q.Once {
 		return control.ErrOverLimit.WithDetail("the mergers are short of CPU. A query needs less with a larger epsilon or a simpler area, " +

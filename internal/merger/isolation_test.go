@@ -67,7 +67,8 @@ func TestAQueryThatTrafficMakesExpensiveIsDeferredThenSuspendedAloneAndRecovers(
 }
 
 func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testing.T) {
-	w := newShortHarness(t, func(c *Config) { c.WorkScale, c.Cores = slowMachine, 0.5 })
+	w := newShortHarness(t, func(c *Config) { c.Cores = 0.001 })
+	w.hot = 2000
 	old := w.addQueries(50, view.Query{Area: everywhere, Epsilon: 0.01})
 	w.run(20)
 	dear := w.addQueries(100, view.Query{Area: everywhere})
@@ -88,7 +89,7 @@ func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testin
 		w.wantComplete(r, 24, 40, normal)
 	}
 	for _, r := range dear[:20] {
-		w.wantComplete(r, 35, 40, prompt)
+		w.wantComplete(r, 40, 40, prompt)
 	}
 }
 

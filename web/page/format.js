@@ -50,6 +50,12 @@ export function terms(query) {
   ].filter(Boolean).join(" · ");
 }
 
+// usage says what a query takes at the mergers, and why it is not answered promptly if it is not.
+export function usage({ cores, memory_bytes, service, reason }) {
+  const figure = (n) => Number(n.toPrecision(2)).toLocaleString("en-GB", { maximumFractionDigits: 6 });
+  return `${figure(100 * cores)}% of a core, ${figure(memory_bytes / 1e6)} MB` + (reason ? ` · ${service}: ${reason}` : "");
+}
+
 // As for alerts, a lack of readings says something about the road only if this much of the window was observed.
 const WELL_OBSERVED = 0.9;
 

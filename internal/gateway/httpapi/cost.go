@@ -38,7 +38,7 @@ func costOf(q *view.Query, crossings int) int {
 // memoryOf estimates the bytes that a query will take at a merger, in a busy city.
 func memoryOf(q *view.Query, crossings int, g *grid.Grid) int {
 	const (
-		fixed, perCrossing, perPane, perSpeed = 25_000, 64, 48, 3
+		fixed, perCrossing, perPane, perSpeed = 8000, 64, 32, 2
 		readingsInCell, commonSpeeds          = 100, 5000
 	)
 	speeds := min(1/q.Epsilon, commonSpeeds, float64(readingsInCell*cellsUnder(g, area.Bounds(q.Area))))

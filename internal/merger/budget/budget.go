@@ -27,10 +27,11 @@ import (
 )
 
 const (
-	// A query is always deferred if it takes more than maxPromptWork each second. One that takes more than smallWork is deferred
-	// once the prompt queries together would take more than promptSpan on all cores.
+	// A query is always deferred if it takes more than maxPromptWork each second. One that takes more than smallWork
+	// becomes prompt only while the prompt queries together take at most joinSpan on all cores, and stays so up to promptSpan.
 	maxPromptWork = 10 * time.Millisecond
 	smallWork     = 500 * time.Microsecond
+	joinSpan      = 25 * time.Millisecond
 	promptSpan    = 120 * time.Millisecond
 	// One query's second is built by one core, which must keep up.
 	maxWork = 600 * time.Millisecond
@@ -126,7 +127,7 @@ func (s *Scheduler) Plan(now node.Now, second reading.Second, queries []*query.S
 		demand.prompt += standingWork(q)
 		allPrompt = allPrompt && a.Service == answer.Prompt && a.Work <= maxPromptWork
 	}
-	if allPrompt && demand.bytes <= s.capacity.bytes && demand.prompt <= min(s.capacity.prompt, s.promptWork()) {
+	if allPrompt && demand.bytes <= s.capacity.bytes && demand.prompt <= min(s.capacity.prompt, s.onAllCores(promptSpan)) {
 		s.used = demand
 		return nil
 	}
@@ -171,8 +172,8 @@ func standingWork(q *query.State) time.Duration {
 	return q.Account.Work
 }
 
-func (s *Scheduler) promptWork() time.Duration {
-	return time.Duration(s.config.Cores * float64(promptSpan))
+func (s *Scheduler) onAllCores(span time.Duration) time.Duration {
+	return time.Duration(s.config.Cores * float64(span))
 }
 
 // cheapestFirst returns a query's cost in the resource that some queries are shortest of.
@@ -233,8 +234,12 @@ func (s *Scheduler) place(q *query.State, newcomer bool) Decision {
 		return Decision{q, answer.Suspended, answer.ShortOfMemory}
 	}
 
+	span := joinSpan
+	if a.Service == answer.Prompt {
+		span = promptSpan
+	}
 	service, used, capacity := answer.Prompt, &s.used.prompt, s.capacity.prompt
-	if a.Work > maxPromptWork || a.Work > smallWork && s.used.prompt+a.Work > s.promptWork() {
+	if a.Work > maxPromptWork || a.Work > smallWork && s.used.prompt+a.Work > s.onAllCores(span) {
 		service, used, capacity = answer.Deferred, &s.used.deferred, s.capacity.deferred
 	}
 	free := time.Duration(min(share*float64(capacity)-float64(*used), share*float64(s.capacity.most.prompt)-float64(s.used.prompt+s.used.deferred)))

@@ -2,6 +2,7 @@ package build
 
 import (
 	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
@@ -62,6 +63,13 @@ func (l *Live) Build(in *Increment) {
 func (l *Live) BuildEarly(shares []frame.Share, queries []*query.State) *Increment {
 	queries = slices.DeleteFunc(slices.Clone(queries), func(q *query.State) bool { return !l.members[q] })
 	in := &Increment{Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: queries, Results: make([]Result, len(queries))}
-	l.scratch = in.buildTogether(l.set.PanesInBackground, l.scratch)
+	var work time.Duration
+	for _, q := range queries {
+		work += q.Account.Work
+	}
+	panes := func(shares []frame.Share) []pane.Result {
+		return l.set.PanesInBackground(shares, work)
+	}
+	l.scratch = in.buildTogether(panes, l.scratch)
 	return in
 }

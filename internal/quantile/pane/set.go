@@ -5,6 +5,7 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -104,16 +105,18 @@ func (s *Set) Panes(shares []frame.Share) []Result {
 
 // PanesInBackground is Panes on as few goroutines as will take some tens of milliseconds. That
 // costs less in all, because each core that takes part has to fetch most of the readings for itself.
-func (s *Set) PanesInBackground(shares []frame.Share) []Result {
+// Counted is the sum of the queries' Cost, which also allows for intricate clips.
+func (s *Set) PanesInBackground(shares []frame.Share, counted time.Duration) []Result {
 	const (
 		readingsPerPair = 150        // visiting a tile or border cell costs as much as this many readings
 		workerReadings  = 50_000_000 // the work for one goroutine, in readings
+		workerCounted   = 80 * time.Millisecond
 	)
 	work := s.pairs * readingsPerPair
 	for i := range shares {
 		work += s.pyramid.pointTests(&shares[i])
 	}
-	return s.panes(shares, min(s.workers, 1+work/workerReadings))
+	return s.panes(shares, min(s.workers, max(1+work/workerReadings, min(int(counted/workerCounted), s.workers/2))))
 }
 
 func (s *Set) panes(shares []frame.Share, workers int) []Result {
