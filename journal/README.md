@@ -24,6 +24,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Both mergers answer every query](sharing-a-pair.md) | Sharing the work would save 2% of the cores, and cost latency and failover time. |
 | [When a merger stops waiting](waiting.md) | Build what has come, and add the rest as an instalment. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
+| [Isolation](isolation.md) | A query's cost is counted before its work is done, and the expensive are deferred or suspended alone. |
 | [Territories](territories.md) | A query has one home, and only its panes cross a border. |
 
 ## Saving a reading

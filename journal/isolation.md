@@ -1,0 +1,51 @@
+# Isolation
+
+## The problem
+
+A few legal queries stopped all the others. A second was built for all queries at once, a query's `cost` ignored traffic, a merger did not know how much
+memory it had, and a station clipped whatever area a fetch brought. `gridline-lab bench --attack` reproduces these.
+
+Making clips and windows cheaper moves the limit but does not remove it. So the mechanism had to hold for whatever is expensive.
+
+## Knowing what a query costs
+
+| option | for | against |
+|---|---|---|
+| Time each query | True, whatever the code does. | The simulation cannot replay it. It is known only after the harm, and never for a query that is suspended. A busy machine blames the wrong query. |
+| Count steps while building | Replays. | Still after the harm, and it adds to the hottest loops. |
+| **Count steps from the shape and the last second's readings in each cell** | Replays. Known before the work, also for suspended queries, backfill and stations. | The count must be kept true by hand. |
+
+We built only the third. `BenchmarkWork` sets the count beside the real time. When it was written, in ms for a second of `city`:
+
+| queries | counted | real |
+|---|---|---|
+| the usual 5,000 | 152 | 159 |
+| 5,000 with a loose bound | 56 | 98 |
+| 1,000 exact | 193 | 147 |
+| 12 combs across the city | 49 | 59 |
+
+In a run of `tight` on 100 stations the counts added up to 0.97 cores, and each merger took 0.98.
+
+A count can still be wrong, and a machine slow. So two real measurements correct the *capacity*, never a query's rank: how long the merger's logic is busy,
+and the live heap. The simulation leaves both out.
+
+## What gives way
+
+An expensive query is deferred: its seconds are pending seconds of their own, built in the background. If it does not fit there either, it is suspended. The merger then says so for
+each window, so the gateway gives the gap at once and with the reason. Silence would have held up the query's later windows for 13 s.
+
+A query that is suspended for CPU keeps its panes, so only the missed seconds are filled in later. One that is suspended for memory gets a new, empty state. Emptying the old one would have let
+a build that was still running count a second twice.
+
+Serving the cheapest first serves the most queries. But then anyone can evict a long window by registering cheap queries, and it takes long to fill again after they have gone.
+So queries that have been served for 15 s are placed first, and the cheapest-first rule applies within each of the two classes.
+
+Memory is reserved for the full window from the start. Otherwise hour-long windows would all be accepted, and fail together much later.
+
+The leader refuses a query by the mergers' heartbeats, plus an estimate for those that are newer than the heartbeat. A token's `cost` was no use for that: it is a bound for the busiest hour, at about 100 kB for even the smallest query.
+
+## Wrong guesses
+
+- We first deferred a query of under 10 ms only when all together took 120 ms on every core. Once combs had become cheap, 772 of them fitted under that, and the others' p99 rose from 626 to 1,500 ms on a busy machine.
+  But the fair queries of `tight` cost as much each. Now such a query must find the total under 25 ms to become prompt, and keeps its place up to 120 ms.
+- We scaled a query's counted pane size by its measured one. When traffic fell, the old large panes made the factor huge, and the suspended query, having no panes, could never correct it. The factor is now at most 2.
