@@ -2,65 +2,64 @@ package merger
 
 import (
 	"errors"
+	"slices"
 
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
-// An arrival is a message with frames. Unpacking a city's frames takes one core a good part of a second, so
-// the messages that arrive between two calls of Advance wait for the second, and are then unpacked side by side.
+// An arrival is a message with frames. Unpacking a city's frames takes a core a good part of each second, so it is done
+// in the background. Live messages wait their turn in the inbox, because a confirmation must follow its speculative frame.
 type arrival struct {
 	from    string
 	message wire.Message
-	frames  []unpacking
+	encoded [][]byte
+
+	frames   []*form.Frame // those that are well formed
+	err      error         // of one that is not
+	unpacked bool
 }
 
-type unpacking struct {
-	encoded []byte
-	*form.Frame
-	err error
-}
-
-func (m *Merger) enqueue(from string, message wire.Message, frames ...[]byte) {
-	a := arrival{from: from, message: message}
-	for _, encoded := range frames {
-		a.frames = append(a.frames, unpacking{encoded: encoded})
+func (a *arrival) unpack(c *city.City) {
+	for _, encoded := range a.encoded {
+		switch f, err := form.Unpack(c, encoded); {
+		case err != nil:
+			a.err = err
+		case f.Second < 0 || f.Second > query.LastSecond:
+			a.err = errors.New("frame's second is out of range")
+		default:
+			a.frames = append(a.frames, f)
+		}
 	}
-	m.inbox = append(m.inbox, a)
 }
 
-// drainInbox handles the arrivals in their order.
+func (m *Merger) enqueue(now node.Now, from string, message wire.Message, encoded ...[]byte) {
+	a := &arrival{from: from, message: message, encoded: encoded}
+	done := func(now node.Now) { m.receiveFrames(now, a) }
+	if _, fetched := message.(*wire.FetchReply); !fetched {
+		m.inbox = append(m.inbox, a)
+		done = func(now node.Now) {
+			a.unpacked = true
+			m.drainInbox(now)
+		}
+	}
+	c := m.view.City
+	if slices.ContainsFunc(encoded, form.IsPacked) {
+		m.env.Background(func() { a.unpack(c) }, done)
+		return
+	}
+	a.unpack(c)
+	done(now)
+}
+
 func (m *Merger) drainInbox(now node.Now) {
-	var all []*unpacking
-	packed := 0
-	for _, a := range m.inbox {
-		for i := range a.frames {
-			if all = append(all, &a.frames[i]); form.IsPacked(a.frames[i].encoded) {
-				packed += len(a.frames[i].encoded)
-			}
-		}
+	for len(m.inbox) > 0 && m.inbox[0].unpacked {
+		a := m.inbox[0]
+		m.inbox[0] = nil
+		m.inbox = m.inbox[1:]
+		m.receiveFrames(now, a)
 	}
-	const bytesPerWorker = 4 << 10 // about half a millisecond's work
-	parallel.For(min(m.config.Workers, 1+packed/bytesPerWorker), len(all), func(i int) {
-		u := all[i]
-		if u.Frame, u.err = form.Unpack(m.view.City, u.encoded); u.err == nil && (u.Second < 0 || u.Second > query.LastSecond) {
-			u.err = errors.New("frame's second is out of range")
-		}
-	})
-	for _, a := range m.inbox {
-		var frames []*form.Frame
-		for _, u := range a.frames {
-			if u.err != nil {
-				m.rejections.malformed(now, a.from, u.err)
-			} else {
-				frames = append(frames, u.Frame)
-			}
-		}
-		m.receiveFrames(now, a, frames)
-	}
-	clear(m.inbox)
-	m.inbox = m.inbox[:0]
 }

@@ -93,7 +93,7 @@ type Merger struct {
 	recent      framecache.Recent
 	speculative speculative.Frames
 	outbox      *outbox.Outbox
-	inbox       []arrival
+	inbox       []*arrival
 	partner     partner
 	orders      *orders.Sender
 	ordered     int // the sum of the engines' additions to their books, when the orders were last refreshed
@@ -231,14 +231,12 @@ func (m *Merger) neededGroups() (groups []city.StationID) {
 
 // Lost implements node.Logic.
 func (m *Merger) Lost(now node.Now, peer string) {
-	m.drainInbox(now)
 	m.partner.lost(peer)
 	m.fetcher.Lost(now, peer)
 }
 
 // Advance implements node.Logic.
 func (m *Merger) Advance(now node.Now) time.Duration {
-	m.drainInbox(now)
 	ticked := now.Mono >= m.nextTick
 	if ticked {
 		m.nextTick = now.Mono + tick

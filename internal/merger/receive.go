@@ -14,21 +14,21 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Delivery:
 		m.relay(&message.Relay, message)
-		m.enqueue(from, message, message.Frame)
+		m.enqueue(now, from, message, message.Frame)
 	case *wire.SpeculativeFrame:
 		m.relay(&message.Relay, message)
-		m.enqueue(from, message, message.Frame)
+		m.enqueue(now, from, message, message.Frame)
 	case *wire.ConfirmFrame:
 		if m.relay(&message.Relay, message); len(message.More) > 0 {
-			m.enqueue(from, message, message.More)
+			m.enqueue(now, from, message, message.More)
 		} else {
-			m.enqueue(from, message)
+			m.enqueue(now, from, message)
 		}
 	case *wire.FetchReply:
 		if m.fetcher.WorthRelaying(message) {
 			m.partner.send(m.env, &wire.FetchReply{Frames: message.Frames})
 		}
-		m.enqueue(from, message, message.Frames...)
+		m.enqueue(now, from, message, message.Frames...)
 	case *wire.PartnerAlive:
 		m.partner.heard(now, from)
 	case *wire.Panes:
@@ -58,13 +58,16 @@ func (m *Merger) relay(asked *bool, message wire.Message) {
 	}
 }
 
-// receiveFrames handles a message from the inbox, given those of its frames that were well formed.
-func (m *Merger) receiveFrames(now node.Now, a arrival, frames []*form.Frame) {
+// receiveFrames handles a message whose frames have been unpacked.
+func (m *Merger) receiveFrames(now node.Now, a *arrival) {
+	if a.err != nil {
+		m.rejections.malformed(now, a.from, a.err)
+	}
 	relayed := a.from == m.partner.name
 	bytes := m.metrics.deliveredBytes
 	var only *form.Frame
-	if len(frames) > 0 {
-		only = frames[0]
+	if len(a.frames) > 0 {
+		only = a.frames[0]
 	}
 	switch message := a.message.(type) {
 	case *wire.Delivery:
@@ -78,12 +81,12 @@ func (m *Merger) receiveFrames(now node.Now, a arrival, frames []*form.Frame) {
 			m.receiveSpeculative(now, only, message.Sum())
 		}
 	case *wire.ConfirmFrame:
-		if f := m.speculative.Confirmed(message, only); f != nil && len(frames) == len(a.frames) {
+		if f := m.speculative.Confirmed(message, only); f != nil && a.err == nil {
 			m.receiveLive(now, f, relayed)
 		}
 	case *wire.FetchReply:
 		bytes = m.metrics.fetchedBytes
-		for _, f := range frames {
+		for _, f := range a.frames {
 			m.offer(now, &framecache.Frame{Frame: f}, relayed)
 		}
 		m.fetcher.Fetched(now, message)
@@ -91,8 +94,8 @@ func (m *Merger) receiveFrames(now node.Now, a arrival, frames []*form.Frame) {
 	if relayed {
 		bytes = m.metrics.relayedBytes
 	}
-	for _, u := range a.frames {
-		bytes.Add(float64(len(u.encoded)))
+	for _, encoded := range a.encoded {
+		bytes.Add(float64(len(encoded)))
 	}
 }
 
