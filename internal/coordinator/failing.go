@@ -6,6 +6,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A station can be useless without being silent for long: it may die every few seconds, or reach the coordinators and not its
@@ -14,18 +15,17 @@ import (
 const (
 	// A station has got over its troubles when it has been well for half of the time after which it is replaced, and at least this long.
 	minWellFor = 10 * time.Second
-	// That time doubles whenever it loses its seats again, up to this many times.
-	maxDoublings = 5
+	// A station is lagging when it has been out of sync for this long. Heartbeats take a moment to show a new seat.
+	laggingAfter = 5 * tickInterval / 2
 )
 
 // troubles is a station's recent record.
 type troubles struct {
-	lasted   time.Duration // since the first of them; 0 if there are none
-	wellFor  time.Duration // since the last
-	restarts int
-	lagging  bool // it keeps up with none of its groups
-	failing  bool // they have lasted so long that its seats should go to others
-	failures int  // how often it has been failing in this term
+	lasted    time.Duration // since the first of them; 0 if there are none
+	wellFor   time.Duration // since the last
+	behindFor time.Duration // for how long it has kept up with none of its groups
+	restarts  int
+	failing   bool // they have lasted so long that its seats should go to others
 }
 
 func (t *troubles) noteRestart() {
@@ -33,21 +33,23 @@ func (t *troubles) noteRestart() {
 	t.wellFor = 0
 }
 
-// add accounts for some time, in which the station was silent or not.
-func (t *troubles) add(elapsed time.Duration, silent bool, replaceAfter time.Duration) {
+func (t *troubles) lagging() bool { return t.behindFor >= laggingAfter }
+
+// add accounts for some time, in which the station may have been silent, or behind in all its groups.
+func (t *troubles) add(elapsed time.Duration, silent, behind bool, replaceAfter time.Duration) {
+	if t.behindFor += elapsed; !behind {
+		t.behindFor = 0
+	}
 	restarted := t.restarts > 0 && t.wellFor == 0
-	if silent || t.lagging || restarted || t.lasted > 0 {
-		t.lasted += elapsed
+	if silent || t.lagging() || restarted || t.lasted > 0 {
+		t.lasted = max(t.lasted+elapsed, t.behindFor)
 	}
-	if t.lasted >= replaceAfter && !t.failing && (t.lagging || restarted && t.restarts > 1) {
-		t.failing = true
-		t.failures++
-	}
-	if t.wellFor += elapsed; silent || t.lagging {
+	t.failing = t.failing || t.lasted >= replaceAfter && (t.lagging() || restarted && t.restarts > 1)
+	if t.wellFor += elapsed; silent || t.lagging() {
 		t.wellFor = 0
 	}
-	if t.wellFor >= max(minWellFor, replaceAfter/2)<<min(max(t.failures-1, 0), maxDoublings) {
-		*t = troubles{failures: t.failures}
+	if t.wellFor >= max(minWellFor, replaceAfter/2) {
+		*t = troubles{behindFor: t.behindFor}
 	}
 }
 
@@ -56,13 +58,22 @@ func (r *registry) trackTroubles(now node.Now, elapsed time.Duration) {
 	keepsUp := r.keepingUp(now)
 	for id, m := range r.byID {
 		if m.silentFor >= r.replaceAfter && !m.troubles.failing { // It is simply dead, and may start afresh.
-			m.troubles = troubles{failures: m.troubles.failures}
+			m.troubles = troubles{}
 			continue
 		}
 		inSync, known := keepsUp[id]
-		m.troubles.lagging = known && !inSync && m.silentFor == 0
-		m.troubles.add(elapsed, m.silentFor > 0, r.replaceAfter)
+		behind := known && !inSync || m.troubles.failing && r.missedItsRemoval(m)
+		m.troubles.add(elapsed, m.silentFor > 0, behind && m.silentFor == 0, r.replaceAfter)
 	}
+}
+
+// missedItsRemoval reports whether a station still has a log that it has been removed from.
+// Only that log's members can tell it so, and it is not given seats again before it has reached them.
+func (r *registry) missedItsRemoval(m *member) bool {
+	return m.station != nil && slices.ContainsFunc(m.station.Groups, func(reported wire.GroupLoad) bool {
+		g := r.view.Groups[reported.Group]
+		return g.Epoch == reported.Epoch && !mayVote(g, m.Station)
+	})
 }
 
 // keepingUp says of each station whether it is in sync in any of its groups. A group counts against

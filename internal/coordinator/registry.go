@@ -150,7 +150,7 @@ func (r *registry) health(now node.Now, m *member) plan.Health {
 		return plan.Dead
 	case m.Draining:
 		return plan.Draining
-	case !m.alive(now) || !m.listed || now.Mono-m.aliveSince < stableAfter || m.troubles.lagging || m.troubles.restarts > 1:
+	case !m.alive(now) || !m.listed || now.Mono-m.aliveSince < stableAfter || m.troubles.lagging() || m.troubles.restarts > 1:
 		return plan.Suspect
 	}
 	return plan.Alive

@@ -22,7 +22,7 @@ func (gm *groupManager) describeStation(now node.Now, m *member) string {
 	case !m.alive(now):
 		problem = "It is down."
 		left = gm.registry.replaceAfter - m.silentFor
-	case m.troubles.lagging && m.troubles.lasted >= stableAfter, m.troubles.failing:
+	case m.troubles.lagging(), m.troubles.failing:
 		problem = "It has not kept up with its groups."
 	default:
 		return ""

@@ -22,7 +22,7 @@ func TestThePromisesHoldWhileAMemberIsDead(t *testing.T) {
 			(*cluster).deadMemberInTurmoil, (*cluster).failingStation, (*cluster).splitMember))
 	}, []string{
 		"coordinator: starting a successor log", "coordinator: a stopped log has settled its last seconds",
-		"successors of successors", "predecessors that had transferred slots",
+		"seeds with a successor of a successor", "seeds with a predecessor that had transferred slots",
 	})
 }
 
@@ -206,7 +206,9 @@ func (c *cluster) failingStation() {
 	if !c.await(c.replaceAfter+20*s, func() bool { return !seated() }) {
 		c.violation("%s keeps its seats", m.Name)
 	}
-	c.Run(c.Between(0, 10*s))
+	if c.await(c.Between(0, 30*s), seated) {
+		c.violation("%s is given a seat again", m.Name)
+	}
 	heal()
 	c.Run(s)
 }
@@ -216,8 +218,12 @@ func (c *cluster) observePredecessors(g view.Group) {
 		for _, station := range slices.Concat(p.Members, p.Leaving) {
 			c.inDoubt[station] = max(c.inDoubt[station], p.End, p.Handover)
 		}
-		c.tally["successors of successors"] += min(1, len(g.Predecessors)-1)
-		c.tally["predecessors that had transferred slots"] += min(1, len(g.Destinations))
+		if len(g.Predecessors) > 1 {
+			c.tally["seeds with a successor of a successor"] = 1
+		}
+		if len(g.Destinations) > 0 {
+			c.tally["seeds with a predecessor that had transferred slots"] = 1
+		}
 	}
 }
 
