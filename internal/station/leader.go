@@ -175,7 +175,8 @@ func (l *leader) advance(now node.Now) {
 	if now.Mono < l.wake {
 		return
 	}
-	if now.Mono >= l.extraCommitAt {
+	// On a machine that is short of CPU every batch is a little late, and a commit for each would make that worse.
+	if now.Mono >= l.extraCommitAt && len(l.proposed) == 0 {
 		l.extraCommitAt = rounds.Never
 		l.due = len(l.backlog)
 	}
@@ -192,7 +193,10 @@ func (l *leader) advance(now node.Now) {
 	if now.Mono >= l.transfers.reconcileAt {
 		l.reconcile(now)
 	}
-	l.wake = min(l.sealAt, l.extraCommitAt, l.transfers.reconcileAt)
+	l.wake = min(l.sealAt, l.transfers.reconcileAt)
+	if len(l.proposed) == 0 {
+		l.wake = min(l.wake, l.extraCommitAt)
+	}
 }
 
 // drain proposes the entries that are due, as far as there is room, and sheds those that have waited too long.
@@ -235,6 +239,7 @@ func (l *leader) committed(now node.Now) proposal {
 	if l.due > 0 {
 		l.wake = now.Mono
 	}
+	l.wake = min(l.wake, l.extraCommitAt)
 	return p
 }
 

@@ -14,6 +14,7 @@ import (
 func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	for _, id := range acks.Saved {
 		if b := r.batches[id]; b != nil && b.stage != filling {
+			b.queue.noteAck(now, from)
 			r.finish(now, b, reading.Saved, nil)
 		}
 	}

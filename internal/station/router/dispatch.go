@@ -42,6 +42,7 @@ type sendQueue struct {
 	leader     string // empty if unknown
 	leaderHint string // a leader that some member has named, who may not be in the view yet
 	askAt      time.Duration
+	slowUntil  time.Duration // until then the leader is taken to be slow, and not lost
 }
 
 func (r *Router) queueFor(group city.StationID) *sendQueue {
@@ -202,7 +203,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			room -= len(b.contents)
 			b.stage = sent
 			b.sentAt = now.Mono
-			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + ackTimeout
+			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + q.ackTimeout(now)
 		}
 		if b.stage == sent && b.ackDue > now.Mono {
 			r.overdueAt = min(r.overdueAt, b.ackDue)

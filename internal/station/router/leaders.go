@@ -10,8 +10,28 @@ import (
 	"github.com/gridline/gridline/internal/station/outbox"
 )
 
-// askEvery is how often a router asks for a group's leader, while it has none or its acks are overdue.
-const askEvery = 500 * time.Millisecond
+const (
+	// askEvery is how often a router asks for a group's leader, while it has none or its acks are overdue.
+	askEvery = 500 * time.Millisecond
+	// After a false alarm, acks may take slowAckTimeout for slowSpan. Asking in every round would add to an overload.
+	// A new leader is found just as soon, since the members remember for longer than that who has asked, and tell them.
+	slowAckTimeout = 500 * time.Millisecond
+	slowSpan       = 5 * time.Second
+)
+
+func (q *sendQueue) ackTimeout(now node.Now) time.Duration {
+	if now.Mono < q.slowUntil {
+		return slowAckTimeout
+	}
+	return ackTimeout
+}
+
+// noteAck detects a false alarm: the leader has answered, just after the other members were asked for a new one.
+func (q *sendQueue) noteAck(now node.Now, from string) {
+	if from == q.leader && now.Mono < q.askAt {
+		q.slowUntil = now.Mono + slowSpan
+	}
+}
 
 // askForLeader asks a group's other members to reply if they lead it, now or in the next few seconds.
 func (r *Router) askForLeader(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
@@ -39,6 +59,7 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 	}
 	q.leader = leader
 	q.askAt = 0
+	q.slowUntil = 0
 	r.wake = now.Mono
 	for _, b := range q.batches {
 		if b.stage == sent {
