@@ -1,5 +1,7 @@
 # From what load a cell is better thinned at the station
 
+This design was replaced by the [forms of delivery](delivery-forms.md). Its code and benchmark are in commit b7ecbbe.
+
 **Problem.** A hot cell can be sent exactly, at 6 bytes a reading, or as panes: one for the whole share, and one for each query whose border cuts it.
 Panes have a size that follows their bound, but near the stadium there are dozens of them for each cell.
 

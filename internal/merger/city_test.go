@@ -34,7 +34,7 @@ var (
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
 	cityFetch   = flag.Int("city.fetch", 0, "the merger's rate of fetching, in MB a second")
 	cityHuge    = flag.Bool("city.huge", true, "ask for huge pages, as a merger does")
-	cityPlain   = flag.Bool("city.plain", false, "stations send neither speculative frames nor extracts")
+	cityPlain   = flag.Bool("city.plain", false, "stations send neither speculative frames nor pushdowns")
 	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
 	cityWindow  = flag.Int("city.window", 0, "give every query this window")
 	cityEpsilon = flag.Float64("city.epsilon", -1, "give every query this bound")

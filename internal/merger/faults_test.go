@@ -28,7 +28,7 @@ func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, uint64(seed), false, nil)
 		})
-		t.Run(fmt.Sprint(seed, " with speculative frames and extracts"), func(t *testing.T) {
+		t.Run(fmt.Sprint(seed, " with speculative frames and pushdowns"), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, uint64(seed), true, nil)
 		})

@@ -121,7 +121,7 @@ func TestAPairIsSentNoMoreFramesAndNoMoreOfANewQuerysPastThanOneMerger(t *testin
 		w.setDelivery(packedForms[0])
 		w.addQuery(view.Query{Area: southWest})
 		w.run(30)
-		live, past = w.deliveries, w.extracts+w.fetchedFrames
+		live, past = w.deliveries, w.pushdowns+w.fetchedFrames
 		r := w.addQuery(view.Query{Area: rectangle(0.5, 0.5, 11.5, 7.5), Window: 20})
 		w.run(10)
 		w.wantComplete(r, 31, 39, normal)
@@ -130,7 +130,7 @@ func TestAPairIsSentNoMoreFramesAndNoMoreOfANewQuerysPastThanOneMerger(t *testin
 				t.Errorf("%s still misses data", h.name)
 			}
 		}
-		return w.deliveries - live, w.extracts + w.fetchedFrames - past
+		return w.deliveries - live, w.pushdowns + w.fetchedFrames - past
 	}
 	live, past := sent(newHarness(t, options{}))
 	if pairLive, pairPast := sent(newPair(t)); pairLive > live || pairPast > past*11/10 || past == 0 {

@@ -55,7 +55,7 @@ func TestASpeculativeFrameThatIsNotConfirmedIsNotCounted(t *testing.T) {
 	}
 }
 
-func TestASingleQuerysOldSecondsComeAsExtractsAlsoFromTransferDestinations(t *testing.T) {
+func TestASingleQuerysOldSecondsComeAsPanesAlsoFromTransferDestinations(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
 	w.speculating = true
 	w.hot = 200
@@ -66,7 +66,7 @@ func TestASingleQuerysOldSecondsComeAsExtractsAlsoFromTransferDestinations(t *te
 	r := w.addQuery(view.Query{Area: rectangle(1.5, 0, 5, 5), Window: 180, Epsilon: 0.02, Filter: reading.Filter{MinSpeed: 300}})
 	w.run(4)
 	w.wantComplete(r, 0, 203, 2*time.Second)
-	if w.extracts < 300 || w.fetchedFrames > stationCount {
-		t.Errorf("%d extracts and %d frames were fetched", w.extracts, w.fetchedFrames)
+	if w.pushdowns < 300 || w.fetchedFrames > stationCount {
+		t.Errorf("%d pushdowns and %d frames were fetched", w.pushdowns, w.fetchedFrames)
 	}
 }

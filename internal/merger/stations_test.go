@@ -39,13 +39,13 @@ type stations struct {
 	packers        [stationCount]*form.Packer
 	contacts       map[[2]string]bool
 
-	speculating         bool    // groups send speculative frames and extracts
+	speculating         bool    // groups send speculative frames and pushdowns
 	misspeculation      float64 // the chance that a speculative frame differs from the sealed one
 	speculativeReadings map[reading.Second][]reading.Reading
 	speculativeSums     [stationCount]uint64
 	speculativeFrames   [stationCount][]byte
 
-	fetchedFrames, extracts, sketchedDeliveries, deliveries int
+	fetchedFrames, pushdowns, sketchedDeliveries, deliveries int
 }
 
 type subscriber struct {
@@ -249,7 +249,7 @@ func (w *harness) fetch(m *wire.FetchRequest) *wire.FetchReply {
 		reply.Through = s
 	}
 	if m.Form == view.Panes && w.speculating {
-		w.extracts += len(reply.Frames)
+		w.pushdowns += len(reply.Frames)
 	} else {
 		w.fetchedFrames += len(reply.Frames)
 	}
