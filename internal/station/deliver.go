@@ -2,6 +2,8 @@ package station
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/view"
@@ -21,9 +23,10 @@ func (s *Station) receiveOrders(from string, m *wire.Orders) {
 
 // A sentCopy is a speculative frame as it was sent to one subscriber.
 type sentCopy struct {
-	sum  uint64
-	form view.Form
-	size int
+	sum     uint64
+	form    view.Form
+	size    int
+	relayed bool // the subscriber was to pass it on
 }
 
 func (l *leader) sendSpeculativeFrame(now node.Now) {
@@ -41,17 +44,42 @@ func (l *leader) sendSpeculativeFrame(now node.Now) {
 			continue
 		}
 		s.metrics.delivered.Add(float64(len(m.Frame)))
-		sp.copies[r.to] = sentCopy{m.Sum(), r.Form, len(m.Frame)}
-		// If the receiver is lost before the seal, its partner probably has the frame. Only a narrow link is worth that bet.
+		sp.copies[r.to] = sentCopy{m.Sum(), r.Form, len(m.Frame), m.Relay}
+		// If the partner claims the group before the seal, it probably has the frame. Only a narrow link is worth that bet.
 		if m.Relay && r.Form != view.Plain {
-			sp.copies[r.relayTo] = sp.copies[r.to]
+			sp.copies[r.relayTo] = sentCopy{m.Sum(), r.Form, len(m.Frame), false}
 		}
+	}
+}
+
+// A delivery is a frame that was sent.
+type delivery struct {
+	plain  []byte
+	at     time.Duration
+	routes []route
+}
+
+// relayedWithin is how long after its delivery a frame may still be on its way through a merger.
+const relayedWithin = 500 * time.Millisecond
+
+// loseSubscriber makes up for whatever a merger that has gone may not have relayed, so that its partner need not wait and fetch.
+func (l *leader) loseSubscriber(now node.Now, lost *subscriber) {
+	copies := l.speculation.copies
+	if sent, has := copies[lost.name]; has && sent.relayed {
+		delete(copies, lost.partner)
+	}
+	delete(copies, lost.name)
+	i := slices.IndexFunc(l.last.routes, func(r route) bool { return r.to == lost.name && r.relayTo != "" })
+	if i >= 0 && now.Mono-l.last.at < relayedWithin {
+		r := l.last.routes[i]
+		l.send(route{to: r.relayTo, GroupSubscription: r.GroupSubscription}, l.last.plain)
 	}
 }
 
 // deliver sends a frame to the group's subscribers. A merger that does not get it will fetch it.
 func (l *leader) deliver(now node.Now, plain []byte) {
-	for _, r := range l.station.routes(now, l.log.ID) {
+	l.last = delivery{plain, now.Mono, l.station.routes(now, l.log.ID)}
+	for _, r := range l.last.routes {
 		sent := l.send(r, plain)
 		if !sent && r.relayTo != "" {
 			r.to, r.relayTo = r.relayTo, r.to

@@ -181,7 +181,7 @@ func (s *Station) Lost(now node.Now, peer string) {
 	}
 	s.host.Lost(now, peer)
 	s.router.Lost(now, peer)
-	s.unsubscribe(peer)
+	s.unsubscribe(now, peer)
 }
 
 // Advance implements node.Logic.

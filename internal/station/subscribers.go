@@ -55,10 +55,14 @@ func (s *Station) subscriber(name string) *subscriber {
 	return nil
 }
 
-func (s *Station) unsubscribe(name string) {
+func (s *Station) unsubscribe(now node.Now, name string) {
+	lost := s.subscriber(name)
+	if lost == nil {
+		return
+	}
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub *subscriber) bool { return sub.name == name })
 	for l := range s.leaders {
-		delete(l.speculation.copies, name)
+		l.loseSubscriber(now, lost)
 	}
 }
 

@@ -42,6 +42,6 @@ func TestExactlyOneOfTwoPartnersIsSentAGroupsFrames(t *testing.T) {
 	subscribe("b", wire.SubscribeFrames{Partner: "a"}, true)
 	subscribe("b", wire.SubscribeFrames{Partner: "a"}, false)
 	want("a claim outlasts a renewal", "0:ba 1:ba ")
-	s.unsubscribe("b")
+	s.unsubscribe(now, "b")
 	want("its partner is lost", "0:a 1:a ")
 }
