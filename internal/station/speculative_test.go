@@ -36,6 +36,22 @@ func TestFramesDoNotWaitForDisksWhenReadingsArePrompt(t *testing.T) {
 	}
 }
 
+func TestFramesDoNotWaitForDisksWhenOneFollowerFallsSilent(t *testing.T) {
+	for _, silent := range []string{"station-1", "station-2"} {
+		w := newTestCluster(t, 1)
+		for _, s := range w.nodes {
+			s.WorkTime = 90 * ms
+		}
+		w.drivePromptly(3)
+		w.Run(2*time.Second + 440*ms)
+		w.Impair(sim.Across("station-0", silent), sim.Conditions{Loses: 1})
+		w.Run(63 * ms)
+		if delivered := w.nodes[0].station.leaderOf(0).speculation.delivered; delivered != w.Second()-1 {
+			t.Errorf("with %s silent, the frame was not delivered when the grace ended", silent)
+		}
+	}
+}
+
 func TestAReadingThatComesAfterTheSpeculativeFrameIsInTheFrame(t *testing.T) {
 	for _, phase := range []time.Duration{300 * ms, 455 * ms, 490 * ms} {
 		w := newTestCluster(t, 1)

@@ -53,6 +53,22 @@ func TestMessagesOfAnySizeArriveInOrderAndCanBeAnswered(t *testing.T) {
 	<-a.messages
 }
 
+func TestAWriteThatIsBegunInlineIsFinishedInOrder(t *testing.T) {
+	a, b := start(t, "a", 0), start(t, "b", 0)
+	a.writeInline = true
+	a.Send("b", b.address, &wire.SubscribeAnswers{})
+	<-b.messages
+	sizes := []int{1, 12 << 20, 2, 70_000} // the second is more than a socket takes
+	for _, size := range sizes {
+		a.Send("b", b.address, &wire.Delivery{Frame: make([]byte, size)})
+	}
+	for _, size := range sizes {
+		if got := len((<-b.messages).(*wire.Delivery).Frame); got != size {
+			t.Fatalf("got %d bytes, want %d", got, size)
+		}
+	}
+}
+
 func TestAPeerThatStopsIsReportedLost(t *testing.T) {
 	a, b := start(t, "a", 0), start(t, "b", 0)
 	a.Send("b", b.address, &wire.SubscribeAnswers{})

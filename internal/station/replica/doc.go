@@ -14,7 +14,7 @@
 // The cost of replication is in wake-ups, messages and syncs, not in bytes. So everything for one peer goes in one
 // message (peer.go), and everything for the disk in one batch of one shared write-ahead log, which lingers briefly
 // for the other groups' entries of the same round (store.go). Entries serve as heartbeats and carry the commit
-// index, so while rounds flow nothing else is sent, and followers apply one round late.
+// index, so followers apply up to a round late. Between rounds only one follower is sent heartbeats (progress.go).
 //
 // # Disks that lose data
 //
