@@ -35,6 +35,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Lateness and identity](lateness-and-identity.md) | Only a committed log says saved or late, and repeats are dropped once, at the seal. |
 | [Replication](replication.md) | Every start is suspect, so a member is mute until it has heard both fellows. |
 | [Lost disks](lost-disks.md) | The coordinators record how far each log has come, and a group that has less gets a new epoch. |
+| [Successor logs](successor-logs.md) | When a log must wait for a dead member, the other two stop it and start another on later seconds. |
 | [Fencing a station](fencing.md) | Each start has a higher run number, which both peers save before the member counts. |
 | [The cost of a round](rounds.md) | The largest cost was Go's scheduler waking up, not Raft. |
 | [From the grace to the frame](seal-path.md) | Holding verdicts back to hurry frames gained nothing. |

@@ -21,8 +21,8 @@ The member takes the highest term that it hears and counts its vote in that term
 An answer counts only if it names the asker's random run number, so none is older than the start.
 
 **The price** is that a member cannot return while another is away. With A down for good and X restarting before A has been
-replaced, the group waits for A or for an operator's new epoch, although X's disk is probably fine. Nothing that X and B
-know can tell that case from the first row of the table. A rolling restart must wait for `/healthz` between stations.
+replaced, the log waits for A, although X's disk is probably fine. Nothing that X and B
+know can tell that case from the first row of the table. Later seconds go to a [successor log](successor-logs.md). A rolling restart must wait for `/healthz` between stations.
 
 Things that the rule needed around it:
 

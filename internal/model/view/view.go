@@ -18,6 +18,7 @@ type View struct {
 	Revision int64
 	Cluster  Cluster
 	City     *city.City // nil until the cluster is bootstrapped
+	Offline  bool       // it is from the node's disk, and no coordinator has yet admitted this process
 
 	Nodes      map[string]Node
 	Groups     map[city.StationID]Group

@@ -171,6 +171,8 @@ func (g *Group) healthy() error {
 		return errors.New("its log is stopped, and it waits for the coordinators to begin a successor")
 	case g.recovery.lost:
 		return errors.New("its log is lost, and it waits for the coordinators to begin a new one")
+	case g.node == nil && g.mayHaveStopped(g.summary().best):
+		return errors.New("its log has only two voters, so it waits for the coordinators")
 	case g.node == nil:
 		return fmt.Errorf("waiting to compare logs with %s", strings.Join(g.unansweredNames(), " and "))
 	case !g.voting() || g.applied < g.log.commit:

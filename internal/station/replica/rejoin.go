@@ -127,6 +127,7 @@ func (g *Group) advanceRecovery(now node.Now) {
 	r.lost = lost
 	switch {
 	case sum.best.Last.Index < r.committed: // Going on from that log would silently drop saved entries.
+	case g.node == nil && g.mayHaveStopped(sum.best):
 	case sum.enough && g.node == nil:
 		g.rejoin(now, sum)
 	case sum.enough && sum.best.Last.Compare(r.target) < 0:

@@ -82,6 +82,12 @@ func (h *Host) saveStopState(now node.Now, c *logCopy) {
 	}
 }
 
+// mayHaveStopped reports whether a member that is recovering can have forgotten that it stopped, with nobody to remind it.
+// Of two other voters one has stopped too. But if there is only one, it may be the absent station, and only a current view can tell.
+func (g *Group) mayHaveStopped(best wire.LogStatus) bool {
+	return g.host.view.Offline && !g.Stopped() && len(recentVoters(best)) < city.GroupSize
+}
+
 // needsPeers reports whether the member can be held up by the absence of one other station.
 func (g *Group) needsPeers() bool {
 	return g.suspended() || !g.recovery.reached || g.soft.Lead == raft.None && len(g.membership.Voters) < city.GroupSize

@@ -1,0 +1,81 @@
+# Successor logs
+
+## The problem
+
+A member that starts must hear from both others, because it cannot tell whether its disk was rolled back ([replication](replication.md)).
+So with A dead, a restart of X stopped the group until an operator acted. After a power cut that is the usual case: everything restarts,
+and some machines do not. One dead station of nine left 35% of readings unsaved and every city-wide window `incomplete`.
+
+The rule is right about the past. A and X may have saved something that B never saw and X has forgotten. But new seconds do not depend on old ones.
+
+## The options
+
+They were judged by counter-example. Only the last was built.
+
+| | verdict |
+|---|---|
+| Trust X's disk after a timeout | Gives an `ok` answer that lacks saved readings, if the disk was old. |
+| Acknowledge only when all members that are in sync have synced, as Kafka does | Any one survivor then has everything, but every reading waits for the slowest disk, and a member's death needs a coordinator before anything more is saved. |
+| Run `replace-group` automatically | Throws away the log that A could have settled. It also waited for every other group, so one group with two dead members would have blocked all. |
+| Continue the same ledger with a gap | Needs the survivors to know every slot transfer, so each would wait for all three members, and that under overload. It fails if both survivors are behind. |
+| **Stop the log, keep it, and start a successor on later seconds** | Chosen. It needs nothing from the survivors' disks. BookKeeper's ensemble change and Delos's virtual log work in this way. |
+
+## The steps
+
+1. A member reports that it waits for exactly one station. After two seconds the leading coordinator marks the log as stopping.
+2. The members leave Raft and write that to their disks. One reports that it has heard this from all possible voters but one.
+3. The coordinator starts the next epoch, four seconds ahead, with the two as its voters. The third joins as a learner, or is replaced as usual.
+   The old log stays in the view as a *predecessor*, with the successor's first second as its end.
+4. Each member still serves the frames, and answers the resends, of the seconds whose seal it knows to be committed. The seconds from there to the end are in doubt.
+5. When the third member answers, the predecessor recovers by the ordinary rules, elects a leader and seals those seconds as unobserved. It is dropped
+   when its frames are on disk and the resend horizon has passed, or else with the retention.
+
+The code is in `internal/station/replica/stop.go`, `internal/station/ledger/close.go`, and `successors.go` and `predecessors.go` in `internal/coordinator`.
+
+## Why it is safe
+
+**No second is saved by two logs.** A commit needs two stations, and all but one have stopped. What was proposed before then is at most two seconds ahead, and so before the end.
+Each of these would break that, and has its own rule:
+
+| danger | rule |
+|---|---|
+| A member stops, and restarts with an old disk and an old view | It must hear from both other voters. One has stopped, and says so. A log with only two voters is not rejoined without a current view. |
+| X forgets just after it has reported, and before B has stopped | The coordinator goes by what one member has heard from the other's *current* run. A restart cancels that, as in [fencing](fencing.md). |
+| The membership changed, and only A and X knew | The view lists former members until a leader reports that they have left. They count as possible voters. |
+| A was a paused leader. It wakes and appends readings and seals beyond the end, and its log is the longest | Members of a predecessor speak only with members that know the end, and their ledgers ignore everything from there on. The end cannot be an entry: it would come after A's. |
+| X was started on another machine, while the old X and A are cut off together and go on saving | A process that has another address or machine than the last cannot promise for its station, until it has voted. |
+
+The last one cannot be solved by any protocol. To A and the old X it looks as if B and the coordinators were dead, and they must go on. To B and the new X it looks
+as if A were dead. Only evidence that the old process has ended can tell the cases apart, and the same address on the same machine is that evidence.
+
+**No slot has two owners.** A successor knows nothing of earlier transfers. Groups that had transferred slots to it take them back from its first second. Groups that had slots from it
+must say when they stopped using them, and it owns nothing until all have. The view lists every destination of every plan, so only those are asked, and usually there are none.
+
+**Every slot gets a frame in the end.** A transfer that was half done leaves seconds without an owner. So ledgers keep their state with a peer's former epochs, and the usual offers go on, but
+can only send slots home. If the successor had to wait for a destination, the predecessor also makes the empty frames of that wait.
+
+**Nothing is given up.** A predecessor is an ordinary log under the ordinary rule of one bad disk.
+
+## Stations that are not dead, and no use
+
+Each heartbeat used to reset the timer after which a station is replaced. Now a restart, or being out of sync in all its groups, starts a second timer,
+which is reset only when the station has been well for half of `--replace-after`, and at least 10 s (`internal/coordinator/failing.go`).
+
+## Wrong guesses
+
+- **That a resend from before the successor could be `expired`,** as after a lost log. Nearly all of those seconds are known to the survivors, and the rest may yet be. They are now looked up, or `unknown`.
+- **That a destination's last second needed no bound.** The ledger's random test found slots without a frame when a predecessor returned them from beyond its own end, and their home had missed an epoch.
+- **That a station without seats could be given them back after a wait that doubles.** One that is cut off from its peers looks well as soon as it has no seats, and a healed one waited
+  too long: 2 of 3,000 seeds failed. There is better evidence. A station drops a log only when a peer tells it to, so it is left out for as long as it reports one that it has been removed from.
+
+## Checks
+
+The simulation has scenarios in which a member never returns, and demands that every group with two running members goes on. Each of eight deliberate bugs in these rules is caught by it.
+
+## Limits
+
+- It needs a leading coordinator, for a few seconds.
+- The seconds in doubt include the whole outage, in which nothing was saved, because nobody who is left can prove that. Windows that contain one are `incomplete` until the third member returns.
+- A successor waits for every group that has ever had slots from it. If one of those has lost two members, both wait for the operator.
+- A successor has two voters until a third has caught up. If one of the two dies as the third returns, the group starts yet another.
+- A predecessor's entries name vehicles. They stay on disk until it is dropped, with the other groups' entries that share their files.
