@@ -63,8 +63,7 @@ func (l *Ledger) indexOf(s *savedBlock) *recordSet {
 		return &recordSet{}
 	}
 	if s.index == nil {
-		s.index = &recordSet{}
-		s.index.fill(s, l.Salt)
+		s.index = setOf(s, l.Salt)
 		s.batches = nil
 	}
 	return s.index
