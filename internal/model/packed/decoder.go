@@ -46,7 +46,6 @@ func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
 	}
 	dst = slices.Grow(dst, int(size))
 	out := dst[len(dst):][:size]
-	warm(d.vehicles, len(out)/RecordSize)
 	var second reading.Second
 	for len(out) > 0 {
 		second += reading.Second(r.Varint())

@@ -1,8 +1,6 @@
 package packed
 
 import (
-	"unsafe"
-
 	"github.com/gridline/gridline/internal/model/bitpack"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -83,23 +81,6 @@ func (d *dictionary) empty() {
 	}
 	d.vehicles, d.attributes = d.vehicles[:0], d.attributes[:0]
 }
-
-// warm reads a list from end to end, if so many uses of it will touch much of it. A station sleeps between rounds and
-// wakes with cold caches, and memory is fetched several times faster in order than at random.
-func warm[T any](list []T, uses int) {
-	const cacheLine = 64
-	var element T
-	step := cacheLine / int(unsafe.Sizeof(element))
-	if len(list)/step > 2*uses {
-		return
-	}
-	for i := 0; i < len(list); i += step {
-		use(list[i])
-	}
-}
-
-//go:noinline
-func use[T any](T) {}
 
 func (d *dictionary) latestOf(r Record) latest {
 	place := uint32(r.Place())

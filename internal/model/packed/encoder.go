@@ -46,8 +46,6 @@ func (e *Encoder) Append(dst, batches []byte) (_ []byte, order []uint32) {
 	}
 	dst = binary.AppendUvarint(binary.AppendUvarint(dst, uint64(e.Len())), uint64(len(batches)))
 	order = make([]uint32, 0, len(batches)/RecordSize)
-	warm(e.table, cap(order))
-	warm(e.vehicles, cap(order))
 	var previous reading.Second
 	for len(batches) > 0 {
 		b, rest, err := CutBatch(batches)

@@ -63,7 +63,8 @@ func (l *Ledger) indexOf(s *savedBlock) *recordSet {
 		return &recordSet{}
 	}
 	if s.index == nil {
-		s.index = setOf(s, l.Salt)
+		s.index = &recordSet{}
+		s.index.fill(s, l.Salt)
 		s.batches = nil
 	}
 	return s.index

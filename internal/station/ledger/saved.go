@@ -40,8 +40,6 @@ type savedBatch struct {
 	statuses []reading.Status // nil if all were saved
 }
 
-func (b savedBatch) isSaved(i int) bool { return b.statuses == nil || b.statuses[i] == reading.Saved }
-
 // accept saves those readings of a batch whose slots the group owns. Its second is open.
 func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
 	var statuses []reading.Status

@@ -80,7 +80,7 @@ func (l *Ledger) frame(second reading.Second) []byte {
 
 // A frameBuilder turns saved readings into a frame's columns. It keeps its memory from one second to the next.
 type frameBuilder struct {
-	distinct   distinct
+	distinct   recordSet
 	words      [2][]uint64
 	shares     []frame.Share
 	speeds     []reading.Speed
@@ -113,23 +113,23 @@ func (fb *frameBuilder) makeRoom(blocks []*savedBlock) {
 // of the speed and then the high half. It also returns where each cell starts when they are ordered by cell.
 func (fb *frameBuilder) sortBySpeed() (_ []uint64, cells [packed.BlockCells]uint32) {
 	const digit = packed.SpeedBits / 2
-	fields := fb.distinct.fields
+	records := fb.distinct.records
 	var low, high [1 << digit]uint32
-	for _, word := range fields {
-		low[word%(1<<digit)]++
-		high[word>>digit%(1<<digit)]++
-		cells[word>>packed.PlaceShift]++
+	for _, r := range records {
+		low[r.Fields%(1<<digit)]++
+		high[r.Fields>>digit%(1<<digit)]++
+		cells[r.Place()]++
 	}
 	prefixSums(low[:])
 	prefixSums(high[:])
 	prefixSums(cells[:])
 
-	n := len(fields)
+	n := len(records)
 	byLow, bySpeed := slices.Grow(fb.words[0][:0], n)[:n], slices.Grow(fb.words[1][:0], n)[:n]
 	fb.words = [2][]uint64{byLow, bySpeed}
-	for _, word := range fields {
-		at := &low[word%(1<<digit)]
-		byLow[*at] = word
+	for _, r := range records {
+		at := &low[r.Fields%(1<<digit)]
+		byLow[*at] = r.Fields
 		*at++
 	}
 	for _, word := range byLow {
@@ -167,9 +167,9 @@ func (fb *frameBuilder) sortInto(shares []frame.Share, places *places) {
 // addAttributes gives that column to the shares of one block that need it. A record's fields have no room for the
 // attributes, so they take the place of x, and the same sort puts them in the same order as the other columns.
 func (fb *frameBuilder) addAttributes(shares []frame.Share, places *places) {
-	for i, a := range fb.distinct.attributes {
-		word := &fb.distinct.fields[i]
-		*word = *word&^(0xffff<<packed.XShift) | uint64(a)<<packed.XShift
+	for i := range fb.distinct.records {
+		r := &fb.distinct.records[i]
+		r.Fields = r.Fields&^(0xffff<<packed.XShift) | uint64(r.Attributes)<<packed.XShift
 	}
 	bySpeed, cells := fb.sortBySpeed()
 	fb.attributes = slices.Grow(fb.attributes, len(bySpeed))

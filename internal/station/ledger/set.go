@@ -5,9 +5,10 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A recordSet is distinct readings of one second and block. The hash only says
+// A recordSet is the distinct readings of a savedBlock. The hash only says
 // where to look: two readings are the same only if their vehicle, time and position are equal.
 type recordSet struct {
 	salt    uint64
@@ -15,45 +16,35 @@ type recordSet struct {
 	table   []uint32        // open addressing: a position in records plus one, or 0
 }
 
-// setOf returns the set of a block's saved readings.
-func setOf(s *savedBlock, salt uint64) *recordSet {
-	set := &recordSet{salt: salt}
-	set.empty(s.count)
+// fill replaces the contents by a savedBlock's, and uses the same memory where it can.
+func (set *recordSet) fill(s *savedBlock, salt uint64) {
+	size := 2 << bits.Len(uint(s.count))
+	set.salt = salt
+	set.records = slices.Grow(set.records[:0], s.count)
+	set.table = slices.Grow(set.table[:0], size)[:size]
+	clear(set.table)
 	for _, b := range s.batches {
 		for i := range b.batch.Len() {
-			if b.isSaved(i) {
-				set.add(b.batch.At(i))
+			if b.statuses != nil && b.statuses[i] != reading.Saved {
+				continue
+			}
+			r := b.batch.At(i)
+			if at := set.find(r); *at == 0 {
+				set.records = append(set.records, r)
+				*at = uint32(len(set.records))
 			}
 		}
 	}
-	return set
-}
-
-// empty makes room for so many records, in the same memory if it can.
-func (set *recordSet) empty(room int) {
-	size := 2 << bits.Len(uint(room))
-	set.records = slices.Grow(set.records[:0], room)
-	set.table = slices.Grow(set.table[:0], size)[:size]
-	clear(set.table)
-}
-
-// add reports false if the set already has the same reading.
-func (set *recordSet) add(r packed.Record) bool {
-	at := set.find(r)
-	if *at != 0 {
-		return false
-	}
-	set.records = append(set.records, r)
-	*at = uint32(len(set.records))
-	return true
 }
 
 func (set *recordSet) has(r packed.Record) bool { return len(set.table) > 0 && *set.find(r) != 0 }
 
 // find returns the table's entry for r, or the free one where it belongs. At least half are free.
 func (set *recordSet) find(r packed.Record) *uint32 {
+	const odd = 0x9e3779b97f4a7c15
+	high, low := bits.Mul64(r.Vehicle^set.salt^odd, (r.Fields>>packed.SpeedBits^set.salt)*odd|1)
 	mask := uint64(len(set.table) - 1)
-	for i := hash(r, set.salt) >> 32; ; i++ {
+	for i := (high ^ low) * odd >> 32; ; i++ {
 		if at := &set.table[i&mask]; *at == 0 || set.records[*at-1].Same(r) {
 			return at
 		}
