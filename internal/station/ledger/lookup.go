@@ -125,11 +125,12 @@ func (l *Ledger) Load(x *Excerpt) {
 
 // evictIdle is called after a seal. The newest sealed second stays, since most late readings are of that one.
 func (l *Ledger) evictIdle() {
+	l.spare = nil
 	horizon := l.Horizon()
 	maps.DeleteFunc(l.saved, func(second reading.Second, _ *savedSecond) bool { return second < horizon })
 	for second, s := range l.saved {
 		if second < l.sealed && s.lastUsed < l.sealed-lookupIdle {
-			s.evict()
+			l.evict(s)
 		}
 	}
 	l.makeRoom(0)
@@ -149,11 +150,12 @@ func (l *Ledger) makeRoom(readings int) {
 	})
 	for ; readings > maxCached && len(cached) > 0; cached = cached[1:] {
 		readings -= l.saved[cached[0]].count
-		l.saved[cached[0]].evict()
+		l.evict(l.saved[cached[0]])
 	}
 }
 
-func (s *savedSecond) evict() {
-	s.blocks = nil
+func (l *Ledger) evict(s *savedSecond) {
+	l.spare.release(s.buffers)
+	s.blocks, s.buffers = nil, nil
 	s.evicted = len(s.entries) > 0
 }

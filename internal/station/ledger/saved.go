@@ -15,6 +15,7 @@ type savedSecond struct {
 	count    int                          // of its readings, duplicates included
 
 	blocks   []*savedBlock // nil once it is evicted: see lookup.go
+	buffers  []*buffer     // in which the blocks' batches lie, until it is first evicted
 	evicted  bool
 	lastUsed reading.Second // the ledger's sealed second at the last lookup, or 0
 }
@@ -41,7 +42,7 @@ type savedBatch struct {
 }
 
 // accept saves those readings of a batch whose slots the group owns. Its second is open.
-func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
+func (l *Ledger) accept(id batchID, b packed.Batch, in *buffer) []reading.Status {
 	var statuses []reading.Status
 	second := b.Second()
 	if second >= l.end {
@@ -72,6 +73,7 @@ func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
 	s.noteRefusals(id, statuses)
 	if saved > 0 {
 		s.needs(l.dictionaryEntries)
+		s.use(in)
 	}
 	s.count += saved
 	s.keep(b, statuses)
