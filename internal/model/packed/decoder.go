@@ -32,34 +32,19 @@ func StandsAlone(compressed []byte) bool { return len(compressed) > 0 && compres
 // maxExpansion is above the ratio of a chunk of records to a chunk in which nothing differs.
 const maxExpansion = bitpack.MaxLen * RecordSize / 4
 
-// DecodedSize returns the size of compressed batches once they are decoded, or 0 if they are malformed.
-func DecodedSize(compressed []byte) int {
-	_, size := readHeader(&bitpack.Reader{Rest: compressed})
-	return size
-}
-
-func readHeader(r *bitpack.Reader) (vehicles uint64, size int) {
-	vehicles, stated := r.Uvarint(), r.Uvarint()
-	if stated > maxExpansion*uint64(len(r.Rest)) {
-		r.Fail()
-		return 0, 0
-	}
-	return vehicles, int(stated)
-}
-
 // Append appends to dst the batches of one call of Encoder.Append, end to end. After an error the decoder is of no more use.
 func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
 	r := bitpack.Reader{Rest: compressed}
-	vehicles, size := readHeader(&r)
+	vehicles, size := r.Uvarint(), r.Uvarint()
 	switch {
-	case r.Err != nil:
-		return nil, r.Err
+	case r.Err != nil || size > maxExpansion*uint64(len(compressed)):
+		return nil, bitpack.ErrMalformed
 	case vehicles == 0:
 		d.empty()
 	case vehicles != uint64(d.Len()):
 		return nil, fmt.Errorf("batches need a dictionary of %d vehicles, and this one has %d", vehicles, d.Len())
 	}
-	dst = slices.Grow(dst, size)
+	dst = slices.Grow(dst, int(size))
 	out := dst[len(dst):][:size]
 	var second reading.Second
 	for len(out) > 0 {
@@ -83,7 +68,7 @@ func (d *Decoder) Append(dst, compressed []byte) ([]byte, error) {
 	if len(r.Rest) > 0 {
 		return nil, bitpack.ErrMalformed
 	}
-	return dst[:len(dst)+size], nil
+	return dst[:len(dst)+int(size)], nil
 }
 
 // readRecords fills a batch that has only its header.

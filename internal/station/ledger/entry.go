@@ -90,20 +90,19 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 }
 
 func (l *Ledger) applyBatches(index uint64, body []byte, o Observer) error {
-	buf := l.spare.take(packed.DecodedSize(body))
-	var err error
-	if buf.batches, err = l.decoder.Append(buf.batches[:0], body); err != nil {
+	batches, err := l.decoder.Append(nil, body)
+	if err != nil {
 		return err
 	}
 	if packed.StandsAlone(body) {
 		l.dictionaryEntries = l.dictionaryEntries[:0]
 	}
 	l.dictionaryEntries = append(l.dictionaryEntries, index)
-	return eachBatch(index, buf.batches, func(id batchID, b packed.Batch) {
+	return eachBatch(index, batches, func(id batchID, b packed.Batch) {
 		if b.Second() <= l.sealed {
 			o.Missed(b)
 		} else {
-			o.Accepted(b, l.accept(id, b, buf))
+			o.Accepted(b, l.accept(id, b))
 		}
 	})
 }

@@ -90,7 +90,6 @@ type Ledger struct {
 
 	decoder           *packed.Decoder
 	dictionaryEntries []uint64 // the log indexes of the entries from which the decoder has its dictionary
-	spare             spareBuffers
 
 	speculative []byte // the frame of the intent's second, until an entry may have changed it
 }

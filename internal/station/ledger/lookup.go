@@ -125,12 +125,11 @@ func (l *Ledger) Load(x *Excerpt) {
 
 // evictIdle is called after a seal. The newest sealed second stays, since most late readings are of that one.
 func (l *Ledger) evictIdle() {
-	l.spare = nil
 	horizon := l.Horizon()
 	maps.DeleteFunc(l.saved, func(second reading.Second, _ *savedSecond) bool { return second < horizon })
 	for second, s := range l.saved {
 		if second < l.sealed && s.lastUsed < l.sealed-lookupIdle {
-			l.evict(s)
+			s.evict()
 		}
 	}
 	l.makeRoom(0)
@@ -150,12 +149,11 @@ func (l *Ledger) makeRoom(readings int) {
 	})
 	for ; readings > maxCached && len(cached) > 0; cached = cached[1:] {
 		readings -= l.saved[cached[0]].count
-		l.evict(l.saved[cached[0]])
+		l.saved[cached[0]].evict()
 	}
 }
 
-func (l *Ledger) evict(s *savedSecond) {
-	l.spare.release(s.buffers)
-	s.blocks, s.buffers = nil, nil
+func (s *savedSecond) evict() {
+	s.blocks = nil
 	s.evicted = len(s.entries) > 0
 }

@@ -15,7 +15,6 @@ type savedSecond struct {
 	count    int                          // of its readings, duplicates included
 
 	blocks   []*savedBlock // nil once it is evicted: see lookup.go
-	buffers  []*buffer     // in which the blocks' batches lie, until it is first evicted
 	evicted  bool
 	lastUsed reading.Second // the ledger's sealed second at the last lookup, or 0
 }
@@ -42,7 +41,7 @@ type savedBatch struct {
 }
 
 // accept saves those readings of a batch whose slots the group owns. Its second is open.
-func (l *Ledger) accept(id batchID, b packed.Batch, in *buffer) []reading.Status {
+func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
 	var statuses []reading.Status
 	second := b.Second()
 	if second >= l.end {
@@ -73,7 +72,6 @@ func (l *Ledger) accept(id batchID, b packed.Batch, in *buffer) []reading.Status
 	s.noteRefusals(id, statuses)
 	if saved > 0 {
 		s.needs(l.dictionaryEntries)
-		s.use(in)
 	}
 	s.count += saved
 	s.keep(b, statuses)
