@@ -26,6 +26,7 @@ var mutantBugs = []mutants.Bug{
 	bug("a-successor-ignores-a-seal-intent", "station", "func (l *leader) honourPin() {", "return"),
 	bug("a-seal-intent-binds-without-a-pin", "station/replica", "func (g *Group) MayBePinned(index uint64) bool {", "return true"),
 	bug("an-outage-is-called-observed", "station", "func (l *leader) noteOutage(now node.Now, quorumTime int64) {", "return"),
+	bug("statuses-keep-the-order-of-the-log", "station", "func (o origin) inSentOrder(statuses []reading.Status) []reading.Status {", "return statuses"),
 	bug("a-share-is-taken-twice", "merger/coverage", "func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {",
 		"if _, _, missing := c.find(cell); missing&slots == 0 && slots != reading.AllSlots { return Taken }"),
 	bug("a-packed-part-serves-any-query", "quantile/form", "needsAll bool) (_ sketch.Pane, ok bool) {", "if p.Kind == Compact { return sketch.Pane{}, true }"),
