@@ -32,6 +32,8 @@ type engine struct {
 	territory *coverage.Territory
 	stopped   bool
 
+	compileBegan time.Duration // the running job that compiles new queries, if there is one
+
 	// Shared with the merger's other engines.
 	env     node.Env
 	view    *view.View
@@ -150,6 +152,9 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	}
 	e.openNewSeconds(now)
 	newest := e.pending.Newest()
+	if !e.queries.Compiling() {
+		e.compileBegan = now.Mono
+	}
 	e.queries.Compile(e.env, e.workers, e.admit)
 	wake := e.buildDue(now)
 	if e.backfill.Advance(now, ticked, oldestRetained(e.view, newest)) {

@@ -118,6 +118,22 @@ func TestAMergerThatIsReallyBehindSuspendsQueriesUntilItKeepsUp(t *testing.T) {
 	}
 }
 
+func TestAMergerThatFallsBehindInCompilingHasNoRoom(t *testing.T) {
+	w := newShortHarness(t, func(*Config) {})
+	w.run(5)
+	w.addQuery(view.Query{Area: everywhere})
+	for !w.hosts["a"].merger.engines[0].queries.Compiling() {
+		w.run(0.0001)
+	}
+	if w.room().ShortOfCPU {
+		t.Error("it is short of CPU as soon as it compiles")
+	}
+	w.hosts["a"].pause(3 * time.Second)
+	if w.run(2); !w.room().ShortOfCPU {
+		t.Error("it has room, though it has been compiling for 2 s")
+	}
+}
+
 func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
 	w := newShortHarness(t, func(c *Config) { c.MemoryLimit = 100 << 20 })
 	small := w.addQuery(view.Query{Area: everywhere, Epsilon: 0.01})

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math"
 	"runtime"
 	"slices"
 	"time"
@@ -274,10 +273,7 @@ func oldestRetained(v *view.View, newest reading.Second) reading.Second {
 // FillHeartbeat implements node.Role.
 func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	var layouts []wire.LayoutProgress
-	room := m.budget.Room()
-	room.Counted = math.MaxUint64
 	for _, e := range m.engines {
-		room.Counted = min(room.Counted, e.queries.Counted())
 		p := e.progress()
 		if n := len(layouts); n > 0 && layouts[n-1].Layout == p.Layout {
 			sum := &layouts[n-1]
@@ -289,6 +285,6 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		}
 	}
 	m.fetcher.SetStandby(slices.ContainsFunc(layouts, func(p wire.LayoutProgress) bool { return p.Backfilling > 0 }))
-	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: &room}
+	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now)}
 	m.setGauges(now, layouts)
 }

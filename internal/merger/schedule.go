@@ -1,6 +1,7 @@
 package merger
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -84,6 +85,18 @@ func (e *engine) suspend(q *query.State, shortage answer.Shortage) *query.State 
 		return e.queries.Reset(q, e.view.Cluster.First, e.pending.Newest())
 	}
 	return q
+}
+
+// room says what is left for new queries. A merger that cannot even compile them as fast as they come has no CPU for more.
+func (m *Merger) room(now node.Now) *wire.MergerRoom {
+	const slowCompile = 1500 * time.Millisecond
+	room := m.budget.Room()
+	room.Counted = math.MaxUint64
+	for _, e := range m.engines {
+		room.Counted = min(room.Counted, e.queries.Counted())
+		room.ShortOfCPU = room.ShortOfCPU || e.queries.Compiling() && now.Mono-e.compileBegan > slowCompile
+	}
+	return &room
 }
 
 // reportUsage tells the gateways what some queries cost.

@@ -136,6 +136,9 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 	return compiled
 }
 
+// Compiling reports whether a job of Compile is running.
+func (t *Table) Compiling() bool { return t.compiling > 0 }
+
 // Counted returns the key up to which every query of the view has been admitted, or is not this territory's.
 func (t *Table) Counted() uint64 { return t.countedKey }
 
