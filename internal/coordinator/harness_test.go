@@ -205,6 +205,8 @@ const catchUpTime = 3 * time.Second
 
 // A role does no work, and reports what a station or a merger would.
 type role struct {
+	editLoad func(*wire.GroupLoad)
+
 	*host
 	self    view.Node
 	seen    *view.View
@@ -257,6 +259,9 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			load := wire.GroupLoad{Group: id, Epoch: g.Epoch, Voting: slices.Contains(voters, r.self.Station), Sealed: sealed}
 			if len(voters) >= 2 && voters[0] == r.self.Station && !r.stuck {
 				load.Leading, load.Members = true, voters
+			}
+			if r.editLoad != nil {
+				r.editLoad(&load)
 			}
 			heartbeat.Station.Groups = append(heartbeat.Station.Groups, load)
 		}

@@ -142,6 +142,9 @@ func (gm *groupManager) successor(now node.Now, id city.StationID, g view.Group,
 	}
 	for _, r := range gm.registry.reports(now, id, g) {
 		old.Committed = max(old.Committed, r.Committed)
+		if r.End != 0 { // The successor is running already, and the store was restored from before it began.
+			old.End, next.First = r.End, r.End
+		}
 	}
 	next.Predecessors = append(slices.Clone(g.Predecessors), old)
 	gm.log.Warn("starting a successor log", "group", id, "epoch", next.Epoch, "first", next.First, "without", absent)

@@ -67,6 +67,7 @@ type GroupLoad struct {
 	// Awaited are the stations that the member waits for. While the log is being stopped, those are the ones that may not have stopped.
 	Awaited  []city.StationID `cbor:",omitempty"`
 	Stopped  bool             `cbor:",omitempty"` // the member's disk says that the log is stopped
+	End      reading.Second   `cbor:",omitempty"` // of a predecessor: the first second of its successor
 	Begun    reading.Second   `cbor:",omitempty"` // the log owns the group's cells from this second on; 0 until it does
 	Closed   bool             `cbor:",omitempty"` // of a predecessor: it has sealed all its seconds, and Begun is final
 	Settled  bool             `cbor:",omitempty"` // of a predecessor: it has made all its frames, and they are on the member's disk

@@ -151,6 +151,7 @@ func (g *Group) Compact(index uint64, snapshot []byte) {
 func (g *Group) Load(now node.Now) wire.GroupLoad {
 	load := wire.GroupLoad{Group: g.ID, Epoch: g.Epoch, Leading: g.Leading(), Voting: g.voting(), Committed: g.applied, Lost: g.recovery.lost}
 	load.Stopped = g.log.stop.saved
+	load.End = g.End()
 	load.Awaited = g.awaited(now)
 	if g.leads() {
 		load.Involved = union(g.membership.Voters, g.membership.Learners, g.membership.Leaving, g.wanted)

@@ -1,0 +1,64 @@
+package coordinator
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// stall kills station 0, and has the other two report that their first logs wait for it, and have stopped if asked to.
+func (w *simCluster) stall(end reading.Second) {
+	w.kill("station-0")
+	for _, name := range []string{"station-1", "station-2"} {
+		r := w.hosts[name].role
+		r.editLoad = func(load *wire.GroupLoad) {
+			if load.Epoch == 0 {
+				stopped := r.seen.Groups[load.Group].Stopping || end != 0
+				*load = wire.GroupLoad{Group: load.Group, Awaited: []city.StationID{0}, Stopped: stopped, End: end}
+			}
+		}
+	}
+}
+
+func TestALogThatWaitsForOneStationGetsASuccessorAndIsKept(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.stall(0)
+	w.Run(8 * time.Second)
+	g := w.view().Groups[1]
+	if g.Epoch != 1 || len(g.InitialVoters()) != 2 || len(g.Predecessors) != 1 || g.Predecessors[0].End != g.First {
+		t.Fatalf("%+v", g)
+	}
+	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "until the return of station-0") {
+		t.Error(said)
+	}
+}
+
+func TestAStationThatHasMovedCannotPromiseForItsEarlierProcess(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.kill("station-1")
+	w.start(view.Node{Name: "station-1", Role: view.Station, Station: 1, Machine: "another"}, "")
+	w.stall(0)
+	w.Run(time.Minute)
+	if g := w.view().Groups[1]; g.Epoch != 0 || g.Stopping {
+		t.Fatalf("%+v", g)
+	}
+	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "start an empty station") {
+		t.Error(said)
+	}
+}
+
+func TestAStoreThatHasForgottenASuccessorGivesItTheSameFirstSecond(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	end := w.Second() - 1
+	w.stall(end)
+	w.Run(8 * time.Second)
+	if g := w.view().Groups[1]; g.Epoch != 1 || g.First != end {
+		t.Fatalf("%+v", g)
+	}
+}
