@@ -14,6 +14,11 @@ import (
 // use it to reach that state; they are not served before the first view has been applied. Once the node has stopped, f is not called.
 func (p *Process) Do(f func(node.Now)) {
 	p.waiting.Add(1)
+	if p.oneThread {
+		// Callers that were woken together would otherwise never wait for the lock, and each would cause an Advance.
+		// A station that gets its core late would then commit before it had read the batches in its sockets.
+		runtime.Gosched()
+	}
 	p.mu.Lock()
 	defer p.mu.Unlock()
 	p.waiting.Add(-1)

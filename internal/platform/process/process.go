@@ -16,6 +16,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -60,6 +61,7 @@ type Process struct {
 	timer alarm
 	wake  time.Duration // when the timer fires
 
+	oneThread       bool
 	waiting         atomic.Int32  // callers of Do that wait for the lock
 	advanced        time.Duration // when the last Advance ended
 	noAdvanceBefore time.Duration // there is no Advance before this
@@ -80,6 +82,7 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 		Metrics: prometheus.NewRegistry(),
 		options: o, roleWarning: rate.Sometimes{Interval: time.Minute},
 		startedAt: time.Now(),
+		oneThread: runtime.GOMAXPROCS(0) == 1,
 		failure:   make(chan error, 1),
 	}
 	if err := p.loadSecrets(); err != nil {
