@@ -12,9 +12,12 @@ import (
 )
 
 const (
-	// Even if nobody calls Sync, frames are written once this many bytes wait, or the first has waited this long.
-	writeBytes = 512 << 10
-	writeDelay = 30 * time.Second
+	// Even if nobody calls Sync, frames are written once writeBytes wait, or the first has waited for writeDelay.
+	// Frames that wait cost memory. But each write costs a commit of the file system's journal, which all of a
+	// machine's stations share, so one that is not full waits for at least minWriteDelay.
+	writeBytes    = 512 << 10
+	writeDelay    = 30 * time.Second
+	minWriteDelay = 4 * time.Second
 	// maxWriteBytes keeps one sync of the archive from holding up those of the log for long.
 	maxWriteBytes = 8 << 20
 	writeRetry    = time.Second
@@ -85,7 +88,9 @@ func (a *Archive) write(now node.Now) {
 		a.writes.waiters = a.writes.waiters[1:]
 		done(now, nil)
 	}
-	due := len(a.writes.waiters) > 0 || a.writes.queuedBytes >= writeBytes || now.Mono-a.writes.waitingFrom >= writeDelay
+	waited := now.Mono - a.writes.waitingFrom
+	size := a.writes.queuedBytes
+	due := len(a.writes.waiters) > 0 || size >= maxWriteBytes || size >= writeBytes && waited >= minWriteDelay || waited >= writeDelay
 	if !due || len(a.writes.queue) == 0 || a.writes.busy || now.Mono < a.writes.retryAt {
 		return
 	}

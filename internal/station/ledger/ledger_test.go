@@ -272,3 +272,19 @@ func BenchmarkSecond(b *testing.B) {
 		})
 	}
 }
+
+func TestASenderThatStaysBehindSoonNeedsNoReadsOfTheLog(t *testing.T) {
+	const lag = 4
+	w := newHarness(t)
+	g := w.groups[0]
+	for second := firstSecond; second < firstSecond+20; second++ {
+		g.offer(w.reading(1, 0, second, 10))
+		g.seal(second)
+		if old := second - lag; old >= firstSecond {
+			if g.Evicted(old) != nil && old >= firstSecond+lag {
+				t.Errorf("second %d must be read", old-firstSecond)
+			}
+			expect(t, "a resend", g.offer(w.reading(1, 0, old, 10)), reading.Saved)
+		}
+	}
+}

@@ -1,7 +1,6 @@
 package ledger
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 
@@ -123,30 +122,35 @@ func (l *Ledger) Load(x *Excerpt) {
 	s.lastUsed = l.sealed
 }
 
-// evictIdle is called after a seal. The newest sealed second stays, since most late readings are of that one.
+// evictIdle is called after a seal. The newest sealed second stays, since most late readings are of that one. So do all that
+// follow one that is being looked up: senders that have fallen behind will ask for those next, just when CPU is short.
 func (l *Ledger) evictIdle() {
 	horizon := l.Horizon()
 	maps.DeleteFunc(l.saved, func(second reading.Second, _ *savedSecond) bool { return second < horizon })
+	keepFrom := l.sealed
 	for second, s := range l.saved {
-		if second < l.sealed && s.lastUsed < l.sealed-lookupIdle {
+		if s.lastUsed >= l.sealed-lookupIdle {
+			keepFrom = min(keepFrom, second)
+		}
+	}
+	for second, s := range l.saved {
+		if second < keepFrom {
 			s.evict()
 		}
 	}
 	l.makeRoom(0)
 }
 
-// makeRoom evicts the seconds that were used least recently, until so many more readings fit.
+// makeRoom evicts the oldest seconds, until so many more readings fit.
 func (l *Ledger) makeRoom(readings int) {
 	var cached []reading.Second
 	for second, s := range l.saved {
-		if second < l.sealed && !s.evicted {
+		if second < l.sealed && s.blocks != nil {
 			cached = append(cached, second)
 			readings += s.count
 		}
 	}
-	slices.SortFunc(cached, func(a, b reading.Second) int {
-		return cmp.Or(cmp.Compare(l.saved[a].lastUsed, l.saved[b].lastUsed), cmp.Compare(a, b))
-	})
+	slices.Sort(cached)
 	for ; readings > maxCached && len(cached) > 0; cached = cached[1:] {
 		readings -= l.saved[cached[0]].count
 		l.saved[cached[0]].evict()
