@@ -49,7 +49,7 @@ type Config struct {
 
 func (c *Config) setDefaults() {
 	if c.HistoryBytes <= 0 {
-		c.HistoryBytes = 1000 << 20
+		c.HistoryBytes = 800 << 20
 	}
 	if c.MemoryLimit <= 0 {
 		c.MemoryLimit = 64 << 30
