@@ -290,12 +290,13 @@ func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
 	}
 	l.sealing = through
 	l.closed = max(l.closed, through)
-	l.removeOvertaken(now)
+	l.removeOvertaken()
 	return true
 }
 
-// removeOvertaken takes out of the backlog the batches whose seal has just been proposed.
-func (l *leader) removeOvertaken(now node.Now) {
+// removeOvertaken takes out of the backlog the batches whose seal has just been proposed. They came in time and
+// found no room, so they are refused like others that the group has no capacity for, and not called late.
+func (l *leader) removeOvertaken() {
 	backlog := l.backlog
 	l.backlog = nil
 	l.due = 0
@@ -303,7 +304,7 @@ func (l *leader) removeOvertaken(now node.Now) {
 		l.backlogBytes -= len(old.uncompressed)
 		for from, b := range old.batches {
 			if b.Second() <= l.sealing {
-				l.lookUp(now, from, b)
+				l.refuse(from)
 			} else {
 				l.enqueue(old.at, from, b)
 			}
