@@ -119,22 +119,26 @@ func (w *testCluster) merge(m wire.Message) {
 	case *wire.ConfirmFrame:
 		frames = [][]byte{w.speculative[m.Sum]}
 		if len(m.More) > 0 {
-			early, more := form.Frame{Frame: frame.Reopen(frames[0])}, form.Frame{Frame: frame.Reopen(m.More)}
-			frames[0] = early.With(&more).Encoded
+			frames[0] = w.unpack(frames[0]).With(w.unpack(m.More)).Encoded
 		}
 	case *wire.FetchReply:
 		frames = m.Frames
 		w.fetched = m.Through
 	}
 	for _, encoded := range frames {
-		f, err := frame.Decode(encoded)
-		if err != nil {
-			w.t.Fatal(err)
-		}
+		f := w.unpack(encoded)
 		for _, share := range f.Shares {
 			w.mergeShare(cellSecond{share.Cell, f.Second}, share, f.Unobserved)
 		}
 	}
+}
+
+func (w *testCluster) unpack(b []byte) *form.Frame {
+	f, err := form.Unpack(w.view.City, b)
+	if err != nil {
+		w.t.Fatal(err)
+	}
+	return f
 }
 
 func (w *testCluster) mergeShare(at cellSecond, share frame.Share, unobserved bool) {

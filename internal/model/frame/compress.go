@@ -9,7 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A compressed frame takes about two thirds of the bytes, and is for keeping on disk. Sorted speeds differ little from
+// A compressed frame takes about two thirds of the bytes, and is for disks and links. Sorted speeds differ little from
 // each other, and the readings of a cell seldom need all sixteen bits for their offsets.
 //
 //	the frame's header; for each share its row; the transfers' rows as they are; and for each share its columns

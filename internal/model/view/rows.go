@@ -117,7 +117,7 @@ type Delivery struct {
 type Form uint8
 
 const (
-	Plain   Form = iota // as it is stored
+	Plain   Form = iota // every reading with its position
 	Compact             // exact speeds, and of each position only which queries contain it
 	Panes               // a pane for each query, or Compact where that is smaller
 )

@@ -23,6 +23,24 @@ const (
 	maxReadings = 1 << 22
 )
 
+// A plain frame travels as compressedMark and then what frame.Compress makes of it, which costs little time and needs no orders.
+// A small one, such as the last readings of a second, travels as it is, so that a merger can use it at once.
+const (
+	compressedMark = 0xf3
+	minCompressed  = 4 << 10
+)
+
+func compress(plain []byte) []byte {
+	if len(plain) < minCompressed {
+		return plain
+	}
+	b, err := frame.Compress(append(make([]byte, 0, len(plain)*3/4), compressedMark), plain)
+	if err != nil {
+		return plain
+	}
+	return b
+}
+
 // models is what the two sides have learnt of one packed frame so far.
 type models struct {
 	header, cellGap, keyGap rangecode.Number
@@ -36,8 +54,8 @@ type models struct {
 	panes    paneModels
 }
 
-// IsPacked reports whether a frame is in any form but the plain one.
-func IsPacked(b []byte) bool { return len(b) > 0 && b[0] == packedMark }
+// IsPacked reports whether a frame takes work to unpack.
+func IsPacked(b []byte) bool { return len(b) > 0 && (b[0] == packedMark || b[0] == compressedMark) }
 
 type encoder struct {
 	*rangecode.Encoder
@@ -47,7 +65,7 @@ type encoder struct {
 // Pack returns a plain frame in the given form. For a frame that is invalid, it leaves the refusal to the merger.
 func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte {
 	if form == view.Plain {
-		return plain
+		return compress(plain)
 	}
 	f, err := frame.Decode(plain)
 	outside := func(s frame.Share) bool { return int(s.Cell) >= p.city.Grid.Cells() }

@@ -22,6 +22,13 @@ type decoder struct {
 
 // Unpack checks and decodes a frame in any form.
 func Unpack(c *city.City, b []byte) (*Frame, error) {
+	if len(b) > 0 && b[0] == compressedMark {
+		plain, err := frame.Decompress(nil, b[1:])
+		if err != nil {
+			return nil, err
+		}
+		b = plain
+	}
 	if !IsPacked(b) {
 		f, err := frame.Decode(b)
 		return &Frame{Frame: f, Encoded: b}, err
