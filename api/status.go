@@ -41,7 +41,7 @@ type NodeStatus struct {
 	SkewMS   int64  `json:"skew_ms"`   // its clock minus the cluster's
 	Draining bool   `json:"draining,omitempty"`
 	Drained  bool   `json:"drained,omitempty"` // it has no work left, and can be stopped and forgotten
-	Repair   string `json:"repair,omitempty"`  // of a station that is down or failing: a sentence on what is being done about it
+	Repair   string `json:"repair,omitempty"`  // of a node that is down or failing, or a coordinator without a leader: what is being done about it
 
 	Load *Load `json:"load,omitempty"` // stations only
 }

@@ -78,7 +78,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 		settings.Form = &form
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
-		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log,
+		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Addresses: c.Coordinators,
 		Plan: settings, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
 	}, backend, witnesses)
 }

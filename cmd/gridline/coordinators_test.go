@@ -2,6 +2,7 @@ package main
 
 import (
 	"context"
+	"maps"
 	"slices"
 	"strings"
 	"testing"
@@ -9,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
@@ -56,6 +58,45 @@ func TestTheStatusNamesTheCommandWhenTwoCoordinatorsMayLackAQuery(t *testing.T) 
 	})
 	tc.Command("resume-coordinators").MustSucceed(t)
 	awaitQueries(t, tc, "on-two-disks")
+}
+
+func TestADeadCoordinatorIsReplacedAtOtherAddressesWhileNoWindowIsMissed(t *testing.T) {
+	t.Parallel()
+	const dead = "coordinator-0"
+	tc := harness.StartUnderLoad(t)
+	tc.Kill(dead)
+	listen, etcd := harness.FreeAddress(t), harness.FreeAddress(t)
+	argv := tc.Node(dead).Argv
+	flag := func(name string) string { return argv[slices.Index(argv, name)+1] }
+	moved := map[string]string{
+		"--coordinators": strings.Replace(flag("--coordinators"), flag("--listen"), listen, 1),
+		"--etcd-peers":   strings.Replace(flag("--etcd-peers"), flag("--etcd-listen"), etcd, 1),
+	}
+	start := func(name string) *cluster.Cluster {
+		tc.Kill(name)
+		process, err := tc.Duplicate(name, moved)
+		check(t, err)
+		t.Cleanup(func() { process.Kill(name) })
+		check(t, process.AwaitHealthy(t.Context(), name))
+		return process
+	}
+	survivors := map[string]*cluster.Cluster{"coordinator-1": start("coordinator-1"), "coordinator-2": start("coordinator-2")}
+	maps.Copy(moved, map[string]string{"--dir": t.TempDir(), "--listen": listen, "--etcd-listen": etcd, "--http": harness.FreeAddress(t)})
+	start(dead)
+
+	// The other nodes still have its old address, and must find it when it leads.
+	for leader := ""; leader != dead; {
+		leader = tc.AwaitStatus("every node to find the leader", func(s api.Status) bool {
+			return !slices.ContainsFunc(s.Nodes, func(n api.NodeStatus) bool { return !n.Alive })
+		}).Leader
+		if process := survivors[leader]; process != nil {
+			process.Terminate(leader)
+			check(t, process.Restart(leader))
+			check(t, process.AwaitHealthy(t.Context(), leader))
+		}
+	}
+	tc.AddQuery("after", wholeCity(tc))
+	tc.CheckAnswers()
 }
 
 func wholeCity(tc *harness.Cluster) api.Query {

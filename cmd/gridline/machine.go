@@ -45,6 +45,7 @@ func (c *machineCommand) Run(ctx context.Context) error {
 		return err
 	}
 	config.Dir = c.Dir
+	config.Tolerant = true
 	config.APIPort = defaultAPIPort
 	config.MQTT = c.MQTT
 	config.Secrets = trust.Secrets(c.Secrets)

@@ -166,6 +166,7 @@ func (v pageTest) killTwoStations() {
 	v.sees("#chosen-name", "stadium")
 	v.click("#kill")
 	v.sees("#station-table", `Down \(\d+ stands in\)`)
+	v.sees("#repairs", `Station \d+: It is down`)
 	v.click("#kill")
 	v.sees("#readout", `Incomplete.*Only \d+%.*Waiting for station`)
 	v.paints("#chart", "#d98200")

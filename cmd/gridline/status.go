@@ -19,6 +19,8 @@ import (
 // listed is how many rows of a long table are shown unless all are asked for.
 const listed = 10
 
+const noLeader = "No coordinator leads. Readings and standing queries go on, but nothing can be changed."
+
 type statusCommand struct {
 	All bool `short:"a" help:"List every station, not only the busiest and those with problems."`
 	jsonFlag
@@ -32,7 +34,7 @@ func (c *statusCommand) Run(ctx context.Context, apiClient *client.Client) error
 	}
 	return c.print(s, func(w *tabwriter.Writer) {
 		if s.Leader == "" {
-			fmt.Fprintf(w, "No coordinator leads. Readings and standing queries go on, but nothing can be changed.\n")
+			fmt.Fprintln(w, noLeader)
 			fmt.Fprintf(w, "%s knows %d queries and is connected to %d mergers.\n", s.Gateway.Name, s.Queries, len(s.Gateway.Mergers))
 			listNotes(w, coordinatorNotes(&s))
 			return

@@ -39,7 +39,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	}
 	running, err := startCluster(ctx, cluster.Config{
 		City: place, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
-		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, Args: c.nodeFlags,
+		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, Args: c.nodeFlags, Tolerant: true,
 	})
 	if err != nil {
 		return err
@@ -49,8 +49,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if err := c.say(s, "  Page:  %s\n  API:   %s\n  Nodes: %s, which also has the root token\nPress Ctrl-C to stop.", s.Page, strings.Join(s.API, "  "), s.Manifest); err != nil {
 		return err
 	}
-	<-ctx.Done()
-	return nil
+	return reportTrouble(ctx, running, os.Stderr)
 }
 
 func (c *upCommand) nodeFlags(n cluster.Node) []string {

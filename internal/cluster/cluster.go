@@ -44,13 +44,14 @@ type Cluster struct {
 	started      func(Node) error
 	waiting      func(node string, why error)
 	enter        func(name string) error
+	tolerant     bool
 
 	mu       sync.Mutex
 	nodes    []Node
 	children map[string]*child
 }
 
-// Start starts or resumes the nodes, and returns once every one is healthy.
+// Start starts or resumes the nodes, and returns once the cluster serves: see AwaitServing.
 func Start(ctx context.Context, config Config) (*Cluster, error) {
 	c, err := Launch(config)
 	if err != nil {
@@ -75,6 +76,7 @@ func Launch(config Config) (*Cluster, error) {
 	c.started = config.Started
 	c.waiting = config.Waiting
 	c.enter = config.Enter
+	c.tolerant = config.Tolerant
 	err = c.prepare(config)
 	for _, n := range c.Nodes() {
 		if err == nil {
@@ -164,45 +166,6 @@ func (c *Cluster) saveCity(wanted *city.City) error {
 		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
 	}
 	return err
-}
-
-// AwaitServing waits until every node is healthy, and then writes the manifest. It fails if a node dies.
-func (c *Cluster) AwaitServing(ctx context.Context) error {
-	for _, n := range c.Nodes() {
-		if err := c.await(ctx, n, c.Nodes()); err != nil {
-			return err
-		}
-	}
-	return writeJSON(filepath.Join(c.dir, ManifestFile), c.Manifest())
-}
-
-// AwaitHealthy waits until a node's /healthz says 200. It fails if the node dies.
-func (c *Cluster) AwaitHealthy(ctx context.Context, name string) error {
-	n := c.Node(name)
-	return c.await(ctx, n, []Node{n})
-}
-
-func (c *Cluster) await(ctx context.Context, n Node, needed []Node) error {
-	for lastProgress := time.Now(); ; {
-		why := c.health(ctx, n)
-		if why == nil {
-			return nil
-		}
-		if c.waiting != nil && time.Since(lastProgress) > progressInterval {
-			c.waiting(n.Name, why)
-			lastProgress = time.Now()
-		}
-		for _, other := range needed {
-			if !c.Running(other.Name) {
-				return fmt.Errorf("%s stopped: %s (see %s)", other.Name, exitLine(other.Log), other.Log)
-			}
-		}
-		select {
-		case <-ctx.Done():
-			return fmt.Errorf("%s is not ready: %v: %w", n.Name, why, ctx.Err())
-		case <-time.After(50 * time.Millisecond):
-		}
-	}
 }
 
 // Health says why a node's /healthz does not say 200, or returns nil.

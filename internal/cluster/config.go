@@ -29,6 +29,9 @@ type Config struct {
 	Binary  string              // the program to run; this one if left out
 	Args    func(Node) []string // further flags for a node
 
+	// Tolerant lets the cluster count as serving while some of its nodes are not healthy.
+	Tolerant bool
+
 	// Started, if set, is called for each process, as soon as it exists.
 	Started func(Node) error
 	// Waiting, if set, is told every few seconds of a node that is not yet healthy.

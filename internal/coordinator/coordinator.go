@@ -59,6 +59,7 @@ type Config struct {
 	City      *city.City
 	ClusterID string // used if this coordinator bootstraps the cluster; must never be reused
 	Log       *slog.Logger
+	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
 
 	Plan           plan.Settings
 	ReplaceAfter   time.Duration // silence after which a node's work goes to others
@@ -154,7 +155,7 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 		if c.leader != nil {
 			c.leader.handleHeartbeat(now, from, m)
 		} else {
-			c.env.Send(from, &wire.ViewUpdate{Leader: c.following})
+			c.env.Send(from, &wire.ViewUpdate{Leader: c.following, Coordinators: c.config.Addresses})
 		}
 	case *wire.ViewUpdate:
 		if m.Holder != nil && !c.applyHolder(now, *m.Holder) {

@@ -28,10 +28,10 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	if m.listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
-		l.env.Send(from, &wire.ViewUpdate{Leading: true, Holder: new(m.Node)})
+		l.env.Send(from, &wire.ViewUpdate{Leading: true, Holder: new(m.Node), HolderAlive: m.alive(now)})
 	}
-	if h.Revision > l.state.view.Revision && l.state.bootstrapped() && h.Revision < 1<<62 {
-		l.nodeRevision = max(l.nodeRevision, h.Revision)
+	if revision := max(h.Revision, h.SavedRevision); revision > l.state.view.Revision && l.state.bootstrapped() && revision < 1<<62 {
+		l.nodeRevision = max(l.nodeRevision, revision)
 	}
 	if m.listed && h.Run != m.Run {
 		return // heartbeats count only from the process that holds the name

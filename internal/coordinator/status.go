@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -36,6 +37,13 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	return s
 }
 
+// whileDown tells an operator what is being done about a node other than a station.
+var whileDown = map[view.Role]string{
+	view.Merger:      "It is down. The other merger of its pair answers alone, and if it stays away its work goes to the mergers that are up.",
+	view.Gateway:     "It is down. Its clients must use another gateway until it is started again.",
+	view.Coordinator: "It is down. The others go on without it, but no further one can be spared. Start it again, or replace it.",
+}
+
 func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 	s := api.NodeStatus{
 		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
@@ -44,6 +52,8 @@ func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 	}
 	if m.Role == view.Station {
 		s.Repair = l.groups.describeStation(now, m)
+	} else if !s.Alive && now.Mono-m.lastSeen > limits.NodeTimeout {
+		s.Repair = whileDown[m.Role]
 	}
 	if !s.Alive {
 		return s

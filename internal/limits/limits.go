@@ -16,6 +16,9 @@ const (
 	CoordinatorTimeout = 3500 * time.Millisecond
 	// NodeTimeout is how long after its last heartbeat the leader still counts a node as alive.
 	NodeTimeout = 3500 * time.Millisecond
+	// OfflineStartAfter is how long a node that starts looks for a leader, before it uses the view on its disk.
+	// Two coordinators usually resume in less time, and their view is the safer one.
+	OfflineStartAfter = 8 * time.Second
 	// LoadStaleAfter is the age at which the planner stops using the load in a station's heartbeat.
 	LoadStaleAfter = 3 * time.Second
 )

@@ -8,6 +8,7 @@ import { TRANSFER_COLOUR } from "./stations.js";
 import { capital, counted, percent, formatInt } from "./format.js";
 
 const MAX_ROWS = 60;
+const MAX_REPAIRS = 6;
 const ROLES = ["station", "merger", "gateway", "coordinator"];
 const TONES = { good: "#59b39a", warn: "#d98200", bad: "#c8321f" };
 
@@ -15,6 +16,7 @@ const TONES = { good: "#59b39a", warn: "#d98200", bad: "#c8321f" };
 export function startCluster(map, city, switchOf) {
   watch([status, view], () => {
     if (view.value !== "cluster") return;
+    showRepairs();
     if (!status.value.leader) {
       show($("roles"));
       return show($("station-table"), h("p.hint", "No coordinator leads, so nobody knows the state of the stations."));
@@ -23,6 +25,19 @@ export function startCluster(map, city, switchOf) {
     showStations(map, city, switchOf);
   });
   watch([plan, view], () => view.value === "cluster" && showPlan(map));
+}
+
+// showRepairs lists what is down, and what is being done about it.
+function showRepairs() {
+  const { nodes, groups, leader } = status.value;
+  const silent = ({ role, alive }) => !leader && role === "coordinator" && !alive && "It does not answer.";
+  const repairs = [
+    ...nodes.map((node) => [node.name, node.repair || silent(node)]),
+    ...(groups ?? []).map(({ group, repair }) => [`group ${group}`, repair]),
+  ].filter(([, sentence]) => sentence);
+  show($("repairs"),
+    repairs.slice(0, MAX_REPAIRS).map(([subject, sentence]) => h("p.hint", h("b", `${capital(subject.replace("-", " "))}: `), sentence)),
+    repairs.length > MAX_REPAIRS && h("p.hint", `… and ${formatInt(repairs.length - MAX_REPAIRS)} more.`));
 }
 
 function role(name) {

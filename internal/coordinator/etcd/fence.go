@@ -140,18 +140,26 @@ func (e *Embedded) otherNames() (names []string) {
 	return names
 }
 
-// survey returns the registrations of the peers that answer.
-func (e *Embedded) survey(ctx context.Context) map[string]registrations {
+// survey returns the registrations of the peers that answer. A peer that is waiting for this member has already found the third
+// silent, so with trustPeer the third is given only a moment more.
+func (e *Embedded) survey(ctx context.Context, trustPeer bool) map[string]registrations {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
 	var mu sync.Mutex
 	var calls sync.WaitGroup
 	replies := map[string]registrations{}
 	for _, peer := range e.otherNames() {
 		calls.Go(func() {
-			if r, err := e.callRegister(ctx, peer, 0); err == nil {
-				mu.Lock()
-				defer mu.Unlock()
-				replies[peer] = r
+			r, err := e.callRegister(ctx, peer, 0)
+			if err != nil {
+				return
 			}
+			if trustPeer && r.WaitingFor == e.config.Name {
+				time.AfterFunc(e.config.Election/10, cancel)
+			}
+			mu.Lock()
+			defer mu.Unlock()
+			replies[peer] = r
 		})
 	}
 	calls.Wait()
@@ -212,7 +220,7 @@ func (e *Embedded) watchPeers(member *running) {
 			return
 		case <-time.After(e.config.Election / 3):
 		}
-		peers := e.survey(context.Background())
+		peers := e.survey(context.Background(), member.Server.Leader() == 0)
 		if len(peers) == 2 {
 			e.forced.Store(false)
 		}

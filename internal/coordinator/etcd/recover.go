@@ -90,7 +90,7 @@ func (e *Embedded) recover(ctx context.Context) error {
 	began := time.Now()
 	nextWarning := began.Add(3 * time.Second)
 	for wait := 20 * time.Millisecond; ctx.Err() == nil; wait = min(2*wait, 250*time.Millisecond) {
-		err := e.tryToRecover(ctx, own, time.Since(began) > e.config.Election)
+		err := e.tryToRecover(ctx, own, began)
 		if errors.Is(err, errAllDamaged) {
 			return err
 		}
@@ -120,8 +120,14 @@ func (e *Embedded) finishRecovery() {
 }
 
 // tryToRecover makes one attempt with the peers that answer. It settles for one peer only when the other is overdue.
-func (e *Embedded) tryToRecover(ctx context.Context, own logStatus, overdue bool) (err error) {
-	peers := e.survey(ctx)
+func (e *Embedded) tryToRecover(ctx context.Context, own logStatus, began time.Time) (err error) {
+	// Of two members that wait for each other, the one that decides may hurry, unless it needs the third.
+	awaited := e.waitingFor.Load()
+	peers := e.survey(ctx, awaited == nil || *awaited > e.config.Name && e.Obstacle() == "")
+	overdue := time.Since(began) >= e.config.Election
+	for _, r := range peers {
+		overdue = overdue || r.WaitingFor == e.config.Name
+	}
 	e.attempt.Lock()
 	defer e.attempt.Unlock()
 	if ctx.Err() != nil {

@@ -53,6 +53,9 @@ var toAnyNode = []faultType{
 var toTheCluster = []faultType{
 	{name: "blackout", execute: blackout, copies: 4},
 	{name: "blackout-bad-disk", execute: blackoutWithBadDisk, copies: 3},
+	{name: "blackout-one-coordinator-lost", execute: blackoutLosingCoordinator, copies: 2},
+	{name: "blackout-all-coordinators-lost", execute: blackoutLosingCoordinators, copies: 2},
+	{name: "restart-beside-dead-coordinator", execute: restartBesideDeadCoordinator, copies: 2},
 	{name: "split", execute: split, copies: 3},
 	{name: "lose-two", execute: loseTwo, copies: 3},
 	{name: "lose-two-for-good", execute: loseTwoForGood, copies: 1},

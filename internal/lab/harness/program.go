@@ -17,6 +17,7 @@ import (
 	"os"
 	"os/exec"
 	"strings"
+	"sync"
 	"syscall"
 	"testing"
 	"time"
@@ -48,6 +49,23 @@ type Program struct {
 	*exec.Cmd
 	Out, Errors bytes.Buffer  // its standard output and error; read them only after it has ended
 	Ended       chan struct{} // closed when it has
+
+	mu sync.Mutex // guards Errors while it runs
+}
+
+type errorWriter Program
+
+func (w *errorWriter) Write(b []byte) (int, error) {
+	w.mu.Lock()
+	defer w.mu.Unlock()
+	return w.Errors.Write(b)
+}
+
+// HasSaid reports whether a program that may still run has written some text to its standard error.
+func (p *Program) HasSaid(text string) bool {
+	p.mu.Lock()
+	defer p.mu.Unlock()
+	return strings.Contains(p.Errors.String(), text)
 }
 
 // Launch starts the program under test with some arguments, which are separated by spaces.
@@ -62,7 +80,7 @@ func launch(t *testing.T, path, args string) *Program {
 	Check(t, err)
 	p := &Program{Cmd: exec.Command(cmp.Or(path, self), strings.Fields(args)...), Ended: make(chan struct{})}
 	p.Stdout = &p.Out
-	p.Stderr = &p.Errors
+	p.Stderr = (*errorWriter)(p)
 	Check(t, p.Start())
 	go func() {
 		p.Wait()

@@ -64,9 +64,8 @@ func powerLoss(c *cluster, m *machine) func() {
 
 func (c *cluster) powerOff(machines ...*machine) (heal func()) {
 	for _, m := range machines {
-		if m.PowerOff(); m.disk != nil {
-			m.disk.PowerLoss()
-		}
+		m.PowerOff()
+		cmp.Or(m.disk, m.viewDisk).PowerLoss()
 	}
 	return func() { c.startAll(machines) }
 }

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -8,14 +9,10 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
-	// Folder is the name of the folder, within a node's own, that is given to UseDisk.
-	Folder = "metadata"
-
 	// The least time between tries of different coordinators. It doubles at each try, up to half a heartbeat interval.
 	firstRetry = 50 * time.Millisecond
 )
@@ -23,9 +20,8 @@ const (
 // Attached is a Role together with its link to the coordinators: it sends heartbeats to
 // the leader, and keeps the role's view up to date.
 //
-// A view is never kept on disk. A node that starts therefore needs the coordinators once,
-// and that is what keeps a member of a replaced group from ever serving again. The role starts only once
-// this process holds the node's name, and the process stops when another has taken that (registration.go).
+// The role starts once this process holds the node's name, and the process stops when another has taken that
+// (registration.go). If no coordinator leads, it starts from the view on its disk instead (offline.go).
 type Attached struct {
 	// OnFirstJoin, if set, is called with the cluster's id before the role's first ApplyView.
 	OnFirstJoin func(cluster string) error
@@ -37,7 +33,10 @@ type Attached struct {
 	coordinators []string
 	view         view.View
 	started      bool
-	witness      *witness // nil unless the node is a station with a disk
+
+	file    *viewFile // nil without a disk
+	offline offlineStart
+	witness *witness // nil unless the node is a station with a disk
 
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
@@ -55,13 +54,6 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 		role: role, env: env, registration: Registration{Self: self}, cluster: cluster,
 		coordinators: slices.Sorted(slices.Values(coordinators)),
 		seeking:      true, retry: firstRetry,
-	}
-}
-
-// UseDisk gives the node a folder for what it keeps on behalf of the coordinators. It must come before any other call.
-func (a *Attached) UseDisk(folder disk.Folder) {
-	if a.registration.Self.Role == view.Station {
-		a.witness = loadWitness(a.env, folder)
 	}
 }
 
@@ -83,6 +75,10 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		if a.witness != nil {
 			a.witness.receive(from, m)
 		}
+	case *wire.LogsRequest:
+		a.describeLogs(from, m)
+	case *wire.LogsReply:
+		a.compareLogs(from, m)
 	default:
 		if a.started {
 			a.role.Receive(now, from, m)
@@ -103,8 +99,18 @@ func (a *Attached) Lost(now Now, peer string) {
 // Advance advances the role, and sends a heartbeat when one is due.
 func (a *Attached) Advance(now Now) time.Duration {
 	sleep := limits.MaxHeartbeatInterval
+	if a.file != nil && !a.started {
+		sleep = askInterval
+		if err := a.advanceOffline(now); err != nil {
+			a.env.Fail(err)
+			return sleep
+		}
+	}
 	if a.started {
 		sleep = a.role.Advance(now)
+	}
+	if a.file != nil {
+		sleep = min(sleep, a.file.advance(now, &a.view)-now.Mono)
 	}
 	if now.Mono-a.lastContact > limits.CoordinatorTimeout {
 		a.tryCoordinator(now, a.leader+1)
@@ -126,7 +132,14 @@ func (a *Attached) tryCoordinator(now Now, coordinator int) {
 func (a *Attached) sendHeartbeat(now Now) {
 	h := a.registration.FillHeartbeat(now)
 	h.Cluster = a.cluster
-	h.Revision = a.view.Revision
+	if a.view.Offline {
+		h.SavedRevision = a.view.Revision
+	} else {
+		h.Revision = a.view.Revision
+	}
+	if saved := a.offline.saved; saved != nil {
+		h.SavedRevision = saved.Revision
+	}
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining = false
@@ -153,6 +166,7 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		// An update is true whoever sends it, but a deposed leader must not get the node's heartbeats again.
 	case m.Leading || m.Update != nil:
 		a.lastContact = now.Mono
+		a.offline.leaderHeard = now.Mono
 		a.seeking = false
 		a.retry = firstRetry
 	default:
@@ -164,7 +178,7 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	}
 	var err error
 	if m.Holder != nil {
-		err = a.applyHolder(now, *m.Holder)
+		err = cmp.Or(a.checkHolder(m), a.applyHolder(now, *m.Holder))
 	}
 	if err == nil && m.Update != nil {
 		err = a.update(now, m.Update)
@@ -176,7 +190,7 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 
 func (a *Attached) applyHolder(now Now, holder view.Node) error {
 	changed, err := a.registration.ApplyView(holder)
-	if changed && !a.started {
+	if changed && (!a.started || a.view.Offline) {
 		a.due = min(a.due, now.Mono)
 	}
 	return err
@@ -185,6 +199,10 @@ func (a *Attached) applyHolder(now Now, holder view.Node) error {
 func (a *Attached) update(now Now, u *view.Update) error {
 	if u.Cluster != nil && a.cluster != "" && u.Cluster.ID != a.cluster {
 		return fmt.Errorf("this node belongs to cluster %s, and the coordinators to %s", a.cluster, u.Cluster.ID)
+	}
+	self := &a.registration.Self
+	if a.view.Offline && (u.Since != 0 || u.Nodes.Put[self.Name].Run != self.Run) {
+		return nil // the saved view may be of a history that the coordinators have lost, so no changes are applied to it
 	}
 	if u.Since > a.view.Revision {
 		a.due = min(a.due, now.Mono+firstRetry) // an update was lost: tell the leader our revision
@@ -196,25 +214,36 @@ func (a *Attached) update(now Now, u *view.Update) error {
 	if err := a.view.Apply(u); err != nil {
 		return err
 	}
-	holder, listed := a.view.Nodes[a.registration.Self.Name]
+	a.view.Offline = false
+	holder, listed := a.view.Nodes[self.Name]
 	if listed {
 		if err := a.applyHolder(now, holder); err != nil {
 			return err
 		}
 	}
-	if holds := listed && holder.Run == a.registration.Self.Run; a.view.City == nil || !a.started && !holds {
+	if holds := listed && holder.Run == self.Run; a.view.City == nil || !a.started && !holds {
 		return nil
 	}
+	if a.file != nil {
+		a.file.add(u)
+	}
 	if !a.started {
-		if a.cluster == "" && a.OnFirstJoin != nil {
-			if err := a.OnFirstJoin(a.view.Cluster.ID); err != nil {
-				return err
-			}
-		}
-		a.cluster = a.view.Cluster.ID
-		a.started = true
-		u = a.view.Snapshot()
+		return a.start(now)
 	}
 	a.role.ApplyView(now, &a.view, u)
+	return nil
+}
+
+// start gives the role its first view.
+func (a *Attached) start(now Now) error {
+	if a.cluster == "" && a.OnFirstJoin != nil {
+		if err := a.OnFirstJoin(a.view.Cluster.ID); err != nil {
+			return err
+		}
+	}
+	a.cluster = a.view.Cluster.ID
+	a.started = true
+	a.offline.saved = nil
+	a.role.ApplyView(now, &a.view, a.view.Snapshot())
 	return nil
 }

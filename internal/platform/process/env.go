@@ -72,7 +72,7 @@ func (p *Process) now() node.Now {
 
 // Send implements node.Env.
 func (p *Process) Send(to string, m wire.Message) bool {
-	address, ok := p.options.Coordinators[to]
+	address, ok := p.coordinators.inUse[to]
 	if !ok && p.attached != nil {
 		address = p.attached.View().Nodes[to].Address
 	}
@@ -111,6 +111,7 @@ func (a *meshHandler) Receive(from string, messages []wire.Message) {
 	(*Process)(a).Do(func(now node.Now) {
 		for _, m := range messages {
 			if a.Identity == nil || maySend(trust.RoleOf(from), m) {
+				a.learnAddresses(m)
 				a.logic.Receive(now, from, m)
 			} else {
 				a.roleWarning.Do(func() {
@@ -121,6 +122,17 @@ func (a *meshHandler) Receive(from string, messages []wire.Message) {
 	})
 }
 
+func (a *meshHandler) learnAddresses(m wire.Message) {
+	if update, ok := m.(*wire.ViewUpdate); ok {
+		for name, address := range update.Coordinators {
+			a.coordinators.learn(name, address)
+		}
+	}
+}
+
 func (a *meshHandler) Lost(peer string) {
-	(*Process)(a).Do(func(now node.Now) { a.logic.Lost(now, peer) })
+	(*Process)(a).Do(func(now node.Now) {
+		a.coordinators.lost(peer)
+		a.logic.Lost(now, peer)
+	})
 }

@@ -16,7 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-var errNotStarted = errors.New("waiting for the first view from the coordinators")
+var errNotStarted = errors.New("waiting for the first view, from the coordinators or else from the disk")
 
 // addOperatorRoutes adds the routes that every node has: metrics, health and profiles.
 func (p *Process) addOperatorRoutes() {

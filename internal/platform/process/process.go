@@ -55,11 +55,12 @@ type Process struct {
 	attached  *node.Attached // the link to the coordinators, which holds the view; nil for a coordinator
 	ready     func(node.Now) error
 
-	mu    sync.Mutex // held while the logic runs
-	logic node.Logic // nil before Run and after it
-	meter meter
-	timer alarm
-	wake  time.Duration // when the timer fires
+	mu           sync.Mutex // held while the logic runs
+	logic        node.Logic // nil before Run and after it
+	coordinators coordinatorAddresses
+	meter        meter
+	timer        alarm
+	wake         time.Duration // when the timer fires
 
 	oneThread       bool
 	waiting         atomic.Int32  // callers of Do that wait for the lock
@@ -81,9 +82,10 @@ func Open(o Options, self view.Node) (_ *Process, err error) {
 		Log:     slog.New(slog.NewTextHandler(os.Stderr, &slog.HandlerOptions{Level: level})).With("node", self.Name),
 		Metrics: prometheus.NewRegistry(),
 		options: o, roleWarning: rate.Sometimes{Interval: time.Minute},
-		startedAt: time.Now(),
-		oneThread: runtime.GOMAXPROCS(0) == 1,
-		failure:   make(chan error, 1),
+		startedAt:    time.Now(),
+		oneThread:    runtime.GOMAXPROCS(0) == 1,
+		coordinators: newCoordinatorAddresses(o.Coordinators),
+		failure:      make(chan error, 1),
 	}
 	if err := p.loadSecrets(); err != nil {
 		return nil, err
@@ -163,7 +165,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	if err != nil {
 		return fmt.Errorf("--dir: %w", err)
 	}
-	p.attached.UseDisk(folder)
+	p.attached.UseDisk(folder, p.Log)
 	return p.Run(ctx, p.attached)
 }
 

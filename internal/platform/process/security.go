@@ -121,7 +121,8 @@ func (w *viewWatcher) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		w.process.Mux.Keyring().ApplyView(v.Records)
 	}
 	for name, n := range u.Nodes.Put {
-		if w.process.fencesOldIncarnationsOf(n) {
+		w.process.coordinators.learn(name, n.Address)
+		if w.process.fencesOldIncarnationsOf(n) && !v.Offline {
 			w.process.mesh.SetIncarnation(name, n.Incarnation)
 		}
 	}

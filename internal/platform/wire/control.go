@@ -11,6 +11,8 @@ import (
 func init() {
 	register[Heartbeat](1)
 	register[ViewUpdate](2)
+	register[LogsRequest](12)
+	register[LogsReply](13)
 }
 
 // A Heartbeat goes to the leader once a second. It is also how a node joins.
@@ -39,6 +41,22 @@ type ViewUpdate struct {
 	Update  *view.Update `cbor:",omitempty"`
 	Refusal string       `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node   `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
+
+	HolderAlive  bool              `cbor:",omitempty"` // it is sending heartbeats
+	Coordinators map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
+}
+
+// A LogsRequest is from a station that starts without the coordinators. It asks what another's view says about some groups.
+type LogsRequest struct{ Groups []city.StationID }
+
+// A LogsReply answers a LogsRequest.
+type LogsReply struct{ Logs []KnownLog }
+
+// A KnownLog is a group's newest epoch, and an index that it has committed.
+type KnownLog struct {
+	Group     city.StationID
+	Epoch     uint32
+	Committed uint64
 }
 
 // StationLoad is a station's last second. Rates are per second.

@@ -1,0 +1,102 @@
+package sim_test
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
+)
+
+// restartWithoutCoordinators cuts the power of everything, and starts all but the coordinators. Damage is done meanwhile.
+// It returns a function that starts the coordinators too.
+func (c *cluster) restartWithoutCoordinators(damage func()) (startCoordinators func()) {
+	c.announce("everything loses power, and the coordinators stay down")
+	startCoordinators = c.powerOff(c.all(view.Coordinator)...)
+	startOthers := c.powerOff(c.all(view.Station, view.Merger, view.Gateway)...)
+	damage()
+	c.Run(c.Between(0, 4*s))
+	startOthers()
+	return startCoordinators
+}
+
+// offlineCity demands that a city which restarts without coordinators recovers, though one station's disk may be an old copy.
+func (c *cluster) offlineCity() {
+	c.Run(2 * s)
+	c.steady()
+	c.Run(3 * s)
+	standing := slices.Clone(c.queries)
+	stale := pick(c, c.all(view.Station)...)
+	old := stale.disk.Snapshot()
+	c.Run(c.Between(s, 15*s))
+	startCoordinators := c.restartWithoutCoordinators(func() {
+		if c.Chance(0.5) {
+			c.lostData = stale
+			stale.disk.Rollback(old)
+		}
+	})
+	c.Run(12 * s)
+	c.steady()
+	from := c.Millis()
+	if !c.await(30*s, func() bool { return c.completeAfter(from, standing) }) {
+		c.violation("a standing query gets no complete answer without the coordinators")
+	}
+	startCoordinators()
+	c.Run(s)
+}
+
+// completeAfter reports whether each of the queries has had a complete answer for a window that ends after a time.
+func (c *cluster) completeAfter(millis int64, queries []*query) bool {
+	complete := func(a api.Answer) bool { return a.EndMS > millis && a.Status != api.Incomplete && a.Status != api.Gap }
+	return !slices.ContainsFunc(queries, func(q *query) bool {
+		return !slices.ContainsFunc(c.subscribers, func(sub *subscriber) bool { return slices.ContainsFunc(sub.got[q], complete) })
+	})
+}
+
+// offlineWithOldDisks puts back copies of all of a group's disks, views included. Only other stations can tell.
+func (c *cluster) offlineWithOldDisks() {
+	c.Run(2 * s)
+	c.steady()
+	c.Run(3 * s)
+	copies := map[*machine]memdisk.Image{}
+	for _, id := range c.view.Groups[pick(c, c.city.Stations...).ID].Members {
+		copies[c.machine(id.Name())] = c.machine(id.Name()).disk.Snapshot()
+	}
+	c.Run(16 * s)
+	startCoordinators := c.restartWithoutCoordinators(func() {
+		for m, image := range copies {
+			m.disk.Rollback(image)
+		}
+		c.disksLost = true
+		c.completeFrom = c.Second() + 1
+	})
+	c.Run(25 * s)
+	if !slices.ContainsFunc(c.all(view.Station), func(m *machine) bool { return m.attached.Started() }) {
+		c.violation("no station started from its saved view")
+	}
+	startCoordinators()
+	c.Run(s)
+	c.steady()
+}
+
+func TestACityRestartsWithoutCoordinators(t *testing.T) {
+	for name, scenario := range map[string]func(*cluster){"one bad disk": (*cluster).offlineCity, "a group's old disks": (*cluster).offlineWithOldDisks} {
+		for i := range seeds(3, 12) {
+			seed := *firstSeed + i
+			t.Run(fmt.Sprint(name, "/", seed), func(t *testing.T) {
+				t.Parallel()
+				c := newCluster(seed)
+				if name != "one bad disk" && len(c.city.Stations) == 3 {
+					t.Skip("there is no other station to ask")
+				}
+				c.runScenario(scenario)
+				if c.violated != "" {
+					t.Errorf("%s\n%s", c.violated, strings.Join(c.lines, "\n"))
+				}
+			})
+		}
+	}
+}

@@ -1,0 +1,174 @@
+package node
+
+import (
+	"fmt"
+	"log/slog"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A node that finds no leader starts from the view on its disk, and takes its name when one appears.
+//
+// That disk may be old, which mostly costs only time. But a station relies on its first view to notice that its groups' logs
+// were lost or given up, and an old copy of a folder has a view that matches its old logs. So it first asks other stations,
+// spread over the city, what their views say about its groups. Their replies can only hold it back, so they need no trust.
+
+// Folder is the name of the folder, within a node's own, that is given to UseDisk.
+const Folder = "metadata"
+
+const (
+	// stationsAsked is the size of the sample. With the station itself it makes an odd number.
+	stationsAsked = 8
+	askInterval   = 500 * time.Millisecond
+)
+
+// An offlineStart is what a node needs in order to start without a leader.
+type offlineStart struct {
+	log         *slog.Logger
+	loading     bool
+	saved       *view.Update // the view on the disk, until the node has taken this or the leader's
+	leaderHeard time.Duration
+
+	replied map[string]bool // nil until the other stations are asked
+	askAt   time.Duration
+}
+
+// UseDisk gives the node a folder for its view, and for what it witnesses. It must come before any other call.
+func (a *Attached) UseDisk(folder disk.Folder, log *slog.Logger) {
+	a.offline.log = log
+	a.file = &viewFile{env: a.env, folder: folder, log: log, gap: saveGap}
+	if a.registration.Self.Role == view.Station {
+		a.file.gap = stationSaveGap
+		a.witness = loadWitness(a.env, folder)
+	}
+}
+
+// advanceOffline takes the next step towards a start from the disk.
+func (a *Attached) advanceOffline(now Now) error {
+	o := &a.offline
+	if !o.loading {
+		o.loading = true
+		o.leaderHeard = now.Mono
+		a.file.load(func(saved *view.Update) {
+			if saved != nil && !a.started && (a.cluster == "" || a.cluster == saved.Cluster.ID) {
+				o.saved = saved
+			}
+		})
+	}
+	// A leader that answers but cannot commit is waited for only a little longer.
+	if o.saved != nil && (now.Mono-o.leaderHeard > limits.OfflineStartAfter || now.Mono > 3*limits.OfflineStartAfter) {
+		if o.saved.Revision > a.view.Revision {
+			if err := a.view.Apply(o.saved); err != nil {
+				return err
+			}
+		}
+		a.view.Offline = true
+		o.saved = nil
+	}
+	if !a.view.Offline || a.registration.Self.Role == view.Station && !a.groupsChecked(now) {
+		return nil
+	}
+	o.log.Warn("no coordinator leads, so starting from the saved view", "revision", a.view.Revision)
+	return a.start(now)
+}
+
+// groupsChecked asks a sample of stations about this one's groups, and reports whether most have agreed.
+func (a *Attached) groupsChecked(now Now) bool {
+	o := &a.offline
+	if now.Mono < o.askAt {
+		return false
+	}
+	o.askAt = now.Mono + askInterval
+	sample := a.sampleOfStations()
+	if o.replied == nil {
+		o.replied = map[string]bool{}
+	} else if 2*len(o.replied) >= len(sample) && !slices.Contains(slices.Collect(maps.Values(o.replied)), false) {
+		return true
+	}
+	self := a.registration.Self.Station
+	request := &wire.LogsRequest{}
+	for _, id := range slices.Sorted(maps.Keys(a.view.Groups)) {
+		if g := a.view.Groups[id]; slices.Contains(g.Members, self) || slices.Contains(g.InitialMembers, self) {
+			request.Groups = append(request.Groups, id)
+		}
+	}
+	for _, name := range sample {
+		if _, replied := o.replied[name]; !replied {
+			a.env.Send(name, request)
+		}
+	}
+	return false
+}
+
+// sampleOfStations is spread evenly over the ids, since neighbouring ones may share a machine.
+func (a *Attached) sampleOfStations() (names []string) {
+	self := a.registration.Self.Station
+	var others []city.StationID
+	for _, n := range a.view.Nodes {
+		if n.Role == view.Station && n.Station != self && !n.Draining {
+			others = append(others, n.Station)
+		}
+	}
+	slices.Sort(others)
+	next, _ := slices.BinarySearch(others, self)
+	size := min(stationsAsked, len(others))
+	for i := range size {
+		names = append(names, others[(next+i*len(others)/size)%len(others)].Name())
+	}
+	return names
+}
+
+// describeLogs answers another station's request, from the newest view that this one has.
+func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
+	groups := a.view.Groups
+	if saved := a.offline.saved; saved != nil && saved.Revision > a.view.Revision {
+		groups = saved.Groups.Put
+	}
+	if len(groups) == 0 {
+		return
+	}
+	reply := &wire.LogsReply{}
+	for _, id := range request.Groups {
+		reply.Logs = append(reply.Logs, wire.KnownLog{Group: id, Epoch: groups[id].Epoch, Committed: groups[id].Committed})
+	}
+	a.env.Send(from, reply)
+}
+
+// compareLogs raises the commit indexes that the station's logs must reach. If one of the logs has been
+// replaced, the station waits for the coordinators.
+func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
+	o := &a.offline
+	if a.started || o.replied == nil || !a.view.Offline {
+		return
+	}
+	o.replied[from] = true
+	for _, known := range reply.Logs {
+		switch g, listed := a.view.Groups[known.Group]; {
+		case listed && known.Epoch > g.Epoch:
+			o.log.Warn("waiting for the coordinators, since the saved view is out of date", "group", known.Group, "says", from)
+			o.replied[from] = false
+		case listed && known.Epoch == g.Epoch && known.Committed > g.Committed:
+			g.Committed = known.Committed
+			g.Bootstrapping = false
+			a.view.Groups[known.Group] = g
+		}
+	}
+}
+
+// checkHolder stops a process that started from its disk, if a live process holds its name and is not the one that it replaced.
+// That one was started while this one could not be reached.
+func (a *Attached) checkHolder(m *wire.ViewUpdate) error {
+	self := &a.registration.Self
+	if a.started && a.view.Offline && m.HolderAlive && m.Holder.Run != self.Run && m.Holder.Incarnation > a.view.Nodes[self.Name].Incarnation {
+		return fmt.Errorf("%w: while this process ran without the coordinators, another was started as %s, at %s on %s; "+
+			"starting this one again would take the name from it", ErrSuperseded, self.Name, m.Holder.Address, m.Holder.Machine)
+	}
+	return nil
+}

@@ -1,0 +1,30 @@
+package process
+
+import "maps"
+
+// coordinatorAddresses finds a coordinator that has moved since this node was started. An address that the node is told of
+// may not work from here, so it takes turns with the configured one.
+type coordinatorAddresses struct {
+	configured, learnt, inUse map[string]string // by name
+}
+
+func newCoordinatorAddresses(configured map[string]string) coordinatorAddresses {
+	return coordinatorAddresses{configured: configured, learnt: map[string]string{}, inUse: maps.Clone(configured)}
+}
+
+func (c *coordinatorAddresses) learn(name, address string) {
+	if _, known := c.configured[name]; known {
+		c.learnt[name] = address
+	}
+}
+
+// lost switches to a peer's other address, if it is a coordinator and has one.
+func (c *coordinatorAddresses) lost(peer string) {
+	switch other := c.learnt[peer]; {
+	case other == "":
+	case c.inUse[peer] == other:
+		c.inUse[peer] = c.configured[peer]
+	default:
+		c.inUse[peer] = other
+	}
+}
