@@ -1,7 +1,6 @@
 package node
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -177,8 +176,8 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		a.tryCoordinator(now, next)
 	}
 	var err error
-	if m.Holder != nil {
-		err = cmp.Or(a.checkHolder(m), a.applyHolder(now, *m.Holder))
+	if m.Holder != nil && !a.yieldsTo(now, m) {
+		err = a.applyHolder(now, *m.Holder)
 	}
 	if err == nil && m.Update != nil {
 		err = a.update(now, m.Update)

@@ -38,6 +38,8 @@ type offlineStart struct {
 
 	replied map[string]bool // nil until the other stations are asked
 	askAt   time.Duration
+
+	yieldingSince, lastYield time.Duration
 }
 
 // UseDisk gives the node a folder for its view, and for what it witnesses. It must come before any other call.
@@ -162,13 +164,22 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 	}
 }
 
-// checkHolder stops a process that started from its disk, if a live process holds its name and is not the one that it replaced.
-// That one was started while this one could not be reached.
-func (a *Attached) checkHolder(m *wire.ViewUpdate) error {
-	self := &a.registration.Self
-	if a.started && a.view.Offline && m.HolderAlive && m.Holder.Run != self.Run && m.Holder.Incarnation > a.view.Nodes[self.Name].Incarnation {
-		return fmt.Errorf("%w: while this process ran without the coordinators, another was started as %s, at %s on %s; "+
-			"starting this one again would take the name from it", ErrSuperseded, self.Name, m.Holder.Address, m.Holder.Machine)
+// yieldsTo reports whether a process that started from its disk must leave its name to a live holder, which the saved view does not
+// know and which may therefore be the later one. A leader that was paused can take a dead holder for alive, so the process
+// stops only if that lasts.
+func (a *Attached) yieldsTo(now Now, m *wire.ViewUpdate) bool {
+	o, self := &a.offline, &a.registration.Self
+	if !a.view.Offline || !m.HolderAlive || m.Holder.Run == self.Run || m.Holder.Incarnation <= a.view.Nodes[self.Name].Incarnation {
+		o.yieldingSince = 0
+		return false
 	}
-	return nil
+	if o.yieldingSince == 0 || now.Mono-o.lastYield > limits.CoordinatorTimeout {
+		o.yieldingSince = now.Mono
+	}
+	o.lastYield = now.Mono
+	if now.Mono-o.yieldingSince > 2*limits.NodeTimeout {
+		a.env.Fail(fmt.Errorf("%w: while this process ran without the coordinators, another held the name %s, at %s on %s; "+
+			"starting this one again would take the name from it", ErrSuperseded, self.Name, m.Holder.Address, m.Holder.Machine))
+	}
+	return true
 }
