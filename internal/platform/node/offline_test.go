@@ -1,0 +1,240 @@
+package node
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"reflect"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A diskNode is a node with a disk and a role that does nothing. Its background work is done when time passes.
+type diskNode struct {
+	*Attached
+	now    Now
+	work   []func()
+	sent   []wire.Message
+	failed error
+}
+
+type idleRole struct{}
+
+func (idleRole) Receive(Now, string, wire.Message)       {}
+func (idleRole) Lost(Now, string)                        {}
+func (idleRole) Advance(Now) time.Duration               { return time.Hour }
+func (idleRole) ApplyView(Now, *view.View, *view.Update) {}
+func (idleRole) FillHeartbeat(Now, *wire.Heartbeat)      {}
+
+func (n *diskNode) Send(_ string, m wire.Message) bool { n.sent = append(n.sent, m); return true }
+func (n *diskNode) Queued(string) int                  { return 0 }
+func (n *diskNode) Fail(err error)                     { n.failed = err }
+func (n *diskNode) Background(work func(), then func(Now)) {
+	n.work = append(n.work, func() { work(); then(n.now) })
+}
+
+func startOn(folder disk.Folder, role view.Role, run uint64) *diskNode {
+	n := &diskNode{}
+	n.Attached = Attach(idleRole{}, n, view.Node{Name: string(role) + "-0", Role: role, Run: run}, "", []string{"leader"})
+	n.UseDisk(folder, slog.New(slog.DiscardHandler))
+	n.pass(time.Second)
+	return n
+}
+
+func (n *diskNode) pass(d time.Duration) {
+	for end := n.now.Mono + d; n.now.Mono < end; n.now.Mono += 100 * time.Millisecond {
+		n.Advance(n.now)
+		for len(n.work) > 0 {
+			do := n.work[0]
+			n.work = n.work[1:]
+			do()
+		}
+	}
+}
+
+func (n *diskNode) apply(u *view.Update) {
+	n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Update: u})
+}
+
+// admit sends a whole view, in which this process holds its name.
+func (n *diskNode) admit(revision int64, stations int) {
+	u := &view.Update{Revision: revision, Cluster: &view.Cluster{ID: "city", City: city.File{BBox: []float64{0, 0, 0.1, 0.1}}}}
+	u.Nodes.Put = map[string]view.Node{}
+	u.Groups.Put = map[city.StationID]view.Group{}
+	for id := range city.StationID(stations) {
+		u.Cluster.City.Stations = append(u.Cluster.City.Stations, city.Station{ID: id, Lon: float64(id) / 1e4, Lat: 0.05})
+		u.Nodes.Put[id.Name()] = view.Node{Name: id.Name(), Role: view.Station, Station: id, Address: "10.0.0.1:10001", HTTP: "http://10.0.0.1:10002", Run: 1 << 63}
+		u.Groups.Put[id] = view.Group{Members: []city.StationID{id, (id + 1) % 3, (id + 2) % 3}, Committed: 10}
+	}
+	self := n.registration.Self
+	self.Incarnation = revision
+	u.Nodes.Put[self.Name] = self
+	n.apply(u)
+}
+
+func (n *diskNode) putQueries(first, count int) {
+	u := &view.Update{Since: n.view.Revision, Revision: n.view.Revision + 1}
+	u.Queries.Put = map[string]view.Query{}
+	for i := first; i < first+count; i++ {
+		ring := make([]grid.Point, 32)
+		for j := range ring {
+			ring[j] = grid.Point{X: 1 << 28, Y: 1 << 29}
+		}
+		u.Queries.Put[fmt.Sprint(i)] = view.Query{ID: fmt.Sprint(i), Key: uint64(u.Revision), Area: [][][]grid.Point{{ring}}}
+	}
+	n.apply(u)
+}
+
+// restarted returns a node that has saved a view, and has been started again with no leader in sight.
+func restarted(role view.Role) *diskNode {
+	folder := memdisk.New(1)
+	n := startOn(folder, role, 1)
+	n.admit(5, 3)
+	n.pass(time.Second)
+	folder.PowerLoss()
+	n = startOn(folder, role, 2)
+	n.pass(limits.OfflineStartAfter + 2*time.Second)
+	return n
+}
+
+func TestTheSavedViewSurvivesPowerLossAndStaysSmall(t *testing.T) {
+	folder := memdisk.New(1)
+	n := startOn(folder, view.Merger, 1)
+	n.admit(5, 3)
+	for i := range 200 {
+		n.putQueries(i%20, 10)
+		n.pass(time.Second)
+	}
+	folder.PowerLoss()
+	if text, _ := disk.ReadFile(folder, viewFileName); len(text) > 2*updateAllowance {
+		t.Errorf("the file has %d bytes", len(text))
+	}
+	again := startOn(folder, view.Merger, 2)
+	if again.Started() {
+		t.Fatal("it did not wait for a leader")
+	}
+	if again.pass(limits.OfflineStartAfter); !again.Started() || !reflect.DeepEqual(again.view.Queries, n.view.Queries) {
+		t.Errorf("it has revision %d of %d", again.view.Revision, n.view.Revision)
+	}
+}
+
+func TestADamagedFileYieldsAnEarlierView(t *testing.T) {
+	folder := memdisk.New(1)
+	n := startOn(folder, view.Merger, 1)
+	n.admit(5, 3)
+	for i := range 3 {
+		n.pass(time.Second)
+		n.putQueries(i, 1)
+	}
+	n.pass(time.Second)
+	text, _ := disk.ReadFile(folder, viewFileName)
+	text[len(text)-10] ^= 1
+	disk.WriteFile(folder, viewFileName, text)
+	if saved := readView(folder); saved.Revision != 7 || len(saved.Queries.Put) != 2 {
+		t.Errorf("revision %d has %d queries", saved.Revision, len(saved.Queries.Put))
+	}
+}
+
+func TestASavedViewIsReplacedWholeAndNeverPatched(t *testing.T) {
+	n := restarted(view.Gateway)
+	if n.putQueries(0, 1); len(n.view.Queries) > 0 {
+		t.Error("a change was applied to the saved view")
+	}
+	if n.admit(9, 3); n.view.Offline || n.view.Revision != 9 || n.failed != nil {
+		t.Errorf("offline: %v at revision %d: %v", n.view.Offline, n.view.Revision, n.failed)
+	}
+}
+
+func TestAProcessThatRanOfflineYieldsOnlyToALiveAndLaterOne(t *testing.T) {
+	for _, c := range []struct {
+		incarnation   int64
+		alive, yields bool
+	}{{5, true, false}, {7, false, false}, {7, true, true}} {
+		n := restarted(view.Gateway)
+		holder := &view.Node{Name: "gateway-0", Run: 3, Incarnation: c.incarnation}
+		for range 10 {
+			n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder, HolderAlive: c.alive})
+			n.pass(time.Second)
+		}
+		if errors.Is(n.failed, ErrSuperseded) != c.yields {
+			t.Errorf("%+v: %v", c, n.failed)
+		}
+	}
+}
+
+func TestAStationStartsOfflineOnlyOnceOthersHaveConfirmedItsLogs(t *testing.T) {
+	for epoch, starts := range []bool{true, false} {
+		n := restarted(view.Station)
+		if n.Started() {
+			t.Fatal("it started before any station replied")
+		}
+		n.Receive(n.now, "station-1", &wire.LogsReply{Logs: []wire.KnownLog{{Group: 0, Epoch: uint32(epoch), Committed: 99}}})
+		if n.pass(time.Second); n.Started() != starts || starts && n.view.Groups[0].Committed != 99 {
+			t.Errorf("epoch %d: started: %v, with %+v", epoch, n.Started(), n.view.Groups[0])
+		}
+	}
+}
+
+func TestAWitnessRepliesOnlyWithWhatIsOnItsDiskAndKeepsItsPromise(t *testing.T) {
+	folder := memdisk.New(1)
+	n := startOn(folder, view.Station, 1)
+	ask := func(request wire.WitnessRequest) (granted bool) {
+		n.sent = nil
+		if n.Receive(n.now, "leader", &request); len(n.sent) > 0 && n.sent[0].(*wire.WitnessReply).Granted {
+			t.Error("it replied before it had written")
+		}
+		n.pass(time.Second)
+		for _, m := range n.sent {
+			if reply, ok := m.(*wire.WitnessReply); ok {
+				granted = reply.Granted
+			}
+		}
+		folder.PowerLoss()
+		n = startOn(folder, view.Station, 1)
+		return granted
+	}
+	for i, step := range []struct {
+		request wire.WitnessRequest
+		granted bool
+	}{
+		{wire.WitnessRequest{InSync: &wire.InSyncSet{Term: 3, Number: 2}}, true},
+		{wire.WitnessRequest{InSync: &wire.InSyncSet{Term: 3, Number: 1}}, false},
+		{wire.WitnessRequest{Promise: &wire.Promise{Generation: 1, Run: 7}}, true},
+		{wire.WitnessRequest{Promise: &wire.Promise{Generation: 1, Run: 8}}, false},
+		{wire.WitnessRequest{InSync: &wire.InSyncSet{Term: 4}}, false},
+		{wire.WitnessRequest{InSync: &wire.InSyncSet{Generation: 1, Term: 1 << 32}}, true},
+	} {
+		if ask(step.request) != step.granted {
+			t.Errorf("step %d: granted is not %v", i, step.granted)
+		}
+	}
+}
+
+func BenchmarkSavingAView(b *testing.B) {
+	for _, queries := range []int{0, 100_000} {
+		folder, _ := disk.OS(b.TempDir())
+		n := startOn(folder, view.Merger, 1)
+		n.admit(5, 400)
+		n.putQueries(0, queries)
+		measure := func(what string, do func()) {
+			b.Run(fmt.Sprint(what, "/", queries), func(b *testing.B) {
+				for b.Loop() {
+					do()
+				}
+				b.ReportMetric(float64(n.file.size), "file-bytes")
+			})
+		}
+		measure("whole", func() { n.file.add(&view.Update{}); n.pass(time.Second) })
+		measure("clone", func() { n.view.Snapshot().Clone() })
+		measure("read", func() { readView(folder) })
+		measure("one more query", func() { n.putQueries(queries, 1); n.pass(time.Second) })
+	}
+}
