@@ -94,8 +94,9 @@ func (gm *groupManager) awaitsOne(now node.Now, id city.StationID, g view.Group)
 	if _, leader := gm.registry.groupLeader(now, id); leader != nil {
 		return 0, false
 	}
-	for _, r := range gm.registry.reports(now, id, g) {
-		if len(r.Awaited) == 1 {
+	// A station that is leaving may still be a voter, and the only one that has restarted.
+	for _, station := range slices.Concat(g.Members, g.Leaving) {
+		if r := gm.registry.progressIn(now, station, id, g.Epoch); r != nil && len(r.Awaited) == 1 {
 			return r.Awaited[0], true
 		}
 	}
