@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -28,7 +29,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	if m.listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
-		l.env.Send(from, &wire.ViewUpdate{Leading: true, Holder: new(m.Node), HolderAlive: m.alive(now)})
+		l.env.Send(from, &wire.ViewUpdate{Leading: true, Holder: new(m.Node), HolderAlive: now.Mono-m.lastSeen <= limits.NodeTimeout})
 	}
 	if revision := max(h.Revision, h.SavedRevision); revision > l.state.view.Revision && l.state.bootstrapped() && revision < 1<<62 {
 		l.nodeRevision = max(l.nodeRevision, revision)

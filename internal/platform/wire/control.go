@@ -42,7 +42,7 @@ type ViewUpdate struct {
 	Refusal string       `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node   `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
-	HolderAlive  bool              `cbor:",omitempty"` // it is sending heartbeats
+	HolderAlive  bool              `cbor:",omitempty"` // it is sending heartbeats, or the leader is too new to know
 	Coordinators map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }
 
