@@ -65,4 +65,4 @@ It had passed by luck. A candidate gave up after 0.7 s, and then 1.4 s, long bef
   the group's one bad disk until it has caught up.
 - A peer whose disk hangs cannot save a run, and so keeps a restarted member mute. It could answer before.
 - Only the logs are fenced. Until it is told, the old process can serve frames and take senders' readings. Its frames are of committed seconds, and its verdicts come from a leader.
-- A station that could start without the coordinators would have no fresh incarnation. It would count on from its disk, and must be allowed to outbid until it has heard its peers.
+- A station that [starts without the coordinators](saved-views.md) has no fresh incarnation. It counts on from its disk, and may outbid until it first takes part in Raft.

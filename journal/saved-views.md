@@ -1,0 +1,56 @@
+# Views on disk
+
+## The problem
+
+No node kept its view. With no coordinator leading, a city that had lost power saved nothing and answered nothing, though every reading and every log was on its disks.
+
+That was deliberate. A fresh view gave a starting node three things: an incarnation that [fences](fencing.md) its predecessors, the commit indexes that reveal
+[lost logs](lost-disks.md), and the news that its group was given up. A saved view gives none of them, and an old copy of a folder has a view that agrees with its old logs.
+
+## When to use it
+
+| option | verdict |
+|---|---|
+| Always start from the saved view, and catch up later | The fastest restart. But every restart would have the weaker checks, and an old disk would accept revoked tokens for a moment even beside a leader. |
+| **Only after 8 s without a leader** | Chosen. An ordinary restart is as safe as it was, and [two coordinators](two-coordinators.md) usually resume in that time. |
+
+## What takes the coordinators' place
+
+| | without them |
+|---|---|
+| Fencing of stations | Unchanged: it never depended on the incarnation, only on the peers having saved a higher run. The process counts on from its disk, and may outbid what its peers know until it first takes part in Raft. |
+| Lost or abandoned logs | The station asks eight others, spread over the ids, what their views say about its groups, and needs half to reply. It takes the highest commit index, and stays down if any knows a later epoch. |
+| The name | The process asks for it when a leader appears. If a later process than the one in its view holds the name, and stays alive for 7 s, it stops instead. |
+| Tokens | Those of the saved view work. The first view from a leader is always a whole one, so nothing of the saved view outlasts it. |
+
+We considered copying the newest view from another station, which would also keep revoked tokens out. But a stolen station could then forge tokens and groups. A reply
+about logs can only hold a station back.
+
+Changes are never applied to a saved view. If the coordinators were restored from a backup, its revision may belong to another history.
+
+## The cost
+
+The file is a snapshot followed by updates, each with a checksum. It is written in the background: at most every 2 s on a station, and every 200 ms elsewhere.
+It is written afresh at each start, and when the updates outgrow the snapshot. A failed write is logged and tried again, and a damaged file yields an earlier view.
+
+`go test ./internal/platform/node -run xx -bench Saving -benchtime 5x`, on a busy machine:
+
+| | 400 stations | and 100,000 queries of 32 vertices |
+|---|---|---|
+| the file | 83 KB | 61 MB |
+| writing it afresh | 1.8 ms | 1.05 s, of which 47 ms hold up the node |
+| one more query, with its sync | 0.3 ms | 0.7 ms |
+| reading it | 0.9 ms | 0.85 s, in the background |
+
+Stations are sent no queries, so the first column is theirs. One already syncs its log several times a second.
+
+With nine stations under load and every coordinator left down after a power cut, answers were complete 10.7, 12.6 and 13.5 s after the start, of which 8 s are the wait.
+
+## A wrong guess
+
+At first a process gave up its name as soon as the leader called the holder alive. A leader that was paused, or is new, does not know that. The simulation then had a process that had
+run without the coordinators take the name from its own replacement, just after a change of leader. A new leader now takes a holder for alive until it could have reported, and the process waits to be sure.
+
+## Limits
+
+They are listed in [the guarantees](../docs/guarantees.md#starting-without-coordinators).
