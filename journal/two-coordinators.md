@@ -66,6 +66,8 @@ Real processes on one machine that was busy with other work. The times run from 
 
 In the first version every step waited again for the silent member. A member now believes a peer that has just done so. About 2.5 s of what is left is etcd's election.
 
+In one run with 100 stations and no traffic, everything was killed, and one coordinator and five stations stayed down. A coordinator led after 6.1 s, and every group had a leader after 10.9 s.
+
 ## The price
 
 - While one coordinator is down, going on needs more than half of the stations once in each term. Before, two coordinators were enough.
