@@ -33,3 +33,24 @@ in place of 39 GB. No encoding makes that small: to slide, an exact window must 
 The alternative is to keep no old panes, and read each leaving second from the stations again. We did not build it. Queries with different windows would each need a different second,
 so every query would have each of its stations read a frame from disk every second. And a window whose readings have all been counted would become incomplete when a station that it needed
 an hour ago is down.
+
+## Whole clusters
+
+One run each, with new seeds, on an idle machine with 32 cores (AMD EPYC). Every window was complete, no reading was unsaved, and none of over 2,300 checked answers in each run was wrong.
+"Now" is `eaac3af`, which does not yet have the finer raster, the scheduling of queries, or frames relayed within a pair. Cores and memory are for both mergers together.
+
+| profile | seconds | p50, ms | p99, ms | the first second's p99 | the other seconds' | cores | GB |
+|---|---|---|---|---|---|---|---|
+| `streets`, before (`09a7089`) | 40 | 691 | 1,170 | 1,250 | 721 to 1,060 | 2.96 | 10.6 |
+| `streets`, now | 40 | 627 | 849 | 943 | 655 to 775 | 2.76 | 6.0 |
+| `streets` with 205,000 queries, now | 30 | 770 | 1,530 | 1,670 | 838 to 1,400 | 5.60 | 9.3 |
+| `tight`, now | 40 | 527 | 632 | 635 | 523 to 560 | 1.60 | 3.4 |
+| `city`, now | 40 | 523 | 592 | 596 | 522 to 535 | 0.58 | 2.2 |
+
+In so short a run the 99th percentile is that of the first second, in which traffic goes from nothing to its full rate. Memory is still growing at the end, since the longest windows are 900 s.
+
+Two things outside the merger were changed as well. The benchmark scored all subscriptions under one lock, and a subscription that waited for it read its next answers late; "before" was measured
+with the corrected benchmark too. And the Go client read `empty` answers with the general JSON parser, which matters when most streets are quiet.
+
+**On a machine that is far too busy** (a load average of over 100), a merger with the scheduler and `streets` falls behind, cuts its capacity and suspends many of the queries, and we did not see it
+recover while the machine stayed busy. A suspended query still costs the merger's one logic thread some time each second, so suspending small queries frees less than the scheduler expects.
