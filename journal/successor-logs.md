@@ -72,6 +72,7 @@ which is reset only when the station has been well for half of `--replace-after`
 
 The simulation has scenarios in which a member never returns, and demands that every group with two running members goes on. Each of eight deliberate bugs in these rules is caught by it.
 A first run of 3,000 such seeds had no wrong answer, and the two failures above. After that fix, 1,000 new seeds of these scenarios and 1,000 of the usual ones passed, with 2,936 successors between them.
+So did 2,500 more of these scenarios once nodes could start from a view on disk.
 The rules that need an old view or a member that never learns the end have scripted tests instead, each of which fails without its rule.
 
 On real processes and a busy machine, a new reading was saved and counted 11.1 s after everything but one station was restarted, and 11.2 s after a peer of a dead station
