@@ -49,4 +49,5 @@ The leader refuses a query by the mergers' heartbeats, plus an estimate for thos
 - We first deferred a query of under 10 ms only when all together took 120 ms on every core. Once combs had become cheap, 772 of them fitted under that, and the others' p99 rose from 626 to 1,500 ms on a busy machine.
   But the fair queries of `tight` cost as much each. Now such a query must find the total under 25 ms to become prompt, and keeps its place up to 120 ms.
 - We took the counted work for the only sign of a shortage of CPU. A merger with one thread then accepted 38,000 queries more, far beyond its room, because it had not yet compiled them and so had not counted them. Now a slow compile is a shortage too.
+- We paced backfill by setting the time of its next start from the cores that were spare at that moment. One shared scan for 17,000 new queries then stopped all backfill for 40 s, well after they had been deleted. Now the work owed drains at the present rate, and single queries, shared scans and expensive queries each have their own bucket.
 - We scaled a query's counted pane size by its measured one. When traffic fell, the old large panes made the factor huge, and the suspended query, having no panes, could never correct it. The factor is now at most 2.

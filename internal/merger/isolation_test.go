@@ -134,6 +134,23 @@ func TestAMergerThatFallsBehindInCompilingHasNoRoom(t *testing.T) {
 	}
 }
 
+func TestTheBackfillOfAFloodOfQueriesHoldsUpNoLaterOneAndEndsWithIt(t *testing.T) {
+	w := newShortHarness(t, func(c *Config) { c.WorkScale, c.Cores = 100, 0.1 })
+	w.run(50)
+	flood := w.addQueries(250, view.Query{Area: everywhere, Window: 50})
+	w.run(3)
+	during := w.addQuery(view.Query{Area: southWest, Window: 5})
+	w.run(5)
+	for _, r := range flood {
+		w.drop(r.ID)
+	}
+	w.run(10)
+	after := w.addQueries(40, view.Query{Area: everywhere, Window: 3})
+	w.run(5)
+	w.wantComplete(during, 0, 72, normal)
+	w.wantComplete(after[0], 0, 72, normal)
+}
+
 func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
 	w := newShortHarness(t, func(c *Config) { c.MemoryLimit = 100 << 20 })
 	small := w.addQuery(view.Query{Area: everywhere, Epsilon: 0.01})

@@ -32,6 +32,7 @@ const (
 	rangeBytes   = 48 << 20
 	rangeSeconds = 64
 	rangeWork    = 200 * time.Millisecond // for one query
+	scanWork     = 600 * time.Millisecond // for all the queries of a shared scan
 )
 
 // Each kind of range has its own limit, so that a backfill from memory never waits for the stations.
@@ -47,6 +48,8 @@ const (
 )
 
 var maxRanges = [kinds]int{cached: 4, remote: 3, shared: 2, expensive: 1}
+
+var budgets = [kinds]budget.Past{cached: budget.OneQuery, remote: budget.OneQuery, shared: budget.SharedScan, expensive: budget.ExpensiveQuery}
 
 // Config is what a Scheduler depends on.
 type Config struct {
@@ -148,7 +151,7 @@ func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Seco
 	b.shareScan(cached)
 	b.shareScan(remote)
 	for k := range kinds {
-		for b.ranges[k] < maxRanges[k] && b.config.Pending.Unbuilt() < b.config.MaxUnbuilt && b.config.Budget.AllowsPast(now, k == expensive) && b.openRange(now, k) {
+		for b.ranges[k] < maxRanges[k] && b.config.Pending.Unbuilt() < b.config.MaxUnbuilt && b.config.Budget.AllowsPast(now, budgets[k]) && b.openRange(now, k) {
 			opened = true
 		}
 	}
@@ -213,9 +216,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	if k != remote { // remote seconds arrive as panes, which take little memory
 		from = max(from, to-1-reading.Second(rangeBytes/b.bytesPerSecond(footprint)))
 	}
-	if k != shared {
-		from = max(from, to-1-reading.Second(rangeWork/(1+tasks[0].query.Account.Work)))
-	}
+	from = max(from, to-1-secondsWithinWork(k, tasks, to))
 	if oldest, _ := b.config.Cache.Oldest(); k == cached {
 		from = max(from, oldest)
 	}
@@ -237,7 +238,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 		if p := b.config.Pending.OpenPast(now, s, priority, queries, book, footprint, k == cached || k == remote); p != nil {
 			b.rangeOf[p] = r
 			r.unbuilt++
-			b.charge(now, k, p)
+			b.charge(k, p)
 		}
 	}
 	for _, t := range tasks {
@@ -249,14 +250,28 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	return true
 }
 
-func (b *Scheduler) charge(now node.Now, k kind, p *pending.Second) {
+// secondsWithinWork returns how many seconds a range that ends at to may have besides its first.
+func secondsWithinWork(k kind, tasks []*task, to reading.Second) reading.Second {
+	work := time.Duration(1)
+	for _, t := range tasks {
+		if t.end() > to-rangeSeconds {
+			work += t.query.Account.Work
+		}
+	}
+	if k == shared {
+		return reading.Second(scanWork / work)
+	}
+	return reading.Second(rangeWork / work)
+}
+
+func (b *Scheduler) charge(k kind, p *pending.Second) {
 	var work time.Duration
 	bytes := 0
 	for _, q := range p.Queries {
 		work += q.Account.Work
 		bytes += q.Account.PaneBytes
 	}
-	b.config.Budget.ChargePast(now, k == expensive, work, bytes)
+	b.config.Budget.ChargePast(budgets[k], work, bytes)
 }
 
 // choose returns the tasks for the next range of a kind.
