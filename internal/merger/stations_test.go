@@ -42,7 +42,7 @@ type stations struct {
 	speculating         bool    // groups send speculative frames and pushdowns
 	misspeculation      float64 // the chance that a speculative frame differs from the sealed one
 	speculativeReadings map[reading.Second][]reading.Reading
-	speculativeSums     [stationCount]uint64
+	speculativeSums     map[wire.GroupSubscription]uint64 // subscribers that want different forms are sent different bytes
 	speculativeFrames   [stationCount][]byte
 
 	fetchedFrames, pushdowns, sketchedDeliveries, deliveries int
@@ -61,6 +61,7 @@ type lease struct {
 
 func (w *harness) startStations() {
 	w.stations = stations{saved: map[reading.Second][]reading.Reading{}, subscriptions: map[subscriber]lease{}, transfers: map[grid.Cell]frame.Transfer{}, contacts: map[[2]string]bool{}}
+	w.speculativeSums = map[wire.GroupSubscription]uint64{}
 	w.unobserved = map[reading.Second][]frame.Share{}
 	for group := range w.archives {
 		w.packers[group] = form.NewPacker(w.view.City)
@@ -101,7 +102,8 @@ func (w *harness) speculate(s reading.Second) {
 		w.speculativeFrames[f.Group] = f.Encode()
 		w.route(f.Group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
 			m := &wire.SpeculativeFrame{Frame: w.pack(leader, g, w.speculativeFrames[f.Group]), Relay: relay}
-			w.speculativeSums[f.Group] = m.Sum()
+			g.Claim = false
+			w.speculativeSums[g] = m.Sum()
 			return m
 		})
 	}
@@ -168,7 +170,8 @@ func (w *harness) deliver(group city.StationID, encoded []byte) {
 	w.route(group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
 		w.deliveries++
 		_, second, _ := frame.Peek(encoded)
-		confirm := &wire.ConfirmFrame{Group: group, Second: second, Sum: w.speculativeSums[group], Relay: relay}
+		g.Claim = false
+		confirm := &wire.ConfirmFrame{Group: group, Second: second, Sum: w.speculativeSums[g], Relay: relay}
 		if bytes.Equal(encoded, w.speculativeFrames[group]) {
 			return confirm
 		}
