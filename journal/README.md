@@ -44,6 +44,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Slow seconds](slow-seconds.md) | The merger's collections, and all that was done for the first time in the first second. |
 | [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not. |
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |
+| [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
 
 ## Delivering an answer

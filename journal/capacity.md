@@ -14,6 +14,7 @@ The aims were 10 M readings a second, and separately 50,000 queries, with a p99 
 A profile of stations at that rate is flat: system calls 21%, dropping repeats and sorting 22%, copying 10%. Two suspects remain, and we could not tell them apart.
 The disk takes 68 bytes a reading, 650 MB/s in bursts, and its rate fell by half in the stall; but it wrote 2.4 GB/s for `dd`. And the nodes were growing by over 1 GB a second, on a virtual machine whose
 cores waited 75 s for their host in that run. Both follow from keeping three copies of every 16-byte reading for a minute, in the log and in memory. Followers need not keep theirs in memory. That is what we would try next.
+[It has since been done](station-memory.md), and these runs repeated.
 
 ## Queries
 
