@@ -44,6 +44,27 @@ Memory is reserved for the full window from the start. Otherwise hour-long windo
 
 The leader refuses a query by the mergers' heartbeats, plus an estimate for those that are newer than the heartbeat. A token's `cost` was no use for that: it is a bound for the busiest hour, at about 100 kB for even the smallest query.
 
+## Results
+
+These are single runs of 45 s on a shared machine of 32 cores, of which other work took 4 to 26. They show collapses, but cannot settle a difference of 50 ms. None is of the full `city`.
+"Before" is a183a46, with 60 stations and 1,000 queries. "After" is 7540244, with 100 stations and 5,000 queries, and also has the cheaper clips and windows.
+
+| attack | the others' p99 before and during it, in ms: before | after |
+|---|---|---|
+| 12 combs | 1,880 and 3,510 | 536 and 531 |
+| 100 combs; after, 300 | 518 and never; 36% of all windows complete | 586 and 1,550; all complete, and under 540 from the sixth second of the attack |
+| 1,500 exact hours; after, with a limit of 1,500 MB | 567 and 579; all accepted, and too short a run to exhaust anything | 633 and 614; 11 accepted and 1,489 refused |
+| questions about a comb, with stations of 0.3 cores | 513 and 639; 0.05% of the readings unsaved | 534 and 564; all saved |
+
+The 300 combs miss the aim of 50 ms while they are being registered. We have not found whether that is the gateways' time or the mergers'.
+
+Three more runs with 60 stations, at commits between those two:
+
+- With one thread for each merger, 30,000 queries were offered on top of 5,000. 11,556 were refused. The others' p99 went from 662 to 958 ms, all their windows were complete, and all were on time as soon as the overload had been deleted.
+  Most of the accepted newcomers were still `incomplete`, waiting for their backfill.
+- With 100,000 of `city`'s queries and two threads, 46% of the windows were complete, and the median answer was back at 745 ms by the end. The first 35 s were erratic.
+- With a data limit of 1.5 GB from `ulimit`, 1,500 exact queries of 300 s were accepted before there was traffic. When it came, two thirds of the windows became gaps, and a merger's peak was 654 MB.
+
 ## Wrong guesses
 
 - We first deferred a query of under 10 ms only when all together took 120 ms on every core. Once combs had become cheap, 772 of them fitted under that, and the others' p99 rose from 626 to 1,500 ms on a busy machine.
