@@ -251,10 +251,12 @@ func (c *benchCombineCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	records := make([]*bench.Record, len(c.Records))
-	for i, path := range c.Records {
-		if records[i], err = bench.ReadRecord(path); err != nil {
-			return err
+	var records []*bench.Record
+	for _, path := range c.Records {
+		if record, err := bench.ReadRecord(path); err != nil {
+			fmt.Fprintln(os.Stderr, "gridline-lab: leaving out a record:", err)
+		} else {
+			records = append(records, record)
 		}
 	}
 	fmt.Fprintf(c.progress(), "Checking %d records ...\n", len(records))

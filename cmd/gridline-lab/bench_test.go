@@ -58,9 +58,9 @@ func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
 	if checkReport(t, &report); report.Parts != 2 || report.Outcomes.Readings <= 2000 {
 		t.Errorf("%d parts sent %d readings, with a surge", report.Parts, report.Outcomes.Readings)
 	}
-	short := harness.Launch(t, fmt.Sprintf("bench combine --city %s %s/0", tc.CityFile, records))
-	if <-short.Ended; short.ProcessState.Success() || !strings.Contains(short.Errors.String(), "missing") {
-		t.Error("a report was made without one part's record")
+	short := harness.Launch(t, fmt.Sprintf("bench combine --json --city %s %s/0", tc.CityFile, records))
+	if <-short.Ended; !strings.Contains(short.Errors.String(), "1 of 2 records are missing") || !strings.Contains(short.Errors.String(), " 0 wrong") {
+		t.Errorf("without one part's record:\n%s", short.Errors.String())
 	}
 }
 

@@ -29,16 +29,21 @@ type StationSecond struct {
 	refs int        // a reference count: one for each request under way, and one until the last has been queued
 }
 
+// Reset empties ss, for a Source to fill with another second.
+func (ss *StationSecond) Reset(station int, second reading.Second) {
+	ss.Station = station
+	ss.Second = second
+	ss.Readings, ss.ReceivedMS, ss.Duplicates = ss.Readings[:0], ss.ReceivedMS[:0], ss.Duplicates[:0]
+}
+
 // secondPool reuses memory, since allocating millions of readings a second would keep the garbage collector busy.
 var secondPool = sync.Pool{New: func() any { return new(StationSecond) }}
 
 func (s *Sender) newSecond(source Source, station int, second reading.Second, phase time.Duration) *StationSecond {
 	ss := secondPool.Get().(*StationSecond)
-	ss.Station = station
-	ss.Second = second
+	ss.Reset(station, second)
 	ss.sender = s
 	ss.refs = 1
-	ss.Readings, ss.ReceivedMS, ss.Duplicates = ss.Readings[:0], ss.ReceivedMS[:0], ss.Duplicates[:0]
 	source(ss)
 	ss.Statuses = slices.Grow(ss.Statuses[:0], len(ss.Readings))[:len(ss.Readings)]
 	clear(ss.Statuses)

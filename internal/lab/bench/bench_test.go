@@ -112,7 +112,7 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 			}
 			batch.Statuses = append(batch.Statuses, acks.Set(0).With(ack))
 		}
-		r.Sent.note(batch, start)
+		r.Sent.note(c, batch, start)
 	}
 	return r, m, saved, doubtful
 }
@@ -131,6 +131,29 @@ func TestARecordOfExceptionsGivesBackExactlyTheSavedReadings(t *testing.T) {
 	}
 	if !slices.Equal(got[false], saved) || !slices.Equal(got[true], doubtful) {
 		t.Errorf("%d saved and %d doubtful, want %d and %d", len(got[false]), len(got[true]), len(saved), len(doubtful))
+	}
+}
+
+func TestReadingsAreInDoubtIfTheirPartsRecordIsMissingOrHasNoRoomForThem(t *testing.T) {
+	r, m, _, _ := sentWithLosses(t)
+	count := func(r *Record) map[bool]int {
+		got := map[bool]int{}
+		r.truth(m).Second(int64(start), func(batch []client.Reading, doubtful bool) { got[doubtful] += len(batch) })
+		return got
+	}
+	r.Part = Part{0, 2}
+	r.Sent.Exceptions = slices.DeleteFunc(r.Sent.Exceptions, func(e Exception) bool { return e.Station%2 == 1 })
+	present := count(r)
+	combined, err := addUp([]*Record{r})
+	if err != nil || !slices.Equal(combined.Missing, []int{1}) || len(combined.Notes) != 1 {
+		t.Fatalf("%+v, %v", combined, err)
+	}
+	theirs := len(m.Received(m.Received(nil, 1, start, 0), 3, start, 0))
+	if got := count(combined); got[true] != present[true]+theirs || got[false] != present[false]-theirs {
+		t.Errorf("without the part: %v; if all its %d readings were saved: %v", got, theirs, present)
+	}
+	if combined.Sent.shrink(0); count(combined)[false] > 0 {
+		t.Errorf("without any lists: %v", count(combined))
 	}
 }
 
@@ -155,7 +178,7 @@ func FuzzRecord(f *testing.F) {
 	encoded, _ := r.encode()
 	f.Add(encoded)
 	f.Fuzz(func(t *testing.T, file []byte) {
-		for at := range indexList(file).below(100) {
+		for at := range placeList(file).below(100) {
 			if at < 0 || at >= 100 {
 				t.Errorf("place %d", at)
 			}

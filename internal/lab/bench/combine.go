@@ -12,13 +12,15 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/audit"
+	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Combine adds up the records of all the parts of a run, checks the answers that they sampled, and reports.
+// Combine adds up the records of the parts of a run, checks the answers that they sampled, and reports.
+// The readings of a part that gave no record are in doubt, and the figures leave that part out.
 func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, error) {
 	combined, err := addUp(records)
 	if err != nil {
@@ -49,7 +51,7 @@ func Combine(ctx context.Context, c *city.City, records []*Record) (*Report, err
 	return newReport(combined, c, machines, checked), ctx.Err()
 }
 
-// addUp makes one record of those of all parts. With any part missing the truth is unknown, so that is an error.
+// addUp makes one record of those of all parts.
 func addUp(records []*Record) (*Record, error) {
 	first := slices.IndexFunc(records, func(r *Record) bool { return r.Part.Count > 0 })
 	if first < 0 {
@@ -81,8 +83,12 @@ func addUp(records []*Record) (*Record, error) {
 	}
 	for i := range combined.Part.Count {
 		if !present[i] {
-			return nil, fmt.Errorf("the records of %d parts are missing, such as %d/%d", combined.Part.Count-len(present), i, combined.Part.Count)
+			combined.Missing = append(combined.Missing, i)
 		}
+	}
+	if len(combined.Missing) > 0 {
+		combined.Notes = append(combined.Notes, fmt.Sprintf("%d of %d records are missing: those parts' readings are in doubt, and the figures leave out their senders, subscribers and nodes",
+			len(combined.Missing), combined.Part.Count))
 	}
 	return combined, nil
 }
@@ -122,6 +128,11 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 	for _, e := range r.Sent.Exceptions {
 		exceptions[[2]int{e.Station, e.Second}] = e
 	}
+	missing := make([]bool, max(1, r.Part.Count))
+	for _, part := range r.Missing {
+		missing[part] = true
+	}
+	source := load.Synthetic(m, func() traffic.Surge { return r.Profile.surge(r.Start) })
 	sorters := sync.Pool{New: func() any { return new(readingSorter) }}
 	box := m.City.Grid.Box
 	return audit.Truth{
@@ -132,43 +143,15 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 			second := reading.Second(unix)
 			defer sorters.Put(s)
 			for station := range m.City.Stations {
-				s.seen = m.Received(s.seen[:0], station, second, r.Profile.surge(r.Start).Crowd(second))
-				s.sortReadings(exceptions[[2]int{station, int(second - r.Start)}])
-				if len(s.saved) > batchSize || station == len(m.City.Stations)-1 {
+				s.batch.Reset(station, second)
+				source(&s.batch)
+				e := exceptions[[2]int{station, int(second - r.Start)}]
+				e.Unlisted = e.Unlisted || missing[station%len(missing)]
+				s.sortBatch(m.City, e)
+				if len(s.saved)+len(s.doubtful) > batchSize || station == len(m.City.Stations)-1 {
 					s.empty(take)
 				}
 			}
 		},
 	}
-}
-
-// A readingSorter sorts a station's readings into the saved and the doubtful.
-type readingSorter struct {
-	seen            []traffic.Reception
-	saved, doubtful []client.Reading
-}
-
-func (s *readingSorter) sortReadings(e Exception) {
-	for i := range e.Doubtful.below(len(s.seen)) {
-		s.doubtful = append(s.doubtful, s.seen[i].Reading)
-	}
-	next := 0
-	keepUntil := func(end int) {
-		for ; next < end; next++ {
-			s.saved = append(s.saved, s.seen[next].Reading)
-		}
-		next = end + 1
-	}
-	for i := range e.Unsaved.below(len(s.seen)) {
-		keepUntil(i)
-	}
-	keepUntil(len(s.seen))
-}
-
-func (s *readingSorter) empty(take func([]client.Reading, bool)) {
-	if take(s.saved, false); len(s.doubtful) > 0 {
-		take(s.doubtful, true)
-	}
-	s.saved = s.saved[:0]
-	s.doubtful = s.doubtful[:0]
 }

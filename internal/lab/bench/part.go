@@ -97,7 +97,7 @@ func (p *Runner) send(ctx context.Context, r *Record) {
 		Stations: p.stations,
 		First:    r.Start,
 		End:      r.Start + reading.Second(p.Profile.Seconds),
-		Done:     func(batch *load.StationSecond) { r.Sent.note(batch, r.Start) },
+		Done:     func(batch *load.StationSecond) { r.Sent.note(p.Target.City, batch, r.Start) },
 	})
 	r.Sent.Totals = p.sender.Totals()
 }

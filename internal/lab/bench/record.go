@@ -1,11 +1,9 @@
 package bench
 
 import (
-	"encoding/binary"
 	"errors"
 	"fmt"
 	"io"
-	"iter"
 	"math"
 	"os"
 
@@ -15,7 +13,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/load/acks"
 	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -26,6 +23,7 @@ type Record struct {
 	Start       reading.Second
 	Part        Part
 	Fingerprint uint64 // of the traffic model
+	Missing     []int  `cbor:"-"` // in the sum of all records: the parts that gave none
 
 	Sent         Sent
 	Answers      Answers
@@ -44,60 +42,6 @@ type Sent struct {
 	load.Totals
 	Saved      []uint64 // in each second of the run
 	Exceptions []Exception
-}
-
-// An Exception lists the readings of one station and second that were not saved, by their indexes.
-type Exception struct {
-	_                 struct{} `cbor:",toarray"`
-	Station, Second   int      // the second is counted from the run's start
-	Unsaved, Doubtful indexList
-}
-
-// An indexList is ascending indexes, each encoded as its distance from the one before.
-type indexList []byte
-
-func indexesOf(statuses []acks.Set, wanted func(acks.Set) bool) (p indexList) {
-	last := 0
-	for i, replies := range statuses {
-		if wanted(replies) {
-			p = binary.AppendUvarint(p, uint64(i-last))
-			last = i
-		}
-	}
-	return p
-}
-
-// below yields the indexes that are less than a limit.
-func (p indexList) below(limit int) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for at := 0; len(p) > 0; {
-			step, size := binary.Uvarint(p)
-			if size <= 0 || step >= uint64(limit-at) {
-				return
-			}
-			if at, p = at+int(step), p[size:]; !yield(at) {
-				return
-			}
-		}
-	}
-}
-
-func (s *Sent) note(batch *load.StationSecond, start reading.Second) {
-	second := int(batch.Second - start)
-	saved := 0
-	for _, replies := range batch.Statuses {
-		if replies.Saved() {
-			saved++
-		}
-	}
-	s.Saved[second] += uint64(saved)
-	if saved < len(batch.Statuses) {
-		s.Exceptions = append(s.Exceptions, Exception{
-			Station: batch.Station, Second: second,
-			Unsaved:  indexesOf(batch.Statuses, func(f acks.Set) bool { return !f.Saved() }),
-			Doubtful: indexesOf(batch.Statuses, acks.Set.Doubtful),
-		})
-	}
 }
 
 // Answers is the subscribers' record.
@@ -140,8 +84,11 @@ type Sample struct {
 	Answer api.Answer
 }
 
-// Write stores a record in a file.
+// Write stores a record in a file, without the lists of unsaved readings that exceed its share of exceptionBytes.
 func (r *Record) Write(path string) error {
+	if dropped := r.Sent.shrink(exceptionBytes / max(1, r.Part.Count)); dropped > 0 {
+		r.Notes = append(r.Notes, fmt.Sprintf("part %d lost too many readings to list them all, so %d seconds of single stations are in doubt", r.Part.Index, dropped))
+	}
 	encoded, err := r.encode()
 	if err != nil {
 		return err

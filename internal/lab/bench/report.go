@@ -51,9 +51,10 @@ type Report struct {
 	StoredBytesPerReading  float64 `json:"stored_bytes_per_reading"`
 	NetworkBytesPerReading float64 `json:"network_bytes_per_reading"`
 
-	Notes       []string `json:"notes,omitempty"`
-	Void        bool     `json:"void"`
-	VoidBecause []string `json:"void_because,omitempty"`
+	MissingParts []int    `json:"missing_parts,omitempty"`
+	Notes        []string `json:"notes,omitempty"`
+	Void         bool     `json:"void"`
+	VoidBecause  []string `json:"void_because,omitempty"`
 }
 
 // A Series has an entry for each second of the run.
@@ -78,7 +79,7 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 		FirstAnswer: seen.First.Summary(), FirstAnswerOfEverySecond: seen.FirstOfEverySecond.Summary(),
 		SavedPerS:       math.Round(float64(sent.Outcomes.Saved) / float64(combined.Profile.Seconds)),
 		UnsavedFraction: ratio(sent.Outcomes.Readings-sent.Outcomes.Saved, sent.Outcomes.Readings),
-		Result:          checked, Notes: combined.Notes, VoidBecause: combined.Void,
+		Result:          checked, MissingParts: combined.Missing, Notes: combined.Notes, VoidBecause: combined.Void,
 	}
 	r.CompleteFraction = ratio(r.Latency.Count-r.Latency.Endless, r.Latency.Count)
 	if r.SendLag.P99 > 100 {

@@ -18,30 +18,45 @@ import (
 
 func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 	p, _ := Named("region")
-	random := rand.New(rand.NewPCG(1, 1))
-	r := &Record{Profile: p, Start: start, Answers: newAnswers(p.Seconds), Sent: Sent{Saved: make([]uint64, p.Seconds)}}
-	r.Sent.Acks = latency.Histogram{}
-	for second := range p.Seconds {
-		// A bad run: as much is unsaved as any profile allows, at random, and waits are all over the place.
-		for station := range p.Stations / 1000 {
-			batch := &load.StationSecond{Station: station, Second: start + reading.Second(second), Statuses: make([]acks.Set, p.Rate/p.Stations)}
-			for i := range batch.Statuses {
-				if random.IntN(100) > 0 {
-					batch.Statuses[i] = batch.Statuses[i].With(client.Saved)
-				}
-			}
-			r.Sent.note(batch, start)
-		}
-		for range p.Queries / 1000 {
-			wait := time.Duration(500+random.IntN(1000)) * time.Millisecond
-			for _, h := range []latency.Histogram{r.Answers.Latency, r.Answers.Far, r.Answers.BySecond[second], r.Sent.Acks} {
-				h.Add(wait, 1)
-			}
+	c, _ := city.New(traffic.NewCity(p.Stations, 1))
+	m := traffic.New(c, p.Rate, 1)
+	var average []int // stations with a little more than the mean rate
+	for i := 0; len(average) < p.Stations/1000; i++ {
+		if over := m.Rate(i) - p.Rate/p.Stations; over >= 0 && over < 100 {
+			average = append(average, i)
 		}
 	}
-	encoded, err := r.encode()
-	if t.Log(len(encoded), "bytes"); err != nil || len(encoded) > 60_000 {
-		t.Errorf("%d bytes, %v", len(encoded), err)
+	source := load.Synthetic(m, func() traffic.Surge { return traffic.Surge{} })
+	random := rand.New(rand.NewPCG(1, 1))
+	for name, unsaved := range map[string]func(second int, sentMS uint16) bool{
+		"1% at random":     func(int, uint16) bool { return random.IntN(100) == 0 },
+		"30% in stretches": func(second int, sentMS uint16) bool { return (int(sentMS)+second*70)%1000 < 300 },
+	} {
+		r := &Record{Profile: p, Start: start, Answers: newAnswers(p.Seconds), Sent: Sent{Saved: make([]uint64, p.Seconds)}}
+		r.Sent.Acks = latency.Histogram{}
+		for second := range p.Seconds {
+			for _, station := range average {
+				batch := &load.StationSecond{Station: station, Second: start + reading.Second(second)}
+				source(batch)
+				batch.Statuses = make([]acks.Set, len(batch.Readings))
+				for i := range batch.Statuses {
+					if !unsaved(second, batch.ReceivedMS[i]) {
+						batch.Statuses[i] = batch.Statuses[i].With(client.Saved)
+					}
+				}
+				r.Sent.note(c, batch, start)
+			}
+			for range p.Queries / 1000 { // waits are all over the place
+				wait := time.Duration(500+random.IntN(1000)) * time.Millisecond
+				for _, h := range []latency.Histogram{r.Answers.Latency, r.Answers.Far, r.Answers.BySecond[second], r.Sent.Acks} {
+					h.Add(wait, 1)
+				}
+			}
+		}
+		encoded, err := r.encode()
+		if t.Log(name, len(encoded), "bytes"); err != nil || len(encoded) > 60_000 {
+			t.Errorf("%s: %d bytes, %v", name, len(encoded), err)
+		}
 	}
 }
 
