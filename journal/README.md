@@ -38,6 +38,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Successor logs](successor-logs.md) | When a log must wait for a dead member, the other two stop it and start another on later seconds. |
 | [Fencing a station](fencing.md) | Each start has a higher run number, which both peers save before the member counts. |
 | [The cost of a round](rounds.md) | The largest cost was Go's scheduler waking up, not Raft. |
+| [Two rounds a second](station-cpu.md) | Rounds cross the city, and the seal needs none of its own. Six cores are still too few. |
 | [From the grace to the frame](seal-path.md) | Holding verdicts back to hurry frames gained nothing. |
 | [Ahead of the seal](ahead-of-the-seal.md) | A draft of the frame goes early, which takes the disks off the answer's way. |
 | [Late inside the grace](late-inside-the-grace.md) | A notice binds a new leader only if it was pinned, 50 ms before the seal. |
