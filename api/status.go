@@ -14,6 +14,30 @@ type GatewayStatus struct {
 	Mergers     []string `json:"mergers"`   // those that it has recently received from
 	NewestMS    int64    `json:"newest_ms"` // the end of the newest sealed second that it knows of
 	Replaying   bool     `json:"replaying"` // it is still fetching answers that it missed
+
+	Slow SlowAnswers `json:"slow"`
+}
+
+// SlowAnswers is about the answers of the last five to ten minutes that reached a gateway over 150 ms after the end of their grace.
+// Each is counted against the stage in which it lost most time: pause, forward, election, commit, delivery, build or gateway.
+type SlowAnswers struct {
+	Answers   uint64            `json:"answers"` // slow or not
+	ByStage   map[string]uint64 `json:"by_stage,omitempty"`
+	Offenders []Offender        `json:"offenders,omitempty"` // the ten that held up the most
+}
+
+// An Offender is a node that held up answers in one stage.
+type Offender struct {
+	Node    string `json:"node"`
+	Stage   string `json:"stage"`
+	Answers uint64 `json:"answers"`
+
+	// The slowest of them: how long after its grace it came, and where that time went.
+	WorstMS    int64 `json:"worst_ms"`
+	StationMS  int64 `json:"station_ms"`
+	DeliveryMS int64 `json:"delivery_ms"`
+	BuildMS    int64 `json:"build_ms"`
+	GatewayMS  int64 `json:"gateway_ms"`
 }
 
 // ClusterStatus is the cluster as its leader sees it. The JSON form is fit to show to people.

@@ -636,6 +636,8 @@ components:
           type: integer
         replaying:
           type: boolean
+        slow:
+          $ref: "#/components/schemas/SlowAnswers"
         subscribers:
           format: int64
           type: integer
@@ -645,6 +647,7 @@ components:
         - mergers
         - newest_ms
         - replaying
+        - slow
       type: object
     Geometry:
       additionalProperties: true
@@ -983,6 +986,42 @@ components:
         - silent_ms
         - skew_ms
       type: object
+    Offender:
+      additionalProperties: false
+      properties:
+        answers:
+          format: int64
+          minimum: 0
+          type: integer
+        build_ms:
+          format: int64
+          type: integer
+        delivery_ms:
+          format: int64
+          type: integer
+        gateway_ms:
+          format: int64
+          type: integer
+        node:
+          type: string
+        stage:
+          type: string
+        station_ms:
+          format: int64
+          type: integer
+        worst_ms:
+          format: int64
+          type: integer
+      required:
+        - node
+        - stage
+        - answers
+        - worst_ms
+        - station_ms
+        - delivery_ms
+        - build_ms
+        - gateway_ms
+      type: object
     Plan:
       additionalProperties: false
       properties:
@@ -1319,6 +1358,30 @@ components:
       required:
         - query
         - quantile
+      type: object
+    SlowAnswers:
+      additionalProperties: false
+      properties:
+        answers:
+          format: int64
+          minimum: 0
+          type: integer
+        by_stage:
+          additionalProperties:
+            format: int64
+            minimum: 0
+            type: integer
+          type:
+            - object
+            - "null"
+        offenders:
+          items:
+            $ref: "#/components/schemas/Offender"
+          type:
+            - array
+            - "null"
+      required:
+        - answers
       type: object
     Target:
       additionalProperties: false

@@ -125,6 +125,7 @@ type benchRunCommand struct {
 	Gateways       int               `group:"Changing the cluster" default:"2" help:"Number of gateways."`
 	Plan           string            `group:"Changing the cluster" enum:",off,fractions,full" default:"" help:"What the planner may do for a hot station: off, fractions or full."`
 	RollingRestart bool              `group:"Changing the cluster" help:"Stop and start every node in turn during the run."`
+	SlowStations   string            `group:"Changing the cluster" enum:",frozen,disk,both" default:"" help:"Every 3 s, draw 2% of the stations, never two in a group. Each is frozen for 300 ms (frozen), has its disk stalled for 1 s (disk), or gets either (both)."`
 	StationCores   []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are assigned to the stations in turn."`
 	StationMbit    []float64         `group:"Changing the cluster" placeholder:"MBIT" help:"Limit each station's uplink, likewise."`
 	TLS            bool              `group:"Changing the cluster" help:"Use TLS on every connection."`
@@ -151,7 +152,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
 		StationLimits: bench.StationLimits{Cores: c.StationCores, Mbit: c.StationMbit}, RollingRestart: c.RollingRestart,
-		Attack: bench.Attack{Name: c.Attack, Queries: c.AttackQueries},
+		Attack: bench.Attack{Name: c.Attack, Queries: c.AttackQueries}, SlowStations: bench.Slowness(c.SlowStations),
 		Cluster: cluster.Config{
 			City: place, Dir: c.Dir, Mergers: c.Mergers, Gateways: c.Gateways, Binary: c.NodeBinary, Args: c.nodeArgs,
 			Security: cluster.Security{TLS: c.TLS, NoTokens: c.NoTokens},

@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"runtime/debug"
+	"time"
 
 	"github.com/gridline/gridline/internal/merger"
 	"github.com/gridline/gridline/internal/model/view"
@@ -47,6 +48,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Cores:        min(p.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Busy:         p.Busy,
 		Heap:         process.LiveHeap,
+		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})
 	p.Ready(m.Ready)
 	return p.Serve(ctx, m)

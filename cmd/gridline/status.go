@@ -41,6 +41,7 @@ func (c *statusCommand) Run(ctx context.Context, apiClient *client.Client) error
 		}
 		summarise(w, &s)
 		listNotes(w, repairNotes(&s))
+		listOffenders(w, s.Gateway)
 		c.listStations(w, &s)
 	})
 }
@@ -110,6 +111,24 @@ func listNotes(w io.Writer, notes []note) {
 	}
 	if more := len(notes) - 2*listed; more > 0 {
 		fmt.Fprintf(w, "... and %d more; --json lists them.\n", more)
+	}
+}
+
+// listOffenders shows the nodes that have lately held up the most answers.
+func listOffenders(w io.Writer, g api.GatewayStatus) {
+	const offenders = 5
+	var slow uint64
+	for _, n := range g.Slow.ByStage {
+		slow += n
+	}
+	if slow == 0 {
+		return
+	}
+	fmt.Fprintf(w, "\n%d of the last %d answers at %s were slow.\n", slow, g.Slow.Answers, g.Name)
+	fmt.Fprintln(w, "HELD UP BY\tIN\tANSWERS\tWORST DELAY")
+	for _, o := range g.Slow.Offenders[:min(len(g.Slow.Offenders), offenders)] {
+		fmt.Fprintf(w, "%s\t%s\t%d\t%d ms (station %d, delivery %d, build %d, gateway %d)\n",
+			o.Node, o.Stage, o.Answers, o.WorstMS, o.StationMS, o.DeliveryMS, o.BuildMS, o.GatewayMS)
 	}
 }
 

@@ -57,6 +57,7 @@ type Gateway struct {
 	isolated    atomic.Bool
 	chunk       [32]incoming
 	counts      Counts
+	slow        slowAnswers
 
 	caughtUp bool // it has at some time had every batch that the mergers could replay
 }
@@ -139,7 +140,9 @@ func (g *Gateway) Receive(now node.Now, from string, m wire.Message) {
 	case *wire.Answers:
 		g.markAlive(now, s)
 		g.clock.Sealed(now, m.Newest, g.grace())
+		complete := g.counts.Complete
 		g.applyBatch(now, s.id, m.Answers)
+		g.slow.observe(now, from, m.Trace, g.counts.Complete-complete)
 		s.recordBatch(now, m, g.clock.Millis(now))
 	case *wire.ReplayReply:
 		for _, b := range slices.Backward(m.Batches) {

@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/speculative"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -201,10 +202,16 @@ func (e *engine) build(now node.Now, p *pending.Second) bool {
 
 func (e *engine) buildLive(now node.Now, in *build.Increment) {
 	e.live.Build(in)
-	e.count(now, in)
-	e.outbox.Flush(now)
+	e.traced(now, in.Pending.Second(), in.Pending.Last, func() { e.count(now, in) })
 	e.metrics.builds.WithLabelValues("live").Inc()
 	e.metrics.buildWait.Observe(in.Pending.Waited(now).Seconds())
+}
+
+// traced sends the answers that some work completes, with the trace of the data that they waited for.
+func (e *engine) traced(now node.Now, s reading.Second, last trace.Arrival, work func()) {
+	e.outbox.BeginTrace(now, &trace.Trace{Due: (s + 1).Millis() + e.clock.Grace, Last: last})
+	work()
+	e.outbox.EndTrace(now)
 }
 
 func (e *engine) builtInBackground(now node.Now, in *build.Increment) {
@@ -245,7 +252,9 @@ func (e *engine) receivePanes(now node.Now, from string, m *wire.Panes) error {
 	if in == nil {
 		return nil
 	}
-	e.answers.answerDue(now, in.Queries, e.pending.Newest(), in.Apply)
+	e.traced(now, e.pending.Newest(), trace.Arrival{Wall: now.Wall, From: from}, func() {
+		e.answers.answerDue(now, in.Queries, e.pending.Newest(), in.Apply)
+	})
 	err := in.Err()
 	if err == nil && m.More {
 		e.exchange.RequestMore(now, from, m.From, e.overduePanes(now))

@@ -45,6 +45,8 @@ type Config struct {
 	// With Busy and Heap the merger corrects its counts by the real machine; see budget.Config.
 	Busy func() time.Duration
 	Heap func() int
+	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.
+	Wall func() int64
 }
 
 func (c *Config) setDefaults() {
@@ -110,6 +112,8 @@ func New(env node.Env, c Config) *Merger {
 	c.setDefaults()
 	metrics := newMetrics(c.Metrics)
 	memory := c.memoryShares()
+	answers := outbox.New(env, c.Run, memory.answers)
+	answers.Wall = c.Wall
 	return &Merger{
 		memory:      memory,
 		config:      c,
@@ -118,7 +122,7 @@ func New(env node.Env, c Config) *Merger {
 		rejections:  &rejections{log: c.Log, counter: metrics.rejected},
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
-		outbox:      outbox.New(env, c.Run, memory.answers),
+		outbox:      answers,
 	}
 }
 

@@ -4,6 +4,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/pending"
+	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/form"
@@ -73,7 +74,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 	case *wire.Delivery:
 		if only != nil {
 			m.checkOrders(now, a.from, only)
-			m.receiveLive(now, only, relayed)
+			m.receiveLive(now, only, message.Holdup, relayed)
 		}
 	case *wire.SpeculativeFrame:
 		if only != nil {
@@ -82,7 +83,7 @@ func (m *Merger) receiveFrames(now node.Now, a *arrival) {
 		}
 	case *wire.ConfirmFrame:
 		if f := m.speculative.Confirmed(message, only); f != nil && a.err == nil {
-			m.receiveLive(now, f, relayed)
+			m.receiveLive(now, f, message.Holdup, relayed)
 		}
 	case *wire.FetchReply:
 		bytes = m.metrics.fetchedBytes
@@ -107,7 +108,7 @@ func (m *Merger) checkOrders(now node.Now, from string, f *form.Frame) {
 }
 
 // receiveLive handles a frame that a group has just sealed.
-func (m *Merger) receiveLive(now node.Now, f *form.Frame, relayed bool) {
+func (m *Merger) receiveLive(now node.Now, f *form.Frame, holdup *trace.Holdup, relayed bool) {
 	if _, exists := m.view.Groups[f.Group]; exists && m.clock.Sealed(now, f.Group, f.Second, m.fetcher.Subscriptions()) {
 		m.outbox.Sealed(f.Second)
 	}
@@ -121,7 +122,7 @@ func (m *Merger) receiveLive(now node.Now, f *form.Frame, relayed bool) {
 			}
 		}
 	}
-	m.offer(now, &framecache.Frame{Frame: f, Delivered: true}, relayed)
+	m.offer(now, &framecache.Frame{Frame: f, Delivered: true, Holdup: holdup}, relayed)
 }
 
 func (m *Merger) receiveSpeculative(now node.Now, f *form.Frame, sum uint64) {

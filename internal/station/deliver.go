@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -57,6 +58,7 @@ type delivery struct {
 	plain  []byte
 	at     time.Duration
 	routes []route
+	holdup *trace.Holdup
 }
 
 // relayedWithin is how long after its delivery a frame may still be on its way through a merger.
@@ -78,7 +80,8 @@ func (l *leader) loseSubscriber(now node.Now, lost *subscriber) {
 
 // deliver sends a frame to the group's subscribers. A merger that does not get it will fetch it.
 func (l *leader) deliver(now node.Now, plain []byte) {
-	l.last = delivery{plain, now.Mono, l.station.routes(now, l.log.ID)}
+	_, second, _ := frame.Peek(plain)
+	l.last = delivery{plain, now.Mono, l.station.routes(now, l.log.ID), l.holdup(now, second)}
 	for _, r := range l.last.routes {
 		sent := l.send(r, plain)
 		if !sent && r.relayTo != "" {
@@ -100,7 +103,7 @@ func (l *leader) send(r route, plain []byte) bool {
 		readings = confirm.More
 	} else {
 		readings = s.packer.Pack(plain, r.Form, r.ErrorBudget)
-		m = &wire.Delivery{Frame: readings, Relay: r.relayTo != ""}
+		m = &wire.Delivery{Frame: readings, Relay: r.relayTo != "", Holdup: l.last.holdup}
 	}
 	if !s.Env.Send(r.to, m) {
 		return false
@@ -117,7 +120,7 @@ func (l *leader) confirmation(r route, plain []byte) *wire.ConfirmFrame {
 		return nil
 	}
 	_, second, _ := frame.Peek(plain)
-	m := &wire.ConfirmFrame{Group: l.log.ID, Second: second, Sum: sent.sum, Relay: r.relayTo != ""}
+	m := &wire.ConfirmFrame{Group: l.log.ID, Second: second, Sum: sent.sum, Relay: r.relayTo != "", Holdup: l.last.holdup}
 	if bytes.Equal(plain, sp.sent) {
 		return m
 	}

@@ -58,6 +58,7 @@ type leader struct {
 	last        delivery
 	speculation speculation
 	unobserved  unobserved
+	holdups     holdups
 	transfers   transfers
 
 	offered packed.CellCounts // since the rates were last taken
@@ -99,6 +100,7 @@ func newLeader(now node.Now, m *member) *leader {
 		sealing:       m.ledger.Sealed(),
 		closed:        m.ledger.Sealed(),
 		unobserved:    unobserved{lastRound: now.Mono, resumed: now.Mono},
+		holdups:       holdups{ledAt: now.Mono},
 		transfers:     newTransfers(),
 		offered:       packed.CellCounts{},
 	}

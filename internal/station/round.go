@@ -28,6 +28,7 @@ func (s *Station) advanceRound(now node.Now) {
 	}
 	if now.Mono >= s.schedule.SealAt {
 		for l := range s.leaders {
+			l.holdups.noteWake(now, s.schedule.SealAt)
 			l.startSeal(now)
 		}
 		s.schedule.NextSeal(now)

@@ -104,6 +104,7 @@ func (h *clusterHandlers) status(ctx context.Context, _ *struct{}) (*reply[Clust
 		state := h.backend.State(now)
 		return ClusterReport{ClusterStatus: *clusterStatus, Gateway: api.GatewayStatus{
 			Name: h.name, Subscribers: state.Subscribers, Mergers: state.Mergers, NewestMS: (state.Newest + 1).Millis(), Replaying: state.Replaying,
+			Slow: h.backend.SlowAnswers(now),
 		}}
 	})
 	return &reply[ClusterReport]{status}, err

@@ -25,6 +25,7 @@ type Options struct {
 	StationLimits  StationLimits
 	RollingRestart bool // restart every node in turn during the run
 	Attack         Attack
+	SlowStations   Slowness
 
 	Keep        bool   // the run's folder, with the nodes' data and logs
 	CPUProfiles string // a folder for profiles of the nodes
@@ -55,6 +56,8 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 		return nil, err
 	}
 	defer release()
+	slow := &slowStations{how: o.SlowStations}
+	slow.prepare(&o.Cluster)
 	began := time.Now()
 	running, err := cluster.Start(ctx, o.Cluster)
 	if err != nil {
@@ -98,8 +101,19 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if o.Attack.Name != "" {
 		beside.Go(func() { attack = o.Attack.run(ctx, runner, start) })
 	}
+	var slowNote string
+	var slowErr error
+	if o.SlowStations != "" {
+		beside.Go(func() { slowNote, slowErr = slow.run(ctx, running, runner, start) })
+	}
 	record, err := runner.Run(ctx, start)
 	beside.Wait()
+	if slowErr != nil {
+		record.Void = append(record.Void, "the stations were not slowed as planned: "+slowErr.Error())
+	} else if slowNote != "" {
+		record.Notes = append(record.Notes, slowNote)
+	}
+	record.Notes = append(record.Notes, slowAnswersNote(ctx, runner)...)
 	record.Attack = attack
 	record.PlanResponse = planResponse
 	if rollErr != nil {

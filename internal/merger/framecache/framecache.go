@@ -15,13 +15,15 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // A Frame is an unpacked frame. It is immutable.
 type Frame struct {
 	*form.Frame
-	Delivered bool // it came by subscription, so it was packed for the standing queries of its time
+	Delivered bool          // it came by subscription, so it was packed for the standing queries of its time
+	Holdup    *trace.Holdup // why it left its station late, if it did; the cache does not keep this
 }
 
 // An entry is a cached frame. It was checked when it was first decoded.
@@ -90,7 +92,7 @@ func (s *Store) Forget(before reading.Second) {
 // Frames returns what is kept of one group's second.
 func (s *Store) Frames(second reading.Second, group city.StationID) (frames []*Frame) {
 	for _, k := range s.seconds[second][group] {
-		frames = append(frames, &Frame{&form.Frame{Frame: frame.Reopen(k.encoded), Encoded: k.encoded, Parts: k.parts}, k.delivered})
+		frames = append(frames, &Frame{Frame: &form.Frame{Frame: frame.Reopen(k.encoded), Encoded: k.encoded, Parts: k.parts}, Delivered: k.delivered})
 	}
 	return frames
 }

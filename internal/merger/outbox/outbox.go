@@ -10,6 +10,7 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -25,6 +26,9 @@ const (
 
 // An Outbox holds the batches of one run of a merger, that is, of one process.
 type Outbox struct {
+	// Wall, if set, reads the wall clock for traces. The time that a call is given does not show how long the call takes.
+	Wall func() int64
+
 	env         node.Env
 	run         uint64
 	newest      reading.Second // that any group has sealed
@@ -34,6 +38,7 @@ type Outbox struct {
 	size, limit int            // bytes
 	sent        time.Duration
 	subscribers []subscriber
+	trace       *trace.Trace // of the answers that are being added
 }
 
 type batch struct {
@@ -71,7 +76,7 @@ func (o *Outbox) Flush(now node.Now) {
 		o.batches = append(o.batches, batch{now.Mono, o.newest, slices.Clone(o.next)})
 		o.size += len(o.next)
 		o.next = o.next[:0]
-		o.broadcast(now, o.batch(o.number))
+		o.broadcast(now, o.withTrace(now, o.batch(o.number)))
 	case now.Mono-o.sent >= limits.AnswerKeepAlive:
 		o.broadcast(now, o.position())
 	}
@@ -80,6 +85,28 @@ func (o *Outbox) Flush(now node.Now) {
 		o.batches[0] = batch{}
 		o.batches = o.batches[1:]
 	}
+}
+
+// BeginTrace gives a trace to the answers that are added until EndTrace.
+func (o *Outbox) BeginTrace(now node.Now, t *trace.Trace) {
+	o.Flush(now)
+	o.trace = t
+}
+
+// EndTrace sends those answers.
+func (o *Outbox) EndTrace(now node.Now) {
+	o.Flush(now)
+	o.trace = nil
+}
+
+func (o *Outbox) withTrace(now node.Now, a wire.Answers) wire.Answers {
+	if o.trace != nil {
+		a.Trace = new(*o.trace)
+		if a.Trace.Sent = now.Wall; o.Wall != nil {
+			a.Trace.Sent = o.Wall()
+		}
+	}
+	return a
 }
 
 func (o *Outbox) broadcast(now node.Now, a wire.Answers) {

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
 )
@@ -37,6 +38,9 @@ func (t *Table) offer(now node.Now, p *Second, f *framecache.Frame) {
 	took := len(f.Parts) == 0 && t.takeShares(now, p, f, f.Shares)
 	for i := range f.Parts {
 		took = t.takePart(now, p, f, &f.Parts[i]) || took
+	}
+	if took && p.Priority == fetch.Live {
+		p.Last = trace.Arrival{Wall: now.Wall, From: f.Group.Name(), Holdup: f.Holdup}
 	}
 	t.unbuilt += p.Data.Bytes - before
 	t.finishOffer(now, p, f.Transfers, took)

@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
 )
@@ -29,7 +30,8 @@ type Second struct {
 	Deferred bool           // it is a new second of the deferred queries
 	Queries  []*query.State // in order of key; each leaves when its data is complete
 	Coverage *coverage.Coverage
-	Data     Data // taken since the last build
+	Data     Data          // taken since the last build
+	Last     trace.Arrival // of the last frame from which it took anything
 
 	// Building is set while a build is queued or running in the background.
 	// No other may start meanwhile, since builds must be counted in order.

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/trace"
 )
 
 // Between a gateway and a merger: kinds 100 to 119.
@@ -32,6 +33,7 @@ type Answers struct {
 	Oldest  uint64         // the number of the oldest batch that can still be replayed
 	Newest  reading.Second // the newest second that any group has sealed, which two stations' clocks say has passed
 	Answers []byte         // in the encoding of package answer
+	Trace   *trace.Trace   `cbor:",omitempty"` // of live answers, and not in a replay
 }
 
 // ReplayRequest asks for the batches From to To inclusive, which a gateway missed.

@@ -6,6 +6,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -54,8 +55,9 @@ type PartnerAlive struct{}
 
 // A Delivery is one live frame, in any of the forms of package form.
 type Delivery struct {
-	Frame []byte
-	Relay bool `cbor:",omitempty"` // the receiver is to pass the message on to its partner
+	Frame  []byte
+	Relay  bool          `cbor:",omitempty"` // the receiver is to pass the message on to its partner
+	Holdup *trace.Holdup `cbor:",omitempty"`
 }
 
 // A SpeculativeFrame is what a frame will be, unless more is saved before its seal. No answer uses it until it is confirmed.
@@ -72,6 +74,7 @@ type ConfirmFrame struct {
 	Sum    uint64 // of the SpeculativeFrame
 	More   []byte // the form.Difference between the two, if there is any
 	Relay  bool
+	Holdup *trace.Holdup
 }
 
 // FetchRequest asks any member for a group's frames of the seconds From to To inclusive.
