@@ -32,6 +32,10 @@ type SendOptions struct {
 	// Timeout is how long a batch may wait for its ack before the connection counts as broken. The default of 10 s allows for a
 	// station holding a reading that is stamped 5 s ahead.
 	Timeout time.Duration
+	// Silence is how long a station may acknowledge nothing while batches wait, before they are settled as Unknown so that they can
+	// still be saved through another station. It should be a little over the city's commit interval. For a Sender with several
+	// stations the default is 650 ms. A Stream by default, or with a negative value, waits for the Timeout.
+	Silence time.Duration
 	// Backlog is how many readings may wait for an ack on one connection. The default is 2^20.
 	Backlog int
 }
@@ -50,6 +54,7 @@ type Stream struct {
 	number   uint32
 	pending  map[uint32]pendingBatch
 	readings int // in pending, and one more for each batch so that empty ones are bounded too
+	silence  silence
 	err      error
 }
 
@@ -67,6 +72,7 @@ func DialStream(ctx context.Context, station string, o SendOptions) (*Stream, er
 		wake:    make(chan struct{}, 1),
 		ended:   make(chan struct{}),
 		pending: map[uint32]pendingBatch{},
+		silence: silence{usual: max(o.Silence, 0), limit: max(o.Silence, 0)},
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
@@ -83,7 +89,8 @@ func DialStream(ctx context.Context, station string, o SendOptions) (*Stream, er
 // Send queues a batch. It never blocks, and does not keep readings.
 //
 // If it returns nil, settled is called exactly once, with a status for each reading; they are all Unknown if the connection breaks
-// first. The calls come one at a time from the stream's own goroutine, and must not keep the slice. If Send returns an error,
+// first, or the station falls silent.
+// The calls come one at a time from the stream's own goroutine, and must not keep the slice. If Send returns an error,
 // nothing was sent and settled is not called.
 func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	if len(readings) > MaxBatch {
@@ -99,6 +106,9 @@ func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	}
 	s.number++
 	s.pending[s.number] = pendingBatch{len(readings), time.Now(), settled}
+	if len(s.pending) == 1 {
+		s.expectAck()
+	}
 	s.readings += len(readings) + 1
 	s.unsent = batch.Append(s.unsent, s.number, readings)
 	select {
@@ -196,7 +206,7 @@ func (s *Stream) readAcks() error {
 	in := make([]byte, 0, 4096)
 	for {
 		in = slices.Grow(in, 1024)
-		n, err := s.conn.Read(in[len(in):cap(in)])
+		n, err := s.readPastSilence(in[len(in):cap(in)])
 		if n == 0 && err != nil {
 			return fmt.Errorf("connection to the station broke: %w", err)
 		}
@@ -215,6 +225,7 @@ func (s *Stream) readAcks() error {
 			rest = rest[m.Size():]
 		}
 		in = append(in[:0], rest...)
+		s.heard()
 	}
 }
 

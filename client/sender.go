@@ -14,7 +14,8 @@ import (
 )
 
 // A Sender sends readings until each has a status other than Unknown. It keeps to one station while that works, and resends what
-// comes back Unknown to the next; that is safe, because a reading counts once however often and wherever it is sent. It is safe
+// comes back Unknown, or meets with silence, to the next.
+// That is safe, because a reading counts once however often and wherever it is sent. It is safe
 // for concurrent use.
 type Sender struct {
 	options  SendOptions
@@ -39,6 +40,9 @@ type stationLink struct {
 func NewSender(stations []string, o SendOptions) (*Sender, error) {
 	if len(stations) == 0 {
 		return nil, errors.New("a sender needs at least one station")
+	}
+	if len(stations) > 1 {
+		o.Silence = cmp.Or(o.Silence, 650*time.Millisecond)
 	}
 	s := &Sender{options: o}
 	for _, station := range stations {

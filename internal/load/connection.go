@@ -2,6 +2,7 @@ package load
 
 import (
 	"errors"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -59,7 +60,7 @@ var batches = sync.Pool{New: func() any { return new([]client.Reading) }}
 // send reports false if nothing was sent.
 func (c *connection) send(requests []request) bool {
 	stream := c.connected()
-	if stream == nil {
+	if stream == nil || stream.Silent() && c.hasLiveNeighbour() {
 		return false
 	}
 	batch := batches.Get().(*[]client.Reading)
@@ -77,6 +78,15 @@ func (c *connection) send(requests []request) bool {
 			statuses = statuses[len(r.indexes):]
 		}
 	}) == nil
+}
+
+// hasLiveNeighbour reports whether one of the nearest stations still acknowledges. If none does, the cause
+// is one that they share, such as a disk, and each station had better be sent its own readings.
+func (c *connection) hasLiveNeighbour() bool {
+	return slices.ContainsFunc(c.sender.target.route(c.station)[1:immediateTries], func(i int) bool {
+		stream := c.sender.connections[i].connected()
+		return stream != nil && !stream.Silent()
+	})
 }
 
 // connected returns a stream that works, or starts to dial one and returns nil. It never waits.

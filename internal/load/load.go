@@ -2,7 +2,7 @@
 //
 // The load is open-loop: readings go out when they are due, whether or not earlier ones have been acknowledged, and
 // latency is counted from when they were due. A slow cluster therefore gets no relief. Every 50 ms each station is sent
-// one batch of the readings that have reached it since the last. A reading whose station is down, or answers unknown,
+// one batch of the readings that have reached it since the last. A reading whose station is down or silent, or answers unknown,
 // goes to a neighbour at once, and then to each neighbour in turn until it has a final status or is too old to be
 // looked up.
 package load
@@ -26,6 +26,9 @@ const (
 
 	// maxPacers is the number of phases of a tick over which stations are spread.
 	maxPacers = 10
+
+	// A station acknowledges in every round. It counts as silent when it is this late.
+	silenceMargin = 150 * time.Millisecond
 
 	// Forever is the end of a load that lasts until it is stopped.
 	Forever reading.Second = math.MaxInt64 / 1000
@@ -67,6 +70,9 @@ type Sender struct {
 func NewSender(target *Target, options client.SendOptions) *Sender {
 	if options.Timeout == 0 {
 		options.Timeout = 5 * time.Second
+	}
+	if options.Silence == 0 {
+		options.Silence = time.Duration(target.City.CommitMS)*time.Millisecond + silenceMargin
 	}
 	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}}
 	s.stopped, s.stop = context.WithCancel(context.Background())

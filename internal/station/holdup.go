@@ -38,6 +38,9 @@ func (l *leader) holdup(now node.Now, second reading.Second) *trace.Holdup {
 		h.Node = l.log.ID.Name()
 	case l.holdups.resumedAt > half:
 		h.Stage = trace.Pause
+	case l.stragglers.second == second && l.stragglers.until-l.stragglers.since > late/2:
+		h.Stage = trace.Forward
+		h.Node = l.stragglers.router
 	}
 	return h
 }

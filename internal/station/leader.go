@@ -58,6 +58,7 @@ type leader struct {
 	last        delivery
 	speculation speculation
 	unobserved  unobserved
+	stragglers  stragglers
 	holdups     holdups
 	transfers   transfers
 
@@ -124,6 +125,7 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 		l.lookUp(now, from, b)
 	default:
 		l.enqueue(now.Mono, from, b)
+		l.noteRouter(now, from.router, b)
 		if l.noteArrival(now, b.Second()) || l.schedule.JustCommitted(now) {
 			l.extraCommitAt = min(l.extraCommitAt, now.Mono+extraCommitWait)
 			l.wake = min(l.wake, l.extraCommitAt)
@@ -183,6 +185,7 @@ func (l *leader) advance(now node.Now) {
 		l.extraCommitAt = rounds.Never
 		l.due = len(l.backlog)
 	}
+	l.awaitStragglers(now)
 	if wait := l.deliverBeforeSeal(now); wait > 0 {
 		l.wake = now.Mono + wait
 		return
