@@ -16,8 +16,8 @@ const (
 	maxQueries = 1 << 20
 	maxRecords = 1 << 18
 	maxIDBytes = 1024
-	// A query's first window ends at least this long after its commit starts. Together with the grace, that gives mergers time to receive it.
-	firstEndLeadMS = 100
+	// A query's first window ends at most this long before its commit starts, however long the grace is.
+	maxFirstEndAgeMS = 1000
 	// keepOnce is how long the answer to a one-off query can be fetched.
 	keepOnce = time.Minute
 )
@@ -80,11 +80,18 @@ func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) c
 	c.room.add(now, &q)
 	q.Created = c.clock.Millis(now)
 	if !q.Once || q.FirstEnd == 0 {
-		refresh := reading.Second(q.Refresh)
-		q.FirstEnd = (reading.SecondOf(q.Created+firstEndLeadMS)/refresh + 1) * refresh
+		q.FirstEnd = c.firstEnd(&q)
 	}
 	put(&b.Queries, q.ID, q)
 	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
+}
+
+// firstEnd returns the end of the first window that is not sealed yet. It may have ended already, but no query has had
+// its answer for it, so the new one is answered together with them. Mergers that hear of the query too late backfill it.
+func (c *catalog) firstEnd(q *view.Query) reading.Second {
+	refresh := reading.Second(q.Refresh)
+	sealed := reading.SecondOf(q.Created - min(int64(c.city.GraceMS), maxFirstEndAgeMS))
+	return (sealed/refresh + 1) * refresh
 }
 
 func (c *catalog) expireQueries(now node.Now, b *batch) {

@@ -43,6 +43,17 @@ func TestARepeatedDeleteSparesANewerQuery(t *testing.T) {
 	w.expect(nil, control.Request{GetQuery: new("a")})
 }
 
+func TestTheFirstWindowIsTheFirstThatIsNotSealed(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	for _, q := range testQueries("q", 20) {
+		w.Run(130 * time.Millisecond)
+		put := w.put(q)[0]
+		if untilSeal := put.FirstEnd.Millis() + int64(w.city.GraceMS) - put.Created; untilSeal <= 0 || untilSeal > 1000 {
+			t.Errorf("the first window is sealed %d ms after the query was made", untilSeal)
+		}
+	}
+}
+
 func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 	for _, skew := range []time.Duration{time.Hour, -time.Hour} {
 		w := newSimCluster(t, 6)
@@ -58,7 +69,7 @@ func TestTheFirstWindowIgnoresTheLeadersWrongClock(t *testing.T) {
 			q := testQuery(string(rune('a' + refresh)))
 			q.Refresh = refresh
 			end := w.put(q)[0].FirstEnd
-			if ahead := end.Millis() - w.Millis(); int(end)%refresh != 0 || ahead <= 0 || ahead > int64(refresh)*1000+200 {
+			if ahead := end.Millis() - w.Millis(); int(end)%refresh != 0 || ahead <= -600 || ahead > int64(refresh)*1000-400 {
 				t.Errorf("refresh %d: the first window ends %d ms after the acknowledgement", refresh, ahead)
 			}
 		}
