@@ -47,6 +47,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if h.Merger != nil {
 		m.room = h.Merger.Room
 		l.layouts.recordProgress(now, m, h.Merger)
+		l.topology.RecordCosts(h.Merger.Costs)
 	}
 	l.publisher.reply(now, m, h)
 }

@@ -105,6 +105,7 @@ type Merger struct {
 	budget   *budget.Scheduler
 	planned  reading.Second            // after whose seal the queries were last placed
 	services [answer.Suspended + 1]int // how many then got each
+	costs    []wire.HomeCost           // for the next heartbeat
 }
 
 // New returns a merger that waits for its first view.
@@ -283,12 +284,14 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			sum := &layouts[n-1]
 			sum.Queries += p.Queries
 			sum.Backfilling += p.Backfilling
+			sum.Lacking += p.Lacking
 			sum.Newest = min(sum.Newest, p.Newest)
 		} else {
 			layouts = append(layouts, p)
 		}
 	}
 	m.fetcher.SetStandby(slices.ContainsFunc(layouts, func(p wire.LayoutProgress) bool { return p.Backfilling > 0 }))
-	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now)}
+	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now), Costs: m.costs}
+	m.costs = nil
 	m.setGauges(now, layouts)
 }

@@ -16,6 +16,9 @@ import (
 // planAfter is how long after a seal the queries are placed afresh: its answers have left by then, and the next second's work has not begun.
 const planAfter = 300 * time.Millisecond
 
+// costsEvery is how many seconds apart the homes' costs are reported to the coordinators.
+const costsEvery = 4
+
 // plan has the budget place all queries, once a second, and carries out its decisions.
 func (m *Merger) plan(now node.Now) {
 	if !m.clock.Known() || m.clock.NewestFor(now, planAfter) == m.planned {
@@ -44,6 +47,9 @@ func (m *Merger) plan(now node.Now) {
 		}
 		e.answers.answerDue(now, suspended, e.pending.Newest(), nil)
 		e.reportUsage(slices.Concat(due, changed))
+	}
+	if m.planned%costsEvery == 0 && len(m.engines) > 0 && m.engines[0].queries.Loaded() {
+		m.costs = m.budget.HomeCosts(m.engines[0].territory, m.engines[0].queries.All())
 	}
 }
 

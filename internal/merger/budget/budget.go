@@ -255,7 +255,7 @@ func (s *Scheduler) place(q *query.State, newcomer bool) Decision {
 // Room says what is left for new queries.
 func (s *Scheduler) Room() wire.MergerRoom {
 	free := min(resumeShare*float64(s.capacity.prompt)-float64(s.used.prompt), resumeShare*float64(s.capacity.most.prompt)-float64(s.used.prompt+s.used.deferred))
-	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: free < float64(smallWork)}
+	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: free < float64(smallWork), SpareWork: time.Duration(free)}
 }
 
 // Cores returns the counted work of the queries that are served, and the capacity for it.

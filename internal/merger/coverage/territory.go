@@ -153,6 +153,17 @@ func (t *Territory) HomesOf(f Footprint) iter.Seq2[city.StationID, bool] {
 	}
 }
 
+// Homes yields the indexes, in the territory's Homes, of those that the footprint touches.
+func (f Footprint) Homes() iter.Seq[int] {
+	return func(yield func(int) bool) {
+		for i := range f.parts {
+			if !yield(f.parts[i].home) {
+				return
+			}
+		}
+	}
+}
+
 // Empty reports whether the footprint has no cells.
 func (f Footprint) Empty() bool { return len(f.parts) == 0 }
 

@@ -1,6 +1,8 @@
 package wire
 
 import (
+	"time"
+
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -110,13 +112,22 @@ type CellLoad struct {
 type MergerLoad struct {
 	Layouts []LayoutProgress
 	Room    *MergerRoom `cbor:",omitempty"`
+	Costs   []HomeCost  `cbor:",omitempty"` // of the homes in its oldest layout; sent every few seconds
+}
+
+// A HomeCost is the part of a merger's work that is due to the readings of one home's cells, and to the queries over them.
+type HomeCost struct {
+	_    struct{} `cbor:",toarray"`
+	Home city.StationID
+	Work time.Duration // of one core, each second
 }
 
 // MergerRoom is what a merger has left for new queries.
 type MergerRoom struct {
 	Memory, MemoryUsed int // bytes for queries; those that they will take when their windows are full
 	ShortOfCPU         bool
-	Counted            uint64 // the queries up to this key are included
+	SpareWork          time.Duration // of one core, each second
+	Counted            uint64        // the queries up to this key are included
 }
 
 // LayoutProgress says whether a merger could take over from older layouts.
@@ -124,5 +135,6 @@ type LayoutProgress struct {
 	Layout      int64
 	Queries     int // that it answers
 	Backfilling int // of those, still waiting for history
+	Lacking     int // of those that are not new, suspended or without some of their window; counted only while there are two layouts
 	Newest      reading.Second
 }
