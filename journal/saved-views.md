@@ -51,6 +51,9 @@ With nine stations under load and every coordinator left down after a power cut,
 At first a process gave up its name as soon as the leader called the holder alive. A leader that was paused, or is new, does not know that. The simulation then had a process that had
 run without the coordinators take the name from its own replacement, just after a change of leader. A new leader now takes a holder for alive until it could have reported, and the process waits to be sure.
 
+Two processes that both started from one folder without a leader looked alike, and the one that reached a leader first kept the name. In the simulation that was the older one, and
+its replacement stopped. Such a process now writes its run in the folder, so the next knows that it is the later.
+
 ## Limits
 
 They are listed in [the guarantees](../docs/guarantees.md#starting-without-coordinators).

@@ -170,6 +170,20 @@ func TestAProcessThatRanOfflineYieldsOnlyToALiveAndLaterOne(t *testing.T) {
 	}
 }
 
+func TestAProcessThatRanOfflineDoesNotYieldToAnEarlierOneFromItsFolder(t *testing.T) {
+	earlier := restarted(view.Gateway)
+	n := startOn(earlier.file.folder, view.Gateway, 3)
+	n.pass(limits.OfflineStartAfter + 2*time.Second)
+	holder := &view.Node{Name: "gateway-0", Run: earlier.registration.Self.Run, Incarnation: 7}
+	for range 10 {
+		n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder, HolderAlive: true})
+		n.pass(time.Second)
+	}
+	if n.failed != nil || n.registration.replaces != holder.Incarnation {
+		t.Errorf("it asks to replace incarnation %d: %v", n.registration.replaces, n.failed)
+	}
+}
+
 func TestAStationStartsOfflineOnlyOnceOthersHaveConfirmedItsLogs(t *testing.T) {
 	for epoch, starts := range []bool{true, false} {
 		n := restarted(view.Station)
