@@ -111,3 +111,40 @@ func TestAStreamBoundsItsBacklogAndSettlesItWhenClosed(t *testing.T) {
 		t.Errorf("got %v, or could send after the end", got)
 	}
 }
+
+func TestASenderLeavesASilentStationLongBeforeTheTimeout(t *testing.T) {
+	live := startStation(t, func(client.Reading) client.ReadingStatus { return client.Saved })
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	sender := startSender(t, client.SendOptions{Token: stationToken, Timeout: time.Hour}, startStation(t, nil).url, live.url)
+	if statuses, err := sender.Send(ctx, make([]client.Reading, 1)); err != nil || statuses[0] != client.Saved {
+		t.Errorf("got %v, %v", statuses, err)
+	}
+}
+
+func TestAStreamGoesOnWhenASilentStationSpeaksAgain(t *testing.T) {
+	station := startStation(t, func(client.Reading) client.ReadingStatus { return client.Saved })
+	stream, err := client.DialStream(t.Context(), station.url, client.SendOptions{Token: stationToken, Timeout: time.Hour, Silence: time.Millisecond})
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer stream.Close()
+	settled := make(chan client.ReadingStatus, 3)
+	send := func() {
+		if err := stream.Send(make([]client.Reading, 1), func(v []client.ReadingStatus) { settled <- v[0] }); err != nil {
+			t.Error(err)
+		}
+	}
+	station.mu.Lock()
+	send()
+	if status := <-settled; status != client.Unknown || !stream.Silent() {
+		t.Errorf("got %v, and silent is %v", status, stream.Silent())
+	}
+	station.mu.Unlock()
+	for stream.Silent() {
+		time.Sleep(time.Millisecond)
+	}
+	if len(settled) > 0 || stream.Err() != nil {
+		t.Errorf("the batch was settled twice, or the stream ended: %v", stream.Err())
+	}
+}

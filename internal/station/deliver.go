@@ -82,6 +82,7 @@ func (l *leader) loseSubscriber(now node.Now, lost *subscriber) {
 func (l *leader) deliver(now node.Now, plain []byte) {
 	_, second, _ := frame.Peek(plain)
 	l.last = delivery{plain, now.Mono, l.station.routes(now, l.log.ID), l.holdup(now, second)}
+	l.reportLateness(now, l.last.holdup)
 	for _, r := range l.last.routes {
 		sent := l.send(r, plain)
 		if !sent && r.relayTo != "" {

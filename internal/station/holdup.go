@@ -11,6 +11,9 @@ import (
 // A frame that is sent this soon after the end of its grace is on time, and carries no explanation.
 const onTime = 20 * time.Millisecond
 
+// A leader is slow if it sends a frame this late for a reason of its own.
+const slowAfter = 100 * time.Millisecond
+
 // holdups are the times, on the monotonic clock, by which a leader explains a late frame.
 type holdups struct {
 	ledAt     time.Duration // when it took the lead
@@ -43,4 +46,12 @@ func (l *leader) holdup(now node.Now, second reading.Second) *trace.Holdup {
 		h.Node = l.stragglers.router
 	}
 	return h
+}
+
+// reportLateness tells the log of a late frame that another leader might have sent on time. A station that
+// is busy with its own load keeps the lead, since the planner is measuring that load in order to move it.
+func (l *leader) reportLateness(now node.Now, h *trace.Holdup) {
+	if h != nil && h.LateMS > slowAfter.Milliseconds() && (h.Stage == trace.Pause || h.Stage == trace.Commit) {
+		l.log.NoteLate(now, !l.station.admission.Busy(now))
+	}
 }

@@ -117,6 +117,7 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 		return
 	}
 	l.count(b)
+	l.noteRouter(now, from.router, b)
 	switch {
 	case b.Second() > l.ledger.Sealed() && l.backlogBytes+len(b) > maxBacklog:
 		l.shed(now, from, b)
@@ -125,7 +126,6 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 		l.lookUp(now, from, b)
 	default:
 		l.enqueue(now.Mono, from, b)
-		l.noteRouter(now, from.router, b)
 		if l.noteArrival(now, b.Second()) || l.schedule.JustCommitted(now) {
 			l.extraCommitAt = min(l.extraCommitAt, now.Mono+extraCommitWait)
 			l.wake = min(l.wake, l.extraCommitAt)

@@ -12,8 +12,9 @@ import (
 const (
 	// maxStragglerWait is the longest that a seal waits for a router. With a short grace it is a third of that.
 	maxStragglerWait = 150 * time.Millisecond
-	// A router that sent fewer readings than this in a second's last round may well have none for the next second.
-	minRegular = 32
+	// A router is expected if it has sent at least minReadings in the last round of each of the last minSeconds seconds.
+	minReadings = 32
+	minSeconds  = 3
 )
 
 // stragglers is how a leader notices that a router is late, and holds the seal for it.
@@ -30,17 +31,19 @@ type stragglers struct {
 	router       string // the last that it was held for
 }
 
-// A regularRouter has sent readings of a second after the second's end, and in time for its seal.
+// A regularRouter has sent readings of a second after the second's end, and soon enough to be waited for.
 type regularRouter struct {
 	name     string
 	second   reading.Second
 	readings int
+	before   int // how many seconds in a row it had sent enough, before that one
 }
 
-// noteRouter is called for each batch that joins the backlog.
+// noteRouter is called for each batch.
 func (l *leader) noteRouter(now node.Now, router string, b packed.Batch) {
 	st := &l.stragglers
-	if router == l.station.name || b.Second() >= l.schedule.Second(now) {
+	late := -l.schedule.UntilSeal(b.Second(), l.schedule.Clock(now))
+	if router == l.station.name || b.Second() >= l.schedule.Second(now) || b.Second() <= l.closed && late > l.stragglerWait() {
 		return
 	}
 	i := slices.IndexFunc(st.routers, func(r regularRouter) bool { return r.name == router })
@@ -51,6 +54,9 @@ func (l *leader) noteRouter(now node.Now, router string, b packed.Batch) {
 	}
 	r := &st.routers[i]
 	if b.Second() > r.second {
+		if r.before++; b.Second() != r.second+1 || r.readings < minReadings {
+			r.before = 0
+		}
 		r.second = b.Second()
 		r.readings = 0
 	}
@@ -63,10 +69,14 @@ func (l *leader) noteRouter(now node.Now, router string, b packed.Batch) {
 	}
 }
 
+func (l *leader) stragglerWait() time.Duration {
+	return min(maxStragglerWait, time.Duration(l.ledger.City.GraceMS)*time.Millisecond/3)
+}
+
 // missing returns a router that is expected to send readings of a second and has not, or "".
 func (st *stragglers) missing(second reading.Second) string {
 	for _, r := range st.routers {
-		if r.second == second-1 && r.readings >= minRegular {
+		if r.second == second-1 && r.readings >= minReadings && r.before >= minSeconds-1 {
 			return r.name
 		}
 	}
@@ -87,7 +97,7 @@ func (l *leader) awaitStragglers(now node.Now) {
 	if second > st.second {
 		st.second = second
 		st.since = now.Mono
-		st.until = now.Mono + min(maxStragglerWait, time.Duration(l.ledger.City.GraceMS)*time.Millisecond/3)
+		st.until = now.Mono + l.stragglerWait()
 	}
 	if now.Mono < st.until {
 		st.router = router

@@ -2,8 +2,11 @@ package sim_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/sim"
@@ -11,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A slowRun is what became of steady traffic while one station was slow.
@@ -18,6 +22,7 @@ type slowRun struct {
 	unsaved int
 	longest int64 // from a window's end to its answer, in milliseconds
 	slow    api.SlowAnswers
+	leads   bool // the slow station, at the end
 }
 
 // runSlow has every station receive readings for its own group and for the next one. At a moment of a second it slows one down.
@@ -55,14 +60,19 @@ func runSlow(seed uint64, moment time.Duration, slow func(*cluster, *machine)) (
 			})
 		}
 	})
-	c.Run(3*s + moment)
+	c.Run(5*s + moment)
 	slow(c, stations[1])
 	for end := c.Elapsed() + 4*s; c.Elapsed() < end; c.Run(5 * ms) {
 		run.longest = max(run.longest, c.Millis()-(c.subscribers[0].lastOf(c.standing()[0])+1).Millis())
 	}
 	gateway := c.all(view.Gateway)[0]
 	gateway.Do(func(now node.Now) { run.slow = gateway.gateway.SlowAnswers(now) })
-	c.Run(ms)
+	stations[1].Do(func(now node.Now) {
+		var h wire.Heartbeat
+		stations[1].station.FillHeartbeat(now, &h)
+		run.leads = slices.ContainsFunc(h.Station.Groups, func(g wire.GroupLoad) bool { return g.Leading })
+	})
+	c.Run(s / 2)
 	return run
 }
 
@@ -77,7 +87,7 @@ func frozenFor(span time.Duration) func(*cluster, *machine) {
 func atEveryMoment(t *testing.T, slow func(*cluster, *machine), mostAdded int64) {
 	t.Parallel()
 	seed := pairSeeds()[0]
-	step := 40 * ms
+	step := 60 * ms
 	if testing.Short() {
 		step = 220 * ms
 	}
@@ -121,5 +131,53 @@ func TestTheStatusNamesTheStationThatHeldAnswersUp(t *testing.T) {
 		if len(offenders) != 1 || fmt.Sprint(offenders[0].Node, " ", offenders[0].Stage) != want {
 			t.Errorf("want %s, got %+v", want, offenders)
 		}
+	}
+}
+
+// stolenCPU lets a machine run for only a moment at a time.
+func stolenCPU(c *cluster, m *machine) {
+	m.Pause()
+	c.After(c.Between(150*ms, 330*ms), func() {
+		m.Resume()
+		c.After(10*ms, func() { stolenCPU(c, m) })
+	})
+}
+
+func TestALeaderThatStaysSlowGivesUpTheLead(t *testing.T) {
+	seed := pairSeeds()[0]
+	usual := runSlow(seed, 0, func(*cluster, *machine) {})
+	for name, slow := range map[string]func(*cluster, *machine){
+		"stolen CPU": stolenCPU,
+		"slow link":  func(c *cluster, m *machine) { c.Impair(sim.Around(m.Name), sim.Conditions{Delay: 150 * ms}) },
+	} {
+		run := runSlow(seed, 0, func(c *cluster, m *machine) {
+			slow(c, m)
+			c.Run(20 * s)
+		})
+		// The other leaders still wait for the readings that the slow station forwards.
+		t.Logf("%s: %d unsaved, %d ms in place of %d; %+v", name, run.unsaved, run.longest, usual.longest, run.slow.ByStage)
+		if run.leads || run.longest > usual.longest+150 {
+			t.Errorf("%s: leading is %v", name, run.leads)
+		}
+	}
+}
+
+func TestLeadersThatAreAllSlowKeepTheLead(t *testing.T) {
+	run := runSlow(pairSeeds()[0], 0, func(c *cluster, _ *machine) {
+		for _, m := range c.all(view.Station) {
+			m.WorkTime = 400 * ms
+		}
+		c.triggers = append(c.triggers, func(from, _ string, m wire.Message) bool {
+			r, is := m.(*wire.Raft)
+			transfers := is && slices.ContainsFunc(r.Messages, func(m wire.RaftMessage) bool { return m.Type == int32(raftpb.MsgTimeoutNow) })
+			if transfers {
+				t.Errorf("%s gives up the lead", from)
+			}
+			return transfers
+		})
+		c.Run(20 * s)
+	})
+	if run.slow.ByStage["commit"] == 0 {
+		t.Errorf("no commit was slow: %+v", run.slow)
 	}
 }

@@ -45,6 +45,7 @@ type Host struct {
 	fence         fence
 	store         store
 	stalls        stallDetector
+	slowUntil     time.Duration // see slow.go
 	stopped       bool
 }
 

@@ -25,6 +25,7 @@ type peer struct {
 	number   uint64 // of its newest message
 	heardAt  time.Duration
 	clock    clustertime.Peer
+	slow     bool // by its own account
 
 	out      wire.Raft
 	outSize  int
@@ -117,6 +118,7 @@ func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {
 	p.number = in.Number
 	p.heardAt = now.Mono
 	p.indirect = false
+	p.slow = in.Slow
 	p.clock.Sample(now.Mono, in.Wall)
 	return true
 }
@@ -165,6 +167,7 @@ func (h *Host) sendTo(now node.Now, p *peer) {
 	p.out.Run, p.out.ToRun = h.fence.run, p.run
 	p.out.Number = h.sent
 	p.out.Wall = now.Wall
+	p.out.Slow = now.Mono < h.slowUntil
 	p.out.Fenced = len(p.out.Statuses) > 0 && p.savedRun == p.run
 	p.out.Runs = h.appendRuns(p.out.Runs, p.id)
 	h.Env.Send(p.name, &p.out)
