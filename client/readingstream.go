@@ -61,7 +61,7 @@ type Stream struct {
 type pendingBatch struct {
 	size    int
 	sent    time.Time
-	settled func([]ReadingStatus)
+	settled func([]ReadingStatus) // nil once it has been called
 }
 
 // DialStream connects to the station at a URL such as http://127.0.0.1:8500. The context governs the connecting only.
@@ -107,7 +107,7 @@ func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	s.number++
 	s.pending[s.number] = pendingBatch{len(readings), time.Now(), settled}
 	if len(s.pending) == 1 {
-		s.expectAck()
+		s.expectAck(s.silence.limit)
 	}
 	s.readings += len(readings) + 1
 	s.unsent = batch.Append(s.unsent, s.number, readings)
@@ -197,7 +197,9 @@ func (s *Stream) read() {
 	s.pending = nil
 	s.mu.Unlock()
 	for _, p := range unacked {
-		p.settled(slices.Repeat([]ReadingStatus{Unknown}, p.size))
+		if p.settled != nil {
+			p.settled(slices.Repeat([]ReadingStatus{Unknown}, p.size))
+		}
 	}
 }
 
@@ -244,7 +246,9 @@ func (s *Stream) settle(m batch.Message, buffer []ReadingStatus) ([]ReadingStatu
 	delete(s.pending, m.Number)
 	s.readings -= p.size + 1
 	s.mu.Unlock()
-	p.settled(statuses)
+	if p.settled != nil {
+		p.settled(statuses)
+	}
 	return statuses, nil
 }
 

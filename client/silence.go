@@ -32,13 +32,13 @@ func (s *Stream) Silent() bool {
 }
 
 // expectAck starts the wait for the next ack, if one is due. The caller holds the lock.
-func (s *Stream) expectAck() {
+func (s *Stream) expectAck(within time.Duration) {
 	if s.silence.limit == 0 {
 		return
 	}
 	var deadline time.Time
 	if len(s.pending) > 0 {
-		deadline = time.Now().Add(s.silence.limit)
+		deadline = time.Now().Add(within)
 	}
 	_ = s.conn.SetReadDeadline(deadline) // a connection that refuses is broken, and the next read says so
 }
@@ -55,7 +55,7 @@ func (s *Stream) heard() {
 	case q.limit > q.usual && time.Since(q.raisedAt) > falseAlarmMemory:
 		q.limit = q.usual
 	}
-	s.expectAck()
+	s.expectAck(s.silence.limit)
 }
 
 // readPastSilence reads from the connection, and gives up on the waiting batches if that takes too long.
@@ -72,18 +72,26 @@ func (s *Stream) readPastSilence(into []byte) (int, error) {
 	return n, err
 }
 
-// giveUp settles the waiting batches as Unknown. They stay pending, since their acks may still come.
+// giveUp settles the waiting batches as Unknown, and will soon do the same for any that are sent from now on.
+// They stay pending, since their acks may still come.
 func (s *Stream) giveUp() {
 	var waiting []pendingBatch
 	s.mu.Lock()
-	_ = s.conn.SetReadDeadline(time.Time{})
+	s.expectAck(s.silence.limit / 4)
+	began := !s.silence.silent && len(s.pending) > 0
 	s.silence.silent = len(s.pending) > 0
 	for number, p := range s.pending {
-		waiting = append(waiting, p)
-		p.settled = func([]ReadingStatus) {}
-		s.pending[number] = p
+		if p.settled != nil {
+			waiting = append(waiting, p)
+			p.settled = nil
+			s.pending[number] = p
+		}
 	}
 	s.mu.Unlock()
+	if began {
+		// A station that only waits for a silent neighbour answers an empty batch as soon as it reads it.
+		_ = s.Send(nil, func([]ReadingStatus) {})
+	}
 	for _, p := range waiting {
 		p.settled(slices.Repeat([]ReadingStatus{Unknown}, p.size))
 	}
