@@ -20,7 +20,7 @@ That was deliberate. A fresh view gave a starting node three things: an incarnat
 |---|---|
 | Fencing of stations | Unchanged: it never depended on the incarnation, only on the peers having saved a higher run. The process counts on from its disk, and may outbid what its peers know until it first takes part in Raft. |
 | Lost or abandoned logs | The station asks eight others, spread over the ids, what their views say about its groups, and needs half to reply. It takes the highest commit index, and stays down if any knows a later epoch. |
-| The name | The process asks for it when a leader appears. If a later process than the one in its view holds the name, and stays alive for 7 s, it stops instead. |
+| The name | The process asks for it when a leader appears. If a process that started later holds the name, and stays alive for 7 s, it stops instead. |
 | Tokens | Those of the saved view work. The first view from a leader is always a whole one, so nothing of the saved view outlasts it. |
 
 We considered copying the newest view from another station, which would also keep revoked tokens out. But a stolen station could then forge tokens and groups. A reply
@@ -52,7 +52,8 @@ At first a process gave up its name as soon as the leader called the holder aliv
 run without the coordinators take the name from its own replacement, just after a change of leader. A new leader now takes a holder for alive until it could have reported, and the process waits to be sure.
 
 Two processes that both started from one folder without a leader looked alike, and the one that reached a leader first kept the name. In the simulation that was the older one, and
-its replacement stopped. Such a process now writes its run in the folder, so the next knows that it is the later.
+its replacement stopped. Writing the run in the folder told a process only of the one just before it, and not of a third, or of one on a copy of the folder. Heartbeats now carry
+the process's uptime, which orders any two without a wall clock. A delay can only understate the holder's, which makes the other wait.
 
 ## Limits
 

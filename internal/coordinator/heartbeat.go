@@ -29,7 +29,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return
 	}
 	if m.listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
-		l.env.Send(from, &wire.ViewUpdate{Leading: true, Holder: new(m.Node), HolderAlive: now.Mono-m.lastSeen <= limits.NodeTimeout})
+		l.env.Send(from, m.describeHolder(now))
 	}
 	if revision := max(h.Revision, h.SavedRevision); revision > l.state.view.Revision && l.state.bootstrapped() && revision < 1<<62 {
 		l.nodeRevision = max(l.nodeRevision, revision)
@@ -38,6 +38,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.markAlive(now, m, h.Clock)
+	m.uptimeMS = h.UptimeMS
 	if h.Station != nil && m.Role == view.Station {
 		l.registry.recordStation(now, m, h.Station)
 		l.indexes.record(h.Station)
@@ -52,14 +53,25 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	l.publisher.reply(now, m, h)
 }
 
+// describeHolder says which process holds the member's name. One that has just been given it has had no time to report.
+func (m *member) describeHolder(now node.Now) *wire.ViewUpdate {
+	reply := &wire.ViewUpdate{Leading: true, Holder: new(m.Node), HolderAlive: now.Mono-max(m.lastSeen, m.namedAt) <= limits.NodeTimeout}
+	if m.uptimeMS > 0 {
+		reply.HolderUptimeMS = m.uptimeMS + (now.Mono - m.lastSeen).Milliseconds()
+	}
+	return reply
+}
+
 // announceHolder tells a process that it now holds a name that another held. What was sent to the old process, or by it,
 // no longer counts.
-func (l *leader) announceHolder(m *member, to view.Node) {
+func (l *leader) announceHolder(now node.Now, m *member, to view.Node) {
 	l.config.Log.Info("a new process holds a name", "name", to.Name, "address", to.Address, "before", m.Address)
 	m.delivery.connected = false
 	m.station = nil
+	m.namedAt = now.Mono
+	m.uptimeMS = 0
 	m.troubles.noteRestart()
 	if to.Name != l.config.Self.Name {
-		l.env.Send(to.Name, &wire.ViewUpdate{Leading: true, Holder: &to})
+		l.env.Send(to.Name, &wire.ViewUpdate{Leading: true, Holder: &to, HolderAlive: true})
 	}
 }

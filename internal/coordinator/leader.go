@@ -243,7 +243,7 @@ func (l *leader) commit(started time.Duration, b *batch) {
 func (l *leader) applyView(now node.Now, u *view.Update) {
 	for _, name := range slices.Sorted(maps.Keys(u.Nodes.Put)) {
 		if m := l.registry.members[name]; m != nil && m.Run != u.Nodes.Put[name].Run {
-			l.announceHolder(m, u.Nodes.Put[name])
+			l.announceHolder(now, m, u.Nodes.Put[name])
 		}
 	}
 	if holder, changed := u.Nodes.Put[l.config.Self.Name]; changed {

@@ -28,6 +28,8 @@ type member struct {
 
 	reported   bool                     // it has sent a heartbeat in this term
 	lastSeen   time.Duration            // its last heartbeat, or else when the leader learnt of it
+	uptimeMS   int64                    // in that heartbeat, if it came from the process that now holds the name
+	namedAt    time.Duration            // when the name last passed to another process
 	aliveSince time.Duration            // the start of its current unbroken series of heartbeats
 	silentFor  time.Duration            // how long it has been silent while most stations were alive
 	offset     int64                    // its wall clock minus the leader's monotonic clock, in milliseconds

@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"maps"
 	"slices"
-	"strconv"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -28,8 +27,6 @@ const (
 	// stationsAsked is the size of the sample. With the station itself it makes an odd number.
 	stationsAsked = 8
 	askInterval   = 500 * time.Millisecond
-
-	runFileName = "run"
 )
 
 // An offlineStart is what a node needs in order to start without a leader.
@@ -42,7 +39,6 @@ type offlineStart struct {
 	replied map[string]bool // nil until the other stations are asked
 	askAt   time.Duration
 
-	earlierRun               uint64 // of the last process that started from this folder without a leader
 	yieldingSince, lastYield time.Duration
 }
 
@@ -82,25 +78,7 @@ func (a *Attached) advanceOffline(now Now) error {
 		return nil
 	}
 	o.log.Warn("no coordinator leads, so starting from the saved view", "revision", a.view.Revision)
-	a.recordRun()
 	return a.start(now)
-}
-
-// recordRun exchanges the run that the folder names for this one. No view lists a process that has
-// not reached a leader, so nothing else could tell the next process that it is the later of the two.
-func (a *Attached) recordRun() {
-	folder, run := a.file.folder, a.registration.Self.Run
-	var earlier []byte
-	var err error
-	a.env.Background(func() {
-		earlier, _ = disk.ReadFile(folder, runFileName)
-		err = disk.WriteFile(folder, runFileName, strconv.AppendUint(nil, run, 10))
-	}, func(Now) {
-		a.offline.earlierRun, _ = strconv.ParseUint(string(earlier), 10, 64)
-		if err != nil {
-			a.offline.log.Warn("cannot save the run", "error", err)
-		}
-	})
 }
 
 // groupsChecked asks a sample of stations about this one's groups, and reports whether most have agreed.
@@ -186,12 +164,12 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 	}
 }
 
-// yieldsTo reports whether a process that started from its disk must leave its name to a live holder, which the saved view does not
-// know and which may therefore be the later one. A leader that was paused can take a dead holder for alive, so the process
-// stops only if that lasts.
+// yieldsTo reports whether a process that started from its disk must leave its name to a live holder that may be the later one.
+// A holder is the earlier one if the saved view knows it, or if it has run for longer. A leader that was paused can take
+// a dead holder for alive, and a delayed message understates an uptime, so the process stops only if that lasts.
 func (a *Attached) yieldsTo(now Now, m *wire.ViewUpdate) bool {
 	o, self := &a.offline, &a.registration.Self
-	earlier := m.Holder.Run == o.earlierRun || m.Holder.Incarnation <= a.view.Nodes[self.Name].Incarnation
+	earlier := m.Holder.Incarnation <= a.view.Nodes[self.Name].Incarnation || m.HolderUptimeMS > now.Mono.Milliseconds()
 	if !a.view.Offline || !m.HolderAlive || m.Holder.Run == self.Run || earlier {
 		o.yieldingSince = 0
 		return false

@@ -156,12 +156,14 @@ func TestASavedViewIsReplacedWholeAndNeverPatched(t *testing.T) {
 func TestAProcessThatRanOfflineYieldsOnlyToALiveAndLaterOne(t *testing.T) {
 	for _, c := range []struct {
 		incarnation   int64
+		startedAt     time.Duration // by this process's monotonic clock
 		alive, yields bool
-	}{{5, true, false}, {7, false, false}, {7, true, true}} {
+	}{{5, -time.Hour, true, false}, {7, time.Second, false, false}, {7, time.Second, true, true}, {7, -time.Second, true, false}} {
 		n := restarted(view.Gateway)
 		holder := &view.Node{Name: "gateway-0", Run: 3, Incarnation: c.incarnation}
 		for range 10 {
-			n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder, HolderAlive: c.alive})
+			uptime := (n.now.Mono - c.startedAt).Milliseconds()
+			n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder, HolderAlive: c.alive, HolderUptimeMS: uptime})
 			n.pass(time.Second)
 		}
 		if errors.Is(n.failed, ErrSuperseded) != c.yields {
@@ -170,13 +172,15 @@ func TestAProcessThatRanOfflineYieldsOnlyToALiveAndLaterOne(t *testing.T) {
 	}
 }
 
-func TestAProcessThatRanOfflineDoesNotYieldToAnEarlierOneFromItsFolder(t *testing.T) {
+func TestAProcessThatRanOfflineDoesNotYieldToAnEarlierOne(t *testing.T) {
 	earlier := restarted(view.Gateway)
-	n := startOn(earlier.file.folder, view.Gateway, 3)
+	startOn(earlier.file.folder, view.Gateway, 3).pass(limits.OfflineStartAfter + 2*time.Second)
+	n := startOn(earlier.file.folder, view.Gateway, 4)
 	n.pass(limits.OfflineStartAfter + 2*time.Second)
 	holder := &view.Node{Name: "gateway-0", Run: earlier.registration.Self.Run, Incarnation: 7}
 	for range 10 {
-		n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder, HolderAlive: true})
+		uptime := (earlier.now.Mono + n.now.Mono).Milliseconds()
+		n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder, HolderAlive: true, HolderUptimeMS: uptime})
 		n.pass(time.Second)
 	}
 	if n.failed != nil || n.registration.replaces != holder.Incarnation {

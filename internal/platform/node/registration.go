@@ -23,7 +23,7 @@ type Registration struct {
 
 // FillHeartbeat returns a heartbeat with the process's identity and clock filled in.
 func (r *Registration) FillHeartbeat(now Now) *wire.Heartbeat {
-	return &wire.Heartbeat{Run: r.Self.Run, Incarnation: r.Self.Incarnation, Replaces: r.replaces, Clock: now.Wall}
+	return &wire.Heartbeat{Run: r.Self.Run, Incarnation: r.Self.Incarnation, Replaces: r.replaces, UptimeMS: now.Mono.Milliseconds(), Clock: now.Wall}
 }
 
 // ApplyView records the process that holds the name, or once did. It reports whether the leader

@@ -30,6 +30,7 @@ type Heartbeat struct {
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
 	Replaces    int64  `cbor:",omitempty"` // until then: the incarnation from which it asks to take the name
+	UptimeMS    int64  `cbor:",omitempty"`
 
 	Station *StationLoad `cbor:",omitempty"`
 	Merger  *MergerLoad  `cbor:",omitempty"`
@@ -44,8 +45,9 @@ type ViewUpdate struct {
 	Refusal string       `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node   `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
-	HolderAlive  bool              `cbor:",omitempty"` // it is sending heartbeats, or the leader is too new to know
-	Coordinators map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
+	HolderAlive    bool              `cbor:",omitempty"` // it is sending heartbeats, or the leader is too new to know
+	HolderUptimeMS int64             `cbor:",omitempty"` // it has run for at least this long
+	Coordinators   map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }
 
 // A LogsRequest is from a station that starts without the coordinators. It asks what another's view says about some groups.
