@@ -76,6 +76,9 @@ They cannot be much of a steady rise, but they did keep what a burst had taken, 
 Afterwards twelve stations ran for 41 minutes at `98f7577`, with a retention of 900 s. From the 17th minute on they stayed between 10.1 and 11.2 MB each. A line through those readings
 still rises by 18 KB a minute, so the growth is smaller, and we have not shown that it is gone.
 
+A quarter of the city, with all 5,000 queries, ran for 20 minutes. Its stations went from 11.5 to 12.6 MB when other work overloaded the machine, and ended at 12.3.
+The mergers, with 200 MB of frames, were level at 950 MB each from the 11th minute.
+
 The earlier soak stalled in its 38th minute. This one did not: it saved every reading, and its one answer of over 700 ms came in the 36th minute, while the machine was compiling.
 So no timer of ours causes the stall. It may have been the other work on that machine, or something that needs more stations. We did not find it.
 
@@ -105,10 +108,22 @@ The archive's index does grow, by 32 bytes a frame, until the retention is reach
 | 3 | 14 M | 936 | never | 29% | 22.2 | 26.3 | **void**: about 600 ms from the 3rd second to the 29th, then it collapsed |
 | 5 | 20 M | 1,070 | never | 35% | 23.7 | 30.5 | **void**: short of CPU from the start, and collapsed after 31 s |
 
-The aim was 750 ms for 120 s at 10 M, and **we have not shown it**. Cores are not what is short: half of them were idle. Two other things gave way.
+None met the aim of 750 ms. At 10 M cores were not what was short: half of them were idle. Two other things gave way.
 
 - **The start of the first run on a new machine.** The nodes take 20 GB, and the senders fell over a second behind. We suspect the first touch of that memory.
 - **The disk.** In runs 3, 4 and 5, hundreds of processes began to wait for it at once, each time after about 12 GB had been written. Runs 1 and 2 wrote more than that without it.
   So it is probably a limit of the virtual machine's host. At 10 M the cluster went on, more slowly. At 14 M readings became late, the cores filled, and it did not recover within the run.
 
 Two changes followed, in `2b727f5`: late readings no longer make a leader read its log again and again, and a busy station syncs its archive at most every 4 s, unless 8 MB wait.
+The same runs at `125729c`, which has other work too, on another new machine:
+
+| run | readings/s | p50, ms | p99 | unsaved | cores | stations, GB | |
+|---|---|---|---|---|---|---|---|
+| 1 | 10 M | 537 | 1,790 | 2.9% | 12.2 | 12.8 | **void**: slow for the first 7 s |
+| 2 | 10 M | 524 | 668 | 0 | 11.4 | 12.3 | |
+| 3 | 10 M | 522 | 678 | 0 | 11.7 | 12.3 | |
+| 5 | 10 M | 522 | 618 | 0 | 11.3 | 12.3 | |
+| 4 | 8 M | 522 | 590 | 0 | 10.1 | 10.6 | |
+| 6 | 14 M | 546 | 667 | 0.02% | 15.3 | 16.2 | the highest rate that held |
+
+The disk did not stall this time, and we cannot say whether that is the changes or the machine. **The first run on a new machine is still void**, and these runs are of 60 s, where the aim is 120.
