@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
+	"net/http"
 	"os"
 	"path/filepath"
 	"sync"
@@ -31,6 +32,21 @@ type testCluster struct {
 	leader  heldTerm
 	witness witness
 	saved   map[string]string // what has been acknowledged
+
+	copyDelay time.Duration // added to each copy of a database, by members that start from now on
+}
+
+// slowCopies delays the requests for a peer's database.
+type slowCopies struct {
+	http.RoundTripper
+	delay time.Duration
+}
+
+func (s slowCopies) RoundTrip(r *http.Request) (*http.Response, error) {
+	if r.URL.Path == imagePath {
+		time.Sleep(s.delay)
+	}
+	return s.RoundTripper.RoundTrip(r)
 }
 
 // A witness stands for a majority of them.
@@ -105,6 +121,7 @@ func (c *testCluster) start(members ...int) {
 		e, err := Embed(c.configs[i])
 		must(c.T, err)
 		ctx, cancel := context.WithCancel(context.Background())
+		e.http.Transport = slowCopies{e.http.Transport, c.copyDelay}
 		c.members[i] = e
 		done := make(chan struct{})
 		c.stops[i] = func() {

@@ -109,6 +109,8 @@ func (e *Embedded) resumeWith(ctx context.Context, own logStatus, peer string) e
 
 	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
 	defer cancel()
+	// The peer starts etcd while this member still copies its log, and would leave Raft again if this one seemed to wait for it.
+	e.waitingFor.Store(nil)
 	text, _ := json.Marshal(r)
 	body, err := e.get(ctx, peer, resumePath+"?"+url.Values{"resumption": {string(text)}}.Encode())
 	if err != nil {

@@ -67,6 +67,17 @@ func TestTwoMembersResumeAfterAPowerCutWhicheverOfTheirDisksIsBad(t *testing.T) 
 	}
 }
 
+func TestTwoMembersResumeAlthoughCopyingTakesLongerThanAnElection(t *testing.T) {
+	c := newTestCluster(t)
+	c.write(3)
+	c.awaitAllInSync()
+	c.stop(0, 1, 2)
+
+	c.copyDelay = 5 * c.configs[0].Election
+	c.start(0, 1)
+	c.write(1)
+}
+
 func TestAMemberRestartsEmptyWhileAnotherIsDead(t *testing.T) {
 	c := newTestCluster(t)
 	c.write(3)
