@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/exchange"
+	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
@@ -103,13 +104,15 @@ func (e *engine) admit(now node.Now, compiled []*query.State) {
 		return
 	}
 	e.openNewSeconds(now)
-	newest := e.pending.Newest()
-	admitted := e.queries.Admit(compiled, e.view.Cluster.First, newest, e.clock.Millis(now))
-	admitted = e.carryOut(now, e.budget.Admit(admitted))
-	slices.SortFunc(admitted, query.ByKey)
-	e.reportUsage(admitted)
-	e.answers.answerDue(now, admitted, newest, nil)
-	e.answers.watchDeadlines(admitted)
+	e.budget.Passing(func() {
+		newest := e.pending.Newest()
+		admitted := e.queries.Admit(compiled, e.view.Cluster.First, newest, e.clock.Millis(now))
+		admitted = e.carryOut(now, e.budget.Admit(admitted))
+		slices.SortFunc(admitted, query.ByKey)
+		e.reportUsage(admitted)
+		e.answers.answerDue(now, admitted, newest, nil)
+		e.answers.watchDeadlines(admitted)
+	})
 }
 
 // openNewSeconds opens a pending second for each second that should have been sealed by now.
@@ -158,7 +161,9 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	}
 	e.queries.Compile(e.env, e.workers, e.admit)
 	wake := e.buildDue(now)
-	if e.backfill.Advance(now, ticked, oldestRetained(e.view, newest)) {
+	var opened bool
+	e.budget.Passing(func() { opened = e.backfill.Advance(now, ticked, oldestRetained(e.view, newest)) })
+	if opened {
 		wake = e.buildDue(now)
 	}
 	if e.precompute.Due(newest) <= now.Mono {
@@ -216,8 +221,12 @@ func (e *engine) traced(now node.Now, s reading.Second, last trace.Arrival, work
 
 func (e *engine) builtInBackground(now node.Now, in *build.Increment) {
 	e.metrics.builds.WithLabelValues("background").Inc()
-	if !e.stopped {
+	switch {
+	case e.stopped:
+	case in.Pending.Priority == fetch.Live:
 		e.count(now, in)
+	default:
+		e.budget.Passing(func() { e.count(now, in) })
 	}
 }
 

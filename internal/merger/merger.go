@@ -158,7 +158,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	m.fetcher.ApplyView(u)
 	for _, e := range m.engines {
-		e.applyQueries(u.Queries)
+		m.budget.Passing(func() { e.applyQueries(u.Queries) })
 	}
 	layoutsChanged := len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	if layoutsChanged {

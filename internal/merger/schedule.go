@@ -34,7 +34,8 @@ func (m *Merger) plan(now node.Now) {
 	decisions := m.budget.Plan(now, m.planned, queries, waiting)
 	clear(m.services[:])
 	for _, e := range m.engines {
-		changed := e.carryOut(now, decisions)
+		var changed []*query.State
+		m.budget.Passing(func() { changed = e.carryOut(now, decisions) })
 		var due, suspended []*query.State
 		for _, q := range e.queries.All() {
 			m.services[q.Account.Service]++
@@ -66,6 +67,9 @@ func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []
 			q = e.suspend(q, d.Shortage)
 		} else if q.Suspended() {
 			e.backfill.Add(q, q.Account.Since, newest+1)
+			if q.Account.Shortage != answer.NoShortage { // it is not merely new
+				e.backfill.Resumed()
+			}
 			q.Account.Since = newest
 			q.Admitted = e.clock.Millis(now)
 		}

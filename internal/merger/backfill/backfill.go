@@ -66,9 +66,13 @@ type Config struct {
 type Scheduler struct {
 	config Config
 
-	tasks  map[*query.State]*task // each is in either single or scan
+	tasks  map[*query.State]*task // each is in one of single, scan and parked
 	single []*task
 	scan   []*task // in order of key
+
+	// The tasks of suspended queries are looked at seldom, or a suspended query would cost more than one that is served.
+	parked   []*task
+	unparkAt time.Duration
 
 	rangeOf        map[*pending.Second]*openRange
 	ranges         [kinds]int // how many are open
@@ -127,6 +131,12 @@ func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
 	b.changed = true
 }
 
+// Resumed notes that some query is no longer suspended.
+func (b *Scheduler) Resumed() {
+	b.unparkAt = 0
+	b.changed = true
+}
+
 // Built notes that a pending second has been built, which may end its range.
 func (b *Scheduler) Built(p *pending.Second) {
 	r := b.rangeOf[p]
@@ -148,6 +158,7 @@ func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Seco
 	}
 	b.changed = false
 	b.oldestRetained = oldestRetained
+	b.park(now)
 	b.shareScan(cached)
 	b.shareScan(remote)
 	for k := range kinds {
@@ -156,6 +167,22 @@ func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Seco
 		}
 	}
 	return opened
+}
+
+// park sets aside the tasks of suspended queries. Now and then it looks at them again, to find those that are resumed or done.
+func (b *Scheduler) park(now node.Now) {
+	const parkFor = 5 * time.Second
+	if now.Mono >= b.unparkAt {
+		b.unparkAt = now.Mono + parkFor
+		b.single = append(b.single, b.prune(b.parked)...)
+		b.parked = nil
+	}
+	b.single = slices.DeleteFunc(b.single, func(t *task) bool {
+		if t.query.Suspended() {
+			b.parked = append(b.parked, t)
+		}
+		return t.query.Suspended()
+	})
 }
 
 // prune removes the tasks that have nothing left to do.

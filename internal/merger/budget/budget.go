@@ -67,6 +67,7 @@ type Scheduler struct {
 	used     load
 	held     int // of used.bytes, those that are not only reserved
 	past     pastBudget
+	passing  time.Duration // of the logic's time; see Passing
 }
 
 // A Decision changes how a query is served.
@@ -85,6 +86,18 @@ func New(c Config, g *grid.Grid) *Scheduler {
 
 // Observe notes the traffic in a frame that has just been sealed.
 func (s *Scheduler) Observe(f *form.Frame) { s.meter.observe(f) }
+
+// Passing runs work that will end by itself, such as taking in new queries or backfilling them.
+// Its time says nothing of how many queries the merger can serve, and suspending queries would only make more of it.
+func (s *Scheduler) Passing(work func()) {
+	if s.config.Busy == nil {
+		work()
+		return
+	}
+	before := s.config.Busy()
+	work()
+	s.passing += s.config.Busy() - before
+}
 
 // Due reports whether it is a query's turn, among so many, to have its cost reported in a second.
 func Due(q *query.State, second reading.Second, queries int) bool {
@@ -137,7 +150,7 @@ func (s *Scheduler) Plan(now node.Now, second reading.Second, queries []*query.S
 func (s *Scheduler) adjustCapacity(now node.Now, waiting int) {
 	s.capacity.adjustDeferred(s.used.deferred, waiting)
 	if s.config.Busy != nil {
-		s.capacity.adjustPrompt(s.used.prompt, now.Mono, s.config.Busy())
+		s.capacity.adjustPrompt(s.used.prompt, now.Mono, s.config.Busy(), s.passing)
 	}
 	if s.config.Heap != nil {
 		s.capacity.adjustMemory(s.held, s.config.Heap(), s.config.MemoryLimit)

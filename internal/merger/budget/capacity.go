@@ -6,9 +6,12 @@ const (
 	// Queries may be given this part of the cores. The rest is for receiving frames, collecting garbage and catching up.
 	queryShare = 0.7
 
-	// A merger is behind when its logic is busy for more than behindAt of the time. It then aims for busyTarget.
+	// A merger is behind when its logic is busy for more than behindAt of the time. Work on the past then gives way.
+	// Capacity is cut, to aim for busyTarget, only if the live seconds alone take that much.
 	behindAt   = 0.85
-	busyTarget = 0.6
+	busyTarget = 0.7
+	// It must also have been so at this many plans in a row. A pause, frames that come late and all at once, or a sudden rise in traffic passes sooner.
+	patience = 3
 	// Capacity is never cut below this. A merger that is behind with so little work is starved, and suspending would not help.
 	leastWork = 100 * time.Millisecond
 
@@ -29,8 +32,10 @@ type capacity struct {
 	most   load
 	behind bool
 
-	sampledAt, wasBusy time.Duration
-	lastHeap           int
+	promptBehind, deferredBehind streak
+
+	sampledAt, wasBusy, wasPassing time.Duration
+	lastHeap                       int
 }
 
 func newCapacity(c *Config) capacity {
@@ -39,34 +44,49 @@ func newCapacity(c *Config) capacity {
 	return capacity{load: most, most: most}
 }
 
-// adjustPrompt takes the work that is being served, and for how long in all the logic has been busy.
-func (c *capacity) adjustPrompt(served, now, busy time.Duration) {
+// adjustPrompt takes the work that is being served, for how long in all the logic has been busy, and how much of that was passing work.
+func (c *capacity) adjustPrompt(served, now, busy, passing time.Duration) {
 	elapsed := now - c.sampledAt
 	if elapsed < 500*time.Millisecond {
 		return
 	}
-	fraction := max(float64(busy-c.wasBusy)/float64(elapsed), 0.01)
-	sustainable := time.Duration(float64(served) * busyTarget / fraction)
+	c.behind = float64(busy-c.wasBusy) > behindAt*float64(elapsed)
+	live := max(float64(busy-c.wasBusy-(passing-c.wasPassing))/float64(elapsed), 0.01)
+	sustainable := time.Duration(float64(served) * busyTarget / live)
 	switch {
-	case fraction < busyTarget:
-		c.prompt = max(c.prompt+c.prompt/10, sustainable)
-	case fraction > behindAt && c.behind: // the first time, only work on the past gives way; it may also have been a pause
+	case c.promptBehind.lasts(live > behindAt):
 		c.prompt = min(c.prompt, sustainable)
+	case live < busyTarget:
+		c.prompt = max(grown(c.prompt), sustainable)
 	}
 	c.prompt = min(max(c.prompt, leastWork), c.most.prompt)
-	c.behind = fraction > behindAt
 	c.sampledAt = now
 	c.wasBusy = busy
+	c.wasPassing = passing
 }
 
 // adjustDeferred takes the work that is being served, and how many of its seconds wait to be built.
 func (c *capacity) adjustDeferred(served time.Duration, waiting int) {
-	if waiting >= 2 {
+	switch {
+	case c.deferredBehind.lasts(waiting >= 2):
 		c.deferred = min(c.deferred, served*2/3)
-	} else if waiting == 0 {
-		c.deferred += c.deferred / 20
+	case waiting == 0:
+		c.deferred = grown(c.deferred)
 	}
 	c.deferred = min(max(c.deferred, leastWork), c.most.deferred)
+}
+
+func grown(work time.Duration) time.Duration { return work + work/5 }
+
+// A streak counts the plans in a row at which the merger was behind.
+type streak int
+
+// lasts counts one plan, and reports whether the merger has been behind for too long.
+func (s *streak) lasts(behind bool) bool {
+	if *s++; !behind {
+		*s = 0
+	}
+	return *s >= patience
 }
 
 // adjustMemory takes the bytes that queries hold, and the live heap. That changes only at a collection, and a

@@ -10,17 +10,24 @@ import (
 // calls have returned. Calls must not write to shared state, so that their order cannot affect the result.
 func For(workers, n int, do func(i int)) {
 	var next atomic.Int64
+	// It waits for the calls and not for the goroutines, of which a busy machine may start some only after all is done.
+	var calls sync.WaitGroup
+	calls.Add(max(n, 0))
 	work := func() {
+		done := 0
 		for i := next.Add(1) - 1; i < int64(n); i = next.Add(1) - 1 {
 			do(int(i))
+			done++
+		}
+		if done > 0 {
+			calls.Add(-done)
 		}
 	}
-	var others sync.WaitGroup
 	for range min(workers, n) - 1 {
-		others.Go(work)
+		go work()
 	}
 	work()
-	others.Wait()
+	calls.Wait()
 }
 
 // chunkSize is how many iterations of ForChunked a goroutine takes at a time.

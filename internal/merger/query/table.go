@@ -128,8 +128,9 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 		q.initial = !t.loaded
 		q.Account = Account{Service: answer.Suspended, Since: q.Start()}
 	}
+	last := max(len(t.admitted)-1, 0)
 	t.admitted = append(t.admitted, compiled...)
-	if !slices.IsSortedFunc(t.admitted, ByKey) {
+	if !slices.IsSortedFunc(t.admitted[last:], ByKey) {
 		slices.SortFunc(t.admitted, ByKey)
 	}
 	t.loaded = true

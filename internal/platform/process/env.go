@@ -26,6 +26,7 @@ func (p *Process) Do(f func(node.Now)) {
 		return
 	}
 	began := p.now()
+	p.meter.callBegan = began.Mono
 	if f(began); !p.failed.Load() {
 		p.advance(p.now())
 	}

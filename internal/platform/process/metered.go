@@ -16,8 +16,9 @@ type meter struct {
 	coresExpiry time.Duration
 
 	cpu, cpuSpent time.Duration // at the last call of Usage: the CPU time, and that divided by the cores allowed
-	busy          time.Duration // for how long in all the logic has run
-	replyBytes    uint64        // bytes that were queued in replies to fetches
+	busy          time.Duration // for how long in all the logic has run, before the present call
+	callBegan     time.Duration
+	replyBytes    uint64 // bytes that were queued in replies to fetches
 }
 
 func (m *meter) limit(now node.Now) float64 {
@@ -44,7 +45,9 @@ func (p *Process) Usage(now node.Now) (spent node.Usage) {
 }
 
 // Busy returns for how long in all the logic has run. It is called as a method of the logic.
-func (p *Process) Busy() time.Duration { return p.meter.busy }
+func (p *Process) Busy() time.Duration {
+	return p.meter.busy + time.Since(p.startedAt) - p.meter.callBegan
+}
 
 // Cores returns how many cores the process may use.
 func (p *Process) Cores() float64 { return cpuLimit() }

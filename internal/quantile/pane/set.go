@@ -202,24 +202,27 @@ func (c *call) collectBorder(g *Collector, q *Query) {
 
 // inParallel calls do for each number below n. A worker takes a chunk of numbers at a time, and has its own collector.
 func inParallel(workers, n, chunk int, do func(*Collector, int)) {
+	chunks := (n + chunk - 1) / chunk
 	var taken atomic.Int64
+	var left sync.WaitGroup // chunks and not goroutines, of which a busy machine may start some only after all is done
+	left.Add(chunks)
 	work := func() {
 		g := GetCollector()
 		defer g.Release()
-		for {
-			first := int(taken.Add(int64(chunk))) - chunk
-			if first >= n {
-				return
-			}
-			for i := first; i < min(first+chunk, n); i++ {
+		done := 0
+		for c := int(taken.Add(1)) - 1; c < chunks; c = int(taken.Add(1)) - 1 {
+			for i := c * chunk; i < min((c+1)*chunk, n); i++ {
 				do(g, i)
 			}
+			done++
+		}
+		if done > 0 {
+			left.Add(-done)
 		}
 	}
-	var others sync.WaitGroup
-	for range min(workers, (n+chunk-1)/chunk) - 1 {
-		others.Go(work)
+	for range min(workers, chunks) - 1 {
+		go work()
 	}
 	work()
-	others.Wait()
+	left.Wait()
 }
