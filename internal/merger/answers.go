@@ -117,12 +117,13 @@ func (a *answerer) fetchingSince(q *query.State) int64 { return max(q.Admitted, 
 
 // skipExpired skips the missed windows that need seconds which no station retains any more. They can never be
 // complete here and would only hold up later windows, and the gateways may well have their answers already.
-func (a *answerer) skipExpired(q *query.State, oldestRetained reading.Second) {
+func (a *answerer) skipExpired(q *query.State, oldestRetained reading.Second) (skipped bool) {
 	if q.Once || !q.Owned {
-		return
+		return false
 	}
 	for q.Start() < oldestRetained && q.End().Millis() < a.fetchingSince(q) && !q.CompleteBefore(min(oldestRetained, q.End())) {
 		q.SkipTo(q.End() + 1)
-		a.nextDeadline = 0 // the window that is now next may be due
+		skipped = true
 	}
+	return skipped
 }

@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
+	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/speculative"
@@ -68,7 +69,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.precompute = speculative.NewPrecomputer(m.speculative, territory, workers)
 	e.pending = pending.NewTable(pending.Config{
 		Territory: territory, Fetcher: m.fetcher, Cache: m.cache, Recent: &m.recent,
-		Standing: e.standing, Precomputed: e.precompute.Covers, Overlap: m.rejections.overlapping,
+		Standing: e.standing, Precomputed: e.precompute.Covers, Overlap: m.rejections.overlapping, Workers: workers,
 	})
 	e.backfill = backfill.New(backfill.Config{
 		View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, Budget: m.budget, MaxUnbuilt: m.memory.unbuilt,
@@ -121,21 +122,7 @@ func (e *engine) openNewSeconds(now node.Now) {
 	if !e.clock.Known() || newest <= opened {
 		return
 	}
-	prompt := make([]*query.State, 0, len(e.queries.All()))
-	var deferred []*query.State
-	for _, q := range e.queries.All() {
-		switch q.Account.Service {
-		case answer.Prompt:
-			prompt = append(prompt, q)
-		case answer.Deferred:
-			deferred = append(deferred, q)
-		}
-		q.SkipOld(newest)
-		e.answers.skipExpired(q, oldestRetained(e.view, newest))
-		if !q.NeedsFrom(newest - pending.LiveSeconds) {
-			e.removeFromLive(q)
-		}
-	}
+	prompt, deferred := e.moveOn(newest)
 	if newest-opened > pending.LiveSeconds { // The merger has just started, or was paused.
 		for _, q := range slices.Concat(prompt, deferred) {
 			e.backfill.Add(q, opened+1, newest)
@@ -147,6 +134,38 @@ func (e *engine) openNewSeconds(now node.Now) {
 	for s := opened + 1; s <= newest; s++ {
 		e.pending.OpenLive(now, s, prompt, deferred)
 	}
+}
+
+// moveOn skips the windows that can no longer be answered, and returns the queries that are served.
+// The new second's answers wait for it, so it visits the queries in parallel.
+func (e *engine) moveOn(newest reading.Second) (prompt, deferred []*query.State) {
+	type visit struct {
+		service           answer.Service
+		skipped, finished bool
+	}
+	all := e.queries.All()
+	oldest := oldestRetained(e.view, newest)
+	visits := parallel.Map(e.workers, all, func(q *query.State) visit {
+		q.SkipOld(newest)
+		skipped := e.answers.skipExpired(q, oldest)
+		return visit{q.Account.Service, skipped, !q.NeedsFrom(newest - pending.LiveSeconds)}
+	})
+	prompt = make([]*query.State, 0, len(all))
+	for i, v := range visits {
+		switch v.service {
+		case answer.Prompt:
+			prompt = append(prompt, all[i])
+		case answer.Deferred:
+			deferred = append(deferred, all[i])
+		}
+		if v.skipped {
+			e.answers.nextDeadline = 0 // the window that is now next may be due
+		}
+		if v.finished {
+			e.removeFromLive(all[i])
+		}
+	}
+	return prompt, deferred
 }
 
 // advance does what is due, and returns when it must next be called.

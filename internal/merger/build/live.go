@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -51,8 +52,8 @@ func (l *Live) Build(in *Increment) {
 		l.scratch = in.buildTogether(l.set.Panes, l.scratch)
 	}
 	// A query that was deferred or suspended after the second was opened has left the set, so its pane was not built.
-	for i, q := range in.Queries {
-		if q.Account.Service != answer.Prompt {
+	for i, left := range parallel.Map(l.workers, in.Queries, func(q *query.State) bool { return q.Account.Service != answer.Prompt }) {
+		if left {
 			in.Results[i].Unusable = true
 		}
 	}

@@ -44,3 +44,13 @@ func ForChunked(workers, n int, do func(chunk, i int)) {
 		}
 	})
 }
+
+// glancesPerWorker is how many items are worth a goroutine, if each takes little more than a cache miss.
+const glancesPerWorker = 8000
+
+// Map returns the result of a very short function for each item.
+func Map[T, R any](workers int, items []T, f func(T) R) []R {
+	results := make([]R, len(items))
+	ForChunked(min(workers, 1+len(items)/glancesPerWorker), len(items), func(_, i int) { results[i] = f(items[i]) })
+	return results
+}

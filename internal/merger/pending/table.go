@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/orders"
+	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -47,6 +48,7 @@ type Config struct {
 	Standing    *orders.Book                                            // of the queries that need new seconds
 	Precomputed func(reading.Second) bool                               // whether a second is cheap to build, and so should wait less
 	Overlap     func(now node.Now, f *framecache.Frame, cell grid.Cell) // reports a share of which only some slots were missing
+	Workers     int
 }
 
 // A Table is the pending seconds of one territory.
@@ -120,9 +122,9 @@ func (t *Table) OpenPast(now node.Now, s reading.Second, priority fetch.Priority
 
 func (t *Table) add(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint) *Second {
 	p := &Second{second: s, book: book, Priority: priority, Queries: make([]*query.State, 0, len(queries))}
-	for _, q := range queries {
-		if q.Needs(s) {
-			p.Queries = append(p.Queries, q)
+	for i, needs := range parallel.Map(t.config.Workers, queries, func(q *query.State) bool { return q.Needs(s) }) {
+		if needs {
+			p.Queries = append(p.Queries, queries[i])
 		}
 	}
 	if len(p.Queries) == 0 {

@@ -21,6 +21,8 @@ type Set struct {
 	pyramid  *pyramid
 	results  []Result
 
+	backgroundReadings int // in the last call of PanesInBackground
+
 	// Thousands of queries may come or go at once, so this list is put in order only when it is used.
 	byKey       []*Result // those without a query have been removed
 	unsorted    bool
@@ -106,6 +108,7 @@ func (s *Set) Panes(shares []frame.Share) []Result {
 // PanesInBackground is Panes on as few goroutines as will take some tens of milliseconds. That
 // costs less in all, because each core that takes part has to fetch most of the readings for itself.
 // Counted is the sum of the queries' Cost, which also allows for intricate clips.
+// It was counted for an earlier second, so it says nothing when traffic has surged, and all goroutines are used then.
 func (s *Set) PanesInBackground(shares []frame.Share, counted time.Duration) []Result {
 	const (
 		readingsPerPair = 150        // visiting a tile or border cell costs as much as this many readings
@@ -113,8 +116,14 @@ func (s *Set) PanesInBackground(shares []frame.Share, counted time.Duration) []R
 		workerCounted   = 80 * time.Millisecond
 	)
 	work := s.pairs * readingsPerPair
+	readings := 0
 	for i := range shares {
 		work += s.pyramid.pointTests(&shares[i])
+		readings += len(shares[i].Speeds)
+	}
+	surged := readings > 2*s.backgroundReadings
+	if s.backgroundReadings = readings; surged {
+		return s.Panes(shares)
 	}
 	return s.panes(shares, min(s.workers, max(1+work/workerReadings, min(int(counted/workerCounted), s.workers/2))))
 }
