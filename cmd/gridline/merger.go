@@ -47,6 +47,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		MemoryLimit:  limit,
 		Cores:        min(p.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Busy:         p.Busy,
+		Starved:      p.Starved,
 		Heap:         process.LiveHeap,
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})

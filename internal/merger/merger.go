@@ -42,9 +42,10 @@ type Config struct {
 	MemoryLimit int     // bytes, for the whole process
 	Cores       float64 // that it may use
 	WorkScale   float64 // how many times slower a core is than the one on which the counts of work were calibrated
-	// With Busy and Heap the merger corrects its counts by the real machine; see budget.Config.
-	Busy func() time.Duration
-	Heap func() int
+	// With Busy, Starved and Heap the merger corrects its counts by the real machine; see budget.Config.
+	Busy    func() time.Duration
+	Starved func() bool
+	Heap    func() int
 	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.
 	Wall func() int64
 }
@@ -151,7 +152,8 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.fetcher = fetch.New(m.env, v, m.config.FetchRate)
 		c := &m.config
 		m.budget = budget.New(budget.Config{
-			Cores: c.Cores, WorkScale: cmp.Or(c.WorkScale, 1), QueryBytes: m.memory.queries, MemoryLimit: c.MemoryLimit, Busy: c.Busy, Heap: c.Heap,
+			Cores: c.Cores, WorkScale: cmp.Or(c.WorkScale, 1), QueryBytes: m.memory.queries, MemoryLimit: c.MemoryLimit,
+			Busy: c.Busy, Starved: c.Starved, Heap: c.Heap,
 		}, &v.City.Grid)
 		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, m.fetcher, m.cache)

@@ -55,6 +55,7 @@ type Config struct {
 	QueryBytes  int
 	MemoryLimit int
 	Busy        func() time.Duration // for how long in all the merger's logic has run
+	Starved     func() bool          // whether other programs have kept it from the cores since the last call
 	Heap        func() int           // the bytes that were live at the last collection
 }
 
@@ -148,9 +149,10 @@ func (s *Scheduler) Plan(now node.Now, second reading.Second, queries []*query.S
 }
 
 func (s *Scheduler) adjustCapacity(now node.Now, waiting int) {
-	s.capacity.adjustDeferred(s.used.deferred, waiting)
+	starved := (s.capacity.behind || waiting > 0) && s.config.Starved != nil && s.config.Starved()
+	s.capacity.adjustDeferred(s.used.deferred, waiting, starved)
 	if s.config.Busy != nil {
-		s.capacity.adjustPrompt(s.used.prompt, now.Mono, s.config.Busy(), s.passing)
+		s.capacity.adjustPrompt(s.used.prompt, now.Mono, s.config.Busy(), s.passing, starved)
 	}
 	if s.config.Heap != nil {
 		s.capacity.adjustMemory(s.held, s.config.Heap(), s.config.MemoryLimit)

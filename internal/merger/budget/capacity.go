@@ -12,6 +12,8 @@ const (
 	busyTarget = 0.7
 	// It must also have been so at this many plans in a row. A pause, frames that come late and all at once, or a sudden rise in traffic passes sooner.
 	patience = 3
+	// While other programs take the cores, suspending queries helps little, and late answers are better than gaps.
+	starvedPatience = 20
 	// Capacity is never cut below this. A merger that is behind with so little work is starved, and suspending would not help.
 	leastWork = 100 * time.Millisecond
 
@@ -45,7 +47,7 @@ func newCapacity(c *Config) capacity {
 }
 
 // adjustPrompt takes the work that is being served, for how long in all the logic has been busy, and how much of that was passing work.
-func (c *capacity) adjustPrompt(served, now, busy, passing time.Duration) {
+func (c *capacity) adjustPrompt(served, now, busy, passing time.Duration, starved bool) {
 	elapsed := now - c.sampledAt
 	if elapsed < 500*time.Millisecond {
 		return
@@ -54,7 +56,7 @@ func (c *capacity) adjustPrompt(served, now, busy, passing time.Duration) {
 	live := max(float64(busy-c.wasBusy-(passing-c.wasPassing))/float64(elapsed), 0.01)
 	sustainable := time.Duration(float64(served) * busyTarget / live)
 	switch {
-	case c.promptBehind.lasts(live > behindAt):
+	case c.promptBehind.lasts(live > behindAt, starved):
 		c.prompt = min(c.prompt, sustainable)
 	case live < busyTarget:
 		c.prompt = max(grown(c.prompt), sustainable)
@@ -66,9 +68,9 @@ func (c *capacity) adjustPrompt(served, now, busy, passing time.Duration) {
 }
 
 // adjustDeferred takes the work that is being served, and how many of its seconds wait to be built.
-func (c *capacity) adjustDeferred(served time.Duration, waiting int) {
+func (c *capacity) adjustDeferred(served time.Duration, waiting int, starved bool) {
 	switch {
-	case c.deferredBehind.lasts(waiting >= 2):
+	case c.deferredBehind.lasts(waiting >= 2, starved):
 		c.deferred = min(c.deferred, served*2/3)
 	case waiting == 0:
 		c.deferred = grown(c.deferred)
@@ -78,15 +80,20 @@ func (c *capacity) adjustDeferred(served time.Duration, waiting int) {
 
 func grown(work time.Duration) time.Duration { return work + work/5 }
 
-// A streak counts the plans in a row at which the merger was behind.
-type streak int
+// A streak counts the plans in a row at which the merger was behind, and the last of those at which it was not starved.
+type streak struct{ behind, unstarved int }
 
 // lasts counts one plan, and reports whether the merger has been behind for too long.
-func (s *streak) lasts(behind bool) bool {
-	if *s++; !behind {
-		*s = 0
+func (s *streak) lasts(behind, starved bool) bool {
+	switch {
+	case !behind:
+		*s = streak{}
+	case starved:
+		*s = streak{behind: s.behind + 1}
+	default:
+		*s = streak{s.behind + 1, s.unstarved + 1}
 	}
-	return *s >= patience
+	return s.unstarved >= patience || s.behind >= starvedPatience
 }
 
 // adjustMemory takes the bytes that queries hold, and the live heap. That changes only at a collection, and a

@@ -18,7 +18,8 @@ type meter struct {
 	cpu, cpuSpent time.Duration // at the last call of Usage: the CPU time, and that divided by the cores allowed
 	busy          time.Duration // for how long in all the logic has run, before the present call
 	callBegan     time.Duration
-	replyBytes    uint64 // bytes that were queued in replies to fetches
+	threads       threadTimes // at the last call of Starved
+	replyBytes    uint64      // bytes that were queued in replies to fetches
 }
 
 func (m *meter) limit(now node.Now) float64 {
