@@ -5,6 +5,16 @@ type Plan struct {
 	Mode       string     `json:"mode"` // off, fractions or full
 	Cells      []CellPlan `json:"cells"`
 	Deliveries []Delivery `json:"deliveries"`
+	Link       Link       `json:"link"`
+}
+
+// A Link is what the mergers have measured of the link from the stations to the centre.
+type Link struct {
+	WidthMbit  float64 `json:"width_mbit"`  // as a probe found it; 0 if it is wide, or not known
+	DelayMS    int     `json:"delay_ms"`    // by which its queue delays the frames of three groups in four, at most
+	Mbit       float64 `json:"mbit"`        // that live frames take, without headers
+	PlainMbit  float64 `json:"plain_mbit"`  // about what they would take if all were plain
+	ShedGroups int     `json:"shed_groups"` // whose frames it has no room for; the queries that need them are incomplete
 }
 
 // A Delivery says in what form one station's group sends its readings to the mergers, and why.

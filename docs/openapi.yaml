@@ -897,6 +897,31 @@ components:
       type:
         - object
         - "null"
+    Link:
+      additionalProperties: false
+      properties:
+        delay_ms:
+          format: int64
+          type: integer
+        mbit:
+          format: double
+          type: number
+        plain_mbit:
+          format: double
+          type: number
+        shed_groups:
+          format: int64
+          type: integer
+        width_mbit:
+          format: double
+          type: number
+      required:
+        - width_mbit
+        - delay_ms
+        - mbit
+        - plain_mbit
+        - shed_groups
+      type: object
     Load:
       additionalProperties: false
       properties:
@@ -1037,12 +1062,15 @@ components:
           type:
             - array
             - "null"
+        link:
+          $ref: "#/components/schemas/Link"
         mode:
           type: string
       required:
         - mode
         - cells
         - deliveries
+        - link
       type: object
     Query:
       additionalProperties: false

@@ -30,7 +30,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile   string     `default:"town" enum:"town,city,stadium,crash,cellular,tight,streets,region" help:"The load: town, city, stadium, crash, cellular, tight, streets or region."`
+	Profile   string     `default:"town" enum:"town,city,stadium,crash,cellular,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, tight, streets, backhaul or region."`
 	Stations  int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed      uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS  int        `help:"Time between a station's commits."`
@@ -128,6 +128,7 @@ type benchRunCommand struct {
 	SlowStations   string            `group:"Changing the cluster" enum:",frozen,disk,both" default:"" help:"Every 3 s, draw 2% of the stations, never two in a group. Each is frozen for 300 ms (frozen), has its disk stalled for 1 s (disk), or gets either (both)."`
 	StationCores   []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are assigned to the stations in turn."`
 	StationMbit    []float64         `group:"Changing the cluster" placeholder:"MBIT" help:"Limit each station's uplink, likewise."`
+	CentreMbit     float64           `group:"Changing the cluster" placeholder:"MBIT" help:"Have all stations share one link to the centre, of this width and 20 ms each way. With backhaul the default is 40."`
 	TLS            bool              `group:"Changing the cluster" help:"Use TLS on every connection."`
 	NoTokens       bool              `group:"Changing the cluster" help:"Ask for no tokens, which an older --node-binary may not know of."`
 	NodeFlags      map[string]string `group:"Changing the cluster" mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role or for one node, such as station='--uplink-mbit 50'."`
@@ -149,6 +150,11 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cleanUp()
+	if profile.CentreMbit = cmp.Or(c.CentreMbit, profile.CentreMbit); profile.CentreMbit > 0 {
+		if done, err := c.isolate(ctx); done {
+			return err
+		}
+	}
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
 		StationLimits: bench.StationLimits{Cores: c.StationCores, Mbit: c.StationMbit}, RollingRestart: c.RollingRestart,

@@ -22,12 +22,7 @@ func (c *faultsCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer cleanUp()
-	if !faults.Isolated() {
-		os.Setenv(nodeBinaryVariable, c.NodeBinary)
-		code, err := faults.Isolate(ctx)
-		if code != 0 {
-			return errReported
-		}
+	if done, err := c.isolate(ctx); done {
 		return err
 	}
 	o := faults.Options{

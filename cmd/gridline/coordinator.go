@@ -38,7 +38,7 @@ type coordinatorCommand struct {
 	EtcdCert   string            `type:"path" placeholder:"FILE" and:"etcd" help:"The certificate to show an outside etcd, if not that of --tls-cert."`
 	EtcdKey    string            `type:"path" placeholder:"FILE" and:"etcd" help:"That certificate's key."`
 
-	Plan           plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station: nothing (off), transferring slots of its cells to other stations (fractions), or smaller forms of delivery as well (full)."`
+	Plan           plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station or a narrow link: nothing (off), transferring slots to other stations and delivering compact exact frames (fractions), or delivering panes as well (full)."`
 	ErrorBudget    float64       `default:"0.5" env:"GRIDLINE_ERROR_BUDGET" help:"The part of each query's bound that stations may spend when they deliver panes."`
 	Form           string        `default:"auto" enum:"auto,plain,compact,panes" env:"GRIDLINE_FORM" help:"The form in which all stations deliver to the mergers, unless the planner is to choose (auto)."`
 	ReplaceAfter   time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others. The same holds for a station that keeps restarting or cannot replicate."`

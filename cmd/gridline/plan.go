@@ -27,14 +27,18 @@ func (c *planCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if len(plan.Cells)+len(plan.Deliveries) == 0 {
+	if len(plan.Cells)+len(plan.Deliveries)+plan.Link.ShedGroups == 0 {
 		return c.say(plan, "Every cell is processed exactly, by its nearest station. The planner's mode is %q.", plan.Mode)
 	}
 	return c.print(plan, func(w *tabwriter.Writer) {
 		printCells(w, plan.Cells)
-		if len(plan.Cells) > 0 && len(plan.Deliveries) > 0 {
+		if len(plan.Deliveries)+plan.Link.ShedGroups == 0 {
+			return
+		}
+		if len(plan.Cells) > 0 {
 			fmt.Fprintln(w)
 		}
+		printLink(w, plan.Link)
 		printDeliveries(w, plan.Deliveries)
 	})
 }
@@ -57,11 +61,36 @@ func printCells(w io.Writer, cells []api.CellPlan) {
 	}
 }
 
-func printDeliveries(w io.Writer, deliveries []api.Delivery) {
-	if len(deliveries) > 0 {
-		fmt.Fprintln(w, "STATION\tFORM\tERROR BUDGET\tREASON")
+func printLink(w io.Writer, link api.Link) {
+	fmt.Fprintf(w, "Frames take %.1f Mbit/s of the link to the centre, and wait %d ms there. Plain ones would take about %.1f Mbit/s.\n", link.Mbit, link.DelayMS, link.PlainMbit)
+	if link.WidthMbit > 0 {
+		fmt.Fprintf(w, "A probe found the link to be about %.0f Mbit/s wide.\n", link.WidthMbit)
 	}
+	if link.ShedGroups > 0 {
+		fmt.Fprintf(w, "It has no room for the frames of %d stations, so the queries that need them are incomplete.\n", link.ShedGroups)
+	}
+}
+
+// printDeliveries gives one row to all the stations that have the same form for the same reason.
+func printDeliveries(w io.Writer, deliveries []api.Delivery) {
+	const mostListed = 6
+	var choices []api.Delivery
+	stations := map[api.Delivery][]string{}
 	for _, d := range deliveries {
-		fmt.Fprintf(w, "%d\t%s\t%.0f%%\t%s\n", d.Station, d.Form, 100*d.ErrorBudget, d.Reason)
+		choice := api.Delivery{Form: d.Form, ErrorBudget: d.ErrorBudget, Reason: d.Reason}
+		if stations[choice] == nil {
+			choices = append(choices, choice)
+		}
+		stations[choice] = append(stations[choice], fmt.Sprint(d.Station))
+	}
+	if len(choices) > 0 {
+		fmt.Fprintln(w, "\nSTATIONS\tFORM\tERROR BUDGET\tREASON")
+	}
+	for _, d := range choices {
+		listed := strings.Join(stations[d], ", ")
+		if n := len(stations[d]); n > mostListed {
+			listed = fmt.Sprintf("%s and %d more", stations[d][0], n-1)
+		}
+		fmt.Fprintf(w, "%s\t%s\t%.0f%%\t%s\n", listed, d.Form, 100*d.ErrorBudget, d.Reason)
 	}
 }

@@ -47,6 +47,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	}
 	if h.Merger != nil {
 		m.room = h.Merger.Room
+		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)
 		l.layouts.recordProgress(now, m, h.Merger)
 		l.topology.RecordCosts(h.Merger.Costs)
 	}

@@ -32,7 +32,7 @@ func (l *leader) serve(now node.Now, b *batch, r *control.Request) *control.Repl
 	case r.WriteRecord != nil:
 		reply.Failure = l.catalog.writeRecord(b, r.WriteRecord)
 	case r.Plan:
-		reply.Plan = l.plan()
+		reply.Plan = l.plan(now)
 	case r.Drain != nil:
 		reply.Failure = l.registry.drain(now, b, *r.Drain, true)
 	case r.Undrain != nil:

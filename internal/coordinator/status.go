@@ -92,9 +92,9 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 	return s
 }
 
-func (l *leader) plan() *api.Plan {
+func (l *leader) plan(now node.Now) *api.Plan {
 	v := &l.state.view
-	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}, Deliveries: []api.Delivery{}}
+	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}, Deliveries: []api.Delivery{}, Link: l.planner.Link(now.Mono)}
 	for _, id := range slices.Sorted(maps.Keys(v.Deliveries)) {
 		row := v.Deliveries[id]
 		p.Deliveries = append(p.Deliveries, api.Delivery{Station: int32(id), Form: row.Form.String(), ErrorBudget: row.ErrorBudget, Reason: row.Reason})

@@ -65,6 +65,16 @@ func MemoryFor(size, memory int) int {
 // FetchOrdersBytes is the size of the largest orders by which a station packs old frames. Without orders it sends every reading.
 const FetchOrdersBytes = 64 << 10
 
+// On the link from the stations to the mergers.
+const (
+	// ProbeBytes is the size of the largest probe that a station sends.
+	ProbeBytes = 512 << 10
+	// CalmDelay is the wait in queues below which a link has room.
+	CalmDelay = 40 * time.Millisecond
+	// SlowDelay is the wait at which a link counts as the bottleneck of answers.
+	SlowDelay = 150 * time.Millisecond
+)
+
 // Access tokens.
 const (
 	// TokenRefreshInterval is how often a coordinator reads the tokens again.

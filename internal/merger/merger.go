@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/layout"
+	"github.com/gridline/gridline/internal/merger/link"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/speculative"
@@ -90,6 +91,7 @@ type Merger struct {
 	rejections *rejections
 
 	clock       clustertime.Merger
+	link        *link.Link
 	fetcher     *fetch.Fetcher
 	cache       *framecache.Store
 	recent      framecache.Recent
@@ -121,6 +123,7 @@ func New(env node.Env, c Config) *Merger {
 		config:      c,
 		env:         env,
 		metrics:     metrics,
+		link:        link.New(env),
 		rejections:  &rejections{log: c.Log, counter: metrics.rejected},
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
@@ -149,7 +152,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if m.view == nil {
 		m.view = v
 		m.clock.Grace = int64(v.City.GraceMS)
-		m.fetcher = fetch.New(m.env, v, m.config.FetchRate)
+		m.fetcher = fetch.New(m.env, v, m.link, m.config.FetchRate)
 		c := &m.config
 		m.budget = budget.New(budget.Config{
 			Cores: c.Cores, WorkScale: cmp.Or(c.WorkScale, 1), QueryBytes: m.memory.queries, MemoryLimit: c.MemoryLimit,
@@ -238,6 +241,7 @@ func (m *Merger) neededGroups() (groups []city.StationID) {
 // Lost implements node.Logic.
 func (m *Merger) Lost(now node.Now, peer string) {
 	m.partner.lost(peer)
+	m.link.Lost(peer)
 	m.fetcher.Lost(now, peer)
 }
 
@@ -245,10 +249,11 @@ func (m *Merger) Lost(now node.Now, peer string) {
 func (m *Merger) Advance(now node.Now) time.Duration {
 	ticked := now.Mono >= m.nextTick
 	if ticked {
+		m.link.Tick(now, now.Mono-m.nextTick, m.fetcher.Wanted(), m.fetcher.Stations)
 		m.nextTick = now.Mono + tick
 		m.plan(now)
 		m.recent.Expire(now.Mono)
-		m.partner.send(m.env, &wire.PartnerAlive{})
+		m.partner.send(m.env, &wire.PartnerAlive{Delays: m.link.Measured()})
 		m.fetcher.SetPartner(m.partner.alive(now))
 		m.fetcher.RenewSubscriptions(now)
 	}
@@ -293,7 +298,7 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		}
 	}
 	m.fetcher.SetStandby(slices.ContainsFunc(layouts, func(p wire.LayoutProgress) bool { return p.Backfilling > 0 }))
-	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now), Costs: m.costs}
+	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now), Costs: m.costs, Link: m.link.Load()}
 	m.costs = nil
 	m.setGauges(now, layouts)
 }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/model/view"
@@ -20,6 +21,12 @@ func (s *Station) receiveOrders(from string, m *wire.Orders) {
 	if err := s.packer.Apply(m.Orders); err != nil {
 		s.Log.Warn("ignoring an order for the packing of frames", "merger", from, "error", err)
 	}
+}
+
+func stamp(now node.Now) wire.Stamp { return wire.Stamp(now.Mono.Milliseconds()) }
+
+func (s *Station) sendProbe(now node.Now, merger string, m *wire.ProbeRequest) {
+	s.Env.Send(merger, &wire.Probe{Round: m.Round, Sent: stamp(now), Padding: make([]byte, min(max(m.Bytes, 0), limits.ProbeBytes))})
 }
 
 // A sentCopy is a speculative frame as it was sent to one subscriber.
@@ -40,7 +47,7 @@ func (l *leader) sendSpeculativeFrame(now node.Now) {
 	sp.sent = plain
 	sp.copies = map[string]sentCopy{}
 	for _, r := range s.routes(now, l.log.ID) {
-		m := &wire.SpeculativeFrame{Frame: s.packer.Pack(plain, r.Form, r.ErrorBudget), Relay: r.relayTo != ""}
+		m := &wire.SpeculativeFrame{Group: l.log.ID, Frame: s.packer.Pack(plain, r.Form, r.ErrorBudget), Sent: stamp(now), Relay: r.relayTo != ""}
 		if !s.Env.Send(r.to, m) {
 			continue
 		}
@@ -74,7 +81,7 @@ func (l *leader) loseSubscriber(now node.Now, lost *subscriber) {
 	i := slices.IndexFunc(l.last.routes, func(r route) bool { return r.to == lost.name && r.relayTo != "" })
 	if i >= 0 && now.Mono-l.last.at < relayedWithin {
 		r := l.last.routes[i]
-		l.send(route{to: r.relayTo, GroupSubscription: r.GroupSubscription}, l.last.plain)
+		l.send(now, route{to: r.relayTo, GroupSubscription: r.GroupSubscription}, l.last.plain)
 	}
 }
 
@@ -84,10 +91,10 @@ func (l *leader) deliver(now node.Now, plain []byte) {
 	l.last = delivery{plain, now.Mono, l.station.routes(now, l.log.ID), l.holdup(now, second)}
 	l.reportLateness(now, l.last.holdup)
 	for _, r := range l.last.routes {
-		sent := l.send(r, plain)
+		sent := l.send(now, r, plain)
 		if !sent && r.relayTo != "" {
 			r.to, r.relayTo = r.relayTo, r.to
-			sent = l.send(r, plain)
+			sent = l.send(now, r, plain)
 		}
 		if !sent {
 			l.station.metrics.undelivered.Inc()
@@ -95,16 +102,17 @@ func (l *leader) deliver(now node.Now, plain []byte) {
 	}
 }
 
-func (l *leader) send(r route, plain []byte) bool {
+func (l *leader) send(now node.Now, r route, plain []byte) bool {
 	s := l.station
 	var m wire.Message
 	var readings []byte
 	if confirm := l.confirmation(r, plain); confirm != nil {
+		confirm.Sent = stamp(now)
 		m = confirm
 		readings = confirm.More
 	} else {
 		readings = s.packer.Pack(plain, r.Form, r.ErrorBudget)
-		m = &wire.Delivery{Frame: readings, Relay: r.relayTo != "", Holdup: l.last.holdup}
+		m = &wire.Delivery{Group: l.log.ID, Frame: readings, Sent: stamp(now), Relay: r.relayTo != "", Holdup: l.last.holdup}
 	}
 	if !s.Env.Send(r.to, m) {
 		return false

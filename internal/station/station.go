@@ -160,6 +160,8 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		if l := s.leaderOfEpoch(m.Ack.To); l != nil {
 			l.receiveTransferAck(now, m.Ack)
 		}
+	case *wire.ProbeRequest:
+		s.sendProbe(now, from, m)
 	case *wire.Orders:
 		s.receiveOrders(from, m)
 	case *wire.SubscribeFrames:

@@ -89,13 +89,29 @@ function showPlan(map) {
   const cells = plan.value.cells.toSorted((a, b) => a.cell - b.cell);
   if (cells.length === 0) {
     const why = plan.value.mode === "off" ? "Sharing is switched off." : "When one nears its limit, fractions of its cells are moved to others, and listed here.";
-    return show($("plan-table"), h("p.hint", `Every station handles its own cells. ${why}`));
+    return show($("plan-table"), describeDelivery(), h("p.hint", `Every station handles its own cells. ${why}`));
   }
   show($("plan-table"),
+    describeDelivery(),
     h("p.hint", `${counted(cells.length, "cell")}, purple on the map. Point at a row for the reason.`),
     h("table",
       h("tr", h("th", "Cell"), heading("Readings", "A second"), h("th", "Handled by")),
       cells.slice(0, 4 * MAX_ROWS).map((cell) => planRow(map, cell))));
+}
+
+// describeDelivery says which smaller forms the planner has chosen for the link to the centre, and what they save.
+function describeDelivery() {
+  const { deliveries, link } = plan.value;
+  if (!deliveries?.length && !link?.shed_groups) return [];
+  const forms = Object.entries({ compact: "compact, exact frames", panes: "sketches within the queries' bounds" }).map(([name, words]) => {
+    const chosen = deliveries.filter(({ form }) => form === name);
+    return chosen.length > 0 && h("p.hint", h("b", `${counted(chosen.length, "station")}: `), `${words}, because ${chosen[0].reason}.`);
+  });
+  return [
+    ...forms,
+    h("p.hint", `Frames take ${link.mbit.toFixed(1)} Mbit/s in place of about ${link.plain_mbit.toFixed(1)}, and wait ${formatInt(link.delay_ms)} ms on the link to the centre.`),
+    link.shed_groups > 0 && h("p.hint", `It has no room for ${counted(link.shed_groups, "station")}, so the queries that need them are incomplete.`),
+  ];
 }
 
 function planRow(map, { cell, bbox, home, readings_per_s, fractions, reason }) {

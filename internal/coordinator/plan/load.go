@@ -33,7 +33,7 @@ func (w work) plus(v work, times float64) work {
 // Actual use is measured, so later heartbeats correct any error.
 var unitCosts = [resources]work{
 	cpu:    {received: 1, forwarded: 0.3, owned: 1.6, replicated: 1.2},
-	uplink: {forwarded: 16, owned: 45},
+	uplink: {forwarded: 16, owned: 20},
 }
 
 func (w work) cost(r resource) float64 {
@@ -194,6 +194,8 @@ type group struct {
 	idleSince  time.Duration // since when all its members have had spare capacity
 	returnedAt time.Duration // when slots last came back to it
 	hold       time.Duration // how long it must have spare capacity before slots come back
+
+	form formState
 }
 
 func (g *group) record(now time.Duration, leader *station, load *wire.GroupLoad) {

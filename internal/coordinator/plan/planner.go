@@ -17,8 +17,8 @@ type Mode string
 
 const (
 	Off       Mode = "off"
-	Fractions Mode = "fractions"
-	Full      Mode = "full" // fractions and forms of delivery
+	Fractions Mode = "fractions" // and compact frames, which are exact
+	Full      Mode = "full"      // also panes
 )
 
 // Settings are the operator's choices.
@@ -65,7 +65,7 @@ type Planner struct {
 	last    time.Duration // re-plan
 
 	moving map[grid.Cell]*pendingMove
-	slowAt map[city.StationID]time.Duration // when each group last needed a smaller form
+	link   linkState
 }
 
 // NewPlanner returns a planner that reads v. Call ApplyView with a snapshot of v, and then with every change.
@@ -73,7 +73,7 @@ func NewPlanner(settings Settings, c *city.City, topology *Topology, v *view.Vie
 	return &Planner{
 		settings: settings, city: c, topology: topology, view: v, started: never,
 		stations: map[city.StationID]*station{}, groups: map[city.StationID]*group{},
-		moving: map[grid.Cell]*pendingMove{}, slowAt: map[city.StationID]time.Duration{},
+		moving: map[grid.Cell]*pendingMove{}, link: linkState{reports: map[string]linkReport{}},
 	}
 }
 
@@ -116,6 +116,7 @@ func (p *Planner) group(id city.StationID) *group {
 	g := p.groups[id]
 	if g == nil {
 		g = &group{id: id, own: p.station(id), idleSince: never, returnedAt: -never, hold: minHold}
+		g.form = formState{shrunkAt: -never, returnedAt: -never, hold: minFormHold}
 		p.groups[id] = g
 	}
 	return g

@@ -72,7 +72,7 @@ func TestOneCellIsSplitInProportionToTheDestinationsRoom(t *testing.T) {
 		large++
 	}
 	f.uplinkLimit[large] = 9e6
-	f.heat(0, 1, 200_000)
+	f.heat(0, 1, 330_000)
 	f.run(10 * time.Second)
 	transferredIn := f.transferredIn()
 	if len(transferredIn) < 2 || f.utilization() > highMark {
@@ -172,7 +172,7 @@ func TestAGroupWithASlowUplinkDeliversPanesForAsLongAsItNeedsTo(t *testing.T) {
 		t.Fatal(f.view.Deliveries, f.view.Plan)
 	}
 	f.heat(0, 2, 0)
-	if f.run(15 * time.Second); len(f.view.Deliveries) != 0 {
+	if f.run(25 * time.Second); len(f.view.Deliveries) != 0 {
 		t.Fatal(f.view.Deliveries)
 	}
 }

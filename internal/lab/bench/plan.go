@@ -34,6 +34,14 @@ type PlanResponse struct {
 	TransferredTo map[city.StationID]int `json:"transferred_to"`
 	// Refused is the readings that stations said they had refused, in each second of the run.
 	Refused []int `json:"refused"`
+	// Links is what the plan said of the link to the centre, in each second of the run.
+	Links []LinkState `json:"links,omitempty"`
+}
+
+// A LinkState is the link to the centre, and how many groups delivered in each smaller form.
+type LinkState struct {
+	api.Link
+	Forms map[string]int `json:"forms"`
 }
 
 // A planWatcher builds a PlanResponse from successive plans.
@@ -56,12 +64,15 @@ func watchPlan(ctx context.Context, runner *Runner, start reading.Second) *PlanR
 			break
 		}
 		// Only the first transfer needs precise timing, and a large plan is expensive to fetch.
-		if readCounters%looks != 0 && w.MovedAt != 0 {
+		if readCounters%looks != 0 && (w.MovedAt != 0 || !runner.Profile.Surge) {
 			continue
 		}
 		asking, cancel := context.WithTimeout(ctx, time.Second)
 		if plan, err := apiClient.Plan(asking); err == nil {
 			w.see(plan, rounded(time.Since(surgeAt).Seconds()))
+			if readCounters%looks == 0 && runner.Profile.CentreMbit > 0 {
+				w.seeLink(plan)
+			}
 		}
 		if readCounters%looks == 0 {
 			status, _ := apiClient.Status(asking)
@@ -112,10 +123,22 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 	}
 }
 
+func (w *planWatcher) seeLink(plan api.Plan) {
+	state := LinkState{Link: plan.Link, Forms: map[string]int{}}
+	for _, d := range plan.Deliveries {
+		state.Forms[d.Form]++
+	}
+	w.Links = append(w.Links, state)
+}
+
 func (r *PlanResponse) print(w io.Writer) {
 	fmt.Fprintf(w, "Plan:      up to %d surging cells split among %d stations, and %d groups delivering in a smaller form", r.MostSplit, len(r.TransferredTo), r.MostPacked)
 	if r.SplitAt != 0 {
 		fmt.Fprintf(w, "; first split %.1f s into the surge, and %d split again after returning home", r.SplitAt, r.SplitAgain)
 	}
 	fmt.Fprintln(w)
+	if n := len(r.Links); n > 0 {
+		last := r.Links[n-1]
+		fmt.Fprintf(w, "Link:      at the end, frames took %.1f Mbit/s and waited %d ms; groups by form: %v\n", last.Mbit, last.DelayMS, last.Forms)
+	}
 }

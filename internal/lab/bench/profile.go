@@ -36,6 +36,8 @@ type Profile struct {
 	Tight   bool `json:"tight,omitempty"`   // one cell has a fifth of the traffic, and half of the bounds are tight
 	Streets int  `json:"streets,omitempty"` // further queries, about stretches of street
 
+	CentreMbit float64 `json:"centre_mbit,omitempty"` // the width of a link to the centre that all stations share; 0 for no such link
+
 	Churn int         `json:"churn"` // queries that come, and that go, each second
 	Mix   traffic.Mix `json:"mix,omitzero"`
 
@@ -65,12 +67,14 @@ func Named(name string) (Profile, error) {
 		p.Tight = true
 	case "streets":
 		p.Streets = 100_000
+	case "backhaul":
+		p.CentreMbit = 40
 	case "region":
 		p.Stations = 4000
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, tight, streets or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, tight, streets, backhaul or region", name)
 	}
 	return p, nil
 }

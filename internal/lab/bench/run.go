@@ -58,6 +58,13 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	defer release()
 	slow := &slowStations{how: o.SlowStations}
 	slow.prepare(&o.Cluster)
+	if p.CentreMbit > 0 {
+		release, err := narrowCentre(&o.Cluster, p.CentreMbit)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	began := time.Now()
 	running, err := cluster.Start(ctx, o.Cluster)
 	if err != nil {
@@ -91,7 +98,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 		beside.Go(func() { rollErr = rollingRestart(ctx, running, p, start) })
 	}
 	var planResponse *PlanResponse
-	if p.Surge && len(o.StationLimits.Cores)+len(o.StationLimits.Mbit) > 0 {
+	if p.CentreMbit > 0 || p.Surge && len(o.StationLimits.Cores)+len(o.StationLimits.Mbit) > 0 {
 		beside.Go(func() {
 			planResponse = watchPlan(ctx, runner, start)
 			planResponse.Stations = o.StationLimits

@@ -156,7 +156,11 @@ func (s *socket) push(bytes []byte) {
 	}
 	c := p.conditions(h.Name, s.peer)
 	s.busyUntil += c.PerByte * time.Duration(len(bytes))
-	s.queue = append(s.queue, packet{bytes, s.busyUntil, s.busyUntil + p.Between(c.Delay, c.Delay+c.Jitter)})
+	passed := s.busyUntil
+	if c.Shared != nil {
+		passed = c.Shared.pass(passed, len(bytes))
+	}
+	s.queue = append(s.queue, packet{bytes, s.busyUntil, passed + p.Between(c.Delay, c.Delay+c.Jitter)})
 	s.move()
 }
 

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -13,9 +14,23 @@ type Conditions struct {
 	Breaks        float64 // the connection, with all that is queued in it
 	// PerByte is how long each byte takes a connection, so that a queue builds up on a narrow link.
 	PerByte time.Duration
+	// Shared is a queue that all the links with these conditions go through.
+	Shared *Bottleneck
 
 	// These cannot happen within one connection, but every protocol claims to survive them.
 	Loses, Repeats, Reorders float64
+}
+
+// A Bottleneck sends one message after another, and loses none.
+type Bottleneck struct {
+	Rate      int // bytes a second
+	busyUntil time.Duration
+}
+
+// pass returns when a message that is ready at some time has passed.
+func (b *Bottleneck) pass(ready time.Duration, bytes int) time.Duration {
+	b.busyUntil = max(b.busyUntil, ready) + time.Second*time.Duration(bytes)/time.Duration(b.Rate)
+	return b.busyUntil
 }
 
 // Links selects some of the one-way links between hosts.
@@ -66,7 +81,7 @@ func (w *World) conditions(from, to string) Conditions {
 	for _, c := range w.impairments {
 		if c.links(from, to) {
 			sum = Conditions{
-				sum.Cut || c.Cut, sum.Delay + c.Delay, sum.Jitter + c.Jitter, sum.Breaks + c.Breaks, sum.PerByte + c.PerByte,
+				sum.Cut || c.Cut, sum.Delay + c.Delay, sum.Jitter + c.Jitter, sum.Breaks + c.Breaks, sum.PerByte + c.PerByte, cmp.Or(sum.Shared, c.Shared),
 				sum.Loses + c.Loses, sum.Repeats + c.Repeats, sum.Reorders + c.Reorders,
 			}
 		}

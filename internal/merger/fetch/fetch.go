@@ -122,6 +122,8 @@ type flight struct {
 	requests []*pending
 	sent     time.Duration
 	deadline time.Duration
+	form     view.Form
+	charged  int // the bytes that its reply was expected to take of the link
 }
 
 // Ask fetches from a group until r misses nothing from it.
@@ -190,8 +192,11 @@ func (f *Fetcher) serve(now node.Now, s *scheduler, open bool) {
 // launch sends one fetch to the next member in turn, for the most urgent request and for those of adjacent seconds.
 func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	f.prune(now, q)
+	if q.group.shed {
+		return false
+	}
 	requests, next := q.choose(now)
-	if len(requests) == 0 {
+	if requests = f.fitLink(now, q, requests); len(requests) == 0 {
 		return false
 	}
 	f.lastID++
@@ -212,11 +217,14 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 		member := (next + i) % len(members)
 		if peer := members[member].Name(); f.env.Send(peer, m) {
 			// A slow link looks like a dead one, so the wait for a current member grows with the failures.
-			wait := s.timeout
+			wait := s.timeout + 2*f.link.Delay()
 			if member < len(q.group.members) {
 				wait *= time.Duration(min(1+q.failures/len(members), 4))
 			}
 			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, sent: now.Mono, deadline: now.Mono + wait}
+			q.flight.form = q.packingOf(requests[0]).form
+			q.flight.charged = f.replyBytes(q, requests)
+			f.link.Spend(now, q.flight.charged)
 			f.flights[m.ID] = q
 			s.flights++
 			return true
@@ -233,7 +241,7 @@ func (f *Fetcher) prune(now node.Now, q *queue) {
 		if len(r.MissingFrom(q.group.id)) == 0 {
 			return true
 		}
-		demoted := q.priority != Bulk && r.tries > 0 && now.Mono-r.since > demoteAfter
+		demoted := q.priority != Bulk && (r.tries > 0 || f.link.Limited(now)) && now.Mono-r.since > demoteAfter
 		if demoted {
 			f.enqueue(&q.group.queues[Bulk], r)
 		}
@@ -304,10 +312,10 @@ func (f *Fetcher) WorthRelaying(m *wire.FetchReply) bool {
 // Fetched handles the reply to a fetch. The caller must have offered the reply's frames to its requests first.
 func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 	q := f.flights[m.ID]
-	switch {
-	case q == nil:
+	if q == nil {
 		return
-	case len(m.Frames) == 0:
+	}
+	if f.chargeReply(now, q, m); len(m.Frames) == 0 {
 		f.fail(now, q)
 		return
 	}
@@ -328,12 +336,16 @@ func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 func (f *Fetcher) pace(now node.Now, q *queue, took time.Duration, m *wire.FetchReply) {
 	const burst, quickReply = 250 * time.Millisecond, 40 * time.Millisecond
 	s := &f.schedulers[q.priority]
-	bytes := max(m.Read, 0) / readsPerByte
+	bytes := max(m.Read, 0)/readsPerByte + framesBytes(m)
+	s.throttledUntil = max(s.throttledUntil, now.Mono-burst) + time.Duration(float64(bytes)/s.rate*float64(time.Second))
+	q.pausedUntil = now.Mono + min(2*(took-quickReply-f.link.Delay()), maxBackoff)
+}
+
+func framesBytes(m *wire.FetchReply) (bytes int) {
 	for _, encoded := range m.Frames {
 		bytes += len(encoded)
 	}
-	s.throttledUntil = max(s.throttledUntil, now.Mono-burst) + time.Duration(float64(bytes)/s.rate*float64(time.Second))
-	q.pausedUntil = now.Mono + min(2*(took-quickReply), maxBackoff)
+	return bytes
 }
 
 // finishFlight removes and returns a queue's fetch in flight.

@@ -10,7 +10,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/merger/link"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 )
@@ -28,11 +30,15 @@ const (
 type Fetcher struct {
 	env    node.Env
 	view   *view.View
+	link   *link.Link
 	groups map[city.StationID]*group
 
 	subscriptions
 	partner string // the other merger of the pair, while it is alive
 	standby bool
+
+	newest       reading.Second // that any group has delivered
+	newestFrames int            // how many have
 
 	schedulers [priorityCount]scheduler
 	flights    map[uint64]*queue // by the id of the fetch
@@ -43,10 +49,13 @@ type Fetcher struct {
 type group struct {
 	id              city.StationID
 	members         []city.StationID
-	formers         []city.StationID // the latest to leave first
-	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
-	size            int              // of its last delivery
+	formers         []city.StationID    // the latest to leave first
+	lastDelivery    time.Duration       // when it last delivered, or was first subscribed to
+	size            int                 // of its last delivery
+	newest          reading.Second      // that it has delivered
+	fetchedBytes    [view.Panes + 1]int // of a frame in its last reply, by form
 	subscribed      bool
+	shed            bool          // it is wanted, but the link has no room for it
 	needed          bool          // it is a home of the territory, or the plan transfers slots to it
 	transfereeUntil time.Duration // until when the subscription is kept because frames list transfers to it
 	delivery        view.Delivery
@@ -55,8 +64,8 @@ type group struct {
 }
 
 // New returns a Fetcher that fetches at most about rate bytes a second at each priority other than Live.
-func New(env node.Env, v *view.View, rate int) *Fetcher {
-	f := &Fetcher{env: env, view: v, groups: map[city.StationID]*group{}, flights: map[uint64]*queue{}, skipped: map[string]time.Duration{}}
+func New(env node.Env, v *view.View, l *link.Link, rate int) *Fetcher {
+	f := &Fetcher{env: env, view: v, link: l, groups: map[city.StationID]*group{}, flights: map[uint64]*queue{}, skipped: map[string]time.Duration{}}
 	f.schedulers = newSchedulers(rate)
 	return f
 }
@@ -107,7 +116,7 @@ func (f *Fetcher) ApplyView(u *view.Update) {
 
 // Delivered notes a frame that came by subscription. A group that delivers again after a silence has probably sealed
 // all its missing seconds, so it is asked at once, however often it has failed.
-func (f *Fetcher) Delivered(now node.Now, id city.StationID, size int, relayed bool) {
+func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Second, size int, relayed bool) {
 	g := f.groups[id]
 	if g == nil {
 		return
@@ -119,13 +128,21 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, size int, relayed b
 	}
 	g.lastDelivery = now.Mono
 	g.size = size
+	g.newest = second
+	if second > f.newest || second < f.newest-1 && f.newestFrames == 1 { // one group with wrong clocks cannot keep it ahead
+		f.newest = second
+		f.newestFrames = 0
+	}
+	if second == f.newest {
+		f.newestFrames++
+	}
 	g.relayed = relayed
 }
 
 // Silent reports whether a group that should be delivering is not.
 func (f *Fetcher) Silent(now node.Now, id city.StationID) bool {
 	g := f.groups[id]
-	return g != nil && g.subscribed && now.Mono-g.lastDelivery > silence
+	return g != nil && (g.shed || g.subscribed && now.Mono-g.lastDelivery > silence)
 }
 
 // FrameBytes is the size of a group's last delivery, or a guess if there was none.

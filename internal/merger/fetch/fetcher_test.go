@@ -5,6 +5,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/merger/link"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -47,7 +48,7 @@ const rate = 1 << 20
 func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *members {
 	m := &members{has: has, requests: map[reading.Second]*need{}}
 	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, InitialMembers: []city.StationID{0, 1, 9}}}}
-	m.fetcher = New(m, v, rate)
+	m.fetcher = New(m, v, link.New(m), rate)
 	for s := range seconds {
 		m.requests[s] = &need{second: s}
 		m.fetcher.Ask(m.now, 0, Bulk, m.requests[s])

@@ -1,6 +1,7 @@
 package fetch
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -22,6 +23,7 @@ type subscriptions struct {
 	members []*member // in order of id
 	byName  map[string]*member
 	count   int  // of the groups subscribed to
+	wanted  int  // those, and the ones that are shed
 	stale   bool // members no longer reflects the groups
 }
 
@@ -54,9 +56,20 @@ func (f *Fetcher) SubscribeToTransferee(now node.Now, id city.StationID) {
 // Subscriptions is the number of groups that are subscribed to.
 func (f *Fetcher) Subscriptions() int { return f.count }
 
+// Wanted is the number of groups that would be subscribed to if the link had room for all.
+func (f *Fetcher) Wanted() int { return f.wanted }
+
+// Stations returns the names of the stations that are subscribed to.
+func (f *Fetcher) Stations() (names []string) {
+	for _, m := range f.members {
+		names = append(names, m.name)
+	}
+	return names
+}
+
 // RenewSubscriptions sends every subscription that is new, or due to be repeated. It looks at each member.
 func (f *Fetcher) RenewSubscriptions(now node.Now) {
-	if f.stale {
+	if f.stale || f.count != f.link.Kept(f.wanted) {
 		f.regroup(now)
 	}
 	for _, m := range f.members {
@@ -143,14 +156,35 @@ func (f *Fetcher) regroup(now node.Now) {
 	}
 }
 
+func (g *group) isWanted(now node.Now) bool { return g.needed || g.transfereeUntil > now.Mono }
+
+// chooseShed sheds the easternmost groups. A query needs all of its groups,
+// so few are hurt if those that are shed lie together, and both mergers shed the same.
+func (f *Fetcher) chooseShed(now node.Now) {
+	var wanted []city.Station
+	for _, s := range f.view.City.Stations {
+		if g := f.groups[s.ID]; g != nil {
+			if g.shed = false; g.isWanted(now) {
+				wanted = append(wanted, s)
+			}
+		}
+	}
+	f.wanted = len(wanted)
+	slices.SortStableFunc(wanted, func(a, b city.Station) int { return cmp.Compare(a.Lon, b.Lon) })
+	for _, s := range wanted[f.link.Kept(f.wanted):] {
+		f.groups[s.ID].shed = true
+	}
+}
+
 func (f *Fetcher) groupsByMember(now node.Now) map[city.StationID][]*group {
 	wanted := map[city.StationID][]*group{}
+	f.chooseShed(now)
 	for _, id := range slices.Sorted(maps.Keys(f.groups)) {
 		g := f.groups[id]
 		if !g.subscribed {
 			g.lastDelivery = now.Mono
 		}
-		if g.subscribed = g.needed || g.transfereeUntil > now.Mono; g.subscribed {
+		if g.subscribed = g.isWanted(now) && !g.shed; g.subscribed {
 			f.count++
 			for _, member := range g.members {
 				wanted[member] = append(wanted[member], g)

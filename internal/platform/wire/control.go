@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -114,6 +115,7 @@ type CellLoad struct {
 type MergerLoad struct {
 	Layouts []LayoutProgress
 	Room    *MergerRoom `cbor:",omitempty"`
+	Link    LinkLoad    `cbor:",omitzero"`
 	Costs   []HomeCost  `cbor:",omitempty"` // of the homes in its oldest layout; sent every few seconds
 }
 
@@ -122,6 +124,36 @@ type HomeCost struct {
 	_    struct{} `cbor:",toarray"`
 	Home city.StationID
 	Work time.Duration // of one core, each second
+}
+
+// LinkLoad is what a merger has measured of its link from the stations in the last second.
+type LinkLoad struct {
+	Delays     // that three groups in four stayed within
+	Width  int `cbor:",omitempty"` // bytes a second, by the last probe; 0 if there has been none, or WideLink
+	Bytes  int `cbor:",omitempty"` // of the live frames that came straight from stations
+	Shed   int `cbor:",omitempty"` // groups to which it does not subscribe, because the link is too narrow for all
+
+	Slow []GroupDelays `cbor:",omitempty"` // the groups whose frames waited noticeably
+}
+
+// WideLink is the width of a link on which a probe does not wait.
+const WideLink = math.MaxInt32
+
+// Delays are how many milliseconds messages waited in queues on their way.
+type Delays struct {
+	SealedMS int `cbor:",omitempty"` // those that complete a frame; answers are later by as much
+	WorstMS  int `cbor:",omitempty"` // any, speculative frames included
+}
+
+// Max returns the longer of each delay.
+func (d Delays) Max(other Delays) Delays {
+	return Delays{max(d.SealedMS, other.SealedMS), max(d.WorstMS, other.WorstMS)}
+}
+
+// GroupDelays are the delays of one group's frames.
+type GroupDelays struct {
+	Group city.StationID
+	Delays
 }
 
 // MergerRoom is what a merger has left for new queries.

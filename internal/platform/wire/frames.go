@@ -20,6 +20,8 @@ func init() {
 	register[ConfirmFrame](65)
 	register[Orders](66)
 	register[PartnerAlive](67)
+	register[ProbeRequest](68)
+	register[Probe](69)
 }
 
 // FrameLeaseSeconds is how long a SubscribeFrames lasts unless it is renewed.
@@ -51,11 +53,31 @@ type Orders struct {
 }
 
 // PartnerAlive is what the mergers of a pair tell each other a few times a second.
-type PartnerAlive struct{}
+type PartnerAlive struct {
+	Delays Delays `cbor:",omitzero"` // on the link from the stations, which they share
+}
+
+// A ProbeRequest asks for a Probe with so many bytes of padding.
+type ProbeRequest struct {
+	Round uint64
+	Bytes int
+}
+
+// A Probe shows by its delay how wide the link to the merger is.
+type Probe struct {
+	Round   uint64
+	Sent    Stamp
+	Padding []byte
+}
+
+// A Stamp is when a station sent a message, in milliseconds since its process started. 0 says nothing.
+type Stamp int64
 
 // A Delivery is one live frame, in any of the forms of package form.
 type Delivery struct {
+	Group  city.StationID
 	Frame  []byte
+	Sent   Stamp
 	Relay  bool          `cbor:",omitempty"` // the receiver is to pass the message on to its partner
 	Holdup *trace.Holdup `cbor:",omitempty"`
 }
@@ -75,6 +97,7 @@ type ConfirmFrame struct {
 	More   []byte // the form.Difference between the two, if there is any
 	Relay  bool
 	Holdup *trace.Holdup
+	Sent   Stamp
 }
 
 // FetchRequest asks any member for a group's frames of the seconds From to To inclusive.

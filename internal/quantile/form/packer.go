@@ -104,7 +104,8 @@ func (p *Packer) compile(o *Order) (*home, error) {
 }
 
 // staleAfter is for how many seconds an order outlives its last use. Mergers update only the orders that are in use.
-const staleAfter = 10
+// It outlasts a cut, after which frames without orders would fill a narrow link.
+const staleAfter = 600
 
 func (p *Packer) forgetStale(s reading.Second) {
 	if !p.forFetch {

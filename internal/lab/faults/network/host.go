@@ -25,6 +25,8 @@ type host struct {
 	namespace *os.File
 	device    *os.File
 	delayed   atomic.Int32 // packets
+
+	bottleneck atomic.Pointer[bottleneck]
 }
 
 func newHost(name string, address netip.Addr) (*host, error) {

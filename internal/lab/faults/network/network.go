@@ -31,6 +31,8 @@ type Network struct {
 	byName    map[string]*host
 	byAddress map[netip.Addr]*host
 	rules     []*Rule
+	closed    chan struct{}
+	closing   sync.Once
 }
 
 // A Rule drops or delays the packets from some hosts to some others.
@@ -42,7 +44,7 @@ type Rule struct {
 
 // New makes a network of the named hosts and Outside.
 func New(names []string) (*Network, error) {
-	n := &Network{byName: map[string]*host{}, byAddress: map[netip.Addr]*host{}}
+	n := &Network{byName: map[string]*host{}, byAddress: map[netip.Addr]*host{}, closed: make(chan struct{})}
 	for i, name := range append([]string{Outside}, names...) {
 		if err := n.plugIn(name, netip.AddrFrom4([4]byte{127, 1, byte((i + 1) >> 8), byte(i + 1)})); err != nil {
 			n.Close()
@@ -109,6 +111,7 @@ func (n *Network) Impose(r Rule) (lift func()) {
 
 // Close unplugs every host.
 func (n *Network) Close() {
+	n.closing.Do(func() { close(n.closed) })
 	n.mu.RLock()
 	defer n.mu.RUnlock()
 	for _, h := range n.byName {
@@ -124,8 +127,13 @@ func (n *Network) forward(from *host) {
 		if err != nil {
 			return
 		}
-		switch to, delay := n.route(from, buf[:size]); {
-		case to == nil:
+		to, delay := n.route(from, buf[:size])
+		if to == nil {
+			continue
+		}
+		switch narrow := crossing(from, to, buf[:size]); {
+		case narrow != nil:
+			narrow.send(to, buf[:size])
 		case delay == 0:
 			to.device.Write(buf[:size])
 		case from.delayed.Load() < maxDelayed:
