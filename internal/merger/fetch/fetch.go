@@ -241,7 +241,7 @@ func (f *Fetcher) prune(now node.Now, q *queue) {
 		if len(r.MissingFrom(q.group.id)) == 0 {
 			return true
 		}
-		demoted := q.priority != Bulk && (r.tries > 0 || f.link.Limited(now)) && now.Mono-r.since > demoteAfter
+		demoted := q.priority != Bulk && (r.tries > 0 || f.crowded(now, q.group)) && now.Mono-r.since > demoteAfter
 		if demoted {
 			f.enqueue(&q.group.queues[Bulk], r)
 		}

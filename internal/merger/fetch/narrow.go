@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"slices"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -12,7 +13,7 @@ import (
 // fitLink returns those of some requests, which are in order of second, that the link has room for now.
 func (f *Fetcher) fitLink(now node.Now, q *queue, requests []*pending) []*pending {
 	requests = slices.DeleteFunc(requests, func(r *pending) bool { return f.mayBeInFlight(now, q.group, r) })
-	if len(requests) == 0 || !f.link.Limited(now) {
+	if len(requests) == 0 || !f.link.Limited(now) || q.priority == Live && !f.crowded(now, q.group) {
 		return requests
 	}
 	if !f.link.HasSpare(now) {
@@ -20,6 +21,12 @@ func (f *Fetcher) fitLink(now node.Now, q *queue, requests []*pending) []*pendin
 	}
 	most := max(1, f.link.ReplyBytes()/f.replyBytes(q, requests[:1]))
 	return requests[max(0, len(requests)-most):]
+}
+
+// crowded reports whether even live fetches from a group must give way. That needs more
+// than a doubt about the link's width, which any silence raises, because answers wait for them.
+func (f *Fetcher) crowded(now node.Now, g *group) bool {
+	return f.link.Limited(now) && (g.narrow() || f.link.Delay() > limits.SlowDelay)
 }
 
 // mayBeInFlight reports whether a frame is probably in the link's queue, which asking for it would only lengthen.
@@ -30,7 +37,7 @@ func (f *Fetcher) mayBeInFlight(now node.Now, g *group, r *pending) bool {
 		return false
 	}
 	// The first sign of a queue is that hardly any group's frame has come.
-	return f.link.Limited(now) || r.Second() > f.newest || r.Second() == f.newest && 4*f.newestFrames < f.count
+	return f.crowded(now, g) || r.Second() > f.newest || r.Second() == f.newest && 4*f.newestFrames < f.count
 }
 
 // replyBytes guesses the size of the reply to some requests, from the group's last reply in that form.

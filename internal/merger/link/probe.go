@@ -14,7 +14,7 @@ const (
 	roundTimeout   = 3 * time.Second
 	// Probes start small, so that they do not fill a very narrow link. They grow until they wait for
 	// narrowWait, which is more than a busy machine adds, or until they have fullBytes for each station there is.
-	firstPadding = 1 << 10
+	firstPadding = 256
 	maxGrowth    = 4
 	fullBytes    = 12 << 10
 	narrowWait   = 120 * time.Millisecond

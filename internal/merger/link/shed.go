@@ -15,7 +15,7 @@ const (
 	settleSeconds = 3
 	// A few groups are taken back whenever frames have waited less than roomDelay for roomSeconds.
 	roomDelay   = 400 * time.Millisecond
-	roomSeconds = 5
+	roomSeconds = 3
 	// A long queue may let no frame through for a while, which is no sign of room.
 	maxSilentSeconds = 5
 )
@@ -54,6 +54,7 @@ func (s *shedder) shed(groups int, last second) {
 	}
 	// While the link is full, the frames that arrive show how many groups it can carry.
 	carried := (last.arrived + s.arrived) / 2
+	rise := delay - s.delay
 	s.silent = 0
 	s.delay = delay
 	s.arrived = last.arrived
@@ -62,12 +63,14 @@ func (s *shedder) shed(groups int, last second) {
 	switch {
 	case s.settling > 0:
 		s.settling--
-	case s.overloaded >= 2 || s.overloaded == 1 && last.arrived < float64(kept)/2:
-		fraction := keptFraction
-		if delay > 3*overloadDelay {
-			fraction /= 2 // to drain a long queue sooner
+	case s.overloaded >= 2 || s.overloaded == 1 && rise > overloadDelay/2 && last.arrived < float64(kept)/2:
+		if rise > overloadDelay/4 { // otherwise the link nearly carries them all, and the count's noise would mislead
+			kept = min(kept, int(carried))
 		}
-		kept = min(kept, int(fraction*carried))
+		if delay > 3*overloadDelay {
+			kept /= 2 // to drain a long queue sooner
+		}
+		kept = int(keptFraction*float64(kept) + 0.5)
 		s.settling = settleSeconds
 	case s.room >= 2 && delay <= limits.CalmDelay && !last.silent:
 		kept += kept/2 + 1
