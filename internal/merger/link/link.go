@@ -24,6 +24,9 @@ const baselinePeriod = 30 * time.Second
 // A station whose stamps are behind by this much on a new connection has restarted.
 const restartGap = 2 * time.Second
 
+// A merger that has not ticked for this long was paused, or had no core.
+const longStall = 500 * time.Millisecond
+
 // A speculative frame leaves at most this long before its confirmation.
 const speculativeLead = time.Second
 
@@ -31,6 +34,8 @@ const speculativeLead = time.Second
 type Link struct {
 	env       node.Env
 	baselines map[string]*baseline
+
+	tickedAt, resumedAt time.Duration // the last Tick, and the end of the last long stall
 
 	current period
 	last    wire.LinkLoad // of the period before
@@ -79,7 +84,16 @@ func (l *Link) waited(now node.Now, station string, sent wire.Stamp) time.Durati
 	}
 	b.lost = false
 	b.least = min(b.least, transit)
-	return transit - min(b.least, b.previous)
+	waited := transit - min(b.least, b.previous)
+	// After a long stall, it takes the merger a while to read what waited in its own sockets.
+	l.noteStall(now)
+	return min(waited, now.Mono-l.resumedAt)
+}
+
+func (l *Link) noteStall(now node.Now) {
+	if now.Mono-l.tickedAt > longStall {
+		l.resumedAt = now.Mono
+	}
 }
 
 // Lost notes that a station may have restarted, and its stamps with it.
@@ -138,6 +152,8 @@ func (l *Link) Measured() wire.Delays { return l.own }
 // Tick is called a few times a second, with how late the merger is for that, and what it would like to subscribe to.
 func (l *Link) Tick(now node.Now, late time.Duration, groups int, stations func() []string) {
 	p := &l.current
+	l.noteStall(now)
+	l.tickedAt = now.Mono
 	p.stalled = max(p.stalled, late)
 	l.prober.stalled = max(l.prober.stalled, late)
 	load := p.load(l.Kept(groups))

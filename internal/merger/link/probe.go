@@ -23,6 +23,8 @@ const (
 	// A narrow link is checked after this long, if it has room for that, by probes that should wait for checkWait.
 	checkAfter = 20 * time.Second
 	checkWait  = 40 * time.Millisecond
+	// A shorter silence may be the death of the other merger, and leaves little to fetch.
+	cutSeconds = 4
 )
 
 // A prober measures the width before there is traffic to show it. By the time that delays
@@ -34,6 +36,7 @@ type prober struct {
 	width     int  // as in wire.LinkLoad
 	doubted   bool // it had a width, which has been forgotten
 	postponed bool // until frames come on time again
+	quiet     int  // silent seconds in a row
 	probeAt   time.Duration
 	widths    []int // that the rounds of this measurement have given
 
@@ -56,13 +59,16 @@ func (l *Link) Probed(now node.Now, station string, m *wire.Probe) {
 // checkWidth forgets a width that the live frames contradict. It does so too after a cut, when
 // the link may be another one, and a minute's frames are about to be fetched across it.
 func (l *Link) checkWidth(now node.Now, last second) {
-	slow := last.silent || millis(last.SealedMS) > limits.SlowDelay
-	if l.width == wire.WideLink && slow || l.narrow() && last.bytes > 1.5*float64(l.width) {
+	if l.quiet++; !last.silent {
+		l.quiet = 0
+	}
+	slow := millis(last.SealedMS) > limits.SlowDelay
+	if l.width == wire.WideLink && (slow || l.quiet >= cutSeconds) || l.narrow() && last.bytes > 1.5*float64(l.width) {
 		l.width = 0
 		l.doubted = true
 		l.probeAt = now.Mono
 	}
-	l.postponed = l.doubted && slow
+	l.postponed = l.doubted && (slow || last.silent)
 }
 
 func (l *Link) probe(now node.Now, stations func() []string) {
@@ -129,10 +135,8 @@ func (l *Link) endRound(now node.Now, stations []string) {
 }
 
 func (l *Link) setWidth(now node.Now, width int) {
-	if width == wire.WideLink {
-		l.limitedUntil = 0
-	} else if l.width == 0 {
-		l.rate = float64(width) / 16
+	if width != wire.WideLink && l.width == 0 {
+		l.rate = float64(width) / 8
 	}
 	l.width = width
 	l.doubted = false

@@ -5,13 +5,14 @@ import (
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
 	// Fetches are limited for this long after frames last waited, or after the limit last held one back.
 	limitedFor = 5 * time.Second
 	// The rate is halved when answers are delayed by more than this.
-	toleratedDelay = 200 * time.Millisecond
+	toleratedDelay = 400 * time.Millisecond
 	// Fetches always get this part of what live frames take, and minRate bytes a second, or a new query could wait for ever.
 	minShare = 0.025
 	minRate  = 256
@@ -28,7 +29,7 @@ type spare struct {
 
 // Limited reports whether the link is narrow enough that fetches must give way to live frames.
 func (l *Link) Limited(now node.Now) bool {
-	return l.narrow() || l.doubted || l.shedder.count > 0 || now.Mono < l.limitedUntil
+	return l.narrow() || l.doubted || l.shedder.count > 0 || l.width != wire.WideLink && now.Mono < l.limitedUntil
 }
 
 func (l *Link) limit(now node.Now) { l.limitedUntil = now.Mono + limitedFor }
@@ -63,7 +64,7 @@ func (l *Link) adaptRate(now node.Now, last second) {
 	case l.delay <= limits.CalmDelay:
 		l.rate *= 2
 	default:
-		l.rate *= 1.2
+		l.rate *= 1.3
 	}
 	if l.heldBack {
 		l.limit(now)
