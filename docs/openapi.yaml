@@ -1431,6 +1431,10 @@ components:
     TerritoryStatus:
       additionalProperties: false
       properties:
+        cores:
+          description: The work that each of the mergers counts for the territory's readings and queries.
+          format: double
+          type: number
         mergers:
           items:
             type: string
@@ -1443,6 +1447,7 @@ components:
       required:
         - mergers
         - stations
+        - cores
       type: object
     Token:
       additionalProperties: false

@@ -150,7 +150,7 @@ func cores(w work) float64 {
 	return 0.01 + 1e-7*(0.8*w.received+0.5*w.forwarded+2*w.owned+w.replicated)
 }
 
-func uplinkBytes(w work) float64 { return 2000 + 18*w.forwarded + 22*w.owned }
+func uplinkBytes(w work) float64 { return 2000 + 18*w.forwarded + 35*w.owned }
 
 // utilization is the largest part of a limit that any station now needs.
 func (f *simCluster) utilization() (worst float64) {

@@ -33,7 +33,7 @@ func (w work) plus(v work, times float64) work {
 // Actual use is measured, so later heartbeats correct any error.
 var unitCosts = [resources]work{
 	cpu:    {received: 1, forwarded: 0.3, owned: 1.6, replicated: 1.2},
-	uplink: {forwarded: 16, owned: 20},
+	uplink: {forwarded: 16, owned: 32}, // as in a surge, whose vehicles are new to the dictionary; known ones take about 20
 }
 
 func (w work) cost(r resource) float64 {

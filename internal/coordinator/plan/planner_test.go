@@ -72,7 +72,7 @@ func TestOneCellIsSplitInProportionToTheDestinationsRoom(t *testing.T) {
 		large++
 	}
 	f.uplinkLimit[large] = 9e6
-	f.heat(0, 1, 330_000)
+	f.heat(0, 1, 260_000)
 	f.run(10 * time.Second)
 	transferredIn := f.transferredIn()
 	if len(transferredIn) < 2 || f.utilization() > highMark {

@@ -36,6 +36,9 @@ func newBackhaul(t *testing.T) *backhaul {
 		}
 	}
 	stations := names(b.all(view.Station)...)
+	for _, m := range b.all(view.Station) {
+		m.capacity = 1e9
+	}
 	b.toCentre = sim.From(stations...)
 	b.Impair(b.toCentre, sim.Conditions{Delay: 20 * ms, Shared: b.link})
 	b.Tap = func(from, to string, m wire.Message) {
@@ -49,7 +52,6 @@ func newBackhaul(t *testing.T) *backhaul {
 	for cell := range grid.Cell(b.city.Grid.Cells()) {
 		if home := int(b.city.Home(cell)); !homes[home] {
 			homes[home] = true
-			b.all(view.Station)[home].capacity = 1e9
 			b.surges = append(b.surges, &surge{cell, 100})
 			box := b.city.Grid.Bounds(cell).Degrees()
 			for range 8 {
