@@ -42,8 +42,9 @@ This is the merger's decision and not the planner's, so that groups come back wh
 
 Fetches on such a link share a token bucket, whose rate is halved when answers are late. A frame is not fetched until a later one of its group has come, or the group has been silent for long.
 
-The simulation found three more things.
+The simulation found four more things.
 
+- A station that had been suspended, with its monotonic clock, seemed to be behind a queue for a minute. Stamps now carry both clocks, and a wait counts only if both show it.
 - The planner saw no delay during a cut, and went back to plain frames. It now needs a group's heartbeats to do so.
 - Stations forgot their orders after ten seconds, so the first frames after a cut were whole, and overloaded the link. Orders now last ten minutes.
 - Cutting to the number of frames that arrived in the last second followed that number's noise downwards. A merger now waits three seconds after each cut.

@@ -241,7 +241,6 @@ func (m *Merger) neededGroups() (groups []city.StationID) {
 // Lost implements node.Logic.
 func (m *Merger) Lost(now node.Now, peer string) {
 	m.partner.lost(peer)
-	m.link.Lost(peer)
 	m.fetcher.Lost(now, peer)
 }
 

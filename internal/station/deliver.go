@@ -23,7 +23,7 @@ func (s *Station) receiveOrders(from string, m *wire.Orders) {
 	}
 }
 
-func stamp(now node.Now) wire.Stamp { return wire.Stamp(now.Mono.Milliseconds()) }
+func stamp(now node.Now) wire.Stamp { return wire.Stamp{Mono: now.Mono.Milliseconds(), Wall: now.Wall} }
 
 func (s *Station) sendProbe(now node.Now, merger string, m *wire.ProbeRequest) {
 	s.Env.Send(merger, &wire.Probe{Round: m.Round, Sent: stamp(now), Padding: make([]byte, min(max(m.Bytes, 0), limits.ProbeBytes))})

@@ -18,12 +18,6 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A station's quickest transit is taken from this period and the one before, since clocks drift and routes change.
-const baselinePeriod = 30 * time.Second
-
-// A station whose stamps are behind by this much on a new connection has restarted.
-const restartGap = 2 * time.Second
-
 // A merger that has not ticked for this long was paused, or had no core.
 const longStall = 500 * time.Millisecond
 
@@ -32,8 +26,8 @@ const speculativeLead = time.Second
 
 // A Link is one merger's knowledge of its link.
 type Link struct {
-	env       node.Env
-	baselines map[string]*baseline
+	env      node.Env
+	transits map[string]*transit
 
 	tickedAt, resumedAt time.Duration // the last Tick, and the end of the last long stall
 
@@ -45,13 +39,6 @@ type Link struct {
 	prober
 	shedder
 	spare
-}
-
-// A baseline is the least difference between a station's stamps and the times of their arrival.
-type baseline struct {
-	least, previous time.Duration
-	until           time.Duration
-	lost            bool // the connection was, since the last message
 }
 
 // A period is about a second, in which each group delivers once.
@@ -68,23 +55,17 @@ type groupDelays struct{ sealed, worst time.Duration }
 
 // New returns a link of which nothing is known.
 func New(env node.Env) *Link {
-	return &Link{env: env, baselines: map[string]*baseline{}, current: period{delays: map[city.StationID]groupDelays{}}}
+	return &Link{env: env, transits: map[string]*transit{}, current: period{delays: map[city.StationID]groupDelays{}}}
 }
 
 // waited returns how long a station's message spent in queues.
 func (l *Link) waited(now node.Now, station string, sent wire.Stamp) time.Duration {
-	transit := now.Mono - time.Duration(sent)*time.Millisecond
-	b := l.baselines[station]
-	switch {
-	case b == nil || b.lost && transit-b.least > restartGap:
-		b = &baseline{least: transit, previous: transit, until: now.Mono + baselinePeriod}
-		l.baselines[station] = b
-	case now.Mono >= b.until:
-		*b = baseline{least: transit, previous: b.least, until: now.Mono + baselinePeriod}
+	t := l.transits[station]
+	if t == nil {
+		t = &transit{}
+		l.transits[station] = t
 	}
-	b.lost = false
-	b.least = min(b.least, transit)
-	waited := transit - min(b.least, b.previous)
+	waited := t.waited(now, sent)
 	// After a long stall, it takes the merger a while to read what waited in its own sockets.
 	l.noteStall(now)
 	return min(waited, now.Mono-l.resumedAt)
@@ -93,13 +74,6 @@ func (l *Link) waited(now node.Now, station string, sent wire.Stamp) time.Durati
 func (l *Link) noteStall(now node.Now) {
 	if now.Mono-l.tickedAt > longStall {
 		l.resumedAt = now.Mono
-	}
-}
-
-// Lost notes that a station may have restarted, and its stamps with it.
-func (l *Link) Lost(station string) {
-	if b := l.baselines[station]; b != nil {
-		b.lost = true
 	}
 }
 
@@ -128,7 +102,7 @@ func (l *Link) Arrived(now node.Now, a Arrival) {
 	if a.Kind != Confirmation {
 		p.frames++
 	}
-	if a.Relayed || a.Sent == 0 {
+	if a.Relayed || a.Sent == (wire.Stamp{}) {
 		p.relayedBytes += a.Bytes
 		return
 	}

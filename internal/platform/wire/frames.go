@@ -70,8 +70,11 @@ type Probe struct {
 	Padding []byte
 }
 
-// A Stamp is when a station sent a message, in milliseconds since its process started. 0 says nothing.
-type Stamp int64
+// A Stamp is when a station sent a message, in milliseconds by each of its clocks. The zero Stamp says nothing.
+type Stamp struct {
+	_          struct{} `cbor:",toarray"`
+	Mono, Wall int64
+}
 
 // A Delivery is one live frame, in any of the forms of package form.
 type Delivery struct {
