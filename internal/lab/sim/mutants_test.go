@@ -1,10 +1,12 @@
 package sim_test
 
 import (
+	"bufio"
 	"os/exec"
 	"path/filepath"
 	"regexp"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/mutants"
@@ -69,12 +71,29 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 
 func catchAll(t *testing.T, programs, test string, bugs []mutants.Bug) {
 	for _, b := range bugs {
-		t.Run(b.Name, func(t *testing.T) {
-			output, _ := exec.CommandContext(t.Context(), filepath.Join(programs, b.Name), "-test.run="+test, "-test.failfast", "-seeds=1000").CombinedOutput()
-			if !firstViolation.Match(output) {
-				t.Fatalf("no seed failed:\n%s", output)
-			}
-			t.Logf("%.200s", firstViolation.Find(output))
-		})
+		t.Run(b.Name, func(t *testing.T) { catch(t, filepath.Join(programs, b.Name), test) })
 	}
+}
+
+// catch stops a mutant at its first violation. The seeds that are still running are not waited for, since a bug may make them endless.
+// A mutant that runs out of time has not been caught, and its output then has the stacks.
+func catch(t *testing.T, program, test string) {
+	mutant := exec.CommandContext(t.Context(), program, "-test.run="+test, "-test.v", "-test.timeout=10m", "-seeds=1000")
+	pipe, err := mutant.StdoutPipe()
+	must(err)
+	mutant.Stderr = mutant.Stdout
+	must(mutant.Start())
+	defer mutant.Wait()
+	defer mutant.Process.Kill()
+	var output strings.Builder
+	for lines := bufio.NewReader(pipe); err == nil; {
+		var line string
+		line, err = lines.ReadString('\n')
+		if violation := firstViolation.FindString(line); violation != "" {
+			t.Logf("%.200s", violation)
+			return
+		}
+		output.WriteString(line)
+	}
+	t.Fatalf("no seed failed:\n%s", &output)
 }

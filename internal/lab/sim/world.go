@@ -77,11 +77,21 @@ func (w *World) Every(period time.Duration, do func()) {
 	w.After(period, func() { do(); w.Every(period, do) })
 }
 
-// Run lets some time pass.
+// maxSimultaneous is far more events than a cluster has at one instant, unless it is in an endless loop.
+const maxSimultaneous = 1_000_000
+
+// Run lets some time pass. It panics if events keep causing others that take no time, since it would never return.
 func (w *World) Run(d time.Duration) {
 	end := w.now + d
+	simultaneous := 0
 	for len(w.eventQueue) > 0 && w.eventQueue[0].at <= end {
 		e := heap.Pop(&w.eventQueue).(*event)
+		if e.at > w.now {
+			simultaneous = 0
+		}
+		if simultaneous++; simultaneous > maxSimultaneous {
+			panic("time stands still at " + w.now.String())
+		}
 		w.now = e.at
 		e.do()
 	}
