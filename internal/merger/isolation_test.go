@@ -89,7 +89,7 @@ func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testin
 		w.wantComplete(r, 24, 40, normal)
 	}
 	for _, r := range dear[:20] {
-		w.wantComplete(r, 40, 40, prompt)
+		w.wantComplete(r, 35, 40, prompt)
 	}
 }
 

@@ -154,3 +154,24 @@ func TestReadingsRefusedForLackOfRoomMakeTheirSecondUnobserved(t *testing.T) {
 		}
 	}
 }
+
+// The simulation objects only to a reading that is called late inside its grace, so it accepts this refusal without looking further.
+func TestAReadingThatTheSealOvertakesIsUnknownThenLateAndItsSecondUnobserved(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(2 * time.Second)
+	w.runTo(100 * ms)
+	leader := w.nodes[0].station.leaderOf(0)
+	leader.inflight.bytes += maxInflight
+	r := w.reading(w.view.City.CellsOf(0)[0], w.Millis()-1000)
+	told := w.nodes[0].offer(r)
+	w.runTo(600 * ms)
+	expect(t, told, reading.Unknown)
+	leader.inflight.bytes -= maxInflight
+	told = w.nodes[0].offer(r)
+	w.Run(4 * time.Second)
+	expect(t, told, reading.Late)
+	w.fetch()
+	if got := w.unobservedOf(0); !slices.Equal(got, []reading.Second{r.Second()}) {
+		t.Errorf("second %d was refused, and %v are unobserved", r.Second(), got)
+	}
+}

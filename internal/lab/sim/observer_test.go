@@ -25,6 +25,7 @@ type observer struct {
 	destinations      map[grid.Cell][]city.StationID    // that any plan has named
 	regrouped         map[city.StationID]bool           // its members have changed
 	epochs            map[city.StationID]uint32         // the newest of each group
+	first             map[city.StationID]reading.Second // that epoch's first second
 	begun             map[city.StationID]reading.Second // from when that epoch owns the group's cells
 	sealed            map[city.StationID]reading.Second
 	lostAt            map[city.StationID]reading.Second
@@ -36,7 +37,6 @@ type observer struct {
 	speculativeFrames map[uint64]*form.Frame
 	completeFrom      reading.Second // earlier seconds may have been lost with a group
 	replacedAt        reading.Second // the newest first second after a lost log
-	succeededAt       reading.Second // the newest first second of any epoch
 	// Lost groups that had transferred slots out. Their next epochs begin only when the destinations can be reached.
 	lostSources map[city.StationID]bool
 
@@ -72,7 +72,7 @@ func newObserver() observer {
 		unobserved: map[shareSecond]bool{}, epochs: map[city.StationID]uint32{},
 		regrouped: map[city.StationID]bool{}, lostSources: map[city.StationID]bool{},
 		begun: map[city.StationID]reading.Second{}, lostAt: map[city.StationID]reading.Second{}, inDoubt: map[city.StationID]reading.Second{},
-		sealed: map[city.StationID]reading.Second{}, graces: newGraces(),
+		first: map[city.StationID]reading.Second{}, sealed: map[city.StationID]reading.Second{}, graces: newGraces(),
 	}
 }
 
@@ -138,7 +138,7 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 		c.regrouped[id] = c.regrouped[id] || !slices.Equal(g.Members, g.InitialMembers)
 		if g.Epoch > c.epochs[id] {
 			c.epochs[id] = g.Epoch
-			c.succeededAt = max(c.succeededAt, g.First)
+			c.first[id] = g.First
 			c.begun[id] = ownership.Forever
 		}
 		c.observePredecessors(g)
@@ -170,7 +170,9 @@ func (c *cluster) lostWithGroup(r reading.Reading) bool {
 func (c *cluster) beforeSuccessor(r reading.Reading) bool {
 	cell, _, _ := c.city.Grid.Locate(r.Position)
 	home := c.city.Home(cell)
-	return r.Second() < c.succeededAt || r.Second() < c.begun[home] && len(c.view.Groups[home].Destinations) > 0
+	before := func(group city.StationID) bool { return r.Second() < c.first[group] }
+	return before(home) || slices.ContainsFunc(c.destinations[cell], before) ||
+		r.Second() < c.begun[home] && len(c.view.Groups[home].Destinations) > 0
 }
 
 func (c *cluster) observeLoad(load *wire.StationLoad) {
@@ -186,7 +188,6 @@ func (c *cluster) observeLoad(load *wire.StationLoad) {
 	}
 }
 
-// observeFrames checks that no two stations ever send different data for one slot in one second.
 // unpack decodes a frame on its way, and counts its form.
 func (c *cluster) unpack(from, how string, encoded []byte) *form.Frame {
 	f, err := form.Unpack(c.city, encoded)
@@ -204,13 +205,34 @@ func (c *cluster) unpack(from, how string, encoded []byte) *form.Frame {
 	return f
 }
 
-// A seenShare is the first account of some slots. Its speeds are not known for as long as they have come only as panes.
+// A seenShare is the first account of some slots. For as long as they have come only as panes, their speeds are not known, and at most their count is.
 type seenShare struct {
 	slots  reading.Slots
 	speeds []reading.Speed
-	known  bool
+	count  int
+
+	known, counted bool
 }
 
+func (a seenShare) contradicts(b seenShare) bool {
+	return a.slots != b.slots || a.counted && b.counted && a.count != b.count || a.known && b.known && !slices.Equal(a.speeds, b.speeds)
+}
+
+func seeShare(f *form.Frame, n int) seenShare {
+	share := f.Shares[n]
+	seen := seenShare{slots: share.Slots, speeds: slices.Clone(share.Speeds), count: len(share.Speeds), known: true, counted: true}
+	for _, p := range f.Parts {
+		if p.Kind == form.Sketched && p.First <= n && n < p.End {
+			seen.known = false
+			if seen.counted = p.Summaries != nil; seen.counted {
+				seen.count += int(p.Summaries[n-p.First].Count)
+			}
+		}
+	}
+	return seen
+}
+
+// observeFrames checks that no two stations ever send different data for one slot in one second.
 func (c *cluster) observeFrames(from string, f *form.Frame) {
 	if early := (f.Second + 1).Millis() + int64(c.city.GraceMS) - c.Millis(); early > 10 {
 		c.violation("%s has sealed second %.0f of group %d, %d ms early", from, at(f.Second.Millis()), f.Group, early)
@@ -222,14 +244,13 @@ func (c *cluster) observeFrames(from string, f *form.Frame) {
 			c.violation("%s disagrees on whether cell %d was observed in second %.0f", from, share.Cell, at(f.Second.Millis()))
 		}
 		c.unobserved[which] = f.Unobserved
-		sketched := slices.ContainsFunc(f.Parts, func(p form.Part) bool { return p.Kind == form.Sketched && p.First <= n && n < p.End })
-		seen := seenShare{share.Slots, slices.Clone(share.Speeds), !sketched}
+		seen := seeShare(f, n)
 		switch i := slices.IndexFunc(c.shares[where], func(old seenShare) bool { return old.slots&share.Slots != 0 }); {
 		case i < 0:
 			c.shares[where] = append(c.shares[where], seen)
-		case c.shares[where][i].slots != seen.slots || c.shares[where][i].known && seen.known && !slices.Equal(c.shares[where][i].speeds, seen.speeds):
+		case c.shares[where][i].contradicts(seen):
 			c.violation("%s gives different data for cell %d in second %.0f, for group %d", from, share.Cell, at(f.Second.Millis()), f.Group)
-		case seen.known:
+		case seen.known || !c.shares[where][i].counted:
 			c.shares[where][i] = seen
 		}
 	}

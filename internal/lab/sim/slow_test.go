@@ -87,7 +87,7 @@ func frozenFor(span time.Duration) func(*cluster, *machine) {
 func atEveryMoment(t *testing.T, slow func(*cluster, *machine), mostAdded int64) {
 	t.Parallel()
 	seed := pairSeeds()[0]
-	step := 60 * ms
+	step := 40 * ms
 	if testing.Short() {
 		step = 220 * ms
 	}
