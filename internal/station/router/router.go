@@ -104,6 +104,9 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, admitFrom readi
 			req.statuses[i] = reading.Invalid
 		case (in.Time > newest || in.Time < oldest) && !r.KnowsTime(now):
 			req.statuses[i] = reading.Unknown
+		case in.Time > newest && in.Time <= now.Wall+limits.MaxReadingAheadMS:
+			// Peers whose messages are held up seem to have slow clocks, so they cannot overrule this station's own.
+			req.statuses[i] = reading.Unknown
 		case in.Time > newest:
 			req.statuses[i] = reading.Early
 		case in.Time < oldest:

@@ -2,6 +2,7 @@ package router
 
 import (
 	"math/rand/v2"
+	"slices"
 	"testing"
 	"time"
 
@@ -13,18 +14,40 @@ import (
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
-// BenchmarkForwarding is a router's work for readings that other stations own, apart from sending them.
-func BenchmarkForwarding(b *testing.B) {
+// newSpareRouter returns the router of a station that owns no cells, and whose estimate of the cluster's time is now.
+func newSpareRouter(t testing.TB, now node.Now) (*Router, *city.City) {
 	file := city.File{BBox: []float64{0, 0, 0.018, 0.001}, CellM: 112}
 	for id := range city.StationID(6) {
 		file.Stations = append(file.Stations, city.Station{ID: id, Lon: 0.0015 + 0.003*float64(id)})
 	}
 	c, err := city.New(file)
 	if err != nil {
-		b.Fatal(err)
+		t.Fatal(err)
 	}
+	v := &view.View{City: c}
+	return New(Config{
+		Self:      "station-6",
+		View:      v,
+		Schedule:  rounds.New(now, v, 6),
+		KnowsTime: func(node.Now) bool { return true },
+		Answered:  func([]reading.Status, time.Duration) {},
+	}), c
+}
+
+func TestAReadingIsEarlyOnlyIfTheStationsOwnClockAgrees(t *testing.T) {
 	now := node.Now{Wall: 1_800_000_000_000}
-	r := New(Config{Self: "station-6", View: &view.View{City: c}, Schedule: rounds.New(now, &view.View{City: c}, 6), Answered: func([]reading.Status, time.Duration) {}})
+	r, _ := newSpareRouter(t, node.Now{Wall: now.Wall - 8000}) // as if its peers' messages took 8 s
+	var got []reading.Status
+	r.Offer(now, []reading.Reading{{Time: now.Wall}, {Time: now.Wall + 5001}}, 0, func(s []reading.Status) { got = s })
+	if want := []reading.Status{reading.Unknown, reading.Early}; !slices.Equal(got, want) {
+		t.Errorf("got %v, want %v", got, want)
+	}
+}
+
+// BenchmarkForwarding is a router's work for readings that other stations own, apart from sending them.
+func BenchmarkForwarding(b *testing.B) {
+	now := node.Now{Wall: 1_800_000_000_000}
+	r, c := newSpareRouter(b, now)
 	random := rand.New(rand.NewPCG(1, 2))
 	readings := make([]reading.Reading, 1000)
 	for i := range readings {
