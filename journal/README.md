@@ -45,6 +45,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Late inside the grace](late-inside-the-grace.md) | A notice binds a new leader only if it was pinned, 50 ms before the seal. |
 | [Slow seconds](slow-seconds.md) | The merger's collections, and all that was done for the first time in the first second. |
 | [Slow machines](slow-machines.md) | A seal waits for a late router, a slow leader resigns, and senders leave a silent station within a round. |
+| [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not, while stations kept a minute in memory. |
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |
 | [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
