@@ -58,7 +58,7 @@ func (l *Link) adaptRate(now node.Now, last second) {
 	switch {
 	case !l.Limited(now):
 		l.rate = max(l.rate/2, last.bytes/4)
-	case millis(last.SealedMS) > toleratedDelay || l.shedder.count > 0 || last.silent && l.doubted:
+	case millis(last.SealedMS) > toleratedDelay || last.silent && l.doubted:
 		l.rate /= 2
 	case !l.heldBack || last.silent:
 	case l.delay <= limits.CalmDelay:
