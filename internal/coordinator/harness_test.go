@@ -206,6 +206,7 @@ const catchUpTime = 3 * time.Second
 // A role does no work, and reports what a station or a merger would.
 type role struct {
 	editLoad func(*wire.GroupLoad)
+	leaving  []wire.GroupLoad // of logs that it still has, though it is no longer wanted in them
 
 	*host
 	self    view.Node
@@ -265,6 +266,7 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			}
 			heartbeat.Station.Groups = append(heartbeat.Station.Groups, load)
 		}
+		heartbeat.Station.Groups = append(heartbeat.Station.Groups, r.leaving...)
 	}
 }
 

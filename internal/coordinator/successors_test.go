@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -36,6 +37,27 @@ func TestALogThatWaitsForOneStationGetsASuccessorAndIsKept(t *testing.T) {
 	}
 	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "until the return of station-0") {
 		t.Error(said)
+	}
+}
+
+func TestALogIsStoppedWhenOnlyAMemberThatIsLeavingWaits(t *testing.T) {
+	w := bootstrappedCluster(t, 4)
+	members := w.view().Groups[1].Members
+	dead, leaving := members[0], members[2]
+	w.expect(nil, control.Request{Drain: new(leaving.Name())})
+	w.Run(20 * time.Second)
+	if g := w.view().Groups[1]; !slices.Contains(g.Leaving, leaving) {
+		t.Fatalf("%+v", g)
+	}
+
+	w.kill(dead.Name())
+	for _, s := range w.city.Stations {
+		w.hosts[s.ID.Name()].role.stuck = true
+	}
+	w.hosts[leaving.Name()].role.leaving = []wire.GroupLoad{{Group: 1, Awaited: []city.StationID{dead}}}
+	w.Run(8 * time.Second)
+	if g := w.view().Groups[1]; !g.Stopping {
+		t.Fatalf("%+v", g)
 	}
 }
 
