@@ -23,6 +23,7 @@ PROMISES = {
     "A4": "an answer states its window, area and bound",
     "A5": "incomplete has covered and missing, and no number",
     "A6": "in the end every saved reading can be counted again",
+    "O1": "observed is 1 with no fault, and leaves out an outage",
     "S1": "every window comes once and in order",
     "S2": "resuming skips nothing, and repeats nothing of one query",
     "S3": "every window up to the end is delivered",
@@ -30,6 +31,8 @@ PROMISES = {
     "Q2": "an acknowledged query stays, and a deleted one stays away",
     "T1": "with no fault, answers are whole and come within 2 s",
     "T2": "one lost node makes no window incomplete or a gap",
+    "F1": "the city goes on by itself while nodes stay away",
+    "F2": "a process whose name is taken stops",
     "L1": "a speed alert fires and ends only if the readings say so",
     "L2": "a lasting breach is announced; one lost node is no alarm",
     "L3": "an acknowledged rule stays",
@@ -71,12 +74,21 @@ class Check:
         self.hold("X1", self.of["end"] and not self.of["crash"], self.of["crash"][:1])
         for step in (self.readings, self.answers, self.streams, self.registrations, self.timeliness, self.alerts, self.tokens):
             step()
+        for demand in self.of["demand"]:
+            self.hold(demand["promise"], demand["kept"], demand)
         return self
+
+    def is_in_doubt(self, start, end):
+        """Whether a span meets the seconds that only a station that never returned could have settled."""
+        return any(fault["in_doubt"][0] <= end and start < fault["in_doubt"][1] for fault in self.of["fault"] if "in_doubt" in fault)
+
+    def is_query_in_doubt(self, name, end):
+        return self.is_in_doubt(end - self.queries[name]["body"]["window_s"] * 1000, end)
 
     def readings(self):
         for reading, verdicts in self.truth.verdicts.items():
             self.hold("R1", not {"saved", "late"} <= verdicts, reading)
-            self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"}, reading, verdicts)
+            self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"} or self.is_in_doubt(reading[1], reading[1]), reading, verdicts)
             self.notes["readings " + next((v for v in VERDICTS if v in verdicts), "other")] += 1
         for batch in self.of["readings"]:
             clocks_agree = not any(fault.get("skews") for fault in self.faults_during(batch["sent"], batch["at"]))
@@ -99,6 +111,7 @@ class Check:
             self.hold("A4", ask["answer"]["end_ms"] == ask["body"]["end_ms"], ask["answer"])
             self.judge(ask["body"], [ask["answer"]])
         totals = [line["answer"]["status"] for line in self.of["answer"] if line["answer"]["query"] == "everything"]
+        totals += [total["status"] for total in self.of["total"]]
         self.hold("A6", totals and set(totals) == {"ok"}, totals)
 
     def judge(self, query, answers):
@@ -115,8 +128,19 @@ class Check:
                 has_number = answer.get("values") or answer.get("count")
                 self.hold("A5", 0 <= answer.get("covered", -1) < 1 and answer.get("missing") and not has_number, answer)
                 continue
+            self.judge_observed(query, answer)
             window = window or self.truth.view(query)(answer["end_ms"] - query["window_s"] * 1000, answer["end_ms"])
             self.judge_numbers(query, answer, *window)
+
+    def judge_observed(self, query, answer):
+        start, end, observed = answer["start_ms"], answer["end_ms"], answer.get("observed", -1)
+        self.hold("O1", 0 <= observed <= 1, answer)
+        if start > self.of["begin"][0]["at"] + 3000 and not self.faults_during(start, end + 1500):
+            self.hold("O1", observed == 1, "no fault", answer)
+        for outage in self.of["outage"]:
+            lost_s = min(end, outage["at"] - 500) // 1000 - max(start, outage["from"] + 1000) // 1000
+            if lost_s > 0 and outage["at"] - outage["from"] > 2100 and query["area"] == self.queries["census"]["body"]["area"]:
+                self.hold("O1", observed <= 1 - lost_s / query["window_s"] + 1e-6, "an outage of", lost_s, answer)
 
     def is_labelled(self, query, answer):
         box = geometry.bounds(geometry.from_geojson(query["area"]))
@@ -176,12 +200,14 @@ class Check:
                 owed[name] = max(owed[name], last + step[name])
         for end in self.of["end"]:
             for name in owed.keys() - self.deletions.keys():
-                self.hold("S3", owed[name] > end["at"] - 3000, who, name, "stopped before", owed[name])
+                waited = self.queries[name]["body"].get("patience_s", 5) * 1000 * self.is_query_in_doubt(name, owed[name] - 20_000)
+                self.hold("S3", owed[name] > end["at"] - 3000 - waited, who, name, "stopped before", owed[name])
 
     def registrations(self):
         for put in self.of["put"]:
             accepted = put["status"] in (200, 201)
-            self.hold("Q1", accepted, put["query"], put["status"], put["reply"])
+            is_starved = any(fault["what"].startswith("starve") for fault in self.faults_during(put["sent"], put["at"]))
+            self.hold("Q1", accepted or put["status"] == 429 and is_starved, put["query"], put["status"], put["reply"])
             if accepted:
                 first, slack = put["reply"]["first_end_ms"], put["body"]["refresh_s"] * 1000 + 2000
                 self.hold("Q1", put["sent"] - slack <= first <= put["at"] + slack, put["query"], first, put["sent"], put["at"])
@@ -207,6 +233,8 @@ class Check:
                 best[key] = min(best.get(key, arrival), arrival)
         for (name, end), (lacking, at) in best.items():
             delay, faults = at - max(end, self.queries[name]["at"]), self.faults_during(end, at)
+            if not faults and self.is_query_in_doubt(name, end - 20_000):  # it waits for its patience, behind others that do
+                continue
             if not faults:
                 self.hold("T1", not lacking and (delay <= 2000 or name == "everything"), name, end, "delay", delay, "lacking", lacking)
                 continue

@@ -1,7 +1,7 @@
 """Faults that an outsider can cause on one machine.
 
 Each is undone, and every node is healthy again, before the next begins. So no group ever has two bad disks at once,
-which is the documented limit.
+which is the documented limit. Only `lose_for_good`, which comes last, is never undone.
 """
 
 import shutil
@@ -10,8 +10,10 @@ import time
 from pathlib import Path
 from random import Random
 
-from local import wait_for
+from local import is_running, wait_for
 from wire import now_ms
+
+RESUME_S = 15  # until a group that has two running members saves readings again
 
 
 class Faults:
@@ -26,8 +28,12 @@ class Faults:
         for number in range(count):
             single = number < count / 3 or self.random.random() < 0.3
             choices = ((self.kill_one, self.pause_one, self.spoil_one, self.spoil_one) if single else
-                       (self.kill_many, self.pause_many, self.kill_a_role, self.spoil_among_many, self.flap, self.kill_everything))
+                       (self.kill_many, self.pause_many, self.kill_a_role, self.spoil_among_many, self.flap, self.kill_everything,
+                        self.duplicate, self.dead_and_restart, self.restart_without, self.starve))
             self.cause(self.random.choice(choices), single)
+            self.linger(0, 3)
+        for fault in (self.duplicate, self.dead_and_restart, self.restart_without, self.starve):
+            self.cause(fault, single=False)
             self.linger(0, 3)
         self.cause(self.drain, single=True)
         self.cause(self.stay_away, single=False)
@@ -117,6 +123,109 @@ class Faults:
         self.linger(0, 4)
         self.local.up()
         return "kill everything, " + what
+
+    def demand(self, promise, what, condition, seconds):
+        start = now_ms()
+        try:
+            wait_for(condition, seconds, what)
+            kept = True
+        except TimeoutError:
+            kept = False
+        self.record.write("demand", promise=promise, what=what, kept=kept, took=now_ms() - start)
+
+    def demand_service(self, what, seconds):
+        """A second that begins from now on must have its readings saved, and be answered in full, for the whole city."""
+        since, cluster = now_ms(), self.local.cluster
+
+        def is_served():
+            reply = cluster.call("GET", self.random.choice(cluster.gateways) + "/v1/queries/census/latest")
+            return reply.status == 200 and reply.body["status"] == "ok" and reply.body["start_ms"] > since and reply.body["observed"] == 1
+
+        self.demand("F1", "service " + what, is_served, seconds)
+
+    def duplicate(self):
+        """A node is given up while it is only paused. It wakes beside its replacement, which later gives way to it in turn."""
+        name = self.random.choice(self.local.named(self.random.choice(("station", "station", "merger", "gateway"))))
+        self.local.send([name], signal.SIGSTOP)
+        twin = self.local.duplicate(name)
+        wait_for(lambda: self.local.is_healthy(twin), 60, f"the start of {twin}")
+        self.linger(0, 3)
+        self.local.send([name], signal.SIGCONT)
+        self.demand("F2", f"the old {name} stops", lambda: not is_running(self.local.nodes[name]["pid"]), 15)
+        self.local.kill([name])
+        self.local.restart([name])
+        self.demand("F2", f"{twin} stops", lambda: not is_running(self.local.nodes[twin]["pid"]), 15)
+        self.local.forget([twin])
+        return "duplicate " + name
+
+    def group(self):
+        status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
+        members = [f"station-{member}" for member in self.random.choice(status.body["groups"])["members"]]
+        return self.random.sample(members, len(members))
+
+    def dead_and_restart(self):
+        """One member is dead or paused, and another returns with a bad disk. The first comes back once the others have gone on."""
+        away, victim, *_ = self.group()
+        is_paused = self.random.random() < 0.5
+        self.local.send([away], signal.SIGSTOP if is_paused else signal.SIGKILL)
+        self.linger(0, 3)
+        self.local.kill([victim])
+        what = self.spoil_disk(victim)
+        self.local.restart([victim])
+        self.demand_service(f"without {away}", RESUME_S)
+        self.linger(0, 4)
+        if is_paused:
+            self.local.send([away], signal.SIGCONT)
+        else:
+            self.local.restart([away])
+        self.await_settlement()
+        return f"{what} while {away} is {'paused' if is_paused else 'dead'}"
+
+    def await_settlement(self):
+        """A bad disk counts until the seconds in doubt are settled, whatever /healthz says."""
+        def is_settled():
+            status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
+            return not any(group.get("repair") for group in status.body["groups"])
+
+        self.demand("F1", "the seconds in doubt are settled", is_settled, 60)
+
+    def restart_without(self):
+        """Everything is killed. All coordinators, or one, or one and a station, come back only when the rest are seen to work."""
+        coordinators, station = self.local.named("coordinator"), self.random.choice(self.local.named("station"))
+        coordinator = self.random.choice(coordinators)
+        away = self.random.choice((coordinators, [coordinator], [coordinator, station]))
+        self.blackout(away)
+        self.linger(0, 4)
+        self.local.restart(away)
+        self.await_settlement()
+        return "restart without " + " ".join(away)
+
+    def blackout(self, away):
+        self.local.kill(self.local.nodes)
+        start = now_ms()
+        self.linger(0, 6)
+        self.record.write("outage", **{"from": start})
+        self.local.restart([name for name in self.local.nodes if name not in away])
+        self.demand_service("without " + " ".join(away), 2 * RESUME_S)  # the coordinators, or the wait for them, come first
+
+    def starve(self):
+        """The mergers run for a while with so little memory that they keep suspending queries and resuming them."""
+        mergers, limit = self.local.named("merger"), self.random.randint(20, 60)
+        self.local.kill(mergers)
+        self.local.restart(mergers, ["--memory-mb", str(limit)])
+        self.linger(20, 25)
+        self.outage(mergers, most=0)
+        return f"starve the mergers to {limit} MB"
+
+    def lose_for_good(self):
+        """Everything restarts but a station, a coordinator and a merger, which never return. Returns the span that is in doubt."""
+        start = now_ms()
+        away = [self.random.choice(self.local.named(role)) for role in ("station", "coordinator", "merger")]
+        self.blackout(away)
+        self.local.forget(away)
+        in_doubt = start - 3000, now_ms()
+        self.record.write("fault", what="lose for good " + " ".join(away), single=False, in_doubt=in_doubt, **{"from": start})
+        return in_doubt
 
     def drain(self):
         """A drained station is said to hold nothing that is needed, so its disk is thrown away before it gets work again."""

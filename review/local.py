@@ -3,7 +3,9 @@
 import json
 import os
 import signal
+import socket
 import subprocess
+import tempfile
 import time
 from pathlib import Path
 
@@ -85,9 +87,27 @@ class Local:
         self.send(names, number)
         wait_for(lambda: not any(is_running(self.nodes[name]["pid"]) for name in names), 30, f"the end of {names}")
 
-    def restart(self, names):
+    def restart(self, names, flags=()):
         for name in names:
-            self.nodes[name]["pid"] = self.spawn(self.nodes[name]["argv"], name).pid
+            self.nodes[name]["pid"] = self.spawn([*self.nodes[name]["argv"], *flags], name).pid
+
+    def duplicate(self, name):
+        """Starts a second process under a node's name, with an empty folder and other ports. Returns the name that it has here."""
+        argv, twin = list(self.nodes[name]["argv"]), name + "-twin"
+        with socket.create_server(("127.0.0.1", 0)) as probe:
+            address = f"127.0.0.1:{probe.getsockname()[1]}"
+        for flag, value in (("--dir", tempfile.mkdtemp(dir=self.folder)), ("--http", address), ("--listen", "127.0.0.1:0"), ("--mqtt", "127.0.0.1:0")):
+            if flag in argv:
+                argv[argv.index(flag) + 1] = value
+        scheme = self.nodes[name]["http"].partition(":")[0]
+        self.nodes[twin] = {"role": "twin", "argv": argv, "http": f"{scheme}://{address}"}
+        self.restart([twin])
+        return twin
+
+    def forget(self, names):
+        self.kill(names)
+        for name in names:
+            del self.nodes[name]
 
     def kill_everything(self):
         self.send(self.nodes, signal.SIGKILL)

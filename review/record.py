@@ -57,6 +57,9 @@ class Recorder:
         self.put(random, "census", self.census(window=1))
         for name, area in zip(self.standing, self.town.areas):
             self.put(random, name, self.town.query(random, area))
+        for number, area in enumerate(random.sample(self.town.areas[4:], 2) + self.town.areas[:1]):
+            for window, refresh in ((5, 1), (67, 1), (150, 7), (600, 11)):
+                self.put(random, f"sharing-{number}-{window}", self.town.query(random, area) | {"window_s": window, "refresh_s": refresh})
         for way in ("id", "after_ms"):
             self.spawn(self.listeners, self.subscribe, f"roaming-census-{way}", ["census"], way)
             self.spawn(self.listeners, self.subscribe, f"roaming-one-{way}", random.sample(self.standing, 1), way)
@@ -66,14 +69,21 @@ class Recorder:
         self.spawn(self.workers, self.senders.run, self.stopping)
         self.spawn(self.workers, self.churn)
 
-    def finish(self):
-        """Settles every reading, and then asks for all of them again, from the stations' disks if need be."""
+    def finish(self, in_doubt=None):
+        """Settles every reading, and then asks for all of them again, from the stations' disks if need be.
+
+        If a span of time is in doubt for good, it asks for all before that and all after.
+        """
         self.stopping.set()
         self.record.write("stop")
         for worker in self.workers:
             worker.join()
         random = Random(f"finish {self.seed}")
-        self.put(random, "everything", self.census(window=3600) | {"patience_s": 20})
+        if in_doubt:
+            self.ask_for_all(random, self.began, in_doubt[0])
+            self.ask_for_all(random, in_doubt[1], now_ms() - 2000)
+        else:
+            self.put(random, "everything", self.census(window=3600) | {"patience_s": 20})
         for number, gateway in enumerate(self.cluster.gateways):
             self.spawn(self.listeners, self.subscribe, f"latecomer-{number}", [], "id", [gateway])
             self.list_queries(gateway)
@@ -106,6 +116,14 @@ class Recorder:
         body = self.town.query(random) | {"end_ms": random.randint(self.began, now_ms()) // 1000 * 1000, "patience_s": 5}
         del body["refresh_s"]
         reply = self.cluster.call("POST", random.choice(self.cluster.gateways) + "/v1/ask", body, timeout=10)
+        if reply.status == 200:
+            self.record.write("ask", body=body, answer=reply.body)
+
+    def ask_for_all(self, random, start, end):
+        body = self.census(window=end // 1000 - start // 1000) | {"end_ms": end // 1000 * 1000, "patience_s": 20}
+        del body["refresh_s"]
+        reply = self.cluster.call("POST", random.choice(self.cluster.gateways) + "/v1/ask", body, timeout=30)
+        self.record.write("total", status=reply.body["status"] if reply.status == 200 else reply.status)
         if reply.status == 200:
             self.record.write("ask", body=body, answer=reply.body)
 

@@ -2,6 +2,7 @@
 """Starts a cluster on this machine, records its clients while nodes fail, and checks the record."""
 
 import argparse
+import os
 import shutil
 import subprocess
 import sys
@@ -21,9 +22,8 @@ CALM_S = 8  # without faults, at the beginning and again at the end
 
 
 def build(folder):
-    program = folder / "gridline"
-    subprocess.run(["go", "build", "-o", program, "./cmd/gridline"], cwd=Path(__file__).parent.parent, check=True)
-    return program
+    subprocess.run(["go", "build", "-o", folder, "./cmd/gridline", "./cmd/gridline-station"], cwd=Path(__file__).parent.parent, check=True)
+    return folder / "gridline"
 
 
 def record_under_faults(options, folder):
@@ -36,9 +36,11 @@ def record_under_faults(options, folder):
         recorder.start()
         lookout.start(recorder)
         time.sleep(CALM_S)
-        Faults(local, record, options.seed).run(options.faults)
+        faults = Faults(local, record, options.seed)
+        faults.run(options.faults)
+        in_doubt = faults.lose_for_good() if options.for_good else None
         time.sleep(RECOVERY_MS / 1000 + CALM_S)
-        recorder.finish()
+        recorder.finish(in_doubt)
 
 
 def main():
@@ -47,10 +49,13 @@ def main():
     parser.add_argument("--faults", type=int, default=30, help="how many to draw, at about 6 s each")
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=1000, help="ordinary readings a second; surges and resends come on top")
+    parser.add_argument("--form", default="auto", choices=("auto", "plain", "compact", "panes"), help="how stations deliver to mergers")
+    parser.add_argument("--for-good", action="store_true", help="end with a restart from which three nodes never return")
     parser.add_argument("--tls", action="store_true")
     parser.add_argument("--program", type=Path, help="by default it is built from this tree")
     parser.add_argument("--keep", action="store_true", help="keep the record and the logs even if all is well")
     options = parser.parse_args()
+    os.environ["GRIDLINE_FORM"] = options.form
     folder = Path(tempfile.mkdtemp(prefix=f"gridline-review-{options.seed}-"))
     print(f"seed {options.seed}, in {folder}", flush=True)
     record_under_faults(options, folder)

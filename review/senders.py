@@ -4,6 +4,7 @@ import heapq
 import itertools
 import threading
 import time
+from collections import deque
 from concurrent.futures import ThreadPoolExecutor
 from functools import partial
 from random import Random
@@ -26,6 +27,8 @@ class Senders:
         self.lock = threading.Lock()
         self.resends = []  # a heap of (when, reading)
         self.unsettled = set()
+        self.fleet = [(next(self.vehicles), town.route(self.random)) for _ in range(300)]
+        self.past = deque(maxlen=600)  # batches, of about the last 50 s
 
     def run(self, stopping):
         """Sends new readings until told to stop, and then only resends, until none is in doubt."""
@@ -45,6 +48,9 @@ class Senders:
         surging = now // 20_000 % 2 == 0
         ordinary = self.make(count, self.town.places, lambda: now - random.randint(0, 60))
         self.send(ordinary)
+        self.send_fleet(count // 2, now)
+        if random.random() < 0.1:
+            self.send_the_past(now)
         self.send(random.sample(ordinary, count // 5) * 2)  # twice in one batch, and heard by a second station
         self.send([(v, t + 1, x, y, s) for v, t, x, y, s in ordinary[:3]] +  # alike, but not the same readings
                   [(v, t, *random.choice(self.town.places), s) for v, t, _, _, s in ordinary[3:6]])
@@ -56,6 +62,21 @@ class Senders:
         if random.random() < 0.3:
             ahead = self.make(count // 5, self.town.places, lambda: second + random.choice((1000, 1999, 3000, 5500, 8000)))
             self.send(ahead, timeout=9)
+
+    def send_fleet(self, count, now):
+        """The same vehicles report again and again, some several times in a second and out of order, as a dictionary of vehicles must allow."""
+        random = self.random
+        reports = {(vehicle, now - random.choice((0, 0, random.randint(0, 400))), *random.choice(route))
+                   for vehicle, route in random.choices(self.fleet, k=count)}
+        readings = [(*report, self.town.speed(Random(str(report)))) for report in reports]
+        self.send(readings)
+        self.past.append(readings)
+
+    def send_the_past(self, now):
+        """Resends many old seconds at once, which stations must read back from disk. Among them are near misses that were never sent."""
+        batches = self.random.sample(self.past, min(len(self.past), 25))
+        old = [reading for batch in batches for reading in batch if 3000 < now - reading[1] < RESEND_FOR_MS - 5000]
+        self.send(old + [(vehicle ^ 1 << 40, *rest) for vehicle, *rest in old[::10]], timeout=6)
 
     def make(self, count, places, stamp):
         return [(next(self.vehicles), stamp(), *self.random.choice(places), self.town.speed(self.random)) for _ in range(count)]

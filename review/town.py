@@ -85,11 +85,17 @@ class Town:
                 places += [a, on_edge, self.near(a, 1), self.near(on_edge, 1)]
         return [place for place in places if self.holds(place)]
 
+    def route(self, random):
+        """The places of one vehicle: mostly a few metres apart, and one far away."""
+        start = random.choice(self.places)
+        steps = [(start[0] + 700 * step, start[1] - 450 * step) for step in range(8)]
+        return [place for place in steps if self.holds(place)] + [random.choice(self.places)]
+
     def query(self, random, area=None):
         quantiles = {0, 1, 0.5, 0.99, 0.07, 0.001, round(random.random(), 4)}
         query = {"area": geometry.to_geojson(area or random.choice(self.areas)),
                  "quantiles": random.sample(sorted(quantiles), random.randint(1, 5)),
-                 "window_s": random.choice((1, 1, 2, 3, 7, 13, 31, 60)), "refresh_s": random.choice((1, 1, 1, 2, 3, 7)),
+                 "window_s": random.choice((1, 1, 2, 3, 7, 13, 31, 60, 131)), "refresh_s": random.choice((1, 1, 1, 2, 3, 7)),
                  "epsilon": random.choice((0, 0, 0.0001, 0.01, 0.01, 0.05, 0.2, 0.5))}
         extra = random.choice(({}, {}, {}, {}, {"patience_s": 2}, {"patience_s": 12}, {"min_speed_mps": 13.88}, {"min_count": 40}))
         return query | extra
