@@ -73,8 +73,8 @@ func (m *member) ack(to origin, b packed.Batch, statuses []reading.Status) {
 }
 
 // refuse tells a router that the status of a batch's readings is unknown.
-func (m *member) refuse(to origin) {
-	reply := m.station.acks.For(to.router)
+func (s *Station) refuse(to origin) {
+	reply := s.acks.For(to.router)
 	reply.Others = append(reply.Others, wire.Ack{ID: to.id})
 }
 

@@ -113,7 +113,7 @@ func newLeader(now node.Now, m *member) *leader {
 // admit copies a batch into the backlog, unless it can be answered without a commit.
 func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 	if b.Check() != nil || b.Second() > l.schedule.Second(now)+maxOpenAhead {
-		l.refuse(from)
+		l.station.refuse(from)
 		return
 	}
 	l.count(b)
@@ -137,7 +137,7 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 func (l *leader) shed(now node.Now, from origin, b packed.Batch) {
 	l.station.load.shed += b.Len()
 	l.noteRefusal(now, b.Second())
-	l.refuse(from)
+	l.station.refuse(from)
 }
 
 func (l *leader) enqueue(at time.Duration, from origin, b packed.Batch) {
@@ -217,7 +217,7 @@ func (l *leader) drain(now node.Now) {
 			l.station.load.shed += len(p.uncompressed) / packed.RecordSize
 			for from, b := range p.batches {
 				l.noteRefusal(now, b.Second())
-				l.refuse(from)
+				l.station.refuse(from)
 			}
 		}
 		l.backlog = slices.Delete(l.backlog, 0, 1)
@@ -309,7 +309,7 @@ func (l *leader) removeOvertaken() {
 		l.backlogBytes -= len(old.uncompressed)
 		for from, b := range old.batches {
 			if b.Second() <= l.sealing {
-				l.refuse(from)
+				l.station.refuse(from)
 			} else {
 				l.enqueue(old.at, from, b)
 			}

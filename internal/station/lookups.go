@@ -42,7 +42,7 @@ func (m *member) lookUp(now node.Now, from origin, b packed.Batch) {
 	switch {
 	case m.answer(from, b):
 	case m.lookups.bytes+len(b) > maxLookupBytes:
-		m.refuse(from)
+		m.station.refuse(from)
 	default:
 		m.lookups.waiting = append(m.lookups.waiting, pendingLookup{from, slices.Clone(b), now.Mono})
 		m.lookups.bytes += len(b)
@@ -68,7 +68,7 @@ func (m *member) retryLookups(now node.Now) {
 			if now.Mono-p.since < limits.RoutingTimeout {
 				return false
 			}
-			m.refuse(p.from)
+			m.station.refuse(p.from)
 		}
 		m.lookups.bytes -= len(p.batch)
 		return true

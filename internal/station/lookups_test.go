@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
 func TestOldResendsAreLookedUpOnDiskByAnyLeaderWhileLiveWorkGoesOn(t *testing.T) {
@@ -31,5 +33,35 @@ func TestOldResendsAreLookedUpOnDiskByAnyLeaderWhileLiveWorkGoesOn(t *testing.T)
 		expect(t, got, want...)
 		w.nodes[leader].kill()
 		w.Run(2 * time.Second)
+	}
+}
+
+func TestAResendIsAnsweredByWhicheverMemberOfAStoppedLogKnowsItsSecond(t *testing.T) {
+	for emptied := range 2 {
+		w := newTestCluster(t, 1)
+		w.Run(time.Second)
+		saved, neverSent := w.reading(0, w.Millis()), w.reading(0, w.Millis())
+		w.nodes[3].offer(saved)
+		w.Run(5 * time.Second)
+
+		w.nodes[2].kill()
+		w.nodes[emptied].kill()
+		w.nodes[emptied].disk = memdisk.New(1)
+		w.nodes[emptied].start()
+		old := w.view.Groups[0]
+		old.Stopping = true
+		w.regroup(0, old)
+		w.Run(2 * time.Second)
+		inDoubt := w.reading(0, w.Millis())
+		old.Stopping = false
+		old.End = w.Second() + 4
+		w.regroup(0, view.Group{
+			Members: old.Members, InitialMembers: old.Members, Absent: old.Members[2:], Epoch: 1, First: old.End, Predecessors: []view.Group{old},
+		})
+		w.Run(7 * time.Second)
+
+		got := w.nodes[3].offer(w.reading(0, w.Millis()), saved, neverSent, inDoubt)
+		w.Run(time.Second)
+		expect(t, got, reading.Saved, reading.Saved, reading.Late, reading.Unknown)
 	}
 }

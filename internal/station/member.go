@@ -29,7 +29,7 @@ type member struct {
 
 	intentIndex uint64 // of the entry with the newest seal intent; 0 if that came in a snapshot
 	checkpoints checkpoints
-	lookups     lookups                  // of the leader, or of a predecessor on the station that leads its successor
+	lookups     lookups                  // of the leader, or of any member of a predecessor
 	recent      []sealedFrame            // those that a new leader delivers again
 	watchers    map[string]time.Duration // the routers that want to be told of a new leader, and until when
 }

@@ -3,6 +3,7 @@ package station
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
@@ -62,22 +63,52 @@ func (m *member) reportSuccession(g *wire.GroupLoad) {
 }
 
 // askPredecessor answers a batch whose second belongs to a predecessor, and reports false if it does not.
-// Any member knows the seconds whose seal it has applied. The status of the others is unknown for now.
 func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool {
 	s := l.station
-	predecessors := s.view.Groups[l.log.ID].Predecessors
-	i := slices.IndexFunc(predecessors, func(p view.Group) bool { return p.First <= b.Second() && b.Second() < p.End })
-	if i < 0 {
+	group := s.view.Groups[l.log.ID]
+	predecessor, found := predecessorOf(group, b.Second())
+	if !found {
 		return false
 	}
-	for _, m := range s.members {
-		if m.log.ID == l.log.ID && m.log.Epoch == predecessors[i].Epoch && b.Second() <= m.ledger.Sealed() {
-			m.lookUp(now, from, b)
-			return true
+	successor, _ := group.Log(predecessor.Epoch + 1)
+	others := slices.DeleteFunc(slices.Clone(predecessor.Members), func(id city.StationID) bool {
+		return id == s.ID || slices.Contains(successor.Absent, id)
+	})
+	s.receiveLookup(now, &wire.Lookup{Router: from.router, Batch: wire.ForwardedBatch{ID: from.id, Group: l.log.ID, Batch: b}, Untried: others})
+	return true
+}
+
+func predecessorOf(g view.Group, second reading.Second) (view.Group, bool) {
+	for _, p := range g.Predecessors {
+		if p.First <= second && second < p.End {
+			return p, true
 		}
 	}
-	l.refuse(from)
-	return true
+	return view.Group{}, false
+}
+
+// receiveLookup answers if the station has applied the seal of the batch's second. If not, its disk may be the one that
+// was lost, so the next member is asked. When none is left the second is in doubt, and the statuses are unknown for now.
+func (s *Station) receiveLookup(now node.Now, lookup *wire.Lookup) {
+	b := lookup.Batch.Batch
+	if b.Check() != nil {
+		return
+	}
+	from := origin{router: lookup.Router, id: lookup.Batch.ID, size: len(b)}
+	predecessor, found := predecessorOf(s.view.Groups[lookup.Batch.Group], b.Second())
+	for _, m := range s.members {
+		if found && m.log.ID == lookup.Batch.Group && m.log.Epoch == predecessor.Epoch && b.Second() <= m.ledger.Sealed() {
+			m.lookUp(now, from, b)
+			return
+		}
+	}
+	for i, id := range lookup.Untried {
+		next := wire.Lookup{Router: lookup.Router, Batch: lookup.Batch, Untried: lookup.Untried[i+1:]}
+		if s.Env.Send(id.Name(), &next) {
+			return
+		}
+	}
+	s.refuse(from)
 }
 
 // withholdExpired keeps a sender from giving up on a reading of the seconds in which a successor waited for its

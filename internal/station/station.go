@@ -152,6 +152,8 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.receiveForward(now, from, m)
 	case *wire.Acks:
 		s.router.ReceiveAcks(now, from, m)
+	case *wire.Lookup:
+		s.receiveLookup(now, m)
 	case *wire.TransferRequest:
 		if l := s.leaderOfEpoch(m.Offer.To); l != nil {
 			l.receiveOffer(now, from, m)

@@ -13,6 +13,7 @@ func init() {
 	register[Acks](acksKind)
 	register[TransferRequest](42)
 	register[TransferReply](43)
+	register[Lookup](44)
 }
 
 const (
@@ -63,6 +64,13 @@ type Leader struct {
 	_       struct{} `cbor:",toarray"`
 	Group   city.StationID
 	Station city.StationID
+}
+
+// A Lookup passes a batch to another member of a stopped log, which may know the batch's second. The ack goes straight to the router.
+type Lookup struct {
+	Router  string
+	Batch   ForwardedBatch
+	Untried []city.StationID `cbor:",omitempty"` // the members to ask next
 }
 
 // TransferRequest carries an offer to a member of the group that is the transfer's destination.
