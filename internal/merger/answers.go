@@ -13,7 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// All times in this file are milliseconds of cluster time.
+// Unless their type says otherwise, times in this file are milliseconds of cluster time.
 const (
 	// minWait is the least time that a window waits for its data, once the data can have been sealed and asked for.
 	minWait = 500
@@ -31,7 +31,7 @@ type answerer struct {
 	metrics *metrics
 	workers int
 
-	resumed      int64           // when the merger last started or resumed after a pause
+	resumed      node.Now        // when the merger last started or resumed after a pause
 	nextDeadline int64           // when to check the deadlines again
 	buffers      []*answerBuffer // one for each chunk of queries
 }
@@ -112,8 +112,11 @@ func (a *answerer) deadline(q *query.State) int64 {
 	return max(q.End().Millis()+max(q.Wait(grace), grace+minWait), a.fetchingSince(q)+max(catchUp, minWait))
 }
 
-// fetchingSince returns when the merger could first fetch the seconds of a query that it had missed.
-func (a *answerer) fetchingSince(q *query.State) int64 { return max(q.Admitted, a.resumed) }
+// fetchingSince returns when the merger could first fetch the seconds of a query that it had missed. It goes by the
+// present estimate of the time, since the first frames after a start may be old, and the estimate was then too low.
+func (a *answerer) fetchingSince(q *query.State) int64 {
+	return max(q.Admitted, a.clock.Millis(a.resumed))
+}
 
 // skipExpired skips the missed windows that need seconds which no station retains any more. They can never be
 // complete here and would only hold up later windows, and the gateways may well have their answers already.

@@ -127,7 +127,7 @@ func (e *engine) openNewSeconds(now node.Now) {
 		for _, q := range slices.Concat(prompt, deferred) {
 			e.backfill.Add(q, opened+1, newest)
 		}
-		e.answers.resumed = e.clock.Millis(now)
+		e.answers.resumed = now
 		opened = newest - 1
 	}
 	e.pending.Sweep(oldestRetained(e.view, opened))

@@ -7,6 +7,8 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // outage stops a merger for some seconds, and returns the second in which it starts again.
@@ -70,4 +72,28 @@ func TestARestartDoesNotResetALongPatience(t *testing.T) {
 	if h := r.best(origin + 20); h == nil || h.Status != answer.Incomplete || h.late > 41*time.Second {
 		t.Errorf("got %+v, want an incomplete answer when the patience ends", h)
 	}
+}
+
+// Stations that restart deliver the frames of their outage first, so the merger's estimate of the time begins behind and then races ahead.
+func TestTheFramesOfAnOutageDoNotCutShortTheWaitAfterARestart(t *testing.T) {
+	w := newHarness(t, options{history: 100_000})
+	r := w.addQuery(view.Query{Area: southWest})
+	w.kill("a")
+	w.run(30)
+	for _, s := range w.view.City.Stations {
+		w.silent[s.ID] = true
+	}
+	h, back := w.start("a"), w.second()
+	for second := back - 12; second < back-1; second++ {
+		for _, s := range w.view.City.Stations {
+			for _, encoded := range w.archives[s.ID][second] {
+				h.call(func(now node.Now) { h.merger.Receive(now, s.ID.Name(), &wire.Delivery{Frame: encoded}) })
+			}
+		}
+		w.run(0.02)
+	}
+	w.run(1)
+	clear(w.silent[:])
+	w.run(6)
+	w.wantComplete(r, 5, int(back-origin), forever)
 }
