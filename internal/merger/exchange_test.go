@@ -142,3 +142,16 @@ func FuzzPanesFromAnotherTerritory(f *testing.F) {
 		}
 	})
 }
+
+func TestATransfersDestinationIsSubscribedToBeforeItsFirstSeal(t *testing.T) {
+	w := threeTerritories(t, options{})
+	w.speculating = true
+	r := w.addQuery(view.Query{Area: southWest})
+	w.run(15 - w.now.Seconds()) // to before a speculative frame
+	w.transfers[hotCell] = frame.Transfer{Cell: hotCell, Slots: 0xff, To: 8}
+	if w.run(0.49); len(w.subscriptions[subscriber{"a", 8}].groups) == 0 {
+		t.Error("the first second will have to be fetched")
+	}
+	w.run(6)
+	w.wantComplete(r, 10, 20, normal)
+}

@@ -129,18 +129,27 @@ func (m *Merger) receiveLive(now node.Now, f *form.Frame, holdup *trace.Holdup, 
 	m.fetcher.Delivered(now, f.Group, f.Second, len(f.Encoded), relayed)
 	for _, e := range m.engines {
 		e.openNewSeconds(now)
+	}
+	m.followTransfers(now, f)
+	m.offer(now, &framecache.Frame{Frame: f, Delivered: true, Holdup: holdup}, relayed)
+}
+
+// followTransfers subscribes to the groups that have slots from a frame's group. A speculative frame
+// names them before the seal, so that even the first second of a transfer need not be fetched.
+func (m *Merger) followTransfers(now node.Now, f *form.Frame) {
+	for _, e := range m.engines {
 		for _, transfer := range f.Transfers {
 			if e.territory.Has(transfer.Cell) {
 				m.fetcher.SubscribeToTransferee(now, transfer.To)
 			}
 		}
 	}
-	m.offer(now, &framecache.Frame{Frame: f, Delivered: true, Holdup: holdup}, relayed)
 }
 
 func (m *Merger) receiveSpeculative(now node.Now, f *form.Frame, sum uint64) {
 	if _, exists := m.view.Groups[f.Group]; exists {
 		m.speculative.Put(f, sum)
+		m.followTransfers(now, f)
 		for _, e := range m.engines {
 			e.receiveSpeculative(now, f)
 		}
