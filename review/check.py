@@ -85,10 +85,22 @@ class Check:
     def is_query_in_doubt(self, name, end):
         return self.is_in_doubt(end - self.queries[name]["body"]["window_s"] * 1000, end)
 
+    def sent_old_during_faults(self):
+        """The readings that were first sent over 20 s after their stamps, and whose last chance fell within a fault."""
+        first, last = {}, {}
+        for batch in self.of["readings"]:
+            for reading in map(tuple, batch["readings"]):
+                first.setdefault(reading, batch["sent"])
+                last[reading] = batch
+        return {reading for reading, sent in first.items() if sent > reading[1] + 20_000 and
+                any(fault["from"] <= last[reading]["at"] and last[reading]["sent"] <= fault["at"] for fault in self.of["fault"])}
+
     def readings(self):
+        unlucky = self.sent_old_during_faults()
         for reading, verdicts in self.truth.verdicts.items():
             self.hold("R1", not {"saved", "late"} <= verdicts, reading)
-            self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"} or self.is_in_doubt(reading[1], reading[1]), reading, verdicts)
+            is_excused = verdicts == {"unknown"} and (reading in unlucky or self.is_in_doubt(reading[1], reading[1]))
+            self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"} or is_excused, reading, verdicts)
             self.notes["readings " + next((v for v in VERDICTS if v in verdicts), "other")] += 1
         for batch in self.of["readings"]:
             clocks_agree = not any(fault.get("skews") for fault in self.faults_during(batch["sent"], batch["at"]))

@@ -4,6 +4,7 @@ Each is undone, and every node is healthy again, before the next begins. So no g
 which is the documented limit. Only `lose_for_good`, which comes last, is never undone.
 """
 
+import json
 import shutil
 import signal
 import time
@@ -143,6 +144,12 @@ class Faults:
 
         self.demand("F1", "service " + what, is_served, seconds)
 
+    def demand_lookup(self, time_ms):
+        """A second that was sealed before the fault is not in doubt, so every group must know that a new reading of it is late."""
+        cluster, stations = self.local.cluster, json.loads(self.local.city_path.read_text())["stations"]
+        readings = [(0, time_ms, round(station["lon"] * 1e7), round(station["lat"] * 1e7), 1000) for station in stations]
+        self.demand("R2", f"a lookup of {time_ms}", lambda: set(cluster.post_readings(self.random.choice(cluster.stations), readings, 1)) == {"late"}, 8)
+
     def duplicate(self):
         """A node is given up while it is only paused. It wakes beside its replacement, which later gives way to it in turn."""
         name = self.random.choice(self.local.named(self.random.choice(("station", "station", "merger", "gateway"))))
@@ -166,13 +173,14 @@ class Faults:
     def dead_and_restart(self):
         """One member is dead or paused, and another returns with a bad disk. The first comes back once the others have gone on."""
         away, victim, *_ = self.group()
-        is_paused = self.random.random() < 0.5
+        is_paused, sealed = self.random.random() < 0.5, now_ms() - 3000
         self.local.send([away], signal.SIGSTOP if is_paused else signal.SIGKILL)
         self.linger(0, 3)
         self.local.kill([victim])
         what = self.spoil_disk(victim)
         self.local.restart([victim])
         self.demand_service(f"without {away}", RESUME_S)
+        self.demand_lookup(sealed)
         self.linger(0, 4)
         if is_paused:
             self.local.send([away], signal.SIGCONT)
@@ -185,7 +193,7 @@ class Faults:
         """A bad disk counts until the seconds in doubt are settled, whatever /healthz says."""
         def is_settled():
             status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
-            return not any(group.get("repair") for group in status.body["groups"])
+            return status.body["groups"] and not any(group.get("repair") for group in status.body["groups"])
 
         self.demand("F1", "the seconds in doubt are settled", is_settled, 60)
 
