@@ -52,6 +52,5 @@ In so short a run the 99th percentile is that of the first second, in which traf
 Two things outside the merger were changed as well. The benchmark scored all subscriptions under one lock, and a subscription that waited for it read its next answers late; "before" was measured
 with the corrected benchmark too. And the Go client read `empty` answers with the general JSON parser, which matters when most streets are quiet.
 
-**On a machine that is far too busy** (a load average of 60 to 200), `streets` was slow but complete before the scheduler, the relay and the stations' new rounds came. With them, a merger
-falls behind, cuts its capacity and suspends many of the queries, and we did not see it recover while the machine stayed busy. One run in which capacity was never cut failed too, so the scheduler
-is not shown to be the cause. `tight` had 5 to 10% of its windows in gaps on that machine.
+**On a machine that is far too busy** (a load average of 60 to 200), `streets` was slow but complete before the scheduler came. With it, `streets` at first collapsed into gaps,
+and `tight` had 5 to 10% of its windows in gaps. [Isolation](isolation.md#when-to-cut-capacity) has the causes.

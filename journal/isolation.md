@@ -65,6 +65,28 @@ Three more runs with 60 stations, at commits between those two:
 - With 100,000 of `city`'s queries and two threads, 46% of the windows were complete, and the median answer was back at 745 ms by the end. The first 35 s were erratic.
 - With a data limit of 1.5 GB from `ulimit`, 1,500 exact queries of 300 s were accepted before there was traffic. When it came, two thirds of the windows became gaps, and a merger's peak was 654 MB.
 
+## When to cut capacity
+
+At first, capacity was cut whenever the logic had been busy for 85% of two seconds, whatever it was busy with. On a busy machine `streets` then collapsed into gaps and stayed there.
+The mergers' metrics, in a run with 60 stations, showed three causes:
+
+1. Taking in 1,600 queries a second kept the logic busy while there was no traffic yet. The counted work was 0.04 cores, so capacity fell from 11.2 cores to its floor of 0.1. Then the traffic came, and needed 0.48.
+2. A suspended query cost more than one that was served. Its backfill task was visited several times at every tick, and there were 57,000. Capacity stayed at the floor.
+3. The logic's time is wall time. While it seemed to be always busy, a profile gave it 0.28 cores. It was waiting for cores.
+
+| option | for | against |
+|---|---|---|
+| A higher floor | One constant. | A machine that really is slow could never shed enough. |
+| Go by the process's CPU time | Ignores stolen time. | It includes the collector and the workers, so it does not say whether the one logic keeps up. |
+| **Leave out work that ends by itself, and wait longer while starved** | Only time that suspending would save can cause it. | A real overload is shed a second later, and on a starved machine after 20 s. |
+
+We built the third. The time of registration, backfill and changes of service still makes backfill give way, but cuts nothing. The live seconds must take 85% at three plans in a row,
+or at twenty while the kernel says that the threads wait for cores. Capacity grows back by at least a fifth each second. The tasks of suspended queries are set aside.
+A parallel loop now waits for its work and not for its goroutines, so a thread that starts late delays nothing.
+
+With only the first two causes removed, the same run registered all queries at full capacity and was complete for 15 s. Then the load average reached 250, a merger got half a core, and it
+suspended half its queries without catching up. That is why starvation is treated apart. With that too, capacity stayed whole through two minutes of registration at load averages of 200 to 900.
+
 ## Wrong guesses
 
 - We first deferred a query of under 10 ms only when all together took 120 ms on every core. Once combs had become cheap, 772 of them fitted under that, and the others' p99 rose from 626 to 1,500 ms on a busy machine.
