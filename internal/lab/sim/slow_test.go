@@ -60,7 +60,7 @@ func runSlow(seed uint64, moment time.Duration, slow func(*cluster, *machine)) (
 			})
 		}
 	})
-	c.Run(5*s + moment)
+	c.Run(4*s + moment) // a leader waits only for a router that has sent to it for three whole seconds
 	slow(c, stations[1])
 	for end := c.Elapsed() + 4*s; c.Elapsed() < end; c.Run(5 * ms) {
 		run.longest = max(run.longest, c.Millis()-(c.subscribers[0].lastOf(c.standing()[0])+1).Millis())
