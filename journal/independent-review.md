@@ -171,3 +171,40 @@ At ed516e9, 1,000 seeds pass, and the simulation finds all 15 planted bugs.
 
 **One seed in 1,000 failed at bc785a1.** In seed 203, `observed` was 0.982 where it should be 1, because [a hand-over raced the seal](observed.md#a-hand-over-that-raced-the-seal).
 Later changes to the draws hid that seed, so the mend, da29caa, was tried on bc785a1 itself. The seed then passes.
+
+## Changes to fault tests, from 7104cb2 to a604555
+
+Another reader who wrote none of them went through every change to an existing test or checker. The commits that only renamed things were compared by counting
+their numbers, comparisons and assertions, which showed no limit that had moved.
+
+| change | verdict |
+|---|---|
+| c8642dc: a batch that the seal overtakes is `unknown`, and `late` when sent again | **It hid the case from the simulation, and a test now covers it.** The first status is more truthful, but the reading is lost as before. In seed 15 the leader had two surges and a narrow uplink, which is the documented exception. What makes that acceptable is a lower `observed`, and no test of the station failed with that mark removed. `TestAReadingThatTheSealOvertakes...` does. |
+| The tests of slow stations try a moment every 60 ms for 40, after 5 s of traffic for 3 | **Weaker, and restored as far as the design allows.** With the old timing 1b51b34 fails: a freeze of 300 ms makes 64 readings late. That commit has a leader wait only for a router that has sent to it for three seconds in a row, where one was enough. So a router's first three seconds have lost that protection. The tests now start after 4 s, with steps of 40 ms. |
+| After a twofold overload, resumed queries must be prompt in one window, not six | **Weaker, and restored.** It passes. |
+| `unknown` for a resend from before a successor is no symptom | **Wider than needed.** One group's successor excused every cell. Now it excuses only the cells that the group owns or was given slots of. |
+| The observer cannot compare speeds that arrive as panes | Forced, but it compared nothing. It now compares the counts, where the frame has them. Answers are audited as before. |
+| The simulation forces a form on three seeds in four | Each form gets fewer seeds than the plain one had. The choice draws no random number, and the test requires that every form is seen. |
+| Seconds in doubt may stay incomplete if a member is lost for good | Forced. As with a lost log, the excuse covers all earlier seconds of all groups, which is more than it needs. A group that has lost only one member must now find a leader without an operator, which is stricter. |
+| A zombie's replacement has another machine name | Forced. The same address on the same machine is now the evidence that the old process has ended, and guarantees.md says so. |
+| The ledger's harness ignores offers to lost epochs | Forced: the old check fails, since a ledger keeps such offers for a predecessor that may return. It keeps them for good if none does. Offers to every living epoch must still be settled. |
+| Lost pins excuse 260 ms for 250 | Forced, since a round now crosses the city. It is capped there, though rounds are 500 ms apart. Fresh readings have lost their excuse of a missing round, which is stricter. |
+| The limit on an acknowledgement, and the messages of a round | Forced by two rounds a second for four. Resends are allowed two more forwards a second, as before. One more fails. |
+| `TestMembersThatRestartLoseNoPin` is retimed | As strict. It has the same three cases, one of which demands that no pin is found. |
+| The deposed leader at 460 ms, and the excuses in `grace_test.go` | These came before 7104cb2. Both moments are still tested. The excuses are the first seconds of a log and the documented exceptions. |
+| A flipped bit is tried in every byte of a frame | Stricter. |
+| The archive's tests compare plain frames, and the station's recorder unpacks them | As strict. Repair sends 18.06 MB for 18.04 MB of frames, so the margin is still a tenth. |
+| `lostAfterSpeculation` ignores relayed copies | As strict. It would otherwise strike a merger in place of a leader. |
+| The mergers' random faults switch forms, and their stations keep a checksum for each | As strict. Both tests of thinned shares have successors with the same limits. |
+| Four pending seconds may be left over | Only where a test makes mergers short of room. The others keep two, and forbid a skipped window. |
+| A query's first window may have ended 600 ms ago | Forced, since it is now the first that is not sealed. The allowed span is as wide as before. |
+| A group returns to plain frames within 25 s, not 15 | Follows the new rule for returning. It takes between 21 and 23 s. |
+| The benchmark reports without a part's record | Looser, but the report says so, and that part's readings count as doubtful. |
+| The review excuses seconds in doubt, a 429 from starved mergers, and old readings that stay `unknown` during a fault | Each belongs to a fault or a load that is new. The new faults also come at the end of every run. The earlier ones are drawn less often for the same `--faults`. This was read, and not run. |
+
+With the stricter observer, the usual 270 and 60 seeds pass. Before it, 600 seeds with a dead member passed.
+
+**The test of mutants once ran for over 15 minutes,** on `a-predecessor-trusts-two-members`. It did not happen again in 1,000 seeds, nor in 130 at each of eight earlier commits,
+so the loop was not found. But the test had no limit of its own, and after a violation it waited for every seed that was still running.
+Now it stops a mutant at its first violation, and fails with the stacks if there is none in ten minutes. A simulation whose time stands still for a million events panics.
+That mutant is caught by only 14 seeds in 1,000, the first of them 162.
