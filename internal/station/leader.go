@@ -20,7 +20,7 @@ const (
 	// sealRetry is the longest that a seal waits to be tried again, when the log or the clocks were not ready.
 	sealRetry = 50 * time.Millisecond
 	// A batch that has just missed a round, or would hold up a frame, waits this long for others, and is committed between rounds.
-	extraCommitWait = 5 * time.Millisecond
+	extraCommitWait = 10 * time.Millisecond
 
 	// An entry of this many bytes does not wait for a round.
 	entrySize = 256 << 10
@@ -126,7 +126,7 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 		l.lookUp(now, from, b)
 	default:
 		l.enqueue(now.Mono, from, b)
-		if l.noteArrival(now, b.Second()) || l.schedule.JustCommitted(now) {
+		if b.Second() == l.speculation.intended || l.schedule.JustCommitted(now) {
 			l.extraCommitAt = min(l.extraCommitAt, now.Mono+extraCommitWait)
 			l.wake = min(l.wake, l.extraCommitAt)
 		}

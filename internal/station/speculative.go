@@ -15,8 +15,10 @@ import (
 const (
 	// maxClockWait is the longest that a frame waits for the other members' clocks to reach the end of the grace.
 	maxClockWait = 22 * time.Millisecond
-	// pinPoll is how often a leader checks for the replies to a pin, if they have not come by the seal.
-	pinPoll = 2 * time.Millisecond
+	// wellUnderWay is how long before the end of the grace a commit must have begun, for the frame to wait for it alone.
+	wellUnderWay = 25 * time.Millisecond
+	// poll is how often a leader checks on a pin or a commit that its frame is waiting for.
+	poll = 2 * time.Millisecond
 )
 
 // speculation is how a leader delivers a frame without waiting for its seal to be committed, and so for the disks.
@@ -24,7 +26,8 @@ const (
 // Usually all of a second's readings are committed a round before its seal. Then the leader takes these steps:
 //
 //  1. In that round it also commits a seal intent, and sends the mergers the frame as it stands. This is
-//     the speculative frame, on which they can begin their work. The leader goes on saving readings of the second.
+//     the speculative frame, on which they can begin their work. The leader goes on saving readings of the second,
+//     in commits between rounds.
 //  2. Just before the grace ends, it has a majority pin the intent, which means that they remember it
 //     and tell any later leader (replica/pin.go).
 //  3. When the grace ends, if nothing that could change the frame is uncommitted, it closes the second
@@ -34,13 +37,11 @@ const (
 // The delivered frame must be final, even if the leader has been deposed and does not know. A successor that
 // learns of the pin proposes nothing that could change the frame. One that learns of no pin knows that no frame
 // was delivered, and keeps the second open. The price is that if a leader is lost after the pin, a reading that
-// it had not committed is late. So where readings are still coming at that time, the leader
-// leaves out steps 2 and 3, and commits those readings and the seal together when the grace ends.
+// it had not committed is late.
 type speculation struct {
-	intended   reading.Second // the newest second for which this leader has proposed a seal intent
-	pinned     reading.Second // the newest whose intent it has asked the members to pin
-	pinIndex   uint64         // the index that it asked them to pin
-	lastMinute reading.Second // the newest of which readings came just before its seal
+	intended reading.Second // the newest second for which this leader has proposed a seal intent
+	pinned   reading.Second // the newest whose intent it has asked the members to pin
+	pinIndex uint64         // the index that it asked them to pin
 
 	sent   []byte              // the last speculative frame
 	copies map[string]sentCopy // what each subscriber was sent of it
@@ -73,23 +74,10 @@ func (l *leader) proposeIntent(now node.Now) {
 	}
 }
 
-// noteArrival is called for each batch that joins the backlog. It reports whether
-// the batch came after its second's seal intent, and could hold up the frame.
-func (l *leader) noteArrival(now node.Now, second reading.Second) (urgent bool) {
-	sp := &l.speculation
-	if l.schedule.UntilSeal(second, l.schedule.Clock(now)) < 2*rounds.CloseMargin {
-		sp.lastMinute = max(sp.lastMinute, second)
-	}
-	return second == sp.intended && (second == sp.pinned || sp.mayPin())
-}
-
-// mayPin is false while readings keep coming just before their seals.
-func (sp *speculation) mayPin() bool { return sp.lastMinute < sp.intended-1 }
-
 // pinIntent pins a committed seal intent when its second is closing. That leaves time for a round trip to a follower.
 func (l *leader) pinIntent(now node.Now) {
 	sp := &l.speculation
-	if l.schedule.IsClosing(sp.intended) && sp.mayPin() && sp.intended == l.ledger.SealIntent() && sp.intended > max(sp.pinned, l.sealing) {
+	if l.schedule.IsClosing(sp.intended) && sp.intended == l.ledger.SealIntent() && sp.intended > max(sp.pinned, l.sealing) {
 		sp.pinned = sp.intended
 		sp.pinIndex = l.log.Pin(now)
 	}
@@ -110,15 +98,26 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	}
 	l.station.router.FlushThrough(now, second)
 	l.noteOutage(now, quorumTime)
-	if !l.proposeUnobserved(now) || l.mayChange(second) || l.ledger.SpeculativeFrame() == nil {
+	if !l.proposeUnobserved(now) || mayChange(l.backlog, second) {
+		return 0
+	}
+	// A pin, or a commit that is well under way, ends sooner than a further commit for the seal would.
+	patient := -left < rounds.CloseMargin
+	if mayChange(l.proposed, second) {
+		if newest := l.proposed[len(l.proposed)-1]; patient && now.Mono+left-newest.at >= wellUnderWay {
+			return max(left, poll)
+		}
+		return 0
+	}
+	if l.ledger.SpeculativeFrame() == nil {
 		return 0
 	}
 	if left > 0 {
 		return left
 	}
 	if !l.log.Pinned(sp.pinIndex) {
-		if -left < rounds.CloseMargin { // a commit would take a round trip too, and a sync
-			return pinPoll
+		if patient {
+			return poll
 		}
 		return 0
 	}
@@ -131,10 +130,9 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	return 0
 }
 
-// mayChange reports whether anything that is not yet applied could change a second's frame.
-func (l *leader) mayChange(second reading.Second) bool {
-	touches := func(p proposal) bool { return p.oldest <= second }
-	return slices.ContainsFunc(l.proposed, touches) || slices.ContainsFunc(l.backlog, touches)
+// mayChange reports whether any of some entries could change a second's frame.
+func mayChange(entries []proposal, second reading.Second) bool {
+	return slices.ContainsFunc(entries, func(p proposal) bool { return p.oldest <= second })
 }
 
 // mayMoveSlots reports whether a step of a slot transfer can be proposed. It could change the frame of a second

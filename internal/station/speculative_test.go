@@ -52,6 +52,22 @@ func TestFramesDoNotWaitForDisksWhenOneFollowerFallsSilent(t *testing.T) {
 	}
 }
 
+func TestFramesDoNotWaitForTheSealsCommitWhenSomeReadingsAreSlow(t *testing.T) {
+	w := newTestCluster(t, 1)
+	for _, s := range w.nodes {
+		s.WorkTime = 20 * ms
+	}
+	w.Every(20*ms, func() {
+		if !w.stopped {
+			w.nodes[3].offer(w.reading(0, max(firstSecond.Millis(), w.Millis()-440)))
+		}
+	})
+	w.Run(6 * time.Second)
+	w.audit(firstSecond, w.stop())
+	w.mustHaveSavedAll()
+	w.mustBePrompt(505 * ms)
+}
+
 func TestAReadingThatComesAfterTheSpeculativeFrameIsInTheFrame(t *testing.T) {
 	for _, phase := range []time.Duration{300 * ms, 455 * ms, 490 * ms} {
 		w := newTestCluster(t, 1)
@@ -203,7 +219,7 @@ func TestFramesDoNotWaitForDisksOverSlowLinks(t *testing.T) {
 	w.mustBePrompt(563 * ms) // the followers' clocks are known 30 ms late, and the merger is 30 ms away
 }
 
-func TestNoSealIntentIsPinnedWhileReadingsComeUpToTheSeal(t *testing.T) {
+func TestAChangeOfLeaderBeforeThePinLosesNoSlowReading(t *testing.T) {
 	w := newTestCluster(t, 1)
 	w.Every(20*ms, func() { w.nodes[3].offer(w.reading(0, w.Millis()-400)) })
 	w.Run(2*time.Second + 280*ms)
