@@ -126,11 +126,23 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 		l.lookUp(now, from, b)
 	default:
 		l.enqueue(now.Mono, from, b)
-		if b.Second() == l.speculation.intended || l.schedule.JustCommitted(now) {
-			l.extraCommitAt = min(l.extraCommitAt, now.Mono+extraCommitWait)
-			l.wake = min(l.wake, l.extraCommitAt)
-		}
+		l.extraCommitAt = min(l.extraCommitAt, l.extraCommitFor(now, b.Second()))
+		l.wake = min(l.wake, l.extraCommitAt)
 	}
+}
+
+// extraCommitFor returns when a batch that arrives now must be committed, if it cannot wait for the next round.
+func (l *leader) extraCommitFor(now node.Now, second reading.Second) time.Duration {
+	soon := now.Mono + extraCommitWait
+	switch {
+	case l.schedule.JustCommitted(now):
+		return soon
+	case second != l.speculation.intended:
+		return rounds.Never
+	case second == l.schedule.Sealing():
+		return max(soon, l.schedule.CommitSlowAt())
+	}
+	return soon
 }
 
 // shed refuses a batch for lack of capacity.

@@ -21,6 +21,11 @@ func (s *Station) advanceRound(now node.Now) {
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
 	}
+	if now.Mono >= s.schedule.ForwardSlowAt {
+		s.collect(now)
+		s.schedule.ForwardedSlow()
+		s.router.FlushThrough(now, s.schedule.Sealing())
+	}
 	if now.Mono >= s.schedule.CloseAt {
 		s.collect(now)
 		s.schedule.Closed()

@@ -206,7 +206,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.sendAcks(now)
 	sleep = min(sleep, s.archive.Advance(now))
 
-	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
+	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.ForwardSlowAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	for l := range s.leaders {
 		wake = min(wake, l.wake)
 	}

@@ -110,7 +110,7 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 		r.filling[key] = b
 		q.batches = append(q.batches, b)
 		q.usedAt = now.Mono
-		r.Schedule.Expedite(now, key.second)
+		r.Schedule.NoteBatch(now, key.second)
 	}
 	r.cache[key.hash()] = b
 	return b
