@@ -207,4 +207,4 @@ With the stricter observer, the usual 270 and 60 seeds pass. Before it, 600 seed
 **The test of mutants once ran for over 15 minutes,** on `a-predecessor-trusts-two-members`. It did not happen again in 1,000 seeds, nor in 130 at each of eight earlier commits,
 so the loop was not found. But the test had no limit of its own, and after a violation it waited for every seed that was still running.
 Now it stops a mutant at its first violation, and fails with the stacks if there is none in ten minutes. A simulation whose time stands still for a million events panics.
-That mutant is caught by only 14 seeds in 1,000, the first of them 162.
+At dd43471 only 14 seeds in 1,000 catch that mutant. All 26 mutants are still caught, in two minutes.
