@@ -60,15 +60,17 @@ func BenchmarkCity(b *testing.B) {
 		})
 	}
 	b.Run("new-queries", func(b *testing.B) {
-		c.waiting = map[uint64]reading.Second{}
-		c.waits = nil
+		c.waiting = map[uint64]newQuery{}
+		c.waits = map[int][]time.Duration{}
 		c.measure(b, func() { c.replaceQueries(2) })
-		for _, since := range c.waiting {
-			c.waits = append(c.waits, int(c.next-since))
+		for key := range c.waiting {
+			c.endWait(key)
 		}
-		slices.Sort(c.waits)
-		for _, p := range []int{50, 90, 99} {
-			b.ReportMetric(float64(c.waits[len(c.waits)*p/100]), fmt.Sprintf("first-answer-p%d-s", p))
+		for window, waits := range c.waits {
+			slices.Sort(waits)
+			for _, p := range []int{50, 90, 100} {
+				b.ReportMetric(waits[(len(waits)-1)*p/100].Seconds(), fmt.Sprintf("first-answer-of-%ds-p%d-s", window, p))
+			}
 		}
 	})
 	b.Run("restart", func(b *testing.B) {
@@ -95,9 +97,22 @@ type benchCity struct {
 	late     int             // groups whose frames come after the others' have been built
 	latency  []time.Duration // from a second's first frame, or its first late one, until its answers are sent
 	fetched  int
-	stations time.Duration             // CPU time that the stations spent on fetches
-	waiting  map[uint64]reading.Second // new queries without a complete answer, and their first windows
-	waits    []int                     // seconds from then to the first complete answer
+	stations time.Duration           // CPU time that the stations spent on fetches
+	waiting  map[uint64]newQuery     // those without a complete answer
+	waits    map[int][]time.Duration // from registration to the first complete answer, by window
+}
+
+// A newQuery is registered just before a seal, which gives its backfill the least head start.
+type newQuery struct {
+	window int
+	since  time.Duration
+}
+
+func (c *benchCity) endWait(key uint64) {
+	if q, ok := c.waiting[key]; ok {
+		c.waits[q.window] = append(c.waits[q.window], c.now-q.since)
+		delete(c.waiting, key)
+	}
 }
 
 func newBenchCity(b *testing.B) *benchCity {
@@ -162,7 +177,7 @@ func (c *benchCity) replaceQueries(n int) {
 		u.Queries.Put[id] = view.Query{ID: id, Key: uint64(c.asked), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window,
 			Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000, FirstEnd: (c.next/refresh + 1) * refresh}
 		if c.waiting != nil && q.Refresh == 1 {
-			c.waiting[uint64(c.asked)] = c.next + 1
+			c.waiting[uint64(c.asked)] = newQuery{q.Window, c.now}
 		}
 	}
 	if err := c.view.Apply(u); err != nil {
@@ -262,9 +277,8 @@ func (c *benchCity) Send(_ string, m wire.Message) bool {
 		var a answer.Answer
 		for rest := m.Answers; len(rest) > 0; {
 			rest, _ = a.Read(rest)
-			if since, ok := c.waiting[a.Query]; ok && a.Status != answer.Incomplete {
-				c.waits = append(c.waits, int(c.next-since))
-				delete(c.waiting, a.Query)
+			if a.Status != answer.Incomplete {
+				c.endWait(a.Query)
 			}
 		}
 	case *wire.FetchRequest:

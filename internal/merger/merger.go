@@ -131,7 +131,8 @@ func New(env node.Env, c Config) *Merger {
 	}
 }
 
-// Ready returns nil once the merger could answer without the other merger of its pair.
+// Ready returns nil once the merger could answer without the other merger of its pair. A newer layout that is
+// still filling does not count: the coordinators keep the older one until it has caught up.
 func (m *Merger) Ready(node.Now) error {
 	switch {
 	case m.view == nil || len(m.view.Layouts) == 0:
@@ -140,7 +141,7 @@ func (m *Merger) Ready(node.Now) error {
 		return errors.New("waiting for the first frame from a station")
 	}
 	for _, e := range m.engines {
-		if p := e.progress(); p.Backfilling > 0 || p.Newest == 0 {
+		if p := e.progress(); p.Layout == m.engines[0].layout.ID && (p.Backfilling > 0 || p.Newest == 0) {
 			return fmt.Errorf("catching up: %d of %d queries wait for their history", p.Backfilling, p.Queries)
 		}
 	}
