@@ -80,6 +80,19 @@ func TestASmallOrBriefShiftOfLoadMovesNothing(t *testing.T) {
 	}
 }
 
+func TestNoBorderIsDrawnThroughQueriesThatWouldCostAsMuchOnEachSide(t *testing.T) {
+	w := twoTerritories(t)
+	w.loadCorner(true, 8)
+	for i, cost := range w.homeCosts {
+		if cost.Work > 10*time.Millisecond {
+			w.homeCosts[i].Crossing = 500 * time.Millisecond
+		}
+	}
+	if moves := w.countMoves(5 * time.Minute); moves != 0 {
+		t.Errorf("%d moves", moves)
+	}
+}
+
 func TestLoadThatGoesBackAndForthIsSoonLeftAlone(t *testing.T) {
 	w := twoTerritories(t)
 	moves := 0

@@ -102,6 +102,8 @@ type benchCity struct {
 	waits    map[int][]time.Duration // from registration to the first complete answer, by window
 }
 
+var timedWindows = []int{60, 300, 900}
+
 // A newQuery is registered just before a seal, which gives its backfill the least head start.
 type newQuery struct {
 	window int
@@ -176,7 +178,7 @@ func (c *benchCity) replaceQueries(n int) {
 		refresh := reading.Second(q.Refresh)
 		u.Queries.Put[id] = view.Query{ID: id, Key: uint64(c.asked), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window,
 			Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000, FirstEnd: (c.next/refresh + 1) * refresh}
-		if c.waiting != nil && q.Refresh == 1 {
+		if c.waiting != nil && q.Refresh == 1 && slices.Contains(timedWindows, q.Window) {
 			c.waiting[uint64(c.asked)] = newQuery{q.Window, c.now}
 		}
 	}

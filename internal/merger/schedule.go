@@ -49,8 +49,12 @@ func (m *Merger) plan(now node.Now) {
 		e.answers.answerDue(now, suspended, e.pending.Newest(), nil)
 		e.reportUsage(slices.Concat(due, changed))
 	}
-	if m.planned%costsEvery == 0 && len(m.engines) > 0 && m.engines[0].queries.Loaded() {
-		m.costs = m.budget.HomeCosts(m.engines[0].territory, m.engines[0].queries.All())
+	if m.planned%costsEvery == 0 && len(m.engines) == 1 { // with two, a query is counted with the traffic of both territories
+		e := m.engines[0]
+		m.budget.ForgetTraffic(e.territory.Has)
+		if e.queries.Loaded() {
+			m.costs = m.budget.HomeCosts(e.territory, e.queries.All())
+		}
 	}
 }
 

@@ -29,14 +29,16 @@ const (
 func (top *Topology) RecordCosts(costs []wire.HomeCost) {
 	for _, c := range costs {
 		s := top.sites[c.Home]
-		if s == nil || c.Work < 0 || c.Work > time.Hour {
+		if s == nil || min(c.Work, c.Crossing) < 0 || max(c.Work, c.Crossing) > time.Hour {
 			continue
 		}
 		if !s.measured {
 			s.work = c.Work
+			s.crossing = c.Crossing
 			s.measured = true
 		}
 		s.work += time.Duration(costSmoothing * float64(c.Work-s.work))
+		s.crossing += time.Duration(costSmoothing * float64(c.Crossing-s.crossing))
 	}
 }
 
@@ -52,10 +54,24 @@ func (top *Topology) Work(homes []city.StationID) (work time.Duration) {
 	return work
 }
 
+// borderWork estimates what the queries that cross a territory's border add to its work. It takes the place where the border
+// cuts most of them, and so misses the rest of a long border. That is enough to notice a cut through a heap of large queries.
+func (top *Topology) borderWork(homes []city.StationID) (most time.Duration) {
+	for _, id := range homes {
+		s := top.site(id)
+		for _, other := range s.neighbours {
+			if _, inside := slices.BinarySearch(homes, other.id); !inside {
+				most = max(most, min(s.crossing, other.crossing))
+			}
+		}
+	}
+	return most
+}
+
 // Busiest returns the work of a layout's most expensive territory.
 func (top *Topology) Busiest(l view.Layout) (most time.Duration) {
 	for _, t := range l.Territories {
-		most = max(most, top.Work(t.Homes))
+		most = max(most, top.Work(t.Homes)+top.borderWork(t.Homes))
 	}
 	return most
 }

@@ -40,7 +40,9 @@ type site struct {
 	machine, zone string
 	territory     int
 	work          time.Duration // that the mergers spend each second on its cells, smoothed
+	crossing      time.Duration // see wire.HomeCost
 	measured      bool
+	neighbours    []*site // those within its radius
 }
 
 func (s *site) distance(t *site) float64 { return (s.x-t.x)*(s.x-t.x) + (s.y-t.y)*(s.y-t.y) }
@@ -94,6 +96,11 @@ func NewTopology(c *city.City) *Topology {
 			}
 		}
 		s.radiusSquared = nearest[len(nearest)-1]
+		for _, t := range top.mapped {
+			if t != s && s.distance(t) <= s.radiusSquared {
+				s.neighbours = append(s.neighbours, t)
+			}
+		}
 	}
 	return top
 }

@@ -100,6 +100,15 @@ func (s *Scheduler) Passing(work func()) {
 	s.passing += s.config.Busy() - before
 }
 
+// ForgetTraffic forgets the traffic of the cells that the merger does not serve, which after a change of layout would otherwise be counted for ever.
+func (s *Scheduler) ForgetTraffic(served func(grid.Cell) bool) {
+	for cell := range s.meter {
+		if !served(grid.Cell(cell)) {
+			s.meter[cell] = cellTraffic{}
+		}
+	}
+}
+
 // Due reports whether it is a query's turn, among so many, to have its cost reported in a second.
 func Due(q *query.State, second reading.Second, queries int) bool {
 	return isTurnOf(q, second, recountEvery*uint64(1+queries/(recountEvery*reportsPerSecond)))

@@ -8,8 +8,12 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// readingWork is what a reading costs a merger whatever its queries: to receive it, decode it, cache it and add it to the tiles.
-const readingWork = 40 * time.Nanosecond
+const (
+	// readingWork is about what a reading costs a merger whatever its queries: to receive it, decode it, cache it and add it to the tiles.
+	readingWork = 40 * time.Nanosecond
+	// A query that crosses a border has a pane on each side, and one of them is sent. Each side pays about this for each byte of it.
+	crossingWork = 10 * time.Nanosecond
+)
 
 // HomeCosts divides a territory's work among its homes, so that the coordinators can cut territories of equal cost.
 //
@@ -27,16 +31,23 @@ func (s *Scheduler) HomeCosts(t *coverage.Territory, queries []*query.State) []w
 		weights[i] = float64(1 + readings)
 	}
 	for _, q := range queries {
-		work := standingWork(q)
-		if work > maxWork {
+		work := q.Account.Work
+		if q.Once || work > maxWork {
 			continue
 		}
 		var total float64
+		homes := len(q.Parts) - 1
 		for i := range q.Footprint.Homes() {
 			total += weights[i]
+			homes++
+		}
+		var crossing time.Duration
+		if homes > 1 || !q.Owned {
+			crossing = time.Duration(s.config.WorkScale * float64(q.Account.PaneBytes) * float64(crossingWork))
 		}
 		for i := range q.Footprint.Homes() {
 			costs[i].Work += time.Duration(float64(work) * weights[i] / total)
+			costs[i].Crossing += crossing
 		}
 	}
 	return costs

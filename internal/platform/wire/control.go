@@ -116,14 +116,15 @@ type MergerLoad struct {
 	Layouts []LayoutProgress
 	Room    *MergerRoom `cbor:",omitempty"`
 	Link    LinkLoad    `cbor:",omitzero"`
-	Costs   []HomeCost  `cbor:",omitempty"` // of the homes in its oldest layout; sent every few seconds
+	Costs   []HomeCost  `cbor:",omitempty"` // sent every few seconds, while it runs one territory
 }
 
 // A HomeCost is the part of a merger's work that is due to the readings of one home's cells, and to the queries over them.
 type HomeCost struct {
-	_    struct{} `cbor:",toarray"`
-	Home city.StationID
-	Work time.Duration // of one core, each second
+	_        struct{} `cbor:",toarray"`
+	Home     city.StationID
+	Work     time.Duration // of one core, each second
+	Crossing time.Duration // the further work on each side, if a border were to cut all those queries that also touch other homes
 }
 
 // LinkLoad is what a merger has measured of its link from the stations in the last second.
