@@ -28,7 +28,10 @@ func (m *Merger) plan(now node.Now) {
 	var queries []*query.State
 	waiting := 0
 	for _, e := range m.engines {
-		queries = append(queries, e.queries.All()...)
+		for _, q := range e.queries.All() {
+			q.Account.Redundant = e.layout.ID != m.engines[0].layout.ID
+			queries = append(queries, q)
+		}
 		waiting = max(waiting, e.background.DeferredWaiting())
 	}
 	decisions := m.budget.Plan(now, m.planned, queries, waiting)

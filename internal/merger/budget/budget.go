@@ -213,18 +213,21 @@ func (s *Scheduler) cheapestFirst(queries []*query.State) func(*query.State) int
 	return func(q *query.State) int { return int(standingWork(q)) }
 }
 
-// placeAll places first the queries that have been served since a second, and then the newcomers and the suspended.
+// placeAll places first the queries that have been served since a second, then the newcomers and the suspended, and last the redundant.
 func (s *Scheduler) placeAll(queries []*query.State, cost func(*query.State) int, since reading.Second) (decisions []Decision) {
 	type ranked struct {
-		query    *query.State
-		newcomer int // 0 or 1
-		cost     int
+		query *query.State
+		class int // 0 if established, 1 for a newcomer, 2 if redundant
+		cost  int
 	}
 	order := make([]ranked, 0, len(queries))
 	for _, q := range queries {
 		r := ranked{query: q, cost: cost(q)}
 		if q.Suspended() || q.Account.Since > since {
-			r.newcomer = 1
+			r.class = 1
+		}
+		if q.Account.Redundant {
+			r.class = 2
 		}
 		if q.Suspended() {
 			r.cost += r.cost / 8 // or queries of nearly equal cost would keep changing places
@@ -233,10 +236,10 @@ func (s *Scheduler) placeAll(queries []*query.State, cost func(*query.State) int
 			order = append(order, r)
 		}
 	}
-	slices.SortFunc(order, func(a, b ranked) int { return cmp.Or(a.newcomer-b.newcomer, a.cost-b.cost) })
+	slices.SortFunc(order, func(a, b ranked) int { return cmp.Or(a.class-b.class, a.cost-b.cost) })
 	for _, r := range order {
 		q := r.query
-		if d := s.place(q, r.newcomer == 1); d.Service != q.Account.Service || q.Suspended() && d.Shortage != q.Account.Shortage {
+		if d := s.place(q, r.class > 0); d.Service != q.Account.Service || q.Suspended() && d.Shortage != q.Account.Shortage {
 			decisions = append(decisions, d)
 		}
 	}

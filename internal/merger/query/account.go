@@ -9,9 +9,10 @@ import (
 
 // An Account is what a query costs, and how the merger serves it. Package budget decides that.
 type Account struct {
-	Service  answer.Service
-	Shortage answer.Shortage // why it is suspended, or was until it has caught up
-	Since    reading.Second  // when it was last suspended or resumed; if suspended, the first second that was not opened for it
+	Service   answer.Service
+	Shortage  answer.Shortage // why it is suspended, or was until it has caught up
+	Since     reading.Second  // when it was last suspended or resumed; if suspended, the first second that was not opened for it
+	Redundant bool            // the merger also runs an older layout, which comes first
 
 	Work      time.Duration // for each second
 	PaneBytes int           // for each second
