@@ -130,3 +130,17 @@ func TestAMoveIsGivenUpIfItWouldCostAWindow(t *testing.T) {
 		t.Errorf("after %d moves the layouts are %v", moves, w.view().Layouts)
 	}
 }
+
+func TestAMoveIsGivenUpAtOnceWhenTheMergersRunOutOfCPU(t *testing.T) {
+	w := twoTerritories(t)
+	before := maps.Clone(w.view().Layouts)
+	w.loadCorner(true, 8)
+	for range 60 {
+		if w.countMoves(time.Second) > 0 {
+			w.mergerRoom.SpareWork = 0
+		}
+	}
+	if w.mergerRoom.SpareWork != 0 || !reflect.DeepEqual(w.view().Layouts, before) {
+		t.Errorf("the layouts are %v", w.view().Layouts)
+	}
+}

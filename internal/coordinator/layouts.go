@@ -79,6 +79,9 @@ func (lm *layoutManager) reconcile(now node.Now, b *batch) {
 		// The reason for the change has gone, and going through with it could leave a merger without a replica.
 		lm.log.Info("cancelling a layout", "layout", id)
 		b.Layouts.Drop = all[1:]
+	case oldWillDo && lm.outOfCPU(now, newest):
+		lm.log.Warn("giving up a layout that the mergers have no CPU for", "layout", id)
+		b.Layouts.Drop = all[1:]
 	case oldWillDo && lm.caughtUpSince > 0 && lm.lacking(now, id) > lm.lacking(now, all[0]):
 		// Balance is not worth a window.
 		if now.Mono-lm.caughtUpSince >= giveUpAfter {
@@ -138,6 +141,15 @@ func (lm *layoutManager) fitsBeside(now node.Now, current, next view.Layout) boo
 		}
 	}
 	return true
+}
+
+// outOfCPU reports whether no merger of some territory has any CPU left for queries.
+func (lm *layoutManager) outOfCPU(now node.Now, layout view.Layout) bool {
+	hasSome := func(name string) bool {
+		m := lm.registry.members[name]
+		return m != nil && m.alive(now) && (m.room == nil || m.room.SpareWork > time.Millisecond)
+	}
+	return slices.ContainsFunc(layout.Territories, func(t view.Territory) bool { return !slices.ContainsFunc(t.Mergers, hasSome) })
 }
 
 // lacking counts the queries that a layout cannot answer completely. For each territory it takes the better of the live mergers.

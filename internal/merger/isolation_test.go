@@ -215,3 +215,24 @@ func TestChangesOfServiceUnderRandomFaultsCostTimeButNeverARightAnswer(t *testin
 		})
 	}
 }
+
+func TestANewerLayoutThatDoesNotFitTakesNoRoomFromTheOlder(t *testing.T) {
+	w := newShortHarness(t, func(c *Config) { c.Cores = 0.001 })
+	w.hot = 2000
+	old := w.addQueries(80, view.Query{Area: everywhere, Epsilon: 0.01})
+	w.run(20)
+	w.putLayout(2, []string{"a"}, []string{"a"}, []string{"a"})
+	w.run(18)
+	w.addQueries(20, view.Query{Area: everywhere, Epsilon: 0.009})
+	w.run(12)
+	m := w.hosts["a"].merger
+	if m.services[answer.Suspended] == 0 {
+		t.Fatal("both layouts fit")
+	}
+	if p := m.engines[0].progress(); p.Lacking > 0 {
+		t.Errorf("the older layout lacks %d queries", p.Lacking)
+	}
+	for _, r := range old {
+		w.wantComplete(r, 2, 49, prompt)
+	}
+}

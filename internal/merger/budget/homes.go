@@ -12,7 +12,7 @@ const (
 	// readingWork is about what a reading costs a merger whatever its queries: to receive it, decode it, cache it and add it to the tiles.
 	readingWork = 40 * time.Nanosecond
 	// A query that crosses a border has a pane on each side, and one of them is sent. Each side pays about this for each byte of it.
-	crossingWork = 10 * time.Nanosecond
+	crossingWork = 20 * time.Nanosecond
 )
 
 // HomeCosts divides a territory's work among its homes, so that the coordinators can cut territories of equal cost.
