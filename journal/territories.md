@@ -38,3 +38,29 @@ A layout that leaves out a station is refused: it would give whole-looking answe
 
 `gridline bench --profile crash --stations 30 --queries 500 --mergers 6 --seconds 25 --checks 20000`, on one busy machine: three territories, with a surge, and
 a station, a merger, a gateway and the leading coordinator killed. All windows were complete, p99 614 ms, 18,747 answers checked and none wrong.
+
+## Cutting by cost
+
+Territories had equal numbers of stations, but queries gather even more than traffic does. With 2,000 more queries in one corner of a town of 60 stations, one pair took 0.17 cores each and the other 0.05.
+
+Mergers already [count each query's work](isolation.md). Every 4 s they divide it among the homes that the query touches, by their readings, and add a little for each reading.
+The leader smooths that, and cuts across the longer side as before, at the middle of the cost. The pairs stay as they are, and the new layout runs beside the old one.
+
+| option | |
+|---|---|
+| The leader estimates from the areas | It knows neither the traffic in each cell nor what a clip costs. |
+| The mergers' real CPU | It says which pair is busy but not where to cut, and backfill, which a move causes, would ask for the next move. |
+| **Counted work for each home** | Chosen. It is the same under any layout, but for the queries that cross a border, and the simulation can replay it. |
+
+A move fills every window again, so it must gain 15% of the busiest territory and 0.02 cores, for 30 s. That time doubles with each move. In a test, load that changes sides every 90 s causes two moves in 21 minutes.
+
+A move is optional, so it must never cost a window. It starts only if every merger is up and has room for both layouts. The old layout is retired only if the new one can answer as many queries completely,
+and the new one is given up at once if a pair runs out of CPU. The price is that a pair which is already nearly full is not relieved.
+
+### Wrong guesses
+
+- **That a query's cost divides with its area.** The first move on real processes cut through a heap of large queries with tight bounds. The count promised 0.13 to 0.07 cores, and the busy pair went from 0.17 to 0.19:
+  each side makes a pane of full size, and one is sent. Mergers now also report what a border would cost at each home. The factor is from that one run, and is rough.
+- **That the old layout was safe, since established queries keep their place.** After 15 s the new layout's queries were established too, and new queries of the old layout were not.
+  On a starved machine the mergers cut their capacity, and one run had 6,454 gaps. The newer layout now always comes last.
+- A merger went on counting the traffic of cells that it had lost.

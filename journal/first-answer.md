@@ -1,0 +1,33 @@
+# A query's first answer
+
+## The problem
+
+In `city`, a new query that refreshes every second waited up to 1.6 s (p99) for its first answer, although its window was filled from memory at once. The time went in waiting.
+Its first window was the first to end at least 100 ms after the commit, and was sealed 500 ms after that: 0.6 to 1.6 s, by the moment in the second at which it came.
+
+## Which window is the first
+
+The waits are arithmetic, for the default grace, without the time to build and deliver an answer.
+
+| the first window is the first that | wait | against |
+|---|---|---|
+| ends after the commit (as it was) | 0.6 to 1.6 s | |
+| **is not sealed at the commit** | 0 to 1 s | A query that comes just before a seal must backfill that second too. |
+| was sealed last | none | Its answer is up to 1.5 s old when it is made, and with a long refresh far older than the 2 s that we promise. A query that is made again would repeat a window. |
+
+We chose the second. Every window is still answered at its usual time. The lead of 100 ms had bought nothing: a merger that hears of a query late backfills the newest second like any other.
+With a longer grace the first window still ends at most 1 s before the commit, which leaves 2 s of the contract's limit for the commit itself.
+
+## Long windows
+
+`go test ./internal/merger -run xx -bench City/new-queries -city.age 900 -city.queries 500 -city.workers 2 -benchtime 300x` has the real merger in a `city` that is 900 s old, with stations that reply at once
+and a simulated clock. Each query comes 0.1 s before a seal, so its backfill has the least head start.
+
+| window | p50 | p90 | slowest |
+|---|---|---|---|
+| 60 s | 0.1 s | 0.1 s | 0.1 s |
+| 300 s | 0.1 s | 0.1 s | 1.3 s |
+| 900 s | 0.1 s | 0.5 s | 5.3 s |
+
+**The largest areas miss 3 s.** For 900 s of the whole city the stations read about 11 GB, of which `--fetch-mb` is charged a sixteenth: 5.3 s at the default rate.
+We left the rate alone, since that work is done on the stations beside everybody's readings.
