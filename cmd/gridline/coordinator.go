@@ -42,6 +42,7 @@ type coordinatorCommand struct {
 	ErrorBudget    float64       `default:"0.5" env:"GRIDLINE_ERROR_BUDGET" help:"The part of each query's bound that stations may spend when they deliver panes."`
 	Form           string        `default:"auto" enum:"auto,plain,compact,panes" env:"GRIDLINE_FORM" help:"The form in which all stations deliver to the mergers, unless the planner is to choose (auto)."`
 	ReplaceAfter   time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others. The same holds for a station that keeps restarting or cannot replicate."`
+	Neighbourhood  int           `default:"32" env:"GRIDLINE_NEIGHBOURHOOD" help:"How many of its nearest neighbours a station hears of, in a city of over three times as many; 0 for all. It is fixed at bootstrap."`
 	BootstrapAfter time.Duration `default:"60s" env:"GRIDLINE_BOOTSTRAP_AFTER" help:"Time without a new node after which the cluster is bootstrapped without the stations that are missing."`
 }
 
@@ -53,6 +54,8 @@ func (c *coordinatorCommand) Validate() error {
 		return errors.New("--name must be one of --coordinators")
 	case !(c.ErrorBudget > 0 && c.ErrorBudget <= 1):
 		return errors.New("--error-budget must be above 0 and at most 1")
+	case c.Neighbourhood < 0:
+		return errors.New("--neighbourhood must not be negative")
 	case c.ReplaceAfter < 3*time.Second:
 		return errors.New("--replace-after must be at least 3s, for nodes report only once a second")
 	}
@@ -79,7 +82,7 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	}
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Addresses: c.Coordinators,
-		Plan: settings, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
+		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
 	}, backend, witnesses)
 }
 

@@ -46,6 +46,9 @@ func (l *leader) bootstrap(now node.Now, b *batch) {
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.GraceMS/1000)
 	b.Cluster = &view.Cluster{ID: l.config.ClusterID, City: l.config.City.File, First: first}
+	if len(l.config.City.Stations) > 3*l.config.Neighbourhood { // in a smaller city, nearly everything concerns every station
+		b.Cluster.Neighbourhood = l.config.Neighbourhood
+	}
 	b.Groups.Put = l.topology.Place(present, b.Cluster.First)
 	l.config.Log.Info("bootstrapping the cluster", "id", b.Cluster.ID, "stations", len(present), "mergers", len(mergers))
 }

@@ -62,6 +62,7 @@ type Config struct {
 	Addresses map[string]string // of all coordinators, for nodes that were started before one moved
 
 	Plan           plan.Settings
+	Neighbourhood  int           // for view.Cluster, if this coordinator bootstraps a city of over three times as many stations
 	ReplaceAfter   time.Duration // silence after which a node's work goes to others
 	BootstrapAfter time.Duration // time without a new node after which the cluster is bootstrapped without the missing stations
 }
@@ -156,6 +157,10 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 			c.leader.handleHeartbeat(now, from, m)
 		} else {
 			c.env.Send(from, &wire.ViewUpdate{Leader: c.following, Coordinators: c.config.Addresses})
+		}
+	case *wire.LookupRequest:
+		if c.leader != nil {
+			c.env.Send(from, &wire.LookupReply{Directory: c.leader.state.view.LookUp(m.Groups)})
 		}
 	case *wire.ViewUpdate:
 		if m.Holder != nil && !c.applyHolder(now, *m.Holder) {

@@ -25,8 +25,9 @@ const (
 // A groupManager decides the members and epochs of groups.
 type groupManager struct {
 	clusterInfo
-	stalled map[control.GroupRef]time.Duration // since when each log has waited for one station
-	settled map[control.GroupRef]time.Duration // since when each predecessor has had nothing left to do
+	stalled map[control.GroupRef]time.Duration  // since when each log has waited for one station
+	settled map[control.GroupRef]time.Duration  // since when each predecessor has had nothing left to do
+	wanted  map[city.StationID][]city.StationID // by group: the stations that have asked for its row
 }
 
 // row returns a group's row as it will be once b is committed.

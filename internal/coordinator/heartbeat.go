@@ -45,6 +45,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.successorsDue = l.successorsDue || l.groups.awaitsStop(h.Station)
 		l.planner.RecordLoad(now.Mono, m.Station, h.Station)
 	}
+	if m.Role == view.Station {
+		l.groups.noteWanted(m.Station, h.Wanted)
+	}
 	if h.Merger != nil {
 		m.room = h.Merger.Room
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)

@@ -81,9 +81,9 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		config: config, env: env, owner: owner, store: store, state: state, nextTick: now.Mono,
 		registry: info.registry, clock: info.clock, topology: info.topology,
 
-		publisher: publisher{env: env, state: state, cache: map[cacheKey]*encodedUpdate{}},
+		publisher: newPublisher(env, state, info.registry),
 		catalog:   catalog{clusterInfo: info, maxRowBytes: min(store.MaxRowBytes(), control.MaxRowBytes), expiry: map[string]int64{}, owners: owners{}, room: roomKeeper{clusterInfo: info}},
-		groups:    groupManager{clusterInfo: info},
+		groups:    groupManager{clusterInfo: info, wanted: map[city.StationID][]city.StationID{}},
 		indexes:   commitIndexes{view: info.view, highest: map[control.GroupRef]uint64{}},
 		layouts:   layoutManager{clusterInfo: info},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.topology, info.view),
@@ -169,6 +169,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	if serving {
 		l.queue.takeBatch(func(r *control.Request) *control.Reply { return l.serve(now, b, r) })
 	}
+	l.groups.keepWatchers(b)
 	l.commit(now.Mono, b)
 	return min(wake, max(l.planner.Due(), now.Mono+time.Millisecond))
 }

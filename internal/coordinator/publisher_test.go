@@ -37,6 +37,7 @@ func (w *simCluster) expectViewsInSync() {
 		if got == nil {
 			w.Fatalf("%s has no view", h.Name)
 		}
+		want.LastKey = got.LastKey
 		if want.City, want.Revision = got.City, got.Revision; !reflect.DeepEqual(&want, got) {
 			w.Fatalf("%s has\n%.1000s\nand not\n%.1000s", h.Name, fmt.Sprint(*got), fmt.Sprint(want))
 		}
@@ -143,7 +144,7 @@ func FuzzLoad(f *testing.F) {
 	}
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
 		if s, err := Load([]etcd.Row{{Key: key, Value: value}}); err == nil {
-			s.update(mergers, 0)
+			s.update(mergers, 0, everywhere)
 		}
 	})
 }

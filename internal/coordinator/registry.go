@@ -39,6 +39,8 @@ type member struct {
 
 	troubles troubles // of a station
 	delivery delivery // the publisher's state for this node
+	follows  int      // of a station with a partial view: the number of groups that have it as a follower
+	queued   bool     // it waits for an update of that view
 }
 
 func (m *member) alive(now node.Now) bool {
@@ -54,6 +56,7 @@ type registry struct {
 
 	members map[string]*member
 	order   []*member // in order of arrival, so that iteration is deterministic
+	central []*member // those that are not stations, in the same order
 	byID    map[city.StationID]*member
 	joining map[string]joinRequest
 	leads   map[city.StationID]leadership // by group
@@ -83,6 +86,8 @@ func (r *registry) add(now node.Now, n view.Node) *member {
 		r.order = append(r.order, m)
 		if n.Role == view.Station {
 			r.byID[n.Station] = m
+		} else {
+			r.central = append(r.central, m)
 		}
 	}
 	return m
@@ -92,6 +97,7 @@ func (r *registry) applyView(now node.Now, u *view.Update) {
 	for _, name := range u.Nodes.Drop {
 		if m := r.members[name]; m != nil {
 			r.order = slices.DeleteFunc(r.order, func(other *member) bool { return other == m })
+			r.central = slices.DeleteFunc(r.central, func(other *member) bool { return other == m })
 			delete(r.members, name)
 			if m.Role == view.Station {
 				delete(r.byID, m.Station)

@@ -3,11 +3,13 @@ package coordinator
 import (
 	"cmp"
 	"fmt"
+	"iter"
 	"slices"
 	"sort"
 	"strings"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -45,6 +47,10 @@ type change struct {
 	id       string
 	revision int64
 	removed  bool
+
+	// Of a query only.
+	moved bool     // an earlier query with this id may have been somewhere else
+	box   grid.Box // see boxOf
 }
 
 // Load decodes the rows of a store. It is slow for a large one, so it runs outside the event loop.
@@ -66,7 +72,16 @@ func Load(rows []etcd.Row) (*State, error) {
 	for t := range s.history {
 		slices.SortStableFunc(s.history[t].changes, func(a, b change) int { return cmp.Compare(a.revision, b.revision) })
 	}
-	return s, s.view.Apply(&snapshot)
+	err := s.view.Apply(&snapshot)
+	queries := &s.history[queryTopic]
+	for i := range queries.changes {
+		c := &queries.changes[i]
+		q := s.view.Queries[c.id]
+		c.box = boxOf(&q, s.view.City)
+		c.moved = true
+		queries.newest[c.id] = *c
+	}
+	return s, err
 }
 
 func (s *State) load(snapshot *view.Update, row etcd.Row) error {
@@ -83,7 +98,7 @@ func (s *State) load(snapshot *view.Update, row etcd.Row) error {
 	if t < 0 {
 		return nil // a topic that a newer version added
 	}
-	s.history[t].record(change{id, revision, len(value) == 0})
+	s.history[t].record(change{id: id, revision: revision, removed: len(value) == 0})
 	if len(value) == 0 {
 		return nil
 	}
@@ -112,6 +127,25 @@ func (h *history) record(c change) {
 // after returns the changes since a revision, among them some that are no longer the newest.
 func (h *history) after(revision int64) []change {
 	return h.changes[sort.Search(len(h.changes), func(i int) bool { return h.changes[i].revision > revision }):]
+}
+
+// newestAfter yields the newest change of each row that has changed since a revision.
+func (h *history) newestAfter(revision int64) iter.Seq[change] {
+	return func(yield func(change) bool) {
+		for _, c := range h.after(revision) {
+			if h.newest[c.id] == c && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// last returns the revision of the last change, or 0.
+func (h *history) last() int64 {
+	if len(h.changes) == 0 {
+		return 0
+	}
+	return h.changes[len(h.changes)-1].revision
 }
 
 // A batch is the changes of one commit.
@@ -171,7 +205,19 @@ func (s *State) apply(b *batch) error {
 			delete(h.newest, id)
 			h.tombstones--
 		}
-		tables[t].each(&b.Update, func(id string, value any) { h.record(change{id, b.Revision, value == nil}) })
+		tables[t].each(&b.Update, func(id string, value any) {
+			c := change{id: id, revision: b.Revision, removed: value == nil}
+			if t == queryTopic {
+				old, known := h.newest[id]
+				c.box = old.box
+				c.moved = old.moved
+				if q, put := value.(view.Query); put {
+					c.box = boxOf(&q, s.view.City)
+					c.moved = known
+				}
+			}
+			h.record(c)
+		})
 	}
 	return s.view.Apply(&b.Update)
 }
@@ -192,6 +238,9 @@ func (a audience) sees(t topic) bool {
 
 // oldestBase is the oldest revision from which an audience can be brought up to date with changes alone.
 func (s *State) oldestBase(a audience) (oldestBase int64) {
+	if a == mergers {
+		oldestBase = s.history[layoutTopic].last()
+	}
 	for t := range topics {
 		if a.sees(t) {
 			oldestBase = max(oldestBase, s.head.Horizons[t])
@@ -207,16 +256,16 @@ func (s *State) newest(a audience) int64 {
 	}
 	newest := s.oldestBase(a)
 	for t := range topics {
-		if changes := s.history[t].changes; a.sees(t) && len(changes) > 0 {
-			newest = max(newest, changes[len(changes)-1].revision)
+		if a.sees(t) {
+			newest = max(newest, s.history[t].last())
 		}
 	}
 	return newest
 }
 
 // update returns the changes that an audience needs after revision since, which must be 0 (a full view) or at least
-// oldestBase. The result shares no mutable memory with the state.
-func (s *State) update(a audience, since int64) (u *view.Update, rows int) {
+// oldestBase. Queries are left out unless they overlap an area. The result shares no mutable memory with the state.
+func (s *State) update(a audience, since int64, area grid.Box) (u *view.Update, rows int) {
 	u = &view.Update{Since: since, Revision: s.newest(a)}
 	for t := range topics {
 		if !a.sees(t) {
@@ -224,13 +273,19 @@ func (s *State) update(a audience, since int64) (u *view.Update, rows int) {
 		}
 		h := &s.history[t]
 		for _, c := range h.after(since) {
-			if h.newest[c.id] == c && !(c.removed && since == 0) {
+			elsewhere := t == queryTopic && !c.box.Overlaps(area)
+			if elsewhere && !c.moved || since == 0 && (c.removed || elsewhere) || h.newest[c.id] != c {
+				continue
+			}
+			if rows++; elsewhere {
+				u.Queries.Drop = append(u.Queries.Drop, c.id)
+			} else {
 				tables[t].copy(u, &s.view, c.id)
-				rows++
 			}
 		}
 	}
 	if a == mergers {
+		u.LastKey = s.head.LastKey
 		for id, q := range u.Queries.Put {
 			q.Request = nil
 			u.Queries.Put[id] = q

@@ -92,6 +92,7 @@ func (e *engine) applyQueries(changes view.Changes[string, view.Query]) {
 	for _, q := range e.queries.Apply(changes) {
 		e.removeFromLive(q)
 	}
+	e.queries.NoteLastKey(e.view.LastKey)
 }
 
 func (e *engine) removeFromLive(q *query.State) {

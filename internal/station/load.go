@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
@@ -40,6 +41,7 @@ func (l *load) risesSteeply(now node.Now, routed router.Counts) bool {
 
 // FillHeartbeat implements node.Role.
 func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
+	h.Wanted = s.unlistedGroups()
 	if s.view == nil {
 		return
 	}
@@ -59,6 +61,21 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		load.Groups = append(load.Groups, g)
 	}
 	h.Station = &load
+}
+
+// unlistedGroups returns the groups that a partial view lacks, although the station has their logs, or logs that have exchanged slots with them.
+func (s *Station) unlistedGroups() []city.StationID {
+	v := cmp.Or(s.view, s.outdated)
+	if v == nil || !v.Partial() {
+		return nil
+	}
+	groups := s.host.GroupsOnDisk()
+	for _, m := range s.members {
+		for _, peer := range m.ledger.Peers() {
+			groups = append(groups, peer.Group)
+		}
+	}
+	return slices.DeleteFunc(groups, func(id city.StationID) bool { return len(v.Groups[id].Members) > 0 })
 }
 
 // computeRates turns all counts into rates, and starts them again from zero.

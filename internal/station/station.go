@@ -57,11 +57,12 @@ type Config struct {
 // A Station is a node.Role, and an ingest.Station.
 type Station struct {
 	Config
-	name    string
-	view    *view.View // nil until the first ApplyView, as are archive, schedule and router
-	host    *replica.Host
-	archive *archive.Archive
-	metrics *metrics
+	name     string
+	view     *view.View // nil until the first ApplyView, as are archive, schedule and router
+	outdated *view.View // a view that was too old to start from
+	host     *replica.Host
+	archive  *archive.Archive
+	metrics  *metrics
 
 	schedule  *rounds.Schedule
 	router    *router.Router
@@ -96,6 +97,7 @@ func Open(c Config) (*Station, error) {
 func (s *Station) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if s.view == nil {
 		if s.host.Outdates(v) {
+			s.outdated = v
 			s.Log.Warn("waiting for a view that is as new as this station's logs", "revision", v.Revision)
 			return
 		}
@@ -154,6 +156,8 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.router.ReceiveAcks(now, from, m)
 	case *wire.Lookup:
 		s.receiveLookup(now, m)
+	case *wire.LookupReply:
+		s.router.ReceiveLookup(now, m)
 	case *wire.TransferRequest:
 		if l := s.leaderOfEpoch(m.Offer.To); l != nil {
 			l.receiveOffer(now, from, m)

@@ -154,6 +154,9 @@ func (l *leader) sendOffer(offer ownership.TransferOffer) {
 }
 
 func (l *leader) receiveOffer(now node.Now, from string, m *wire.TransferRequest) {
+	if s := l.station; s.view.Partial() && m.Revision > max(l.transfers.revision, s.view.Revision) && s.HeartbeatNow != nil {
+		s.HeartbeatNow() // the reply brings a partial view up to the newest revision
+	}
 	l.transfers.revision = max(l.transfers.revision, m.Revision)
 	reply := func(node.Now) {
 		if ack, _ := l.ledger.Consider(m.Offer); ack != nil {

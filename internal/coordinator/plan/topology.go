@@ -11,8 +11,6 @@
 package plan
 
 import (
-	"math"
-	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -84,22 +82,11 @@ func NewTopology(c *city.City) *Topology {
 		top.sites[s.ID] = at
 	}
 	// In a small city most stations are near each other, and only the nearest can be avoided.
-	nearest := make([]float64, 1+min(radioNeighbours, len(top.mapped)/4))
+	count := min(radioNeighbours, len(top.mapped)/4)
 	for _, s := range top.mapped {
-		for i := range nearest {
-			nearest[i] = math.Inf(1)
-		}
-		for _, t := range top.mapped {
-			if d := s.distance(t); d < nearest[len(nearest)-1] {
-				nearest[len(nearest)-1] = d
-				slices.Sort(nearest)
-			}
-		}
-		s.radiusSquared = nearest[len(nearest)-1]
-		for _, t := range top.mapped {
-			if t != s && s.distance(t) <= s.radiusSquared {
-				s.neighbours = append(s.neighbours, t)
-			}
+		for _, id := range c.Nearest(s.id, count) {
+			s.radiusSquared = max(s.radiusSquared, s.distance(top.sites[id]))
+			s.neighbours = append(s.neighbours, top.sites[id])
 		}
 	}
 	return top

@@ -99,6 +99,14 @@ func newCluster(seed uint64) *cluster {
 
 func pick[T any](c *cluster, among ...T) T { return among[c.Random.IntN(len(among))] }
 
+// neighbourhood gives stations partial views in a third of the runs, if the city has at least 7 of them.
+func (c *cluster) neighbourhood() int {
+	if c.seed%3 == 0 {
+		return 2
+	}
+	return 0
+}
+
 func (c *cluster) drawCity() *city.City {
 	f := city.File{
 		BBox: []float64{west, south, west + side, south + side}, CellM: pick(c, 300.0, 450),
@@ -165,6 +173,7 @@ func (c *cluster) start(m *machine) {
 			m.coordinator = coordinator.New(coordinator.Config{
 				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
 				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
+				Neighbourhood: c.neighbourhood(),
 			}, env)
 			return m.coordinator
 		}

@@ -21,7 +21,8 @@ import (
 
 // An observer sees every message on the network, which no client can. That tells which incomplete answers the faults justify.
 type observer struct {
-	view              view.View                         // the newest that any gateway was sent
+	view              view.View                         // the newest that any gateway or merger was sent; it may lack queries
+	gatewayView       view.View                         // the newest that any gateway was sent
 	destinations      map[grid.Cell][]city.StationID    // that any plan has named
 	regrouped         map[city.StationID]bool           // its members have changed
 	epochs            map[city.StationID]uint32         // the newest of each group
@@ -150,6 +151,9 @@ func (c *cluster) observeUpdate(u view.Update, to view.Role) {
 				c.lostSources[id] = true
 			}
 		}
+	}
+	if own := u; to == view.Gateway && u.Since <= c.gatewayView.Revision && u.Revision > c.gatewayView.Revision {
+		must(c.gatewayView.Apply(&own))
 	}
 	if to != view.Station && u.Since <= c.view.Revision && u.Revision > c.view.Revision {
 		must(c.view.Apply(&u))

@@ -84,6 +84,9 @@ func (t *Table) Apply(changes view.Changes[string, view.Query]) (dropped []*Stat
 	return dropped
 }
 
+// NoteLastKey says that the table has been given all of its territory's queries up to a key.
+func (t *Table) NoteLastKey(key uint64) { t.lastKey = max(t.lastKey, key) }
+
 // Compile compiles all waiting queries in one background job, and passes them to then, which should Admit them.
 // After a restart they are thus admitted together, and one scan of history serves them all.
 func (t *Table) Compile(env node.Env, workers int, then func(node.Now, []*State)) {

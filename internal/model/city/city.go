@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"strconv"
 
 	"github.com/gridline/gridline/internal/model/grid"
 )
@@ -14,7 +15,7 @@ import (
 type StationID int32
 
 // Name is the name of the station's node.
-func (id StationID) Name() string { return fmt.Sprintf("station-%d", id) }
+func (id StationID) Name() string { return "station-" + strconv.Itoa(int(id)) }
 
 // A Station is a roadside station's id and position.
 type Station struct {

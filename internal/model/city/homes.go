@@ -1,7 +1,9 @@
 package city
 
 import (
+	"cmp"
 	"math"
+	"slices"
 	"sync/atomic"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -48,9 +50,16 @@ func (c *City) CellsOf(id StationID) []grid.Cell {
 
 // homes finds nearest stations. It compares integers only, so that machines agree on ties.
 type homes struct {
-	positions []grid.Point
-	lonScale  int64          // Box.LonScale, in 256ths
-	known     []atomic.Int32 // by cell: index of the station plus one, or 0 until first asked
+	positions  []grid.Point
+	westToEast []site
+	lonScale   int64          // Box.LonScale, in 256ths
+	known      []atomic.Int32 // by cell: index of the station plus one, or 0 until first asked
+}
+
+// A site is a station's position, and its index in the city file.
+type site struct {
+	position grid.Point
+	index    int32
 }
 
 func newHomes(g *grid.Grid, stations []Station) homes {
@@ -58,27 +67,27 @@ func newHomes(g *grid.Grid, stations []Station) homes {
 		lonScale: int64(math.Round(g.Box.LonScale() * 256)),
 		known:    make([]atomic.Int32, g.Cells()),
 	}
-	for _, s := range stations {
+	for i, s := range stations {
 		p, _ := grid.PointAt(s.Lon, s.Lat)
 		h.positions = append(h.positions, p)
+		h.westToEast = append(h.westToEast, site{p, int32(i)})
 	}
+	slices.SortFunc(h.westToEast, func(a, b site) int { return cmp.Compare(a.position.X, b.position.X) })
 	return h
 }
 
 func (h *homes) nearest(cell grid.Box) int {
-	best, least := 0, int64(math.MaxInt64)
-	for i := range h.positions {
-		if d := h.distance(i, cell); d < least {
-			best, least = i, d
-		}
-	}
-	return best
+	return int(h.closest(cell, make([]candidate, 0, 1))[0].index)
 }
 
 // distance is proportional to the squared distance from a station to a cell's middle.
 func (h *homes) distance(station int, cell grid.Box) int64 {
-	p := h.positions[station]
-	dx := (int64(cell.Min.X) + int64(cell.Max.X) - 2*int64(p.X)) * h.lonScale >> 10
-	dy := (int64(cell.Min.Y) + int64(cell.Max.Y) - 2*int64(p.Y)) >> 2
+	dx, dy := h.offsets(h.positions[station], cell)
 	return dx*dx + dy*dy
+}
+
+func (h *homes) offsets(p grid.Point, cell grid.Box) (dx, dy int64) {
+	dx = (int64(cell.Min.X) + int64(cell.Max.X) - 2*int64(p.X)) * h.lonScale >> 10
+	dy = (int64(cell.Min.Y) + int64(cell.Max.Y) - 2*int64(p.Y)) >> 2
+	return dx, dy
 }

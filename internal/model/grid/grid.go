@@ -43,6 +43,21 @@ func (b Box) Contains(p Point) bool {
 	return b.Min.X <= p.X && p.X <= b.Max.X && b.Min.Y <= p.Y && p.Y <= b.Max.Y
 }
 
+// Clamp returns the point of the box that is nearest to p.
+func (b Box) Clamp(p Point) Point {
+	return Point{X: min(max(p.X, b.Min.X), b.Max.X), Y: min(max(p.Y, b.Min.Y), b.Max.Y)}
+}
+
+// Union returns the smallest box that holds both.
+func (b Box) Union(c Box) Box {
+	return Box{Min: Point{X: min(b.Min.X, c.Min.X), Y: min(b.Min.Y, c.Min.Y)}, Max: Point{X: max(b.Max.X, c.Max.X), Y: max(b.Max.Y, c.Max.Y)}}
+}
+
+// Overlaps reports whether two boxes have a point in common.
+func (b Box) Overlaps(c Box) bool {
+	return b.Min.X <= c.Max.X && c.Min.X <= b.Max.X && b.Min.Y <= c.Max.Y && c.Min.Y <= b.Max.Y
+}
+
 // Degrees returns the box as west, south, east, north.
 func (b Box) Degrees() [4]float64 {
 	w, s := b.Min.Degrees()

@@ -20,6 +20,8 @@ type Group struct {
 	Unfenced []city.StationID `cbor:",omitempty"`
 	// Destinations are the groups to which any plan has ever transferred slots of this group's cells.
 	Destinations []city.StationID `cbor:",omitempty"`
+	// Watchers are stations with partial views that need this row, although it does not otherwise name them: mostly former members.
+	Watchers []city.StationID `cbor:",omitempty"`
 
 	// A log that cannot go on is followed by a new epoch, which has
 	// a new log and is responsible for the seconds from First on.
@@ -52,6 +54,15 @@ func (g Group) InitialVoters() []city.StationID {
 	voters := slices.DeleteFunc(slices.Clone(g.InitialMembers), func(s city.StationID) bool { return slices.Contains(g.Absent, s) })
 	slices.Sort(voters)
 	return voters
+}
+
+// Stations returns the stations that have a part in any of the group's logs. Some are repeated.
+func (g Group) Stations() []city.StationID {
+	stations := slices.Concat(g.Members, g.InitialMembers, g.Leaving)
+	for _, p := range g.Predecessors {
+		stations = append(stations, p.Stations()...)
+	}
+	return stations
 }
 
 // Logs yields the group's predecessors, and then its current log.

@@ -13,9 +13,11 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// A View is the cluster at one revision. Stations are sent no layouts, queries or deliveries.
+// A View is the cluster at one revision. Stations are sent no layouts, queries or deliveries, and in a large city only
+// a part of the rest (partial.go). Mergers are sent only the queries near their territories.
 type View struct {
 	Revision int64
+	LastKey  uint64 // of the newest query, which a merger may not have been sent
 	Cluster  Cluster
 	City     *city.City // nil until the cluster is bootstrapped
 	Offline  bool       // it is from the node's disk, and no coordinator has yet admitted this process
@@ -27,6 +29,8 @@ type View struct {
 	Plan       map[grid.Cell]CellPlan
 	Deliveries map[city.StationID]Delivery // of the groups that do not deliver plain frames
 	Records    map[string][]byte           // whatever else is durable, such as alert rules, by "kind/id"
+
+	Distant Directory // of the groups that a station has looked up
 }
 
 // Cluster is fixed at bootstrap.
@@ -34,12 +38,16 @@ type Cluster struct {
 	ID    string
 	City  city.File
 	First reading.Second // no earlier second has readings
+
+	// Neighbourhood is how many of its nearest neighbours a station hears of. With 0 it hears of all.
+	Neighbourhood int `cbor:",omitempty"`
 }
 
 // An Update takes a view from one revision to a later one.
 type Update struct {
 	Since    int64 // the revision that it applies to; 0 for a snapshot of the whole view
 	Revision int64
+	LastKey  uint64   `cbor:",omitempty"`
 	Cluster  *Cluster `cbor:",omitempty"`
 
 	Nodes      Changes[string, Node]             `cbor:",omitzero"`
@@ -56,6 +64,14 @@ type Changes[K comparable, V any] struct {
 	Put  map[K]V
 	Drop []K
 }
+
+// Empty reports whether the update changes no rows.
+func (u *Update) Empty() bool {
+	return u.Since != 0 && u.Cluster == nil && u.Nodes.empty() && u.Groups.empty() && u.Layouts.empty() &&
+		u.Queries.empty() && u.Plan.empty() && u.Deliveries.empty() && u.Records.empty()
+}
+
+func (c *Changes[K, V]) empty() bool { return len(c.Put)+len(c.Drop) == 0 }
 
 // Apply moves the view to u.Revision. When u is a snapshot, Apply fills in its Drop
 // lists, so that the caller can treat every update as a list of changes.
@@ -77,12 +93,13 @@ func (v *View) Apply(u *Update) error {
 	apply(&v.Deliveries, &u.Deliveries, snapshot)
 	apply(&v.Records, &u.Records, snapshot)
 	v.Revision = u.Revision
+	v.LastKey = max(v.LastKey, u.LastKey)
 	return nil
 }
 
 // Snapshot returns the update that makes any view equal to this one. It shares the view's tables.
 func (v *View) Snapshot() *Update {
-	u := &Update{Revision: v.Revision}
+	u := &Update{Revision: v.Revision, LastKey: v.LastKey}
 	if v.City != nil {
 		u.Cluster = &v.Cluster
 	}

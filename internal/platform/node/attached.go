@@ -31,6 +31,7 @@ type Attached struct {
 	cluster      string
 	coordinators []string
 	view         view.View
+	clusterRow   *view.Cluster // sent ahead of a partial snapshot
 	started      bool
 
 	file    *viewFile // nil without a disk
@@ -74,6 +75,8 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		if a.witness != nil {
 			a.witness.receive(from, m)
 		}
+	case *wire.LookupRequest:
+		a.env.Send(from, &wire.LookupReply{Directory: a.view.LookUp(m.Groups)})
 	case *wire.LogsRequest:
 		a.describeLogs(from, m)
 	case *wire.LogsReply:
@@ -175,6 +178,9 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 		}
 		a.tryCoordinator(now, next)
 	}
+	if m.Cluster != nil && a.view.City == nil {
+		a.clusterRow = m.Cluster
+	}
 	var err error
 	if m.Holder != nil && !a.yieldsTo(now, m) {
 		err = a.applyHolder(now, *m.Holder)
@@ -195,7 +201,23 @@ func (a *Attached) applyHolder(now Now, holder view.Node) error {
 	return err
 }
 
+// knownCluster returns the cluster's row from wherever the node has it, or nil.
+func (a *Attached) knownCluster() *view.Cluster {
+	switch {
+	case a.view.City != nil:
+		return &a.view.Cluster
+	case a.clusterRow == nil && a.offline.saved != nil:
+		return a.offline.saved.Cluster
+	}
+	return a.clusterRow
+}
+
 func (a *Attached) update(now Now, u *view.Update) error {
+	if u.Since == 0 && u.Cluster == nil {
+		if u.Cluster = a.knownCluster(); u.Cluster == nil {
+			return nil // the next heartbeat shows that it was lost
+		}
+	}
 	if u.Cluster != nil && a.cluster != "" && u.Cluster.ID != a.cluster {
 		return fmt.Errorf("this node belongs to cluster %s, and the coordinators to %s", a.cluster, u.Cluster.ID)
 	}

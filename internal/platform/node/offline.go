@@ -88,12 +88,6 @@ func (a *Attached) groupsChecked(now Now) bool {
 		return false
 	}
 	o.askAt = now.Mono + askInterval
-	sample := a.sampleOfStations()
-	if o.replied == nil {
-		o.replied = map[string]bool{}
-	} else if 2*len(o.replied) >= len(sample) && !slices.Contains(slices.Collect(maps.Values(o.replied)), false) {
-		return true
-	}
 	self := a.registration.Self.Station
 	request := &wire.LogsRequest{}
 	for _, id := range slices.Sorted(maps.Keys(a.view.Groups)) {
@@ -101,12 +95,46 @@ func (a *Attached) groupsChecked(now Now) bool {
 			request.Groups = append(request.Groups, id)
 		}
 	}
-	for _, name := range sample {
+	samples := a.samples(request.Groups)
+	if o.replied == nil {
+		o.replied = map[string]bool{}
+	} else if !slices.ContainsFunc(samples, o.awaits) && !slices.Contains(slices.Collect(maps.Values(o.replied)), false) {
+		return true
+	}
+	for _, name := range slices.Concat(samples...) {
 		if _, replied := o.replied[name]; !replied {
 			a.env.Send(name, request)
 		}
 	}
 	return false
+}
+
+// awaits reports whether fewer than half of a sample have replied.
+func (o *offlineStart) awaits(sample []string) bool {
+	replied := 0
+	for _, name := range sample {
+		if _, has := o.replied[name]; has {
+			replied++
+		}
+	}
+	return 2*replied < len(sample)
+}
+
+// samples returns the stations to ask about some groups. With partial views each group has a sample of its own.
+func (a *Attached) samples(groups []city.StationID) (samples [][]string) {
+	if !a.view.Partial() {
+		return [][]string{a.sampleOfStations()}
+	}
+	for _, group := range groups {
+		var names []string
+		for _, id := range a.view.SampleFor(group) {
+			if n, joined := a.view.Nodes[id.Name()]; joined && !n.Draining && id != a.registration.Self.Station {
+				names = append(names, n.Name)
+			}
+		}
+		samples = append(samples, names)
+	}
+	return samples
 }
 
 // sampleOfStations is spread evenly over the ids, since neighbouring ones may share a machine.

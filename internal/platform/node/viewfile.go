@@ -1,6 +1,7 @@
 package node
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 	"time"
@@ -31,6 +32,7 @@ type viewFile struct {
 	gap    time.Duration
 
 	unsaved      []*view.Update
+	skipped      int64 // the revision after which updates were left out because they had no rows, or 0
 	size         int64 // 0 unless the file is known to be whole
 	snapshotSize int64
 	busy         bool
@@ -72,6 +74,16 @@ func readView(folder disk.Folder) *view.Update {
 
 // add notes an update that the view has been changed by.
 func (f *viewFile) add(u *view.Update) {
+	if u.Empty() && f.size > 0 {
+		f.skipped = cmp.Or(f.skipped, u.Since)
+		return
+	}
+	if f.skipped != 0 {
+		joined := *u
+		joined.Since = min(u.Since, f.skipped)
+		u = &joined
+		f.skipped = 0
+	}
 	if u.Since == 0 {
 		f.size = 0
 	}

@@ -75,7 +75,7 @@ func (p *Process) now() node.Now {
 func (p *Process) Send(to string, m wire.Message) bool {
 	address, ok := p.coordinators.inUse[to]
 	if !ok && p.attached != nil {
-		address = p.attached.View().Nodes[to].Address
+		address = p.attached.View().AddressOf(to)
 	}
 	before := p.mesh.QueuedBytes.Load()
 	queued := p.mesh.Send(to, address, m)

@@ -1,11 +1,8 @@
 package process
 
 import (
-	"cmp"
 	"context"
-	"math"
 	"math/rand/v2"
-	"slices"
 	"sync/atomic"
 	"time"
 
@@ -47,7 +44,7 @@ func newNeighbours(self city.StationID, withTLS bool) *neighbours {
 // applyView lists the stations to connect to: first the preferred leaders, then the other members.
 func (n *neighbours) applyView(v *view.View) {
 	if n.groups == nil {
-		n.groups = nearest(v.City, n.self)
+		n.groups = v.City.Nearest(n.self, nearestStations)
 	}
 	var wanted []view.Node
 	for i := range n.perGroup {
@@ -82,22 +79,4 @@ func (n *neighbours) keepConnected(ctx context.Context, connect func(name, addre
 			}
 		}
 	}
-}
-
-// nearest returns the other stations that are closest to a station, nearest first.
-func nearest(c *city.City, id city.StationID) (ids []city.StationID) {
-	at := slices.IndexFunc(c.Stations, func(s city.Station) bool { return s.ID == id })
-	if at < 0 {
-		return nil
-	}
-	self := c.Stations[at]
-	distance := func(s city.Station) float64 {
-		return math.Hypot((s.Lon-self.Lon)*math.Cos(self.Lat*math.Pi/180), s.Lat-self.Lat)
-	}
-	others := slices.Delete(slices.Clone(c.Stations), at, at+1)
-	slices.SortFunc(others, func(a, b city.Station) int { return cmp.Compare(distance(a), distance(b)) })
-	for _, s := range others[:min(nearestStations, len(others))] {
-		ids = append(ids, s.ID)
-	}
-	return ids
 }

@@ -141,6 +141,8 @@ func maySend(from view.Role, m wire.Message) bool {
 		return true
 	case *wire.ViewUpdate, *wire.WitnessRequest:
 		return from == view.Coordinator
+	case *wire.LookupReply:
+		return from == view.Merger || from == view.Coordinator
 	case *wire.SubscribeAnswers, *wire.ReplayRequest, *wire.CellSpeedsRequest:
 		return from == view.Gateway
 	case *wire.Answers, *wire.ReplayReply, *wire.CellSpeedsReply, *wire.QueryUsages, *wire.Panes, *wire.PanesRequest, *wire.SubscribeFrames, *wire.Orders, *wire.FetchRequest, *wire.PartnerAlive, *wire.ProbeRequest:

@@ -16,6 +16,8 @@ func init() {
 	register[ViewUpdate](2)
 	register[LogsRequest](12)
 	register[LogsReply](13)
+	register[LookupRequest](17)
+	register[LookupReply](18)
 }
 
 // A Heartbeat goes to the leader once a second. It is also how a node joins.
@@ -27,6 +29,8 @@ type Heartbeat struct {
 	City     uint64     `cbor:",omitempty"` // from a coordinator: the digest of its city file
 
 	SavedRevision int64 `cbor:",omitempty"` // of the view on its disk, until the leader has sent it one
+
+	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
 
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
@@ -40,16 +44,23 @@ type Heartbeat struct {
 // A ViewUpdate answers a Heartbeat, and is also sent unasked when the view changes. The leader answers
 // every heartbeat that has a Node or an old revision, and at least one in two of the others.
 type ViewUpdate struct {
-	Leader  string       `cbor:",omitempty"` // from a coordinator that does not lead: the one that does, if known
-	Leading bool         `cbor:",omitempty"`
-	Update  *view.Update `cbor:",omitempty"`
-	Refusal string       `cbor:",omitempty"` // why the node may not join; it stops
-	Holder  *view.Node   `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
+	Leader  string        `cbor:",omitempty"` // from a coordinator that does not lead: the one that does, if known
+	Leading bool          `cbor:",omitempty"`
+	Update  *view.Update  `cbor:",omitempty"`
+	Cluster *view.Cluster `cbor:",omitempty"` // for the partial snapshot that follows, which leaves it out
+	Refusal string        `cbor:",omitempty"` // why the node may not join; it stops
+	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
 	HolderAlive    bool              `cbor:",omitempty"` // it is sending heartbeats, or the leader is too new to know
 	HolderUptimeMS int64             `cbor:",omitempty"` // it has run for at least this long
 	Coordinators   map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }
+
+// A LookupRequest is from a station that has readings for groups that are not in its partial view, to a merger or a coordinator.
+type LookupRequest struct{ Groups []city.StationID }
+
+// A LookupReply answers a LookupRequest.
+type LookupReply struct{ view.Directory }
 
 // A LogsRequest is from a station that starts without the coordinators. It asks what another's view says about some groups.
 type LogsRequest struct{ Groups []city.StationID }

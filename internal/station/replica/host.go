@@ -114,6 +114,16 @@ func (h *Host) Outdates(v *view.View) bool {
 	})
 }
 
+// GroupsOnDisk returns the groups of which the disk holds a log.
+func (h *Host) GroupsOnDisk() (groups []city.StationID) {
+	for _, c := range h.store.copies {
+		if c.exists() {
+			groups = append(groups, c.group)
+		}
+	}
+	return groups
+}
+
 // ApplyView follows the view's groups.
 func (h *Host) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if h.view == nil {

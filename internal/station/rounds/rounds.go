@@ -120,7 +120,7 @@ func (s *Schedule) forwardMargin() time.Duration { return min(ForwardMargin, s.I
 func (s *Schedule) lead(group city.StationID) int64 {
 	c := s.view.City
 	along := c.Along(group)
-	for _, member := range s.view.Groups[group].Members {
+	for _, member := range s.view.MembersOf(group) {
 		along = max(along, c.Along(member))
 	}
 	crossing := min(maxCrossing, maxStep*math.Sqrt(float64(len(c.Stations))))

@@ -43,14 +43,19 @@ type sendQueue struct {
 	leaderHint string // a leader that some member has named, who may not be in the view yet
 	askAt      time.Duration
 	slowUntil  time.Duration // until then the leader is taken to be slow, and not lost
+
+	lookUpAt  time.Duration // a distant group is not looked up again before then
+	lookingUp bool
 }
 
 func (r *Router) queueFor(group city.StationID) *sendQueue {
 	at, found := slices.BinarySearchFunc(r.queues, group, func(q *sendQueue, g city.StationID) int { return cmp.Compare(q.group, g) })
 	if !found {
 		q := &sendQueue{group: group}
-		if members := r.View.Groups[group].Members; len(members) > 0 {
+		if members := r.View.MembersOf(group); len(members) > 0 {
 			q.leader = members[0].Name()
+		} else if r.isDistant(group) {
+			r.wake = 0 // to look it up before the round
 		}
 		r.queues = slices.Insert(r.queues, at, q)
 	}
@@ -131,6 +136,7 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 	r.wake = rounds.Never
 	r.overdueAt = rounds.Never
 	var out outbox.Outbox[wire.Forward]
+	var distant lookup
 	for _, q := range slices.Clone(r.queues) { // a sender that is answered may offer more
 		r.expire(now, q)
 		local := q.leader == r.Self
@@ -144,8 +150,12 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		}
 		if overdue := r.sendBatches(now, q, &out, flush); overdue || q.leader == "" {
 			r.askForLeader(now, q, &out)
+			if r.isDistant(q.group) {
+				distant.add(now, q)
+			}
 		}
 	}
+	r.lookUp(distant)
 	for _, item := range out {
 		if item.To == r.Self {
 			r.ForwardLocal(now, item.Message)

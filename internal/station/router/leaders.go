@@ -40,7 +40,7 @@ func (r *Router) askForLeader(now node.Now, q *sendQueue, out *outbox.Outbox[wir
 	}
 	q.askAt = now.Mono + askEvery
 	asked := []string{q.leaderHint}
-	for _, id := range r.View.Groups[q.group].Members {
+	for _, id := range r.View.MembersOf(q.group) {
 		asked = append(asked, id.Name())
 	}
 	for i, name := range asked {

@@ -1,0 +1,100 @@
+package coordinator
+
+import (
+	"math"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// A merger is sent only the queries whose bounding boxes overlap that of its territories. It gets a full view whenever the
+// layouts change, so it never keeps a query of whose removal it was not told.
+
+var (
+	everywhere = grid.Box{Min: grid.Point{X: math.MinInt32, Y: math.MinInt32}, Max: grid.Point{X: math.MaxInt32, Y: math.MaxInt32}}
+	nowhere    = grid.Box{Min: everywhere.Max, Max: everywhere.Min}
+)
+
+// mergerAreas knows the bounding box of each merger's territories.
+type mergerAreas struct {
+	env   node.Env
+	state *State
+
+	homes    map[city.StationID]grid.Box // of each home's cells; nil until they have been worked out
+	started  bool
+	byMerger map[string]grid.Box
+	layouts  int64 // the revision of the layouts in byMerger
+}
+
+// of returns the box in which a merger needs the queries. It may be larger than necessary.
+func (a *mergerAreas) of(merger string) grid.Box {
+	if a.homes == nil {
+		return everywhere
+	}
+	if last := a.state.history[layoutTopic].last(); a.byMerger == nil || a.layouts != last {
+		a.layouts = last
+		a.index()
+	}
+	if box, has := a.byMerger[merger]; has {
+		return box
+	}
+	return nowhere
+}
+
+// prepare starts to work out the homes' boxes once there are several territories. That takes seconds in a large city.
+func (a *mergerAreas) prepare() {
+	for _, layout := range a.state.view.Layouts {
+		if len(layout.Territories) > 1 && !a.started {
+			a.started = true
+			c := a.state.view.City
+			var homes map[city.StationID]grid.Box
+			a.env.Background(func() { homes = homeBoxes(c) }, func(node.Now) { a.homes = homes })
+		}
+	}
+}
+
+func (a *mergerAreas) index() {
+	a.byMerger = map[string]grid.Box{}
+	for _, layout := range a.state.view.Layouts {
+		for _, t := range layout.Territories {
+			box := nowhere
+			for _, home := range t.Homes {
+				if cells, has := a.homes[home]; has {
+					box = box.Union(cells)
+				}
+			}
+			for _, name := range t.Mergers {
+				if other, has := a.byMerger[name]; has {
+					a.byMerger[name] = box.Union(other)
+				} else {
+					a.byMerger[name] = box
+				}
+			}
+		}
+	}
+}
+
+func homeBoxes(c *city.City) map[city.StationID]grid.Box {
+	homes := make(map[city.StationID]grid.Box, len(c.Stations))
+	for cell := range grid.Cell(c.Grid.Cells()) {
+		home, box := c.Home(cell), c.Grid.Bounds(cell)
+		if others, has := homes[home]; has {
+			box = box.Union(others)
+		}
+		homes[home] = box
+	}
+	return homes
+}
+
+// boxOf returns a query's bounding box. It is moved into the city, because a query outside it still needs a merger to answer it.
+func boxOf(q *view.Query, c *city.City) grid.Box {
+	if c == nil {
+		return everywhere
+	}
+	box := area.Bounds(q.Area)
+	least, most := c.Grid.Box.Clamp(box.Min), c.Grid.Box.Clamp(box.Max)
+	return grid.Box{Min: least, Max: least}.Union(grid.Box{Min: most, Max: most})
+}

@@ -1,0 +1,99 @@
+package coordinator
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// This file is the publisher's side of partial views. A commit queues only the stations that it concerns. The others are told
+// the new revision, with no rows, in the reply to their next heartbeat: stations compare revisions when they transfer slots.
+
+// stationsPerPass bounds the time for which heartbeats wait.
+const stationsPerPass = 128
+
+// partialViews is the stations that wait for an update of their own.
+type partialViews struct {
+	interests *interests
+	waiting   []*member
+	starting  []*member    // those that need the cluster's row first, so that they do not hold up the others
+	cluster   wire.Encoded // that row
+}
+
+func (p *publisher) isPartial(m *member) bool {
+	return m.Role == view.Station && p.state.view.Partial()
+}
+
+// noteChange queues a station whose view may lack some rows.
+func (p *publisher) noteChange(m *member) {
+	m.delivery.stale = true
+	p.enqueue(m)
+}
+
+func (p *publisher) enqueue(m *member) {
+	if m.queued || !m.delivery.connected || m.Role != view.Station {
+		return
+	}
+	m.queued = true
+	if m.delivery.sent == 0 && !m.delivery.hasCluster {
+		p.partial.starting = append(p.partial.starting, m)
+	} else {
+		p.partial.waiting = append(p.partial.waiting, m)
+	}
+}
+
+// advancePartial sends to some of the queued stations, and returns when it should be called again.
+func (p *publisher) advancePartial(now node.Now, r *registry) (wake time.Duration) {
+	q := &p.partial
+	if q.interests.indexed != p.state.view.Revision && q.interests.catchUp(p.noteChange) {
+		for _, m := range r.order {
+			p.noteChange(m)
+		}
+	}
+	sent := 0
+	for ; sent < stationsPerPass && len(q.waiting) > 0; sent++ {
+		m := q.waiting[0]
+		q.waiting = q.waiting[1:]
+		p.sendPartial(now, m)
+	}
+	if len(q.starting) > 0 {
+		if q.cluster == nil {
+			q.cluster = wire.EncodeOnce(&wire.ViewUpdate{Leading: true, Cluster: &p.state.view.Cluster})
+		}
+		p.forgetFinishedSends(now)
+	}
+	for ; sent < stationsPerPass && len(q.starting) > 0 && p.roomFor(len(q.cluster)); sent++ {
+		m := q.starting[0]
+		q.starting = q.starting[1:]
+		if m.delivery.connected && m.alive(now) && p.env.Queued(m.Name) <= backlogBytes && p.transmit(now, m, q.cluster) {
+			m.delivery.hasCluster = true
+		}
+		p.sendPartial(now, m)
+	}
+	if len(q.waiting)+len(q.starting) > 0 {
+		return now.Mono + time.Millisecond
+	}
+	return never
+}
+
+// sendPartial brings a station up to date. One that cannot be sent to now is queued again by its next heartbeat.
+func (p *publisher) sendPartial(now node.Now, m *member) {
+	m.queued = false
+	d := &m.delivery
+	backlog := backlogBytes + len(p.partial.cluster)
+	if !d.connected || !m.alive(now) || d.sent == 0 && !d.hasCluster || p.env.Queued(m.Name) > backlog {
+		return
+	}
+	u := &view.Update{Since: d.sent, Revision: p.state.partialNewest()}
+	if d.sent < max(1, p.state.oldestBase(stations)) {
+		u = p.partial.interests.update(m, 0)
+	} else if d.stale {
+		u = p.partial.interests.update(m, d.sent)
+	}
+	d.stale = false
+	if u.Revision > d.sent && p.transmit(now, m, wire.EncodeOnce(&wire.ViewUpdate{Leading: true, Update: u})) {
+		d.sent = u.Revision
+	}
+}

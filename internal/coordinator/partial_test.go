@@ -1,0 +1,202 @@
+package coordinator
+
+import (
+	"fmt"
+	"reflect"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// partialCluster has 90 stations with partial views, and three territories.
+func partialCluster(t *testing.T) *simCluster {
+	w := newSimCluster(t, 90)
+	w.leader.coordinator.config.Neighbourhood = 3
+	w.startAll()
+	for i := 2; i < 6; i++ {
+		w.start(view.Node{Name: fmt.Sprint("merger-", i), Role: view.Merger}, "")
+	}
+	w.Run(8 * time.Second)
+	return w
+}
+
+// transfer commits a plan for one of a home's cells, as the planner would, or removes it if to is the home.
+func (w *simCluster) transfer(home, to city.StationID) {
+	for w.leader.coordinator.leader.committing {
+		w.Run(time.Millisecond)
+	}
+	w.leader.Do(func(now node.Now) {
+		l := w.leader.coordinator.leader
+		b := l.state.newBatch()
+		if cell := w.city.CellsOf(home)[0]; to == home {
+			drop(&b.Plan, cell)
+		} else {
+			put(&b.Plan, cell, view.CellPlan{Transfers: []view.Transfer{{To: to, Slots: 1}}})
+		}
+		l.groups.notePlannedDestinations(b)
+		l.commit(now.Mono, b)
+	})
+	w.Run(20 * time.Millisecond)
+}
+
+// expectPartialViewsInSync checks that every station has the rows that it needs, and that all its groups and plans are current.
+func (w *simCluster) expectPartialViewsInSync() {
+	w.Helper()
+	all := w.view()
+	for _, s := range w.city.Stations {
+		h := w.hosts[s.ID.Name()]
+		if !h.Running() {
+			continue
+		}
+		seen := h.role.seen
+		needed := append(w.city.Nearest(s.ID, 3), all.SampleFor(s.ID)...)
+		for id, g := range all.Groups {
+			own := func(id city.StationID) bool { return slices.Contains(all.Groups[id].Stations(), s.ID) }
+			if own(id) {
+				needed = slices.Concat(needed, g.Destinations, all.SampleFor(id))
+			}
+			if !own(id) && !slices.ContainsFunc(g.Destinations, own) {
+				continue
+			}
+			needed = append(needed, id)
+			if cell := w.city.CellsOf(id)[0]; !reflect.DeepEqual(seen.Plan[cell], all.Plan[cell]) {
+				w.Fatalf("%s has the plan %v for group %d, and not %v", h.Name, seen.Plan[cell], id, all.Plan[cell])
+			}
+		}
+		for id := range seen.Groups {
+			needed = append(needed, id)
+		}
+		for _, id := range needed {
+			got, want := seen.Groups[id], all.Groups[id]
+			if !reflect.DeepEqual(got, want) {
+				w.Fatalf("%s has group %d as %+v, and not %+v", h.Name, id, got, want)
+			}
+			for _, member := range want.Stations() {
+				if seen.Nodes[member.Name()] != all.Nodes[member.Name()] {
+					w.Fatalf("%s has %+v, and not %+v", h.Name, seen.Nodes[member.Name()], all.Nodes[member.Name()])
+				}
+			}
+		}
+		for cell, row := range seen.Plan {
+			if !reflect.DeepEqual(row, all.Plan[cell]) {
+				w.Fatalf("%s has an old plan for cell %d", h.Name, cell)
+			}
+		}
+		if newest := w.leader.coordinator.leader.state.partialNewest(); seen.Revision != newest {
+			w.Fatalf("%s is at revision %d of %d", h.Name, seen.Revision, newest)
+		}
+	}
+}
+
+func TestPartialViewsStayCurrentThroughLossesRepairsAndFailovers(t *testing.T) {
+	w := partialCluster(t)
+	anyStation := func() city.StationID { return city.StationID(w.Random.IntN(len(w.city.Stations))) }
+	heal := w.Impair(sim.Everywhere, sim.Conditions{Loses: 0.1})
+	for step := range 120 {
+		switch id := anyStation(); step % 12 {
+		case 0:
+			w.leader.ask(control.Request{Drain: new(id.Name())})
+		case 1, 2:
+			w.startStation(id)
+		case 3:
+			w.elect(coordinatorNames[step/12%3])
+		case 4:
+			w.transfer(id, id)
+		default:
+			w.transfer(id, anyStation())
+		}
+		if w.Run(time.Duration(w.Random.IntN(600)) * time.Millisecond); step%12 == 11 {
+			w.Run(6 * time.Second)
+		}
+	}
+	heal()
+	w.Run(time.Minute)
+	w.expectPartialViewsInSync()
+	if !slices.ContainsFunc(w.city.Stations, func(s city.Station) bool {
+		return !slices.Equal(w.view().Groups[s.ID].Members, w.view().Groups[s.ID].InitialMembers)
+	}) {
+		t.Error("no group has changed")
+	}
+}
+
+func TestAPlanReachesTheGroupsThatItConcernsAtOnceAndFewOthers(t *testing.T) {
+	w := partialCluster(t)
+	w.transfer(5, 60)
+	knowing := 0
+	for _, s := range w.city.Stations {
+		seen := w.hosts[s.ID.Name()].role.seen
+		concerned := slices.Contains(slices.Concat(w.view().Groups[5].Members, w.view().Groups[60].Members), s.ID)
+		if knowing += len(seen.Plan); concerned && len(seen.Plan) == 0 || len(seen.Groups) > 30 {
+			t.Errorf("%s has %d plans and %d groups", s.ID.Name(), len(seen.Plan), len(seen.Groups))
+		}
+	}
+	if knowing > 15 {
+		t.Errorf("%d stations have the plan", knowing)
+	}
+}
+
+func TestAFormerMemberStaysAWatcherAndSoDoesOneThatAsks(t *testing.T) {
+	w := partialCluster(t)
+	l := w.leader.coordinator.leader
+	b, g := l.state.newBatch(), w.view().Groups[0]
+	former := g.Members[2]
+	g.Members, g.InitialMembers = []city.StationID{g.Members[0], g.Members[1], 1000}, nil
+	put(&b.Groups, 0, g)
+	l.groups.noteWanted(1001, []city.StationID{0, 1})
+	l.groups.keepWatchers(b)
+	if got := b.Groups.Put; !slices.Equal(got[0].Watchers, []city.StationID{former, 1001}) || !slices.Equal(got[1].Watchers, []city.StationID{1001}) {
+		t.Errorf("%+v", got)
+	}
+}
+
+func TestAMergerHasTheQueriesOfItsTerritoriesAndFewOthers(t *testing.T) {
+	w := partialCluster(t)
+	box := w.city.Grid.Box
+	somewhere := func(id int) view.Query {
+		q := testQuery(fmt.Sprint(id))
+		p := grid.Point{X: box.Min.X - 1e5 + w.Random.Int32N(box.Max.X-box.Min.X+2e5), Y: box.Min.Y + w.Random.Int32N(box.Max.Y-box.Min.Y)}
+		q.Area = [][][]grid.Point{{{p, {X: p.X + 1e4, Y: p.Y}, {X: p.X, Y: p.Y + 1e4}}}}
+		return q
+	}
+	check := func() {
+		t.Helper()
+		for i := range 6 {
+			h := w.hosts[fmt.Sprint("merger-", i)]
+			seen, homes := h.role.seen, homesOf(w.view(), h.Name)
+			for id, q := range w.view().Queries {
+				cell, _, _ := w.city.Grid.Locate(box.Clamp(q.Area[0][0][0]))
+				if got, has := seen.Queries[id]; got.Key != q.Key && (has || slices.Contains(homes, w.city.Home(cell))) {
+					t.Fatalf("%s has query %s with key %d, and not %d", h.Name, id, got.Key, q.Key)
+				}
+			}
+			if len(seen.Queries) > len(w.view().Queries)*4/5 || seen.LastKey != w.leader.coordinator.leader.state.head.LastKey {
+				t.Fatalf("%s has %d queries, and knows of key %d", h.Name, len(seen.Queries), seen.LastKey)
+			}
+		}
+	}
+	for id := range 60 {
+		w.put(somewhere(id))
+	}
+	heal := w.cut(sim.To("merger-0"))
+	for id := range 30 { // made again in another place, while a merger hears nothing
+		w.remove(fmt.Sprint(id))
+		w.put(somewhere(id))
+	}
+	heal()
+	w.Run(5 * time.Second)
+	check()
+	w.leader.ask(control.Request{Drain: new("merger-5")})
+	w.elect("coordinator-1")
+	w.Run(40 * time.Second)
+	if len(homesOf(w.view(), "merger-5")) > 0 {
+		t.Fatal("the layout has not changed")
+	}
+	check()
+}

@@ -1,0 +1,408 @@
+package coordinator
+
+import (
+	"fmt"
+	"log/slog"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/etcd/memstore"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// BenchmarkLeader is a simulation. One real coordinator leads, over a store in memory. The other nodes only send heartbeats and
+// note the revision that they were sent. Simulated time advances by as long as the leader's calls really take, and what it sends
+// shares a link of 10 Gbit/s. Sockets, the decoding of heartbeats and etcd are left out. Run it with -benchtime 1x; it needs 8 GB.
+func BenchmarkLeader(b *testing.B) {
+	for _, stations := range []int{4000, 40_000} {
+		b.Run(fmt.Sprint(stations), func(b *testing.B) {
+			for b.Loop() {
+				w := newLargeCity(b, stations)
+				w.phase("bootstrap", w.bootstrap)
+				w.phase("queries", func() { w.register(25 * stations) })
+				w.run(10 * time.Second)
+				w.phase("quiet", func() { w.run(5 * time.Second) })
+				w.phase("surge", w.surge)
+				w.run(5 * time.Second)
+				w.phase("restart", w.restartStation)
+				w.phase("failover", w.failover)
+				b.ReportMetric(w.leaderHeap()/1e6, "heap-MB")
+			}
+		})
+	}
+}
+
+const (
+	linkBytesPerSecond = 10e9 / 8
+	simulatedStep      = time.Millisecond
+	// A station receives normalRate readings a second, and could take five times as many.
+	normalRate = 5000
+)
+
+// A largeCity is the node.Env of its leader.
+type largeCity struct {
+	*testing.B
+	city   *city.City
+	store  memstore.Store
+	leader *Coordinator
+	nodes  []*lightNode
+	named  map[string]*lightNode
+	random *rand.Rand
+
+	now      time.Duration
+	beats    int // sent or skipped so far; the nodes take turns
+	linkFree time.Duration
+	sending  []*lightNode // in this step
+	jobs     []job
+
+	busy, background, longest time.Duration
+	bytes                     int
+}
+
+type job struct {
+	doneAt time.Duration
+	then   func(node.Now)
+}
+
+// A lightNode keeps nothing of its view but the revision.
+type lightNode struct {
+	view.Node
+	rate     int
+	cells    []grid.Cell
+	groups   []city.StationID
+	revision int64
+	heard    bool // from the present leader
+
+	arriving  int64 // the revision that is on the link
+	arrivesAt time.Duration
+	queued    int
+}
+
+func newLargeCity(b *testing.B, stations int) *largeCity {
+	w := &largeCity{B: b, named: map[string]*lightNode{}, random: rand.New(rand.NewPCG(1, 1))}
+	side := 0.0064 * math.Sqrt(float64(stations))
+	f := city.File{BBox: []float64{0, 0, side, side}}
+	for id := range city.StationID(stations) {
+		f.Stations = append(f.Stations, city.Station{ID: id, Lon: side * w.random.Float64(), Lat: side * w.random.Float64()})
+		w.add(view.Node{Name: id.Name(), Role: view.Station, Station: id})
+	}
+	for i := range stations / 100 {
+		w.add(view.Node{Name: fmt.Sprint("merger-", i), Role: view.Merger})
+	}
+	for i := range 4 {
+		w.add(view.Node{Name: fmt.Sprint("gateway-", i), Role: view.Gateway})
+	}
+	var err error
+	if w.city, err = city.New(f); err != nil {
+		b.Fatal(err)
+	}
+	for i, s := range f.Stations {
+		p, _ := grid.PointAt(s.Lon, s.Lat)
+		cell, _, _ := w.city.Grid.Locate(p)
+		if w.city.Home(cell) == s.ID {
+			w.nodes[i].cells = []grid.Cell{cell}
+		}
+	}
+	return w
+}
+
+func (w *largeCity) add(n view.Node) {
+	n.Machine = fmt.Sprint("machine-", len(w.nodes)%1000)
+	n.Address = "192.0.2.100:40000"
+	n.HTTP = "http://192.0.2.100:40001"
+	n.Run = w.random.Uint64()
+	w.named[n.Name] = &lightNode{Node: n, rate: normalRate}
+	w.nodes = append(w.nodes, w.named[n.Name])
+}
+
+func (w *largeCity) clock() node.Now {
+	return node.Now{Wall: 1_800_000_000_000 + w.now.Milliseconds(), Mono: w.now}
+}
+
+func (w *largeCity) view() *view.View { return &w.leader.leader.state.view }
+
+func (w *largeCity) Fail(err error) { w.Fatal(err) }
+
+func (w *largeCity) Queued(to string) int {
+	if n := w.named[to]; n != nil && n.arrivesAt > w.now {
+		return n.queued
+	}
+	return 0
+}
+
+func (w *largeCity) Send(to string, m wire.Message) bool {
+	encoded, ok := m.(wire.Encoded)
+	if !ok {
+		encoded = wire.EncodeOnce(m)
+	}
+	w.bytes += len(encoded)
+	w.linkFree = max(w.linkFree, w.now) + time.Duration(float64(len(encoded))/linkBytesPerSecond*float64(time.Second))
+	if n := w.named[to]; n != nil {
+		w.receive(n)
+		n.queued = w.Queued(to) + len(encoded)
+		n.arrivesAt = w.linkFree
+		n.heard = true
+		w.sending = append(w.sending, n)
+	}
+	return true
+}
+
+func (w *largeCity) Background(work func(), then func(node.Now)) {
+	began := time.Now()
+	work()
+	took := time.Since(began)
+	w.background += took
+	w.jobs = append(w.jobs, job{w.now + took, then})
+}
+
+// receive returns a node's revision.
+func (w *largeCity) receive(n *lightNode) int64 {
+	if n.arrivesAt <= w.now {
+		n.revision = max(n.revision, n.arriving)
+	}
+	return n.revision
+}
+
+// call runs f on the leader's event loop, and lets the time pass that it takes.
+func (w *largeCity) call(f func()) {
+	began, background := time.Now(), w.background
+	f()
+	took := time.Since(began) - (w.background - background)
+	w.busy += took
+	w.longest = max(w.longest, took)
+	w.now += max(took, simulatedStep)
+	for _, n := range w.sending {
+		if m := w.leader.leader.registry.members[n.Name]; m != nil {
+			n.arriving = m.delivery.sent
+		}
+	}
+	w.sending = w.sending[:0]
+}
+
+func (w *largeCity) step() {
+	due := int(w.now.Seconds() * float64(len(w.nodes)))
+	w.beats = max(w.beats, due-len(w.nodes))
+	var from []*lightNode
+	var heartbeats []*wire.Heartbeat
+	for ; w.beats < due; w.beats++ {
+		from = append(from, w.nodes[w.beats%len(w.nodes)])
+		heartbeats = append(heartbeats, w.heartbeat(from[len(from)-1]))
+	}
+	w.call(func() {
+		for i, h := range heartbeats {
+			w.leader.Receive(w.clock(), from[i].Name, h)
+		}
+		jobs := w.jobs
+		w.jobs = nil
+		for _, j := range jobs {
+			if j.doneAt <= w.now {
+				j.then(w.clock())
+			} else {
+				w.jobs = append(w.jobs, j)
+			}
+		}
+		w.leader.Advance(w.clock())
+	})
+}
+
+func (w *largeCity) heartbeat(n *lightNode) *wire.Heartbeat {
+	v := w.view()
+	h := &wire.Heartbeat{Revision: w.receive(n), Clock: w.clock().Wall, Run: n.Run, Incarnation: n.Incarnation}
+	if listed := v.Nodes[n.Name]; listed.Run == n.Run {
+		n.Incarnation = listed.Incarnation
+		h.Incarnation = listed.Incarnation
+	} else {
+		h.Replaces = listed.Incarnation
+	}
+	if n.revision == 0 || !n.heard {
+		h.Node = new(n.Node)
+		return h
+	}
+	h.Cluster = v.Cluster.ID
+	switch n.Role {
+	case view.Merger:
+		h.Merger = &wire.MergerLoad{Room: &wire.MergerRoom{Memory: 1 << 40}}
+	case view.Station:
+		h.Station = &wire.StationLoad{CPULimit: 1, Received: n.rate}
+		for _, id := range n.groups {
+			g := wire.GroupLoad{Group: id, Voting: true, Committed: uint64(w.now / time.Second), Sealed: reading.SecondOf(h.Clock) - 1}
+			if g.Leading = id == n.Station; g.Leading {
+				g.Members = v.Groups[id].Members
+				g.Readings = n.rate
+				for _, cell := range n.cells {
+					g.Cells = append(g.Cells, wire.CellLoad{Cell: cell, Slots: ^reading.Slots(0), Readings: n.rate})
+				}
+			} else {
+				h.Station.Replicated += w.nodes[id].rate
+			}
+			h.Station.Groups = append(h.Station.Groups, g)
+		}
+		h.Station.CPU = (2.6*float64(n.rate) + 1.2*float64(h.Station.Replicated)) / (25 * normalRate)
+	}
+	return h
+}
+
+func (w *largeCity) run(span time.Duration) {
+	for end := w.now + span; w.now < end; {
+		w.step()
+	}
+}
+
+// await runs until each of some nodes has been seen to pass a test.
+func (w *largeCity) await(nodes []*lightNode, test func(*lightNode) bool) {
+	for limit := w.now + 20*time.Minute; len(nodes) > 0; {
+		if test(nodes[0]) {
+			nodes = nodes[1:]
+		} else if w.step(); w.now > limit {
+			w.Fatalf("still waiting for %s", nodes[0].Name)
+		}
+	}
+}
+
+func (w *largeCity) phase(name string, f func()) {
+	began := w.now
+	w.busy, w.background, w.longest, w.bytes = 0, 0, 0, 0
+	f()
+	fmt.Printf("%-10s %7.2f s; CPU %6.2f s in the event loop and %6.2f s beside it; longest call %5d ms; sent %9.2f MB\n",
+		name, (w.now - began).Seconds(), w.busy.Seconds(), w.background.Seconds(), w.longest.Milliseconds(), float64(w.bytes)/1e6)
+}
+
+func (w *largeCity) elect(name string) {
+	term, rows := w.store.Elect()
+	w.jobs = nil
+	began := time.Now()
+	state, err := Load(rows)
+	if err != nil {
+		w.Fatal(err)
+	}
+	w.background += time.Since(began)
+	w.now += time.Since(began)
+	w.leader = New(Config{
+		Self: view.Node{Name: name, Role: view.Coordinator, Run: 1}, City: w.city, ClusterID: "large", Log: slog.New(slog.DiscardHandler),
+		Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, BootstrapAfter: time.Minute,
+		Neighbourhood: 32,
+	}, w)
+	w.call(func() { w.leader.Lead(w.clock(), term, state) })
+}
+
+// bootstrap lasts until every node has a view, and every group may save readings.
+func (w *largeCity) bootstrap() {
+	w.elect(coordinatorNames[0])
+	w.await(w.nodes[:1], func(*lightNode) bool { return w.view().City != nil })
+	for id, g := range w.view().Groups {
+		for _, member := range g.Members {
+			w.nodes[member].groups = append(w.nodes[member].groups, id)
+		}
+	}
+	w.await(w.nodes, func(n *lightNode) bool { return w.receive(n) > 0 && !w.view().Groups[n.Station].Bootstrapping })
+	w.await(w.nodes, func(n *lightNode) bool { return n.Role != view.Station || w.hasRow(n, groupTopic, n.Station) })
+}
+
+func (w *largeCity) hasRow(n *lightNode, t topic, id any) bool {
+	return w.receive(n) >= w.leader.leader.state.history[t].newest[fmt.Sprint(id)].revision
+}
+
+// register adds queries about triangles 1 km across, and lasts until the mergers and gateways have them.
+func (w *largeCity) register(queries int) {
+	const perRequest, across = 1000, 100_000
+	box := w.city.Grid.Box
+	var last string
+	for i := 0; i < queries; i += perRequest {
+		request := &control.Request{PutQueries: testQueries(fmt.Sprint("q", w.now.Milliseconds(), "-"), min(perRequest, queries-i))}
+		for j := range request.PutQueries {
+			q := &request.PutQueries[j]
+			x, y := box.Min.X+w.random.Int32N(box.Max.X-box.Min.X), box.Min.Y+w.random.Int32N(box.Max.Y-box.Min.Y)
+			q.Area = [][][]grid.Point{{{{X: x, Y: y}, {X: x + across, Y: y}, {X: x, Y: y + across}}}}
+			q.Request = make([]byte, 200)
+			last = q.ID
+		}
+		var reply *control.Reply
+		w.leader.Handle(request, func(r *control.Reply) { reply = r })
+		w.await(w.nodes[:1], func(*lightNode) bool { return reply != nil })
+		if reply.Failure != nil || reply.Puts[0].Failure != nil {
+			w.Fatalf("%+v", reply)
+		}
+	}
+	w.await(w.nodes[len(w.city.Stations):], func(n *lightNode) bool { return w.hasRow(n, queryTopic, last) })
+}
+
+// surge gives the stations around one place ten times their load. It lasts until each has a plan for its busiest cell, and
+// the members of its group and of the destinations know that plan.
+func (w *largeCity) surge() {
+	const surging = 12
+	place := w.city.Stations[0]
+	distance := func(n *lightNode) float64 {
+		return math.Hypot(w.city.Stations[n.Station].Lon-place.Lon, w.city.Stations[n.Station].Lat-place.Lat)
+	}
+	hot := slices.DeleteFunc(slices.Clone(w.nodes), func(n *lightNode) bool { return len(n.cells) == 0 })
+	slices.SortFunc(hot, func(a, b *lightNode) int { return int(math.Copysign(1, distance(a)-distance(b))) })
+	hot = hot[:surging]
+	for _, n := range hot {
+		n.rate = 10 * normalRate
+	}
+	w.await(hot, func(n *lightNode) bool { return len(w.view().Plan[n.cells[0]].Transfers) > 0 })
+	needs := map[*lightNode]int64{}
+	var involved []*lightNode
+	for _, n := range hot {
+		for _, t := range append(slices.Clone(w.view().Plan[n.cells[0]].Transfers), view.Transfer{To: n.Station}) {
+			for _, id := range w.view().Groups[t.To].Members {
+				member := w.nodes[id]
+				needs[member] = max(needs[member], w.leader.leader.state.history[planTopic].newest[fmt.Sprint(n.cells[0])].revision)
+				involved = append(involved, member)
+			}
+		}
+	}
+	w.await(involved, func(n *lightNode) bool { return w.receive(n) >= needs[n] })
+	for _, n := range hot {
+		n.rate = normalRate
+	}
+}
+
+// restartStation lasts until a station that has restarted has a view, and the other members of its group know of it.
+func (w *largeCity) restartStation() {
+	n := w.nodes[len(w.city.Stations)/2]
+	w.leader.Lost(w.clock(), n.Name)
+	n.Run++
+	n.Incarnation, n.revision, n.arriving = 0, 0, 0
+	w.await(w.nodes[:1], func(*lightNode) bool { return w.view().Nodes[n.Name].Run == n.Run })
+	for _, id := range w.view().Groups[n.Station].Members {
+		w.await(w.nodes[id:id+1], func(member *lightNode) bool { return w.hasRow(member, nodeTopic, n.Name) })
+	}
+}
+
+// failover lasts from the election until every node has heard from the new leader, and a new query has reached the mergers.
+func (w *largeCity) failover() {
+	for _, n := range w.nodes {
+		n.heard = false
+	}
+	w.leader = nil
+	w.elect(coordinatorNames[1])
+	w.await(w.nodes, func(n *lightNode) bool { return n.heard && w.hasRow(n, nodeTopic, coordinatorNames[0]) })
+	w.register(1)
+}
+
+// leaderHeap returns the bytes that are freed with the leader.
+func (w *largeCity) leaderHeap() float64 {
+	w.run(5 * time.Second)
+	heap := func() float64 {
+		var m runtime.MemStats
+		runtime.GC()
+		runtime.ReadMemStats(&m)
+		return float64(m.HeapAlloc)
+	}
+	with := heap()
+	w.leader, w.jobs = nil, nil
+	defer runtime.KeepAlive(w)
+	return with - heap()
+}

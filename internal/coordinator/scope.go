@@ -1,0 +1,163 @@
+package coordinator
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// This file walks the graph of interests from one station, and makes that station's update.
+
+const (
+	homeScope = iota
+	groupScope
+	stationScope
+	scopeKinds
+)
+
+// A scope is the vertices that concern a station in one way. It marks them, which is several times faster than a map.
+type scope struct {
+	kind, walk int
+	vertices   []*vertex
+}
+
+// A mark says that a walk has reached a vertex, and since which revision at the latest there has been a way to it.
+type mark struct {
+	walk  int
+	since int64
+}
+
+func (s *scope) add(v *vertex, since int64) {
+	if m := &v.marks[s.kind]; m.walk != s.walk {
+		*m = mark{s.walk, since}
+		s.vertices = append(s.vertices, v)
+	} else {
+		m.since = min(m.since, since)
+	}
+}
+
+func (s *scope) all(yield func(v *vertex, since int64) bool) {
+	for _, v := range s.vertices {
+		if !yield(v, v.marks[s.kind].since) {
+			return
+		}
+	}
+}
+
+// walk fills the scopes for a station.
+func (x *interests) walk(self *vertex) {
+	v := &x.state.view
+	for kind, old := range x.scopes {
+		x.scopes[kind] = scope{kind, old.walk + 1, old.vertices[:0]}
+	}
+	homes, groups, stations := &x.scopes[homeScope], &x.scopes[groupScope], &x.scopes[stationScope]
+	addSample := func(of *vertex, since int64) {
+		if of.sample == nil {
+			of.sample = x.verticesOf(v.SampleFor(of.id))
+		}
+		for _, other := range of.sample {
+			groups.add(other, since)
+		}
+	}
+	if self.near == nil {
+		self.near = append(x.verticesOf(v.City.Nearest(self.id, v.Cluster.Neighbourhood)), self)
+	}
+	for _, home := range self.near {
+		homes.add(home, 0)
+	}
+	addSample(self, 0)
+	for _, own := range self.namedBy {
+		homes.add(own.to, own.since)
+		addSample(own.to, own.since)
+	}
+	for home, since := range homes.all {
+		for _, e := range home.destinations {
+			groups.add(e.to, max(since, e.since))
+		}
+	}
+	for _, own := range self.namedBy {
+		for _, e := range own.to.sources {
+			homes.add(e.to, max(own.since, e.since))
+		}
+	}
+	for home, since := range homes.all {
+		groups.add(home, since)
+	}
+	for group, since := range groups.all {
+		stations.add(group, since)
+		for _, e := range group.names {
+			stations.add(e.to, max(since, e.since))
+		}
+	}
+}
+
+// follow makes a station a follower of the groups in its scope, which only grows.
+func (x *interests) follow(m *member) {
+	groups := x.scopes[groupScope].vertices
+	if len(groups) == m.follows {
+		return
+	}
+	for _, group := range groups {
+		if m.follows == 0 || !slices.Contains(group.followers, m) {
+			group.followers = append(group.followers, m)
+		}
+	}
+	m.follows = len(groups)
+}
+
+// update is State.update for one station with a partial view. It leaves out the cluster's row, which is large and the same for all.
+func (x *interests) update(m *member, since int64) *view.Update {
+	s, v := x.state, &x.state.view
+	x.walk(x.vertex(m.Station))
+	x.follow(m)
+	u := &view.Update{Since: since, Revision: s.partialNewest()}
+	if since == 0 {
+		u.Groups.Put = make(map[city.StationID]view.Group, len(x.scopes[groupScope].vertices))
+		u.Nodes.Put = make(map[string]view.Node, len(x.scopes[stationScope].vertices)+8)
+	}
+	for group, concerns := range x.scopes[groupScope].all {
+		if max(concerns, group.group) > since {
+			if row, exists := v.Groups[group.id]; exists {
+				put(&u.Groups, group.id, row)
+			}
+		}
+	}
+	for station, concerns := range x.scopes[stationScope].all {
+		if station.node > 0 && max(concerns, station.node) > since {
+			tables[nodeTopic].copy(u, v, station.name)
+		}
+	}
+	addNodes := func(names []string, concerns int64) {
+		for _, name := range names {
+			if max(concerns, s.history[nodeTopic].newest[name].revision) > since {
+				tables[nodeTopic].copy(u, v, name)
+			}
+		}
+	}
+	addNodes(x.coordinators, 0)
+	for home, concerns := range x.scopes[homeScope].all {
+		addNodes(home.mergers, max(concerns, s.history[layoutTopic].last()))
+		for cell, revision := range home.planned {
+			if max(concerns, revision) <= since {
+				continue
+			}
+			if row, exists := v.Plan[cell]; exists {
+				put(&u.Plan, cell, row)
+			} else if revision > since && since > 0 {
+				u.Plan.Drop = append(u.Plan.Drop, cell)
+			}
+		}
+	}
+	for c := range s.history[tokenTopic].newestAfter(since) {
+		tables[tokenTopic].copy(u, v, c.id)
+	}
+	slices.Sort(u.Nodes.Drop)
+	slices.Sort(u.Plan.Drop)
+	return u
+}
+
+// partialNewest is the revision that partial views should have. They depend on the layouts, without containing them.
+func (s *State) partialNewest() int64 {
+	return max(s.newest(stations), s.history[layoutTopic].last())
+}

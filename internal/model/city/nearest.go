@@ -1,0 +1,90 @@
+package city
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/grid"
+)
+
+// Nearest returns the n other stations that are closest to a station, nearest first. One that is not in the city file has none.
+func (c *City) Nearest(id StationID, n int) (ids []StationID) {
+	self, listed := c.index[id]
+	if !listed || n < 1 {
+		return nil
+	}
+	at := c.homes.positions[self]
+	for _, s := range c.homes.closest(grid.Box{Min: at, Max: at}, make([]candidate, 0, n+1)) {
+		if s.index != self && len(ids) < n {
+			ids = append(ids, c.Stations[s.index].ID)
+		}
+	}
+	return ids
+}
+
+// Sample divides the city file into sets of about the same size, each spread evenly over the file, and returns the set to which
+// a station belongs. A station that is not in the file is given one of the sets, but is not in it.
+func (c *City) Sample(id StationID, size int) (ids []StationID) {
+	// Stations are often dealt to machines in turn. With a prime step, a set is on one machine only if there are just that many.
+	step := max(1, len(c.Stations)/size)
+	for step > 1 && !isPrime(step) {
+		step--
+	}
+	index, listed := c.index[id]
+	if !listed {
+		index = int32(max(id, 0))
+	}
+	for i := int(index) % step; i < len(c.Stations); i += step {
+		ids = append(ids, c.Stations[i].ID)
+	}
+	return ids
+}
+
+func isPrime(n int) bool {
+	for factor := 2; factor*factor <= n; factor++ {
+		if n%factor == 0 {
+			return false
+		}
+	}
+	return n > 1
+}
+
+// A candidate is a station, by its index in the city file, and its distance from some place.
+type candidate struct {
+	distance int64
+	index    int32
+}
+
+func (a candidate) compare(b candidate) int {
+	return cmp.Or(cmp.Compare(a.distance, b.distance), cmp.Compare(a.index, b.index))
+}
+
+// closest fills best up to its capacity with the stations nearest to a box's middle. It searches eastwards and westwards in turn,
+// each until the distance in that direction alone rules out the rest.
+func (h *homes) closest(box grid.Box, best []candidate) []candidate {
+	consider := func(i int) (goOn bool) {
+		if i < 0 || i >= len(h.westToEast) {
+			return false
+		}
+		s := h.westToEast[i]
+		dx, dy := h.offsets(s.position, box)
+		c := candidate{dx*dx + dy*dy, s.index}
+		if len(best) == cap(best) {
+			if worst := best[len(best)-1]; c.distance > worst.distance || c.compare(worst) > 0 {
+				return dx*dx <= worst.distance
+			}
+			best = best[:len(best)-1]
+		}
+		at, _ := slices.BinarySearchFunc(best, c, candidate.compare)
+		best = slices.Insert(best, at, c)
+		return true
+	}
+	middle, _ := slices.BinarySearchFunc(h.westToEast, int64(box.Min.X)+int64(box.Max.X), func(s site, twiceX int64) int {
+		return cmp.Compare(2*int64(s.position.X), twiceX)
+	})
+	for step, east, west := 0, true, true; east || west; step++ {
+		east = east && consider(middle+step)
+		west = west && consider(middle-1-step)
+	}
+	return best
+}

@@ -1,0 +1,63 @@
+package view
+
+import "github.com/gridline/gridline/internal/model/city"
+
+// In a large city a station's view is partial: it has only the groups, nodes and plan that concern that station. All of those
+// are as they were at the view's revision. For any other group the station looks up the members when it has readings for it.
+
+// Partial reports whether stations' views are partial.
+func (v *View) Partial() bool { return v.Cluster.Neighbourhood > 0 }
+
+// SampleFor returns the stations, spread over the city, that are sent a group's row although they may have nothing to do with
+// the group. A member that starts without the coordinators asks them whether its own row is out of date.
+func (v *View) SampleFor(group city.StationID) []city.StationID {
+	const most = 8
+	return v.City.Sample(group, 1+min(most, v.Cluster.Neighbourhood))
+}
+
+// A Directory is what is needed to send readings to some groups. It is only a hint, and is not saved.
+type Directory struct {
+	Members map[city.StationID][]city.StationID
+	Nodes   map[string]Node
+}
+
+// LookUp returns the directory of those of some groups that the view has.
+func (v *View) LookUp(groups []city.StationID) Directory {
+	d := Directory{Members: map[city.StationID][]city.StationID{}, Nodes: map[string]Node{}}
+	for _, id := range groups {
+		g, listed := v.Groups[id]
+		if !listed {
+			continue
+		}
+		d.Members[id] = g.Members
+		for _, member := range g.Members {
+			if n, joined := v.Nodes[member.Name()]; joined {
+				d.Nodes[n.Name] = n
+			}
+		}
+	}
+	return d
+}
+
+// Learn adds to the directory of distant groups.
+func (v *View) Learn(d Directory) {
+	apply(&v.Distant.Members, &Changes[city.StationID, []city.StationID]{Put: d.Members}, false)
+	apply(&v.Distant.Nodes, &Changes[string, Node]{Put: d.Nodes}, false)
+}
+
+// MembersOf returns a group's members, from its row or else as they were last looked up.
+func (v *View) MembersOf(group city.StationID) []city.StationID {
+	if g, listed := v.Groups[group]; listed {
+		return g.Members
+	}
+	return v.Distant.Members[group]
+}
+
+// AddressOf returns the address of the latest process that is known to hold a name, or "".
+func (v *View) AddressOf(name string) string {
+	n := v.Nodes[name]
+	if distant := v.Distant.Nodes[name]; distant.Incarnation > n.Incarnation {
+		return distant.Address
+	}
+	return n.Address
+}

@@ -1,0 +1,65 @@
+package router
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A partial view lacks distant groups. The router asks for their members when it first has readings for one, and again whenever
+// it loses the leader. The station's mergers reply, since they have every group, and are there when the coordinators are not.
+
+// A lookup is the groups to ask about in one dispatch.
+type lookup struct {
+	groups   []city.StationID
+	repeated bool // the last request for one of them got no reply
+}
+
+// isDistant reports whether a group is left out of a partial view.
+func (r *Router) isDistant(group city.StationID) bool {
+	_, listed := r.View.Groups[group]
+	return !listed && r.View.Partial()
+}
+
+func (l *lookup) add(now node.Now, q *sendQueue) {
+	if now.Mono >= q.lookUpAt {
+		l.groups = append(l.groups, q.group)
+		l.repeated = l.repeated || q.lookingUp
+		q.lookUpAt = now.Mono + askEvery
+		q.lookingUp = true
+	}
+}
+
+// lookUp asks the mergers, and the coordinators too if the mergers have failed to reply.
+func (r *Router) lookUp(l lookup) {
+	if len(l.groups) == 0 {
+		return
+	}
+	var asked []string
+	for name, n := range r.View.Nodes {
+		if n.Role == view.Merger || n.Role == view.Coordinator && l.repeated {
+			asked = append(asked, name)
+		}
+	}
+	slices.Sort(asked)
+	for _, name := range asked {
+		r.Env.Send(name, &wire.LookupRequest{Groups: l.groups})
+	}
+}
+
+// ReceiveLookup takes the reply to a lookup.
+func (r *Router) ReceiveLookup(now node.Now, reply *wire.LookupReply) {
+	for _, group := range slices.Sorted(maps.Keys(reply.Members)) {
+		members := reply.Members[group]
+		q := r.queueFor(group)
+		q.lookingUp = false
+		if q.leader == "" && len(members) > 0 && !slices.Equal(members, r.View.MembersOf(group)) {
+			r.SetLeader(now, group, members[0].Name())
+		}
+	}
+	r.View.Learn(reply.Directory)
+}
