@@ -79,9 +79,26 @@ func NewPlanner(settings Settings, c *city.City, topology *Topology, v *view.Vie
 
 // ApplyView says that the view has changed by u.
 func (p *Planner) ApplyView(u *view.Update) {
-	if len(u.Groups.Put)+len(u.Groups.Drop)+len(u.Nodes.Put) > 0 {
-		p.linkGroups()
+	relink := len(u.Groups.Drop) > 0
+	for id, row := range u.Groups.Put {
+		g := p.groups[id]
+		relink = relink || g == nil || !slices.EqualFunc(g.members, row.Members, func(s *station, id city.StationID) bool { return s.id == id })
 	}
+	if relink {
+		p.linkGroups()
+		return
+	}
+	for _, n := range u.Nodes.Put {
+		if s := p.stations[n.Station]; s != nil && n.Role == view.Station {
+			for _, g := range s.groups {
+				p.noteDraining(g)
+			}
+		}
+	}
+}
+
+func (p *Planner) noteDraining(g *group) {
+	g.draining = slices.ContainsFunc(g.members, func(s *station) bool { return p.view.Nodes[s.id.Name()].Draining })
 }
 
 func (p *Planner) linkGroups() {
@@ -92,13 +109,12 @@ func (p *Planner) linkGroups() {
 	for _, id := range slices.Sorted(maps.Keys(p.view.Groups)) {
 		g := p.group(id)
 		g.members = g.members[:0]
-		g.draining = false
 		for _, m := range p.view.Groups[id].Members {
 			s := p.station(m)
 			g.members = append(g.members, s)
 			s.groups = append(s.groups, g)
-			g.draining = g.draining || p.view.Nodes[m.Name()].Draining
 		}
+		p.noteDraining(g)
 		p.ordered = append(p.ordered, g)
 	}
 }
