@@ -89,6 +89,14 @@ func homeBoxes(c *city.City) map[city.StationID]grid.Box {
 	return homes
 }
 
+// hasQueriesFor reports whether the update for a merger at a revision could contain any query.
+func (s *State) hasQueriesFor(since int64) bool {
+	if since < s.oldestBase(mergers) {
+		since = 0
+	}
+	return s.history[queryTopic].last() > since
+}
+
 // boxOf returns a query's bounding box. It is moved into the city, because a query outside it still needs a merger to answer it.
 func boxOf(q *view.Query, c *city.City) grid.Box {
 	if c == nil {

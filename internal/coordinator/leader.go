@@ -143,7 +143,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	}
 	serving := len(l.queue.waiting) > 0 && l.clockKnown(now)
 	joining := len(l.registry.joining) > 0 && now.Mono >= l.registry.nextAdmit
-	if !serving && !joining && !l.decisionsDue && !l.successorsDue && !l.mustConfirm && !l.indexes.newLogWaiting && l.planner.Due() > now.Mono {
+	if !serving && !joining && !l.decisionsDue && !l.successorsDue && !l.mustConfirm && len(l.indexes.newLogs) == 0 && l.planner.Due() > now.Mono {
 		return wake
 	}
 

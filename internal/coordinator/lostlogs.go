@@ -21,7 +21,7 @@ import (
 // The index is recorded before a log may save anything, whenever a member
 // starts, and periodically, for the case that the coordinators go down with the members.
 
-// All commit indexes are recorded this often. Every node is sent them, so a large city takes longer.
+// All commit indexes are recorded this often. Every merger and gateway is sent them, so a large city takes longer.
 const (
 	recordEvery    = 10 * time.Second
 	recordPerGroup = 150 * time.Millisecond
@@ -31,7 +31,7 @@ const (
 type commitIndexes struct {
 	view          *view.View
 	highest       map[control.GroupRef]uint64
-	newLogWaiting bool // a new log cannot save readings until its index is written
+	newLogs       []city.StationID // they cannot save readings until their indexes are written
 	nextFullWrite time.Duration
 }
 
@@ -41,7 +41,9 @@ func (c *commitIndexes) record(load *wire.StationLoad) {
 		ref := control.GroupRef{Group: g.Group, Epoch: g.Epoch}
 		if row, exists := c.view.Groups[g.Group]; exists && row.Epoch == g.Epoch && g.Committed > c.highest[ref] {
 			c.highest[ref] = g.Committed
-			c.newLogWaiting = c.newLogWaiting || row.Bootstrapping
+			if row.Bootstrapping {
+				c.newLogs = append(c.newLogs, g.Group)
+			}
 		}
 	}
 }
@@ -51,23 +53,29 @@ func (c *commitIndexes) record(load *wire.StationLoad) {
 func (c *commitIndexes) write(now node.Now, b *batch) {
 	groups := c.view.Groups
 	all := now.Mono >= c.nextFullWrite
-	if !all && !c.newLogWaiting && len(b.Nodes.Put) == 0 {
-		return
+	registering := map[city.StationID]bool{}
+	for _, n := range b.Nodes.Put {
+		if n.Role == view.Station {
+			registering[n.Station] = true
+		}
 	}
-	registers := func(station city.StationID) bool {
-		_, put := b.Nodes.Put[station.Name()]
-		return put
+	registers := func(station city.StationID) bool { return registering[station] }
+	due := c.newLogs
+	if all || len(registering) > 0 {
+		due = slices.Collect(maps.Keys(groups))
 	}
-	for id := range groups {
-		row, _ := lookUp(groups, &b.Groups, id)
-		index := c.highest[control.GroupRef{Group: id, Epoch: row.Epoch}]
-		if index > row.Committed && (all || row.Bootstrapping || slices.ContainsFunc(row.Members, registers)) {
+	for _, id := range due {
+		row, exists := lookUp(groups, &b.Groups, id)
+		if !exists || !all && !row.Bootstrapping && !slices.ContainsFunc(row.Members, registers) {
+			continue
+		}
+		if index := c.highest[control.GroupRef{Group: id, Epoch: row.Epoch}]; index > row.Committed {
 			row.Committed = index
 			row.Bootstrapping = false
 			put(&b.Groups, id, row)
 		}
 	}
-	c.newLogWaiting = false
+	c.newLogs = nil
 	if all {
 		c.nextFullWrite = now.Mono + max(recordEvery, recordPerGroup*time.Duration(len(groups)))
 	}

@@ -190,7 +190,7 @@ func (p *publisher) broadcast(now node.Now, r *registry, a audience, newest int6
 
 func (p *publisher) send(now node.Now, m *member, a audience, newest int64) bool {
 	key := cacheKey{a, m.delivery.sent, everywhere}
-	if a == mergers {
+	if a == mergers && p.state.hasQueriesFor(m.delivery.sent) { // otherwise all mergers share one update
 		key.area = p.areas.of(m.Name)
 	}
 	u := p.updateFrom(now, key, newest)

@@ -18,9 +18,7 @@ type proposal struct {
 	planned []grid.Cell // the cells that have a plan in the view, in order
 	edited  map[grid.Cell]*view.CellPlan
 
-	searches     int
-	destinations []*group // the healthy groups, listed when first needed
-	listed       bool
+	searches int
 }
 
 // A share is the slots of one cell that the plan gives to one group.

@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"maps"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -65,20 +66,24 @@ func (top *Topology) newRepair(s ClusterState) *repair {
 func (top *Topology) Repair(s ClusterState, first reading.Second) []Move {
 	r := top.newRepair(s)
 	groups := slices.Sorted(maps.Keys(s.Groups))
-	// Each move copies a log, so only some are under way at a time.
-	budget := 16 + len(groups)/20
-	for _, id := range groups {
-		if r.catchingUp(id) {
-			budget--
+	// Each move copies a log, so only some are under way at a time. They are counted only if another is to start.
+	const alwaysAllowed = 4
+	budget := sync.OnceValue(func() int {
+		budget := 16 + len(groups)/20
+		for _, id := range groups {
+			if r.catchingUp(id) {
+				budget--
+			}
 		}
-	}
+		return budget
+	})
 	for _, id := range groups {
-		if len(r.moves) < max(budget, 4) {
+		if len(r.moves) < alwaysAllowed || len(r.moves) < budget() {
 			r.replace(id)
 		}
 	}
 	for _, id := range groups {
-		if len(r.moves) < budget {
+		if !r.hasOriginalMembers(id) && len(r.moves) < budget() {
 			r.rebalance(id)
 		}
 	}
@@ -142,6 +147,12 @@ func (r *repair) othersHoldLog(group, member city.StationID) bool {
 	return !slices.ContainsFunc(r.Groups[group].Members, func(m city.StationID) bool {
 		return m != member && !slices.Contains(voters, m)
 	})
+}
+
+// hasOriginalMembers reports whether a group has its own station, and no substitute.
+func (r *repair) hasOriginalMembers(group city.StationID) bool {
+	g := r.Groups[group]
+	return slices.Contains(g.Members, group) && slices.Equal(g.Members, g.InitialMembers)
 }
 
 // rebalance replaces a substitute member with the group's own station, an initial member, or a station with fewer logs.

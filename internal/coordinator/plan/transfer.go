@@ -147,27 +147,33 @@ func (pr *proposal) assign(from *group, need, ceiling float64) []assignment {
 
 // candidates returns the best few groups that have room, and how much, best first.
 func (pr *proposal) candidates(from *group, need, ceiling float64) []assignment {
-	if !pr.listed {
-		pr.listed = true
-		for _, g := range pr.planner.ordered {
-			if g.healthy(pr.now) {
-				pr.destinations = append(pr.destinations, g)
-			}
-		}
-	}
 	const few = 4 * maxDestinations
 	var best []assignment
 	better := func(a, b assignment) int {
 		return cmp.Or(cmp.Compare(a.penalty, b.penalty), cmp.Compare(b.readings, a.readings), cmp.Compare(a.id, b.id))
 	}
-	for _, g := range pr.destinations {
+	consider := func(g *group) {
+		if !g.healthy(pr.now) {
+			return
+		}
 		// A station without a known limit has infinite room. Cap it, so that proportions can be computed.
 		q := assignment{g, min(g.room(ceiling), 100*need), penalty(from, g)}
 		if q.readings < need/few || g.overlaps(from) || len(best) == few && better(q, best[few-1]) > 0 {
-			continue
+			return
 		}
 		at, _ := slices.BinarySearchFunc(best, q, better)
 		best = slices.Insert(best[:min(len(best), few-1)], at, q)
+	}
+	// The other territories are searched only if one of their groups could be among the best.
+	for _, local := range []bool{true, false} {
+		for _, g := range pr.planner.ordered {
+			if (g.own.territory == from.own.territory) == local {
+				consider(g)
+			}
+		}
+		if len(best) == few && best[few-1].penalty == 0 {
+			break
+		}
 	}
 	return best
 }
