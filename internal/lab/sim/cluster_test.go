@@ -39,11 +39,12 @@ const (
 
 type cluster struct {
 	*sim.World
-	seed         uint64
-	city         *city.City
-	replaceAfter time.Duration
-	workScale    float64 // of the mergers
-	machines     []*machine
+	seed          uint64
+	city          *city.City
+	replaceAfter  time.Duration
+	workScale     float64 // of the mergers
+	neighbourhood int     // see view.Cluster
+	machines      []*machine
 
 	election
 	senders
@@ -98,14 +99,6 @@ func newCluster(seed uint64) *cluster {
 }
 
 func pick[T any](c *cluster, among ...T) T { return among[c.Random.IntN(len(among))] }
-
-// neighbourhood gives stations partial views in a third of the runs, if the city has at least 7 of them.
-func (c *cluster) neighbourhood() int {
-	if c.seed%3 == 0 {
-		return 2
-	}
-	return 0
-}
 
 func (c *cluster) drawCity() *city.City {
 	f := city.File{
@@ -173,7 +166,7 @@ func (c *cluster) start(m *machine) {
 			m.coordinator = coordinator.New(coordinator.Config{
 				Self: m.self, City: c.city, ClusterID: fmt.Sprint(c.Random.Uint64()), Log: c.logOf(m),
 				Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5, Form: c.formOf(m)}, ReplaceAfter: c.replaceAfter, BootstrapAfter: 5 * s,
-				Neighbourhood: c.neighbourhood(),
+				Neighbourhood: c.neighbourhood,
 			}, env)
 			return m.coordinator
 		}
@@ -184,7 +177,7 @@ func (c *cluster) start(m *machine) {
 		}
 		attached.OnFirstJoin = func(id string) error { m.cluster = id; return nil }
 		m.Knows = func(peer string) bool {
-			return attached.View().Nodes[peer].Address != "" || slices.Contains(coordinators, peer)
+			return attached.View().AddressOf(peer) != "" || slices.Contains(coordinators, peer)
 		}
 		return attached
 	})

@@ -1,0 +1,30 @@
+package sim_test
+
+import (
+	"testing"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// usePartialViews enlarges a city that has not started yet, and lets each station hear of as little of it as possible.
+func (c *cluster) usePartialViews() {
+	f := c.city.File
+	for range 6 {
+		m := c.add(view.Station)
+		c.After(c.Between(0, 500*ms), func() { c.start(m) })
+		f.Stations = append(f.Stations, city.Station{ID: m.self.Station, Lon: west + side*c.Random.Float64(), Lat: south + side*c.Random.Float64()})
+	}
+	var err error
+	c.city, err = city.New(f)
+	must(err)
+	c.neighbourhood = 1
+	c.logf("there are %d stations, with partial views", len(f.Stations))
+}
+
+func TestThePromisesHoldWithPartialViews(t *testing.T) {
+	checkSeeds(t, 30, func(c *cluster) {
+		c.usePartialViews()
+		c.runSeed()
+	}, []string{"slot transfers", "coordinator: changing a group"})
+}
