@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"reflect"
 	"slices"
 	"strings"
 
@@ -35,7 +36,8 @@ type interests struct {
 type vertex struct {
 	id          city.StationID
 	name        string
-	group, node int64 // the revisions of their rows
+	group, node int64       // the revisions of their rows
+	row         *view.Group // without its commit index
 
 	names, namedBy        []edge // the stations that the group's row names, and the groups whose rows name the station
 	destinations, sources []edge
@@ -98,7 +100,18 @@ func (x *interests) catchUp(note func(*member)) (all bool) {
 		}
 	}
 	for c := range history[groupTopic].newestAfter(x.indexed) {
-		group := x.addGroup(parseKey[city.StationID](c.id), c.revision)
+		group := x.vertex(parseKey[city.StationID](c.id))
+		if !x.addGroup(group, c.revision) {
+			for _, named := range group.names {
+				noteStation(named.to)
+			}
+			for _, other := range x.sampleFor(group) {
+				if m := x.registry.byID[other.id]; m != nil {
+					m.delivery.stale = true // its next heartbeat is soon enough
+				}
+			}
+			continue
+		}
 		for _, e := range append(slices.Clip(group.destinations), edge{to: group}) {
 			for _, named := range e.to.names {
 				noteStation(named.to)
@@ -146,16 +159,31 @@ func (x *interests) catchUp(note func(*member)) (all bool) {
 	return all
 }
 
-func (x *interests) addGroup(id city.StationID, revision int64) *vertex {
-	row, group := x.state.view.Groups[id], x.vertex(id)
+// addGroup takes a group's row. It returns false if only the commit index has changed, which concerns only the stations that the
+// row names and its sample. The others keep the older index until they are sent the row for another reason.
+func (x *interests) addGroup(group *vertex, revision int64) bool {
+	row := x.state.view.Groups[group.id]
+	row.Committed = 0
+	row.Bootstrapping = false
 	group.group = revision
+	if reflect.DeepEqual(&row, group.row) {
+		return false
+	}
+	group.row = &row
 	for _, station := range x.verticesOf(recipients(row)) {
 		link(group, station, &group.names, &station.namedBy, revision)
 	}
 	for _, to := range x.verticesOf(row.Destinations) {
 		link(group, to, &group.destinations, &to.sources, revision)
 	}
-	return group
+	return true
+}
+
+func (x *interests) sampleFor(v *vertex) []*vertex {
+	if v.sample == nil {
+		v.sample = x.verticesOf(x.state.view.SampleFor(v.id))
+	}
+	return v.sample
 }
 
 func (x *interests) addLayouts() {

@@ -84,6 +84,9 @@ func (c *commitIndexes) write(now node.Now, b *batch) {
 // replaceLostLogs starts a new epoch for each group whose log most members report as lost. Those members stay in recovery
 // and do not vote, so the old epoch can commit nothing more.
 func (gm *groupManager) replaceLostLogs(now node.Now, b *batch) {
+	if now.Mono > gm.registry.quietFrom {
+		return
+	}
 	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
 		g := gm.row(b, id)
 		if !gm.registry.mostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -24,6 +25,9 @@ type leadership struct {
 func (r *registry) recordStation(now node.Now, m *member, load *wire.StationLoad) {
 	m.station = load
 	for _, g := range load.Groups {
+		if g.Lost || g.Stopped || len(g.Awaited) > 0 {
+			r.quietFrom = now.Mono + limits.NodeTimeout
+		}
 		if row, exists := r.view.Groups[g.Group]; exists && g.Leading && g.Epoch == row.Epoch {
 			r.leads[g.Group] = leadership{m.Station, now.Mono}
 		}

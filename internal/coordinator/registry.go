@@ -65,7 +65,8 @@ type registry struct {
 	lastMergerArrival time.Duration
 	nextAdmit         time.Duration // no node is admitted before then
 	lastTick          time.Duration
-	mostAlive         bool // more than half the stations are alive
+	quietFrom         time.Duration // after this, no live station has said that a log is lost, is stopped or waits for a member
+	mostAlive         bool          // more than half the stations are alive
 }
 
 func newRegistry(now node.Now, config *Config, v *view.View) *registry {

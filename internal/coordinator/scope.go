@@ -53,10 +53,7 @@ func (x *interests) walk(self *vertex) {
 	}
 	homes, groups, stations := &x.scopes[homeScope], &x.scopes[groupScope], &x.scopes[stationScope]
 	addSample := func(of *vertex, since int64) {
-		if of.sample == nil {
-			of.sample = x.verticesOf(v.SampleFor(of.id))
-		}
-		for _, other := range of.sample {
+		for _, other := range x.sampleFor(of) {
 			groups.add(other, since)
 		}
 	}

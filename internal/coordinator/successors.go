@@ -25,6 +25,10 @@ const (
 
 // stopStalledLogs asks the members of each log that is held up to stop it.
 func (gm *groupManager) stopStalledLogs(now node.Now, b *batch) {
+	if now.Mono > gm.registry.quietFrom {
+		gm.stalled = nil
+		return
+	}
 	stalled := map[control.GroupRef]time.Duration{}
 	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
 		g := gm.row(b, id)

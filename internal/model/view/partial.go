@@ -3,7 +3,8 @@ package view
 import "github.com/gridline/gridline/internal/model/city"
 
 // In a large city a station's view is partial: it has only the groups, nodes and plan that concern that station. All of those
-// are as they were at the view's revision. For any other group the station looks up the members when it has readings for it.
+// are as they were at the view's revision, but for the commit indexes of groups that it neither has a part in nor is asked about.
+// For any other group the station looks up the members when it has readings for it.
 
 // Partial reports whether stations' views are partial.
 func (v *View) Partial() bool { return v.Cluster.Neighbourhood > 0 }

@@ -13,10 +13,15 @@ import (
 func TestAStationWithTLSConnectsToEveryMemberOfTheGroupsNearItEvenIfTheyJoinLateOrRestart(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		// Stations stand in a row, and a group's other members are 20 and 40 places on.
-		v := &view.View{City: new(city.City), Nodes: map[string]view.Node{}, Groups: map[city.StationID]view.Group{}}
+		v := &view.View{Nodes: map[string]view.Node{}, Groups: map[city.StationID]view.Group{}}
+		f := city.File{BBox: []float64{-0.01, -0.01, 0.6, 0.01}}
 		for id := range city.StationID(60) {
-			v.City.Stations = append(v.City.Stations, city.Station{ID: id, Lon: float64(id) / 100})
+			f.Stations = append(f.Stations, city.Station{ID: id, Lon: float64(id) / 100})
 			v.Groups[id] = view.Group{Members: []city.StationID{id, (id + 20) % 60, (id + 40) % 60}}
+		}
+		var err error
+		if v.City, err = city.New(f); err != nil {
+			t.Fatal(err)
 		}
 		n, dials := newNeighbours(0, true), make(chan string, 100)
 		connected := make(chan map[string]bool, 1)
