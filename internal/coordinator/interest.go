@@ -41,6 +41,7 @@ type vertex struct {
 
 	names, namedBy        []edge // the stations that the group's row names, and the groups whose rows name the station
 	destinations, sources []edge
+	unmapped              []edge              // the groups that are not in the city file, and have this station in their sample
 	near, sample          []*vertex           // nil until needed
 	planned               map[grid.Cell]int64 // the revision at which the plan last changed, for cells of this home
 	mergers               []string
@@ -112,6 +113,9 @@ func (x *interests) catchUp(note func(*member)) (all bool) {
 			}
 			continue
 		}
+		for _, station := range x.sampleFor(group) {
+			noteStation(station)
+		}
 		for _, e := range append(slices.Clip(group.destinations), edge{to: group}) {
 			for _, named := range e.to.names {
 				noteStation(named.to)
@@ -168,6 +172,11 @@ func (x *interests) addGroup(group *vertex, revision int64) bool {
 	group.group = revision
 	if reflect.DeepEqual(&row, group.row) {
 		return false
+	}
+	if group.row == nil && !slices.Contains(x.sampleFor(group), group) {
+		for _, station := range group.sample {
+			station.unmapped = append(station.unmapped, edge{group, revision})
+		}
 	}
 	group.row = &row
 	for _, station := range x.verticesOf(recipients(row)) {

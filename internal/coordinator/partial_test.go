@@ -59,6 +59,9 @@ func (w *simCluster) expectPartialViewsInSync() {
 		needed := append(w.city.Nearest(s.ID, 3), all.SampleFor(s.ID)...)
 		for id, g := range all.Groups {
 			own := func(id city.StationID) bool { return slices.Contains(all.Groups[id].Stations(), s.ID) }
+			if slices.Contains(all.SampleFor(id), s.ID) {
+				needed = append(needed, id)
+			}
 			if own(id) {
 				needed = slices.Concat(needed, g.Destinations, all.SampleFor(id))
 			}
@@ -66,8 +69,10 @@ func (w *simCluster) expectPartialViewsInSync() {
 				continue
 			}
 			needed = append(needed, id)
-			if cell := w.city.CellsOf(id)[0]; !reflect.DeepEqual(seen.Plan[cell], all.Plan[cell]) {
-				w.Fatalf("%s has the plan %v for group %d, and not %v", h.Name, seen.Plan[cell], id, all.Plan[cell])
+			for cell, row := range all.Plan {
+				if w.city.Home(cell) == id && !reflect.DeepEqual(seen.Plan[cell], row) {
+					w.Fatalf("%s has the plan %v for group %d, and not %v", h.Name, seen.Plan[cell], id, row)
+				}
 			}
 		}
 		for id := range seen.Groups {
@@ -98,6 +103,7 @@ func (w *simCluster) expectPartialViewsInSync() {
 func TestPartialViewsStayCurrentThroughLossesRepairsAndFailovers(t *testing.T) {
 	w := partialCluster(t)
 	anyStation := func() city.StationID { return city.StationID(w.Random.IntN(len(w.city.Stations))) }
+	w.startStation(1000)
 	heal := w.Impair(sim.Everywhere, sim.Conditions{Loses: 0.1})
 	for step := range 120 {
 		switch id := anyStation(); step % 12 {
@@ -118,7 +124,14 @@ func TestPartialViewsStayCurrentThroughLossesRepairsAndFailovers(t *testing.T) {
 	}
 	heal()
 	w.Run(time.Minute)
+	for range 10 { // the planner has taken back the earlier transfers by now
+		w.transfer(anyStation(), anyStation())
+	}
+	w.Run(3 * time.Second)
 	w.expectPartialViewsInSync()
+	if len(w.view().Groups[1000].Members) == 0 || len(w.view().Plan) == 0 {
+		t.Errorf("the added station has the group %+v, and %d cells have a plan", w.view().Groups[1000], len(w.view().Plan))
+	}
 	if !slices.ContainsFunc(w.city.Stations, func(s city.Station) bool {
 		return !slices.Equal(w.view().Groups[s.ID].Members, w.view().Groups[s.ID].InitialMembers)
 	}) {

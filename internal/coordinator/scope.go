@@ -64,6 +64,9 @@ func (x *interests) walk(self *vertex) {
 		homes.add(home, 0)
 	}
 	addSample(self, 0)
+	for _, e := range self.unmapped {
+		groups.add(e.to, e.since)
+	}
 	for _, own := range self.namedBy {
 		homes.add(own.to, own.since)
 		addSample(own.to, own.since)
