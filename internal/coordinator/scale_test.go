@@ -25,7 +25,7 @@ import (
 // note the revision that they were sent. Simulated time advances by as long as the leader's calls really take, and what it sends
 // shares a link of 10 Gbit/s. Sockets, the decoding of heartbeats and etcd are left out. Run it with -benchtime 1x; it needs 8 GB.
 func BenchmarkLeader(b *testing.B) {
-	for _, stations := range []int{4000, 40_000} {
+	for _, stations := range []int{4000, 12_000, 40_000} {
 		b.Run(fmt.Sprint(stations), func(b *testing.B) {
 			for b.Loop() {
 				w := newLargeCity(b, stations)
