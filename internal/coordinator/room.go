@@ -8,7 +8,6 @@ import (
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -23,6 +22,9 @@ type roomKeeper struct {
 	clusterInfo
 	recent []registration // in order of key
 	total  int            // bytes, of all registrations in this term
+
+	layout int64
+	byHome map[city.StationID]*view.Territory // in that layout
 }
 
 type registration struct {
@@ -59,8 +61,7 @@ func (k *roomKeeper) refusal(now node.Now, q *view.Query) *control.Failure {
 	for id := range k.view.Layouts {
 		newest = max(newest, id)
 	}
-	territories := k.view.Layouts[newest].Territories
-	for _, t := range territories {
+	for _, t := range k.territoriesOf(q, newest) {
 		var refusal *control.Failure
 		for _, name := range t.Mergers {
 			if m := k.registry.members[name]; m != nil && m.alive(now) && m.room != nil {
@@ -69,7 +70,7 @@ func (k *roomKeeper) refusal(now node.Now, q *view.Query) *control.Failure {
 				}
 			}
 		}
-		if refusal != nil && (len(territories) == 1 || k.reaches(q, t.Homes)) {
+		if refusal != nil {
 			return refusal
 		}
 	}
@@ -94,18 +95,26 @@ func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Quer
 	return nil
 }
 
-// reaches reports whether a vertex of a query's area is in the cells of some homes.
-func (k *roomKeeper) reaches(q *view.Query, homes []city.StationID) bool {
+// territoriesOf returns the territories of a layout that hold vertices of a query's area.
+func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view.Territory) {
 	const samples = 16 // of each outline
-	g := &k.city.Grid
-	for _, part := range q.Area {
-		for i := 0; len(part) > 0 && i < len(part[0]); i += 1 + len(part[0])/samples {
-			p := part[0][i]
-			cell, _, _ := g.Locate(grid.Point{X: min(max(p.X, g.Box.Min.X), g.Box.Max.X), Y: min(max(p.Y, g.Box.Min.Y), g.Box.Max.Y)})
-			if slices.Contains(homes, k.city.Home(cell)) {
-				return true
+	if k.byHome == nil || k.layout != layout {
+		k.layout = layout
+		k.byHome = map[city.StationID]*view.Territory{}
+		for _, t := range k.view.Layouts[layout].Territories {
+			for _, home := range t.Homes {
+				k.byHome[home] = &t
 			}
 		}
 	}
-	return false
+	g := &k.city.Grid
+	for _, part := range q.Area {
+		for i := 0; len(part) > 0 && i < len(part[0]); i += 1 + len(part[0])/samples {
+			cell, _, _ := g.Locate(g.Box.Clamp(part[0][i]))
+			if t := k.byHome[k.city.Home(cell)]; t != nil && !slices.Contains(reached, t) {
+				reached = append(reached, t)
+			}
+		}
+	}
+	return reached
 }
