@@ -70,6 +70,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [The coordinators](coordinators.md) | An embedded etcd takes a peer's log at every start, since its disk may have gone back in time. |
 | [Two coordinators of three](two-coordinators.md) | Writes wait for an in-sync set that the stations record, so that any two can usually resume. |
 | [Views on disk](saved-views.md) | After 8 s without a leader a node starts from its saved view, and a station first checks it with others. |
+| [The control plane](control-plane.md) | A station is sent only its neighbourhood and looks up the rest, and a merger only the queries near it. |
 | [Two processes under one name](duplicate-nodes.md) | The leader numbers the processes of each name, and etcd's peers register a member at every start. |
 | [Hand-overs](hand-overs.md) | Slots move as loans: only a cell's home lends, and a borrower only gives back. |
 | [Thinning](thinning.md) | It saves uplink from about 1,000 readings a cell, and never CPU. It has been replaced. |
