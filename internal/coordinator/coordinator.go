@@ -158,9 +158,9 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 		} else {
 			c.env.Send(from, &wire.ViewUpdate{Leader: c.following, Coordinators: c.config.Addresses})
 		}
-	case *wire.LookupRequest:
+	case *wire.DirectoryRequest:
 		if c.leader != nil {
-			c.env.Send(from, &wire.LookupReply{Directory: c.leader.state.view.LookUp(m.Groups)})
+			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.state.view.LookUp(m.Groups)})
 		}
 	case *wire.ViewUpdate:
 		if m.Holder != nil && !c.applyHolder(now, *m.Holder) {

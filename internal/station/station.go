@@ -156,8 +156,8 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.router.ReceiveAcks(now, from, m)
 	case *wire.Lookup:
 		s.receiveLookup(now, m)
-	case *wire.LookupReply:
-		s.router.ReceiveLookup(now, m)
+	case *wire.DirectoryReply:
+		s.router.ReceiveDirectory(now, m)
 	case *wire.TransferRequest:
 		if l := s.leaderOfEpoch(m.Offer.To); l != nil {
 			l.receiveOffer(now, from, m)

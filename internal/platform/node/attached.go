@@ -75,8 +75,8 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		if a.witness != nil {
 			a.witness.receive(from, m)
 		}
-	case *wire.LookupRequest:
-		a.env.Send(from, &wire.LookupReply{Directory: a.view.LookUp(m.Groups)})
+	case *wire.DirectoryRequest:
+		a.env.Send(from, &wire.DirectoryReply{Directory: a.view.LookUp(m.Groups)})
 	case *wire.LogsRequest:
 		a.describeLogs(from, m)
 	case *wire.LogsReply:

@@ -141,7 +141,7 @@ func maySend(from view.Role, m wire.Message) bool {
 		return true
 	case *wire.ViewUpdate, *wire.WitnessRequest:
 		return from == view.Coordinator
-	case *wire.LookupReply:
+	case *wire.DirectoryReply:
 		return from == view.Merger || from == view.Coordinator
 	case *wire.SubscribeAnswers, *wire.ReplayRequest, *wire.CellSpeedsRequest:
 		return from == view.Gateway

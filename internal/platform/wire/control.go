@@ -16,8 +16,8 @@ func init() {
 	register[ViewUpdate](2)
 	register[LogsRequest](12)
 	register[LogsReply](13)
-	register[LookupRequest](17)
-	register[LookupReply](18)
+	register[DirectoryRequest](17)
+	register[DirectoryReply](18)
 }
 
 // A Heartbeat goes to the leader once a second. It is also how a node joins.
@@ -56,11 +56,11 @@ type ViewUpdate struct {
 	Coordinators   map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }
 
-// A LookupRequest is from a station that has readings for groups that are not in its partial view, to a merger or a coordinator.
-type LookupRequest struct{ Groups []city.StationID }
+// A DirectoryRequest is from a station that has readings for groups that are not in its partial view, to a merger or a coordinator.
+type DirectoryRequest struct{ Groups []city.StationID }
 
-// A LookupReply answers a LookupRequest.
-type LookupReply struct{ view.Directory }
+// A DirectoryReply answers a DirectoryRequest.
+type DirectoryReply struct{ view.Directory }
 
 // A LogsRequest is from a station that starts without the coordinators. It asks what another's view says about some groups.
 type LogsRequest struct{ Groups []city.StationID }

@@ -47,12 +47,12 @@ func (r *Router) lookUp(l lookup) {
 	}
 	slices.Sort(asked)
 	for _, name := range asked {
-		r.Env.Send(name, &wire.LookupRequest{Groups: l.groups})
+		r.Env.Send(name, &wire.DirectoryRequest{Groups: l.groups})
 	}
 }
 
-// ReceiveLookup takes the reply to a lookup.
-func (r *Router) ReceiveLookup(now node.Now, reply *wire.LookupReply) {
+// ReceiveDirectory takes the reply to a request for distant groups.
+func (r *Router) ReceiveDirectory(now node.Now, reply *wire.DirectoryReply) {
 	for _, group := range slices.Sorted(maps.Keys(reply.Members)) {
 		members := reply.Members[group]
 		q := r.queueFor(group)
