@@ -208,3 +208,13 @@ With the stricter observer, the usual 270 and 60 seeds pass. Before it, 600 seed
 so the loop was not found. But the test had no limit of its own, and after a violation it waited for every seed that was still running.
 Now it stops a mutant at its first violation, and fails with the stacks if there is none in ten minutes. A simulation whose time stands still for a million events panics.
 At dd43471 only 14 seeds in 1,000 catch that mutant. All 26 mutants are still caught, in two minutes.
+
+**Four seeds in 1,000 of `TestThePromisesHoldThroughAnyFaults` fail at 6d9c25d,** two of them among the usual 270. None fails a check that was tightened here, and none was excused or mended here.
+Other changes move the draws, so replay them at that commit.
+
+| seed | what happens | the likely cause |
+|---|---|---|
+| 235 | A window stays `incomplete` for ever. | The log that `replace-group` started was stopped for a successor before it had begun. A stopped log never begins, so nobody owns its four seconds. |
+| 196 | A reading is `late` that reached a station 2.8 s before the end of its grace. | Its second belonged to a stopped log, which can save nothing. That is not among the three documented exceptions. |
+| 469 | A subscriber still waits for a window 20 s after the healing. | Not looked into. |
+| 974 | A merger stops as superseded, which the simulation did not expect. | Not looked into. |
