@@ -2,7 +2,7 @@
 
 One pair of mergers cannot take a region's 20 M readings a second, and a station's uplink must not grow with the number of mergers.
 So each pair has a territory, and a query that spans several is answered by one of them, its home.
-These choices were made by argument and checked by tests. Only the last section is measured.
+These choices were made by argument and checked by tests. Only the sections on real processes are measured.
 
 ## What crosses the border
 
@@ -56,6 +56,19 @@ A move fills every window again, so it must gain 15% of the busiest territory an
 
 A move is optional, so it must never cost a window. It starts only if every merger is up and has room for both layouts. The old layout is retired only if the new one can answer as many queries completely,
 and the new one is given up at once if a pair runs out of CPU. The price is that a pair which is already nearly full is not relieved.
+
+### On real processes
+
+Four mergers ran `--profile city --stations 60 --queries 750 --mergers 4 --seconds 125 --seed 4411` on a busy machine, and 4,000 more queries with a bound of 0.0005 were registered in the south-west.
+
+| | stations | counted cores | real cores of a merger |
+|---|---|---|---|
+| before | 30 and 30 | 0.098 and 0.014 | 0.16 and 0.05 |
+| after | 19 and 41 | 0.066 and 0.055 | 0.14 and 0.12 |
+
+The borders moved once, in about 15 s, with a peak of 1.2 cores a merger. Every window was complete, those of the 4,000 too, and none of 3,686 checked answers was wrong.
+The busy pair gained less than was counted, and the total rose, so a border still costs more than we count.
+An earlier run, at a load average of up to 600, gave its move up after a few seconds. It had gaps, and we did not find out whether the move caused any.
 
 ### Wrong guesses
 
