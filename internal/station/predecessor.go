@@ -78,9 +78,10 @@ func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool 
 	return true
 }
 
+// predecessorOf returns the log that knows about a second. A group's first log also knows that it owned nothing before it began.
 func predecessorOf(g view.Group, second reading.Second) (view.Group, bool) {
 	for _, p := range g.Predecessors {
-		if p.First <= second && second < p.End {
+		if (p.First <= second || p.Epoch == 0) && second < p.End {
 			return p, true
 		}
 	}
