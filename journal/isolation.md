@@ -87,6 +87,16 @@ A parallel loop now waits for its work and not for its goroutines, so a thread t
 With only the first two causes removed, the same run registered all queries at full capacity and was complete for 15 s. Then the load average reached 250, a merger got half a core, and it
 suspended half its queries without catching up. That is why starvation is treated apart. With that too, capacity stayed whole through two minutes of registration at load averages of 200 to 900.
 
+Single runs afterwards, on 32 cores of which other work took 19 to 29. No checked answer was wrong. The latencies are not those of an idle machine.
+
+| run | complete | p50 and p99, ms | the pair's cores | what else |
+|---|---|---|---|---|
+| the full `streets`, 25 s | 100% | 814 and 1,680 | 2.96 | Capacity was never cut. The last 15 seconds' p99 were 670 to 1,030 ms. |
+| `tight` with 100 stations, 25 s | 100% | 601 and 1,050 | 0.82 | The p99 is the first second's. |
+| one thread for each merger, and 30,000 queries on top of 5,000 | 100% of the others' windows | the others' p99 was 1,550 during it | | 8,890 were refused. All were on time as soon as it had been deleted. |
+
+The same overload had cost the others 958 ms with the eager cuts, on a quieter machine. So part of that rise may be the price of cutting later.
+
 ## Wrong guesses
 
 - We first deferred a query of under 10 ms only when all together took 120 ms on every core. Once combs had become cheap, 772 of them fitted under that, and the others' p99 rose from 626 to 1,500 ms on a busy machine.
