@@ -28,9 +28,8 @@ func (*Command) AfterApply() error {
 	if self, err := os.Executable(); err == nil {
 		process.Exec(chooseProgram(self), environment)
 	}
-	// The heap is a few megabytes of buffers without pointers, so a collection takes about a millisecond.
 	if os.Getenv("GOGC") == "" {
-		debug.SetGCPercent(60)
+		warmHeapUp()
 	}
 	// The heap profiler keeps a record for every call stack that it has ever sampled, so it grows for hours.
 	if !strings.Contains(os.Getenv("GODEBUG"), "memprofilerate=") {
