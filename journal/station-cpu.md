@@ -62,13 +62,41 @@ Only the figures below were kept of these runs. No checked answer was wrong.
 
 That is 0.58 of the cores. But `e5e8908` took more here than the 5.8 to 7 that it has taken elsewhere, and on small clusters on the busy machine the stations' ratio was only about 0.77.
 
-**Slow readings.** A leader whose readings keep coming until the seal does not pin, and commits them with the seal, so that a change of leader makes none of them late.
-That puts a sync on every answer's way. The other design pins anyway, and commits them 40 ms before the seal. It gained 20 to 30 ms, and has one rule fewer. Its price is the one that
-the [guarantees](../docs/guarantees.md) already state, for the last 50 ms. After the first second, a second's median was 563 to 649 ms.
-It is the better design, but is only in [experiments/slow-readings.patch](../experiments/slow-readings.patch) so far. With it, seed 1 of the simulation takes another course and finds
-a bug elsewhere, which must be fixed first: of several processes of one gateway that started from a saved view, an older one can get the name, and the newest then stops.
+## Slow readings
 
-**Six cores.** A second's median is 560 to 690 ms for ten seconds and more on end, so the steady work fits. But the first five to nine seconds are overloaded, and in one
-run a stall after 17 s was not made up before the end. With the senders, 5 of the 6 cores are in use, so a backlog drains slowly. We did not find out what the first
-seconds spend, or what the stall was. Two changes keep lateness from adding work (`0d755c9`): a commit between rounds waits for the one before it, and a router whose
+A leader whose readings kept coming until the seal used not to pin, and committed them with the seal, so that a change of leader made none of them late.
+That put a sync on every answer's way. Now it pins anyway, and commits them before the seal. That gained 20 to 30 ms, and has one rule fewer. Its price is the one that
+the [guarantees](../docs/guarantees.md) already state, for the last 50 ms.
+
+The close was then still a whole round, by all stations at once. So a station that has had slow readings in the last 5 s forwards them once more before it.
+These are single runs of `cellular`, of 15 s each and with new seeds, on the idle machine. Nothing was unsaved. Only about 50 answers of each were checked.
+
+| forwarded, and committed, at | p50, ms | p99 | a second's p99 from the fourth second on | stations' cores |
+|---|---|---|---|---|
+| the close alone | 601 | 660 | 593 to 636 | 5.68 |
+| 400 ms, and 10 ms after arrival | 586 | 673 | 574 to 604 | 5.00 |
+| 380 and 410 ms (kept, with 415) | 589 | 653 | 574 to 618 | 5.32 |
+
+In the last two the p99 is the first second, in which no station has seen a slow reading yet. The last two are within each other's noise.
+
+## Six cores
+
+A second's median is 560 to 690 ms for ten seconds and more on end, so the steady work fits. But the first five to nine seconds are overloaded, and in one
+run a stall after 17 s was not made up before the end. With the senders, 5 of the 6 cores are in use, so a backlog drains slowly. We did not find out what the stall was.
+Two changes keep lateness from adding work (`0d755c9`): a commit between rounds waits for the one before it, and a router whose
 leader proved to be slow, and not lost, stops asking for another. Their effect was not measured by itself.
+
+We later profiled the whole machine, second by second. The first seconds spend two things that later ones do not.
+
+- **Collections.** The first readings make every buffer grow, in a heap of about 2 MB. Collectors took 1.1 and 1.5 cores in the first two seconds, and 0.3 later (busy machine).
+- **Page faults.** On a new virtual machine they took 0.9 to 2.2 cores in each of the first eight seconds, nearly all in clearing pages, which is where the host supplies them.
+
+The overload then feeds itself. Routers dial other members to look for a leader, senders turn to other stations and ask about sealed seconds, and leaders change. All that needs more CPU and more new memory.
+Three runs of 15 s on the idle machine never recovered, and left 63 to 73% unsaved, which is much worse than the runs above. `GOGC=200` did not help, and neither did a ballast of 2 MB.
+
+So a station now writes to a heap of 8 MB as it starts, and keeps that size for a minute (`cmd/internal/stationcmd/warmup.go`). Two clusters of 30 stations, side by side on the busy machine:
+
+| | a station's CPU in the first four seconds, ms | in the next nine, mean | MB a station in that minute |
+|---|---|---|---|
+| before | 9.4, 10.3, 8.6, 9.5 | 7.9 | 10.6 |
+| after | 6.6, 7.1, 7.1, 8.5 | 7.5 | 13.3 |
