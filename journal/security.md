@@ -66,7 +66,7 @@ A plain cluster makes the same dials, but they are cheap. The start is only the 
 | **Meet every member of the twelve nearest groups beforehand** | Taken. A real failover is spared its handshakes too. |
 
 A station makes these one at a time, follows changes of membership, and tries again every 15 s. Our first version only spaced them by 50 ms,
-and on 5 cores a busy start-up then had 34 and 77 failed dials among 5,000. Without TLS none of this runs.
+and on 5 cores a busy start-up then had 34 and 77 failed dials among 5,000. A plain cluster [now does the same](station-cpu.md#six-cores).
 
 `gridline bench --profile city --seconds 8 --seed 7`, with the logging, two runs of each but the plain one. Other work kept the machine's load
 at 80 to 190, and was free to use the same cores, so trust the counts of dials more than the rest:

@@ -100,3 +100,17 @@ So a station now writes to a heap of 8 MB as it starts, and keeps that size for 
 |---|---|---|---|
 | before | 9.4, 10.3, 8.6, 9.5 | 7.9 | 10.6 |
 | after | 6.6, 7.1, 7.1, 8.5 | 7.5 | 13.3 |
+
+Dialling took 0.2 cores in the first three seconds, and answering the dials more. So a station now connects beforehand to all members of the nearest groups, as it did only with TLS.
+
+**Six cores are still too few.** These changes have not been run on an idle machine. We ran `city` for 15 s on six cores of the busy one, at a raised priority, and with the
+nodes' folders in memory, so that no sync cost anything. All had the larger heap. The runs differ more than the designs do, and none met 750 ms.
+
+| | unsaved | p99, ms |
+|---|---|---|
+| nothing more | 11%, 8.3% | 1,940, 1,870 |
+| connected beforehand (kept) | 0.1%, 7.5% | 1,570, 1,650 |
+| slow leaders do not resign, and seals wait for no router | 0.5% | 2,410 |
+| both | 5 readings | 1,030 |
+
+The last two rows suggest that those remedies for one slow station do harm when all are slow. That needs runs on an idle machine.

@@ -21,22 +21,17 @@ const (
 
 // neighbours keeps a station connected to the groups that it forwards readings to, so that no reading waits for a dial.
 //
-// Without TLS a dial is cheap, and it connects only to each group's preferred leader. With TLS it connects to every
-// member. When an ack is late a station asks the group's other members, and acks are late everywhere at once
-// when CPU is short. Handshakes at that moment would make the next acks later still.
+// It connects to every member. When an ack is late a station asks the group's other members, and acks are late everywhere
+// at once when CPU is short. Dials and handshakes at that moment would make the next acks later still.
 type neighbours struct {
-	self     city.StationID
-	perGroup int              // how many of a group's members to connect to
-	groups   []city.StationID // nearest first
-	wanted   atomic.Pointer[[]view.Node]
-	changed  chan struct{}
+	self    city.StationID
+	groups  []city.StationID // nearest first
+	wanted  atomic.Pointer[[]view.Node]
+	changed chan struct{}
 }
 
-func newNeighbours(self city.StationID, withTLS bool) *neighbours {
-	n := &neighbours{self: self, perGroup: 1, changed: make(chan struct{}, 1)}
-	if withTLS {
-		n.perGroup = city.GroupSize
-	}
+func newNeighbours(self city.StationID) *neighbours {
+	n := &neighbours{self: self, changed: make(chan struct{}, 1)}
 	n.wanted.Store(new([]view.Node))
 	return n
 }
@@ -47,7 +42,7 @@ func (n *neighbours) applyView(v *view.View) {
 		n.groups = v.City.Nearest(n.self, nearestStations)
 	}
 	var wanted []view.Node
-	for i := range n.perGroup {
+	for i := range city.GroupSize {
 		for _, group := range n.groups {
 			if members := v.Groups[group].Members; i < len(members) && members[i] != n.self {
 				if member, joined := v.Nodes[members[i].Name()]; joined {

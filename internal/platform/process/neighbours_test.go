@@ -23,7 +23,7 @@ func TestAStationWithTLSConnectsToEveryMemberOfTheGroupsNearItEvenIfTheyJoinLate
 		if v.City, err = city.New(f); err != nil {
 			t.Fatal(err)
 		}
-		n, dials := newNeighbours(0, true), make(chan string, 100)
+		n, dials := newNeighbours(0), make(chan string, 100)
 		connected := make(chan map[string]bool, 1)
 		connected <- map[string]bool{}
 		go n.keepConnected(t.Context(), func(name, _ string) bool {

@@ -156,7 +156,7 @@ func (p *Process) Serve(ctx context.Context, role node.Role) error {
 	defer stop()
 	logic := &viewWatcher{Role: newMetered(role, p), process: p}
 	if p.Self.Role == view.Station {
-		logic.neighbours = newNeighbours(p.Self.Station, p.Identity != nil)
+		logic.neighbours = newNeighbours(p.Self.Station)
 		go logic.neighbours.keepConnected(ctx, p.mesh.Connect)
 	}
 	p.attached = node.Attach(logic, p, p.Self, p.folder.Cluster, coordinators)
