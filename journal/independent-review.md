@@ -218,3 +218,47 @@ Other changes move the draws, so replay them at that commit.
 | 196 | A reading is `late` that reached a station 2.8 s before the end of its grace. | Its second belonged to a stopped log, which can save nothing. That is not among the three documented exceptions. |
 | 469 | A subscriber still waits for a window 20 s after the healing. | Not looked into. |
 | 974 | A merger stops as superseded, which the simulation did not expect. | Not looked into. |
+
+## The second round
+
+A reader who wrote none of the code checked what is new since e5e8908. The record now has a fleet that fills the dictionary of vehicles, bursts of old resends, shared areas and long windows,
+and `observed` is checked. The new faults are duplicates, a bad disk beside a dead or paused member, restarts without some nodes, mergers that are short of memory, and nodes that never return.
+
+**No reading was lost or counted twice, and no answer was wrong.** Three things cost more time or knowledge than they should. Each now has a test that fails without its fix.
+
+| what was found | how | fix |
+|---|---|---|
+| If a successor's leader was the member that had lost its disk, every resend from before the successor was `unknown`, though the other member knew. A sender could not learn what was counted unless the dead station returned within the horizon. | R2, in seeds 5101 to 5105 | The leader passes the lookup on. |
+| After a restart without coordinators, a merger gave up the whole last minute as `incomplete` at once, and a false alert of no data followed. The first frames are those of the outage, so its estimate of the time began 12 s behind and then ran through its wait in a moment. | L2, in seed 5105 | The wait after a start goes by the merger's own clock. |
+| The first second of a transfer to a group outside the territory was always fetched, about 300 ms late. | Simulation, seed 720195 of the dead members, at a0044a5 | A merger subscribes when a speculative frame names the group. The seed then passes at that commit. |
+
+| `review/run.py --seed` | fixes | faults | readings saved | distinct answers | broken |
+|---|---|---|---|---|---|
+| 5101 `--faults 9 --form panes` | none | 16 | 422,252 | 9,242 | R2 |
+| 5102 `--faults 9 --form compact --for-good` | none | 17 | 501,211 | 15,307 | R2 |
+| 5103 `--faults 12 --for-good` | none | 20 | 741,171 | 15,252 | R2, L2 |
+| 5104 `--faults 3 --form panes --rate 3000` | none | 11 | 1,419,419 | 11,182 | R2 |
+| 5105 `--faults 3 --form compact` | none | 11 | 385,473 | 9,184 | R2, L2 |
+| 5105 again | the first two | 11 | 419,861 | 9,543 | none |
+| 5107 `--faults 10 --rate 4000 --tls` | the first two | 18 | 2,297,771 | 13,654 | none |
+| 5106 `--faults 8 --form panes --for-good` | all | 17 | 562,435 | 15,114 | R2 for 15 readings, T1, O1 |
+| 5106 again | all | 17 | 461,583 | 11,756 | R2 for 1 reading |
+| 5108 `--faults 6 --for-good` | the first | 15 | 484,193 | 12,793 | R2 for 10 readings |
+| 5109 `--faults 0 --form compact --for-good` | all | 9 | 341,452 | 9,182 | none |
+
+The machine's load average was 60 to 370. Seeds 5101 to 5103 ran before the fault that starves the mergers was added.
+
+R2 was partly wrong at first. The near misses are first sent up to 50 s after their stamps, and an outage can take the rest of their horizon. Those are now excused if their last try met a fault.
+That would have hidden the first bug, so each fault with a dead member now asks every group about an earlier second, and demands `late`.
+
+**Two results are not fully explained.** In the first run of 5106, after the last fault, some answers took up to 3.7 s, and 11 seconds were partly unobserved, while leaders changed every few seconds.
+The load average was over 300, but no probe ran that could show a stall. The second run had such a probe, and neither stalls nor these failures.
+And the readings that broke R2 in 5106 and 5108 had two to four tries, at least one of them at the station that was lost for good. The other tries were refused, perhaps as overload.
+The senders now leave such a station out, as they did in 5109.
+
+**Seed 3 of the simulation** failed at b2be719 with "have a majority of their members, and no leader". It is really fixed, by 8a55cb4 and not by 2b90150: on b2be719 it still fails with the latter,
+and passes with the former. The two runs are the same until the log is stopped. Only a member that was leaving waited for the dead one, and the coordinator did not read its report. That fix had no test, and now has one.
+
+**Not fixed.** At a0044a5, 900 new seeds of the usual simulation and 500 with a dead member had one failure besides the above, seed 710446. A gateway that had run from its saved view, and never joined,
+took the name from its replacement while that was cut off from the coordinators. One process survives, and the guarantees list this limit, but the simulation demands that it is the later one.
+Other changes have since moved that seed, and 8766897 does not cover a silent holder, so some seed will fail again. Yielding to a silent holder could leave no process at all, which is worse. The check is unchanged.

@@ -64,6 +64,7 @@ which is reset only when the station has been well for half of `--replace-after`
 ## Wrong guesses
 
 - **That a resend from before the successor could be `expired`,** as after a lost log. Nearly all of those seconds are known to the survivors, and the rest may yet be. They are now looked up, or `unknown`.
+- **That the successor's leader could answer those resends.** It may be the member that lost its disk. It now passes them to the other ([independent review](independent-review.md#the-second-round)).
 - **That a destination's last second needed no bound.** The ledger's random test found slots without a frame when a predecessor returned them from beyond its own end, and their home had missed an epoch.
 - **That a station without seats could be given them back after a wait that doubles.** One that is cut off from its peers looks well as soon as it has no seats, and a healed one waited
   too long: 2 of 3,000 seeds failed. There is better evidence. A station drops a log only when a peer tells it to, so it is left out for as long as it reports one that it has been removed from.

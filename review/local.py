@@ -107,7 +107,8 @@ class Local:
     def forget(self, names):
         self.kill(names)
         for name in names:
-            del self.nodes[name]
+            gone = self.nodes.pop(name)["http"]
+            self.cluster.stations = [station for station in self.cluster.stations if station != gone]
 
     def kill_everything(self):
         self.send(self.nodes, signal.SIGKILL)
