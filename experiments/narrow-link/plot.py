@@ -1,5 +1,7 @@
 #!/usr/bin/env python3
-"""Draws p99 against the link's width: plot.py < results.csv > ../../docs/narrow-link.svg"""
+"""Draws p99 against the link's width: plot.py < ROWS > plot.svg
+
+ROWS is what sweep.sh prints."""
 import csv
 import math
 import sys
@@ -8,7 +10,7 @@ LEFT, RIGHT, TOP, BOTTOM = 70, 520, 70, 300
 LOWEST, HIGHEST = 500, 8000  # ms; a run that is slower, or has incomplete windows at p99, is drawn at the top
 COLOURS = {"0": "#222222", "0.001": "#0072b2", "0.01": "#009e73", "0.05": "#d55e00"}
 
-runs = list(csv.DictReader(sys.stdin))
+runs = list(csv.DictReader(sys.stdin, ["bound", "mbit", "seed", "p50_ms", "p99_ms", "complete", "wrong", "frames_mbit"]))
 widths = sorted({float(run["mbit"]) for run in runs})
 
 

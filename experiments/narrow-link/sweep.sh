@@ -1,5 +1,5 @@
 #!/bin/bash
-# Prints a row of results.csv for each width and bound: sweep.sh "WIDTHS" "BOUNDS". The runs of one call are made at the same time.
+# Prints a row for plot.py for each width and bound: sweep.sh "WIDTHS" "BOUNDS". The runs of one call are made at the same time.
 # The city is a tenth of the one with 6 M readings a second and 500 queries. Exact delivery is the bound 0.
 # It needs gridline-lab and jq on the PATH.
 for bound in $2; do
