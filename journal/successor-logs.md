@@ -68,6 +68,9 @@ which is reset only when the station has been well for half of `--replace-after`
 - **That a destination's last second needed no bound.** The ledger's random test found slots without a frame when a predecessor returned them from beyond its own end, and their home had missed an epoch.
 - **That a station without seats could be given them back after a wait that doubles.** One that is cut off from its peers looks well as soon as it has no seats, and a healed one waited
   too long: 2 of 3,000 seeds failed. There is better evidence. A station drops a log only when a peer tells it to, so it is left out for as long as it reports one that it has been removed from.
+- **That the log before would always make the frames of one that never began.** After `replace-group` there is no log before, and the simulation found four seconds that stayed `incomplete`.
+  The entry that closes a log now also begins it, if the group has no destinations. If it has some, they may have used its slots in those seconds, and they no longer tell an epoch that is over which.
+  The list is taken from the current view, and not as it was at the stop, because a store that was restored from a backup learns of destinations late.
 
 ## Checks
 

@@ -32,7 +32,8 @@ func (l *leader) settle(now node.Now) {
 	until := max(l.log.End(), l.handover())
 	quorumTime, ok := l.log.QuorumTime(now)
 	if ok && len(l.proposed) == 0 && (!l.ledger.Closed() || l.ledger.Sealed() < until-1) && l.schedule.Sealable(quorumTime) >= until-1 {
-		entry := ledger.Close{Unobserved: l.closed + 1, Until: until}.Entry()
+		neverTransferred := len(l.station.view.Groups[l.log.ID].Destinations) == 0
+		entry := ledger.Close{Unobserved: l.closed + 1, Until: until, Begin: neverTransferred}.Entry()
 		if l.propose(now, proposal{entry: entry}) {
 			l.sealing = until - 1
 			l.closed = until - 1

@@ -20,6 +20,10 @@ func (l *Ledger) EndAt(end reading.Second) { l.end = end }
 type Close struct {
 	Unobserved reading.Second // the first second in which the group may have been down
 	Until      reading.Second
+
+	// Begin gives the home cells to a log that was stopped before it had them, since the log before it may be lost and make no
+	// frames for its seconds. No other group may own any of their slots. Only the first Close can do this.
+	Begin bool `cbor:",omitempty"`
 }
 
 // Entry returns the entry that closes the log.
@@ -32,12 +36,15 @@ func (l *Ledger) close(c Close, o Observer) {
 	if !plausible(c.Until) || !plausible(l.end) {
 		return
 	}
-	l.closed = true
 	for _, p := range l.peers {
 		l.returnAll(p, l.end)
 	}
 	l.markUnobserved(Unobserved{From: min(c.Unobserved, l.end), Through: c.Until - 1}, o)
 	l.sealThrough(c.Until-1, o)
+	if c.Begin { // after the seal, so that a frame that was delivered ahead of it does not change
+		l.begin(Begin{From: l.Self.First}, o)
+	}
+	l.closed = true
 }
 
 // HasOpenTransfers reports whether any slots that the group has transferred out or adopted are yet to go back.

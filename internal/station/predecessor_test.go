@@ -1,0 +1,99 @@
+package station
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// succeed stops a group's log and starts a successor without its third member. It returns the successor's first second.
+func (w *testCluster) succeed(id city.StationID) reading.Second {
+	old := w.view.Groups[id]
+	old.Stopping = true
+	w.regroup(id, old)
+	w.Run(2 * time.Second)
+	old.Stopping = false
+	old.End = w.Second() + 4
+	old.Handover = old.End
+	w.regroup(id, view.Group{
+		Members: old.Members, InitialMembers: old.Members, Absent: old.Members[2:], Destinations: old.Destinations,
+		Epoch: old.Epoch + 1, First: old.End, Predecessors: []view.Group{old},
+	})
+	return old.End
+}
+
+func (w *testCluster) mustNotHaveObserved(home city.StationID, from, until reading.Second) {
+	w.t.Helper()
+	unobserved := w.unobservedOf(home)
+	for second := from; second < until; second++ {
+		if !slices.Contains(unobserved, second) {
+			w.t.Fatalf("nothing could be saved from %d until %d, and only %v are unobserved", from, until, unobserved)
+		}
+	}
+}
+
+func TestAReadingOfASecondInDoubtIsLateOnceThatIsSettledAsUnobserved(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.nodes[2].kill()
+	w.nodes[1].kill()
+	w.nodes[1].start()
+	w.Run(2 * time.Second)
+	end := w.succeed(0)
+	w.Run(2 * time.Second)
+	onTime := w.reading(0, w.Millis())
+	got := w.nodes[3].offer(onTime)
+	w.Run(5 * time.Second)
+	expect(t, got, reading.Unknown)
+
+	w.nodes[2].start()
+	w.Run(5 * time.Second)
+	got = w.nodes[3].offer(onTime)
+	w.Run(time.Second)
+	expect(t, got, reading.Late)
+	w.fetch()
+	w.mustNotHaveObserved(0, onTime.Second(), end)
+}
+
+func TestALogThatFollowsALostOneAndIsStoppedBeforeItBeginsStillMakesItsFrames(t *testing.T) {
+	w := newTestCluster(t, 1)
+	first, end := w.stopBeforeBeginning()
+	last := w.stop()
+	w.fetch()
+	w.audit(first, last)
+	w.mustNotHaveObserved(0, first, end)
+}
+
+func TestALogThatIsStoppedBeforeItBeginsClaimsNoSlotThatADestinationWasUsing(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.plan(0, view.Transfer{To: 3, Slots: 0xffff_ffff})
+	w.Run(3 * time.Second)
+	w.nodes[3].stale = true
+	first, _ := w.stopBeforeBeginning(3)
+	for _, m := range w.nodes[0].station.members {
+		if m.log.ID == 0 && m.log.Epoch == 1 && m.ledger.Closed() && m.ledger.Owned(0, first) == 0 {
+			return
+		}
+	}
+	t.Fatal("the log is not closed, or owns slots without the destination's word")
+}
+
+// stopBeforeBeginning replaces group 0's log while a member is away, stops the new one, and lets it settle. It returns that log's seconds.
+func (w *testCluster) stopBeforeBeginning(destinations ...city.StationID) (first, end reading.Second) {
+	w.nodes[1].kill()
+	w.nodes[2].kill()
+	w.Run(time.Second)
+	first = w.Second() + 3
+	members := []city.StationID{0, 1, 2}
+	w.regroup(0, view.Group{Members: members, InitialMembers: members, Destinations: destinations, Epoch: 1, First: first, Stopping: true})
+	w.Run(time.Second)
+	w.nodes[1].start()
+	end = w.succeed(0)
+	w.Run(5 * time.Second)
+	w.nodes[2].start()
+	w.Run(8 * time.Second)
+	return first, end
+}
