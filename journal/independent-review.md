@@ -219,6 +219,11 @@ Other changes move the draws, so replay them at that commit.
 | 469 | A subscriber still waits for a window 20 s after the healing. | Not looked into. |
 | 974 | A merger stops as superseded, which the simulation did not expect. | Not looked into. |
 
+Seed 235 was a bug, which is [mended](successor-logs.md#wrong-guesses). In seed 196 the reading was rightly `late`: a stopped log can save nothing, and its successor must not save the same seconds.
+The guarantees now list that exception, and a test requires that such a second is unobserved. The check fired because it timed the wrong copy. The router was suspended for seven seconds, and sent the batch
+again to another leader, which passed it back as a lookup 6 s after the grace. The observer goes by the last copy that reaches a station, and now counts lookups among those. It has no new excuse.
+Both seeds pass at 6d9c25d with these changes.
+
 ## The second round
 
 A reader who wrote none of the code checked what is new since e5e8908. The record now has a fleet that fills the dictionary of vehicles, bursts of old resends, shared areas and long windows,

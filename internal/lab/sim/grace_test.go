@@ -37,9 +37,10 @@ type forwarding struct {
 	batchID        uint64
 }
 
-// observeForward notes how much of its grace each batch has left. Of several copies the last counts, since the ack may be for that.
-func (c *cluster) observeForward(from, to string, m *wire.Forward) {
-	for _, p := range m.Batches {
+// observeBatches notes how much of its grace each batch has left, whether it comes from its router or is passed on as a lookup.
+// Of several copies the last counts, since the ack may be for that.
+func (c *cluster) observeBatches(router, to string, batches ...wire.ForwardedBatch) {
+	for _, p := range batches {
 		second := packed.Batch(p.Batch).Second()
 		seal := (second + 1).Millis() + int64(c.city.GraceMS)
 		left := time.Duration(seal-c.Millis()) * ms
@@ -47,7 +48,7 @@ func (c *cluster) observeForward(from, to string, m *wire.Forward) {
 		if beforeTheLog || c.pinsLostAt[p.Group] >= seal-min(int64(c.city.CommitMS), earliestIntentMS) {
 			left = 0
 		}
-		c.graceLeft[forwarding{from, to, p.ID}] = left
+		c.graceLeft[forwarding{router, to, p.ID}] = left
 	}
 }
 

@@ -110,7 +110,9 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 			c.observeFrames(from, c.unpack(from, "fetched", encoded))
 		}
 	case *wire.Forward:
-		c.observeForward(from, to, m)
+		c.observeBatches(from, to, m.Batches...)
+	case *wire.Lookup:
+		c.observeBatches(m.Router, to, m.Batch)
 	case *wire.Raft:
 		c.observeRaft(from, to, m)
 	case *wire.Acks:
