@@ -45,6 +45,8 @@ Fetches on such a link share a token bucket, whose rate is halved when answers a
 The simulation found four more things.
 
 - A station that had been suspended, with its monotonic clock, seemed to be behind a queue for a minute. Stamps now carry both clocks, and a wait counts only if both show it.
+- Both clocks can jump between two messages. In seed 469 of the simulation at 6d9c25d, a station restarted while a merger's wall clock was set. Its frames then seemed 8.5 s late, and a group stayed shed on an idle link.
+  The merger's own wall clock is no longer used, and a station whose uptime has fallen is timed afresh. One that is suspended and has its own clock set back at once can still look slow for a minute.
 - The planner saw no delay during a cut, and went back to plain frames. It now needs a group's heartbeats to do so.
 - Stations forgot their orders after ten seconds, so the first frames after a cut were whole, and overloaded the link. Orders now last ten minutes.
 - Cutting to the number of frames that arrived in the last second followed that number's noise downwards. A merger now waits three seconds after each cut.

@@ -31,3 +31,22 @@ func TestOnlyAQueueCountsAsAWaitWhateverAStationsClocksDo(t *testing.T) {
 		}
 	}
 }
+
+func TestTwoClocksThatJumpTogetherDoNotLookLikeAQueue(t *testing.T) {
+	const hour = 3_600_000
+	for what, jump := range map[string]struct{ stationMono, stationWall, mergerWall int64 }{
+		"a station restarts with its clock behind":        {stationMono: -50_000, stationWall: -hour},
+		"a station restarts as the merger's clock is set": {stationMono: -50_000, mergerWall: hour},
+		"a station sleeps as the merger's clock is set":   {stationMono: -5000, mergerWall: hour},
+	} {
+		var timed transit
+		timed.waited(node.Now{Wall: 60_000, Mono: 60 * time.Second}, wire.Stamp{Mono: 60_000, Wall: 60_000})
+		for i, queued := range []int64{0, 0, 300} {
+			sent := int64(70_000 + 1000*i)
+			arrived := node.Now{Wall: sent + queued + jump.mergerWall, Mono: time.Duration(sent+queued) * time.Millisecond}
+			if got := timed.waited(arrived, wire.Stamp{Mono: sent + jump.stationMono, Wall: sent + jump.stationWall}); got.Milliseconds() != queued {
+				t.Errorf("%s: message %d waited %v", what, i, got)
+			}
+		}
+	}
+}
