@@ -55,6 +55,9 @@ Two processes that both started from one folder without a leader looked alike, a
 its replacement stopped. Writing the run in the folder told a process only of the one just before it, and not of a third, or of one on a copy of the folder. Heartbeats now carry
 the process's uptime, which orders any two without a wall clock. A delay can only understate the holder's, which makes the other wait.
 
+The opposite mistake remained: a process took the name as soon as the leader called the holder dead. In seed 974 of the simulation at 6d9c25d, it was the leader that had been cut off, for 4 s.
+An old merger reached it first, and the later one stopped. A holder that the leader knows to be later must now be called dead for 7 s. Stopping for a dead holder would be simpler, but could leave the name with nobody.
+
 ## Limits
 
 They are listed in [the guarantees](../docs/guarantees.md#starting-without-coordinators).

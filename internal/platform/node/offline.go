@@ -39,6 +39,8 @@ type offlineStart struct {
 	replied map[string]bool // nil until the other stations are asked
 	askAt   time.Duration
 
+	// What the leader has lately said of a process that holds the name, and may be the later one.
+	holderAlive              bool
 	yieldingSince, lastYield time.Duration
 }
 
@@ -192,23 +194,29 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 	}
 }
 
-// yieldsTo reports whether a process that started from its disk must leave its name to a live holder that may be the later one.
+// yieldsTo reports whether a process that started from its disk must leave its name to a holder that may be the later one.
 // A holder is the earlier one if the saved view knows it, or if it has run for longer. A leader that was paused can take
 // a dead holder for alive, and a delayed message understates an uptime, so the process stops only if that lasts.
+// A leader that was cut off takes a live holder for dead, so one that is known to be later loses the name only if that lasts too.
 func (a *Attached) yieldsTo(now Now, m *wire.ViewUpdate) bool {
 	o, self := &a.offline, &a.registration.Self
 	earlier := m.Holder.Incarnation <= a.view.Nodes[self.Name].Incarnation || m.HolderUptimeMS > now.Mono.Milliseconds()
-	if !a.view.Offline || !m.HolderAlive || m.Holder.Run == self.Run || earlier {
+	neverHeard := !m.HolderAlive && m.HolderUptimeMS == 0
+	if !a.view.Offline || m.Holder.Run == self.Run || earlier || neverHeard {
 		o.yieldingSince = 0
 		return false
 	}
-	if o.yieldingSince == 0 || now.Mono-o.lastYield > limits.CoordinatorTimeout {
+	if o.yieldingSince == 0 || now.Mono-o.lastYield > limits.CoordinatorTimeout || m.HolderAlive != o.holderAlive {
 		o.yieldingSince = now.Mono
 	}
+	o.holderAlive = m.HolderAlive
 	o.lastYield = now.Mono
-	if now.Mono-o.yieldingSince > 2*limits.NodeTimeout {
+	if now.Mono-o.yieldingSince <= 2*limits.NodeTimeout {
+		return true
+	}
+	if m.HolderAlive {
 		a.env.Fail(fmt.Errorf("%w: while this process ran without the coordinators, another held the name %s, at %s on %s; "+
 			"starting this one again would take the name from it", ErrSuperseded, self.Name, m.Holder.Address, m.Holder.Machine))
 	}
-	return true
+	return m.HolderAlive
 }

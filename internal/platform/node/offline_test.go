@@ -172,6 +172,24 @@ func TestAProcessThatRanOfflineYieldsOnlyToALiveAndLaterOne(t *testing.T) {
 	}
 }
 
+func TestAProcessThatRanOfflineTakesTheNameOfALaterOneOnlyAfterALastingSilence(t *testing.T) {
+	n := restarted(view.Merger)
+	holder := &view.Node{Name: "merger-0", Run: 3, Incarnation: 7}
+	for i, step := range []struct {
+		seconds     int
+		alive, asks bool
+	}{{5, true, false}, {5, false, false}, {1, true, false}, {5, false, false}, {5, false, true}} {
+		for range step.seconds {
+			uptime := (n.now.Mono - time.Second).Milliseconds()
+			n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder, HolderAlive: step.alive, HolderUptimeMS: uptime})
+			n.pass(time.Second)
+		}
+		if asks := n.registration.replaces == holder.Incarnation; asks != step.asks || n.failed != nil {
+			t.Fatalf("step %d: it asks for the name: %v, and stops: %v", i, asks, n.failed)
+		}
+	}
+}
+
 func TestAProcessThatRanOfflineDoesNotYieldToAnEarlierOne(t *testing.T) {
 	earlier := restarted(view.Gateway)
 	startOn(earlier.file.folder, view.Gateway, 3).pass(limits.OfflineStartAfter + 2*time.Second)
