@@ -1,6 +1,7 @@
 package main
 
 import (
+	"encoding/binary"
 	"io"
 	"net/http"
 	"os"
@@ -15,6 +16,8 @@ import (
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A diskLossTest is a cluster in which all the members of one group are about to lose data.
@@ -78,6 +81,24 @@ func (d *diskLossTest) restart(names []string, damage func(i int, dir string)) {
 	}
 }
 
+// hasWritten reports whether a station's files hold the home's frame of a second. Their times cannot tell that,
+// since a file is created before it is written, and a slow station writes old seconds.
+func (d *diskLossTest) hasWritten(name string, second reading.Second) bool {
+	const prefixSize = 12 // a frame's size and checksum
+	files, _ := filepath.Glob(filepath.Join(d.Node(name).DataDir, "frames", "*"))
+	for _, file := range files {
+		for rest, _ := os.ReadFile(file); len(rest) > prefixSize; {
+			end := min(prefixSize+int(binary.LittleEndian.Uint32(rest)), len(rest))
+			encoded, err := frame.Decompress(nil, rest[prefixSize:end])
+			if group, s, ok := frame.Peek(encoded); err == nil && ok && group == d.home.ID && s == second {
+				return true
+			}
+			rest = rest[end:]
+		}
+	}
+	return false
+}
+
 func (d *diskLossTest) reportsLoss() bool {
 	return slices.ContainsFunc(d.Nodes(), func(n cluster.Node) bool {
 		request, _ := http.NewRequest(http.MethodGet, n.HTTP+"/metrics", nil)
@@ -135,13 +156,7 @@ func TestALostFolderThatIsPutBackHasItsFramesServedAgain(t *testing.T) {
 	d := startDiskLossTest(t)
 	found := filepath.Join(t.TempDir(), "found")
 	lost := d.save()
-	d.Await("the frame to be on disk", func() bool {
-		files, _ := filepath.Glob(filepath.Join(d.Node(d.members[0]).DataDir, "frames", "*"))
-		return slices.ContainsFunc(files, func(name string) bool {
-			info, err := os.Stat(name)
-			return err == nil && info.ModTime().UnixMilli() > lost.Time+5000
-		})
-	})
+	d.Await("the frame to be on disk", func() bool { return d.hasWritten(d.members[0], lost.Second()) })
 	d.restart(d.members, func(i int, dir string) {
 		if i == 0 {
 			check(t, os.Rename(dir, found))

@@ -71,7 +71,7 @@ func (l logHandler) Handle(_ context.Context, r slog.Record) error {
 		line += " " + attr.String()
 	}
 	switch {
-	case r.Level >= slog.LevelError && l.machine.self.Role != view.Station && !(r.Message == lossReport && l.cluster.disksLost):
+	case r.Level >= slog.LevelError && l.machine.self.Role != view.Station && !l.cluster.expectsError(r.Message):
 		l.cluster.violation("%s", line)
 	case r.Message != "leading" || l.machine.self.Role != view.Coordinator:
 		l.cluster.logf("    %s", line)

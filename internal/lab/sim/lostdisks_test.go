@@ -6,12 +6,21 @@ import (
 	"slices"
 	"strings"
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
 // lossReport is what the leading coordinator logs. It is a violation unless several disks were lost.
 const lossReport = "saved readings are lost, so the group begins a new log"
+
+// expectsError reports whether the scenario justifies an error in a coordinator's log.
+func (c *cluster) expectsError(message string) bool {
+	return c.disksLost && (message == lossReport || c.startedApart && message == "saved readings are lost with a stopped log")
+}
 
 // A diskLoss says what the nth member of a group finds on its disk, given an old copy and what was there.
 type diskLoss func(n int, old, current memdisk.Image) memdisk.Image
@@ -90,4 +99,56 @@ func TestLosingAllOfAGroupsDisksGivesNoWrongAnswerOrAck(t *testing.T) {
 			})
 		}
 	}
+}
+
+// findLostDisk empties the disks of a group, and starts its members so far apart that their log may get a successor before its
+// loss is noticed. One disk is then put back, and the seconds that its archive holds must be answered again.
+func (c *cluster) findLostDisk() {
+	c.Run(2 * s)
+	c.steady()
+	c.Run(2 * s)
+	archived := c.newestSealed()
+	c.Run(21 * s)
+	var members []*machine
+	for _, id := range c.view.Groups[pick(c, c.city.Stations...).ID].Members {
+		members = append(members, c.machine(id.Name()))
+	}
+	c.announce("the disks of %v are emptied", names(members...))
+	c.powerOff(members...)
+	finder := pick(c, members...)
+	found := finder.disk.Snapshot()
+	for _, m := range members {
+		m.disk.Rollback(nil)
+		c.later(c.Between(0, 8*s), func() { c.start(m) })
+	}
+	c.disksLost = true
+	c.startedApart = true
+	c.completeFrom = c.Second() + 1
+	c.await(time.Minute, func() bool { return c.unhealed == 0 && finder.healthy() })
+
+	c.announce("the disk of %s is found again", finder.Name)
+	heal := c.powerOff(append(c.all(view.Merger), finder)...)
+	finder.disk.Rollback(found)
+	heal()
+	c.Run(s)
+	c.steady()
+	q := c.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 1, RefreshS: 1, PatienceS: new(15.0)}, archived)
+	c.Run(20 * s)
+	for _, sub := range c.subscribers {
+		if got := sub.got[q]; sub.subscribesTo(q) && (len(got) == 0 || got[0].Status == api.Incomplete || got[0].Status == api.Gap) {
+			c.violation("a second that was found again is not answered: %+v", got)
+		}
+	}
+}
+
+func TestADiskThatIsFoundAfterAGroupsLossHasItsFramesServedAgain(t *testing.T) {
+	checkSeeds(t, 12, func(c *cluster) {
+		f := c.city.File
+		f.RetentionS = 3600
+		var err error
+		c.city, err = city.New(f)
+		must(err)
+		c.replaceAfter = time.Minute
+		c.runScenario((*cluster).findLostDisk)
+	}, []string{"coordinator: starting a successor log"})
 }
