@@ -216,13 +216,24 @@ Other changes move the draws, so replay them at that commit.
 |---|---|---|
 | 235 | A window stays `incomplete` for ever. | The log that `replace-group` started was stopped for a successor before it had begun. A stopped log never begins, so nobody owns its four seconds. |
 | 196 | A reading is `late` that reached a station 2.8 s before the end of its grace. | Its second belonged to a stopped log, which can save nothing. That is not among the three documented exceptions. |
-| 469 | A subscriber still waits for a window 20 s after the healing. | Not looked into. |
-| 974 | A merger stops as superseded, which the simulation did not expect. | Not looked into. |
+| 469 | A subscriber still waits for a window 20 s after the healing. | Mended since. Two clocks that jumped together [looked like a queue](narrow-link.md), so a group stayed shed. |
+| 974 | A merger stops as superseded, which the simulation did not expect. | Mended since. A leader that had been cut off called it dead, and an earlier process [took its name](saved-views.md#a-wrong-guess). |
 
 Seed 235 was a bug, which is [mended](successor-logs.md#wrong-guesses). In seed 196 the reading was rightly `late`: a stopped log can save nothing, and its successor must not save the same seconds.
 The guarantees now list that exception, and a test requires that such a second is unobserved. The check fired because it timed the wrong copy. The router was suspended for seven seconds, and sent the batch
 again to another leader, which passed it back as a lookup 6 s after the grace. The observer goes by the last copy that reaches a station, and now counts lookups among those. It has no new excuse.
 Both seeds pass at 6d9c25d with these changes.
+
+## Later changes to fault tests
+
+The first three were judged by a reader who wrote none of them.
+
+| change | verdict |
+|---|---|
+| 174b065: the bounds of `TestTheFirstWindowIgnoresTheLeadersWrongClock` | As strict. Both move by 600 ms, which is the old lead plus the grace, and each keeps its 100 ms of slack. The test fails with the leader's own clock, and with a window one refresh early or late. |
+| ec74bed: the simulation's `Knows` uses `AddressOf` | Fair. A real process finds its peers by the same call, so the simulation gives a node no address that it would lack. This was read, and not run. |
+| The simulation's audit looks for acknowledged queries in the gateways' view | As strict. A merger's view now lacks distant queries by design, and a gateway's has all. Every node restarts before the audit, so that view is fresh. A query that the mergers lose still shows in its stream. This was read, and not run. |
+| `TestALostFolderThatIsPutBack...` waits for the frame itself, not for a file's time | The test was wrong: it could kill the station after the file was created and before it was written. With a second's delay there, the old test failed with `incomplete`, as it had under load, and the new one passed four times of four. The assertion is the same. A new simulation of the story passes 300 seeds, with 198 successors. This is its author's verdict. |
 
 ## The second round
 
