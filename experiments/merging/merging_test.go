@@ -86,6 +86,6 @@ func BenchmarkSubCells(b *testing.B) {
 		for _, q := range queries {
 			set.Add(q)
 		}
-		run(b, fmt.Sprintf("%dx%d", split, split), seconds, func(shares []frame.Share) { set.Panes(shares, nil) })
+		run(b, fmt.Sprintf("%dx%d", split, split), seconds, func(shares []frame.Share) { set.Panes(shares) })
 	}
 }
