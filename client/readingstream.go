@@ -32,8 +32,9 @@ type SendOptions struct {
 	// Timeout is how long a batch may wait for its ack before the connection counts as broken. The default of 10 s allows for a
 	// station holding a reading that is stamped 5 s ahead.
 	Timeout time.Duration
-	// Silence is how long a station may acknowledge nothing while batches wait, before they are settled as Unknown so that they can
-	// still be saved through another station. It should be a little over the city's commit interval. For a Sender with several
+	// Silence is how long a station may acknowledge nothing while batches wait, before their readings are reported as Unknown so that
+	// they can still be saved through another station. It should be a little over the time between a station's commits, 500 ms by default.
+	// For a Sender with several
 	// stations the default is 650 ms. A Stream by default, or with a negative value, waits for the Timeout.
 	Silence time.Duration
 	// Backlog is how many readings may wait for an ack on one connection. The default is 2^20.
@@ -41,19 +42,20 @@ type SendOptions struct {
 }
 
 // A Stream is one connection on which batches go to a station without waiting for one another.
-// It never resends and never reconnects; a Sender does both. It is safe for concurrent use.
+// A batch is settled when the statuses of its readings are reported to the caller.
+// A Stream never resends and never reconnects; a Sender does both. It is safe for concurrent use.
 type Stream struct {
 	conn    net.Conn
 	timeout time.Duration
 	backlog int
 	wake    chan struct{} // there is something in unsent
-	ended   chan struct{} // every batch has been settled, and there will be no more
+	ended   chan struct{} // closed when the stream has ended and every batch's settled function has been called
 
 	mu       sync.Mutex
 	unsent   []byte
 	number   uint32
 	pending  map[uint32]pendingBatch
-	readings int // in pending, and one more for each batch so that empty ones are bounded too
+	readings int // how many are in pending, plus one for each batch so that empty batches count towards the backlog
 	silence  silence
 	err      error
 }
@@ -86,7 +88,7 @@ func DialStream(ctx context.Context, station string, o SendOptions) (*Stream, er
 	return s, nil
 }
 
-// Send queues a batch. It never blocks, and does not keep readings.
+// Send queues a batch. It never blocks, and the caller may reuse the slice at once.
 //
 // If it returns nil, settled is called exactly once, with a status for each reading; they are all Unknown if the connection breaks
 // first, or the station falls silent.
@@ -302,7 +304,7 @@ func dialStation(ctx context.Context, request *http.Request, config *tls.Config)
 	return nil, errors.New("the URL must begin with http:// or https://")
 }
 
-// upgrade can drop its read buffer, because a station says nothing more until it has been sent a batch.
+// upgrade makes the HTTP Upgrade handshake. Its read buffer can be dropped, because a station sends nothing more until it has been sent a batch.
 func upgrade(conn net.Conn, request *http.Request) error {
 	if err := request.Write(conn); err != nil {
 		return err

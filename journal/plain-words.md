@@ -87,3 +87,41 @@ The difference in cores is inside the spread of the runs before.
 A search for dead and repeated code removed only 111 of them.
 
 One renamed method went unnoticed by the compiler: a wrapper's `Report` stopped overriding the embedded one when that became `FillHeartbeat`, and heartbeats lost their CPU figures. A test now covers it.
+
+## Second reading
+
+A second independent review did the same with twenty other files. Eighteen had something to list; `alert.go` and `csv.go` had nothing. Only comments were changed.
+
+`client/readingstream.go`, `cmd/gridline/alert.go`, `internal/gateway/httpapi/alerts.go`, `internal/gateway/usage.go`,
+`internal/lab/bench/barrier.go`, `internal/lab/faults/drive/drive.go`, `internal/limits/limits.go`, `internal/load/csv.go`,
+`internal/merger/coverage/territory.go`, `internal/merger/orders/sender.go`, `internal/model/bitpack/bitpack.go`, `internal/model/city/nearest.go`,
+`internal/model/packed/dictionary.go`, `internal/platform/trust/secrets.go`, `internal/quantile/sketch/run.go`, `internal/station/replica/campaign.go`,
+`internal/station/replica/evicted.go`, `internal/station/replica/store.go`, `internal/station/transfers.go`, `web/page/api.js`
+
+| file | listed | became |
+|---|---|---|
+| barrier.go | part; `startLead`; "each part's last" | defined in place |
+| drive.go | "the names in folders"; "behind the kernel's back"; "the damage of restoring" | directory entries; kernel caching; a `Damage` that restores |
+| limits.go | "the safer one"; "the largest orders"; probe; "has room"; "leave a quarter of it" | defined in place; queueing delay; spare bandwidth |
+| territory.go | cover; "in whole cells"; "of those that"; "one second of a footprint" | full sentences |
+| usage.go | "the last that either merger said"; service; shortage; why one layout | latest report; the values named; counted twice |
+| campaign.go | "when it next will be"; dirty; leases; `graceUntil`; "the cause may be only" | full sentences |
+| evicted.go | "a later call of the logic"; change; "wherever they are"; "replaced" | state machine; change of membership; memory or disk; overwritten |
+| store.go | "the rest of its round"; "segments must keep ending"; run numbers; "of the first records" | a shared sync; defined in place |
+| transfers.go | release, offer, adopt, confirm; "the other log in it"; "takes up"; "likeliest leader" | the three steps stated first; ownership; first member |
+| api.js | "as good as none"; "left to the next call"; "share a few connections" | full sentences |
+| nearest.go | "dealt"; "only if there are just that many"; a distance that is squared | round-robin; divisibility; said so |
+| readingstream.go | settled; commit interval; "does not keep readings" | defined in place; the slice may be reused |
+| bitpack.go | "counting them apart"; "about shortest"; "a column of as many" | four histograms; full sentences |
+| secrets.go | authority; root token; "the one with which" | certificate authority; defined in place |
+| dictionary.go | record; block; "where 0 empties it"; "changes smoothly" | defined in place; small differences |
+| run.go | stopped; summary; "every so many"; a run's "part" | speed 0; the indexes given; slack |
+| alerts.go | monitor; "the node's lock"; "asks the same" | defined in place; `backend.do`; equal settings |
+| sender.go | book; follower; live; parts; "no other record to lose" | defined in place; orders need no acks |
+
+"Takes up" and "book" were mended in one other file each, and `speculative.go` no longer calls a later leader a successor.
+Listed and not changed, since they are names: `follower` in `orders`, which is not Raft's; `graceUntil`, which is not a second's grace;
+and package `packed`, which is not about packed frames.
+
+The glossary had grown to 34 entries, and is back at 25. Four were folded into related entries, four moved to the tour, and *face* is left to package `form`.
+Eight test names in the guarantees had not followed the renaming.

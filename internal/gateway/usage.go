@@ -7,14 +7,15 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A usage is the last that either merger of one territory said of a query's cost.
+// A usage is the latest report of a query's cost in one territory, from either merger of the pair.
 type usage struct {
 	layout    int64
 	territory int
 	wire.QueryUsage
 }
 
-// recordUsages keeps only the newest layout's figures, since each layout does all of a query's work.
+// recordUsages keeps only the newest layout's figures. While borders move, two layouts run side by side
+// and each does all of a query's work, so their sum would count it twice.
 func (g *Gateway) recordUsages(m *wire.QueryUsages) {
 	for _, u := range m.Queries {
 		r := g.byKey[u.Key]
@@ -31,7 +32,8 @@ func (g *Gateway) recordUsages(m *wire.QueryUsages) {
 	}
 }
 
-// Usage returns a query's cost over all territories, with the worst service that it gets in any. It returns nil if no merger has said.
+// Usage returns a query's cost over all territories, with the worst service that it gets in any: prompt, deferred or suspended.
+// It returns nil if no merger has reported on the query.
 func (g *Gateway) Usage(id string) *wire.QueryUsage {
 	r := g.byID[id]
 	if r == nil || len(r.usages) == 0 {
@@ -50,7 +52,7 @@ func (g *Gateway) Usage(id string) *wire.QueryUsage {
 	return sum
 }
 
-// ReasonFor is the reason of a gap that a shortage has caused.
+// ReasonFor returns the reason to state in a gap notice, when a merger has suspended the query for lack of CPU or memory.
 func ReasonFor(s answer.Shortage) Reason {
 	if s == answer.ShortOfMemory {
 		return NoMemory

@@ -17,7 +17,7 @@ const (
 	// NodeTimeout is how long after its last heartbeat the leader still counts a node as alive.
 	NodeTimeout = 3500 * time.Millisecond
 	// OfflineStartAfter is how long a node that starts looks for a leader, before it uses the view on its disk.
-	// Two coordinators usually resume in less time, and their view is the safer one.
+	// Even with the third coordinator lost, the other two usually have a leader sooner, and its view may be newer than the saved one.
 	OfflineStartAfter = 8 * time.Second
 	// LoadStaleAfter is the age at which the planner stops using the load in a station's heartbeat.
 	LoadStaleAfter = 3 * time.Second
@@ -31,7 +31,7 @@ const (
 	RoutingTimeout = 2500 * time.Millisecond
 	// ElectionTimeout is how long a group's leader may be silent before the first follower starts an election.
 	ElectionTimeout = 700 * time.Millisecond
-	// AckTimeout is how long a sender's request waits for its ack. It only guards against a station that has stopped.
+	// AckTimeout is how long a sender's request waits for its ack. A working station replies long before, so this is only a backstop.
 	AckTimeout = 15 * time.Second
 )
 
@@ -41,20 +41,21 @@ const (
 	AnswerLease = 10 * time.Second
 	// AnswerLeaseRenewal is how often a gateway renews it. The reply also shows that the merger is alive.
 	AnswerLeaseRenewal = time.Second
-	// AnswerKeepAlive is the longest that a merger goes without sending a batch, which may be empty.
-	// From it gateways notice that the last batch was lost, and learn the time even when no query is due.
+	// AnswerKeepAlive is the longest that a merger goes without sending a batch of answers, which may be empty.
+	// From the next batch, gateways notice that the one before was lost, and learn the time even when no query is due.
 	AnswerKeepAlive = 1200 * time.Millisecond
 	// MergerTimeout is how long after its last batch a gateway still counts a merger as alive.
 	MergerTimeout = 2500 * time.Millisecond
 
-	// GatewayRetentionSeconds is how long a gateway keeps a window after the last moment at which it can be answered.
+	// GatewayRetentionSeconds is how long a gateway keeps a window's answer, counted from the last moment at which one could arrive.
 	GatewayRetentionSeconds = 320
 	// MergerRetention is how long a merger keeps its answers for gateways that missed them.
 	MergerRetention = 330 * time.Second
 )
 
-// MemoryFor returns how much of a merger's memory for queries may be in use once a new query of some size is added. Large
-// queries leave a quarter of it to small ones. Coordinators refuse queries by this rule, and mergers suspend them by it.
+// MemoryFor returns how many bytes a merger's queries may use in all, once a new query of size bytes is added. The merger has memory
+// bytes for queries. A large query may fill only three quarters of that, which leaves room for small ones.
+// Coordinators refuse queries by this rule, and mergers suspend them by it.
 func MemoryFor(size, memory int) int {
 	if size > memory/500 {
 		return memory / 4 * 3
@@ -62,16 +63,17 @@ func MemoryFor(size, memory int) int {
 	return memory / 10 * 9
 }
 
-// FetchOrdersBytes is the size of the largest orders by which a station packs old frames. Without orders it sends every reading.
+// FetchOrdersBytes limits the orders that a merger sends with a fetch of old frames. They describe its queries, so that the station
+// can pack the frames for them. Larger orders are left out, and the station then sends every reading.
 const FetchOrdersBytes = 64 << 10
 
 // On the link from the stations to the mergers.
 const (
-	// ProbeBytes is the size of the largest probe that a station sends.
+	// ProbeBytes limits a probe: padding that a merger asks a station for, to measure the link's bandwidth.
 	ProbeBytes = 512 << 10
-	// CalmDelay is the wait in queues below which a link has room.
+	// CalmDelay is the queueing delay below which a link has spare bandwidth.
 	CalmDelay = 40 * time.Millisecond
-	// SlowDelay is the wait at which a link counts as the bottleneck of answers.
+	// SlowDelay is the queueing delay from which the link is taken to be what makes answers late.
 	SlowDelay = 150 * time.Millisecond
 )
 

@@ -17,5 +17,5 @@
 //     ends. The time comes from the stations' seals, not from the local wall clock.
 //   - outbox sends the answers to the gateways.
 //
-// A merger has no disk. It can fetch everything again, and the other merger of its pair answers meanwhile.
+// A merger keeps no readings or answers on disk. It can fetch everything again, and the other merger of its pair answers meanwhile.
 package merger

@@ -34,7 +34,7 @@ const (
 //     and delivers the frame. A merger that has the speculative frame is sent a confirmation, with any readings that came since.
 //  4. It commits the seal in its next round.
 //
-// The delivered frame must be final, even if the leader has been deposed and does not know. A successor that
+// The delivered frame must be final, even if the leader has been deposed and does not know. A later leader that
 // learns of the pin proposes nothing that could change the frame. One that learns of no pin knows that no frame
 // was delivered, and keeps the second open. The price is that if a leader is lost after the pin, a reading that
 // it had not committed is late.

@@ -17,12 +17,15 @@ import (
 
 // transfers is a leader's work on slot transfers. The ledger makes each step safe. The leader
 // only chooses the steps that lead towards the plan, and repeats them until they are done.
+//
+// A transfer has three steps, each a log entry. The source releases the slots, and sends the destination an offer
+// of them. The destination adopts the offer, and sends an ack. The source confirms the ack, and stops offering.
 type transfers struct {
 	reconcileAt time.Duration
 	dirty       bool // the ledger may differ from the plan
 
-	// revision is the newest view on which another group has based an offer to this one. A leader
-	// whose view is older transfers nothing out, or it would only undo what that group did.
+	// revision is the highest revision of the view that came with another group's offer. While this leader's
+	// view is older it releases nothing, since its old plan could make it send back the slots that it just got.
 	revision int64
 
 	pending    map[transferStep]bool                    // proposed, and not yet applied
@@ -30,7 +33,8 @@ type transfers struct {
 	acks       map[city.StationID]ownership.TransferAck // from each group, while a new epoch waits to begin
 }
 
-// A transferStep is a kind of entry and the other log in it. One of each is proposed at a time.
+// A transferStep identifies a proposal by its kind, and by the group and epoch at the transfer's other end.
+// At most one proposal is pending for each.
 type transferStep struct {
 	kind  int
 	group city.StationID
@@ -48,7 +52,7 @@ func newTransfers() transfers {
 	return transfers{pending: map[transferStep]bool{}, unanswered: map[city.StationID]bool{}, acks: map[city.StationID]ownership.TransferAck{}}
 }
 
-// reconcileSoon has the ledger compared with the plan without waiting for a round.
+// reconcileSoon schedules reconcile at once, without waiting for the next round.
 func (l *leader) reconcileSoon(now node.Now) {
 	l.transfers.dirty = true
 	l.transfers.reconcileAt = now.Mono
@@ -76,7 +80,7 @@ func (l *leader) reconcile(now node.Now) {
 }
 
 // slotsToRelease returns what the group should transfer out or back, by destination.
-// A destination with no slots has a new epoch, of which the ledger is yet to be told.
+// A destination is listed with no slots if it has begun a new epoch that the ledger has not recorded yet.
 func (l *leader) slotsToRelease() map[city.StationID][]ledger.CellSlots {
 	v := l.station.view
 	self := l.log.ID
@@ -129,7 +133,7 @@ func (l *leader) sendOffersTo(group city.StationID) {
 	}
 }
 
-// sendOffer sends an offer to the destination's likeliest leader, and to all its members if the last offer got no reply.
+// sendOffer sends an offer to the destination's first member, which usually leads it, or to all its members if the last offer got no reply.
 func (l *leader) sendOffer(offer ownership.TransferOffer) {
 	s := l.station
 	group := offer.To.Group
@@ -180,7 +184,10 @@ func (l *leader) receiveTransferAck(now node.Now, ack ownership.TransferAck) {
 	}
 }
 
-// beginEpoch tells the group's destinations of a new epoch, and takes up the home cells once each has said from when it owns none of them.
+// beginEpoch gives a new epoch the ownership of its home cells. Other groups may still own slots that the old epoch transferred
+// to them. So it sends each such destination an empty offer, whose ack names a second from which the destination owns none
+// of those slots. Ownership begins no earlier than the latest of these seconds.
+//
 // No other group owns any: the old epoch transferred slots only as the plan said, and the view lists every destination of every plan.
 func (l *leader) beginEpoch(now node.Now) {
 	s := l.station

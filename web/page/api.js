@@ -1,4 +1,4 @@
-// The gateway's API: requests, polling and streams of answers. Nothing is asked while the tab is hidden.
+// The gateway's API: requests, polling and streams of answers. Polling and streams pause while the browser tab is hidden.
 
 import { $, onSubmit } from "./dom.js";
 
@@ -31,7 +31,7 @@ export async function send(method, path, body, signal) {
       throw new Error("The gateway cannot be reached.");
     });
     if (response.ok) return response;
-    // A token that may not read is as good as none.
+    // The page cannot start without v1/city, so if the token lacks the right to read it, ask for another.
     if (response.status !== 401 && !(response.status === 403 && path === "v1/city")) {
       const problem = await response.json().catch(() => ({}));
       throw new Error(problem.detail ?? response.statusText);
@@ -61,7 +61,7 @@ export async function retry(act) {
   }
 }
 
-// every calls act for ever, never twice at once, and less often when it is slow. A failure is left to the next call.
+// every calls act for ever, never twice at once, and less often when it is slow. A failure is only logged, since the next call tries again.
 export async function every(ms, act) {
   for (;;) {
     await visible();
@@ -73,7 +73,7 @@ export async function every(ms, act) {
 }
 
 // subscribe passes on every answer of some queries, once and in order, until the function that it returns is called.
-// After maps each query to the time after which its windows are wanted. EventSource would not do: it cannot send a token.
+// `after` maps each query's id to the end of the last window that the caller has. This uses fetch, since EventSource cannot send a token.
 export function subscribe(after, onAnswer) {
   const stopped = new AbortController();
   const take = (answer) => {
@@ -90,7 +90,8 @@ export function subscribe(after, onAnswer) {
   return () => stopped.abort();
 }
 
-// readStream ends when the tab is hidden, since all tabs share a few connections, or when the gateway falls silent.
+// readStream ends when the gateway falls silent. It also ends when the tab is hidden,
+// since a browser allows only a few connections to one host, for all its tabs together.
 async function readStream(after, take, stopped) {
   const broken = new AbortController();
   const request = { queries: [...after.keys()], after_ms_of: Object.fromEntries(after), keep_alive_ms: KEEP_ALIVE_MS };

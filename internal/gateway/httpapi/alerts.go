@@ -26,13 +26,13 @@ const (
 	maxRuleBytes = 16 << 10
 )
 
-// alertHandlers save, show and delete alert rules, and run a monitor for each.
+// alertHandlers save, show and delete alert rules, and run a monitor for each, which evaluates it on its query's answers.
 type alertHandlers struct {
 	backend  *backend
 	ctx      context.Context // stops the monitors
 	log      *slog.Logger
 	webhooks alert.Allowlist
-	monitors map[string]*monitor // by rule id; guarded by the node's lock
+	monitors map[string]*monitor // by rule id; guarded by the lock of the gateway's state machine, which backend.do holds
 }
 
 func (h *alertHandlers) register(rs *routes) {
@@ -82,7 +82,7 @@ func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) e
 	})
 }
 
-// rulesOf counts an owner's rules. The node's lock must be held.
+// rulesOf counts the rules that one principal has made. It must be called inside backend.do.
 func (h *alertHandlers) rulesOf(owner string) (n int) {
 	for _, m := range h.monitors {
 		if m.rule.Owner == owner {
@@ -133,7 +133,7 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	return &putReply[api.Alert]{putStatus(fresh), shown}, nil
 }
 
-// sameRule returns the rule that is saved under wanted's id, if it asks the same.
+// sameRule returns the rule that is saved under wanted's id, if the caller owns it and its settings are equal. Otherwise it reports a conflict.
 func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule) (saved alert.Rule, err error) {
 	record, err := h.backend.control.GetRecord(ctx, ruleRecord+wanted.ID)
 	if err != nil {
@@ -186,7 +186,7 @@ func (h *alertHandlers) deleteRule(ctx context.Context, in *Named) (*struct{}, e
 }
 
 func (h *alertHandlers) listAlerts(ctx context.Context, _ *struct{}) (*reply[api.AlertList], error) {
-	_ = h.backend.catchUp(ctx) // without a leader the rules that are known are still evaluated
+	_ = h.backend.catchUp(ctx) // If no coordinator leads, list the rules that this gateway knows, since it still evaluates them.
 	alerts, err := h.list()
 	for i, a := range alerts {
 		alerts[i] = redact(ctx, a)

@@ -13,14 +13,16 @@ import (
 )
 
 const (
-	// startLead leaves every part time to learn the start, subscribe, and catch up with its answers.
+	// startLead is the seconds between the announcement and the start. In them every part learns of the start, subscribes,
+	// and reads the answers that it has missed.
 	startLead = 15
 
 	barrierTimeout = 15 * time.Minute
 )
 
-// AwaitStart is a barrier by which the parts agree on a start, through the cluster itself. The first part waits until all have
-// registered their queries, and then registers one more, whose first window everyone can look up.
+// AwaitStart returns the second at which the benchmark starts. A benchmark can run as several parts, each with some of the
+// stations and queries, and they agree on that second through the cluster itself. The first part waits until all have
+// registered their queries, and then registers one more. All parts look up that query's first window, and start startLead after it.
 func (p *Runner) AwaitStart(ctx context.Context) (reading.Second, error) {
 	ctx, cancel := context.WithTimeout(ctx, barrierTimeout)
 	defer cancel()
@@ -43,7 +45,8 @@ func (p *Runner) leads() bool { return p.Part.Count > 0 && p.Part.Index == 0 }
 func (p *Runner) startQueryID() string { return fmt.Sprintf("%016x-start", p.Profile.Seed) }
 
 func (p *Runner) announceStart(ctx context.Context, c *client.Client) error {
-	// The standing queries are assigned to the parts in turn and registered in order, so the last few are each part's last.
+	// The standing queries are assigned to the parts in turn and registered in order, so
+	// the last Part.Count of them include the last query of every part.
 	standing := p.Profile.lifetimes()[:p.Profile.standing()]
 	for _, last := range standing[max(0, len(standing)-p.Part.Count):] {
 		if _, err := awaitQuery(ctx, c, p.Profile.query(p.model, last.number).ID); err != nil {

@@ -85,11 +85,11 @@ type Footprint struct {
 type homePart struct {
 	home   int // its index in the territory
 	cells  []grid.Cell
-	weight float64 // how much of the area lies in these cells, in whole cells
+	weight float64 // the size of the area's part in these cells, where one full cell counts as 1
 	whole  bool    // all the home's cells lie wholly in the area
 }
 
-// Footprint returns the cells of the territory that an area touches.
+// Footprint returns the cells of the territory that an area touches. The cover lists those of the whole city.
 func (t *Territory) Footprint(cover *area.Cover) Footprint {
 	parts := map[int]*homePart{}
 	for _, span := range cover.Spans() {
@@ -153,7 +153,7 @@ func (t *Territory) HomesOf(f Footprint) iter.Seq2[city.StationID, bool] {
 	}
 }
 
-// Homes yields the indexes, in the territory's Homes, of those that the footprint touches.
+// Homes yields the homes that the footprint touches, as indexes into Territory.Homes.
 func (f Footprint) Homes() iter.Seq[int] {
 	return func(yield func(int) bool) {
 		for i := range f.parts {
@@ -176,7 +176,7 @@ func (t *Territory) AllMissing(f Footprint) (m timeline.Missing) {
 	return m
 }
 
-// Bytes estimates the size of one second of a footprint, given that of each home's frames.
+// Bytes estimates the size of one second's readings in a footprint. It takes each home's frame to be spread evenly over its cells.
 func (t *Territory) Bytes(f Footprint, frameBytes func(city.StationID) int) (bytes int) {
 	for _, part := range f.parts {
 		bytes += frameBytes(t.homes[part.home]) * len(part.cells) / len(t.cells[part.home])

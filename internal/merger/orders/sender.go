@@ -13,16 +13,16 @@ import (
 )
 
 const (
-	// An order that the station's frames do not reflect after this long is taken to be lost.
+	// If a station's frames still list the old queries this long after an order was sent, the order is sent again.
 	resendAfter = 2500 * time.Millisecond
-	// A station that has delivered nothing of a home for this long is no longer sent changes.
+	// A station that has sent no frame with a home's cells for this long gets no more orders for that home.
 	idleAfter = 3 * time.Second
 )
 
 // A Sender keeps up to date the orders of the stations that deliver packed frames to this merger.
 //
-// Every such frame lists the queries that its station knows, so there is no other record to lose. The sender
-// compares that list with the book, and sends what is missing. It also sends each new query as soon as it has it.
+// Every such frame lists the queries that its station knows, so orders need no acks. The sender compares that list
+// with the Book, which holds the queries over each home's cells, and sends what is missing. It also sends each new query as soon as it has it.
 type Sender struct {
 	env       node.Env
 	bookOf    func(home city.StationID) *Book
@@ -34,15 +34,15 @@ type address struct {
 	home    city.StationID
 }
 
-// A follower is one station's order for one home.
+// A follower tracks which queries one station knows for one home, and which it has been sent. It has nothing to do with Raft.
 type follower struct {
 	heardAt time.Duration
 	ordered bool
-	listed  form.Demand // in its last frame
+	listed  form.Demand // the queries that its last frame listed
 
 	sentAt  time.Duration
 	sent    form.Demand
-	defined map[uint64]time.Duration // when each query was sent, of those sent recently
+	defined map[uint64]time.Duration // by query key: when its definition was sent, if within resendAfter
 }
 
 // NewSender returns a sender. bookOf returns nil for a home of which this merger does not know all the queries.
@@ -50,7 +50,7 @@ func NewSender(env node.Env, bookOf func(home city.StationID) *Book) *Sender {
 	return &Sender{env: env, bookOf: bookOf, followers: map[address]*follower{}}
 }
 
-// Delivered takes the parts of a live frame that came straight from a station.
+// Delivered is called for a newly sealed frame that came straight from a station, not fetched or relayed. It has one part for each home.
 func (s *Sender) Delivered(now node.Now, station string, parts []form.Part) {
 	for i := range parts {
 		at := address{station, parts[i].Home}

@@ -108,7 +108,8 @@ func (t *Table) OpenLive(now node.Now, s reading.Second, prompt, deferred []*que
 }
 
 // OpenPast opens and fetches a past second for those of the queries that need it, or returns nil if none does. They must
-// be in no other pending second for it, and in the book. With pushdown there must be one query, and the stations may compute its panes.
+// not be waiting for that second already, and book must list them for the stations' orders.
+// With pushdown there must be one query, and the stations may compute its panes.
 func (t *Table) OpenPast(now node.Now, s reading.Second, priority fetch.Priority, queries []*query.State, book *orders.Book, f coverage.Footprint, pushdown bool) *Second {
 	p := t.add(now, s, priority, queries, book, f)
 	if p == nil {

@@ -2,6 +2,7 @@
 //
 // All of a column's values get the same number of bits, so that reading them takes no branches. The few that need more
 // are exceptions, whose high bits follow the column. The method is known as patched frame of reference.
+// A column is stored as:
 //
 //	the width in bits, plus 128 if there are exceptions
 //	the low bits of each value, least significant first, up to a whole byte
@@ -23,7 +24,7 @@ type Column [MaxLen]uint32
 
 const (
 	hasExceptions = 128
-	// narrow is the greatest width at which four values lie within eight bytes, wherever they start.
+	// narrow is the greatest width at which one eight-byte load holds four values, whatever bit of a byte they start at.
 	narrow = 14
 )
 
@@ -62,17 +63,17 @@ func widest(values []uint32) uint {
 	return uint(bits.Len32(all))
 }
 
-// bestWidth returns the width that makes a column about shortest, and how many values do not fit it.
+// bestWidth returns the width that gives the shortest column, by an estimate, and how many values do not fit it.
 func bestWidth(values []uint32) (width uint, exceptions int) {
 	if width = widest(values); width == 0 {
 		return 0, 0
 	}
-	// Neighbours tend to be equally long. Counting them apart keeps each increment from waiting for the last.
+	// Adjacent values often have the same bit length. With four histograms, the CPU need not wait for one increment before the next.
 	var lengths [4][64]uint8
 	for i, v := range values {
 		lengths[i&3][bits.Len32(v)&63]++
 	}
-	const exceptionBits = 24 // a little more than they usually take, since they are slow
+	const exceptionBits = 24 // the cost of an exception: a little over its usual size, since it is slow to read
 	least := int(width) * len(values)
 	longer := 0
 	for w := width; w > 0 && longer*exceptionBits < least; w-- {
@@ -117,7 +118,7 @@ func appendLowBits(b []byte, values []uint32, width uint) []byte {
 // ErrMalformed is the error of a Reader whose bytes are cut short or make no sense.
 var ErrMalformed = errors.New("packed columns are malformed")
 
-// A Reader takes columns, and what lies between them, from the front of some bytes.
+// A Reader reads columns, varints and raw bytes from the front of a buffer.
 // After its first error it returns zeros, so the caller need only check now and then.
 type Reader struct {
 	Rest []byte
@@ -166,7 +167,7 @@ func (r *Reader) Varint() int64 {
 	return int64(z>>1 ^ -(z & 1))
 }
 
-// Column fills values from a column of as many.
+// Column reads a column into values, whose length must be the one that was written.
 func (r *Reader) Column(values []uint32) {
 	if len(values) == 0 {
 		return

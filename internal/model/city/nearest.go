@@ -7,7 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 )
 
-// Nearest returns the n other stations that are closest to a station, nearest first. One that is not in the city file has none.
+// Nearest returns the n other stations that are closest to a station, nearest first. It returns nil for a station that is not in the city file.
 func (c *City) Nearest(id StationID, n int) (ids []StationID) {
 	self, listed := c.index[id]
 	if !listed || n < 1 {
@@ -25,7 +25,8 @@ func (c *City) Nearest(id StationID, n int) (ids []StationID) {
 // Sample divides the city file into sets of about the same size, each spread evenly over the file, and returns the set to which
 // a station belongs. A station that is not in the file is given one of the sets, but is not in it.
 func (c *City) Sample(id StationID, size int) (ids []StationID) {
-	// Stations are often dealt to machines in turn. With a prime step, a set is on one machine only if there are just that many.
+	// A set is every step-th station. Stations are often assigned to machines round-robin, and then a set lies on one machine
+	// if the number of machines divides step. A prime step makes that rare.
 	step := max(1, len(c.Stations)/size)
 	for step > 1 && !isPrime(step) {
 		step--
@@ -49,7 +50,7 @@ func isPrime(n int) bool {
 	return n > 1
 }
 
-// A candidate is a station, by its index in the city file, and its distance from some place.
+// A candidate is a station, by its index in the city file, and its squared distance from the place being searched around.
 type candidate struct {
 	distance int64
 	index    int32

@@ -6,19 +6,21 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// Batches are compressed for a log with a dictionary of vehicles. Half of a record is its vehicle's id, which may be a
+// Batches are compressed for a log with a dictionary of vehicles. A record is one reading of a batch, and all of a batch's
+// records lie in one second and one block of 16 by 16 cells. Half of a record is its vehicle's id, which may be a
 // hash that nothing can shorten. But the same vehicles report again and again, and move little in between. So a vehicle's
 // first record is written in full and gets the next number, and each later one is written as that number and its
 // differences from the one before. An Encoder and a Decoder that have seen the same batches have the same dictionary.
 //
 // A batch's records are sorted by number, which leaves only small gaps to write. They go in chunks of bitpack.MaxLen.
+// The encoding is:
 //
-//	the size of the dictionary beforehand, where 0 empties it; the size of the batches when decoded; and the batches
-//	batch: its second less the previous batch's; its block; twice its length, plus 1 if it has attributes; and its chunks
+//	all:   the number of vehicles in the dictionary so far (0 tells the decoder to empty it); the decoded size; the batches
+//	batch: its second minus the previous batch's; its block; twice its length, plus 1 if it has attributes; and its chunks
 //	chunk: a column of the gaps between numbers; for the known vehicles, a column of differences for each
 //	       field; and then the records of the new vehicles
 //
-// What is not a column or a record is a varint.
+// Columns are those of package bitpack. Every other number outside a record is a varint.
 
 // The fields that have a column of differences. The last two have one only in a batch with attributes.
 const (
@@ -44,10 +46,11 @@ func (d *differences) columns(hasAttributes bool) []bitpack.Column {
 type dictionary struct {
 	width, height uint32 // of a cell
 	vehicles      []latest
-	attributes    []reading.Attributes // only as far as batches with attributes have needed
+	attributes    []reading.Attributes // by vehicle number too, but grown only when a batch has attributes
 }
 
-// A latest is a record whose position is measured from its block's corner, so that it changes smoothly from cell to cell.
+// A latest is a vehicle's most recent record. Its position is measured from the corner of the block, not of the cell,
+// so that the difference stays small when the vehicle crosses into the next cell.
 type latest struct {
 	vehicle uint64
 	fields  uint64 // from the top: east 20 bits, north 20, millisecond 10, speed 14
@@ -74,7 +77,7 @@ func newDictionary(g *grid.Grid) dictionary {
 // Len returns the number of vehicles in the dictionary.
 func (d *dictionary) Len() int { return len(d.vehicles) }
 
-// empty keeps the memory, unless most of it was not used.
+// empty removes all vehicles. It keeps their memory for reuse, unless most of it was unused.
 func (d *dictionary) empty() {
 	if len(d.vehicles) < cap(d.vehicles)/4 {
 		d.vehicles, d.attributes = nil, nil

@@ -12,17 +12,17 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
-// Secrets is the path of a folder of tokens and certificates. The one with which a cluster
-// is set up has everything. The one that a machine is given has only what its nodes need.
+// Secrets is the path of a folder of tokens and certificates. The folder from which a cluster is set up
+// holds all of them, and the certificate authority's key. Each machine gets a folder with only what its own nodes need.
 type Secrets string
 
 // CA is the file of the authority's certificate, which is no secret: clients need it.
 func (s Secrets) CA() string { return s.file("ca.pem") }
 
-// RootToken is the file of the root token.
+// RootToken is the file of the root token, the administrator's access token that exists from the start.
 func (s Secrets) RootToken() string { return s.file("root-token") }
 
-// RootDigest is the file by which a node recognises the root token without knowing it.
+// RootDigest is the file of the root token's SHA-256 hash, with which a node checks the token without holding it.
 func (s Secrets) RootDigest() string { return s.file("root-token.sha256") }
 
 // Of returns a node's files.
@@ -55,7 +55,7 @@ func (s Secrets) MakeRootToken() error {
 	return write(s.RootDigest(), []byte(digest+"\n"))
 }
 
-// MakeAuthority makes the authority, unless there is one.
+// MakeAuthority makes the cluster's certificate authority, unless there is one.
 func (s Secrets) MakeAuthority() error {
 	if s.HasCA() {
 		return nil

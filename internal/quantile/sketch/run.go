@@ -9,7 +9,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
-// A Run is readings in order of speed, prepared once for use by many builders. The zero Run is empty.
+// A Run is readings in order of speed, prepared once so that the Builders of many queries can count them.
+// The zero Run is empty.
 // It takes half a cache line, because a merger looks at hundreds of thousands each second.
 type Run struct {
 	speeds, subsample *reading.Speed
@@ -18,14 +19,14 @@ type Run struct {
 	root              float32 // the square root of the length
 }
 
-// SubsampleStep is the step of a run's subsample, which holds the middle one of every five speeds. A builder with a
-// long stride reads the subsample in place of the speeds, and so touches far fewer cache lines.
+// SubsampleStep is the step of a run's subsample, which holds the middle one of every five speeds. A builder that
+// skips many readings reads the subsample in place of the speeds, and so touches far fewer cache lines.
 const SubsampleStep = 5
 
 // SubsampleLength is the length of the subsample of n speeds.
 func SubsampleLength(n int) int { return (n + SubsampleStep/2) / SubsampleStep }
 
-// NewRun prepares some stopped readings, and others whose speeds are in ascending order. It writes
+// NewRun makes a run from the number of readings with speed 0, and the ascending speeds of the others. It writes
 // the subsample into buffer, which needs SubsampleLength elements. Neither may change while the run is used.
 func NewRun(stopped int, ascending, buffer []reading.Speed) Run {
 	var r Run
@@ -47,10 +48,10 @@ func plainRun(ascending []reading.Speed) Run {
 	return Run{speeds: &ascending[0], length: uint32(n), least: ascending[0], greatest: ascending[n-1], root: float32(math.Sqrt(float64(float32(n))))}
 }
 
-// Moving returns the speeds that the run was made of.
+// Moving returns the run's speeds, without those that NewRun was given only as a count of stopped readings.
 func (r *Run) Moving() []reading.Speed { return unsafe.Slice(r.speeds, r.length) }
 
-// summarize returns the exact summary of some runs' speeds, and the sum of the square roots of their lengths.
+// summarize returns the count, least and greatest of some runs' speeds, and the sum of the square roots of their lengths.
 func summarize(runs []Run) (s summary, roots float32) {
 	s.least = uint64(reading.MaxSpeed)
 	for i := range runs {
@@ -63,7 +64,7 @@ func summarize(runs []Run) (s summary, roots float32) {
 	return s, roots
 }
 
-// A stride says which readings of a run to count: every so many of a list, from its first, each with the same weight.
+// A stride says which readings of a run to count: list[0], list[every], list[2*every] and so on, each standing for weight readings.
 type stride struct {
 	list          []reading.Speed
 	every, weight uint32
@@ -71,8 +72,8 @@ type stride struct {
 
 // sample counts a sample of each run. It returns the slack, or error in rank, that this adds, which is at most budget.
 //
-// For a given total slack, the fewest readings are read when each run's part is in proportion to the square root of its
-// length. What one run cannot use of its part goes to the next.
+// For a given total slack, the fewest readings are read when the slack is divided among the runs in proportion to the
+// square roots of their lengths, whose sum is roots. Slack that one run cannot use goes to the next.
 func (b *Builder) sample(budget int, roots float32) (spent uint64) {
 	perRoot, due, used := float64(budget)/float64(roots), 0.0, 0
 	b.strides = b.strides[:0]

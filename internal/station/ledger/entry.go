@@ -51,7 +51,7 @@ func OfferEntry(o ownership.TransferOffer) []byte { return encode(kindTransferOf
 // AckEntry returns the entry that records an ack, so that what it confirms is not offered again.
 func AckEntry(ack ownership.TransferAck) []byte { return encode(kindTransferAck, ack) }
 
-// Entry returns the entry that takes up the home cells.
+// Entry returns the entry by which a new epoch becomes the owner of its home cells.
 func (b Begin) Entry() []byte { return encode(kindBegin, b) }
 
 // Apply makes the change that a committed entry stands for. An entry

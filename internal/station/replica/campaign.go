@@ -11,14 +11,15 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// advanceElection campaigns if that is due, and returns when it next will be.
+// advanceElection starts a campaign if one is due, and returns when the next is due. None starts just after this process
+// has stalled, since the leader's messages may still be waiting in the sockets.
 func (g *Group) advanceElection(now node.Now) time.Duration {
 	e := &g.election
 	if due := max(e.campaignAt, g.host.stalls.graceUntil); now.Mono < due {
 		return due
 	}
 	if !g.recovery.done || e.unsavedVotes > 0 {
-		return never // The end of the disk write marks the group dirty.
+		return never // When the disk write ends it sets g.dirty, and this is called again.
 	}
 	_ = g.node.ForgetLeader()
 	if g.voting() {
@@ -28,12 +29,12 @@ func (g *Group) advanceElection(now node.Now) time.Duration {
 	return e.campaignAt
 }
 
-// suspectLeader brings the next election forward if s is the leader, since it has probably stopped leading.
+// suspectLeader is called when station s has probably stopped leading. If this member follows s, it brings the next election forward.
 func (g *Group) suspectLeader(now node.Now, s city.StationID) {
 	if g.node == nil || g.soft.Lead != raftID(s) {
 		return
 	}
-	_ = g.node.ForgetLeader() // It fails only with leases, which are not used.
+	_ = g.node.ForgetLeader() // It has no effect with Raft's lease-based reads, which are not used.
 	g.processReady(now)
 	g.election.leaderLost(now)
 	g.dirty = true
@@ -86,7 +87,7 @@ func (g *Group) changeState(now node.Now, soft raft.SoftState) {
 	case !leading && g.leader != nil:
 		g.logger.Info("lost leadership", "term", g.log.term)
 		g.leader = nil
-		if soft.Lead == raft.None { // The cause may be only the higher term of a candidate that failed.
+		if soft.Lead == raft.None { // A candidate that lost may have deposed this leader by its higher term, so campaign again soon.
 			g.election.campaignAt = now.Mono + stagger
 		}
 	}

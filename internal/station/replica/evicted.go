@@ -21,7 +21,7 @@ import (
 type durableEntry struct {
 	term   uint64
 	size   int
-	change *change // nil for an ordinary entry
+	change *change // the change of membership that the entry makes, if any
 	at     wal.Location
 }
 
@@ -54,7 +54,7 @@ func (c *logCopy) changeAt(index uint64) (change, bool) {
 	return change{}, false
 }
 
-// noteDurable records where the entries of a record were written, except for those that have been replaced meanwhile.
+// noteDurable notes where the write-ahead log has put some entries, except for those that a new leader has overwritten meanwhile.
 func (c *logCopy) noteDurable(r *wal.Record, at wal.Location) {
 	for i, e := range r.Entries {
 		written := wire.Position{Term: e.Term, Index: r.After.Index + 1 + uint64(i)}
@@ -85,8 +85,8 @@ func (g *Group) evict() {
 	g.log.evict(index)
 }
 
-// Read calls done, from a later call of the logic, with the data of some entries that have been applied and not compacted.
-// The indexes must rise. Done gets nil if the entries cannot be read at present.
+// Read reads, in the background, the data of some entries that have been applied and not compacted. It calls done later,
+// as a step of the station's state machine. The indexes must be in ascending order. Done gets nil if the entries cannot be read at present.
 func (g *Group) Read(indexes []uint64, done func(node.Now, [][]byte)) {
 	g.read(indexes, func(now node.Now, entries []*raftpb.Entry, _ bool) {
 		var data [][]byte
@@ -97,7 +97,7 @@ func (g *Group) Read(indexes []uint64, done func(node.Now, [][]byte)) {
 	})
 }
 
-// read calls done with the entries that are now at some indexes, wherever they are.
+// read calls done with the entries at some indexes, taking each from memory or from the disk.
 //
 // If the disk has lost one, the station stops, as it does when a write fails. At its next
 // start it finds the damage, and recovers the entries from the other members before it votes.

@@ -13,12 +13,12 @@ import (
 )
 
 const (
-	linger      = 15 * time.Millisecond   // the longest that a batch waits for the rest of its round
+	linger      = 15 * time.Millisecond   // how long a write waits for the other groups' entries of the same round, to share a sync
 	roundSpread = 100 * time.Millisecond  // entries that came this recently belong to the current round
 	roundGap    = 1200 * time.Millisecond // a group that has had no entries for this long is not waited for
 
 	segmentSpan  = 3900 * time.Millisecond
-	idleBatch    = 2 * time.Second // segments must keep ending when there is nothing to save, or old entries would stay
+	idleBatch    = 2 * time.Second // an idle store writes this often, since a segment file can be deleted only after a write has ended it
 	maxCallbacks = 4096
 )
 
@@ -27,7 +27,7 @@ const (
 type store struct {
 	env  node.Env
 	wal  *wal.Log
-	runs func() []wire.StationRun // the run numbers to save: see fencing.go
+	runs func() []wire.StationRun // each station's highest run number, by which its older processes are fenced off (fencing.go)
 	fail func(error)
 
 	copies      []*logCopy // in order of group and epoch; one for each log that the station is or was in
@@ -50,7 +50,7 @@ func (s *store) find(group city.StationID, epoch uint32) (int, bool) {
 	})
 }
 
-// copy returns nil if the station was never in that epoch of the group.
+// copy returns the station's copy of a log, or nil if it was never a member of that epoch of the group.
 func (s *store) copy(group city.StationID, epoch uint32) *logCopy {
 	if i, ok := s.find(group, epoch); ok {
 		return s.copies[i]
@@ -107,7 +107,7 @@ func (s *store) stuck(now node.Now, limit time.Duration) bool {
 	return s.writing && now.Mono-s.startedAt > limit
 }
 
-// save starts a batch if one is due, and returns when to look again.
+// save starts writing a batch if one is due, and returns when it should next be called.
 func (s *store) save(now node.Now) time.Duration {
 	due := s.startedAt + idleBatch
 	switch {
@@ -139,7 +139,7 @@ func (s *store) startBatch(now node.Now) {
 		s.segmentAt = now.Mono
 	}
 	var records []wal.Record
-	var copies []*logCopy // of the first records
+	var copies []*logCopy // copies[i] is the source of records[i]
 	for _, c := range s.copies {
 		if c.unsaved || checkpoint {
 			records = append(records, c.record(checkpoint))

@@ -4,8 +4,8 @@
 //
 // It is a FUSE file system in this process's memory, which knows what has been synced and what has not.
 // Killing a process loses nothing that it wrote, since the kernel still has it. Here a power loss really
-// does take the unsynced writes, and the names in folders that were not synced, whoever wrote them:
-// a station, or the etcd inside a coordinator.
+// discards unsynced writes and unsynced directory entries. That works for any program, so it tests
+// the etcd inside a coordinator as well as a station.
 //
 // The caller must be in a mount namespace of its own, and be root in its user namespace.
 package drive
@@ -35,7 +35,7 @@ type Drive struct {
 
 // A Malfunction is something wrong with a drive that is in use. The zero value is none.
 type Malfunction struct {
-	Full      bool          // nothing can be made or grow
+	Full      bool          // no file can be created or grow
 	FailSyncs bool          // as on Linux, what a failed sync did not save can still be read, and no later sync saves it
 	SyncTime  time.Duration // how long each sync takes
 }
@@ -50,7 +50,7 @@ func Mount(dir string) (*Drive, error) {
 }
 
 func (d *Drive) mount() (err error) {
-	// Nothing changes behind the kernel's back while the drive is mounted.
+	// While the drive is mounted, files change only through the kernel, so it may cache names and attributes.
 	trust := time.Hour
 	d.server, err = fs.Mount(d.dir, &inode{drive: d, file: d.root}, &fs.Options{
 		EntryTimeout: &trust, AttrTimeout: &trust,
@@ -80,8 +80,9 @@ func (d *Drive) PowerOff() (unsynced int) {
 	return d.root.unsyncedBytes()
 }
 
-// PowerOn follows PowerOff, once no process uses the drive. Half the time, some sectors of the unsynced writes
-// turn out to have reached the disk; otherwise none has. If damage is not nil, it is applied first, and its description returned.
+// PowerOn mounts the drive again after PowerOff. No process may still be using it.
+// Half the time, some sectors of the unsynced writes
+// turn out to have reached the disk; otherwise none has. If damage is not nil, it is applied before the mount, and its description returned.
 func (d *Drive) PowerOn(random *rand.Rand, damage Damage) (description string, err error) {
 	if err := d.Close(); err != nil {
 		return "", err
@@ -100,13 +101,13 @@ func (d *Drive) PowerOn(random *rand.Rand, damage Damage) (description string, e
 // A Damage changes what is on a drive, and returns a description of the change.
 type Damage func(root *file, random *rand.Rand) string
 
-// Empty is the damage of replacing the disk by a new one.
+// Empty is a Damage that deletes everything, as if the disk had been replaced.
 func Empty(root *file, _ *rand.Rand) string {
 	*root = *newFolder()
 	return "its disk is empty"
 }
 
-// Backup copies the drive, and returns the damage of restoring that copy. It can be applied once.
+// Backup copies the drive, and returns a Damage that restores that copy. Only synced data is copied. The Damage can be applied once.
 func (d *Drive) Backup(random *rand.Rand) Damage {
 	d.mu.Lock()
 	defer d.mu.Unlock()
