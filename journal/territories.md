@@ -70,6 +70,12 @@ The borders moved once, in about 15 s, with a peak of 1.2 cores a merger. Every 
 The busy pair gained less than was counted, and the total rose, so a border still costs more than we count.
 An earlier run, at a load average of up to 600, gave its move up after a few seconds. It had gaps, and we did not find out whether the move caused any.
 
+### In `region`
+
+On 117 separate machines, with 20 mergers of 4 cores each, the coordinator began a move 35 s into the run, to take the busiest territory from 0.74 counted cores to 0.52. It gave the move up after 12 s, for lack of CPU,
+and windows were lost for about 20 s. It tried again at 109 s ([report](../docs/deployment/region-117-moving.json)).
+So the test of room is wrong: it counts the new territory's steady work, and not the filling of 100,000 windows at once. Until a move is paced, `--balance-territories` is off by default.
+
 ### Wrong guesses
 
 - **That a query's cost divides with its area.** The first move on real processes cut through a heap of large queries with tight bounds. The count promised 0.13 to 0.07 cores, and the busy pair went from 0.17 to 0.19:

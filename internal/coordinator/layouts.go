@@ -26,6 +26,7 @@ type layoutManager struct {
 	clusterInfo
 	caughtUpSince time.Duration // since when the newest layout has been caught up; 0 if it is not
 	balancer      plan.Balancer
+	fixedBorders  bool
 }
 
 // applyView restarts the overlap whenever the layouts change.
@@ -98,7 +99,7 @@ func (lm *layoutManager) reconcile(now node.Now, b *batch) {
 		lm.log.Info("starting a layout", "layout", b.Revision, "mergers", len(usable))
 		b.Layouts.Drop = all[min(1, len(all)):]
 		put(&b.Layouts, b.Revision, lm.topology.Layout(usable))
-	case len(all) == 1:
+	case len(all) == 1 && !lm.fixedBorders:
 		lm.balance(now, b, newest)
 	}
 }
