@@ -75,6 +75,8 @@ type Station struct {
 	loopback    []wire.Message // sent by the station to itself
 	syncAt      time.Duration  // when the archive is next synced
 	load        load
+
+	wakeAt time.Duration // when Advance should be called next
 }
 
 // Open reads the station's disk.
@@ -197,6 +199,9 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	if s.view == nil {
 		return time.Second
 	}
+	if s.wakeAt != 0 {
+		s.host.NoteWake(now, s.wakeAt)
+	}
 	s.receiveLoopback(now)
 	s.advanceRound(now)
 	s.router.Advance(now)
@@ -218,9 +223,11 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		wake = min(wake, m.lookupsDue(now))
 	}
 	if len(s.loopback) > 0 {
-		return 0
+		sleep = 0
 	}
-	return max(0, min(sleep, wake-now.Mono))
+	sleep = max(0, min(sleep, wake-now.Mono))
+	s.wakeAt = now.Mono + sleep
+	return sleep
 }
 
 // Healthy returns nil once the station votes in each of its groups, each has a leader, and it has their old frames.

@@ -181,3 +181,35 @@ func TestLeadersThatAreAllSlowKeepTheLead(t *testing.T) {
 		t.Errorf("no commit was slow: %+v", run.slow)
 	}
 }
+
+// The followers are not slow enough to have late frames of their own, or to lag far behind each other.
+func TestASlowLeaderKeepsTheLeadIfItsFollowersAreShortOfCPU(t *testing.T) {
+	var starve func(*cluster, *machine)
+	starve = func(c *cluster, m *machine) {
+		m.Pause()
+		c.After(c.Between(40*ms, 60*ms), func() {
+			m.Resume()
+			c.After(c.Between(100*ms, 200*ms), func() { starve(c, m) })
+		})
+	}
+	run := runSlow(pairSeeds()[0], 0, func(c *cluster, leader *machine) {
+		for _, m := range c.all(view.Station) {
+			if m != leader {
+				starve(c, m)
+			}
+		}
+		stolenCPU(c, leader)
+		c.triggers = append(c.triggers, func(from, _ string, m wire.Message) bool {
+			r, is := m.(*wire.Raft)
+			transfers := is && slices.ContainsFunc(r.Messages, func(m wire.RaftMessage) bool { return m.Type == int32(raftpb.MsgTimeoutNow) })
+			if transfers {
+				t.Errorf("%s gives up the lead", from)
+			}
+			return transfers
+		})
+		c.Run(20 * s)
+	})
+	if run.slow.ByStage["pause"] == 0 {
+		t.Errorf("no leader was slow: %+v", run.slow)
+	}
+}

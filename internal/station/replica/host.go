@@ -46,6 +46,7 @@ type Host struct {
 	store         store
 	stalls        stallDetector
 	slowUntil     time.Duration // see slow.go
+	starvedUntil  time.Duration
 	stopped       bool
 }
 

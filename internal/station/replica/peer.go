@@ -26,6 +26,7 @@ type peer struct {
 	heardAt  time.Duration
 	clock    clustertime.Peer
 	slow     bool // by its own account
+	starved  bool // likewise
 
 	out      wire.Raft
 	outSize  int
@@ -119,6 +120,7 @@ func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {
 	p.heardAt = now.Mono
 	p.indirect = false
 	p.slow = in.Slow
+	p.starved = in.Starved
 	p.clock.Sample(now.Mono, in.Wall)
 	return true
 }
@@ -168,6 +170,7 @@ func (h *Host) sendTo(now node.Now, p *peer) {
 	p.out.Number = h.sent
 	p.out.Wall = now.Wall
 	p.out.Slow = now.Mono < h.slowUntil
+	p.out.Starved = now.Mono < h.starvedUntil
 	p.out.Fenced = len(p.out.Statuses) > 0 && p.savedRun == p.run
 	p.out.Runs = h.appendRuns(p.out.Runs, p.id)
 	h.Env.Send(p.name, &p.out)

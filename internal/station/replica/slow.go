@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/platform/node"
@@ -9,7 +10,8 @@ import (
 // A slow follower costs a group nothing, but a slow leader delays every frame. So a leader that keeps being late gives the
 // lead to a follower. From its own side it cannot tell whether it is slow or all are, as when they share a disk, and then a change of
 // leader would only add to the trouble. So every station tells its peers when it has been late, and is not given a lead meanwhile.
-// One that leads nothing is never late, and is judged by how it keeps up with the other follower.
+// One that leads nothing is never late, and is judged by how it keeps up with the other follower. That shows nothing when
+// both are short of CPU, so a station also tells its peers when its timers fire late, and then their leaders do not resign.
 
 const (
 	// A leader resigns when it has been late lateTimes within slowSpan, each at least lateGap after the last.
@@ -19,6 +21,8 @@ const (
 	slowSpan  = 8 * time.Second
 	// A follower lags if it acknowledges an entry this much later than another.
 	lagAfter = 100 * time.Millisecond
+	// A station is starved if it wakes this late. A commit takes several steps, so such waits add up to a late frame.
+	starvedAfter = 30 * time.Millisecond
 )
 
 // slowness is a leader's record of being late.
@@ -50,6 +54,18 @@ func (g *Group) NoteLate(now node.Now, mayResign bool) {
 	if g.leader != nil && mayResign {
 		g.leader.slowness.note(now)
 	}
+}
+
+// NoteWake says that the station is running, and when it had asked to.
+func (h *Host) NoteWake(now node.Now, due time.Duration) {
+	if now.Mono-due > starvedAfter {
+		h.starvedUntil = now.Mono + slowSpan
+	}
+}
+
+// hasStarvedFollower reports whether the leader's slowness seems to be shared. A follower that is down has no say.
+func (g *Group) hasStarvedFollower() bool {
+	return slices.ContainsFunc(g.leader.followers, func(f *follower) bool { return f.inSync && g.host.peer(f.id).starved })
 }
 
 // lag compares a follower with the quickest one.

@@ -86,7 +86,7 @@ func (g *Group) SuggestCheckpoint() {
 func (g *Group) successor(now node.Now) (*follower, time.Duration) {
 	candidates := g.election.preferred
 	stuck := g.host.store.stuck(now, maxSyncStall)
-	if stuck || g.leader.slowness.resigning(now) {
+	if stuck || g.leader.slowness.resigning(now) && !g.hasStarvedFollower() {
 		candidates = g.wanted
 	}
 	mustGo := stuck || !slices.Contains(g.wanted, g.host.Self)
