@@ -65,6 +65,28 @@ Silence alone was not enough, because the neighbours of a silent leader acknowle
 False alarms cost resends: 0.5 to 0.7% of the readings in the runs above, with no rise in the stations' CPU. In one `stadium` of 48 stations with 0.1 cores each, on an overloaded machine,
 resends rose from 43,000 to 779,000 and the stations' CPU from 1.12 to 1.24 cores. So each false alarm doubles the limit for 30 s.
 
+## When all stations are slow
+
+On [six cores](station-cpu.md) we suspected that these remedies feed an overload. One fault was plain. A follower that leads nothing has no late frames, so it looked prompt
+however short of CPU it was, and leaders resigned to followers that were no faster. Now a station that wakes 30 ms late tells its peers so for 8 s, and a leader with such a follower does not resign.
+
+These are all our runs of `city` for 20 s on six cores, each with a new seed. Other work used 1 to 20 cores of the machine, and could use those six and the disk too.
+About 50 answers of each run were checked, and none was wrong. All rows but the first include the change.
+
+| | unsaved, % | transfers of the lead | resent, millions |
+|---|---|---|---|
+| before | 3.4, 27, 1.2, 5.0 | 25, 36, 2, 23 | 1.2 to 1.8 |
+| the change alone (kept) | 26, 26 | 4, 2 | 1.5, 1.6 |
+| seals wait for no router | 65, 40 | 15, 7 | 1.6, 2.6 |
+| senders never leave a silent station | 0.04, 0.006 | 1, 0 | 0.012, 0.002 |
+| they leave at most 40 stations in 5 s | 0.12, 38, 4.2 | 0, 10, 5 | 1.1 to 1.5 |
+| they leave none while over 16 are silent | 0.45, 47, 53, 53 | 2, 5, 6, 5 | 0.05 to 0.6 |
+
+**The lead changes less often, but the overload is not mended.** The runs with the change lost more on the whole than those without, and they vary too much to say whether that is chance.
+Every run that lost a quarter or more had senders that were themselves over 2 s behind (p99), and a reading that is sent so late cannot be saved.
+The two runs without early resends were the best, but other work used under 3 cores during both, and neither limit on resends repeated the gain. So we kept neither limit, and the seal waits as before.
+Early resends are the next thing to try on an idle machine.
+
 ## What we did not build
 
 **A follower sends the frame.** It cannot know that the frame is final. The leader saves readings until the grace ends, and a frozen leader may have acknowledged one that only the other follower has.
