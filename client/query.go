@@ -54,9 +54,9 @@ func (c *Client) untilSealed(ctx context.Context, endMS int64) time.Duration {
 	return time.Duration(city.GraceMS) * time.Millisecond
 }
 
-// Query returns one query.
+// Query returns one query, with its usage.
 func (c *Client) Query(ctx context.Context, id string) (r api.Registered, err error) {
-	err = c.call(ctx, http.MethodGet, "/v1/queries/"+segment(id), nil, &r)
+	err = c.call(ctx, http.MethodGet, "/v1/queries/"+segment(id)+"?usage=true", nil, &r)
 	return r, err
 }
 

@@ -2995,6 +2995,13 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
+        - description: Add what the query takes at the mergers.
+          explode: false
+          in: query
+          name: usage
+          schema:
+            description: Add what the query takes at the mergers.
+            type: boolean
       responses:
         "200":
           content:

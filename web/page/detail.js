@@ -19,7 +19,7 @@ export function startDetail() {
   const used = signal(); // what the query takes at the mergers
   let query, chart, stop;
   const loadUsage = async (of = query) => {
-    const shown = of && (await get(pathOf("queries", of.id)).catch(() => undefined));
+    const shown = of && (await get(pathOf("queries", of.id) + "?usage=true").catch(() => undefined));
     if (of === query) used.set(shown?.usage);
   };
   setInterval(loadUsage, USAGE_MS);

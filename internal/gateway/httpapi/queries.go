@@ -109,7 +109,13 @@ func unknownQuery(field, id string) error {
 	return refuse(http.StatusNotFound, field, "there is no query %q", id)
 }
 
-func (h *queryHandlers) getQuery(ctx context.Context, in *Named) (*reply[api.Registered], error) {
+// A queryRequest asks for one query. Without its usage, the reply is the same as that to its registration.
+type queryRequest struct {
+	Named
+	Usage bool `query:"usage" doc:"Add what the query takes at the mergers."`
+}
+
+func (h *queryHandlers) getQuery(ctx context.Context, in *queryRequest) (*reply[api.Registered], error) {
 	stale := h.backend.catchUp(ctx)
 	var usage *api.Usage
 	q, err := inspect(h.backend, func(node.Now) *gateway.Query {
@@ -126,7 +132,9 @@ func (h *queryHandlers) getQuery(ctx context.Context, in *Named) (*reply[api.Reg
 	}
 	r, err := registered(&q.Query, q.Digest)
 	r.Stale = stale != nil
-	r.Usage = usage
+	if in.Usage {
+		r.Usage = usage
+	}
 	return &reply[api.Registered]{r}, err
 }
 
