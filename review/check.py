@@ -246,6 +246,7 @@ class Check:
         for (name, end), (lacking, at) in best.items():
             delay, faults = at - max(end, self.queries[name]["at"]), self.faults_during(end, at)
             if not faults and self.is_query_in_doubt(name, end - 20_000):  # it waits for its patience, behind others that do
+                self.hold("T1", not lacking or self.is_query_in_doubt(name, end), name, end, "lacking, and not in doubt")
                 continue
             if not faults:
                 self.hold("T1", not lacking and (delay <= 2000 or name == "everything"), name, end, "delay", delay, "lacking", lacking)

@@ -158,7 +158,13 @@ func TestAProcessThatRanOfflineYieldsOnlyToALiveAndLaterOne(t *testing.T) {
 		incarnation   int64
 		startedAt     time.Duration // by this process's monotonic clock
 		alive, yields bool
-	}{{5, -time.Hour, true, false}, {7, time.Second, false, false}, {7, time.Second, true, true}, {7, -time.Second, true, false}} {
+	}{
+		{5, -time.Hour, true, false},
+		{5, time.Second, true, false}, // a delayed message understates the uptime, and only the saved view shows the order
+		{7, time.Second, false, false},
+		{7, time.Second, true, true},
+		{7, -time.Second, true, false},
+	} {
 		n := restarted(view.Gateway)
 		holder := &view.Node{Name: "gateway-0", Run: 3, Incarnation: c.incarnation}
 		for range 10 {
@@ -187,6 +193,16 @@ func TestAProcessThatRanOfflineTakesTheNameOfALaterOneOnlyAfterALastingSilence(t
 		if asks := n.registration.replaces == holder.Incarnation; asks != step.asks || n.failed != nil {
 			t.Fatalf("step %d: it asks for the name: %v, and stops: %v", i, asks, n.failed)
 		}
+	}
+}
+
+func TestAProcessThatRanOfflineTakesTheNameAtOnceIfTheLeaderNeverHeardItsHolder(t *testing.T) {
+	n := restarted(view.Merger)
+	holder := &view.Node{Name: "merger-0", Run: 3, Incarnation: 7}
+	n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder})
+	n.pass(time.Second)
+	if n.failed != nil || n.registration.replaces != holder.Incarnation {
+		t.Errorf("it asks to replace incarnation %d: %v", n.registration.replaces, n.failed)
 	}
 }
 
