@@ -278,3 +278,37 @@ and passes with the former. The two runs are the same until the log is stopped. 
 **Not fixed.** At a0044a5, 900 new seeds of the usual simulation and 500 with a dead member had one failure besides the above, seed 710446. A gateway that had run from its saved view, and never joined,
 took the name from its replacement while that was cut off from the coordinators. One process survives, and the guarantees list this limit, but the simulation demands that it is the later one.
 Other changes have since moved that seed, and 8766897 does not cover a silent holder, so some seed will fail again. Yielding to a silent holder could leave no process at all, which is worse. The check is unchanged.
+
+## After the last fixes
+
+Another reader who wrote none of the code repeated the check with new seeds. **No saved reading was lost or counted twice, and no answer was wrong.**
+Five runs failed, and none was repeated until it passed. None of the five is fixed. The load average was over 200 when the first runs began, and about 10 for those at cf16470.
+
+| run | commit | seeds | failed |
+|---|---|---|---|
+| `review/run.py`: 65 faults, 1,993,480 readings saved | e854230 | 88101; 88102 with `--tls`; 88103 with `--form panes --for-good` | 88101 |
+| `review/run.py --faults 4 --for-good`: 397,301 saved | cf16470 | 88104 | 88104 |
+| `gridline-lab faults --faults 20` | e854230; cf16470 | 88201, 88202; 88203 | none |
+| The simulation: any faults, a dead member, partial views | e854230 | 600 from 8830000, 300 from 8840000, 100 from 8850000 | 8830128, 8840037, 8840134 |
+| The same three | cf16470 | 200 each, from 8860000 | none |
+
+At e854230 the stations ran as `gridline station`, and at cf16470 as `gridline-station`.
+
+| seed | what failed | why |
+|---|---|---|
+| 88101 | F1: beside a paused member, the first complete answer came after 15.2 s, not 15. | The last successor began after 10 s, but its first window waited behind one in doubt, for that one's 5 s of patience. The three like faults of that run took 12.7 to 13.4 s, so there is little slack. |
+| 8840037, 8840134 | Beside a dead member, groups went on only within 17 and 26 s. | A surge filled the uplink of one of the two members that were left, and its Raft messages took about 3 s. |
+| 8830128 | A query's first window ended 3.13 s before its acknowledgement, and 3 s are allowed. | A coordinator became the leader just after a cut, and took the cluster's time from heartbeats that had queued in it. |
+| 88104 | R2: six readings stayed `unknown`. | Three are in doubt for good, but had once been `early`, which the excuse does not allow for. Three near misses had two tries each. One was at the dead station, which the senders still use if the launcher was restarted earlier in the run. In the other a whole batch was `unknown`, as MQTT makes it if one reading is in doubt; the record does not name the protocol. |
+
+To see what follows, the three simulated seeds were also run without the check that stopped them. Each then passed all the others.
+
+| change | verdict |
+|---|---|
+| R2 excuses old readings whose last try met a fault, and seconds in doubt | As strict for the earlier load, which first sends nothing 20 s after its stamp. Seed 88101 excused 150 readings, all first sent over 38 s late. The demanded lookup covers what this could hide. |
+| T1 and S3 beside seconds in doubt | Only with `--for-good`, and the wait is forced. But T1 also excused an incomplete window that was not in doubt, which was **wider than needed**. That is now checked, and holds in seed 88104. |
+| Q1 allows 429 while the mergers are starved | Fair. It is one documented status, during one new fault and its recovery. |
+| 6b1f41d: the observer counts lookups as copies | As strict. It follows the existing rule of the last copy, and now also times stations that get only a lookup. Both planted bugs that were tried, which make readings late, are still caught by this check. |
+| `TestAChangeOfLeaderBeforeThePinLosesNoSlowReading` | As strict. Only the name changed, and it fails if an intent binds without a pin. Slow readings no longer prevent a pin, so the documented loss in the last 50 ms now applies to them too. |
+| `TestAProcessThatRanOffline...` | **Weaker, and restored.** Since 8766897 the holder that the saved view knows was also the older by uptime, so the tests passed without the comparison of incarnations. They also passed without the rule for a holder that was never heard. Each now has a case that fails without it. |
+| `TestALostFolderThatIsPutBack...` and `expectsError` | As strict. The test waits for the very frame that it later asks for, with the same assertion. The further error is allowed only in the new scenario, which does lose a stopped log. |
