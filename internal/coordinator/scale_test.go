@@ -10,8 +10,8 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/coordinator/etcd/memstore"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/lab/memstore"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"

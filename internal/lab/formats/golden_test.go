@@ -12,6 +12,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/batch"
 	"github.com/gridline/gridline/internal/model/city"
@@ -22,7 +23,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
-	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/quantile/pane"

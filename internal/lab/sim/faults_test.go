@@ -6,12 +6,12 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 

@@ -9,9 +9,9 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
 // lossReport is what the leading coordinator logs. It is a violation unless several disks were lost.

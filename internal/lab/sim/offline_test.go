@@ -7,8 +7,8 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
 // restartWithoutCoordinators cuts the power of everything, and starts all but the coordinators. Damage is done meanwhile.

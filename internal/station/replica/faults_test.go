@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
-	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
 var seeds = flag.Int("seeds", 200, "how many seeds the simulation tries")

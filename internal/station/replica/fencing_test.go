@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 )
 
 // eachDisk runs a test for a replacement with an empty disk, and for one with a copy.

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/platform/disk"
-	"github.com/gridline/gridline/internal/platform/disk/memdisk"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
