@@ -107,5 +107,4 @@ type LayoutStatus struct {
 type TerritoryStatus struct {
 	Mergers []string `json:"mergers"`
 	Homes   int      `json:"stations"`
-	Cores   float64  `json:"cores" doc:"The work that each of the mergers counts for the territory's readings and queries."`
 }

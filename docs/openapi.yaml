@@ -1431,10 +1431,6 @@ components:
     TerritoryStatus:
       additionalProperties: false
       properties:
-        cores:
-          description: The work that each of the mergers counts for the territory's readings and queries.
-          format: double
-          type: number
         mergers:
           items:
             type: string
@@ -1447,7 +1443,6 @@ components:
       required:
         - mergers
         - stations
-        - cores
       type: object
     Token:
       additionalProperties: false

@@ -41,6 +41,8 @@ a station, a merger, a gateway and the leading coordinator killed. All windows w
 
 ## Cutting by cost
 
+This was built, and then deleted: it [lost windows](#in-region) at the only size that needed it, and so was never on by default. Commit f75193c has the code.
+
 Territories had equal numbers of stations, but queries gather even more than traffic does. With 2,000 more queries in one corner of a town of 60 stations, one pair took 0.17 cores each and the other 0.05.
 
 Mergers already [count each query's work](isolation.md). Every 4 s they divide it among the homes that the query touches, by their readings, and add a little for each reading.
@@ -74,7 +76,7 @@ An earlier run, at a load average of up to 600, gave its move up after a few sec
 
 On 117 separate machines, with 20 mergers of 4 cores each, the coordinator began a move 35 s into the run, to take the busiest territory from 0.74 counted cores to 0.52. It gave the move up after 12 s, for lack of CPU,
 and windows were lost for about 20 s. It tried again at 109 s ([report](../docs/deployment/region-117-moving.json)).
-So the test of room is wrong: it counts the new territory's steady work, and not the filling of 100,000 windows at once. Until a move is paced, `--balance-territories` is off by default.
+So the test of room is wrong: it counts the new territory's steady work, and not the filling of 100,000 windows at once.
 
 ### Wrong guesses
 

@@ -38,13 +38,12 @@ type coordinatorCommand struct {
 	EtcdCert   string            `type:"path" placeholder:"FILE" and:"etcd" help:"The certificate to show an outside etcd, if not that of --tls-cert."`
 	EtcdKey    string            `type:"path" placeholder:"FILE" and:"etcd" help:"That certificate's key."`
 
-	Plan               plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station or a narrow link: nothing (off), transferring slots to other stations and delivering compact exact frames (fractions), or delivering panes as well (full)."`
-	ErrorBudget        float64       `default:"0.5" env:"GRIDLINE_ERROR_BUDGET" help:"The part of each query's bound that stations may spend when they deliver panes."`
-	Form               string        `default:"auto" enum:"auto,plain,compact,panes" env:"GRIDLINE_FORM" help:"The form in which all stations deliver to the mergers, unless the planner is to choose (auto)."`
-	BalanceTerritories bool          `env:"GRIDLINE_BALANCE_TERRITORIES" help:"Move the borders between pairs of mergers as their load shifts. A move can cost windows unless the mergers have about eight times the CPU that they normally use."`
-	ReplaceAfter       time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others. The same holds for a station that keeps restarting or cannot replicate."`
-	Neighbourhood      int           `default:"32" env:"GRIDLINE_NEIGHBOURHOOD" help:"How many of its nearest neighbours a station hears of, in a city of over three times as many; 0 for all. It is fixed at bootstrap."`
-	BootstrapAfter     time.Duration `default:"60s" env:"GRIDLINE_BOOTSTRAP_AFTER" help:"Time without a new node after which the cluster is bootstrapped without the stations that are missing."`
+	Plan           plan.Mode     `default:"full" enum:"off,fractions,full" env:"GRIDLINE_PLAN" help:"What may be done for a hot station or a narrow link: nothing (off), transferring slots to other stations and delivering compact exact frames (fractions), or delivering panes as well (full)."`
+	ErrorBudget    float64       `default:"0.5" env:"GRIDLINE_ERROR_BUDGET" help:"The part of each query's bound that stations may spend when they deliver panes."`
+	Form           string        `default:"auto" enum:"auto,plain,compact,panes" env:"GRIDLINE_FORM" help:"The form in which all stations deliver to the mergers, unless the planner is to choose (auto)."`
+	ReplaceAfter   time.Duration `default:"30s" env:"GRIDLINE_REPLACE_AFTER" help:"Silence after which a station's or a merger's work goes to others. The same holds for a station that keeps restarting or cannot replicate."`
+	Neighbourhood  int           `default:"32" env:"GRIDLINE_NEIGHBOURHOOD" help:"How many of its nearest neighbours a station hears of, in a city of over three times as many; 0 for all. It is fixed at bootstrap."`
+	BootstrapAfter time.Duration `default:"60s" env:"GRIDLINE_BOOTSTRAP_AFTER" help:"Time without a new node after which the cluster is bootstrapped without the stations that are missing."`
 }
 
 func (c *coordinatorCommand) Validate() error {
@@ -84,7 +83,6 @@ func (c *coordinatorCommand) Run(ctx context.Context) error {
 	return coordinator.Run(ctx, p, coordinator.Config{
 		Self: p.Self, City: place, ClusterID: strings.ToLower(rand.Text()[:16]), Log: p.Log, Addresses: c.Coordinators,
 		Plan: settings, Neighbourhood: c.Neighbourhood, ReplaceAfter: c.ReplaceAfter, BootstrapAfter: c.BootstrapAfter,
-		FixedBorders: !c.BalanceTerritories,
 	}, backend, witnesses)
 }
 

@@ -63,7 +63,6 @@ type Config struct {
 
 	Plan           plan.Settings
 	Neighbourhood  int           // for view.Cluster, if this coordinator bootstraps a city of over three times as many stations
-	FixedBorders   bool          // territories change only when mergers come or go
 	ReplaceAfter   time.Duration // silence after which a node's work goes to others
 	BootstrapAfter time.Duration // time without a new node after which the cluster is bootstrapped without the missing stations
 }

@@ -26,8 +26,6 @@ var coordinatorNames = []string{"coordinator-0", "coordinator-1", "coordinator-2
 // A simCluster runs real coordinators and fake stations, mergers and gateways in simulated time, over an in-memory store.
 type simCluster struct {
 	mergerRoom *wire.MergerRoom // what every merger reports
-	homeCosts  []wire.HomeCost  // likewise
-	lacking    int              // likewise, of each layout but the oldest
 
 	testing.TB
 	*sim.World
@@ -247,14 +245,11 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 	sealed := r.simCluster.Second() - 1
 	switch r.self.Role {
 	case view.Merger:
-		heartbeat.Merger = &wire.MergerLoad{Room: r.simCluster.mergerRoom, Costs: r.simCluster.homeCosts}
+		heartbeat.Merger = &wire.MergerLoad{Room: r.simCluster.mergerRoom}
 		for id, since := range r.layouts {
 			p := wire.LayoutProgress{Layout: id, Queries: 1, Newest: sealed}
 			if r.stuck || r.simCluster.Elapsed()-since < catchUpTime {
 				p.Backfilling = 1
-			}
-			if _, exists := r.seen.Layouts[id]; exists && id > slices.Min(slices.Collect(maps.Keys(r.seen.Layouts))) {
-				p.Lacking = r.simCluster.lacking
 			}
 			heartbeat.Merger.Layouts = append(heartbeat.Merger.Layouts, p)
 		}

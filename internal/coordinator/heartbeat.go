@@ -52,7 +52,6 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		m.room = h.Merger.Room
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)
 		l.layouts.recordProgress(now, m, h.Merger)
-		l.topology.RecordCosts(h.Merger.Costs)
 	}
 	l.publisher.reply(now, m, h)
 }

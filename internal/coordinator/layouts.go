@@ -17,16 +17,12 @@ const (
 	mergersSettle = 3 * time.Second
 	// An old layout is kept this long after the new one has caught up, for answers that are still in flight.
 	layoutOverlap = 10 * time.Second
-	// A layout that is not needed is given up if it still answers fewer queries than the old one this long after it has caught up.
-	giveUpAfter = 2 * time.Minute
 )
 
 // A layoutManager decides when to start, cancel and retire layouts of mergers.
 type layoutManager struct {
 	clusterInfo
 	caughtUpSince time.Duration // since when the newest layout has been caught up; 0 if it is not
-	balancer      plan.Balancer
-	fixedBorders  bool
 }
 
 // applyView restarts the overlap whenever the layouts change.
@@ -35,7 +31,6 @@ func (lm *layoutManager) applyView(u *view.Update) {
 		_, newest := lm.latest()
 		lm.topology.UpdateLayout(newest)
 		lm.caughtUpSince = 0
-		lm.balancer.Restart()
 	}
 }
 
@@ -62,7 +57,7 @@ func inLayout(layout view.Layout, merger string) bool {
 	return slices.ContainsFunc(layout.Territories, func(t view.Territory) bool { return slices.Contains(t.Mergers, merger) })
 }
 
-// reconcile starts a new layout when the mergers or their load have changed, and retires the old one when
+// reconcile starts a new layout when the mergers have changed, and retires the old one when
 // it is no longer needed. There are never more than two: the one that answers, and the one that is wanted.
 func (lm *layoutManager) reconcile(now node.Now, b *batch) {
 	id, newest := lm.latest()
@@ -80,15 +75,6 @@ func (lm *layoutManager) reconcile(now node.Now, b *batch) {
 		// The reason for the change has gone, and going through with it could leave a merger without a replica.
 		lm.log.Info("cancelling a layout", "layout", id)
 		b.Layouts.Drop = all[1:]
-	case oldWillDo && lm.outOfCPU(now, newest):
-		lm.log.Warn("giving up a layout that the mergers have no CPU for", "layout", id)
-		b.Layouts.Drop = all[1:]
-	case oldWillDo && lm.caughtUpSince > 0 && lm.lacking(now, id) > lm.lacking(now, all[0]):
-		// Balance is not worth a window.
-		if now.Mono-lm.caughtUpSince >= giveUpAfter {
-			lm.log.Warn("giving up a layout that lacks room or data", "layout", id)
-			b.Layouts.Drop = all[1:]
-		}
 	case len(all) > 1 && lm.caughtUpSince > 0:
 		if now.Mono-lm.caughtUpSince >= layoutOverlap {
 			lm.log.Info("retiring a layout", "layout", all[0])
@@ -99,92 +85,18 @@ func (lm *layoutManager) reconcile(now node.Now, b *batch) {
 		lm.log.Info("starting a layout", "layout", b.Revision, "mergers", len(usable))
 		b.Layouts.Drop = all[min(1, len(all)):]
 		put(&b.Layouts, b.Revision, lm.topology.Layout(usable))
-	case len(all) == 1 && !lm.fixedBorders:
-		lm.balance(now, b, newest)
 	}
-}
-
-// balance starts a layout with other borders between the same pairs, when that has long been worth it and they have room for both.
-func (lm *layoutManager) balance(now node.Now, b *batch, current view.Layout) {
-	better, due := lm.balancer.Due(now.Mono, lm.topology, current)
-	if !due || lm.caughtUpSince == 0 || !lm.fitsBeside(now, current, better) {
-		return
-	}
-	lm.log.Info("moving territories", "layout", b.Revision, "busiest", lm.topology.Busiest(current), "afterwards", lm.topology.Busiest(better))
-	lm.balancer.Moved(now.Mono)
-	put(&b.Layouts, b.Revision, better)
-}
-
-// fitsBeside reports whether every merger is alive and has room for its next territory beside its current one.
-// A territory's part of the queries' memory is taken to be its part of the work.
-func (lm *layoutManager) fitsBeside(now node.Now, current, next view.Layout) bool {
-	var work time.Duration
-	memory := 0
-	for _, t := range current.Territories {
-		used := 0
-		for _, name := range t.Mergers {
-			m := lm.registry.members[name]
-			if m == nil || !m.alive(now) || m.room == nil {
-				return false
-			}
-			used = max(used, m.room.MemoryUsed)
-		}
-		work += lm.topology.Work(t.Homes)
-		memory += used
-	}
-	for _, t := range next.Territories {
-		more := lm.topology.Work(t.Homes)
-		for _, name := range t.Mergers {
-			room := lm.registry.members[name].room
-			if more > room.SpareWork || float64(memory)*float64(more)/float64(work) > float64(room.Memory-room.MemoryUsed) {
-				return false
-			}
-		}
-	}
-	return true
-}
-
-// outOfCPU reports whether no merger of some territory has any CPU left for queries.
-func (lm *layoutManager) outOfCPU(now node.Now, layout view.Layout) bool {
-	hasSome := func(name string) bool {
-		m := lm.registry.members[name]
-		return m != nil && m.alive(now) && (m.room == nil || m.room.SpareWork > time.Millisecond)
-	}
-	return slices.ContainsFunc(layout.Territories, func(t view.Territory) bool { return !slices.ContainsFunc(t.Mergers, hasSome) })
-}
-
-// lacking counts the queries that a layout cannot answer completely. For each territory it takes the better of the live mergers.
-func (lm *layoutManager) lacking(now node.Now, id int64) (queries int) {
-	for _, t := range lm.view.Layouts[id].Territories {
-		var counts []int
-		for _, name := range t.Mergers {
-			if m := lm.registry.members[name]; m != nil && m.alive(now) {
-				counts = append(counts, m.layouts[id].lacking)
-			}
-		}
-		if len(counts) > 0 {
-			queries += slices.Min(counts)
-		}
-	}
-	return queries
-}
-
-// layoutProgress is how far one merger is with one layout.
-type layoutProgress struct {
-	caughtUp bool
-	lacking  int
 }
 
 // recordProgress notes in which layouts a merger has caught up. New queries always need some backfill, so a merger that has
 // caught up once stays so while its answers are current and at most a tenth of its queries are backfilling.
 func (lm *layoutManager) recordProgress(now node.Now, m *member, load *wire.MergerLoad) {
 	recent := lm.clock.Second(now) - reading.Second(5+lm.city.GraceMS/1000)
-	layouts := map[int64]layoutProgress{}
+	caughtUp := map[int64]bool{}
 	for _, p := range load.Layouts {
-		caughtUp := p.Newest >= recent && (p.Backfilling == 0 || m.layouts[p.Layout].caughtUp && p.Backfilling*10 <= p.Queries)
-		layouts[p.Layout] = layoutProgress{caughtUp, p.Lacking}
+		caughtUp[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || m.caughtUp[p.Layout] && p.Backfilling*10 <= p.Queries)
 	}
-	m.layouts = layouts
+	m.caughtUp = caughtUp
 }
 
 // caughtUp reports whether each territory has a merger that has caught up, and none that is still trying.
@@ -193,7 +105,7 @@ func (lm *layoutManager) caughtUp(now node.Now, id int64) bool {
 		ready := false
 		for _, name := range t.Mergers {
 			if m := lm.registry.members[name]; m != nil && m.alive(now) {
-				ready = m.layouts[id].caughtUp
+				ready = m.caughtUp[id]
 				if !ready {
 					return false
 				}

@@ -85,7 +85,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 		catalog:   catalog{clusterInfo: info, maxRowBytes: min(store.MaxRowBytes(), control.MaxRowBytes), expiry: map[string]int64{}, owners: owners{}, room: roomKeeper{clusterInfo: info}},
 		groups:    groupManager{clusterInfo: info, wanted: map[city.StationID][]city.StationID{}},
 		indexes:   commitIndexes{view: info.view, highest: map[control.GroupRef]uint64{}},
-		layouts:   layoutManager{clusterInfo: info, fixedBorders: config.FixedBorders},
+		layouts:   layoutManager{clusterInfo: info},
 		planner:   plan.NewPlanner(config.Plan, config.City, info.topology, info.view),
 	}
 	l.applyView(now, state.view.Snapshot())

@@ -26,16 +26,16 @@ type member struct {
 	view.Node
 	listed bool // in the view
 
-	reported   bool                     // it has sent a heartbeat in this term
-	lastSeen   time.Duration            // its last heartbeat, or else when the leader learnt of it
-	uptimeMS   int64                    // in that heartbeat, if it came from the process that now holds the name
-	namedAt    time.Duration            // when the name last passed to another process
-	aliveSince time.Duration            // the start of its current unbroken series of heartbeats
-	silentFor  time.Duration            // how long it has been silent while most stations were alive
-	offset     int64                    // its wall clock minus the leader's monotonic clock, in milliseconds
-	station    *wire.StationLoad        // of a station: the load in its last heartbeat
-	layouts    map[int64]layoutProgress // of a merger
-	room       *wire.MergerRoom         // of a merger: what it has left for new queries
+	reported   bool              // it has sent a heartbeat in this term
+	lastSeen   time.Duration     // its last heartbeat, or else when the leader learnt of it
+	uptimeMS   int64             // in that heartbeat, if it came from the process that now holds the name
+	namedAt    time.Duration     // when the name last passed to another process
+	aliveSince time.Duration     // the start of its current unbroken series of heartbeats
+	silentFor  time.Duration     // how long it has been silent while most stations were alive
+	offset     int64             // its wall clock minus the leader's monotonic clock, in milliseconds
+	station    *wire.StationLoad // of a station: the load in its last heartbeat
+	caughtUp   map[int64]bool    // of a merger, by layout
+	room       *wire.MergerRoom  // of a merger: what it has left for new queries
 
 	troubles troubles // of a station
 	delivery delivery // the publisher's state for this node

@@ -30,7 +30,7 @@ func (l *leader) status(now node.Now) *api.ClusterStatus {
 	for _, id := range slices.Sorted(maps.Keys(v.Layouts)) {
 		layout := api.LayoutStatus{Layout: id, CaughtUp: l.layouts.caughtUp(now, id)}
 		for _, t := range v.Layouts[id].Territories {
-			layout.Territories = append(layout.Territories, api.TerritoryStatus{Mergers: t.Mergers, Homes: len(t.Homes), Cores: l.topology.Work(t.Homes).Seconds()})
+			layout.Territories = append(layout.Territories, api.TerritoryStatus{Mergers: t.Mergers, Homes: len(t.Homes)})
 		}
 		s.Layouts = append(s.Layouts, layout)
 	}

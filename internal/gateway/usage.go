@@ -14,7 +14,7 @@ type usage struct {
 	wire.QueryUsage
 }
 
-// recordUsages keeps only the newest layout's figures. While borders move, two layouts run side by side
+// recordUsages keeps only the newest layout's figures. While the layout changes, two layouts run side by side
 // and each does all of a query's work, so their sum would count it twice.
 func (g *Gateway) recordUsages(m *wire.QueryUsages) {
 	for _, u := range m.Queries {

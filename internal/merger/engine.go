@@ -304,9 +304,5 @@ func (e *engine) progress() wire.LayoutProgress {
 		p.Newest = newest
 	}
 	p.Queries, p.Backfilling = e.queries.Progress(oldestRetained(e.view, newest), newest-pending.LiveSeconds)
-	if len(e.view.Layouts) > 1 {
-		const newFor = 10 // seconds, in which a query may still be backfilling in every layout
-		p.Lacking = e.queries.Lacking(newest-pending.LiveSeconds, (newest - newFor).Millis())
-	}
 	return p
 }

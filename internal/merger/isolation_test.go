@@ -229,8 +229,10 @@ func TestANewerLayoutThatDoesNotFitTakesNoRoomFromTheOlder(t *testing.T) {
 	if m.services[answer.Suspended] == 0 {
 		t.Fatal("both layouts fit")
 	}
-	if p := m.engines[0].progress(); p.Lacking > 0 {
-		t.Errorf("the older layout lacks %d queries", p.Lacking)
+	for _, q := range m.engines[0].queries.All() {
+		if q.Suspended() {
+			t.Errorf("the older layout has suspended %s", q.ID)
+		}
 	}
 	for _, r := range old {
 		w.wantComplete(r, 2, 49, prompt)

@@ -108,7 +108,6 @@ type Merger struct {
 	budget   *budget.Scheduler
 	planned  reading.Second            // after whose seal the queries were last placed
 	services [answer.Suspended + 1]int // how many then got each
-	costs    []wire.HomeCost           // for the next heartbeat
 }
 
 // New returns a merger that waits for its first view.
@@ -291,14 +290,12 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			sum := &layouts[n-1]
 			sum.Queries += p.Queries
 			sum.Backfilling += p.Backfilling
-			sum.Lacking += p.Lacking
 			sum.Newest = min(sum.Newest, p.Newest)
 		} else {
 			layouts = append(layouts, p)
 		}
 	}
 	m.fetcher.SetStandby(slices.ContainsFunc(layouts, func(p wire.LayoutProgress) bool { return p.Backfilling > 0 }))
-	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now), Costs: m.costs, Link: m.link.Load()}
-	m.costs = nil
+	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now), Link: m.link.Load()}
 	m.setGauges(now, layouts)
 }

@@ -16,9 +16,6 @@ import (
 // planAfter is how long after a seal the queries are placed afresh: its answers have left by then, and the next second's work has not begun.
 const planAfter = 300 * time.Millisecond
 
-// costsEvery is how many seconds apart the homes' costs are reported to the coordinators.
-const costsEvery = 4
-
 // plan has the budget place all queries, once a second, and carries out its decisions.
 func (m *Merger) plan(now node.Now) {
 	if !m.clock.Known() || m.clock.NewestFor(now, planAfter) == m.planned {
@@ -51,13 +48,6 @@ func (m *Merger) plan(now node.Now) {
 		}
 		e.answers.answerDue(now, suspended, e.pending.Newest(), nil)
 		e.reportUsage(slices.Concat(due, changed))
-	}
-	if m.planned%costsEvery == 0 && len(m.engines) == 1 { // with two, a query is counted with the traffic of both territories
-		e := m.engines[0]
-		m.budget.ForgetTraffic(e.territory.Has)
-		if e.queries.Loaded() {
-			m.costs = m.budget.HomeCosts(e.territory, e.queries.All())
-		}
 	}
 }
 

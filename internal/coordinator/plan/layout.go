@@ -8,20 +8,11 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Layout gives each pair of the mergers a compact territory of about equal cost.
+// Layout gives each pair of the mergers a compact territory, with about as many stations as the others.
 // A single merger works alone, and the last of an odd number is kept as a spare.
-func (top *Topology) Layout(mergers []view.Node) view.Layout {
+func (top *Topology) Layout(mergers []view.Node) (layout view.Layout) {
 	pairs := pair(mergers)
-	return top.layoutOf(pairs[:min(len(pairs), len(top.mapped))])
-}
-
-// layoutOf cuts by the number of stations until the cost of every home is known.
-func (top *Topology) layoutOf(pairs [][]string) (layout view.Layout) {
-	weight := equalWeight
-	if top.measured() {
-		weight = func(s *site) int64 { return 1 + int64(s.work) }
-	}
-	for i, part := range divide(slices.Clone(top.mapped), len(pairs), weight) {
+	for i, part := range divide(slices.Clone(top.mapped), min(len(pairs), len(top.mapped))) {
 		t := view.Territory{Mergers: pairs[i]}
 		for _, s := range part {
 			t.Homes = append(t.Homes, s.id)
@@ -78,10 +69,8 @@ func pair(mergers []view.Node) (pairs [][]string) {
 	return pairs
 }
 
-func equalWeight(*site) int64 { return 1 }
-
-// divide reorders sites and cuts them into parts of about equal weight, always across the longer side.
-func divide(sites []*site, parts int, weight func(*site) int64) [][]*site {
+// divide reorders sites and cuts them into parts of about equal size, always across the longer side.
+func divide(sites []*site, parts int) [][]*site {
 	if parts <= 1 {
 		return [][]*site{sites}[:parts]
 	}
@@ -95,15 +84,7 @@ func divide(sites []*site, parts int, weight func(*site) int64) [][]*site {
 		}
 		return cmp.Or(cmp.Compare(s.y, t.y), cmp.Compare(s.id, t.id))
 	})
-	first, rest := parts/2, parts-parts/2
-	var total int64
-	for _, s := range sites {
-		total += weight(s)
-	}
-	// A site goes to the first side if its middle is within that side's share, but every part must get a site.
-	cut := 0
-	for left := total * int64(first) / int64(parts); cut < len(sites)-rest && (cut < first || weight(sites[cut]) < 2*left); cut++ {
-		left -= weight(sites[cut])
-	}
-	return append(divide(sites[:cut], first, weight), divide(sites[cut:], rest, weight)...)
+	first := parts / 2
+	cut := len(sites) * first / parts
+	return append(divide(sites[:cut], first), divide(sites[cut:], parts-first)...)
 }

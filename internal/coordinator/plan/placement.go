@@ -73,7 +73,7 @@ func (top *Topology) rings(present []city.StationID) []ring {
 		if size >= 2*bandSize-city.GroupSize {
 			size = bandSize
 		}
-		divide(sites[:size], size, equalWeight) // puts neighbours next to each other
+		divide(sites[:size], size) // puts neighbours next to each other
 		step := size / city.GroupSize
 		for i := range step {
 			rings = append(rings, ring{sites[i], sites[i+step], sites[i+2*step]})

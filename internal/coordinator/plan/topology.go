@@ -2,7 +2,7 @@
 //
 // It makes four kinds of decision, from the rarest to the most frequent:
 //
-//   - which pair of mergers answers for which part of the city (layout.go, balance.go);
+//   - which pair of mergers answers for which part of the city (layout.go);
 //   - which three stations keep each log, at bootstrap (placement.go);
 //   - which station replaces a member that is dead or draining (repair.go);
 //   - what fraction of a hot cell each station processes, and how much error it may spend (planner.go).
@@ -11,8 +11,6 @@
 package plan
 
 import (
-	"time"
-
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
@@ -37,9 +35,6 @@ type site struct {
 	radiusSquared float64 // of the distance to its farthest radio neighbour; negative if it is not in the city file
 	machine, zone string
 	territory     int
-	work          time.Duration // that the mergers spend each second on its cells, smoothed
-	crossing      time.Duration // see wire.HomeCost
-	measured      bool
 	neighbours    []*site // those within its radius
 }
 

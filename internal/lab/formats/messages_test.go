@@ -12,6 +12,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
+// retired are the fields that are no longer sent. A node ignores a field that it does not know, and an older
+// node reads a missing one as zero, which for these is harmless. Their names must not be used again.
+var retired = []string{"Costs", "Lacking", "SpareWork"}
+
 // A message may gain fields, so its golden file need only lose none. The view's rows
 // are in a ViewUpdate in the form in which the coordinators store them.
 func TestNoMessageLosesAField(t *testing.T) {
@@ -83,7 +87,7 @@ func lost(was, is any) (where string, _ bool) {
 	case map[any]any:
 		is, _ := is.(map[any]any)
 		for key, value := range was {
-			if where, found := lost(value, is[key]); found {
+			if where, found := lost(value, is[key]); found && !slices.Contains(retired, fmt.Sprint(key)) {
 				return fmt.Sprintf(".%v%s", key, where), true
 			}
 		}

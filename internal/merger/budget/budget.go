@@ -100,15 +100,6 @@ func (s *Scheduler) Passing(work func()) {
 	s.passing += s.config.Busy() - before
 }
 
-// ForgetTraffic forgets the traffic of the cells that the merger does not serve, which after a change of layout would otherwise be counted for ever.
-func (s *Scheduler) ForgetTraffic(served func(grid.Cell) bool) {
-	for cell := range s.meter {
-		if !served(grid.Cell(cell)) {
-			s.meter[cell] = cellTraffic{}
-		}
-	}
-}
-
 // Due reports whether it is a query's turn, among so many, to have its cost reported in a second.
 func Due(q *query.State, second reading.Second, queries int) bool {
 	return isTurnOf(q, second, recountEvery*uint64(1+queries/(recountEvery*reportsPerSecond)))
@@ -282,7 +273,7 @@ func (s *Scheduler) place(q *query.State, newcomer bool) Decision {
 // Room says what is left for new queries.
 func (s *Scheduler) Room() wire.MergerRoom {
 	free := min(resumeShare*float64(s.capacity.prompt)-float64(s.used.prompt), resumeShare*float64(s.capacity.most.prompt)-float64(s.used.prompt+s.used.deferred))
-	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: free < float64(smallWork), SpareWork: time.Duration(free)}
+	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: free < float64(smallWork)}
 }
 
 // Cores returns the counted work of the queries that are served, and the capacity for it.

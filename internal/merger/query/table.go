@@ -171,14 +171,3 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 	}
 	return owned, backfilling
 }
-
-// Lacking counts the standing queries that this territory owns, and that are suspended or lack some of their next
-// window before a second. Those that were made after a time, in milliseconds, are left out.
-func (t *Table) Lacking(before reading.Second, createdBy int64) (lacking int) {
-	for _, q := range t.admitted {
-		if q.Owned && !q.Once && q.Created <= createdBy && (q.Suspended() || !q.CompleteBefore(q.NeededUpTo(before))) {
-			lacking++
-		}
-	}
-	return lacking
-}

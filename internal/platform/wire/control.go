@@ -2,7 +2,6 @@ package wire
 
 import (
 	"math"
-	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -127,15 +126,6 @@ type MergerLoad struct {
 	Layouts []LayoutProgress
 	Room    *MergerRoom `cbor:",omitempty"`
 	Link    LinkLoad    `cbor:",omitzero"`
-	Costs   []HomeCost  `cbor:",omitempty"` // sent every few seconds, while it runs one territory
-}
-
-// A HomeCost is the part of a merger's work that is due to the readings of one home's cells, and to the queries over them.
-type HomeCost struct {
-	_        struct{} `cbor:",toarray"`
-	Home     city.StationID
-	Work     time.Duration // of one core, each second
-	Crossing time.Duration // the further work on each side, if a border were to cut all those queries that also touch other homes
 }
 
 // LinkLoad is what a merger has measured of its link from the stations in the last second.
@@ -172,8 +162,7 @@ type GroupDelays struct {
 type MergerRoom struct {
 	Memory, MemoryUsed int // bytes for queries; those that they will take when their windows are full
 	ShortOfCPU         bool
-	SpareWork          time.Duration // of one core, each second
-	Counted            uint64        // the queries up to this key are included
+	Counted            uint64 // the queries up to this key are included
 }
 
 // LayoutProgress says whether a merger could take over from older layouts.
@@ -181,6 +170,5 @@ type LayoutProgress struct {
 	Layout      int64
 	Queries     int // that it answers
 	Backfilling int // of those, still waiting for history
-	Lacking     int // of those that are not new, suspended or without some of their window; counted only while there are two layouts
 	Newest      reading.Second
 }
