@@ -5,42 +5,60 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"math/rand/v2"
 	"net"
+	"slices"
 	"time"
 )
 
-// Ports come from below the range that the system hands to outgoing
-// connections, so that a dead node's ports are still free when it returns.
-const firstPort, portCount = 10_000, 22_000
+const firstPort, lastPort = 10_000, 65_535
 
 const loopback = "127.0.0.1"
 
-// ports assigns a free port to each purpose, and the same one when the cluster resumes.
+// ports assigns a free port to each purpose, and the same one when the cluster resumes. Until they are released, neither
+// another launcher nor an outgoing connection gets these ports, so they are still free when a node starts or returns.
 type ports struct {
 	path  string
 	byUse map[string]int
 	taken map[int]bool
-	next  int
 	err   error // the first failure
 
-	movable      bool              // no other machine knows the ports, so one that is in use can be replaced
+	movable    bool // no other machine knows the ports, so one that is in use can be replaced
+	ephemeral  portRange
+	candidates []int // in the order in which they are tried
+
 	reservations map[int]io.Closer // by the first port of a block
+	holds        []io.Closer
 }
 
-// newPorts gives ports in order: for one machine's part from the first, which suits a
-// firewall, and otherwise from anywhere, so that clusters that start together do not collide.
-func newPorts(part bool) *ports {
-	p := &ports{byUse: map[string]int{}, taken: map[int]bool{}, movable: !part, reservations: map[int]io.Closer{}}
-	if !part {
-		p.next = rand.IntN(portCount)
+// newPorts gives one machine's part its ports in order, which suits a firewall. A whole cluster begins at a random
+// port, so that clusters seldom meet, and uses ephemeral ports only when there are no others.
+func newPorts(part bool, ephemeral portRange) *ports {
+	p := &ports{byUse: map[string]int{}, taken: map[int]bool{}, movable: !part, ephemeral: ephemeral, reservations: map[int]io.Closer{}}
+	var preferred, rest []int
+	for port := firstPort + 1; port <= lastPort; port++ {
+		if part || !ephemeral.contains(port) {
+			preferred = append(preferred, port)
+		} else {
+			rest = append(rest, port)
+		}
+	}
+	if p.candidates = preferred; !part {
+		p.candidates = append(rotated(preferred), rotated(rest)...)
 	}
 	return p
 }
 
+// rotated returns a list that begins at a random place in the given one.
+func rotated(list []int) []int {
+	i := rand.IntN(len(list) + 1)
+	return slices.Concat(list[i:], list[:i])
+}
+
 // openPorts reads the ports given before.
 func openPorts(path string, part bool) (*ports, error) {
-	p := newPorts(part)
+	p := newPorts(part, ephemeralPorts())
 	p.path = path
 	if err := readJSON(path, &p.byUse); err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return nil, err
@@ -54,7 +72,7 @@ func openPorts(path string, part bool) (*ports, error) {
 // ReserveAddress finds a loopback address for a server that is not one of a cluster's nodes. Until it is released, no launcher
 // and no outgoing connection is given the port, so the server may start late, or stop and start again.
 func ReserveAddress() (reserved string, release func(), err error) {
-	p := newPorts(false)
+	p := newPorts(false, ephemeralPorts())
 	port := p.pick(0)
 	return address(loopback, port), p.release, p.err
 }
@@ -65,7 +83,7 @@ func (p *ports) port(use string, preferred int) int {
 	if !known || !p.movable {
 		return p.fixed(use, preferred)
 	}
-	if p.reserve(port) && free(port) {
+	if p.reserve(port) && p.claim(port) {
 		return port
 	}
 	delete(p.byUse, use)
@@ -79,7 +97,7 @@ func (p *ports) fixed(use string, preferred int) int {
 		port = p.pick(preferred)
 		p.byUse[use] = port
 		p.taken[port] = true
-	} else if p.reserve(port); p.err == nil && !eventually(func() bool { return free(port) }) {
+	} else if p.reserve(port); p.err == nil && !eventually(func() bool { return p.claim(port) }) {
 		p.err = fmt.Errorf("port %d, which is for %s, is in use: is part of this cluster still running?", port, use)
 	}
 	return port
@@ -102,19 +120,33 @@ func (p *ports) reserve(port int) bool {
 	return true
 }
 
+// claim reports whether a node can listen on a port. If the port is ephemeral, claim also keeps it from outgoing connections.
+func (p *ports) claim(port int) bool {
+	socket, err := bind(port, true)
+	switch {
+	case err != nil:
+		return false
+	case p.ephemeral.contains(port):
+		p.holds = append(p.holds, socket)
+	default:
+		socket.Close()
+	}
+	return true
+}
+
 func (p *ports) release() {
-	for _, socket := range p.reservations {
+	for _, socket := range slices.AppendSeq(p.holds, maps.Values(p.reservations)) {
 		socket.Close()
 	}
 }
 
 func (p *ports) pick(preferred int) int {
-	if preferred != 0 && !p.taken[preferred] && p.reserve(preferred) && free(preferred) {
+	if preferred != 0 && !p.taken[preferred] && p.reserve(preferred) && p.claim(preferred) {
 		return preferred
 	}
-	for range portCount {
-		p.next++
-		if port := firstPort + p.next%portCount; !p.taken[port] && p.reserve(port) && free(port) {
+	for i, port := range p.candidates {
+		if !p.taken[port] && p.reserve(port) && (!p.movable || unused(port)) && p.claim(port) {
+			p.candidates = p.candidates[i+1:]
 			return port
 		}
 	}
@@ -127,14 +159,6 @@ func (p *ports) save() error {
 		return p.err
 	}
 	return writeJSON(p.path, p.byUse)
-}
-
-func free(port int) bool {
-	l, err := net.Listen("tcp", address(loopback, port))
-	if err == nil {
-		l.Close()
-	}
-	return err == nil
 }
 
 // eventually polls for five seconds, which gives a process that was just killed time to exit.
