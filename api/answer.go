@@ -28,6 +28,8 @@ type Answer struct {
 	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`
 	Values []Value `json:"values,omitempty" doc:"When ok: one for each of the query's quantiles."`
 
+	Imported float64 `json:"imported,omitempty" doc:"In history: the share of the selected bins that were imported from a file."`
+
 	Covered float64 `json:"covered,omitempty" doc:"When incomplete: the fraction of the area's cell-seconds whose data is available."`
 	Missing []int   `json:"missing,omitempty" doc:"When incomplete: the ids of the stations whose data is out of reach."`
 

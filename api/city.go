@@ -12,6 +12,8 @@ type City struct {
 	CommitMS       int     `json:"commit_ms"`
 	RetentionS     int     `json:"retention_s"`
 	ResendHorizonS int     `json:"resend_horizon_s"`
+	HistoryBinS    int     `json:"history_bin_s"`
+	HistoryDays    int     `json:"history_days"`
 }
 
 // A CityStation is a station's position, and the URL at which it takes readings once it has joined.

@@ -42,6 +42,8 @@ type Query struct {
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600" doc:"How long after a window's end missing data is waited for. By default 5."`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Slower readings are left out."`
 	MinCount    uint64   `json:"min_count,omitempty" doc:"An answer over fewer readings is withheld."`
+
+	History *bool `json:"history,omitempty" doc:"Whether its readings are summed in bins and kept. By default true."`
 }
 
 // A Registered query is one that the cluster has durably accepted.
@@ -49,6 +51,7 @@ type Registered struct {
 	ID         string `json:"id"`
 	FirstEndMS int64  `json:"first_end_ms" doc:"The end of the query's first window."`
 	CreatedMS  int64  `json:"created_ms"`
+	Generation uint64 `json:"generation" doc:"As in each answer."`
 	Digest     string `json:"digest" doc:"Of the area, as in each answer."`
 	Stale      bool   `json:"stale,omitempty" doc:"The gateway could reach no leading coordinator, so the query may have been deleted since."`
 	Owner      string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
@@ -102,6 +105,8 @@ type Collection struct {
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600"`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8"`
 	MinCount    uint64   `json:"min_count,omitempty"`
+
+	History *bool `json:"history,omitempty"`
 }
 
 // A FeatureCollection is a GeoJSON list of features.

@@ -140,6 +140,12 @@ components:
           format: int64
           minimum: 0
           type: integer
+        imported:
+          description: "In history: the share of the selected bins that were imported from a file."
+          format: double
+          type:
+            - number
+            - "null"
         missing:
           description: "When incomplete: the ids of the stations whose data is out of reach."
           items:
@@ -317,6 +323,12 @@ components:
           type: integer
         grid:
           $ref: "#/components/schemas/Grid"
+        history_bin_s:
+          format: int64
+          type: integer
+        history_days:
+          format: int64
+          type: integer
         resend_horizon_s:
           format: int64
           type: integer
@@ -339,6 +351,8 @@ components:
         - commit_ms
         - retention_s
         - resend_horizon_s
+        - history_bin_s
+        - history_days
       type: object
     CityStation:
       additionalProperties: false
@@ -422,6 +436,10 @@ components:
           maximum: 0.5
           minimum: 0
           type: number
+        history:
+          type:
+            - boolean
+            - "null"
         id_prefix:
           description: Goes before each name.
           type:
@@ -1083,6 +1101,11 @@ components:
           maximum: 0.5
           minimum: 0
           type: number
+        history:
+          description: Whether its readings are summed in bins and kept. By default true.
+          type:
+            - boolean
+            - "null"
         min_count:
           description: An answer over fewer readings is withheld.
           format: int64
@@ -1244,6 +1267,16 @@ components:
           description: The end of the query's first window.
           format: int64
           type: integer
+        generation:
+          description: As in each answer.
+          format: int64
+          minimum: 0
+          type: integer
+        history:
+          description: Whether its readings are summed in bins and kept. By default true.
+          type:
+            - boolean
+            - "null"
         id:
           type: string
         min_count:
@@ -1312,6 +1345,7 @@ components:
         - id
         - first_end_ms
         - created_ms
+        - generation
         - digest
         - cost
         - area

@@ -90,7 +90,11 @@ func New(config Config, env node.Env) *Coordinator {
 
 // digest hashes a city file's contents, ignoring its formatting.
 func digest(c *city.City) uint64 {
-	text, _ := json.Marshal(c.File)
+	f := c.File
+	if f.HistoryBinS == city.DefaultHistoryBinS && f.HistoryDays == city.DefaultHistoryDays {
+		f.HistoryBinS, f.HistoryDays = 0, 0 // so that it agrees with a release that lacks these settings
+	}
+	text, _ := json.Marshal(f)
 	return xxhash.Sum64(text)
 }
 

@@ -139,6 +139,7 @@ func (h *clusterHandlers) describeCity(context.Context, *struct{}) (*reply[api.C
 			BBox: g.Box.Degrees(), FirstMS: v.Cluster.First.Millis(),
 			Grid:  api.Grid{Cols: g.Cols, Rows: g.Rows, WidthDeg: float64(g.Width) / grid.UnitsPerDegree, HeightDeg: float64(g.Height) / grid.UnitsPerDegree},
 			CellM: c.CellM, GraceMS: c.GraceMS, CommitMS: c.CommitMS, RetentionS: c.RetentionS, ResendHorizonS: c.ResendHorizonS,
+			HistoryBinS: c.HistoryBinS, HistoryDays: c.HistoryDays,
 		}
 		for _, station := range c.Stations {
 			described.Stations = append(described.Stations, api.CityStation{

@@ -93,7 +93,7 @@ func featureName(f api.Feature, property string) string {
 func featureQuery(f api.Feature, c *api.Collection) api.Query {
 	q := api.Query{
 		Area: f.Geometry, Quantiles: c.Quantiles, WindowS: c.WindowS, RefreshS: c.RefreshS, Epsilon: c.Epsilon,
-		PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount,
+		PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount, History: c.History,
 	}
 	if f.Geometry.Type == "LineString" {
 		q.WidthM = c.WidthM

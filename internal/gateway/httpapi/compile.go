@@ -54,10 +54,14 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if q.PatienceS == nil {
 		q.PatienceS = new(defaultPatienceS)
 	}
+	if q.History != nil && *q.History {
+		q.History = nil
+	}
 	request, err := canonical(q)
 	compiled := view.Query{
 		ID: id, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
 		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
+		NoHistory: q.History != nil,
 	}
 	compiled.Cost = costOf(&compiled, crossings)
 	compiled.Memory = memoryOf(&compiled, crossings, &c.Grid)
@@ -128,7 +132,7 @@ func canonical(q api.Query) (text []byte, err error) {
 
 // registered is a saved query as the API shows it.
 func registered(q *view.Query, digest string) (api.Registered, error) {
-	r := api.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.Created, Digest: digest, Owner: q.Owner, Cost: q.Cost}
+	r := api.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.Created, Generation: q.Key, Digest: digest, Owner: q.Owner, Cost: q.Cost}
 	err := json.Unmarshal(q.Request, &r.Query)
 	return r, err
 }

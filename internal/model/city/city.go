@@ -34,11 +34,16 @@ type File struct {
 	CommitMS       int     `json:"commit_ms,omitempty"`        // between a station's commits
 	RetentionS     int     `json:"retention_s,omitempty"`      // how long frames are kept
 	ResendHorizonS int     `json:"resend_horizon_s,omitempty"` // how long a reading's status can be looked up
+	HistoryBinS    int     `json:"history_bin_s,omitempty"`    // the length of a bin of history
+	HistoryDays    int     `json:"history_days,omitempty"`     // how long bins are kept
 }
 
 const (
 	// GroupSize is the number of stations that keep each log.
 	GroupSize = 3
+
+	// The defaults of the settings for history.
+	DefaultHistoryBinS, DefaultHistoryDays = 300, 400
 
 	cellsPerStation = 50
 )
@@ -127,6 +132,8 @@ func (f *File) applyDefaults(box grid.Box) error {
 		{"commit_ms", &f.CommitMS, min(500, cmp.Or(f.GraceMS, defaultGraceMS)), 10, 1000},
 		{"retention_s", &f.RetentionS, 3600, 1, 7 * 86400},
 		{"resend_horizon_s", &f.ResendHorizonS, 60 + f.GraceMS/1000, 2 + f.GraceMS/1000, 3600},
+		{"history_bin_s", &f.HistoryBinS, DefaultHistoryBinS, 5, 900},
+		{"history_days", &f.HistoryDays, DefaultHistoryDays, 1, 36_500},
 	} {
 		if *s.value == 0 {
 			*s.value = s.fallback
@@ -134,6 +141,9 @@ func (f *File) applyDefaults(box grid.Box) error {
 		if *s.value < s.least || *s.value > s.most {
 			return fmt.Errorf("%s: %d is not from %d to %d", s.name, *s.value, s.least, s.most)
 		}
+	}
+	if 900%f.HistoryBinS != 0 {
+		return fmt.Errorf("history_bin_s: %d does not divide 900, so bins would not add up to quarter hours", f.HistoryBinS)
 	}
 	return nil
 }

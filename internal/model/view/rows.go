@@ -65,6 +65,8 @@ type Query struct {
 	FirstEnd reading.Second // the end of its first window
 	Once     bool           // the first window is the only one, and may lie in the past
 
+	NoHistory bool `cbor:",omitempty"`
+
 	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
 	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
 

@@ -1,0 +1,62 @@
+package api
+
+// A HistoryRequest asks for the history of some queries from FromMS up to ToMS.
+// The times and the step are multiples of the city's HistoryBinS, and the step divides the span.
+type HistoryRequest struct {
+	Queries    []string `json:"queries,omitempty" maxItems:"250000" doc:"None means all that keep history."`
+	Generation uint64   `json:"generation,omitempty" doc:"With one query: which of those that have had its id. By default the one that exists now."`
+
+	FromMS  int64  `json:"from_ms" minimum:"0" maximum:"7258118400000"`
+	ToMS    int64  `json:"to_ms" minimum:"0" maximum:"7258118400000"`
+	StepS   int64  `json:"step_s,omitempty" minimum:"1" maximum:"7258118400" doc:"By default there is one answer for the whole span."`
+	GroupBy string `json:"group_by,omitempty" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00, in the zone tz."`
+
+	Days    string `json:"days,omitempty" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
+	Hours   string `json:"hours,omitempty" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
+	TZ      string `json:"tz,omitempty" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default UTC."`
+	Partial bool   `json:"partial,omitempty" doc:"Answer from the bins that are there. A missing one then counts 0 in observed."`
+
+	Quantiles     []float64 `json:"quantiles,omitempty" maxItems:"128" doc:"By default each query's own."`
+	ThresholdsMPS []float64 `json:"thresholds_mps,omitempty" maxItems:"128" doc:"By default each query's own."`
+}
+
+// The values of HistoryRequest.GroupBy.
+const (
+	ByHour        = "hour"
+	ByWeekdayHour = "weekday_hour"
+)
+
+// History is an answer for each step of each query that was asked for: first all the steps of the first query, and so on.
+type History struct {
+	Answers []Answer `json:"answers"`
+}
+
+// An Import is bins that were made from old readings. Each replaces an earlier import of the same bin, but never one that the cluster recorded.
+type Import struct {
+	Queries []ImportedQuery `json:"queries" nullable:"false"`
+}
+
+// An ImportedQuery is some bins of one query.
+type ImportedQuery struct {
+	Query string        `json:"query"`
+	Bins  []ImportedBin `json:"bins" nullable:"false"`
+}
+
+// An ImportedBin counts the readings that a query's area and filters keep, by speed. Without any, it says that the road was empty.
+type ImportedBin struct {
+	StartMS    int64    `json:"start_ms"`
+	SpeedsCMPS []uint16 `json:"speeds_cmps,omitempty" doc:"In 0.01 m/s, ascending."`
+	Counts     []uint32 `json:"counts,omitempty" doc:"How many readings had each speed."`
+}
+
+// A DeletedQuery is one whose history is still kept. Its area has no coordinates in a list.
+type DeletedQuery struct {
+	Registered
+	DeletedMS int64 `json:"deleted_ms"`
+}
+
+// DeletedQueries lists deleted queries, the newest generation first.
+type DeletedQueries struct {
+	Queries []DeletedQuery `json:"queries"`
+	More    bool           `json:"more,omitempty" doc:"There are older ones; ask for those before the last generation here."`
+}

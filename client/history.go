@@ -1,0 +1,43 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+	"time"
+
+	"github.com/gridline/gridline/api"
+)
+
+// historyTimeout is added to the time of a call that may read or write many files.
+const historyTimeout = 5 * time.Minute
+
+// History returns an answer for each step of each query: first all the steps of the first query, and so on.
+func (c *Client) History(ctx context.Context, r api.HistoryRequest) ([]api.Answer, error) {
+	var h api.History
+	err := c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodPost, "/v1/history", r, &h)
+	return h.Answers, err
+}
+
+// ImportHistory adds bins that were made from old readings. Doing so again is harmless.
+func (c *Client) ImportHistory(ctx context.Context, bins api.Import) error {
+	return c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodPost, "/v1/history/import", bins, nil)
+}
+
+// DeletedQueries lists the deleted queries whose history is still kept, the newest first. With an id it lists only those that had it.
+func (c *Client) DeletedQueries(ctx context.Context, id string) (all []api.DeletedQuery, err error) {
+	for before := uint64(0); ; before = all[len(all)-1].Generation {
+		var page api.DeletedQueries
+		err := c.call(ctx, http.MethodGet, fmt.Sprintf("/v1/history/deleted?query=%s&before=%d", url.QueryEscape(id), before), nil, &page)
+		if all = append(all, page.Queries...); err != nil || !page.More || len(page.Queries) == 0 {
+			return all, err
+		}
+	}
+}
+
+// RemoveHistory removes all the history of a deleted query, for good.
+func (c *Client) RemoveHistory(ctx context.Context, id string, generation uint64) error {
+	path := fmt.Sprintf("/v1/queries/%s/history?generation=%d", segment(id), generation)
+	return c.callWithin(ctx, c.options.Timeout+historyTimeout, http.MethodDelete, path, nil, nil)
+}
