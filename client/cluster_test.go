@@ -41,7 +41,7 @@ func startExampleCluster() (err error) {
 		return err
 	}
 	binary := filepath.Join(exampleDir, "gridline")
-	if output, err := exec.Command("go", "build", "-o", binary, "../cmd/gridline").CombinedOutput(); err != nil {
+	if output, err := exec.Command("go", "build", "-ldflags=-w", "-o", binary, "../cmd/gridline").CombinedOutput(); err != nil {
 		return fmt.Errorf("building gridline: %w\n%s", err, output)
 	}
 	exampleCity, err := city.New(city.File{

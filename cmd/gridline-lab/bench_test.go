@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/bench"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/mutants"
 )
 
@@ -42,6 +43,7 @@ func TestBenchFindsEveryAnswerOfATownRight(t *testing.T) {
 }
 
 func TestPartsOfARunCombineIntoOneReport(t *testing.T) {
+	long.Waits(t, "the parts begin together at a later time")
 	t.Parallel()
 	tc := harness.Up(t, "")
 	records := t.TempDir()
@@ -108,9 +110,7 @@ var mutantBugs = map[audit.Kind][]mutants.Bug{
 }
 
 func TestBenchCatchesMutants(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the program is built again, and run five times")
-	}
+	long.Only(t, "the program is built again, and run five times")
 	programs := t.TempDir()
 	check(t, mutants.Build(t.Context(), programs, slices.Concat(mutantBugs[audit.WrongCount], mutantBugs[audit.WrongRank])...))
 	for kind, bugs := range mutantBugs {

@@ -1,7 +1,6 @@
 package main
 
 import (
-	"flag"
 	"path/filepath"
 	"slices"
 	"testing"
@@ -9,10 +8,9 @@ import (
 	"github.com/gridline/gridline/internal/lab/audit"
 	"github.com/gridline/gridline/internal/lab/faults"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/mutants"
 )
-
-var withMutants = flag.Bool("mutants", false, "also show that the faults command catches mutants, which takes some minutes")
 
 func injectFaults(t *testing.T, flags string) (report faults.Report, succeeded bool) {
 	t.Helper()
@@ -25,9 +23,7 @@ func injectFaults(t *testing.T, flags string) (report faults.Report, succeeded b
 }
 
 func TestPromisesAreKeptThroughFaults(t *testing.T) {
-	if testing.Short() {
-		t.Skip("a cluster is broken for a minute")
-	}
+	long.Only(t, "a cluster is broken for a minute")
 	// The second blackout strikes files that were made in recovering from the first.
 	report, succeeded := injectFaults(t, "--faults 9 --together 5 --only "+
 		"blackout,blackout,lose-two,empty-disk-station,mute-station,clock-station,pause-leader,kill-merger,power-gateway")
@@ -67,9 +63,7 @@ var bugsUnderFaults = []struct {
 }
 
 func TestFaultsExposeMutants(t *testing.T) {
-	if !*withMutants {
-		t.Skip("go test ./cmd/gridline-lab -run FaultsExposeMutants -mutants -v")
-	}
+	long.Only(t, "the program is built again, and broken for some minutes")
 	var bugs []mutants.Bug
 	for _, b := range bugsUnderFaults {
 		bugs = append(bugs, b.Bug)

@@ -9,12 +9,11 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 func TestGridlineStationBecomesTheSlimProgramAndKeepsItsCommandLine(t *testing.T) {
-	if testing.Short() {
-		t.Skip("builds two programs")
-	}
+	long.Only(t, "builds two programs")
 	dir := t.TempDir()
 	if output, err := exec.Command("go", "build", "-o", dir, ".", "../gridline").CombinedOutput(); err != nil {
 		t.Fatalf("%v: %s", err, output)

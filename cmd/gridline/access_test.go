@@ -23,6 +23,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 )
@@ -82,9 +83,8 @@ func request(t *testing.T, web *http.Client, method, url, token, body string) (i
 }
 
 func TestWithoutTLS(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the same is tried with TLS")
-	}
+	long.Only(t, "the same is tried with TLS")
+	t.Parallel()
 	newAccessTest(t, "").tryTokens(t)
 }
 

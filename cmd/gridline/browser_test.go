@@ -11,6 +11,7 @@ import (
 	"github.com/chromedp/chromedp"
 
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 // A browser is one tab of a real Chromium. An uncaught error in its page fails the test.
@@ -21,6 +22,7 @@ type browser struct {
 
 func openBrowser(t *testing.T) browser {
 	t.Helper()
+	long.Only(t, "it needs a browser")
 	path, err := exec.LookPath("chromium")
 	if err != nil {
 		t.Skip("the web page is NOT tested: there is no chromium on PATH")

@@ -14,14 +14,13 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 // startDemo returns once the demo that was asked to use dir is serving in wantDir, and its stations are receiving readings.
 func startDemo(t *testing.T, dir, wantDir string) *harness.Launcher {
 	t.Helper()
-	if testing.Short() {
-		t.Skip("the demo is too many processes for a short run")
-	}
+	long.Only(t, "the demo is many processes")
 	r := &harness.Launcher{Dir: wantDir, Program: harness.Launch(t, "demo --json --dir "+dir)}
 	harness.Await(t, "the demo answers", func() bool {
 		var err error

@@ -15,6 +15,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 )
 
@@ -88,6 +89,7 @@ func (p prometheus) fires(alerts ...string) {
 }
 
 func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
+	long.Only(t, "it needs Prometheus")
 	if _, err := exec.LookPath("prometheus"); err != nil {
 		t.Skip("the dashboard and the alert rules are NOT tested: there is no prometheus on PATH")
 	}

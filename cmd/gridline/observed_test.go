@@ -9,6 +9,7 @@ import (
 )
 
 func TestAnOutageAndTheTimeBeforeTheClusterAreNotObserved(t *testing.T) {
+	t.Parallel()
 	b := harness.Start(t, harness.City(3), nil) // so every group has the same members
 	box := b.Target.City.File.BBox
 	observed := func(fromMS, endMS int64) float64 {

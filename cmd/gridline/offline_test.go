@@ -8,9 +8,11 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 func TestACityRestartsWithoutCoordinatorsAndAnOldDiskRevivesNoToken(t *testing.T) {
+	long.Waits(t, "the city restarts several times")
 	t.Parallel()
 	const gateway = "gateway-1"
 	coordinators := []string{"coordinator-0", "coordinator-1", "coordinator-2"}

@@ -14,10 +14,12 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 )
 
 func TestARollingRestartOfEveryNodeMissesNoWindow(t *testing.T) {
+	long.Waits(t, "every node is restarted in turn")
 	t.Parallel()
 	tc := harness.StartUnderLoad(t)
 	for _, n := range tc.Nodes() {
@@ -30,6 +32,7 @@ func TestARollingRestartOfEveryNodeMissesNoWindow(t *testing.T) {
 }
 
 func TestNodesAreAddedAndDrainedWithoutMissingAWindow(t *testing.T) {
+	long.Waits(t, "nodes are added and drained one after another")
 	t.Parallel()
 	tc := harness.StartUnderLoad(t)
 	tc.AddNode("merger-0", "--name", "merger-2")

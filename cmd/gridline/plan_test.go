@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -30,9 +31,7 @@ func hotCell(cell grid.Box, rate *atomic.Int32) load.Source {
 // A station sends 45 bytes for a reading that it owns, and 16 for one whose slot it has transferred. So 2 Mbit/s is
 // slow for 2,500 readings a second, too little for 6,000, and enough for those if most are transferred.
 func TestOneHotCellIsSentAsPanesThenSplitAndComesHomeWithEveryBoundKept(t *testing.T) {
-	if testing.Short() {
-		t.Skip("it takes half a minute")
-	}
+	long.Only(t, "it takes half a minute")
 	t.Parallel()
 	tc := harness.Start(t, harness.City(6), func(n cluster.Node) []string {
 		return map[view.Role][]string{view.Station: {"--uplink-mbit", "2"}}[n.Role]

@@ -13,6 +13,7 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -47,7 +48,8 @@ func spellings(vehicle string) [][]byte {
 }
 
 func TestAVehicleIsNamedNowhereButInTheLogsOfStationsAndLeavesThose(t *testing.T) {
-	t.Parallel() // it mostly waits
+	long.Waits(t, "the logs must be cut twice")
+	t.Parallel()
 	tc := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "city.json")}
 	check(t, os.WriteFile(tc.CityFile, []byte(`{"bbox": [0, 0, 0.02, 0.02], "grace_ms": 1500, "resend_horizon_s": 4, "stations": [
 		{"id": 0, "lon": 0, "lat": 0}, {"id": 1, "lon": 0.02, "lat": 0}, {"id": 2, "lon": 0, "lat": 0.02}, {"id": 3, "lon": 0.02, "lat": 0.02}]}`), 0o600))

@@ -14,6 +14,7 @@ import (
 )
 
 func TestEverythingKilledUnderLoadComesBackWithExactCounts(t *testing.T) {
+	t.Parallel()
 	tc := harness.Up(t, "")
 	c := tc.Connect(t)
 	target, err := load.Discover(t.Context(), tc.ClientOptions())

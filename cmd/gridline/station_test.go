@@ -9,6 +9,7 @@ import (
 )
 
 func TestAStationHeedsSIGTERMAtAnyMomentOfItsStart(t *testing.T) {
+	t.Parallel()
 	for delay := time.Millisecond; delay < 200*time.Millisecond; delay += delay / 8 {
 		p := harness.Launch(t, "station --id 0 --http 127.0.0.1:0 --listen 127.0.0.1:0 --coordinators c=127.0.0.1:1 --dir "+t.TempDir())
 		time.Sleep(delay)

@@ -12,6 +12,7 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -25,6 +26,7 @@ func (d *diskLossTest) offerBriefly(r client.Reading) client.ReadingStatus {
 }
 
 func TestAGroupGoesOnWithoutADeadStationAndIsCompleteWhenItReturns(t *testing.T) {
+	long.Waits(t, "a station is dead until its group gives it up")
 	t.Parallel()
 	for name, restart := range map[string]func(d *diskLossTest, dead string){
 		"everything else restarts": func(d *diskLossTest, dead string) {

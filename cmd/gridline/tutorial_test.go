@@ -11,6 +11,8 @@ import (
 	"syscall"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 // The tutorial's blocks are told apart by what follows the opening fence:
@@ -29,13 +31,11 @@ until [ -s %[2]s ]; do kill -0 $second; sleep 0.1; done
 `
 
 func TestTheTutorialWorksAsWritten(t *testing.T) {
+	long.Only(t, "it runs the demo, with other programs")
 	for _, needed := range []string{"bash", "curl", "python3"} {
 		if _, err := exec.LookPath(needed); err != nil {
 			t.Skip("the tutorial is NOT tested: ", err)
 		}
-	}
-	if testing.Short() {
-		t.Skip("the demo is too many processes for a short run")
 	}
 	dir := t.TempDir()
 	script := "trap 'kill $(jobs -p); wait' EXIT\n"

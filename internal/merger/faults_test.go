@@ -1,6 +1,7 @@
 package merger
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"maps"
@@ -8,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -15,14 +17,11 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-var seeds = flag.Int("seeds", 16, "how many seeds to try under random faults")
+var seeds = flag.Int("seeds", 0, "how many seeds to try under random faults, if not the usual number")
 
 // Under any faults no answer is wrong; and soon after they end, every query is complete and on time again.
 func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
-	n := *seeds
-	if testing.Short() {
-		n = 3
-	}
+	n := cmp.Or(*seeds, long.Choose(3, 16))
 	for seed := range n {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
@@ -36,9 +35,7 @@ func TestRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 }
 
 func TestASeedReplays(t *testing.T) {
-	if testing.Short() {
-		t.Skip("runs the random faults twice")
-	}
+	long.Only(t, "runs the random faults twice")
 	if first, second := runRandomFaults(t, 2, true, nil), runRandomFaults(t, 2, true, nil); first != second {
 		t.Error("two runs of one seed sent different messages")
 	}

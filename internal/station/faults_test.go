@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -180,10 +181,7 @@ func TestAReplacedGroupIsCompleteAgainWithItsTransfersInBothDirections(t *testin
 }
 
 func TestCountsStayExactThroughRandomFaultsAndPlans(t *testing.T) {
-	seeds := uint64(40)
-	if testing.Short() {
-		seeds = 4
-	}
+	seeds := long.Choose[uint64](4, 40)
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			w := newTestCluster(t, seed, func(f *city.File) { f.ResendHorizonS = 25 })

@@ -14,8 +14,11 @@ import (
 	"bytes"
 	"cmp"
 	"encoding/json"
+	"flag"
 	"os"
 	"os/exec"
+	"runtime"
+	"strconv"
 	"strings"
 	"sync"
 	"syscall"
@@ -42,6 +45,8 @@ func Main(main func()) {
 	}
 	os.Setenv(asProgram, "1")
 	os.Setenv("GORACE", "halt_on_error=1 atexit_sleep_ms=0")
+	// Tests of clusters mostly wait, so even two cores can run four of them. The command line is read later, and overrides this.
+	flag.Set("test.parallel", strconv.Itoa(max(4, runtime.GOMAXPROCS(0))))
 }
 
 // A Program is one run of a command line.

@@ -9,6 +9,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/mutants"
 )
 
@@ -58,9 +59,7 @@ var successorBugs = []mutants.Bug{
 var firstViolation = regexp.MustCompile(`seed \d+: .*`)
 
 func TestTheSimulationCatchesMutants(t *testing.T) {
-	if testing.Short() {
-		t.Skip("the tests are built again, with bugs in the cluster")
-	}
+	long.Only(t, "the tests are built again, with bugs in the cluster")
 	programs := t.TempDir()
 	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", slices.Concat(mutantBugs, successorBugs)...); err != nil {
 		t.Fatal(err)

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -29,10 +30,7 @@ func TestAMergerThatIsKilledAtAnyMomentOfASecondHardlyDelaysItsPartner(t *testin
 		return longest
 	}
 	for _, seed := range pairSeeds() {
-		step := 50 * ms
-		if testing.Short() {
-			step = 250 * ms
-		}
+		step := long.Choose(250*ms, 50*ms)
 		usual := slowest(seed, s, false)
 		for moment := time.Duration(0); moment < s; moment += step {
 			if waited := slowest(seed, moment, true); waited > usual+100 {

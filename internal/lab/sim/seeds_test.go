@@ -1,6 +1,7 @@
 package sim_test
 
 import (
+	"cmp"
 	"flag"
 	"runtime"
 	"runtime/debug"
@@ -11,6 +12,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/lab/long"
 )
 
 var (
@@ -55,15 +57,8 @@ func simulateAll(first, count uint64, run func(*cluster), take func(seed uint64,
 	workers.Wait()
 }
 
-func seeds(short, normal uint64) uint64 {
-	switch {
-	case *seedCount > 0:
-		return *seedCount
-	case testing.Short():
-		return short
-	}
-	return normal
-}
+// seeds returns how many seeds to run, unless the flag says.
+func seeds(quick, normal uint64) uint64 { return cmp.Or(*seedCount, long.Choose(quick, normal)) }
 
 // mustHappen lists events that a few hundred seeds are sure to cause. If one is absent, the simulation has stopped exercising it.
 var mustHappen = []string{

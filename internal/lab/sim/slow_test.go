@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -87,10 +88,7 @@ func frozenFor(span time.Duration) func(*cluster, *machine) {
 func atEveryMoment(t *testing.T, slow func(*cluster, *machine), mostAdded int64) {
 	t.Parallel()
 	seed := pairSeeds()[0]
-	step := 40 * ms
-	if testing.Short() {
-		step = 220 * ms
-	}
+	step := long.Choose(220*ms, 40*ms)
 	usual := runSlow(seed, 0, func(*cluster, *machine) {})
 	for moment := time.Duration(0); moment < s; moment += step {
 		run := runSlow(seed, moment, slow)

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
@@ -170,10 +171,7 @@ func checkSelect(t *testing.T, seed uint64, clip Clip, all []reading.Speed, xs, 
 }
 
 func TestACoverAgreesWithBruteForce(t *testing.T) {
-	scenes := uint64(3000)
-	if testing.Short() {
-		scenes = 300
-	}
+	scenes := long.Choose[uint64](300, 3000)
 	for seed := range scenes {
 		checkScene(t, seed)
 	}

@@ -7,6 +7,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -136,10 +137,7 @@ func TestWhatSyncConfirmedSurvivesCrashesFailedSyncsAndPowerLoss(t *testing.T) {
 }
 
 func seeds(n int) int {
-	if testing.Short() {
-		return n / 10
-	}
-	return n
+	return long.Choose(n/10, n)
 }
 
 func TestAFullDiskIsReportedAndLosesNothing(t *testing.T) {

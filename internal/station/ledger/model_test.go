@@ -7,6 +7,7 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -100,10 +101,7 @@ func (h *history) sendReadings() {
 }
 
 func histories(t *testing.T, run func(*history)) {
-	seeds := uint64(300)
-	if testing.Short() {
-		seeds = 30
-	}
+	seeds := long.Choose[uint64](30, 300)
 	for seed := range seeds {
 		t.Run(fmt.Sprint("seed ", seed), func(t *testing.T) {
 			run(&history{harness: newHarness(t), Rand: rand.New(rand.NewPCG(seed, 0)), now: firstSecond})

@@ -1,24 +1,23 @@
 package replica
 
 import (
+	"cmp"
 	"flag"
 	"fmt"
 	"slices"
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-var seeds = flag.Int("seeds", 200, "how many seeds the simulation tries")
+var seeds = flag.Int("seeds", 0, "how many seeds the simulation tries, if not the usual number")
 
 func TestNoCommittedEntryIsLostUnderRandomFaults(t *testing.T) {
-	n := *seeds
-	if testing.Short() {
-		n /= 10
-	}
+	n := cmp.Or(*seeds, long.Choose(20, 200))
 	for seed := range uint64(n) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
