@@ -133,6 +133,7 @@ func (b *backhaul) forms() (forms []view.Form) {
 func (b *backhaul) allPlain() bool { return slices.Max(b.forms()) == view.Plain }
 
 func TestFormsShrinkWhenTheLinkNarrowsAndReturnWhenItWidens(t *testing.T) {
+	t.Parallel()
 	b := newBackhaul(t)
 	wide := b.watch(10 * s)
 	if !b.allPlain() {
@@ -151,6 +152,7 @@ func TestFormsShrinkWhenTheLinkNarrowsAndReturnWhenItWidens(t *testing.T) {
 }
 
 func TestOnALinkTooNarrowForAnyFormSomeQueriesStayOnTime(t *testing.T) {
+	t.Parallel()
 	b := newBackhaul(t)
 	b.link.Rate = b.watch(5 * s).fit(0.9)
 	b.watch(20 * s)
@@ -169,6 +171,7 @@ func TestOnALinkTooNarrowForAnyFormSomeQueriesStayOnTime(t *testing.T) {
 }
 
 func TestAfterACutLiveWindowsComeFirstAndTheBacklogFollows(t *testing.T) {
+	t.Parallel()
 	b := newBackhaul(t)
 	b.link.Rate = b.watch(5 * s).fit(0.9)
 	b.watch(20 * s)
