@@ -42,8 +42,7 @@ type cluster struct {
 	seed          uint64
 	city          *city.City
 	replaceAfter  time.Duration
-	workScale     float64 // of the mergers
-	neighbourhood int     // see view.Cluster
+	neighbourhood int // see view.Cluster
 	machines      []*machine
 
 	election
@@ -200,7 +199,7 @@ func (c *cluster) role(m *machine, env node.Env) node.Role {
 		m.gateway = gateway.New(env)
 		return m.gateway
 	case view.Merger:
-		return merger.New(env, merger.Config{Name: m.Name, Run: run, Workers: 1, WorkScale: c.workScale, HistoryBytes: pick(c, 8<<10, 64<<20), Log: c.logOf(m)})
+		return merger.New(env, merger.Config{Name: m.Name, Run: run, Workers: 1, HistoryBytes: pick(c, 8<<10, 64<<20), Log: c.logOf(m)})
 	}
 	var err error
 	before := m.Sending
