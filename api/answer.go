@@ -5,7 +5,7 @@ import "encoding/json"
 // The statuses of an answer.
 const (
 	OK         = "ok"         // Count is exact, and each value is within Error
-	Empty      = "empty"      // no data is missing, and no readings were saved; see Observed
+	Empty      = "empty"      // no data is missing, and no readings were saved, or none has any weight; see Observed
 	Withheld   = "withheld"   // no data is missing, but there are fewer readings than the query's MinCount
 	Incomplete = "incomplete" // some data is out of reach
 	Gap        = "gap"        // no answer can be given for the windows ending from FirstEndMS to EndMS
@@ -28,6 +28,9 @@ type Answer struct {
 	Count  uint64  `json:"count,omitempty" doc:"When ok or empty: the exact number of saved readings."`
 	Values []Value `json:"values,omitempty" doc:"When ok: one for each of the query's quantiles."`
 
+	MeanMPS float64 `json:"mean_mps,omitempty" doc:"When ok: the mean speed under the query's weight, exact to the nearest 0.001."`
+	Above   []Share `json:"above,omitempty" doc:"When ok: one for each of the query's thresholds."`
+
 	Imported float64 `json:"imported,omitempty" doc:"In history: the share of the selected bins that were imported from a file."`
 
 	Covered float64 `json:"covered,omitempty" doc:"When incomplete: the fraction of the area's cell-seconds whose data is available."`
@@ -45,13 +48,14 @@ func (a Answer) MarshalJSON() ([]byte, error) {
 		Observed *float64 `json:"observed,omitempty"`
 		Error    *float64 `json:"error,omitempty"`
 		Count    *uint64  `json:"count,omitempty"`
+		MeanMPS  *float64 `json:"mean_mps,omitempty"`
 		Covered  *float64 `json:"covered,omitempty"`
 		Missing  []int    `json:"missing,omitzero"`
 	}{plain: plain(a)}
 	switch a.Status {
 	case OK:
 		full.Observed = &a.Observed
-		full.Error, full.Count = &a.Error, &a.Count
+		full.Error, full.Count, full.MeanMPS = &a.Error, &a.Count, &a.MeanMPS
 	case Empty:
 		full.Observed = &a.Observed
 		full.Count = &a.Count
@@ -75,4 +79,12 @@ type Value struct {
 	SpeedMPS float64 `json:"speed_mps"`
 	LowMPS   float64 `json:"low_mps"`
 	HighMPS  float64 `json:"high_mps"`
+}
+
+// A Share is the part of the readings' weight, from 0 to 1, that is strictly above a speed. The exact one lies from Low to High.
+type Share struct {
+	SpeedMPS float64 `json:"speed_mps"`
+	Share    float64 `json:"share"`
+	Low      float64 `json:"low"`
+	High     float64 `json:"high"`
 }

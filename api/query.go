@@ -4,10 +4,10 @@ import (
 	"encoding/json"
 )
 
-// A Geometry is a GeoJSON Polygon, MultiPolygon or LineString.
+// A Geometry is a GeoJSON Polygon, MultiPolygon, LineString or MultiLineString.
 type Geometry struct {
 	_           struct{}        `additionalProperties:"true"` // GeoJSON allows foreign members
-	Type        string          `json:"type" enum:"Polygon,MultiPolygon,LineString"`
+	Type        string          `json:"type" enum:"Polygon,MultiPolygon,LineString,MultiLineString"`
 	Coordinates json.RawMessage `json:"coordinates" doc:"As in GeoJSON. Vertices are rounded to 1e-7 degrees, and a point on an edge is inside."`
 }
 
@@ -19,6 +19,12 @@ func MultiPolygon(parts ...[][][2]float64) Geometry { return geometry("MultiPoly
 
 // LineString makes the centre line of a corridor.
 func LineString(line [][2]float64) Geometry { return geometry("LineString", line) }
+
+// MultiLineString makes the centre lines of a corridor that has branches or gaps.
+func MultiLineString(lines ...[][2]float64) Geometry { return geometry("MultiLineString", lines) }
+
+// IsLine reports whether the geometry is the centre of a corridor, and so needs a width.
+func (g Geometry) IsLine() bool { return g.Type == "LineString" || g.Type == "MultiLineString" }
 
 // Box makes a rectangle.
 func Box(west, south, east, north float64) Geometry {
@@ -33,7 +39,7 @@ func geometry(kind string, coordinates any) Geometry {
 // A Query is a standing question about the speeds in an area.
 type Query struct {
 	Area      Geometry  `json:"area"`
-	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"The corridor's whole width, when the area is a LineString."`
+	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"The corridor's whole width, when the area is a LineString or a MultiLineString."`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128" doc:"Each from 0 to 1: 0.85 is the 85th percentile."`
 	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600"`
 	RefreshS  int       `json:"refresh_s" minimum:"1" maximum:"3600" doc:"Windows end at multiples of this."`
@@ -42,9 +48,28 @@ type Query struct {
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600" doc:"How long after a window's end missing data is waited for. By default 5."`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Slower readings are left out."`
 	MinCount    uint64   `json:"min_count,omitempty" doc:"An answer over fewer readings is withheld."`
+	Measures
 
 	History *bool `json:"history,omitempty" doc:"Whether its readings are summed in bins and kept. By default true."`
 }
+
+// Measures are the parts of a query that choose vehicles by their heading and class, weigh their readings, and ask for shares.
+type Measures struct {
+	HeadingDeg    []int     `json:"heading_deg,omitzero" minItems:"2" maxItems:"2" doc:"Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."`
+	Direction     string    `json:"direction,omitempty" enum:"along,against" doc:"For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."`
+	Classes       []string  `json:"classes,omitzero" minItems:"1" maxItems:"32" enum:"other,car,truck,bus,tram,motorcycle,bicycle" doc:"Only readings of these classes are counted."`
+	Weight        string    `json:"weight,omitempty" enum:"time,distance" doc:"By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees."`
+	ThresholdsMPS []float64 `json:"thresholds_mps,omitempty" maxItems:"128" doc:"Speeds from 0 to 163.8. Each answer gives the share above each."`
+}
+
+// The values of Measures.Direction and Measures.Weight.
+const (
+	Along   = "along"
+	Against = "against"
+
+	ByTime     = "time"
+	ByDistance = "distance"
+)
 
 // A Registered query is one that the cluster has durably accepted.
 type Registered struct {
@@ -88,6 +113,7 @@ type Question struct {
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"300" doc:"How long the saved readings are waited for. By default 30."`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8"`
 	MinCount    uint64   `json:"min_count,omitempty"`
+	Measures
 }
 
 // A Collection defines one query for each feature of a GeoJSON FeatureCollection. Its other fields mean the same as in Query.
@@ -96,7 +122,7 @@ type Collection struct {
 	IDProperty string            `json:"id_property,omitempty" doc:"The property that names each query. By default a feature's id, or else its name."`
 	IDPrefix   string            `json:"id_prefix,omitempty" doc:"Goes before each name."`
 
-	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"For each LineString that has no width_m property."`
+	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"For each line that has no width_m property."`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128"`
 	WindowS   int       `json:"window_s" minimum:"1" maximum:"3600"`
 	RefreshS  int       `json:"refresh_s" minimum:"1" maximum:"3600"`
@@ -105,6 +131,7 @@ type Collection struct {
 	PatienceS   *float64 `json:"patience_s,omitempty" minimum:"0" maximum:"3600"`
 	MinSpeedMPS float64  `json:"min_speed_mps,omitempty" minimum:"0" maximum:"163.8"`
 	MinCount    uint64   `json:"min_count,omitempty"`
+	Measures
 
 	History *bool `json:"history,omitempty"`
 }

@@ -102,6 +102,13 @@ components:
     Answer:
       additionalProperties: false
       properties:
+        above:
+          description: "When ok: one for each of the query's thresholds."
+          items:
+            $ref: "#/components/schemas/Share"
+          type:
+            - array
+            - "null"
         area:
           $ref: "#/components/schemas/Area"
         count:
@@ -142,6 +149,12 @@ components:
           type: integer
         imported:
           description: "In history: the share of the selected bins that were imported from a file."
+          format: double
+          type:
+            - number
+            - "null"
+        mean_mps:
+          description: "When ok: the mean speed under the query's weight, exact to the nearest 0.001."
           format: double
           type:
             - number
@@ -431,11 +444,46 @@ components:
       properties:
         areas:
           $ref: "#/components/schemas/FeatureCollection"
+        classes:
+          description: Only readings of these classes are counted.
+          items:
+            enum:
+              - other
+              - car
+              - truck
+              - bus
+              - tram
+              - motorcycle
+              - bicycle
+            type: string
+          maxItems: 32
+          minItems: 1
+          type:
+            - array
+            - "null"
+        direction:
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          enum:
+            - along
+            - against
+          type:
+            - string
+            - "null"
         epsilon:
           format: double
           maximum: 0.5
           minimum: 0
           type: number
+        heading_deg:
+          description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
+          items:
+            format: int64
+            type: integer
+          maxItems: 2
+          minItems: 2
+          type:
+            - array
+            - "null"
         history:
           type:
             - boolean
@@ -482,8 +530,25 @@ components:
           maximum: 3600
           minimum: 1
           type: integer
+        thresholds_mps:
+          description: Speeds from 0 to 163.8. Each answer gives the share above each.
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        weight:
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          enum:
+            - time
+            - distance
+          type:
+            - string
+            - "null"
         width_m:
-          description: For each LineString that has no width_m property.
+          description: For each line that has no width_m property.
           exclusiveMinimum: 0
           format: double
           type:
@@ -677,6 +742,7 @@ components:
             - Polygon
             - MultiPolygon
             - LineString
+            - MultiLineString
           type: string
       required:
         - type
@@ -1095,12 +1161,47 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        classes:
+          description: Only readings of these classes are counted.
+          items:
+            enum:
+              - other
+              - car
+              - truck
+              - bus
+              - tram
+              - motorcycle
+              - bicycle
+            type: string
+          maxItems: 32
+          minItems: 1
+          type:
+            - array
+            - "null"
+        direction:
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          enum:
+            - along
+            - against
+          type:
+            - string
+            - "null"
         epsilon:
           description: The rank error allowed. 0 is exact.
           format: double
           maximum: 0.5
           minimum: 0
           type: number
+        heading_deg:
+          description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
+          items:
+            format: int64
+            type: integer
+          maxItems: 2
+          minItems: 2
+          type:
+            - array
+            - "null"
         history:
           description: Whether its readings are summed in bins and kept. By default true.
           type:
@@ -1143,8 +1244,25 @@ components:
           maximum: 3600
           minimum: 1
           type: integer
+        thresholds_mps:
+          description: Speeds from 0 to 163.8. Each answer gives the share above each.
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        weight:
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          enum:
+            - time
+            - distance
+          type:
+            - string
+            - "null"
         width_m:
-          description: The corridor's whole width, when the area is a LineString.
+          description: The corridor's whole width, when the area is a LineString or a MultiLineString.
           exclusiveMinimum: 0
           format: double
           type:
@@ -1184,6 +1302,31 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        classes:
+          description: Only readings of these classes are counted.
+          items:
+            enum:
+              - other
+              - car
+              - truck
+              - bus
+              - tram
+              - motorcycle
+              - bicycle
+            type: string
+          maxItems: 32
+          minItems: 1
+          type:
+            - array
+            - "null"
+        direction:
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          enum:
+            - along
+            - against
+          type:
+            - string
+            - "null"
         end_ms:
           description: The window's end. By default the end of the newest sealed second.
           format: int64
@@ -1197,6 +1340,16 @@ components:
           maximum: 0.5
           minimum: 0
           type: number
+        heading_deg:
+          description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
+          items:
+            format: int64
+            type: integer
+          maxItems: 2
+          minItems: 2
+          type:
+            - array
+            - "null"
         min_count:
           format: int64
           minimum: 0
@@ -1225,6 +1378,23 @@ components:
           maxItems: 128
           minItems: 1
           type: array
+        thresholds_mps:
+          description: Speeds from 0 to 163.8. Each answer gives the share above each.
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        weight:
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          enum:
+            - time
+            - distance
+          type:
+            - string
+            - "null"
         width_m:
           exclusiveMinimum: 0
           format: double
@@ -1247,6 +1417,23 @@ components:
       properties:
         area:
           $ref: "#/components/schemas/Geometry"
+        classes:
+          description: Only readings of these classes are counted.
+          items:
+            enum:
+              - other
+              - car
+              - truck
+              - bus
+              - tram
+              - motorcycle
+              - bicycle
+            type: string
+          maxItems: 32
+          minItems: 1
+          type:
+            - array
+            - "null"
         cost:
           description: What it counts against that token's query_cost.
           format: int64
@@ -1257,6 +1444,14 @@ components:
         digest:
           description: Of the area, as in each answer.
           type: string
+        direction:
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          enum:
+            - along
+            - against
+          type:
+            - string
+            - "null"
         epsilon:
           description: The rank error allowed. 0 is exact.
           format: double
@@ -1272,6 +1467,16 @@ components:
           format: int64
           minimum: 0
           type: integer
+        heading_deg:
+          description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
+          items:
+            format: int64
+            type: integer
+          maxItems: 2
+          minItems: 2
+          type:
+            - array
+            - "null"
         history:
           description: Whether its readings are summed in bins and kept. By default true.
           type:
@@ -1326,11 +1531,28 @@ components:
           type:
             - boolean
             - "null"
+        thresholds_mps:
+          description: Speeds from 0 to 163.8. Each answer gives the share above each.
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
         usage:
           $ref: "#/components/schemas/Usage"
           description: What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration.
+        weight:
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          enum:
+            - time
+            - distance
+          type:
+            - string
+            - "null"
         width_m:
-          description: The corridor's whole width, when the area is a LineString.
+          description: The corridor's whole width, when the area is a LineString or a MultiLineString.
           exclusiveMinimum: 0
           format: double
           type:
@@ -1420,6 +1642,27 @@ components:
       required:
         - query
         - quantile
+      type: object
+    Share:
+      additionalProperties: false
+      properties:
+        high:
+          format: double
+          type: number
+        low:
+          format: double
+          type: number
+        share:
+          format: double
+          type: number
+        speed_mps:
+          format: double
+          type: number
+      required:
+        - speed_mps
+        - share
+        - low
+        - high
       type: object
     SlowAnswers:
       additionalProperties: false

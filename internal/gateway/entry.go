@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A state is how much is known of a window. It only ever rises.
@@ -33,14 +34,14 @@ func (s state) complete() bool { return s >= ok }
 // An entry is one window's bytes in a ring. Five minutes of 100,000 queries are 30 million windows, so they are packed into bytes,
 // which the garbage collector does not scan.
 //
-//	        0      1 to 7              8 to 15   16 to 19   20 on
-//	ok      state  count               error     observed   speed, low and high of each quantile
+//	        0      1 to 7              8 to 15   16 to 19   20 to 23    24 on
+//	ok      state  count               error     observed   mean        speed, low and high of each quantile; each share
 //	held    state  list, held since    covered   merger     confirmed
 type entry []byte
 
 var le = binary.LittleEndian
 
-func entrySize(quantiles int) int { return 20 + 6*max(1, quantiles) }
+func entrySize(q *view.Query) int { return 24 + 6*len(q.Quantiles) + 8*len(q.Thresholds) }
 
 func (w entry) state() state { return state(w[0]) }
 
@@ -48,14 +49,18 @@ func (w entry) putComplete(a *answer.Answer) {
 	le.PutUint32(w[16:], answer.Unobserved(a.Observed))
 	switch a.Status {
 	case answer.Empty:
-		w[0] = byte(empty)
+		le.PutUint64(w, a.Count<<8|uint64(empty))
 	case answer.Withheld:
 		w[0] = byte(withheld)
 	default:
 		le.PutUint64(w, a.Count<<8|uint64(ok))
 		le.PutUint64(w[8:], math.Float64bits(a.Error))
+		le.PutUint32(w[20:], uint32(a.Mean))
+		for i, share := range a.Above {
+			le.PutUint64(w[24+6*len(a.Values)+8*i:], math.Float64bits(share))
+		}
 		for i, v := range a.Values {
-			at := w[20+6*i:]
+			at := w[24+6*i:]
 			le.PutUint16(at, uint16(v.Speed))
 			le.PutUint16(at[2:], uint16(v.Low))
 			le.PutUint16(at[4:], uint16(v.High))
@@ -65,10 +70,16 @@ func (w entry) putComplete(a *answer.Answer) {
 
 func (w entry) observed() float64 { return answer.Observed(le.Uint32(w[16:])) }
 
-func (w entry) readOK(a *answer.Answer) {
-	a.Count = le.Uint64(w) >> 8
+func (w entry) count() uint64 { return le.Uint64(w) >> 8 }
+
+func (w entry) readOK(a *answer.Answer, quantiles int) {
+	a.Count = w.count()
 	a.Error = w.fraction()
-	for at := w[20:]; len(at) >= 6; at = at[6:] {
+	a.Mean = answer.Mean(le.Uint32(w[20:]))
+	for at := w[24+6*quantiles:]; len(at) >= 8; at = at[8:] {
+		a.Above = append(a.Above, math.Float64frombits(le.Uint64(at)))
+	}
+	for at := w[24:][:6*quantiles]; len(at) > 0; at = at[6:] {
 		a.Values = append(a.Values, answer.Value{
 			Speed: reading.Speed(le.Uint16(at)), Low: reading.Speed(le.Uint16(at[2:])), High: reading.Speed(le.Uint16(at[4:])),
 		})

@@ -93,8 +93,10 @@ func (e *Event) AppendJSON(b []byte) []byte {
 		b = appendFloat(append(b, `,"error":`...), a.Error)
 		b = strconv.AppendUint(append(b, `,"count":`...), a.Count, 10)
 		b = e.appendValues(append(b, `,"values":[`...), fragments)
+		b = appendSpeed(append(b, `,"mean_mps":`...), reading.Speed(a.Mean/10))
+		b = e.appendShares(append(b, byte('0'+a.Mean%10)))
 	case a.Status == answer.Empty:
-		b = append(b, `,"count":0`...)
+		b = strconv.AppendUint(append(b, `,"count":`...), a.Count, 10)
 	case a.Status == answer.Incomplete:
 		b = append(appendFloat(append(b, `,"covered":`...), a.Covered), `,"missing":[`...)
 		for i, id := range a.Missing {
@@ -112,6 +114,21 @@ func (e *Event) appendValues(b, fragments []byte) []byte {
 		b = appendSpeed(append(b, `,"low_mps":`...), v.Low)
 		b = appendSpeed(append(b, `,"high_mps":`...), v.High)
 		b = append(b, '}')
+	}
+	return append(b, ']')
+}
+
+func (e *Event) appendShares(b []byte) []byte {
+	if len(e.Answer.Above) == 0 {
+		return b
+	}
+	b = append(b, `,"above":[`...)
+	for i, share := range e.Answer.Above {
+		low, high := e.Answer.Band(share)
+		b = appendSpeed(append(appendComma(b, i), `{"speed_mps":`...), e.Query.Thresholds[i])
+		b = appendFloat(append(b, `,"share":`...), share)
+		b = appendFloat(append(b, `,"low":`...), low)
+		b = append(appendFloat(append(b, `,"high":`...), high), '}')
 	}
 	return append(b, ']')
 }

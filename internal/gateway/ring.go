@@ -42,7 +42,7 @@ type missingList struct {
 
 func newWindowRing(q Query, grace int64) *windowRing {
 	// No answer can come before the seal, however little patience the query has.
-	r := &windowRing{Query: q, wait: q.Wait(grace), size: entrySize(len(q.Quantiles)), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
+	r := &windowRing{Query: q, wait: q.Wait(grace), size: entrySize(&q.Query), oldest: q.FirstEnd, firstUnsettled: q.FirstEnd}
 	r.capacity = (limits.GatewayRetentionSeconds+int(r.wait/1000))/q.Refresh + 2
 	r.last = math.MaxInt64 / 2000 // never, yet small enough to convert to milliseconds
 	if q.Once {
@@ -84,7 +84,7 @@ func (r *windowRing) settled(end reading.Second) bool {
 // fits reports whether a is about one of the windows that are still kept, and has the query's shape.
 func (r *windowRing) fits(a *answer.Answer) bool {
 	return r.oldest <= a.End && a.End <= r.last && (a.End-r.FirstEnd)%r.step() == 0 &&
-		(a.Status != answer.OK || len(a.Values) == len(r.Quantiles))
+		(a.Status != answer.OK || len(a.Values) == len(r.Quantiles) && len(a.Above) == len(r.Thresholds))
 }
 
 // makeRoom drops the oldest windows until the ring has an entry for end.
@@ -197,7 +197,7 @@ func (r *windowRing) wakeCursors() {
 
 // read sets e to a settled window in the ring, reusing e's values.
 func (r *windowRing) read(end reading.Second, e *Event) {
-	*e = Event{Query: &r.Query, Answer: answer.Answer{Query: r.Key, End: end, Values: e.Answer.Values[:0]}}
+	*e = Event{Query: &r.Query, Answer: answer.Answer{Query: r.Key, End: end, Values: e.Answer.Values[:0], Above: e.Answer.Above[:0]}}
 	a := &e.Answer
 	w := r.entry(end)
 	if w.state().complete() {
@@ -205,9 +205,10 @@ func (r *windowRing) read(end reading.Second, e *Event) {
 	}
 	switch w.state() {
 	case ok:
-		w.readOK(a)
+		w.readOK(a, len(r.Quantiles))
 	case empty:
 		a.Status = answer.Empty
+		a.Count = w.count()
 	case withheld:
 		a.Status = answer.Withheld
 	case incomplete:

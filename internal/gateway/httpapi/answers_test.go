@@ -24,11 +24,17 @@ import (
 
 func TestEachStatusHasItsOwnFieldsAndNoOthers(t *testing.T) {
 	r := newHarness(t, 1)
-	r.request("PUT", "/v1/queries/q", goodBody)
+	r.request("PUT", "/v1/queries/q", `{"thresholds_mps": [13.889],`+goodBody[1:])
 	r.request("GET", "/v1/queries/q", "")
 	q, _ := inspect(r.gateways[0].backend, func(node.Now) *gateway.Query { return r.gateways[0].Query("q") })
 	for want, e := range map[string]gateway.Event{
-		`"observed":1,"error":0,"count":3,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":163.05}]`: {Answer: answer.Answer{Observed: 1, Count: 3, Values: []answer.Value{{High: 16305}}}},
+		`"observed":1,"error":0,"count":3,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":163.05}],"mean_mps":0.000`: {
+			Answer: answer.Answer{Observed: 1, Count: 3, Values: []answer.Value{{High: 16305}}},
+		},
+		`"observed":1,"error":0.125,"count":8,"values":[{"quantile":0,"speed_mps":0.00,"low_mps":0.00,"high_mps":0.00}],"mean_mps":163.051,"above":[{"speed_mps":13.89,"share":0.25,"low":0.125,"high":0.375}]`: {
+			Answer: answer.Answer{Observed: 1, Count: 8, Error: 0.125, Values: []answer.Value{{}}, Mean: 163051, Above: []float64{0.25}},
+		},
+		`"observed":1,"count":7`: {Answer: answer.Answer{Status: answer.Empty, Observed: 1, Count: 7}},
 
 		`"observed":0,"count":0`:           {Answer: answer.Answer{Status: answer.Empty}},
 		`"observed":0.25`:                  {Answer: answer.Answer{Status: answer.Withheld, Observed: 0.25}},

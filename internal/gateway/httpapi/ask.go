@@ -112,6 +112,7 @@ func (h *questionHandlers) compileQuestion(ctx context.Context, question api.Que
 	q, err = compileWithinLimits(ctx, "ask-"+rand.Text(), api.Query{
 		Area: question.Area, WidthM: question.WidthM, Quantiles: question.Quantiles, WindowS: question.WindowS, RefreshS: 1,
 		Epsilon: question.Epsilon, PatienceS: question.PatienceS, MinSpeedMPS: question.MinSpeedMPS, MinCount: question.MinCount,
+		Measures: question.Measures,
 	}, "body.area", c)
 	if err != nil {
 		return q, err

@@ -93,9 +93,9 @@ func featureName(f api.Feature, property string) string {
 func featureQuery(f api.Feature, c *api.Collection) api.Query {
 	q := api.Query{
 		Area: f.Geometry, Quantiles: c.Quantiles, WindowS: c.WindowS, RefreshS: c.RefreshS, Epsilon: c.Epsilon,
-		PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount, History: c.History,
+		PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount, Measures: c.Measures, History: c.History,
 	}
-	if f.Geometry.Type == "LineString" {
+	if f.Geometry.IsLine() {
 		q.WidthM = c.WidthM
 		if width, ok := f.Properties["width_m"].(float64); ok {
 			q.WidthM = width

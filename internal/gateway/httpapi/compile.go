@@ -40,7 +40,7 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if q.WindowS > c.RetentionS {
 		return view.Query{}, invalid("body.window_s", "%d is longer than this cluster's retention_s of %d", q.WindowS, c.RetentionS)
 	}
-	shape, err := areaOf(q, areaField)
+	shape, lines, err := areaOf(q, areaField)
 	if err != nil {
 		return view.Query{}, err
 	}
@@ -54,18 +54,27 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	if q.PatienceS == nil {
 		q.PatienceS = new(defaultPatienceS)
 	}
+	if q.Weight == api.ByTime {
+		q.Weight = ""
+	}
 	if q.History != nil && *q.History {
 		q.History = nil
 	}
 	request, err := canonical(q)
+	if err != nil {
+		return view.Query{}, err
+	}
 	compiled := view.Query{
 		ID: id, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
 		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
 		NoHistory: q.History != nil,
 	}
+	if err := compileMeasures(&compiled, q.Measures, lines, &c.Grid); err != nil {
+		return view.Query{}, err
+	}
 	compiled.Cost = costOf(&compiled, crossings)
 	compiled.Memory = memoryOf(&compiled, crossings, &c.Grid)
-	return compiled, err
+	return compiled, nil
 }
 
 // checkInCity refuses an area that no reading can be in, whose answers would be empty for ever.
@@ -98,24 +107,24 @@ func minSpeedOf(mps float64) reading.Speed {
 	return speed
 }
 
-func areaOf(q api.Query, field string) (shape area.Area, err error) {
-	var line [][]float64
-	switch corridor := q.Area.Type == "LineString"; {
+// areaOf returns a query's area and, if that is a corridor, its centre lines.
+func areaOf(q api.Query, field string) (shape area.Area, lines area.Lines, err error) {
+	switch corridor := q.Area.IsLine(); {
 	case corridor && q.WidthM == 0:
-		return nil, invalid("body.width_m", "%s is a LineString, which needs a width", strings.TrimPrefix(field, "body."))
+		return nil, nil, invalid("body.width_m", "%s is a %s, which needs a width", strings.TrimPrefix(field, "body."), q.Area.Type)
 	case !corridor && q.WidthM != 0:
-		return nil, invalid("body.width_m", "only a LineString has a width")
+		return nil, nil, invalid("body.width_m", "only a LineString or a MultiLineString has a width")
 	case !corridor:
 		shape, err = area.FromGeoJSON(q.Area.Type, q.Area.Coordinates)
-	case json.Unmarshal(q.Area.Coordinates, &line) != nil || strings.Contains(string(q.Area.Coordinates), "null"):
-		return nil, invalid(field, "the coordinates of a LineString are a list of [longitude, latitude]")
 	default:
-		shape, err = area.Corridor(line, q.WidthM)
+		if lines, err = area.LinesFromGeoJSON(q.Area.Type, q.Area.Coordinates); err == nil {
+			shape, err = area.Around(lines, q.WidthM)
+		}
 	}
 	if err != nil {
-		return nil, invalid(field, "%v", err)
+		return nil, nil, invalid(field, "%v", err)
 	}
-	return shape, nil
+	return shape, lines, nil
 }
 
 // canonical writes a query so that two bodies that mean the same, however they are spaced or their numbers spelt, are equal.

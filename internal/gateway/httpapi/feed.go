@@ -117,6 +117,13 @@ func answerOf(e *gateway.Event) api.Answer {
 		for i, v := range from.Values {
 			a.Values = append(a.Values, api.Value{Quantile: q.Quantiles[i], SpeedMPS: v.Speed.MPS(), LowMPS: v.Low.MPS(), HighMPS: v.High.MPS()})
 		}
+		a.MeanMPS = from.Mean.MPS()
+		for i, share := range from.Above {
+			low, high := from.Band(share)
+			a.Above = append(a.Above, api.Share{SpeedMPS: q.Thresholds[i].MPS(), Share: share, Low: low, High: high})
+		}
+	case from.Status == answer.Empty:
+		a.Count = from.Count
 	}
 	return a
 }

@@ -105,9 +105,10 @@ func TestBatchesAndAcks(t *testing.T) {
 }
 
 func TestAnswers(t *testing.T) {
-	ok := answer.Answer{Query: 300, End: second, Observed: 0.5, Count: 5000, Error: 0.004, Values: []answer.Value{{Speed: 20, Low: 10, High: 30}}}
+	ok := answer.Answer{Query: 300, End: second, Observed: 0.5, Count: 5000, Error: 0.004, Values: []answer.Value{{Speed: 20, Low: 10, High: 30}},
+		Mean: 215, Above: []float64{0.25}}
 	incomplete := answer.Answer{Query: 301, End: second, Status: answer.Incomplete, Covered: 0.75, Missing: []city.StationID{4}}
-	readsAlike(t, "answers.2", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
+	readsAlike(t, "answers.3", incomplete.Append(ok.Append(nil)), func(b []byte) (both [2]answer.Answer, err error) {
 		if b, err = both[0].Read(b); err == nil {
 			_, err = both[1].Read(b)
 		}
@@ -126,8 +127,8 @@ func TestOrdersAndPackedFrames(t *testing.T) {
 	}
 	orders := form.EncodeOrders(order)
 	readsAlike(t, "orders.2", orders, func(b []byte) ([]byte, error) { return pack(b, view.Panes) })
-	for _, f := range []view.Form{view.Compact, view.Panes} {
-		readsAlike(t, f.String()+".2", must(pack(orders, f)), func(b []byte) (*form.Frame, error) { return form.Unpack(sampleCity, b) })
+	for name, f := range map[string]view.Form{"compact.2": view.Compact, "panes.3": view.Panes} {
+		readsAlike(t, name, must(pack(orders, f)), func(b []byte) (*form.Frame, error) { return form.Unpack(sampleCity, b) })
 	}
 }
 
@@ -136,7 +137,7 @@ func TestPanes(t *testing.T) {
 	c := pane.GetCollector()
 	defer c.Release()
 	c.Add(&frame.Reopen(sampleFrame(400)).Shares[0], reading.Filter{})
-	readsAlike(t, "pane.2", c.Pane(0.05).Append(nil), func(b []byte) (sketch.Pane, error) {
+	readsAlike(t, "pane.3", c.Pane(0.05, reading.ByTime).Append(nil), func(b []byte) (sketch.Pane, error) {
 		p, _, err := sketch.ReadPane(b)
 		return p, err
 	})

@@ -9,7 +9,7 @@ import (
 
 // Answer sets a to the answer for the next window, complete or not, and moves on to the window after. It reuses a's slices.
 func (q *State) Answer(a *answer.Answer) {
-	*a = answer.Answer{Query: q.Key, End: q.end, Values: a.Values[:0], Missing: a.Missing[:0]}
+	a.Reset(q.Key, q.end)
 	if q.Complete() {
 		q.answerComplete(a)
 		if !q.Suspended() {
@@ -34,19 +34,7 @@ func (q *State) answerComplete(a *answer.Answer) {
 		}
 	}
 	a.Observed = q.observed()
-	switch n := q.sum.Count(); {
-	case n == 0:
-		a.Status = answer.Empty
-	case n < q.MinCount:
-		a.Status = answer.Withheld
-	default:
-		a.Status = answer.OK
-		a.Count = n
-		a.Error = q.sum.Error()
-		for _, quantile := range q.Quantiles {
-			a.Values = append(a.Values, answer.Value(q.sum.Quantile(quantile)))
-		}
-	}
+	q.sum.Answer(&q.Query, a)
 }
 
 // observed returns the fraction of the next window's cell-seconds in which readings could be saved.

@@ -115,7 +115,7 @@ func (q *State) Local() *Part { return &q.Parts[0] }
 func (q *State) Homes(t *coverage.Territory) iter.Seq2[city.StationID, bool] {
 	return func(yield func(city.StationID, bool) bool) {
 		for home, whole := range t.HomesOf(q.Footprint) {
-			if !yield(home, whole && q.Filter.KeepsAll()) {
+			if !yield(home, whole && q.Filter.KeepsAll() && q.Course == nil) {
 				return
 			}
 		}

@@ -33,10 +33,14 @@ type Answer struct {
 	// on time.
 	Observed float64
 
+	// When OK or Empty. An empty window has readings if they are weighed by distance, and all stood still.
+	Count uint64
+
 	// When OK.
-	Count  uint64
-	Error  float64 // the rank error proved for every value
+	Error  float64 // the rank error proved for every value and share
 	Values []Value // one for each of the query's quantiles
+	Mean   Mean
+	Above  []float64 // for each of the query's thresholds, the share of the weight that is above it
 
 	// When Incomplete.
 	Covered float64
@@ -51,6 +55,26 @@ func (a *Answer) Complete() bool { return a.Status < Incomplete }
 
 // A Value is a percentile, with a band that holds the exact one.
 type Value struct{ Speed, Low, High reading.Speed }
+
+// A Mean is a speed in units of 0.001 m/s.
+type Mean uint32
+
+// MPS returns the speed in metres a second.
+func (m Mean) MPS() float64 { return float64(m) / 1000 }
+
+// Band returns the range that holds the exact value of one of the answer's shares. Shares of 0 and 1 are exact, since the
+// least and the greatest speed are.
+func (a *Answer) Band(share float64) (low, high float64) {
+	if share == 0 || share == 1 {
+		return share, share
+	}
+	return max(share-a.Error, 0), min(share+a.Error, 1)
+}
+
+// Reset clears a for another window, and keeps its slices for reuse.
+func (a *Answer) Reset(query uint64, end reading.Second) {
+	*a = Answer{Query: query, End: end, Values: a.Values[:0], Above: a.Above[:0], Missing: a.Missing[:0]}
+}
 
 // WellObserved is the least Observed at which an answer is trusted to describe the road. Below it, an absence of
 // readings or of a jam may only reflect an outage.
@@ -88,6 +112,13 @@ func (a *Answer) Append(b []byte) []byte {
 		for _, v := range a.Values {
 			b = le.AppendUint16(le.AppendUint16(le.AppendUint16(b, uint16(v.Speed)), uint16(v.Low)), uint16(v.High))
 		}
+		b = binary.AppendUvarint(b, uint64(a.Mean))
+		b = binary.AppendUvarint(b, uint64(len(a.Above)))
+		for _, share := range a.Above {
+			b = le.AppendUint64(b, math.Float64bits(share))
+		}
+	case Empty:
+		b = binary.AppendUvarint(b, a.Count)
 	case Incomplete:
 		b = le.AppendUint64(b, math.Float64bits(a.Covered))
 		b = binary.AppendUvarint(b, uint64(len(a.Missing)))
@@ -103,7 +134,8 @@ func (a *Answer) Append(b []byte) []byte {
 // Read sets a to the first answer in b, reusing a's slices, and returns the bytes after it.
 func (a *Answer) Read(b []byte) (rest []byte, err error) {
 	r := reader{rest: b}
-	*a = Answer{Query: r.number(), End: reading.Second(r.number()), Status: Status(r.take(1)[0]), Values: a.Values[:0], Missing: a.Missing[:0]}
+	a.Reset(r.number(), reading.Second(r.number()))
+	a.Status = Status(r.take(1)[0])
 	if a.Complete() {
 		a.Observed = Observed(uint32(min(r.number(), million)))
 	}
@@ -115,6 +147,12 @@ func (a *Answer) Read(b []byte) (rest []byte, err error) {
 			v := r.take(6)
 			a.Values = append(a.Values, Value{reading.Speed(le.Uint16(v)), reading.Speed(le.Uint16(v[2:])), reading.Speed(le.Uint16(v[4:]))})
 		}
+		a.Mean = Mean(r.number())
+		for n := r.number(); n > 0 && !r.bad; n-- {
+			a.Above = append(a.Above, math.Float64frombits(le.Uint64(r.take(8))))
+		}
+	case Empty:
+		a.Count = r.number()
 	case Incomplete:
 		a.Covered = math.Float64frombits(le.Uint64(r.take(8)))
 		for n := r.number(); n > 0 && !r.bad; n-- {

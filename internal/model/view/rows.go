@@ -61,6 +61,13 @@ type Query struct {
 	MinCount  uint64 // an answer over fewer readings is withheld
 	reading.Filter
 
+	// Course is the centre lines of a corridor, if a reading is counted only when it heads along the nearest segment, or
+	// against it. Where all segments ask for the same headings, those are in the Filter instead.
+	Course  [][]grid.Point `cbor:",omitempty"`
+	Against bool           `cbor:",omitempty"`
+
+	Thresholds []reading.Speed `cbor:",omitempty"` // each answer has the share above each
+
 	Created  int64          // Unix milliseconds
 	FirstEnd reading.Second // the end of its first window
 	Once     bool           // the first window is the only one, and may lie in the past

@@ -1,6 +1,7 @@
 package area
 
 import (
+	"encoding/json"
 	"errors"
 	"fmt"
 	"math"
@@ -16,34 +17,72 @@ const (
 	capSteps = 8
 )
 
+// Lines are the centre lines of a corridor. Each has at least two vertices, and none repeats the one before.
+type Lines = [][]grid.Point
+
+// LinesFromGeoJSON checks a geometry of type LineString or MultiLineString, given its "coordinates" member as JSON.
+func LinesFromGeoJSON(kind string, coordinates []byte) (Lines, error) {
+	all := make([][][]ordinate, 1)
+	switch {
+	case kind == "LineString" && json.Unmarshal(coordinates, &all[0]) != nil:
+		return nil, errors.New("the coordinates of a LineString are a list of [longitude, latitude]")
+	case kind != "LineString" && (json.Unmarshal(coordinates, &all) != nil || len(all) == 0):
+		return nil, errors.New("the coordinates of a MultiLineString are a list of lines, each a list of [longitude, latitude]")
+	}
+	return roundLines(all)
+}
+
+func roundLines[F ~float64](all [][][]F) (Lines, error) {
+	lines := make(Lines, len(all))
+	for i := range all {
+		name := "the line"
+		if len(all) > 1 {
+			name = fmt.Sprintf("line %d", i)
+		}
+		var err error
+		if lines[i], err = roundLine(all[i]); err != nil {
+			return nil, fmt.Errorf("%s %w", name, err)
+		}
+		if len(lines[i]) < 2 {
+			return nil, fmt.Errorf("%s has too few vertices: it needs two that differ at 1e-7 degrees", name)
+		}
+	}
+	return lines, nil
+}
+
 // Corridor returns the points within half of widthMetres of a LineString.
+func Corridor(line [][]float64, widthMetres float64) (Area, error) {
+	lines, err := roundLines([][][]float64{line})
+	if err != nil {
+		return nil, err
+	}
+	return Around(lines, widthMetres)
+}
+
+// Around returns the points within half of widthMetres of some lines.
 //
 // Each segment becomes a part of its own: a rectangle with a round end, which fills the outside
-// of the next bend. Parts may overlap, so the line may bend as sharply and cross itself as often as it likes.
-func Corridor(line [][]float64, widthMetres float64) (Area, error) {
+// of the next bend. Parts may overlap, so a line may bend as sharply and cross itself as often as it likes.
+func Around(lines Lines, widthMetres float64) (a Area, _ error) {
 	if !(widthMetres >= minWidth && widthMetres <= maxWidth) {
 		return nil, fmt.Errorf("the width must be from %v to %v metres", minWidth, maxWidth)
 	}
-	points, err := roundLine(line)
-	if err != nil {
-		return nil, fmt.Errorf("the line %w", err)
-	}
-	if len(points) < 2 {
-		return nil, errors.New("the line has too few vertices: it needs two that differ at 1e-7 degrees")
-	}
-	if most := MaxVertices/(capSteps+3) - 1; len(points) > most {
-		return nil, fmt.Errorf("the line has more than %d vertices", most)
-	}
 	radius := widthMetres / 2 / grid.MetresPerDegree * grid.UnitsPerDegree
-	a := make(Area, len(points)-1)
-	for i := range a {
-		ring := roundEnd(points[i], points[i+1], radius)
-		if back := roundEnd(points[i+1], points[i], radius); i == 0 {
-			ring = append(ring, back...)
-		} else {
-			ring = append(ring, back[0], back[capSteps])
+	vertices := 0
+	for _, points := range lines {
+		const most = MaxVertices/(capSteps+3) - 1
+		if vertices += len(points); vertices > most {
+			return nil, fmt.Errorf("the line has more than %d vertices", most)
 		}
-		a[i] = [][]grid.Point{slices.Compact(ring)}
+		for i := range len(points) - 1 {
+			ring := roundEnd(points[i], points[i+1], radius)
+			if back := roundEnd(points[i+1], points[i], radius); i == 0 {
+				ring = append(ring, back...)
+			} else {
+				ring = append(ring, back[0], back[capSteps])
+			}
+			a = append(a, [][]grid.Point{slices.Compact(ring)})
+		}
 	}
 	return a, nil
 }

@@ -56,6 +56,14 @@ func (s *Selection) Add(c Clip, speeds []reading.Speed, x, y []uint16) {
 	}
 }
 
+// Ordinals are 1, 2, 3 and so on. Given to a Selection in place of speeds, they tell which points it takes.
+var Ordinals = func() (list [2048]reading.Speed) {
+	for i := range list {
+		list[i] = reading.Speed(i + 1)
+	}
+	return list
+}()
+
 // Clips that need no test.
 var (
 	everywhere = Clip{terms: []term{{offset: -uncertainWidth, top: math.MaxUint16, closing: endOfPart, edge: noEdge}}, cover: &Cover{}}

@@ -30,7 +30,7 @@ func index(b bool) int {
 }
 
 func (e *encoder) compact(b *batch, divisions []division) {
-	withAttributes := slices.ContainsFunc(b.order.queries, func(q *query) bool { return q.filter.ReadsAttributes() })
+	withAttributes := slices.ContainsFunc(b.order.queries, func(q *query) bool { return q.filter.ReadsAttributes() || q.course != nil })
 	for i, d := range divisions {
 		s := &b.shares[i]
 		if !e.Bit(&e.faces.occupied, len(s.Speeds) > 0) {

@@ -2,6 +2,7 @@ package form
 
 import (
 	"cmp"
+	"encoding/binary"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/frame"
@@ -63,7 +64,7 @@ func spread(v uint16) uint64 {
 	return (s | s<<1) & 0x55555555
 }
 
-// A face is those of a share's readings that lie in the same clips.
+// A face is those of a share's readings that lie in the same clips, and where each course asks for the same headings.
 type face struct {
 	node    node // whose point lies in exactly those clips too
 	found   bool
@@ -85,15 +86,30 @@ func (b *batch) faces(g *grid.Grid) []division {
 	for i := range b.shares {
 		if s := &b.shares[i]; len(s.Speeds) > 0 {
 			d.clips = b.clips(i, d.clips[:0])
+			d.bends = b.bends(i, d.bends[:0])
 			divisions[i] = d.divide(s, cellSizeOf(g, s.Cell))
 		}
 	}
 	return divisions
 }
 
-// A divider finds faces. A point's signature has a bit for each of the clips, which is set if the point lies in it.
+// bends returns the bends of the ith share's cell that are not straight.
+func (b *batch) bends(i int, bends []area.Bend) []area.Bend {
+	for _, q := range b.order.queries {
+		if q.course != nil && q.cover.Touches(b.cells[i]) {
+			if bend, _ := q.course.In(b.cells[i]); !bend.Straight() {
+				bends = append(bends, bend)
+			}
+		}
+	}
+	return bends
+}
+
+// A divider finds faces. A point's signature has a bit for each of the clips, which is set if the point lies in it,
+// and then the headings that each of the bends asks for there.
 type divider struct {
 	clips       []area.Clip
+	bends       []area.Bend
 	bySignature map[string]uint32 // the number of each face
 
 	selection  area.Selection
@@ -104,7 +120,7 @@ type divider struct {
 
 func (d *divider) divide(s *frame.Share, size cellSize) division {
 	labels := make([]uint32, len(s.Speeds))
-	if len(d.clips) == 0 {
+	if len(d.clips)+len(d.bends) == 0 {
 		return division{[]face{{count: uint32(len(labels))}}, labels}
 	}
 	var faces []face
@@ -181,15 +197,7 @@ func (d *divider) addCandidates(faces []face, depth uint8) {
 	}
 }
 
-// ordinals are 1, 2, 3 and so on. Given to an area.Selection in place of speeds, they tell which points it takes.
-var ordinals = func() (list [2048]reading.Speed) {
-	for i := range list {
-		list[i] = reading.Speed(i + 1)
-	}
-	return list
-}()
-
-func (d *divider) signatureSize() int { return (len(d.clips) + 7) / 8 }
+func (d *divider) signatureSize() int { return (len(d.clips)+7)/8 + 4*len(d.bends) }
 
 func (d *divider) signature(point int) []byte {
 	return d.signatures[point*d.signatureSize():][:d.signatureSize()]
@@ -200,10 +208,16 @@ func (d *divider) sign(x, y []uint16) {
 	size := d.signatureSize()
 	d.signatures = slices.Grow(d.signatures[:0], size*len(x))[:size*len(x)]
 	clear(d.signatures)
-	for start := 0; start < len(x); start += len(ordinals) {
-		n := min(len(x)-start, len(ordinals))
+	for n, bend := range d.bends {
+		for i := range x {
+			h := bend.Headings(x[i], y[i])
+			binary.LittleEndian.PutUint32(d.signatures[(i+1)*size-4*(n+1):], uint32(h.First)<<16|uint32(h.Last))
+		}
+	}
+	for start := 0; start < len(x); start += len(area.Ordinals) {
+		n := min(len(x)-start, len(area.Ordinals))
 		for _, clip := range d.clips {
-			d.selection.Add(clip, ordinals[:n], x[start:], y[start:])
+			d.selection.Add(clip, area.Ordinals[:n], x[start:], y[start:])
 		}
 		clip := 0
 		d.selection.Select(func(inside []reading.Speed) {

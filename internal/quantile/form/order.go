@@ -3,6 +3,7 @@ package form
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 
 	"github.com/fxamacker/cbor/v2"
 
@@ -15,7 +16,7 @@ import (
 
 // A Demand is what some queries need of one home's readings.
 type Demand struct {
-	Keys      []uint64 // ascending, of the queries that need only some of them, because of a border or a filter
+	Keys      []uint64 // ascending, of the queries that need only some of them, because of a border or a filter, or weigh them
 	Strictest float64  // the least bound of the queries that need them all, or NoBound
 }
 
@@ -46,13 +47,19 @@ type Query struct {
 	Key     uint64         `cbor:"0,keyasint"`
 	Epsilon float64        `cbor:"1,keyasint"`
 	Filter  reading.Filter `cbor:"2,keyasint,omitzero"`
-	Area    []byte         `cbor:"3,keyasint"` // trimmed to the order's rectangle
+	Area    []byte         `cbor:"3,keyasint"`           // trimmed to the order's rectangle
+	Course  []byte         `cbor:"4,keyasint,omitempty"` // likewise
+	Against bool           `cbor:"5,keyasint,omitempty"`
 }
 
 // Define adds a query to the order's Queries.
 func (o *Order) Define(g *grid.Grid, q *view.Query) {
 	box := o.box(g)
-	o.Queries = append(o.Queries, Query{q.Key, q.Epsilon, q.Filter, encodeArea(area.Trim(q.Area, box), box.Min)})
+	defined := Query{Key: q.Key, Epsilon: q.Epsilon, Filter: q.Filter, Area: encodeArea(area.Trim(q.Area, box), box.Min), Against: q.Against}
+	if q.Course != nil {
+		defined.Course = encodeArea(area.Area{area.TrimLines(q.Course, box)}, box.Min)
+	}
+	o.Queries = append(o.Queries, defined)
 }
 
 func (o *Order) box(g *grid.Grid) grid.Box {
@@ -66,6 +73,23 @@ func EncodeOrders(orders ...Order) []byte {
 		panic(err) // every field can be encoded
 	}
 	return b
+}
+
+// compile prepares the query for the grid of its order's rectangle.
+func (q *Query) compile(g *grid.Grid) (*query, error) {
+	a, err := decodeArea(q.Area, g.Box.Min)
+	if err != nil {
+		return nil, err
+	}
+	c := &query{key: q.Key, epsilon: q.Epsilon, filter: q.Filter, cover: area.NewCover(g, a)}
+	if q.Course != nil {
+		lines, err := decodeArea(q.Course, g.Box.Min)
+		if err != nil || len(lines) != 1 || slices.ContainsFunc(lines[0], func(l []grid.Point) bool { return len(l) != 2 || l[0] == l[1] }) {
+			return nil, errMalformedOrder
+		}
+		c.course = area.NewCourse(c.cover, lines[0], q.Against)
+	}
+	return c, nil
 }
 
 // encodeArea gives each vertex as its difference from the one before.

@@ -38,7 +38,8 @@ type query struct {
 	key     uint64
 	epsilon float64
 	filter  reading.Filter
-	cover   *area.Cover // on the home's grid
+	cover   *area.Cover  // on the home's grid
+	course  *area.Course // or nil
 }
 
 // NewPacker returns a packer for live frames, which has no orders yet.
@@ -87,11 +88,11 @@ func (p *Packer) compile(o *Order) (*home, error) {
 		}
 	}
 	for _, q := range o.Queries {
-		a, err := decodeArea(q.Area, h.grid.Box.Min)
+		compiled, err := q.compile(&h.grid)
 		if err != nil {
 			return nil, err
 		}
-		known[q.Key] = &query{q.Key, q.Epsilon, q.Filter, area.NewCover(&h.grid, a)}
+		known[q.Key] = compiled
 	}
 	for _, key := range slices.Compact(o.Keys) {
 		if q := known[key]; q != nil {

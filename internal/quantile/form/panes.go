@@ -1,6 +1,9 @@
 package form
 
 import (
+	"math"
+	"math/bits"
+
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/pane"
 	"github.com/gridline/gridline/internal/quantile/rangecode"
@@ -9,6 +12,8 @@ import (
 
 type paneModels struct {
 	entries, slack, median rangecode.Number
+	count, sumOff          rangecode.Number
+	weighed, sumBelow      rangecode.Bit
 	units                  [4]rangecode.Number // by whether the pane is exact, and whether the entry is its first
 	uneven                 [2]rangecode.Bit    // by whether the entry is at an end
 }
@@ -18,22 +23,20 @@ func (b *batch) panes(errorBudget float64) (panes []sketch.Pane) {
 	c := pane.GetCollector()
 	defer c.Release()
 	// A collector would spend half of the budget on saving time. Rounding its exact pane spends it all on saving bytes.
-	finish := func(epsilon float64) { panes = append(panes, sketch.Merge(min(errorBudget, 1)*epsilon, c.Pane(0))) }
+	finish := func(epsilon float64, weight reading.Weight) {
+		panes = append(panes, sketch.Merge(min(errorBudget, 1)*epsilon, c.Pane(0, weight)))
+	}
 	for _, q := range b.order.queries {
 		for i, cell := range b.cells {
-			if clip, clipped := q.cover.ClipOf(cell); clipped {
-				c.AddClipped(&b.shares[i], clip, q.filter)
-			} else if q.cover.Touches(cell) {
-				c.Add(&b.shares[i], q.filter)
-			}
+			c.AddCovered(&b.shares[i], cell, q.cover, q.course, q.filter)
 		}
-		finish(q.epsilon)
+		finish(q.epsilon, q.filter.Weight)
 	}
 	if b.order.strictest < NoBound {
 		for i := range b.shares {
 			c.Add(&b.shares[i], reading.Filter{})
 		}
-		finish(b.order.strictest)
+		finish(b.order.strictest, reading.ByTime)
 	}
 	return panes
 }
@@ -87,14 +90,54 @@ func (d *decoder) sketched(p *Part) {
 	}
 }
 
-// pane encodes each entry's gap and weight. Rounding has left all weights but the first and the last a whole number of units.
+// maxWeight is that of a packed frame's readings, if they are weighed by distance.
+const maxWeight = maxReadings * uint64(reading.MaxSpeed)
+
+// totalsOf returns the totals of a pane that has these entries, if it is exact and weighs by time.
+func totalsOf(entries []sketch.Entry) (t sketch.Totals) {
+	for _, e := range entries {
+		t.Add(sketch.Totals{Count: e.Weight, Weight: e.Weight, Sum: e.Weight * uint64(e.Speed)})
+	}
+	return t
+}
+
+// pane encodes the entries, and then how the totals differ from theirs.
 func (e *encoder) pane(p sketch.Pane) {
 	m := &e.panes
-	entries := p.Entries()
+	entries, slack, totals := p.Entries(), p.Slack(), p.Totals()
+	e.entries(entries, slack)
+	if e.Bit(&m.weighed, totals.Count != totals.Weight) {
+		e.Number(&m.count, totals.Count)
+	}
+	if guess := totalsOf(entries).Sum; slack > 0 {
+		e.Bit(&m.sumBelow, totals.Sum < guess)
+		e.Number(&m.sumOff, max(totals.Sum, guess)-min(totals.Sum, guess))
+	}
+}
+
+func (d *decoder) pane() sketch.Pane {
+	m := &d.panes
+	entries, slack := d.entries()
+	totals := totalsOf(entries)
+	if d.Bit(&m.weighed) {
+		totals.Count = d.Number(&m.count)
+	}
+	if slack > 0 && d.Bit(&m.sumBelow) {
+		totals.Sum -= d.Number(&m.sumOff)
+	} else if slack > 0 {
+		totals.Sum += d.Number(&m.sumOff)
+	}
+	p, err := sketch.PaneOf(entries, slack, totals)
+	d.failed = d.failed || err != nil || totals.Count > maxReadings || totals.Weight > maxWeight
+	return p
+}
+
+// entries encodes each entry's gap and weight. Rounding has left all weights but the first and the last a whole number of units.
+func (e *encoder) entries(entries []sketch.Entry, slack uint64) {
+	m := &e.panes
 	if e.Number(&m.entries, uint64(len(entries))); len(entries) == 0 {
 		return
 	}
-	slack := p.Slack()
 	e.Number(&m.slack, slack)
 	unit := 2*slack + 1
 	var next reading.Speed
@@ -107,37 +150,51 @@ func (e *encoder) pane(p sketch.Pane) {
 		short := (unit - entry.Weight%unit) % unit
 		e.Number(&m.units[2*index(slack == 0)+index(i == 0)], (entry.Weight+short)/unit-1)
 		if slack > 0 && e.Bit(&m.uneven[index(i == 0 || i == len(entries)-1)], short > 0) {
-			e.Uniform(uint32(short), uint32(unit))
+			e.below(short, unit)
 		}
 	}
 }
 
-func (d *decoder) pane() sketch.Pane {
+func (d *decoder) entries() (entries []sketch.Entry, slack uint64) {
 	m := &d.panes
-	entries := make([]sketch.Entry, d.upTo(&m.entries, uint64(reading.MaxSpeed)+1))
+	entries = make([]sketch.Entry, d.upTo(&m.entries, uint64(reading.MaxSpeed)+1))
 	if len(entries) == 0 {
-		return sketch.Pane{}
+		return nil, 0
 	}
-	slack := d.upTo(&m.slack, maxReadings)
+	slack = d.upTo(&m.slack, maxWeight)
 	unit := 2*slack + 1
 	var next reading.Speed
 	trend := newTrend(len(entries))
 	for i := range entries {
 		if next > reading.MaxSpeed || !d.ok() {
 			d.failed = true
-			return sketch.Pane{}
+			return nil, 0
 		}
 		gap := d.upTo(&d.speedGap[trend.context()], uint64(reading.MaxSpeed-next))
 		trend.add(gap)
 		entry := sketch.Entry{Speed: next + reading.Speed(gap)}
 		next = entry.Speed + 1
-		entry.Weight = unit * (1 + d.upTo(&m.units[2*index(slack == 0)+index(i == 0)], maxReadings/unit))
+		entry.Weight = unit * (1 + d.upTo(&m.units[2*index(slack == 0)+index(i == 0)], maxWeight/unit))
 		if slack > 0 && d.Bit(&m.uneven[index(i == 0 || i == len(entries)-1)]) {
-			entry.Weight -= uint64(d.Uniform(uint32(unit)))
+			entry.Weight -= d.below(unit)
 		}
 		entries[i] = entry
 	}
-	p, err := sketch.PaneOf(entries, slack)
-	d.failed = d.failed || err != nil || p.Count() > maxReadings
-	return p
+	return entries, slack
+}
+
+// below encodes a number that is equally likely to be any below a limit.
+func (e *encoder) below(v, limit uint64) {
+	if limit <= math.MaxUint32 {
+		e.Uniform(uint32(v), uint32(limit))
+	} else {
+		e.Raw(v, bits.Len64(limit))
+	}
+}
+
+func (d *decoder) below(limit uint64) uint64 {
+	if limit <= math.MaxUint32 {
+		return uint64(d.Uniform(uint32(limit)))
+	}
+	return d.Raw(bits.Len64(limit)) % limit
 }

@@ -122,7 +122,7 @@ func (l *load) benchmarkPyramid(b *testing.B) {
 	loop(b, func(i int) {
 		roots := p.load(l.seconds[i%len(l.seconds)])
 		for _, root := range roots {
-			p.build(root, 0, false)
+			p.build(&p.unfiltered, root, 0, false)
 		}
 		p.unload(roots)
 	})

@@ -4,6 +4,7 @@ import (
 	"sync"
 
 	"github.com/gridline/gridline/internal/model/frame"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
@@ -15,6 +16,7 @@ type Collector struct {
 	builder   *sketch.Builder
 	unclipped []unclipped
 	clipped   area.Selection
+	picker    picker // for the readings whose attributes matter
 }
 
 // unclipped is a list of speeds from cells that are wholly in the area.
@@ -32,15 +34,20 @@ func GetCollector() *Collector { return collectors.Get().(*Collector) }
 func (c *Collector) Release() { collectors.Put(c) }
 
 // Add adds the readings of a share that pass a filter.
-func (c *Collector) Add(s *frame.Share, f reading.Filter) { c.addSpeeds(s.Speeds, f.MinSpeed) }
-
-// addSpeeds adds those of some ascending speeds that are at least minSpeed.
-func (c *Collector) addSpeeds(speeds []reading.Speed, minSpeed reading.Speed) {
-	c.unclipped = append(c.unclipped, unclipped{speeds, minSpeed})
+func (c *Collector) Add(s *frame.Share, f reading.Filter) {
+	if f.ReadsAttributes() {
+		c.picker.add(pick{share: s, filter: f})
+	} else {
+		c.unclipped = append(c.unclipped, unclipped{s.Speeds, f.MinSpeed})
+	}
 }
 
 // AddClipped adds the readings of a share that are within a clip and pass a filter.
 func (c *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter) {
+	if f.ReadsAttributes() {
+		c.picker.addClipped(pick{share: s, filter: f}, clip)
+		return
+	}
 	slow := 0
 	if f.MinSpeed > 0 {
 		slow = below(s.Speeds, f.MinSpeed)
@@ -48,8 +55,28 @@ func (c *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter)
 	c.clipped.Add(clip, s.Speeds[slow:], s.X[slow:], s.Y[slow:])
 }
 
+// AddCovered adds the readings of a share that are in a cover, pass a filter and, unless the course is nil, follow it.
+// The cell is the share's on the cover's grid.
+func (c *Collector) AddCovered(s *frame.Share, cell grid.Cell, cover *area.Cover, course *area.Course, f reading.Filter) {
+	clip, clipped := cover.ClipOf(cell)
+	switch {
+	case !clipped && !cover.Touches(cell):
+	case course != nil:
+		p := pick{share: s, filter: f}
+		if p.bend, p.filter.Headings = course.In(cell); clipped {
+			c.picker.addClipped(p, clip)
+		} else {
+			c.picker.add(p)
+		}
+	case clipped:
+		c.AddClipped(s, clip, f)
+	default:
+		c.Add(s, f)
+	}
+}
+
 // Pane returns the pane of what was added, and empties the collector. The added readings must not change until then.
-func (c *Collector) Pane(epsilon float64) sketch.Pane {
+func (c *Collector) Pane(epsilon float64, weight reading.Weight) sketch.Pane {
 	const ahead = 4
 	for i, u := range c.unclipped {
 		prefetch.Start(c.unclipped[min(i+ahead, len(c.unclipped)-1)].speeds)
@@ -61,6 +88,10 @@ func (c *Collector) Pane(epsilon float64) sketch.Pane {
 	}
 	c.unclipped = c.unclipped[:0]
 	c.builder.AddStopped(c.clipped.Select(c.builder.AddSpeeds))
+	c.picker.moveTo(c.builder)
+	if weight == reading.ByDistance {
+		return c.builder.PaneByDistance(epsilon)
+	}
 	return c.builder.Pane(epsilon)
 }
 

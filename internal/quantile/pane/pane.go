@@ -8,6 +8,7 @@
 // all these sorted runs to a sketch.Builder, which reads no more of each than the query's bound requires. So a query's
 // cost grows with the length of its border, not the number of its cells or readings.
 // A query whose bound lets it skip hardly any readings takes a large tile's histogram in place of its list.
+// A filter on heading or class that many queries have gets a pyramid of its own, of the readings that pass it.
 // Queries with the same area and filter are built once, whatever their bounds.
 //
 // Panes of disjoint shares add up to a sketch of them all, within the same bound. It does not

@@ -11,16 +11,17 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// A pyramid holds the readings of every tile for one call of Panes.
+// A pyramid holds the readings of every tile for one call of Panes: first all of them, and then those of each shared filter in turn.
 type pyramid struct {
 	grid       *grid.Grid
-	leaves     []uint32            // by cell: the number of its tile
-	users      []int32             // by tile: how many queries use it
+	leaves     []uint32 // by cell: the number of its tile
+	unfiltered layer
+	filtered   layer
 	tiles      []sketch.Run        // by tile; set only for those that have users
 	exactUsers []int32             // by tile: how many of its users read histograms
 	histograms []*sketch.Histogram // by tile; set only for those that have such users, and are worth counting
 	clips      []int32             // by tile of one cell: how many queries have it on their border
-	cellShares []interval          // by tile of one cell: its shares
+	tileShares []interval          // by tile: its shares
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
 	keys   []uint64 // tile<<32 | index among those given
@@ -32,10 +33,17 @@ type pyramid struct {
 	subsamples []reading.Speed // the same for the tiles' subsamples
 }
 
+// A layer is the tiles of the readings that pass one filter on attributes.
+type layer struct {
+	filter reading.Filter
+	users  []int32 // by tile: how many queries use it
+}
+
 // contents are a tile's readings.
 type contents struct {
 	moving  []reading.Speed // ascending
 	stopped int
+	sum     uint64 // of the speeds
 }
 
 // An interval is the indexes [first, last).
@@ -43,7 +51,8 @@ type interval struct{ first, last int32 }
 
 func newPyramid(g *grid.Grid) *pyramid {
 	tiles := 2*g.Cells() - 1
-	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), users: make([]int32, tiles), tiles: make([]sketch.Run, tiles), cellShares: make([]interval, tiles)}
+	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), tiles: make([]sketch.Run, tiles), tileShares: make([]interval, tiles)}
+	p.unfiltered.users, p.filtered.users = make([]int32, tiles), make([]int32, tiles)
 	p.exactUsers = make([]int32, tiles)
 	p.clips = make([]int32, tiles)
 	p.histograms = make([]*sketch.Histogram, tiles)
@@ -51,16 +60,21 @@ func newPyramid(g *grid.Grid) *pyramid {
 	return p
 }
 
-// usesHistograms reports whether a query's bound is so tight that it could skip few of a large tile's readings.
-func (q *Query) usesHistograms() bool { return q.Epsilon < 0.0005 && q.Filter.KeepsAll() }
+// usesHistograms reports whether a query's bound or weight lets it skip few of a large tile's readings, and it wants them all.
+func (q *Query) usesHistograms() bool {
+	return q.Epsilon < 0.0005 && q.Filter.KeepsAll() || q.Filter == reading.Filter{Weight: reading.ByDistance}
+}
 
 // addUser counts a query among the users of its tiles, or with a change of -1 no longer.
 func (p *pyramid) addUser(q *Query, change int32) {
 	for _, b := range q.border {
 		p.clips[b.tile] += change
 	}
+	if q.Filter.ReadsAttributes() {
+		return
+	}
 	for _, t := range q.tiles {
-		p.users[t] += change
+		p.unfiltered.users[t] += change
 		if !q.usesHistograms() {
 			continue
 		}
@@ -153,25 +167,26 @@ func (p *pyramid) split(b subtree) (subtree, subtree) {
 }
 
 // build fills in the tiles of a subtree. It merges speeds only where a query uses the tile, or one that contains it.
-func (p *pyramid) build(b subtree, depth int, used bool) contents {
+func (p *pyramid) build(l *layer, b subtree, depth int, used bool) contents {
 	if b.first == b.last {
 		return contents{}
 	}
-	used = used || p.users[b.number] > 0
+	p.tileShares[b.number] = interval{int32(b.first), int32(b.last)}
+	used = used || l.users[b.number] > 0
 	var c contents
 	if b.cells() > 1 {
 		first, second := p.split(b)
-		one, other := p.build(first, depth+1, used), p.build(second, depth+1, used)
+		one, other := p.build(l, first, depth+1, used), p.build(l, second, depth+1, used)
 		if used {
 			c = p.join(one, other, depth, b.first)
 		}
-	} else if p.cellShares[b.number] = (interval{int32(b.first), int32(b.last)}); used {
-		c = p.joinShares(b.first, b.last, depth)
+	} else if used {
+		c = p.joinShares(l, b.first, b.last, depth)
 	}
-	if p.users[b.number] > 0 {
-		p.tiles[b.number] = sketch.NewRun(c.stopped, c.moving, p.subsamples[p.offsetOf(depth, b.first)/sketch.SubsampleStep:])
+	if l.users[b.number] > 0 {
+		p.tiles[b.number] = sketch.NewRun(c.stopped, c.moving, c.sum, p.subsamples[p.offsetOf(depth, b.first)/sketch.SubsampleStep:])
 	}
-	if run := &p.tiles[b.number]; p.exactUsers[b.number] > 0 && run.WorthCounting() {
+	if run := &p.tiles[b.number]; l == &p.unfiltered && p.exactUsers[b.number] > 0 && run.WorthCounting() {
 		if p.histograms[b.number] == nil {
 			p.histograms[b.number] = new(sketch.Histogram)
 		}
@@ -180,18 +195,21 @@ func (p *pyramid) build(b subtree, depth int, used bool) contents {
 	return c
 }
 
-func (p *pyramid) joinShares(first, last, depth int) contents {
+func (p *pyramid) joinShares(l *layer, first, last, depth int) contents {
 	if last-first == 1 {
 		speeds := p.shares[first].Speeds
+		if l.filter.ReadsAttributes() {
+			speeds = appendMatches(p.buffer[p.offsetOf(depth, first):][:0], &p.shares[first], l.filter)
+		}
 		stopped := below(speeds, 1)
-		return contents{moving: speeds[stopped:], stopped: stopped}
+		return contents{moving: speeds[stopped:], stopped: stopped, sum: sketch.SumOf(speeds[stopped:])}
 	}
 	middle := (first + last) / 2
-	return p.join(p.joinShares(first, middle, depth+1), p.joinShares(middle, last, depth+1), depth, first)
+	return p.join(p.joinShares(l, first, middle, depth+1), p.joinShares(l, middle, last, depth+1), depth, first)
 }
 
 func (p *pyramid) join(a, b contents, depth, firstShare int) contents {
-	c := contents{stopped: a.stopped + b.stopped}
+	c := contents{stopped: a.stopped + b.stopped, sum: a.sum + b.sum}
 	switch {
 	case len(a.moving) == 0:
 		c.moving = b.moving
@@ -212,7 +230,7 @@ func (p *pyramid) offsetOf(depth, firstShare int) int {
 func (p *pyramid) unload(roots []subtree) {
 	for _, b := range roots {
 		clear(p.tiles[b.number:][:2*b.cells()-1])
-		clear(p.cellShares[b.number:][:2*b.cells()-1])
+		clear(p.tileShares[b.number:][:2*b.cells()-1])
 	}
 	clear(p.shares)
 	p.shares = p.shares[:0]

@@ -2,6 +2,7 @@ package pane
 
 import (
 	"crypto/sha256"
+	"fmt"
 	"slices"
 	"sort"
 
@@ -20,16 +21,19 @@ type Query struct {
 	Filter  reading.Filter
 	Cover   *area.Cover // of the whole area, whatever the territory
 
-	areaSum [sha256.Size]byte
+	course *area.Course // nil unless the direction follows a line that bends
 
-	extent tile     // the cells of the area's bounding box, with the tile number of its middle cell
-	tiles  []uint32 // that are wholly in the area
-	border []borderCell
+	areaSum [sha256.Size]byte // of the area and the course
+
+	extent    tile         // the cells of the area's bounding box, with the tile number of its middle cell
+	tiles     []uint32     // that are wholly in the area
+	border    []borderCell // and with a course, which no tile can follow, the inner cells too
+	tileCells int          // in all the tiles
 }
 
 type borderCell struct {
 	tile uint32
-	clip int32 // its index in the cover
+	clip int32 // its index in the cover, unless the query has a course
 }
 
 // Compile prepares a query for shares of a territory's cells only; nil means the whole city.
@@ -39,8 +43,14 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 	root := wholeGrid(g)
 	c.extent = rectangleOf(g, c.Cover.Bounds())
 	c.extent.number = root.leaf(c.extent.col+c.extent.cols/2, c.extent.row+c.extent.rows/2)
-	c.addTiles(g, root, t)
-	for i, cell := range c.Cover.Border() {
+	cells := c.Cover.Border()
+	if c.course = area.NewCourse(c.Cover, q.Course, q.Against); c.course == nil {
+		c.addTiles(g, root, t)
+	} else {
+		cells = c.course.Cells()
+		c.areaSum = sha256.Sum256(fmt.Append(c.areaSum[:], q.Course, q.Against))
+	}
+	for i, cell := range cells {
 		if col, row := g.ColRow(cell); t.intersects(tile{col: col, row: row, cols: 1, rows: 1}) {
 			c.border = append(c.border, borderCell{root.leaf(col, row), int32(i)})
 		}
@@ -67,6 +77,7 @@ func (q *Query) addTiles(g *grid.Grid, t tile, territory *Territory) {
 	switch some, all := innerCells(g, q.Cover.Inner(), t); {
 	case all && t.cells() <= maxTileCells:
 		q.tiles = append(q.tiles, t.number)
+		q.tileCells += t.cells()
 	case some:
 		first, second := t.halves()
 		q.addTiles(g, first, territory)
@@ -106,12 +117,12 @@ func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane {
 			if !isInner || share.Cell < inner.First || share.Cell > inner.Last {
 				inner, isInner = q.Cover.InnerSpan(share.Cell)
 			}
-			if isInner {
+			if isInner && q.course == nil {
 				g.Add(share, q.Filter)
-			} else if clip, clipped := q.Cover.ClipOf(share.Cell); clipped {
-				g.AddClipped(share, clip, q.Filter)
+			} else {
+				g.AddCovered(share, share.Cell, q.Cover, q.course, q.Filter)
 			}
 		}
 	}
-	return g.Pane(q.Epsilon)
+	return g.Pane(q.Epsilon, q.Filter.Weight)
 }

@@ -135,15 +135,29 @@ func (s *Set) panes(shares []frame.Share, workers int) []Result {
 	// Waking a goroutine costs about as much as this many readings do.
 	const readingsPerWorker = 10_000
 	workers = min(workers, 1+p.starts[len(p.shares)]/readingsPerWorker)
-	inParallel(workers, len(roots), 1, func(_ *Collector, i int) { p.build(roots[i], 0, false) })
 
 	call := call{pyramid: p}
 	for i := range p.shares {
 		call.extent = call.extent.around(s.tileOf(p.shares[i].Cell))
 	}
-	const neighbours = 16
-	subjects := s.subjects.byPosition()
-	inParallel(workers, len(subjects), neighbours, func(g *Collector, i int) { call.makePanes(g, subjects[i]) })
+	build := func(l *layer, subjects [][]*Result) {
+		const neighbours = 16
+		call.layer = l
+		inParallel(workers, len(roots), 1, func(_ *Collector, i int) { p.build(l, roots[i], 0, false) })
+		inParallel(workers, len(subjects), neighbours, func(g *Collector, i int) { call.makePanes(g, subjects[i]) })
+	}
+	rest, byFilter := s.subjects.byLayer()
+	build(&p.unfiltered, rest)
+	for filter, subjects := range byFilter {
+		p.filtered.filter = filter
+		clear(p.filtered.users)
+		for _, results := range subjects {
+			for _, t := range results[0].Query.tiles {
+				p.filtered.users[t]++
+			}
+		}
+		build(&p.filtered, subjects)
+	}
 
 	clear(s.results)
 	s.results = s.results[:0]
@@ -159,7 +173,8 @@ func (s *Set) panes(shares []frame.Share, workers int) []Result {
 // A call is what all queries read during one call of Panes.
 type call struct {
 	*pyramid
-	extent tile // around the shares
+	layer  *layer // that the tiles hold now
+	extent tile   // around the shares
 }
 
 // makePanes makes the panes of queries that have the same subject, and are in order of bound. Only the first reads
@@ -172,8 +187,7 @@ func (c *call) makePanes(g *Collector, results []*Result) {
 		case r.Query.Epsilon == before.Query.Epsilon:
 			r.Pane = before.Pane
 		default:
-			g.builder.AddPane(first.Pane)
-			r.Pane = g.Pane(r.Query.Epsilon)
+			r.Pane = sketch.Merge(r.Query.Epsilon, first.Pane)
 		}
 	}
 }
@@ -184,15 +198,21 @@ func (c *call) makePane(g *Collector, r *Result) {
 		c.collectInner(g, q)
 		c.collectBorder(g, q)
 	}
-	r.Pane = g.Pane(q.Epsilon)
+	r.Pane = g.Pane(q.Epsilon, q.Filter.Weight)
 }
 
 func (c *call) collectInner(g *Collector, q *Query) {
+	shared, histograms := q.Filter.OfAttributes() == c.layer.filter, q.usesHistograms()
 	for _, number := range q.tiles {
 		switch t := &c.tiles[number]; {
-		case !q.Filter.KeepsAll():
-			g.addSpeeds(t.Moving(), q.Filter.MinSpeed)
-		case q.usesHistograms() && t.WorthCounting():
+		case !shared:
+			for i := c.tileShares[number].first; i < c.tileShares[number].last; i++ {
+				g.Add(&c.shares[i], q.Filter)
+			}
+		case q.Filter.MinSpeed > 0:
+			fast := t.From(below(t.Moving(), q.Filter.MinSpeed))
+			g.builder.AddRun(&fast)
+		case histograms && t.WorthCounting():
 			g.builder.AddHistogram(c.histograms[number])
 		default:
 			g.builder.AddRun(t)
@@ -202,9 +222,13 @@ func (c *call) collectInner(g *Collector, q *Query) {
 
 func (c *call) collectBorder(g *Collector, q *Query) {
 	for _, b := range q.border {
-		cellShares := c.cellShares[b.tile]
-		for i := cellShares.first; i < cellShares.last; i++ {
-			g.AddClipped(&c.shares[i], q.Cover.Clip(int(b.clip)), q.Filter)
+		shares := c.tileShares[b.tile]
+		for i := shares.first; i < shares.last; i++ {
+			if s := &c.shares[i]; q.course == nil {
+				g.AddClipped(s, q.Cover.Clip(int(b.clip)), q.Filter)
+			} else {
+				g.AddCovered(s, s.Cell, q.Cover, q.course, q.Filter)
+			}
 		}
 	}
 }

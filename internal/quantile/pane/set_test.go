@@ -214,8 +214,8 @@ func TestQueriesWithOneAreaKeepTheirOwnBounds(t *testing.T) {
 		for _, r := range set.Panes(shares) {
 			checkPanes(t, r.Query, exactSpeeds(r.Query, shares), r.Pane)
 		}
-		if n := len(set.subjects.byPosition()); n != 2*areas {
-			t.Fatalf("%d areas with two filters are %d subjects", areas, n)
+		if all, _ := set.subjects.byLayer(); len(all) != 2*areas {
+			t.Fatalf("%d areas with two filters are %d subjects", areas, len(all))
 		}
 		for key := range uint64(2 * areas) {
 			set.Remove(removed*2*areas + key)

@@ -6,12 +6,16 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // subjects is the results of a Set's queries, in one list for each Subject. A list is in order of bound, and then of key.
 type subjects struct {
-	byTile  [][][]*Result // by the tile of their middle cell, and then in order of area
-	ordered [][]*Result   // all the lists of byTile; nil after a change
+	byTile [][][]*Result // by the tile of their middle cell, and then in order of area
+
+	// All the lists of byTile, as byLayer returns them. The map is nil after a change.
+	rest     [][]*Result
+	byFilter map[reading.Filter][][]*Result
 }
 
 func newSubjects(g *grid.Grid) subjects { return subjects{byTile: make([][][]*Result, 2*g.Cells()-1)} }
@@ -34,7 +38,7 @@ func compareBound(a, b *Result) int {
 
 // add reports whether the result is the first of its subject.
 func (s *subjects) add(r *Result) bool {
-	s.ordered = nil
+	s.byFilter = nil
 	lists, i, found := s.find(r.Query)
 	if !found {
 		*lists = slices.Insert(*lists, i, []*Result{r})
@@ -47,7 +51,7 @@ func (s *subjects) add(r *Result) bool {
 
 // remove reports whether the result was the last of its subject.
 func (s *subjects) remove(r *Result) bool {
-	s.ordered = nil
+	s.byFilter = nil
 	lists, i, _ := s.find(r.Query)
 	if len((*lists)[i]) == 1 {
 		*lists = slices.Delete(*lists, i, i+1)
@@ -58,10 +62,31 @@ func (s *subjects) remove(r *Result) bool {
 	return false
 }
 
-// byPosition returns the lists with neighbours together, so that one finds in the CPU cache what the one before it read.
-func (s *subjects) byPosition() [][]*Result {
-	if s.ordered == nil {
-		s.ordered = slices.Concat(s.byTile...)
+// byLayer returns the lists of each filter on attributes that gets tiles of its own, and the rest. Neighbours are together,
+// so that one finds in the CPU cache what the one before it read.
+//
+// A filter gets tiles when those of its subjects add up to half the grid. With fewer it is quicker to read their cells.
+func (s *subjects) byLayer() (rest [][]*Result, byFilter map[reading.Filter][][]*Result) {
+	if s.byFilter != nil {
+		return s.rest, s.byFilter
 	}
-	return s.ordered
+	all := slices.Concat(s.byTile...)
+	cells := map[reading.Filter]int{}
+	for _, list := range all {
+		if q := list[0].Query; q.tileCells > 0 && q.Filter.ReadsAttributes() {
+			cells[q.Filter.OfAttributes()] += q.tileCells
+		}
+	}
+	s.byFilter = map[reading.Filter][][]*Result{}
+	gridCells := (len(s.byTile) + 1) / 2
+	s.rest = slices.DeleteFunc(all, func(list []*Result) bool {
+		q := list[0].Query
+		f := q.Filter.OfAttributes()
+		shared := q.tileCells > 0 && 2*cells[f] >= gridCells
+		if shared {
+			s.byFilter[f] = append(s.byFilter[f], list)
+		}
+		return shared
+	})
+	return s.rest, s.byFilter
 }

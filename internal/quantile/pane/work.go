@@ -62,4 +62,6 @@ func (q *Query) Cost(t Traffic) (c Cost) {
 }
 
 // Size is about the memory that the compiled query takes.
-func (q *Query) Size() int { return q.Cover.Size() + 4*len(q.tiles) + 8*len(q.border) }
+func (q *Query) Size() int {
+	return q.Cover.Size() + q.course.Size() + 4*len(q.tiles) + 8*len(q.border)
+}

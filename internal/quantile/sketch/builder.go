@@ -11,9 +11,11 @@ type Builder struct {
 	sum     contents
 	rounded roundedCounts[uint32]
 
-	stopped uint64
-	runs    []Run
-	strides []stride
+	stopped  uint64
+	unsummed []reading.Speed // the last speeds that were added, which are not in speedSum yet
+	speedSum uint64          // of the speeds that were added without a sum of their own
+	runs     []Run
+	strides  []stride
 }
 
 // samplingShare is the part of the error budget that is spent on skipping readings, which
@@ -28,8 +30,16 @@ func (b *Builder) AddStopped(n int) { b.stopped += uint64(n) }
 
 // AddSpeeds counts speeds that are in ascending order. They must not change until Pane is called.
 func (b *Builder) AddSpeeds(ascending []reading.Speed) {
-	if len(ascending) > 0 {
-		b.runs = append(b.runs, plainRun(ascending))
+	if len(ascending) == 0 {
+		return
+	}
+	b.runs = append(b.runs, plainRun(ascending))
+	// Short lists often lie end to end, and are summed much faster as one.
+	if n := len(b.unsummed); n+len(ascending) <= cap(b.unsummed) && &b.unsummed[:n+1][n] == &ascending[0] {
+		b.unsummed = b.unsummed[:n+len(ascending)]
+	} else {
+		b.speedSum += SumOf(b.unsummed)
+		b.unsummed = ascending
 	}
 }
 
@@ -51,24 +61,55 @@ func (b *Builder) AddPane(p Pane) {
 // that were added are within epsilon, so is the result.
 func (b *Builder) Pane(epsilon float64) Pane {
 	sum := &b.sum
-	sum.include(summary{count: b.stopped})
-	b.counts[0] += uint32(b.stopped)
-	if len(b.runs) > 0 {
-		sampled, roots := summarize(b.runs)
-		budget := max(Budget(sum.count+sampled.count, epsilon), sum.slack) - sum.slack
-		sampled.slack = b.sample(int(float64(budget)*samplingShare), roots)
-		sum.include(sampled)
-	}
-	if sum.count == 0 {
+	if b.count(epsilon); sum.Count == 0 {
 		return Pane{}
 	}
 	sum.unit = sum.spendRest(epsilon)
 	b.round()
 	b.rounded.fill(sum)
 	p := sum.encode()
-
 	sum.summary = summary{}
-	b.stopped = 0
-	b.runs = b.runs[:0]
 	return p
 }
+
+// PaneByDistance is Pane with each reading weighing its speed. No pane may have been added.
+//
+// A bound on ranks by count says nothing of ranks by weight, so it skips no reading, and spends its budget on rounding.
+func (b *Builder) PaneByDistance(epsilon float64) Pane {
+	if b.count(0); b.sum.Count == 0 {
+		return Pane{}
+	}
+	m := merging.Get().(*mergeSpace)
+	defer merging.Put(m)
+	first, last := max(b.sum.least, 1), b.sum.greatest
+	for first < last && b.counts[first] == 0 {
+		first++
+	}
+	s := summary{Totals: Totals{Count: b.sum.Count, Weight: b.sum.Sum}, least: min(first, last), greatest: last}
+	for speed := first; speed <= last; speed++ {
+		weight := speed * uint64(b.counts[speed])
+		m.counts[speed] = weight
+		s.Sum += speed * weight
+	}
+	clear(b.counts[b.sum.least : last+1])
+	b.sum.summary = summary{}
+	m.sum.summary = s
+	return m.pane(epsilon)
+}
+
+// count moves the readings that were added into counts and sum. It skips as many as its share of the budget allows.
+func (b *Builder) count(epsilon float64) {
+	sum := &b.sum
+	sum.include(stoppedSummary(b.stopped))
+	b.counts[0] += uint32(b.stopped)
+	if len(b.runs) > 0 {
+		sampled, roots := summarize(b.runs)
+		sampled.Sum += b.speedSum + SumOf(b.unsummed)
+		budget := max(Budget(sum.Weight+sampled.Weight, epsilon), sum.slack) - sum.slack
+		sampled.slack = b.sample(int(float64(budget)*samplingShare), roots)
+		sum.include(sampled)
+	}
+	b.stopped, b.speedSum, b.unsummed, b.runs = 0, 0, nil, b.runs[:0]
+}
+
+func stoppedSummary(n uint64) summary { return summary{Totals: Totals{Count: n, Weight: n}} }

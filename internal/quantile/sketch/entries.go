@@ -30,6 +30,9 @@ func (p Pane) Entries() []Entry {
 	for _, e := range c.heavy {
 		all = append(all, Entry{reading.Speed(e.speed()), e.weight()})
 	}
+	for _, e := range c.huge {
+		all = append(all, Entry{reading.Speed(e.speed()), e.weight()})
+	}
 	slices.SortFunc(all, func(a, b Entry) int { return cmp.Compare(a.Speed, b.Speed) })
 	distinct := all[:0]
 	for _, e := range all {
@@ -42,15 +45,16 @@ func (p Pane) Entries() []Entry {
 	return distinct
 }
 
-// PaneOf is the inverse of Entries and Slack. The pane is smallest if the weights are multiples of 2·slack + 1.
-func PaneOf(ascending []Entry, slack uint64) (Pane, error) {
-	if len(ascending) == 0 {
+// PaneOf is the inverse of Entries, Slack and Totals. The pane is smallest if the weights are multiples of 2·slack + 1.
+func PaneOf(ascending []Entry, slack uint64, totals Totals) (Pane, error) {
+	if len(ascending) == 0 && totals == (Totals{}) {
 		return Pane{}, nil
 	}
-	c := contents{unit: 2*slack + 1}
-	c.summary = summary{slack: slack, least: uint64(ascending[0].Speed), greatest: uint64(ascending[len(ascending)-1].Speed)}
+	c := contents{summary: summary{Totals: totals, slack: slack}, unit: 2*slack + 1}
+	if len(ascending) > 0 {
+		c.least, c.greatest = uint64(ascending[0].Speed), uint64(ascending[len(ascending)-1].Speed)
+	}
 	for _, e := range ascending {
-		c.count += e.Weight
 		if units := e.Weight / c.unit; units-1 < maxLight && units*c.unit == e.Weight {
 			c.light = append(c.light, light(e.Speed)<<lightBits|light(units-1))
 		} else {

@@ -17,8 +17,8 @@ func (r *Run) WorthCounting() bool {
 // Set makes h the histogram of a run, whose stopped readings it includes.
 func (h *Histogram) Set(r *Run) {
 	clear(h.counts[h.least : h.greatest+1])
-	h.summary = summary{count: uint64(r.stopped)}
-	h.include(summary{count: uint64(r.length), least: uint64(r.least), greatest: uint64(r.greatest)})
+	h.summary, _ = summarize([]Run{*r})
+	h.include(stoppedSummary(uint64(r.stopped)))
 	h.counts[0] = r.stopped
 	all := stride{r.Moving(), 1, 1}
 	all.take(&h.counts)

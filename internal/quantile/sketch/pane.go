@@ -11,12 +11,13 @@ import (
 // A Pane is an immutable sketch of some readings: 16 bytes and what they point to. The zero Pane is empty.
 type Pane struct{ data string }
 
-// contents is a decoded pane. A pane is stored as it is sent: a header of varints, the heavy entries, then the light
+// contents is a decoded pane. A pane is stored as it is sent: a header of varints, the huge entries, the heavy ones, then the light
 // ones. Rounding leaves nearly all weights a small multiple of one unit, and those are light entries of two bytes.
 // A pane in which many of the speeds occur has packed counts in their place.
 type contents struct {
 	summary
 	unit   uint64
+	huge   []huge
 	heavy  []heavy
 	light  []light
 	packed packed
@@ -24,17 +25,19 @@ type contents struct {
 
 // A summary is what is known exactly of a sketch's readings.
 type summary struct {
-	count           uint64
+	Totals
 	slack           uint64 // the most by which any rank is wrong
-	least, greatest uint64 // speeds; both 0 when there are no readings
+	least, greatest uint64 // speeds; both 0 when there is no weight
 }
 
 func (s *summary) include(other summary) {
-	if s.count == 0 {
-		*s = other
-	} else if other.count > 0 {
-		*s = summary{s.count + other.count, s.slack + other.slack, min(s.least, other.least), max(s.greatest, other.greatest)}
+	if s.Weight == 0 {
+		s.least, s.greatest = other.least, other.greatest
+	} else if other.Weight > 0 {
+		s.least, s.greatest = min(s.least, other.least), max(s.greatest, other.greatest)
 	}
+	s.Add(other.Totals)
+	s.slack += other.slack
 }
 
 func (s *summary) spans(speed uint) bool {
@@ -44,25 +47,34 @@ func (s *summary) spans(speed uint) bool {
 // A light entry is a speed and a weight of one to four units.
 type light uint16
 
-// A heavy entry is a speed and a weight in readings. A greater weight takes several.
+// A heavy entry is a speed and a weight.
 type heavy uint32
+
+// A huge entry is a speed and a weight that is too great for a heavy one.
+type huge uint64
 
 const (
 	lightBits = 16 - speedBits
 	heavyBits = 32 - speedBits
+	hugeBits  = 64 - speedBits
 	maxLight  = 1 << lightBits
 	maxHeavy  = 1<<heavyBits - 1
+	maxHuge   = 1<<hugeBits - 1
 
-	headerFields = 8
+	// The fields of a header. A pane that weighs by time, and is not of very many readings, has no use for the last three.
+	shortHeader, longHeader = 9, 12
+	hasLongHeader           = 1 // in the second field, below the width of the packed counts
 
-	// maxCount keeps sums of panes exact in floating point.
-	maxCount = 1 << 44
+	// maxWeight is the most that a pane from elsewhere may have. It keeps the checks of its entries from overflowing.
+	maxWeight = 1 << 47
 )
 
 func (e light) speed() uint    { return uint(e >> lightBits) }
 func (e light) units() uint64  { return uint64(e%maxLight) + 1 }
 func (e heavy) speed() uint    { return uint(e >> heavyBits) }
 func (e heavy) weight() uint64 { return uint64(e & maxHeavy) }
+func (e huge) speed() uint     { return uint(e >> hugeBits) }
+func (e huge) weight() uint64  { return uint64(e & maxHuge) }
 
 // Count is the exact number of readings.
 func (p Pane) Count() uint64 {
@@ -70,13 +82,16 @@ func (p Pane) Count() uint64 {
 	return count
 }
 
+// Totals returns the pane's exact sums.
+func (p Pane) Totals() Totals { return p.decode().Totals }
+
 // Size is the length of the pane's encoding, and about the memory that it takes.
 func (p Pane) Size() int { return len(p.data) }
 
 // Within reports whether the pane's error is small enough for a query with this bound.
 func (p Pane) Within(epsilon float64) bool {
 	c := p.decode()
-	return c.slack <= Budget(c.count, epsilon)
+	return c.slack <= Budget(c.Weight, epsilon)
 }
 
 // Append adds the pane's encoding to b. Encodings can be concatenated.
@@ -108,8 +123,8 @@ func (p Pane) decode() contents {
 
 // parse returns contents that alias b, and their size: 0 if b is truncated.
 func parse(b []byte) (c contents, size int) {
-	var header [headerFields]uint64
-	for i := range header {
+	var header [longHeader]uint64
+	for i := 0; i < shortHeader || i < longHeader && header[1]&hasLongHeader != 0; i++ {
 		if size < len(b) && b[size] < 0x80 {
 			header[i] = uint64(b[size])
 			size++
@@ -122,17 +137,19 @@ func parse(b []byte) (c contents, size int) {
 		header[i] = v
 		size = size + n
 	}
-	heavies, lights, room := header[5], header[6], uint64(len(b)-size)
-	if heavies > room/4 || lights > (room-4*heavies)/2 {
+	huges, heavies, lights, room := header[11], header[7], header[8], uint64(len(b)-size)
+	if max(huges, heavies, lights) > room || 8*huges+4*heavies+2*lights > room {
 		return contents{}, 0
 	}
+	c.huge = entries[huge](b[size:][:8*huges])
+	size += 8 * int(huges)
 	middle := size + 4*int(heavies)
 	end := middle + 2*int(lights)
-	c.summary = summary{header[0], header[1], header[2], header[3]}
-	c.unit = header[4]
+	c.summary = summary{Totals{header[0], header[0] ^ header[9], header[2], header[10]}, header[3], header[4], header[5]}
+	c.unit = header[6]
 	c.heavy = entries[heavy](b[size:middle])
 	c.light = entries[light](b[middle:end])
-	if width := header[7]; width > 0 {
+	if width := header[1] >> 1; width > 0 {
 		if width > maxWidth || width&(width-1) != 0 || c.least > c.greatest || c.greatest >= speeds {
 			return contents{}, 0
 		}
@@ -147,42 +164,59 @@ func parse(b []byte) (c contents, size int) {
 
 // consistent reports whether the entries agree with the header.
 func (c *contents) consistent() bool {
-	if c.count == 0 || c.count > maxCount || c.slack > c.count || c.unit > maxCount || c.greatest > uint64(reading.MaxSpeed) {
+	if !c.possible() || c.slack > c.Weight || c.unit > maxWeight || c.greatest > uint64(reading.MaxSpeed) {
 		return false
 	}
 	var total uint64
+	for _, e := range c.huge {
+		if total += e.weight(); !c.spans(e.speed()) || total > c.Weight {
+			return false
+		}
+	}
 	for _, e := range c.heavy {
 		if total += e.weight(); !c.spans(e.speed()) {
 			return false
 		}
 	}
 	for _, e := range c.light {
-		if total += e.units() * c.unit; !c.spans(e.speed()) || total > c.count {
+		if total += e.units() * c.unit; !c.spans(e.speed()) || total > c.Weight {
 			return false
 		}
 	}
 	for speed, units := range c.packedCounts() {
-		if total += units * c.unit; !c.spans(speed) || total > c.count {
+		if total += units * c.unit; !c.spans(speed) || total > c.Weight {
 			return false
 		}
 	}
-	return total == c.count
+	return total == c.Weight
 }
 
 // encode copies the contents into a pane.
 func (c *contents) encode() Pane {
-	header := make([]byte, 0, headerFields*binary.MaxVarintLen64)
-	for _, v := range [...]uint64{c.count, c.slack, c.least, c.greatest, c.unit, uint64(len(c.heavy)), uint64(len(c.light)), uint64(c.packed.width)} {
+	all := [longHeader]uint64{
+		c.Count, uint64(c.packed.width) << 1, c.Sum, c.slack, c.least, c.greatest, c.unit, uint64(len(c.heavy)), uint64(len(c.light)),
+		c.Count ^ c.Weight, c.SumHigh, uint64(len(c.huge)),
+	}
+	fields := all[:shortHeader]
+	if all[9]|all[10]|all[11] != 0 {
+		all[1] |= hasLongHeader
+		fields = all[:]
+	}
+	header := make([]byte, 0, longHeader*binary.MaxVarintLen64)
+	for _, v := range fields {
 		header = binary.AppendUvarint(header, v)
 	}
-	return Pane{string(header) + textOf(c.heavy) + textOf(c.light) + textOf(c.packed.words)}
+	return Pane{string(header) + textOf(c.huge) + textOf(c.heavy) + textOf(c.light) + textOf(c.packed.words)}
 }
 
 func (c *contents) addHeavy(speed uint, weight uint64) {
-	for weight > 0 {
-		part := min(weight, maxHeavy)
-		c.heavy = append(c.heavy, heavy(speed)<<heavyBits|heavy(part))
+	for weight > maxHeavy {
+		part := min(weight, maxHuge)
+		c.huge = append(c.huge, huge(speed)<<hugeBits|huge(part))
 		weight -= part
+	}
+	if weight > 0 {
+		c.heavy = append(c.heavy, heavy(speed)<<heavyBits|heavy(weight))
 	}
 }
 
@@ -191,6 +225,9 @@ type counter interface{ uint16 | uint32 | uint64 }
 
 // addEntries adds the entries to counts by speed.
 func addEntries[T counter](counts *[speeds]T, c *contents) {
+	for _, e := range c.huge {
+		counts[e.speed()] += T(e.weight())
+	}
 	for _, e := range c.heavy {
 		counts[e.speed()] += T(e.weight())
 	}
@@ -204,13 +241,13 @@ func addEntries[T counter](counts *[speeds]T, c *contents) {
 
 // Entries are read without copying, like the columns of a frame.
 
-func entries[T light | heavy | uint64](b []byte) []T {
+func entries[T light | heavy | huge | uint64](b []byte) []T {
 	if len(b) == 0 {
 		return nil
 	}
 	return unsafe.Slice((*T)(unsafe.Pointer(&b[0])), len(b)/int(unsafe.Sizeof(T(0))))
 }
 
-func textOf[T light | heavy | uint64](list []T) string {
+func textOf[T light | heavy | huge | uint64](list []T) string {
 	return unsafe.String((*byte)(unsafe.Pointer(unsafe.SliceData(list))), len(list)*int(unsafe.Sizeof(T(0))))
 }

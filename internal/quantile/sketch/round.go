@@ -40,13 +40,13 @@ func (r *roundedCounts[T]) round(counts *[speeds]T, s summary, unit uint64) {
 // a sample may add up to more or less than the exact count. Cutting them off there, or making up the difference at the
 // greatest speed, only moves the running total towards the true one.
 func (r *roundedCounts[T]) fill(c *contents) {
-	c.heavy, c.light = c.heavy[:0], c.light[:0]
+	c.huge, c.heavy, c.light = c.huge[:0], c.heavy[:0], c.light[:0]
 	c.packed.reset(c.summary, r.packingWidth(c.summary))
-	c.addHeavy(uint(c.least), 1)
-	if c.count == 1 {
+	c.addHeavy(uint(c.least), min(c.Weight, 1))
+	if c.Weight <= 1 {
 		return
 	}
-	between := c.count - 2
+	between := c.Weight - 2
 	var level, placed uint64
 	for i, next := range r.levels {
 		speed, units := uint(r.speeds[i]), uint64(next)-level
@@ -73,7 +73,7 @@ func (r *roundedCounts[T]) fill(c *contents) {
 // spendRest returns the largest unit of rounding that epsilon still allows, and adds the rank error of that rounding to
 // the slack.
 func (s *summary) spendRest(epsilon float64) (unit uint64) {
-	budget := max(Budget(s.count, epsilon), s.slack)
+	budget := max(Budget(s.Weight, epsilon), s.slack)
 	unit = 2*(budget-s.slack) + 1
 	s.slack = budget
 	return unit
@@ -81,11 +81,11 @@ func (s *summary) spendRest(epsilon float64) (unit uint64) {
 
 // Merge returns one pane for the readings of all, rounded as coarsely as epsilon still allows.
 func Merge(epsilon float64, panes ...Pane) Pane {
-	var count uint64
+	var weight uint64
 	for _, p := range panes {
-		count += p.Count()
+		weight += p.Totals().Weight
 	}
-	if count > math.MaxUint32/2 {
+	if weight > math.MaxUint32/2 {
 		return mergeWide(epsilon, panes)
 	}
 	b := builders.Get().(*Builder)
@@ -98,7 +98,7 @@ func Merge(epsilon float64, panes ...Pane) Pane {
 
 var builders = sync.Pool{New: func() any { return NewBuilder() }}
 
-// mergeWide is Merge for more readings than a Builder can count.
+// mergeWide is Merge for more weight than a Builder can count.
 func mergeWide(epsilon float64, panes []Pane) Pane {
 	m := merging.Get().(*mergeSpace)
 	defer merging.Put(m)
@@ -109,6 +109,12 @@ func mergeWide(epsilon float64, panes []Pane) Pane {
 		addEntries(&m.counts, &c)
 		sum.include(c.summary)
 	}
+	return m.pane(epsilon)
+}
+
+// pane returns the pane of the counts and their summary, and leaves the counts zero.
+func (m *mergeSpace) pane(epsilon float64) Pane {
+	sum := &m.sum
 	sum.unit = sum.spendRest(epsilon)
 	m.rounded.round(&m.counts, sum.summary, sum.unit)
 	m.rounded.fill(sum)

@@ -29,7 +29,7 @@ func init() {
 // round sets b.rounded from b.counts, with vector instructions if it can.
 func (b *Builder) round() {
 	s, unit := b.sum.summary, b.sum.unit
-	if len(rounders) == 0 || s.count+s.slack >= vectorLimit {
+	if len(rounders) == 0 || s.Weight+s.slack >= vectorLimit {
 		b.rounded.round(&b.counts, s, unit)
 		return
 	}

@@ -11,9 +11,10 @@ import (
 
 // A Run is readings in order of speed, prepared once so that the Builders of many queries can count them.
 // The zero Run is empty.
-// It takes half a cache line, because a merger looks at hundreds of thousands each second.
+// It is kept small, because a merger looks at hundreds of thousands each second.
 type Run struct {
 	speeds, subsample *reading.Speed
+	sum               uint64 // of the speeds
 	length, stopped   uint32
 	least, greatest   reading.Speed
 	root              float32 // the square root of the length
@@ -26,14 +27,14 @@ const SubsampleStep = 5
 // SubsampleLength is the length of the subsample of n speeds.
 func SubsampleLength(n int) int { return (n + SubsampleStep/2) / SubsampleStep }
 
-// NewRun makes a run from the number of readings with speed 0, and the ascending speeds of the others. It writes
-// the subsample into buffer, which needs SubsampleLength elements. Neither may change while the run is used.
-func NewRun(stopped int, ascending, buffer []reading.Speed) Run {
+// NewRun makes a run from the number of readings with speed 0, and the ascending speeds of the others with their sum.
+// It writes the subsample into buffer, which needs SubsampleLength elements. Neither may change while the run is used.
+func NewRun(stopped int, ascending []reading.Speed, sum uint64, buffer []reading.Speed) Run {
 	var r Run
 	if len(ascending) > 0 {
 		r = plainRun(ascending)
 	}
-	r.stopped = uint32(stopped)
+	r.stopped, r.sum = uint32(stopped), sum
 	if subsample := buffer[:SubsampleLength(len(ascending))]; len(subsample) > 0 {
 		for i := range subsample {
 			subsample[i] = ascending[i*SubsampleStep+SubsampleStep/2]
@@ -51,16 +52,27 @@ func plainRun(ascending []reading.Speed) Run {
 // Moving returns the run's speeds, without those that NewRun was given only as a count of stopped readings.
 func (r *Run) Moving() []reading.Speed { return unsafe.Slice(r.speeds, r.length) }
 
-// summarize returns the count, least and greatest of some runs' speeds, and the sum of the square roots of their lengths.
+// From returns the run without its stopped readings and the first n of the others.
+func (r *Run) From(n int) (rest Run) {
+	if all := r.Moving(); n < len(all) {
+		rest = plainRun(all[n:])
+		rest.sum = r.sum - SumOf(all[:n])
+	}
+	return rest
+}
+
+// summarize returns the summary of some runs' speeds, and the sum of the square roots of their lengths.
 func summarize(runs []Run) (s summary, roots float32) {
 	s.least = uint64(reading.MaxSpeed)
 	for i := range runs {
 		r := &runs[i]
-		s.count += uint64(r.length)
+		s.Count += uint64(r.length)
+		s.Sum += r.sum
 		s.least = min(s.least, uint64(r.least))
 		s.greatest = max(s.greatest, uint64(r.greatest))
 		roots += r.root
 	}
+	s.Weight = s.Count
 	return s, roots
 }
 

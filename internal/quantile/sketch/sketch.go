@@ -8,6 +8,9 @@
 // was added takes its slack away too. Nothing is random, so the same readings always give the
 // same answer, and slack 0 is simply the exact case.
 //
+// Readings may also be weighed by distance. One of speed v then counts as v readings, and everything above holds for
+// those. Beside its entries a sketch keeps the exact number of readings, and the sum that gives their mean.
+//
 // A Builder collects one query's readings of one second and compresses them into a Pane, whose slack is at most epsilon
 // times its readings. A Window is a sum of panes, so the same holds for it, however long it is. docs/error.md has the
 // proofs.
@@ -27,10 +30,10 @@ const (
 // This fails to compile if MaxSpeed does not fit in speedBits.
 var _ [speeds - 1 - reading.MaxSpeed]struct{}
 
-// Budget is the most slack that a sketch of count readings may have if its rank error is to be at most epsilon.
-func Budget(count uint64, epsilon float64) uint64 {
+// Budget is the most slack that a sketch of this weight may have if its rank error is to be at most epsilon.
+func Budget(weight uint64, epsilon float64) uint64 {
 	if !(epsilon > margin) {
 		return 0
 	}
-	return uint64(float64(count) * (min(epsilon, 1) - margin))
+	return uint64(float64(weight) * (min(epsilon, 1) - margin))
 }

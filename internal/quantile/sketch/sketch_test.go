@@ -55,7 +55,7 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 		builder.AddPane(p)
 	}
 	for _, run := range runs {
-		prepared := NewRun(0, run, make([]reading.Speed, SubsampleLength(len(run))))
+		prepared := NewRun(0, run, SumOf(run), make([]reading.Speed, SubsampleLength(len(run))))
 		if rapid.Bool().Draw(t, "counted") {
 			var h Histogram
 			h.Set(&prepared)
@@ -79,6 +79,7 @@ func checkWindow(t rapid.TB, w *Window, truth []reading.Speed, epsilon float64) 
 	if n == 0 {
 		return
 	}
+	checkMeanAndShares(t, w, truth, func(reading.Speed) int64 { return 1 }, epsilon)
 	for _, q := range quantiles {
 		v := w.Quantile(q)
 		below := sort.Search(n, func(i int) bool { return truth[i] >= v.Speed })
@@ -139,7 +140,7 @@ func TestSlackBoundsTheErrorAtEverySpeed(t *testing.T) {
 			}
 		}
 		if again, rest, err := ReadPane(p.Append(nil)); off != 0 || !p.Within(epsilon) || again != p || len(rest) > 0 || err != nil {
-			t.Fatalf("off by %d in all, slack %d of %d, reading it back: %v", off, c.slack, c.count, err)
+			t.Fatalf("off by %d in all, slack %d of %d, reading it back: %v", off, c.slack, c.Count, err)
 		}
 	})
 }
@@ -155,7 +156,7 @@ func TestTheBuilderRoundsLikeThePortableCode(t *testing.T) {
 		}
 		count := uint64(len(run)) * uint64(weight)
 		half := rapid.Uint64Range(0, count/2).Draw(t, "half")
-		b.sum = contents{summary: summary{count, half, uint64(run[0]), uint64(reading.MaxSpeed)}, unit: 2*half + 1}
+		b.sum = contents{summary: summary{Totals{Weight: count}, half, uint64(run[0]), uint64(reading.MaxSpeed)}, unit: 2*half + 1}
 		counts := b.counts
 		portable.round(&counts, b.sum.summary, b.sum.unit)
 		b.round()

@@ -38,6 +38,11 @@ func widened[To, From counter](t table[From]) table[To] {
 func (t *table[T]) apply(c *contents, sign uint64) {
 	t.grow(c.greatest)
 	sums, weights := t.split()
+	for _, e := range c.huge {
+		weight := T(sign * e.weight())
+		weights[e.speed()] += weight
+		sums[e.speed()/blockSize] += weight
+	}
 	for _, e := range c.heavy {
 		weight := T(sign * e.weight())
 		weights[e.speed()] += weight
@@ -60,6 +65,18 @@ func (t table[T]) at(rank uint64) reading.Speed {
 	block, rank := find(sums, rank)
 	within, _ := find(weights[block*blockSize:], rank)
 	return reading.Speed(block*blockSize + within)
+}
+
+// upTo returns the weight at or below a speed.
+func (t table[T]) upTo(speed reading.Speed) (total uint64) {
+	sums, weights := t.split()
+	end := min(int(speed)+1, len(weights))
+	for _, part := range [][]T{sums[:end/blockSize], weights[end/blockSize*blockSize : end]} {
+		for _, weight := range part {
+			total += uint64(weight)
+		}
+	}
+	return total
 }
 
 // find returns the index of the weight that holds a rank, and the rank within that weight.

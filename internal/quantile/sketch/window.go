@@ -3,17 +3,20 @@ package sketch
 import (
 	"math"
 	"math/bits"
+	"slices"
 
+	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
 )
 
 // A Window is a sum of panes. The zero Window is empty. It is not safe for concurrent use.
 //
-// It takes the smallest form that its count has needed so far: a sorted list of speeds, and then a table whose weights
+// It takes the smallest form that its weight has needed so far: a sorted list of speeds, and then a table whose weights
 // have 16, 32 or 64 bits. Only one of these is in use.
 type Window struct {
-	count uint64
-	slack uint64 // the most by which any rank is wrong: the sum over the panes
+	totals Totals
+	slack  uint64 // the most by which any rank is wrong: the sum over the panes
 
 	small  table[uint16]
 	medium table[uint32]
@@ -23,15 +26,17 @@ type Window struct {
 
 // Add counts a pane's readings.
 func (w *Window) Add(p Pane) {
-	if c := p.decode(); c.count > 0 {
-		w.widen(w.count + c.count)
+	if c := p.decode(); c.Count > 0 {
+		w.totals.Add(c.Totals)
+		w.widen(w.totals.Weight)
 		w.apply(&c, 1)
 	}
 }
 
 // Subtract takes away a pane that was added.
 func (w *Window) Subtract(p Pane) {
-	if c := p.decode(); c.count > 0 {
+	if c := p.decode(); c.Count > 0 {
+		w.totals.subtract(c.Totals)
 		w.apply(&c, math.MaxUint64)
 	}
 }
@@ -43,27 +48,49 @@ func (w *Window) Reset() { *w = Window{} }
 func (w *Window) Size() int { return 2*cap(w.list) + 2*cap(w.small) + 4*cap(w.medium) + 8*cap(w.large) }
 
 // Count is the exact number of readings.
-func (w *Window) Count() uint64 { return w.count }
+func (w *Window) Count() uint64 { return w.totals.Count }
+
+// Totals returns the window's exact sums.
+func (w *Window) Totals() Totals { return w.totals }
+
+// Answer gives a the status, count, error, values, mean and shares with which this window, taken as complete, answers a
+// query. It appends to a's slices.
+func (w *Window) Answer(q *view.Query, a *answer.Answer) {
+	switch t := w.totals; {
+	case t.Count > 0 && t.Count < q.MinCount:
+		a.Status = answer.Withheld
+	case t.Weight == 0:
+		a.Status, a.Count = answer.Empty, t.Count
+	default:
+		a.Status, a.Count, a.Error, a.Mean = answer.OK, t.Count, w.Error(), t.Mean()
+		for _, quantile := range q.Quantiles {
+			a.Values = append(a.Values, w.Quantile(quantile))
+		}
+		for _, speed := range q.Thresholds {
+			a.Above = append(a.Above, float64(t.Weight-w.upTo(speed))/float64(t.Weight))
+		}
+	}
+}
 
 // Error is the rank error proved for every quantile. It is at most any epsilon that all the panes are within.
 func (w *Window) Error() float64 {
 	if w.slack == 0 {
 		return 0
 	}
-	return float64(w.slack)/float64(w.count) + margin/4
+	return float64(w.slack)/float64(w.totals.Weight) + margin/4
 }
 
-// A Value is a percentile, with a band that holds the exact one. It converts to answer.Value.
-type Value struct{ Speed, Low, High reading.Speed }
+// A Value is a percentile, with a band that holds the exact one.
+type Value = answer.Value
 
-// Quantile answers for q from 0 to 1. The window must not be empty.
+// Quantile answers for q from 0 to 1. The window must have some weight.
 func (w *Window) Quantile(q float64) Value {
-	rank, lowest, highest := nearestRank(q, w.count)
+	rank, lowest, highest := nearestRank(q, w.totals.Weight)
 	v := w.at(rank)
-	if highest == 1 || lowest == w.count || w.slack == 0 && lowest == highest {
-		return Value{v, v, v}
+	if highest == 1 || lowest == w.totals.Weight || w.slack == 0 && lowest == highest {
+		return Value{Speed: v, Low: v, High: v}
 	}
-	return Value{v, w.at(lowest - min(w.slack, lowest-1)), w.at(min(highest+w.slack, w.count))}
+	return Value{Speed: v, Low: w.at(lowest - min(w.slack, lowest-1)), High: w.at(min(highest+w.slack, w.totals.Weight))}
 }
 
 // nearestRank returns the least rank r for which r/n, in floating point, is at least q. That is
@@ -97,7 +124,7 @@ func ceilOfProduct(q float64, n uint64) uint64 {
 	return whole >> shift
 }
 
-// at returns the speed with a rank from 1 to the count.
+// at returns the speed with a rank from 1 to the weight.
 func (w *Window) at(rank uint64) reading.Speed {
 	switch {
 	case w.small != nil:
@@ -110,17 +137,31 @@ func (w *Window) at(rank uint64) reading.Speed {
 	return w.list[rank-1]
 }
 
-// widen changes to a form that can hold so many readings.
-func (w *Window) widen(count uint64) {
-	if w.small == nil && w.medium == nil && w.large == nil && count > maxList {
+// upTo returns the weight at or below a speed.
+func (w *Window) upTo(speed reading.Speed) uint64 {
+	switch {
+	case w.small != nil:
+		return w.small.upTo(speed)
+	case w.medium != nil:
+		return w.medium.upTo(speed)
+	case w.large != nil:
+		return w.large.upTo(speed)
+	}
+	n, _ := slices.BinarySearch(w.list, speed+1)
+	return uint64(n)
+}
+
+// widen changes to a form that can hold so much weight.
+func (w *Window) widen(weight uint64) {
+	if w.small == nil && w.medium == nil && w.large == nil && weight > maxList {
 		w.small = w.list.table()
 		w.list = nil
 	}
-	if w.small != nil && count > math.MaxUint16 {
+	if w.small != nil && weight > math.MaxUint16 {
 		w.medium = widened[uint32](w.small)
 		w.small = nil
 	}
-	if w.medium != nil && count > math.MaxUint32 {
+	if w.medium != nil && weight > math.MaxUint32 {
 		w.large = widened[uint64](w.medium)
 		w.medium = nil
 	}
@@ -128,7 +169,6 @@ func (w *Window) widen(count uint64) {
 
 // apply adds the contents times sign, which is 1 or, modulo 2^64, -1.
 func (w *Window) apply(c *contents, sign uint64) {
-	w.count += sign * c.count
 	w.slack += sign * c.slack
 	switch {
 	case w.small != nil:

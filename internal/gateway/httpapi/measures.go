@@ -1,0 +1,71 @@
+package httpapi
+
+import (
+	"fmt"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// compileMeasures gives a query its filters, weight and thresholds. The lines are those of its corridor, if it is one.
+func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, g *grid.Grid) error {
+	for i, degrees := range m.HeadingDeg {
+		if degrees < 0 || degrees > 359 {
+			return invalid(fmt.Sprintf("body.heading_deg[%d]", i), "%d is not from 0 to 359 (north is 0)", degrees)
+		}
+	}
+	if m.HeadingDeg != nil {
+		q.Headings = reading.HeadingsOf(m.HeadingDeg[0], m.HeadingDeg[1])
+	}
+	for _, name := range m.Classes {
+		class, _ := reading.ParseClass(name) // the schema lists them
+		q.Classes = q.Classes.With(class)
+	}
+	if m.Weight == api.ByDistance {
+		q.Weight = reading.ByDistance
+	}
+	for i, mps := range m.ThresholdsMPS {
+		speed, ok := reading.SpeedOf(mps)
+		if !ok {
+			return invalid(fmt.Sprintf("body.thresholds_mps[%d]", i), "%v is not from 0 to %v m/s", mps, reading.MaxSpeed.MPS())
+		}
+		q.Thresholds = append(q.Thresholds, speed)
+	}
+	switch {
+	case m.Direction == "":
+		return nil
+	case lines == nil:
+		return invalid("body.direction", "only a corridor has a direction; for a polygon, give heading_deg")
+	case m.HeadingDeg != nil:
+		return invalid("body.direction", "give direction or heading_deg, not both")
+	}
+	return compileDirection(q, lines, m.Direction, g)
+}
+
+// maxCourseCost bounds a corridor's segments times its cells. Each pair is looked at when a merger compiles its direction.
+const maxCourseCost = 4_000_000
+
+func compileDirection(q *view.Query, lines area.Lines, direction string, g *grid.Grid) error {
+	against := direction == api.Against
+	if headings, ok := area.CommonHeadings(lines, against); ok {
+		q.Headings = headings
+		return nil
+	}
+	q.Course, q.Against = lines, against
+	segments := len(q.Area)
+	if segments*g.Cells() <= maxCourseCost {
+		return nil
+	}
+	cells := 0
+	for _, span := range area.NewCover(g, q.Area).Spans() {
+		cells += int(span.Last-span.First) + 1
+	}
+	if segments*cells > maxCourseCost {
+		return invalid("body.direction", "the corridor has %d segments and touches %d cells, and with a direction their product may be at most %d; simplify or divide it",
+			segments, cells, maxCourseCost)
+	}
+	return nil
+}
