@@ -1,7 +1,9 @@
 package client
 
 import (
+	"cmp"
 	"fmt"
+	"math"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -10,12 +12,14 @@ import (
 
 type (
 	// A Reading is one vehicle's position and speed, in the integers in which it is saved: Vehicle (uint64), Time (Unix milliseconds),
-	// Position and Speed. NewReading makes one from everyday units.
+	// Position, Speed and Attributes. NewReading makes one from everyday units.
 	Reading = reading.Reading
 	// A Position is a longitude (X) and a latitude (Y) in units of 1e-7 degrees.
 	Position = grid.Point
 	// A Speed is in units of 0.01 m/s, up to 16380.
 	Speed = reading.Speed
+	// Attributes are a reading's heading and class. The zero value has neither. NewAttributes makes others.
+	Attributes = reading.Attributes
 	// A ReadingStatus is what became of a reading.
 	ReadingStatus = reading.Status
 )
@@ -41,4 +45,20 @@ func NewReading(vehicle string, at time.Time, lon, lat, speedMPS float64) (Readi
 		return Reading{}, fmt.Errorf("speed %v is not from 0 to %v m/s", speedMPS, reading.MaxSpeed.MPS())
 	}
 	return Reading{Vehicle: reading.VehicleID(vehicle), Time: at.UnixMilli(), Position: position, Speed: speed}, nil
+}
+
+// NoHeading is what to give NewAttributes for a vehicle whose heading is not known.
+var NoHeading = math.NaN()
+
+// NewAttributes rounds a heading, in degrees clockwise from north, just as a station does. The class is a name such as "bus", or empty.
+func NewAttributes(headingDeg float64, class string) (Attributes, error) {
+	heading, ok := reading.HeadingOf(headingDeg)
+	if !ok && !math.IsNaN(headingDeg) {
+		return 0, fmt.Errorf("heading %v is not from 0 to 360 degrees", headingDeg)
+	}
+	number, ok := reading.ParseClass(cmp.Or(class, "other"))
+	if !ok {
+		return 0, fmt.Errorf("class %q is not car, truck, bus, tram, motorcycle, bicycle or other", class)
+	}
+	return reading.AttributesOf(heading, number), nil
 }

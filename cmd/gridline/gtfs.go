@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/gtfs"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 type gtfsCommand struct {
@@ -24,6 +25,7 @@ type gtfsCommand struct {
 	Header      map[string]string `env:"GRIDLINE_FEED_HEADER" placeholder:"NAME=VALUE" help:"A header for the feed's server, such as its key."`
 	Every       time.Duration     `default:"5s" help:"Time between polls. Keep within what the feed's terms allow."`
 	Fleet       string            `help:"A name that keeps this feed's vehicle ids apart from others. By default the feed's host and path."`
+	Class       string            `default:"other" enum:"other,car,truck,bus,tram,motorcycle,bicycle" help:"The class of the feed's vehicles, such as bus or tram."`
 	DeriveSpeed bool              `help:"Where the feed has no speed, use the straight-line mean since the vehicle's last report."`
 	Polls       int               `help:"Stop after this many polls, and fail if one of them does."`
 
@@ -52,6 +54,7 @@ func (c *gtfsCommand) Run(ctx context.Context) error {
 		URL: c.Feed.String(), Header: http.Header{}, Fleet: cmp.Or(c.Fleet, c.Feed.Host+c.Feed.Path),
 		DeriveSpeed: c.DeriveSpeed, Send: sender.Send,
 	}
+	bridge.Class, _ = reading.ParseClass(c.Class)
 	for name, value := range c.Header {
 		bridge.Header.Set(name, value)
 	}

@@ -29,7 +29,7 @@ type loadCommand struct {
 	SurgeAfter *flags.Span `group:"Made-up vehicles" placeholder:"SPAN" help:"Start a surge, as when a stadium empties, after so long. SIGUSR1 does so at any time."`
 	SurgeFor   flags.Span  `group:"Made-up vehicles" default:"60s" help:"How long a surge lasts."`
 
-	Replay   string `group:"Replay" type:"existingfile" placeholder:"FILE" help:"Send a CSV or Parquet file in real time. Its columns: vehicle, t_ms, lon, lat, speed_mps, and perhaps station and send_ms. Times are offsets."`
+	Replay   string `group:"Replay" type:"existingfile" placeholder:"FILE" help:"Send a CSV or Parquet file in real time. Its columns: vehicle, t_ms, lon, lat, speed_mps, and perhaps heading_deg, class, station and send_ms. Times are offsets."`
 	OriginMS int64  `group:"Replay" help:"The Unix time of offset 0, a whole second. By default such that sending begins at once."`
 
 	Unsaved string `type:"path" placeholder:"FILE" help:"Write the readings that were sent and not saved there as CSV, each with its status."`

@@ -39,6 +39,8 @@ type Bridge struct {
 	Header http.Header // such as an agency's key
 	// Fleet is put before each vehicle's id, to keep the vehicles of different feeds apart.
 	Fleet string
+	// Class is that of all the feed's vehicles, since their reports state none.
+	Class reading.Class
 	// DeriveSpeed gives a report that has no speed the mean speed in a straight line since the vehicle's last one.
 	DeriveSpeed bool
 	// Send sends readings and returns their statuses, as a client.Sender does.

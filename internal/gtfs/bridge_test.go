@@ -89,6 +89,21 @@ func TestEachReportIsSentOnceWithItsOwnTime(t *testing.T) {
 	}
 }
 
+func TestABearingBecomesTheHeading(t *testing.T) {
+	r := newHarness(t)
+	r.Class = reading.Tram
+	buses := []*realtime.FeedEntity{bus("a", noon, 53, ten), bus("b", noon, 53, ten), bus("c", noon, 53, ten), bus("d", noon, 53, ten)}
+	for i, bearing := range []float32{87.5, 0, -1} {
+		buses[i].Vehicle.Position.Bearing = &bearing
+	}
+	r.poll(feedOf(buses...))
+	for i, want := range []reading.Heading{89, 1, reading.NoHeading, reading.NoHeading} {
+		if got := r.saved[i].Attributes; got != reading.AttributesOf(want, reading.Tram) {
+			t.Errorf("report %d has the heading %d and is a %v", i, got.Heading(), got.Class())
+		}
+	}
+}
+
 func TestBadReportsAreCountedAndTheRestAreSent(t *testing.T) {
 	lost := bus("d", noon, 0, ten)
 	lost.Vehicle.Position = nil

@@ -77,7 +77,13 @@ func (b *Bridge) locate(header *realtime.FeedHeader, entity *realtime.FeedEntity
 	if !ok || position == (grid.Point{}) || report.Position.Longitude == nil || report.Position.Latitude == nil {
 		return r, NoPosition
 	}
-	return reading.Reading{Vehicle: reading.VehicleID(b.Fleet + "/" + id), Time: int64(seconds) * 1000, Position: position}, ""
+	heading := reading.NoHeading
+	if bearing := report.Position.Bearing; bearing != nil {
+		heading, _ = reading.HeadingOf(float64(*bearing)) // some feeds write -1 for none
+	}
+	return reading.Reading{
+		Vehicle: reading.VehicleID(b.Fleet + "/" + id), Time: int64(seconds) * 1000, Position: position, Attributes: reading.AttributesOf(heading, b.Class),
+	}, ""
 }
 
 func (b *Bridge) speed(p *realtime.Position, last, now fix) (_ reading.Speed, why string) {

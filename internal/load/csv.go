@@ -78,7 +78,9 @@ func parseCSV(block []byte, fields int, at [columnCount]int, linesBefore int) ([
 			if r.numbers[column] = math.NaN(); at[column] < 0 || record[at[column]] == "" {
 				continue
 			}
-			if r.numbers[column], err = strconv.ParseFloat(record[at[column]], 64); err != nil {
+			if column == classColumn {
+				r.numbers[column] = classNumber(record[at[column]])
+			} else if r.numbers[column], err = strconv.ParseFloat(record[at[column]], 64); err != nil {
 				line, _ := in.FieldPos(0)
 				return nil, fmt.Errorf("line %d: %s: %q is not a number", linesBefore+line, columnNames[column], record[at[column]])
 			}

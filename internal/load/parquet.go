@@ -15,6 +15,7 @@ import (
 )
 
 // readParquet reads the row groups of a file on all cores. Its columns may be of any numeric type, and the vehicle a string too.
+// The class is a string.
 func readParquet(file *io.SectionReader, add func([]row) error) (err error) {
 	defer recoverAsError(&err)
 	f, err := parquet.OpenFile(file, file.Size(), parquet.SkipPageIndex(true), parquet.SkipBloomFilters(true))
@@ -102,6 +103,8 @@ func (c *column) read(rows []row, field int, values []parquet.Value) error {
 		for i, v := range values[:n] {
 			if field == vehicleColumn {
 				rows[i].vehicle = vehicleOf(v)
+			} else if field == classColumn && !v.IsNull() {
+				rows[i].numbers[field] = classNumber(v.String())
 			} else if rows[i].numbers[field], err = c.number(v); err != nil {
 				return err
 			}

@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// The columns of a recording. The last two may be left out, or be empty in any row.
+// The columns of a recording. Those from the station on may be left out, or be empty in any row.
 const (
 	vehicleColumn = iota
 	timeColumn
@@ -24,15 +24,25 @@ const (
 	speedColumn
 	stationColumn
 	sendColumn
+	headingColumn
+	classColumn
 	columnCount
 )
 
-var columnNames = [columnCount]string{"vehicle", "t_ms", "lon", "lat", "speed_mps", "station", "send_ms"}
+var columnNames = [columnCount]string{"vehicle", "t_ms", "lon", "lat", "speed_mps", "station", "send_ms", "heading_deg", "class"}
 
 // A row is one line of a recording. A number that is missing is NaN.
 type row struct {
 	vehicle uint64
 	numbers [columnCount]float64
+}
+
+// classNumber returns a class as a row holds it: -1 if the name is not one.
+func classNumber(name string) float64 {
+	if class, known := reading.ParseClass(name); known || name == "" {
+		return float64(class)
+	}
+	return -1
 }
 
 // A Recording is a file of readings, held in memory at about 30 bytes each so that its rows may
@@ -109,7 +119,7 @@ func findColumns(names []string) (at [columnCount]int, err error) {
 			}
 		}
 		if at[column] < 0 && column < stationColumn {
-			return at, fmt.Errorf("no column %q: want vehicle, t_ms, lon, lat and speed_mps, and perhaps station and send_ms", name)
+			return at, fmt.Errorf("no column %q: want vehicle, t_ms, lon, lat and speed_mps, and perhaps heading_deg, class, station and send_ms", name)
 		}
 	}
 	return at, nil
@@ -160,6 +170,11 @@ func (r *row) reading() (sent client.Reading, sendMS int64, problem string) {
 	}
 	position, onGlobe := grid.PointAt(r.numbers[lonColumn], r.numbers[latColumn])
 	speed, inRange := reading.SpeedOf(r.numbers[speedColumn])
+	heading, isHeading := reading.HeadingOf(r.numbers[headingColumn])
+	class := reading.Other
+	if r.numbers[classColumn] > 0 {
+		class = reading.Class(r.numbers[classColumn])
+	}
 	switch {
 	case !(math.Abs(stamp) < longest && math.Abs(send) < longest):
 		problem = "t_ms or send_ms is missing or out of range"
@@ -167,8 +182,13 @@ func (r *row) reading() (sent client.Reading, sendMS int64, problem string) {
 		problem = "lon or lat is missing or out of range"
 	case !inRange:
 		problem = "speed_mps is missing or out of range"
+	case !isHeading && !math.IsNaN(r.numbers[headingColumn]):
+		problem = "heading_deg is not from 0 to 360"
+	case r.numbers[classColumn] < 0:
+		problem = "class is not car, truck, bus, tram, motorcycle, bicycle or other"
 	}
-	return client.Reading{Vehicle: r.vehicle, Time: int64(math.Floor(stamp)), Position: position, Speed: speed}, int64(math.Floor(send)), problem
+	sent = client.Reading{Vehicle: r.vehicle, Time: int64(math.Floor(stamp)), Position: position, Speed: speed, Attributes: reading.AttributesOf(heading, class)}
+	return sent, int64(math.Floor(send)), problem
 }
 
 func (r *Recording) stationFor(id float64, at grid.Point) (int, error) {

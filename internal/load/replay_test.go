@@ -70,6 +70,35 @@ func TestCSVAndParquetReplayTheSameReadings(t *testing.T) {
 	}
 }
 
+func TestHeadingsAndClassesAreReplayed(t *testing.T) {
+	type trip struct {
+		Vehicle int64    `parquet:"vehicle"`
+		Time    int64    `parquet:"t_ms"`
+		Lon     float64  `parquet:"lon"`
+		Lat     float64  `parquet:"lat"`
+		Speed   float64  `parquet:"speed_mps"`
+		Heading *float64 `parquet:"heading_deg"`
+		Class   *string  `parquet:"class,dict"`
+	}
+	var table bytes.Buffer
+	if err := parquet.Write(&table, []trip{{Heading: new(87.5), Class: new("bus")}, {}, {Heading: new(361.0)}, {Class: new("boat")}}); err != nil {
+		t.Fatal(err)
+	}
+	const text = "vehicle,t_ms,lon,lat,speed_mps,heading_deg,class\n0,0,0,0,0,87.5,bus\n0,0,0,0,0,,\n0,0,0,0,0,361,\n0,0,0,0,0,,boat\n"
+	for _, file := range [][]byte{[]byte(text), table.Bytes()} {
+		r, err := read(file, smallCity(t))
+		if err != nil {
+			t.Fatal(err)
+		}
+		want := []client.Reading{{Attributes: reading.AttributesOf(89, reading.Bus)}, {}}
+		for _, parts := range r.seconds {
+			if r.Unusable != 2 || !slices.Equal(parts[0].readings, want) {
+				t.Errorf("got %v, and %d unusable", parts[0].readings, r.Unusable)
+			}
+		}
+	}
+}
+
 func TestTheErrorForABadFileSaysWhatIsWrong(t *testing.T) {
 	const head = "vehicle,t_ms,lon,lat,speed_mps,station\n"
 	many := strings.Repeat("1,0,-3.095,53.305,13.88,0"+strings.Repeat("0", 1000)+"\n", 5000)

@@ -94,8 +94,12 @@ func TestFrames(t *testing.T) {
 
 func TestBatchesAndAcks(t *testing.T) {
 	sent := []reading.Reading{{Vehicle: 90817, Time: second.Millis() + 250, Position: grid.Point{X: -30596614, Y: 533271872}, Speed: 1388}}
+	if m, _, _ := batch.NextFirstBatch(golden(t, "batch.1", nil)); m.Number != 7 || !reflect.DeepEqual(m.Readings(nil), sent) {
+		t.Errorf("batch.1 is read as %+v", m.Readings(nil))
+	}
+	sent[0].Attributes = reading.AttributesOf(89, reading.Bus)
 	for name, today := range map[string][]byte{
-		"batch.1":   batch.Append(nil, 7, sent),
+		"batch.2":   batch.Append(nil, 7, sent),
 		"verdict.1": batch.AppendAck(nil, 7, []reading.Status{reading.Saved, reading.Saved, reading.Late, reading.Early, reading.Invalid, reading.Unknown, reading.Expired}),
 	} {
 		if !bytes.Equal(golden(t, name, today), today) {

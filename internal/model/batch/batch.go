@@ -9,6 +9,7 @@ package batch
 import (
 	"encoding/binary"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/grid"
@@ -19,21 +20,25 @@ const (
 	// Path is where a client opens a stream, with a GET that upgrades to Protocol.
 	Path = "/v1/readings/stream"
 	// Protocol names this format and its version.
-	Protocol = "gridline-readings/1"
+	Protocol = "gridline-readings/2"
+	// FirstProtocol names the version whose readings have no heading or class. Stations still take it.
+	FirstProtocol = "gridline-readings/1"
 	// MaxReadings is the most that one batch holds.
 	MaxReadings = 1 << 14
 
-	headerSize  = 8
-	readingSize = 26
-	runSize     = 5
+	headerSize       = 8
+	firstReadingSize = 26
+	readingSize      = firstReadingSize + 3
+	runSize          = 5
 )
 
 var le = binary.LittleEndian
 
 // A Message is a batch or an ack, still encoded.
 type Message struct {
-	Number uint32
-	rows   []byte
+	Number  uint32
+	rows    []byte
+	rowSize int
 }
 
 // Size is the length of the message's encoding.
@@ -41,6 +46,9 @@ func (m Message) Size() int { return headerSize + len(m.rows) }
 
 // NextBatch returns the batch at the start of b. It reports false if b holds only part of one.
 func NextBatch(b []byte) (Message, bool, error) { return next(b, readingSize) }
+
+// NextFirstBatch is NextBatch for a stream of the FirstProtocol.
+func NextFirstBatch(b []byte) (Message, bool, error) { return next(b, firstReadingSize) }
 
 // NextAck returns the ack at the start of b. It reports false if b holds only part of one.
 func NextAck(b []byte) (Message, bool, error) { return next(b, runSize) }
@@ -57,7 +65,7 @@ func next(b []byte, rowSize int) (Message, bool, error) {
 	if len(b) < end {
 		return Message{}, false, nil
 	}
-	return Message{number, b[headerSize:end]}, true, nil
+	return Message{number, b[headerSize:end], rowSize}, true, nil
 }
 
 // Append appends a batch of at most MaxReadings.
@@ -72,22 +80,41 @@ func Append(b []byte, number uint32, readings []reading.Reading) []byte {
 		le.PutUint32(row[16:], uint32(r.Position.X))
 		le.PutUint32(row[20:], uint32(r.Position.Y))
 		le.PutUint16(row[24:], uint16(r.Speed))
+		le.PutUint16(row[26:], uint16(r.Attributes.Heading()-1)) // NoHeading becomes 65535
+		row[28] = byte(r.Attributes.Class())
 	}
 	return b
 }
 
 // Readings decodes a batch, in buffer's memory if that is large enough.
 func (m Message) Readings(buffer []reading.Reading) []reading.Reading {
-	n := len(m.rows) / readingSize
+	n := len(m.rows) / m.rowSize
 	readings := slices.Grow(buffer[:0], n)[:n]
 	for i := range readings {
-		r, row := &readings[i], (*[readingSize]byte)(m.rows[readingSize*i:])
+		r, row := &readings[i], (*[firstReadingSize]byte)(m.rows[m.rowSize*i:])
 		r.Vehicle = le.Uint64(row[0:])
 		r.Time = int64(le.Uint64(row[8:]))
 		r.Position = grid.Point{X: int32(le.Uint32(row[16:])), Y: int32(le.Uint32(row[20:]))}
 		r.Speed = reading.Speed(le.Uint16(row[24:]))
+		r.Attributes = 0
+		if m.rowSize == readingSize {
+			rest := m.rows[readingSize*i+firstReadingSize:]
+			r.Attributes = attributesOf(le.Uint16(rest), reading.Class(rest[2]))
+		}
 	}
 	return readings
+}
+
+// attributesOf returns attributes that are not valid if either field is out of range.
+func attributesOf(degrees uint16, class reading.Class) reading.Attributes {
+	heading := reading.Heading(degrees + 1)
+	switch {
+	case heading > 361 || class > reading.Bicycle:
+		return math.MaxUint16
+	case heading == 361:
+		heading = 1
+	}
+	return reading.AttributesOf(heading, class)
 }
 
 // AppendAck appends a batch's ack: a row for each run of readings that share a status other than saved.

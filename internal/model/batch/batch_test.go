@@ -9,10 +9,12 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-var example = []reading.Reading{{Vehicle: 90817, Time: 1798761600250, Position: grid.Point{X: -30596614, Y: 533271872}, Speed: 1388}}
+var example = []reading.Reading{{
+	Vehicle: 90817, Time: 1798761600250, Position: grid.Point{X: -30596614, Y: 533271872}, Speed: 1388, Attributes: reading.AttributesOf(89, reading.Bus),
+}}
 
 func TestTheBytesAreThoseOfTheDocument(t *testing.T) {
-	want := []byte("\x07\x00\x00\x00\x01\x00\x00\x00" + "\xc1\x62\x01\x00\x00\x00\x00\x00\xfa\xd4\x8b\xce\xa2\x01\x00\x00\xfa\x21\x2d\xfe\x40\x15\xc9\x1f\x6c\x05")
+	want := []byte("\x07\x00\x00\x00\x01\x00\x00\x00" + "\xc1\x62\x01\x00\x00\x00\x00\x00\xfa\xd4\x8b\xce\xa2\x01\x00\x00\xfa\x21\x2d\xfe\x40\x15\xc9\x1f\x6c\x05\x58\x00\x03")
 	if got := Append(nil, 7, example); !bytes.Equal(got, want) {
 		t.Errorf("batch is % x, want % x", got, want)
 	}
@@ -31,11 +33,35 @@ func TestPartOfABatchIsWaitedFor(t *testing.T) {
 	}
 }
 
+func TestHeadingsAndClassesOutOfRangeAreInvalid(t *testing.T) {
+	for tail, want := range map[string]reading.Attributes{
+		"\xff\xff\x00": 0, "\x00\x00\x06": reading.AttributesOf(1, reading.Bicycle), "\x68\x01\x00": reading.AttributesOf(1, reading.Other),
+		"\x69\x01\x00": 0xffff, "\x00\x20\x00": 0xffff, "\xfe\xff\x00": 0xffff, "\x00\x00\x07": 0xffff, "\x00\x00\x08": 0xffff,
+	} {
+		m, _, _ := NextBatch(append(Append(nil, 1, example)[:headerSize+firstReadingSize], tail...))
+		if got := m.Readings(nil)[0].Attributes; got != want || got.Valid() == (want == 0xffff) {
+			t.Errorf("% x gives %#x, not %#x", tail, got, want)
+		}
+	}
+}
+
 func FuzzABatchEncodesAsItWasRead(f *testing.F) {
 	f.Add(Append(nil, 1, example))
 	f.Fuzz(func(t *testing.T, b []byte) {
-		if m, whole, _ := NextBatch(b); whole && !bytes.Equal(Append(nil, m.Number, m.Readings(nil)), b[:m.Size()]) {
-			t.Fatal("the bytes differ")
+		m, whole, _ := NextBatch(b)
+		if !whole {
+			return
+		}
+		readings := m.Readings(nil)
+		again := Append(nil, m.Number, readings)
+		for i, r := range readings {
+			at, size := headerSize+i*readingSize, readingSize
+			if !r.Attributes.Valid() || le.Uint16(b[at+firstReadingSize:]) == 360 {
+				size = firstReadingSize
+			}
+			if !bytes.Equal(again[at:][:size], b[at:][:size]) {
+				t.Fatal("the bytes differ")
+			}
 		}
 	})
 }

@@ -42,6 +42,7 @@ type stream struct {
 	conn          net.Conn
 	socket        socket                    // not usable on every system
 	readNow, send func([]byte) (int, error) // through TLS, if there is any; readNow needs the socket
+	nextBatch     func([]byte) (batch.Message, bool, error)
 
 	// Only the station's logic uses these, except that the handler reads into "in" if the socket is not usable.
 	in        []byte // read, and not yet a complete batch
@@ -61,8 +62,9 @@ type stream struct {
 }
 
 func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
-	if !strings.EqualFold(r.Header.Get("Upgrade"), batch.Protocol) || r.ProtoMajor != 1 {
-		w.Header().Set("Upgrade", batch.Protocol)
+	protocol := strings.ToLower(r.Header.Get("Upgrade"))
+	if protocol != batch.Protocol && protocol != batch.FirstProtocol || r.ProtoMajor != 1 {
+		w.Header().Set("Upgrade", batch.Protocol+", "+batch.FirstProtocol)
 		refuse(w, http.StatusUpgradeRequired, "ask in HTTP/1.1 with Connection: Upgrade and Upgrade: "+batch.Protocol)
 		return
 	}
@@ -78,12 +80,15 @@ func (s *Server) upgrade(w http.ResponseWriter, r *http.Request) {
 	}
 	defer conn.Close()
 	_ = conn.SetDeadline(time.Time{})
-	if _, err := conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + batch.Protocol + "\r\n\r\n")); err != nil {
+	if _, err := conn.Write([]byte("HTTP/1.1 101 Switching Protocols\r\nConnection: Upgrade\r\nUpgrade: " + protocol + "\r\n\r\n")); err != nil {
 		return
 	}
 	early, _ := buffered.Peek(buffered.Reader.Buffered())
 	st := &stream{server: s, principal: access.PrincipalOf(r.Context()), conn: conn, socket: socketOf(conn), in: slices.Clone(early), activeAt: -idleGap, wake: make(chan struct{}, 1)}
 	st.readNow, st.send = st.socket.read, rawconn.Conn(conn).Write
+	if st.nextBatch = batch.NextBatch; protocol == batch.FirstProtocol {
+		st.nextBatch = batch.NextFirstBatch
+	}
 	st.changed.L = &st.mu
 	if s := newNonblockingTLS(conn); s != nil {
 		st.socket = s.socket
@@ -145,7 +150,7 @@ func (st *stream) offerBatches(now node.Now) {
 	rest := st.in
 	oversized := st.inUse.Oversized(len(st.in), cap(st.in), 64)
 	for {
-		m, complete, err := batch.NextBatch(rest)
+		m, complete, err := st.nextBatch(rest)
 		if err != nil {
 			st.ended = true
 		}

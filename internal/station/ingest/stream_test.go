@@ -161,13 +161,13 @@ func TestAnOverloadedStationAnswersUnknownWithoutOffering(t *testing.T) {
 }
 
 // exchange sends a request for a stream with bytes right behind it, closes its own side, and returns all that comes back.
-func exchange(t *testing.T, url string, b []byte) []byte {
+func exchange(t *testing.T, url, protocol string, b []byte) []byte {
 	conn, err := net.Dial("tcp", strings.TrimPrefix(url, "http://"))
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer conn.Close()
-	conn.Write(append([]byte("GET "+batch.Path+" HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: "+batch.Protocol+"\r\n\r\n"), b...))
+	conn.Write(append([]byte("GET "+batch.Path+" HTTP/1.1\r\nHost: x\r\nConnection: Upgrade\r\nUpgrade: "+protocol+"\r\n\r\n"), b...))
 	conn.(*net.TCPConn).CloseWrite()
 	r := bufio.NewReader(conn)
 	if response, err := http.ReadResponse(r, nil); err != nil || response.StatusCode != http.StatusSwitchingProtocols {
@@ -181,16 +181,25 @@ func TestCompleteBatchesAreAcknowledgedHoweverAStreamEnds(t *testing.T) {
 	first := batch.Append(nil, 7, slices.Repeat([]reading.Reading{good}, 300))
 	for name, tail := range map[string][]byte{"cleanly": nil, "cut short": first[:20], "malformed": bytes.Repeat([]byte{0xff}, 8)} {
 		s := newStation()
-		if got := exchange(t, s.listen(t), slices.Concat(first, tail)); !bytes.Equal(got, batch.AppendAck(nil, 7, nil)) {
+		if got := exchange(t, s.listen(t), batch.Protocol, slices.Concat(first, tail)); !bytes.Equal(got, batch.AppendAck(nil, 7, nil)) {
 			t.Errorf("%s: got % x", name, got)
 		}
+	}
+}
+
+func TestTheFirstVersionOfTheStreamIsStillTaken(t *testing.T) {
+	b := batch.Append(nil, 7, []reading.Reading{good})
+	b = b[:len(b)-3]
+	want := slices.Repeat(batch.AppendAck(nil, 7, nil), 2)
+	if got := exchange(t, newStation().listen(t), "gridline-readings/1", slices.Repeat(b, 2)); !bytes.Equal(got, want) {
+		t.Errorf("got % x", got)
 	}
 }
 
 func TestAPlainGetIsToldHowToAskForAStream(t *testing.T) {
 	w := httptest.NewRecorder()
 	newStation().mux.ServeHTTP(w, httptest.NewRequest(http.MethodGet, batch.Path, nil))
-	if w.Code != http.StatusUpgradeRequired || w.Header().Get("Upgrade") != batch.Protocol {
+	if w.Code != http.StatusUpgradeRequired || w.Header().Get("Upgrade") != "gridline-readings/2, gridline-readings/1" {
 		t.Errorf("%d %v", w.Code, w.Header())
 	}
 }
