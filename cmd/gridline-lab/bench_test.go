@@ -109,6 +109,12 @@ var mutantBugs = map[audit.Kind][]mutants.Bug{
 	},
 }
 
+func TestEveryBugForTheBenchStillHasItsPlace(t *testing.T) {
+	for _, bugs := range mutantBugs {
+		check(t, mutants.Check(t.Context(), bugs...))
+	}
+}
+
 func TestBenchCatchesMutants(t *testing.T) {
 	long.Only(t, "the program is built again, and run five times")
 	programs := t.TempDir()

@@ -62,6 +62,12 @@ var bugsUnderFaults = []struct {
 	},
 }
 
+func TestEveryBugUnderFaultsStillHasItsPlace(t *testing.T) {
+	for _, b := range bugsUnderFaults {
+		check(t, mutants.Check(t.Context(), b.Bug))
+	}
+}
+
 func TestFaultsExposeMutants(t *testing.T) {
 	long.Only(t, "the program is built again, and broken for some minutes")
 	var bugs []mutants.Bug

@@ -49,19 +49,34 @@ func BuildTests(ctx context.Context, dir, pkg string, bugs ...Bug) error {
 	return compile(ctx, dir, []string{"test", "-c", "-vet=off"}, "./"+pkg, bugs)
 }
 
-func compile(ctx context.Context, dir string, verb []string, pkg string, bugs []Bug) error {
+// Check reports a bug whose place is no longer in the code. It builds nothing, so it is quick.
+func Check(ctx context.Context, bugs ...Bug) error {
+	_, _, err := mutate(ctx, bugs)
+	return err
+}
+
+// mutate returns the module's root, and the sources with the bugs in them.
+func mutate(ctx context.Context, bugs []Bug) (string, sources, error) {
 	module, err := exec.CommandContext(ctx, "go", "env", "GOMOD").Output()
 	if err != nil {
-		return fmt.Errorf("finding the module: %w", err)
+		return "", nil, fmt.Errorf("finding the module: %w", err)
 	}
 	root := filepath.Dir(strings.TrimSpace(string(module)))
 	sources := sources{}
 	for _, bug := range bugs {
 		for _, edit := range bug.Edits {
 			if err := sources.add(root, bug.Name, edit); err != nil {
-				return fmt.Errorf("adding the bug %s: %w", bug.Name, err)
+				return "", nil, fmt.Errorf("adding the bug %s: %w", bug.Name, err)
 			}
 		}
+	}
+	return root, sources, nil
+}
+
+func compile(ctx context.Context, dir string, verb []string, pkg string, bugs []Bug) error {
+	root, sources, err := mutate(ctx, bugs)
+	if err != nil {
+		return err
 	}
 	overlay, err := sources.write(dir)
 	if err != nil {

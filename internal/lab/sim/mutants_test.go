@@ -58,6 +58,12 @@ var successorBugs = []mutants.Bug{
 
 var firstViolation = regexp.MustCompile(`seed \d+: .*`)
 
+func TestEveryBugStillHasItsPlace(t *testing.T) {
+	if err := mutants.Check(t.Context(), slices.Concat(mutantBugs, successorBugs)...); err != nil {
+		t.Error(err)
+	}
+}
+
 func TestTheSimulationCatchesMutants(t *testing.T) {
 	long.Only(t, "the tests are built again, with bugs in the cluster")
 	programs := t.TempDir()
