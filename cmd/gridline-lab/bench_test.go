@@ -79,7 +79,7 @@ func oneFrameInFour(change string) []mutants.Edit {
 		}`}}
 }
 
-var tooMuchThinning = mutants.Edit{Package: "internal/quantile/sketch", After: "func Budget(count uint64, epsilon float64) uint64 {", Code: "epsilon *= 4"}
+var tooMuchThinning = mutants.Edit{Package: "internal/quantile/sketch", After: "func Budget(weight uint64, epsilon float64) uint64 {", Code: "epsilon *= 4"}
 
 var mutantBugs = map[audit.Kind][]mutants.Bug{
 	audit.WrongCount: {
@@ -105,7 +105,7 @@ var mutantBugs = map[audit.Kind][]mutants.Bug{
 	audit.WrongRank: {
 		{Name: "too-much-thinning", Edits: []mutants.Edit{tooMuchThinning}},
 		{Name: "hidden-thinning", Edits: []mutants.Edit{tooMuchThinning,
-			{Package: "internal/quantile/sketch", After: "func (w *Window) Error() float64 {", Code: "return float64(w.slack) / float64(max(1, w.count)) / 4.001"}}},
+			{Package: "internal/quantile/sketch", After: "func (w *Window) Error() float64 {", Code: "return float64(w.slack) / float64(max(1, w.totals.Weight)) / 4.001"}}},
 	},
 }
 
