@@ -1,0 +1,141 @@
+package history
+
+import (
+	"cmp"
+	"context"
+	"runtime"
+	"slices"
+	"sync"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// Queries are summed a chunk at a time. A chunk has at most so many queries and, unless one query has more, so many steps in all.
+const chunkQueries, chunkSteps = 256, 2048
+
+// An Answer is about one step of one query.
+type Answer struct {
+	answer.Answer
+	Query, Step int     // indexes
+	Imported    float64 // the share of the step's bins
+}
+
+// Answer calls emit once for each step of each query, in any order and from several goroutines. The queries must all differ.
+func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, emit func(*Answer)) error {
+	midnights, err := h.days(ctx, p.from, p.to)
+	if err != nil {
+		return err
+	}
+	listings := make([]func() ([]file, error), len(midnights))
+	for i, midnight := range midnights {
+		listings[i] = sync.OnceValues(func() ([]file, error) { return h.files(ctx, midnight) })
+	}
+	order := make([]int, len(queries))
+	for i := range order {
+		order[i] = i
+	}
+	slices.SortFunc(order, func(a, b int) int { return cmp.Compare(queries[a].FirstKey(), queries[b].FirstKey()) })
+	chunks := slices.Collect(slices.Chunk(order, max(1, min(chunkQueries, chunkSteps/p.Steps()))))
+
+	// Half of the cores are left to live answers.
+	workers := max(2, min(8, runtime.GOMAXPROCS(0)/2))
+	all, chunkCtx := errgroup.WithContext(ctx)
+	all.SetLimit(workers)
+	for _, indexes := range chunks {
+		all.Go(func() error {
+			c := newChunk(queries, indexes, p, emit)
+			days, ctx := errgroup.WithContext(chunkCtx)
+			days.SetLimit(max(1, workers/len(chunks)))
+			for i, midnight := range midnights {
+				days.Go(func() error {
+					files, err := listings[i]()
+					if err != nil {
+						return err
+					}
+					return h.read(ctx, midnight, files, &c.want, c.add)
+				})
+			}
+			err := days.Wait()
+			if err == nil {
+				c.finish()
+			}
+			return err
+		})
+	}
+	return all.Wait()
+}
+
+// A chunk is the sums of some queries. Several goroutines may add to it, each for a day of its own.
+type chunk struct {
+	queries []*view.Query
+	indexes []int // into queries, in order of generation
+	period  *Period
+	want    selection
+	emit    func(*Answer)
+	sums    []sum // by query and step
+}
+
+type sum struct {
+	sync.Mutex
+	window         sketch.Window
+	bins, imported int
+	unobserved     float64
+}
+
+func newChunk(queries []*view.Query, indexes []int, p *Period, emit func(*Answer)) *chunk {
+	c := &chunk{queries: queries, indexes: indexes, period: p, want: selection{from: p.from, to: p.to}, emit: emit, sums: make([]sum, len(indexes)*p.Steps())}
+	for _, i := range indexes {
+		c.want.generations = append(c.want.generations, queries[i].FirstKey())
+	}
+	return c
+}
+
+// add counts a bin. A step is answered as soon as it has all its bins, which frees its memory.
+func (c *chunk) add(b *Bin) {
+	query, _ := slices.BinarySearch(c.want.generations, b.Generation)
+	step, selected := c.period.stepOf(b.Start())
+	if !selected || b.Query != c.queries[c.indexes[query]].ID || reading.Second(b.Seconds) != c.period.bin {
+		return
+	}
+	s := &c.sums[query*c.period.Steps()+step]
+	s.Lock()
+	defer s.Unlock()
+	s.window.AddEntries(b.Speeds, b.Weights, b.Slack, sketch.Totals{Count: b.Count, Weight: b.Weight, Sum: b.Sum})
+	s.unobserved += 1 - b.Observed
+	if b.ImportedMS != 0 {
+		s.imported++
+	}
+	if s.bins++; s.bins == c.period.selected[step] {
+		c.answer(query, step, s)
+	}
+}
+
+// finish answers the steps that lack bins, or that have none selected.
+func (c *chunk) finish() {
+	steps := c.period.Steps()
+	for i := range c.sums {
+		if s := &c.sums[i]; s.bins == 0 || s.bins < c.period.selected[i%steps] {
+			c.answer(i/steps, i%steps, s)
+		}
+	}
+}
+
+func (c *chunk) answer(query, step int, s *sum) {
+	a := &Answer{Query: c.indexes[query], Step: step}
+	selected := c.period.selected[step]
+	share := func(bins float64) float64 { return bins / float64(max(selected, 1)) }
+	if s.bins < selected && !c.period.partial {
+		a.Status, a.Covered = answer.Incomplete, share(float64(s.bins))
+	} else {
+		a.Observed = answer.Observed(answer.Unobserved(1 - share(s.unobserved+float64(selected-s.bins))))
+		a.Imported = share(float64(s.imported))
+		s.window.Answer(c.queries[a.Query], &a.Answer)
+	}
+	s.window.Reset()
+	c.emit(a)
+}

@@ -1,0 +1,77 @@
+package history
+
+import (
+	"context"
+	"fmt"
+	"path"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+const (
+	hour, day = reading.Second(3600), reading.Second(86400)
+
+	dayFolder = "day=2006-01-02"
+	// A file's name says from and to which second of the day its bins run, and their least and greatest generation.
+	// It ends with a hash of its contents, and of the names of any files that it replaces.
+	fileName = "s%05d-%05d_g%d-%d_%016x.parquet"
+)
+
+// A file holds bins of one day, in UTC.
+type file struct {
+	store.Entry
+	path        string
+	from, to    reading.Second
+	first, last uint64 // generations
+}
+
+func (h *History) folderOf(midnight reading.Second) string {
+	return path.Join(h.Cluster, time.Unix(int64(midnight), 0).UTC().Format(dayFolder))
+}
+
+// days returns the start of each day that has a folder, and that overlaps a span.
+func (h *History) days(ctx context.Context, from, to reading.Second) (midnights []reading.Second, err error) {
+	entries, err := h.Store.List(ctx, h.Cluster)
+	for _, e := range entries {
+		t, err := time.Parse(dayFolder, e.Name)
+		if midnight := reading.Second(t.Unix()); err == nil && midnight < to && midnight+day > from {
+			midnights = append(midnights, midnight)
+		}
+	}
+	return midnights, err
+}
+
+// files returns a day's files. A listing is not atomic, and may miss both a compaction's output and its input.
+// So it is repeated until it shows no file that the one before lacked.
+func (h *History) files(ctx context.Context, midnight reading.Second) ([]file, error) {
+	seen := map[string]bool{}
+	for first := true; ; first = false {
+		entries, err := h.Store.List(ctx, h.folderOf(midnight))
+		if err != nil {
+			return nil, err
+		}
+		if first || slices.ContainsFunc(entries, func(e store.Entry) bool { return !seen[e.Name] }) {
+			for _, e := range entries {
+				seen[e.Name] = true
+			}
+			continue
+		}
+		return h.parse(midnight, entries), nil
+	}
+}
+
+// parse leaves out the entries that are not files of bins.
+func (h *History) parse(midnight reading.Second, entries []store.Entry) (files []file) {
+	folder := h.folderOf(midnight)
+	for _, e := range entries {
+		f := file{Entry: e, path: path.Join(folder, e.Name)}
+		if _, err := fmt.Sscanf(e.Name, fileName, &f.from, &f.to, &f.first, &f.last, new(uint64)); err == nil {
+			f.from, f.to = midnight+f.from, midnight+f.to
+			files = append(files, f)
+		}
+	}
+	return files
+}

@@ -1,0 +1,94 @@
+// Package history keeps every standing query's readings for months, summed in bins, and answers for any choice of bins.
+//
+// A bin is a sketch, so bins add up as the seconds of a window do, with the same bound. Mergers write bins, gateways read
+// and compact them, and all share one store. They agree on nothing else, because of three rules:
+//
+//   - Only a complete bin is written, so any copy of it is as good as any other.
+//   - A reader takes each bin of each query once, however many files have it.
+//   - A file never changes, and is removed only after all its bins have been written to a newer one.
+//
+// Every file is Parquet with one row for each bin, in order of query and time. docs/history.md describes the layout.
+package history
+
+import (
+	"cmp"
+	"log/slog"
+
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// A History is the bins of one cluster. It is safe for concurrent use.
+type History struct {
+	Store   store.Store
+	Cluster string // names its folder, since another cluster numbers its queries afresh
+	Log     *slog.Logger
+}
+
+// A Bin is one query's readings of some seconds, and a row of a file.
+type Bin struct {
+	Generation uint64 `parquet:"generation,delta"` // with which the query was first registered
+	StartMS    int64  `parquet:"start,timestamp(millisecond),delta"`
+	ImportedMS int64  `parquet:"imported_ms,delta"` // when it was imported; 0 if the cluster recorded it
+
+	Query    string  `parquet:"query,dict"`
+	Seconds  int64   `parquet:"seconds,delta"`
+	Observed float64 `parquet:"observed"`
+	Count    uint64  `parquet:"count,delta"`
+	Weight   uint64  `parquet:"weight,delta"`
+	Sum      uint64  `parquet:"weighted_sum_cmps,delta"`
+	Slack    uint64  `parquet:"slack,delta"`
+	Speeds   []int32 `parquet:"speeds_cmps,list" parquet-element:",delta"`
+	Weights  []int64 `parquet:"weights,list"`
+}
+
+// Start is the bin's first second.
+func (b *Bin) Start() reading.Second { return reading.SecondOf(b.StartMS) }
+
+// Fill gives the bin the readings of a pane.
+func (b *Bin) Fill(p sketch.Pane) {
+	totals, entries := p.Totals(), p.Entries()
+	b.Count, b.Weight, b.Sum, b.Slack = totals.Count, totals.Weight, totals.Sum, p.Slack()
+	b.Speeds, b.Weights = make([]int32, len(entries)), make([]int64, len(entries))
+	for i, e := range entries {
+		b.Speeds[i], b.Weights[i] = int32(e.Speed), int64(e.Weight)
+	}
+}
+
+// consistent reports whether the bin's entries agree with its totals.
+func (b *Bin) consistent() bool {
+	var total uint64
+	previous := int32(-1)
+	for i, speed := range b.Speeds {
+		if speed <= previous || speed > int32(reading.MaxSpeed) || i >= len(b.Weights) || b.Weights[i] < 0 {
+			return false
+		}
+		previous = speed
+		total += uint64(b.Weights[i])
+	}
+	return len(b.Speeds) == len(b.Weights) && total == b.Weight && b.Sum/uint64(reading.MaxSpeed) <= b.Weight
+}
+
+// A key names a bin, of which there may be several copies.
+type key struct {
+	generation uint64
+	startMS    int64
+}
+
+func (b *Bin) key() key { return key{b.Generation, b.StartMS} }
+
+func (k key) compare(other key) int {
+	if k.generation != other.generation {
+		return cmp.Compare(k.generation, other.generation)
+	}
+	return cmp.Compare(k.startMS, other.startMS)
+}
+
+// compareBins orders bins by key, and puts the best copy first: a recorded one, or else the latest import.
+func compareBins(a, b *Bin) int {
+	if order := a.key().compare(b.key()); order != 0 {
+		return order
+	}
+	return cmp.Compare(uint64(-a.ImportedMS), uint64(-b.ImportedMS))
+}

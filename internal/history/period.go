@@ -1,0 +1,144 @@
+package history
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+	_ "time/tzdata" // a gateway's machine may have no zones
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// MaxSteps is the most answers that a request may ask of one query.
+const MaxSteps = 10_000
+
+// A Period is a choice of bins, divided into steps.
+type Period struct {
+	from, to, step, bin reading.Second
+	days                [7]bool // from Monday
+	hours               [24]bool
+	zone                *time.Location
+	hoursInCycle        int // 24 or 168 if the steps are the hours of a day or of a week
+	partial             bool
+	selected            []int // how many bins each step has
+}
+
+// A FieldError says what is wrong with one field of a request.
+type FieldError struct{ Field, Problem string }
+
+func (e *FieldError) Error() string { return e.Field + ": " + e.Problem }
+
+func invalid(field, format string, args ...any) error {
+	return &FieldError{field, fmt.Sprintf(format, args...)}
+}
+
+// NewPeriod checks the times of a request, for a city with bins of so many seconds.
+func NewPeriod(r *api.HistoryRequest, binS int) (p *Period, err error) {
+	p = &Period{from: reading.SecondOf(r.FromMS), to: reading.SecondOf(r.ToMS), step: reading.Second(r.StepS), bin: reading.Second(binS), partial: r.Partial}
+	if r.StepS == 0 {
+		p.step = p.to - p.from
+	}
+	switch span := p.to - p.from; {
+	case r.FromMS%p.bin.Millis() != 0:
+		return nil, invalid("from_ms", "%d is not a multiple of the bin, which is %d s", r.FromMS, binS)
+	case r.ToMS%p.bin.Millis() != 0:
+		return nil, invalid("to_ms", "%d is not a multiple of the bin, which is %d s", r.ToMS, binS)
+	case span <= 0:
+		return nil, invalid("to_ms", "it must be after from_ms")
+	case p.step <= 0 || p.step%p.bin != 0 || span%p.step != 0:
+		return nil, invalid("step_s", "%d must be a multiple of the bin, which is %d s, and divide the span of %d s", r.StepS, binS, span)
+	case span/p.step > MaxSteps:
+		return nil, invalid("step_s", "that makes %d steps, and the most is %d", span/p.step, MaxSteps)
+	case r.GroupBy != "" && r.StepS != 0:
+		return nil, invalid("group_by", "give group_by or step_s, not both")
+	}
+	if p.zone, err = time.LoadLocation(r.TZ); err != nil || r.TZ == "Local" {
+		return nil, invalid("tz", "%q is not the IANA name of a time zone, such as Europe/London", r.TZ)
+	}
+	if !parseRanges(r.Days, p.days[:], parseDays) {
+		return nil, invalid("days", "%q is not a list of mon, tue, wed, thu, fri, sat and sun, or of ranges such as mon-fri", r.Days)
+	}
+	if !parseRanges(r.Hours, p.hours[:], parseHours) {
+		return nil, invalid("hours", "%q is not a range of whole hours from 0 to 24, such as 7-10 or 20-6", r.Hours)
+	}
+	p.hoursInCycle = map[string]int{api.ByHour: 24, api.ByWeekdayHour: 7 * 24}[r.GroupBy]
+	p.countBins()
+	return p, nil
+}
+
+// parseRanges marks what a list of ranges names, or everything if the list is empty. A range wraps around.
+func parseRanges(list string, marks []bool, parse func(string) (first, last int, ok bool)) bool {
+	if list == "" {
+		for i := range marks {
+			marks[i] = true
+		}
+		return true
+	}
+	for part := range strings.SplitSeq(list, ",") {
+		first, last, ok := parse(part)
+		if !ok {
+			return false
+		}
+		for marks[last] = true; first != last; first = (first + 1) % len(marks) {
+			marks[first] = true
+		}
+	}
+	return true
+}
+
+func parseDays(text string) (first, last int, ok bool) {
+	names := []string{"mon", "tue", "wed", "thu", "fri", "sat", "sun"}
+	from, to, isRange := strings.Cut(strings.ToLower(text), "-")
+	if !isRange {
+		to = from
+	}
+	first, last = slices.Index(names, from), slices.Index(names, to)
+	return first, last, first >= 0 && last >= 0
+}
+
+func parseHours(text string) (first, last int, ok bool) {
+	from, to, _ := strings.Cut(text, "-")
+	start, err1 := strconv.ParseUint(from, 10, 8)
+	end, err2 := strconv.ParseUint(to, 10, 8)
+	return int(start), int(end+23) % 24, err1 == nil && err2 == nil && start < 24 && end <= 24 && start != end
+}
+
+// countBins goes a quarter hour at a time, since every zone's hours begin on one.
+func (p *Period) countBins() {
+	const quarter = 900
+	p.selected = make([]int, max(p.hoursInCycle, int((p.to-p.from)/p.step)))
+	for start := p.from; start < p.to; {
+		end := min(start/quarter*quarter+quarter, start+p.step-(start-p.from)%p.step)
+		if step, ok := p.stepOf(start); ok {
+			p.selected[step] += int((end - start) / p.bin)
+		}
+		start = end
+	}
+}
+
+// stepOf returns the step to which a bin of the span belongs, if the bin is selected.
+func (p *Period) stepOf(start reading.Second) (step int, selected bool) {
+	_, offset := time.Unix(int64(start), 0).In(p.zone).Zone()
+	const thursday = 3 * day // of the epoch
+	hourOfWeek := int((start + reading.Second(offset) + thursday) / hour % (7 * 24))
+	selected = p.days[hourOfWeek/24] && p.hours[hourOfWeek%24]
+	if p.hoursInCycle > 0 {
+		return hourOfWeek % p.hoursInCycle, selected
+	}
+	return int((start - p.from) / p.step), selected
+}
+
+// Steps is the number of answers for each query.
+func (p *Period) Steps() int { return len(p.selected) }
+
+// Span returns the start and the end of a step. An hour of the day or the week has those of the whole period.
+func (p *Period) Span(step int) (start, end reading.Second) {
+	if p.hoursInCycle > 0 {
+		return p.from, p.to
+	}
+	start = p.from + reading.Second(step)*p.step
+	return start, start + p.step
+}

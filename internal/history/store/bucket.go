@@ -1,0 +1,91 @@
+package store
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"fmt"
+	"io"
+	"io/fs"
+	"net/url"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/minio/minio-go/v7"
+	"github.com/minio/minio-go/v7/pkg/credentials"
+)
+
+// callTimeout ends a call that a server never answers, so that the caller can try again.
+const callTimeout = time.Minute
+
+// A bucket is a Store under a prefix of an S3-compatible bucket.
+type bucket struct {
+	client       minio.Core
+	name, prefix string
+}
+
+// openBucket takes the server, the region and the credentials from where Amazon's own tools look for them.
+func openBucket(location string) (Store, error) {
+	u, err := url.Parse(location)
+	if err != nil || u.Scheme != "s3" || u.Host == "" || u.User != nil || u.RawQuery != "" {
+		return nil, fmt.Errorf("%q is neither a folder nor s3://BUCKET/PREFIX", location)
+	}
+	endpoint := cmp.Or(os.Getenv("AWS_ENDPOINT_URL_S3"), os.Getenv("AWS_ENDPOINT_URL"), "https://s3.amazonaws.com")
+	server, err := url.Parse(endpoint)
+	if err != nil || server.Scheme != "http" && server.Scheme != "https" {
+		return nil, fmt.Errorf("AWS_ENDPOINT_URL: %q is not a URL, such as https://storage.example.org", endpoint)
+	}
+	client, err := minio.New(server.Host, &minio.Options{
+		Creds:  credentials.NewChainCredentials([]credentials.Provider{&credentials.EnvAWS{}, &credentials.FileAWSCredentials{}, &credentials.IAM{}}),
+		Secure: server.Scheme == "https", Region: os.Getenv("AWS_REGION"), MaxRetries: 3,
+	})
+	return &bucket{minio.Core{Client: client}, u.Host, strings.Trim(u.Path, "/")}, err
+}
+
+func (b *bucket) List(ctx context.Context, folder string) (entries []Entry, err error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	for object := range b.client.ListObjectsIter(ctx, b.name, minio.ListObjectsOptions{Prefix: path.Join(b.prefix, folder) + "/"}) {
+		if object.Err != nil {
+			return nil, object.Err
+		}
+		entries = append(entries, Entry{path.Base(object.Key), object.Size, object.LastModified})
+	}
+	slices.SortFunc(entries, func(a, b Entry) int { return strings.Compare(a.Name, b.Name) })
+	return entries, ctx.Err()
+}
+
+func (b *bucket) ReadAt(ctx context.Context, name string, into []byte, offset int64) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var options minio.GetObjectOptions
+	if err := options.SetRange(offset, offset+int64(len(into))-1); err != nil {
+		return err
+	}
+	body, _, _, err := b.client.GetObject(ctx, b.name, path.Join(b.prefix, name), options)
+	if minio.ToErrorResponse(err).Code == minio.NoSuchKey {
+		return fmt.Errorf("%s: %w", name, fs.ErrNotExist)
+	} else if err != nil {
+		return err
+	}
+	defer body.Close()
+	_, err = io.ReadFull(body, into)
+	return err
+}
+
+func (b *bucket) Write(ctx context.Context, name string, data []byte) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	options := minio.PutObjectOptions{DisableMultipart: true, DisableContentSha256: true, SendContentMd5: true}
+	_, err := b.client.Client.PutObject(ctx, b.name, path.Join(b.prefix, name), bytes.NewReader(data), int64(len(data)), options)
+	return err
+}
+
+func (b *bucket) Remove(ctx context.Context, name string) error {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	return b.client.RemoveObject(ctx, b.name, path.Join(b.prefix, name), minio.RemoveObjectOptions{})
+}

@@ -1,0 +1,104 @@
+package store
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"io/fs"
+	"os"
+	"path/filepath"
+)
+
+// A Folder is a Store in the folder with this path, which is made when it is first written to.
+type Folder string
+
+// Unfinished begins the name of a file that is being written, or that a crash left behind. pandas ignores such names.
+const Unfinished = ".unfinished-"
+
+func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }
+
+// List implements Store.
+func (f Folder) List(_ context.Context, folder string) ([]Entry, error) {
+	found, err := os.ReadDir(f.path(folder))
+	entries := make([]Entry, 0, len(found))
+	for _, e := range found {
+		info, err := e.Info()
+		if err == nil {
+			entries = append(entries, Entry{e.Name(), info.Size(), info.ModTime()})
+		} else if unlessAbsent(err) != nil {
+			return nil, err
+		}
+	}
+	return entries, unlessAbsent(err)
+}
+
+// ReadAt implements Store.
+func (f Folder) ReadAt(_ context.Context, name string, b []byte, offset int64) error {
+	file, err := os.Open(f.path(name))
+	if err != nil {
+		return err
+	}
+	defer file.Close()
+	_, err = file.ReadAt(b, offset)
+	return err
+}
+
+// Write implements Store.
+func (f Folder) Write(_ context.Context, name string, data []byte) error {
+	folder := filepath.Dir(f.path(name))
+	if err := makeFolder(folder); err != nil {
+		return err
+	}
+	file, err := os.Create(filepath.Join(folder, Unfinished+rand.Text()))
+	if err != nil {
+		return err
+	}
+	if _, err = file.Write(data); err == nil {
+		err = file.Sync()
+	}
+	if err = errors.Join(err, file.Close()); err == nil {
+		err = os.Rename(file.Name(), f.path(name))
+	}
+	if err != nil {
+		_ = os.Remove(file.Name())
+		return err
+	}
+	return syncFolder(folder)
+}
+
+// Remove implements Store.
+func (f Folder) Remove(_ context.Context, name string) error {
+	err := os.Remove(f.path(name))
+	_ = os.Remove(filepath.Dir(f.path(name))) // if it is empty now
+	return unlessAbsent(err)
+}
+
+// makeFolder durably makes a folder, and those above it.
+func makeFolder(path string) error {
+	if _, err := os.Stat(path); !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	if err := makeFolder(filepath.Dir(path)); err != nil {
+		return err
+	}
+	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
+		return err
+	}
+	return syncFolder(filepath.Dir(path))
+}
+
+func syncFolder(path string) error {
+	folder, err := os.Open(path)
+	if err != nil {
+		return err
+	}
+	defer folder.Close()
+	return folder.Sync()
+}
+
+func unlessAbsent(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
+}

@@ -1,0 +1,35 @@
+// Package store keeps files that never change, in a folder or in an S3-compatible bucket.
+package store
+
+import (
+	"context"
+	"strings"
+	"time"
+)
+
+// A Store holds files under names whose parts are separated by slashes. It is safe for concurrent use, also by several processes.
+type Store interface {
+	// List returns the files and folders in a folder, in order of name. A folder that does not exist is empty.
+	List(ctx context.Context, folder string) ([]Entry, error)
+	// ReadAt fills b from an offset. The error matches fs.ErrNotExist if the file does not exist.
+	ReadAt(ctx context.Context, name string, b []byte, offset int64) error
+	// Write durably makes a file, all or nothing.
+	Write(ctx context.Context, name string, data []byte) error
+	// Remove removes a file, if it exists.
+	Remove(ctx context.Context, name string) error
+}
+
+// An Entry is a file or a folder.
+type Entry struct {
+	Name     string // within its folder
+	Size     int64
+	Modified time.Time
+}
+
+// Open returns the store at a path or at s3://bucket/prefix. It touches nothing, so a node starts even if its store is absent.
+func Open(location string) (Store, error) {
+	if strings.Contains(location, "://") {
+		return openBucket(location)
+	}
+	return Folder(location), nil
+}
