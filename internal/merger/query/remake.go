@@ -1,0 +1,39 @@
+package query
+
+import (
+	"fmt"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+// RemakeKey returns the key of the remake of some of a query's seconds. It is the same at every merger, and above those of all other queries.
+func RemakeKey(of uint64, from, to reading.Second) uint64 {
+	return 1<<63 | xxhash.Sum64(fmt.Append(nil, of, from, to))
+}
+
+// NewRemake returns a one-off query for some whole bins of a standing one, to be admitted like a query that was
+// compiled. It is dropped as if from the view, by an id that no client can give.
+func (t *Table) NewRemake(of *State, from, to reading.Second) *State {
+	q := of.blank()
+	q.Remake = &Remake{Of: of.Key, ID: of.ID, Length: t.binLength()}
+	for start := from; start < to; start += q.Remake.Length {
+		q.Remake.Left = append(q.Remake.Left, start)
+	}
+	q.Changed = &view.Change{FirstKey: of.FirstKey()}
+	q.Key = RemakeKey(of.Key, from, to)
+	q.ID = fmt.Sprint("\x00", q.Key)
+	q.Once, q.Window, q.FirstEnd = true, int(to-from), to
+	q.Compiled = new(*of.Compiled)
+	q.Compiled.Key = q.Key
+	t.keys[q.ID] = q.Key
+	return q
+}
+
+func (t *Table) binLength() reading.Second { return reading.Second(t.layout.City.HistoryBinS) }
+
+// Building reports whether some second of a remake, before a given one, has not been looked at yet.
+// One that is not building only waits for stations, and costs no work.
+func (q *State) Building(before reading.Second) bool { return q.hasUnknown(q.Start(), before) }

@@ -1,0 +1,230 @@
+// Package recorder writes the history of one territory's queries, and remakes the bins that the store lacks.
+//
+// A standing query sums its own panes into bins. Both mergers of a pair do so, but the second waits a little, and writes only
+// what the first has not. The recorder keeps no list of what it has missed or failed to write: after each bin it compares the
+// store with what should be there. That one rule covers restarts, outages of stations, changed queries and a lost store.
+//
+// The store is used only in the background, by one job at a time, so no answer waits for it.
+package recorder
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/merger/parallel"
+	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/sketch"
+)
+
+// In seconds.
+const (
+	// partnerLead is how much sooner the first merger of a pair writes than the second.
+	partnerLead = 3
+	// retryAfter is the time between two tries of a store that fails, and between two checks while bins are missing.
+	retryAfter = 3
+	// slowStore is how long a job may run before the store is reported as slow.
+	slowStore = 15
+)
+
+// Config is what a Recorder depends on.
+type Config struct {
+	Env       node.Env // it must be able to send to its own node
+	Name      string
+	Log       *slog.Logger
+	History   *history.History // nil if this merger has no store
+	View      *view.View
+	Layout    int64
+	Territory int
+	Queries   *query.Table
+	Admit     func(node.Now, []*query.State)
+	Drop      func(ids []string)
+	Workers   int
+	MaxBytes  int // of the bins that wait for the store
+}
+
+// A Recorder is the history of one territory of one layout.
+type Recorder struct {
+	Config
+	bin     reading.Second
+	newest  reading.Second
+	remakes map[uint64]reading.Second // by key: when each was last wanted
+
+	queue   []batch // oldest first
+	running bool
+	began   reading.Second // the last job
+	failure error          // of the last job
+
+	checkFrom reading.Second // the store had every earlier bin
+	checkedTo reading.Second
+	missing   int // bins, at the last check
+}
+
+// A batch is the bins that were finished in one second.
+type batch struct {
+	second reading.Second
+	bins   []query.Bin
+	bytes  int
+}
+
+// New returns a recorder that has yet to look at the store.
+func New(c Config) *Recorder {
+	return &Recorder{Config: c, bin: reading.Second(c.View.City.HistoryBinS), remakes: map[uint64]reading.Second{}}
+}
+
+// Tick is called with the newest sealed second, once that second's answers have left.
+func (r *Recorder) Tick(now node.Now, newest reading.Second) {
+	if newest <= r.newest {
+		return
+	}
+	r.newest = newest
+	taken := parallel.Map(r.Workers, r.Queries.All(), func(q *query.State) []query.Bin { return q.TakeBins(newest) })
+	r.tendRemakes()
+	if r.History == nil {
+		return
+	}
+	if bins := slices.Concat(taken...); len(bins) > 0 {
+		r.queue = append(r.queue, newBatch(newest, bins))
+		for len(r.queue) > 1 && r.Status().WaitingBytes > r.MaxBytes {
+			r.queue = slices.Delete(r.queue, len(r.queue)-1, len(r.queue)) // the stations keep the newest longest
+		}
+	}
+	r.openAhead(now)
+	if !r.running && (r.failure == nil || newest >= r.began+retryAfter) {
+		r.startJob()
+	}
+}
+
+func newBatch(second reading.Second, bins []query.Bin) batch {
+	b := batch{second: second, bins: bins}
+	for i := range bins {
+		b.bytes += bins[i].Size()
+	}
+	return b
+}
+
+// A job writes some batches, and then may check the store.
+type job struct {
+	batches []batch
+	check   *check
+	err     error
+}
+
+func (r *Recorder) startJob() {
+	mergers := r.View.Layouts[r.Layout].Territories[r.Territory].Mergers
+	due := r.newest - reading.Second(partnerLead*max(0, slices.Index(mergers, r.Name)))
+	n := 0
+	for n < len(r.queue) && r.queue[n].second <= due {
+		n++
+	}
+	j := &job{batches: slices.Clone(r.queue[:n]), check: r.dueCheck(due)}
+	if n == 0 && j.check == nil {
+		return
+	}
+	r.running, r.began = true, r.newest
+	h, bin := r.History, r.bin
+	r.Env.Background(func() { j.run(h, bin) }, func(now node.Now) { r.finishJob(now, j) })
+}
+
+func (j *job) run(h *history.History, length reading.Second) {
+	ctx := context.Background()
+	for i, b := range j.batches {
+		j.batches[i] = newBatch(b.second, rounded(b.bins))
+	}
+	if j.err = j.write(ctx, h, length); j.err == nil && j.check != nil {
+		j.err = j.check.run(ctx, h)
+	}
+}
+
+// rounded returns bins that have one pane each, as small as its bound allows.
+func rounded(bins []query.Bin) []query.Bin {
+	bins = slices.Clone(bins)
+	for i := range bins {
+		if b := &bins[i]; b.Bound >= 0 {
+			b.Panes, b.Bound = []sketch.Pane{sketch.Merge(b.Bound, b.Panes...)}, -1
+		}
+	}
+	return bins
+}
+
+// write writes those of the bins that the store lacks.
+func (j *job) write(ctx context.Context, h *history.History, length reading.Second) error {
+	const mostRows = 1 << 17 // at a time, since a row takes several times the memory of its pane
+	unwritten := map[binKey]*query.Bin{}
+	from, to := query.LastSecond, reading.Second(0)
+	for _, batch := range j.batches {
+		for i := range batch.bins {
+			b := &batch.bins[i]
+			unwritten[binKey{b.Key, b.Start}] = b
+			from, to = min(from, b.Start), max(to, b.Start+length)
+		}
+	}
+	if err := h.Recorded(ctx, from, to, func(key uint64, start reading.Second) { delete(unwritten, binKey{key, start}) }); err != nil {
+		return err
+	}
+	for _, batch := range j.batches {
+		for bins := range slices.Chunk(batch.bins, mostRows) {
+			var rows []history.Bin
+			for i := range bins {
+				if b := &bins[i]; unwritten[binKey{b.Key, b.Start}] == b {
+					rows = append(rows, history.Bin{Query: b.Query, Generation: b.Key, StartMS: b.Start.Millis(), Seconds: int64(length), Observed: b.Observed})
+					rows[len(rows)-1].Fill(b.Panes[0])
+				}
+			}
+			if err := h.Write(ctx, rows); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+type binKey struct {
+	query uint64
+	start reading.Second
+}
+
+func (r *Recorder) finishJob(now node.Now, j *job) {
+	if j.err != nil && r.failure == nil {
+		r.Log.Error("cannot write history; bins are kept in memory, or made again later", "error", j.err)
+	} else if j.err == nil && r.failure != nil {
+		r.Log.Info("history is written again")
+	}
+	r.running, r.failure = false, j.err
+	n := min(len(j.batches), len(r.queue))
+	if j.err != nil {
+		copy(r.queue[:n], j.batches)
+		return
+	}
+	r.queue = slices.Delete(r.queue, 0, n)
+	if j.check != nil {
+		r.remakeMissing(now, j.check)
+	}
+}
+
+// A Status is how a recorder is doing.
+type Status struct {
+	Problem      string // with the store, as a sentence; empty if there is none
+	WaitingBytes int
+	Missing      int // bins that the stations should still have
+}
+
+// Status describes the recorder.
+func (r *Recorder) Status() Status {
+	s := Status{Missing: r.missing}
+	for _, b := range r.queue {
+		s.WaitingBytes += b.bytes
+	}
+	if waited := r.newest - r.began; r.running && waited >= slowStore {
+		s.Problem = fmt.Sprintf("The store of history has not answered for %v.", time.Duration(waited)*time.Second)
+	} else if r.failure != nil {
+		s.Problem = fmt.Sprintf("History cannot be written: %.300v.", r.failure)
+	}
+	return s
+}
