@@ -71,17 +71,27 @@ const (
 	ByDistance = "distance"
 )
 
+// A Change gives new values to some fields of a Query. The others decide which readings are counted, or how they are kept.
+type Change struct {
+	Quantiles     *[]float64 `json:"quantiles,omitempty" nullable:"false" minItems:"1" maxItems:"128"`
+	ThresholdsMPS *[]float64 `json:"thresholds_mps,omitempty" maxItems:"128"`
+	WindowS       *int       `json:"window_s,omitempty" minimum:"1" maximum:"3600"`
+	RefreshS      *int       `json:"refresh_s,omitempty" minimum:"1" maximum:"3600"`
+	PatienceS     *float64   `json:"patience_s,omitempty" minimum:"0" maximum:"3600"`
+}
+
 // A Registered query is one that the cluster has durably accepted.
 type Registered struct {
-	ID         string `json:"id"`
-	FirstEndMS int64  `json:"first_end_ms" doc:"The end of the query's first window."`
-	CreatedMS  int64  `json:"created_ms"`
-	Generation uint64 `json:"generation" doc:"As in each answer."`
-	Digest     string `json:"digest" doc:"Of the area, as in each answer."`
-	Stale      bool   `json:"stale,omitempty" doc:"The gateway could reach no leading coordinator, so the query may have been deleted since."`
-	Owner      string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
-	Cost       int    `json:"cost" doc:"What it counts against that token's query_cost."`
-	Usage      *Usage `json:"usage,omitempty" doc:"What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration."`
+	ID              string `json:"id"`
+	FirstEndMS      int64  `json:"first_end_ms" doc:"The end of the query's first window."`
+	CreatedMS       int64  `json:"created_ms"`
+	Generation      uint64 `json:"generation" doc:"As in each answer."`
+	FirstGeneration uint64 `json:"first_generation" doc:"The generation before any change. Files of history have this one."`
+	Digest          string `json:"digest" doc:"Of the area, as in each answer."`
+	Stale           bool   `json:"stale,omitempty" doc:"The gateway could reach no leading coordinator, so the query may have been deleted since."`
+	Owner           string `json:"owner,omitempty" doc:"The name of the token that made it, unless that is the root token."`
+	Cost            int    `json:"cost" doc:"What it counts against that token's query_cost."`
+	Usage           *Usage `json:"usage,omitempty" doc:"What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration."`
 	Query
 }
 

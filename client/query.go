@@ -24,6 +24,12 @@ func (c *Client) PutQuery(ctx context.Context, id string, q api.Query) (r api.Re
 	return r, err
 }
 
+// ChangeQuery changes a query and keeps its history. Its answers go on with a new generation.
+func (c *Client) ChangeQuery(ctx context.Context, id string, change api.Change) (r api.Registered, err error) {
+	err = c.call(ctx, http.MethodPatch, "/v1/queries/"+segment(id), change, &r)
+	return r, err
+}
+
 // PutCollection registers a query for each feature. If any is invalid or conflicts, none is registered.
 func (c *Client) PutCollection(ctx context.Context, collection api.Collection) ([]api.Registered, error) {
 	var list api.QueryList

@@ -16,6 +16,7 @@ var layers = [][]string{
 	{"api", "internal/model", "internal/limits"},
 	{"internal/model/control"},
 	{"client", "internal/quantile", "internal/platform"},
+	{"internal/history"},
 	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},
 	{"internal/cluster", "internal/load"},
 	{"internal/demo", "internal/backup", "internal/gtfs"},
@@ -73,7 +74,7 @@ func TestTheProductLinksNothingFromTheLab(t *testing.T) {
 
 func TestTheStationsProgramLinksNoOtherRole(t *testing.T) {
 	for pkg := range strings.FieldsSeq(goList(t, "-deps", module+"cmd/gridline-station")) {
-		for _, heavy := range []string{module + "internal/coordinator", module + "internal/gateway", module + "internal/merger", module + "web", "google.golang.org/grpc", "github.com/parquet-go"} {
+		for _, heavy := range []string{module + "internal/coordinator", module + "internal/gateway", module + "internal/merger", module + "web", "google.golang.org/grpc", "github.com/parquet-go", "github.com/minio"} {
 			if within(pkg, heavy) {
 				t.Errorf("gridline-station links %s", pkg)
 			}

@@ -17,6 +17,7 @@ type gatewayCommand struct {
 	process.Options
 	Name         string   `required:"" help:"This gateway's name, unique in the cluster."`
 	WebhookAllow []string `env:"GRIDLINE_WEBHOOK_ALLOW" placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
+	storeFlag
 
 	Page         web.Settings `embed:""`
 	DemoControls string       `hidden:"" help:"The socket of the demo that started this gateway."`
@@ -27,11 +28,15 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return fmt.Errorf("--webhook-allow: %w", err)
 	}
+	history, err := c.openStore(c.Dir)
+	if err != nil {
+		return err
+	}
 	p, err := process.Open(c.Options, view.Node{Name: c.Name, Role: view.Gateway})
 	if err != nil {
 		return err
 	}
-	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks})
+	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history})
 	server.Control.SetCredentials(p.CoordinatorCredentials())
 	server.Mount(p.Mux)
 	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {

@@ -36,6 +36,7 @@ type machineCommand struct {
 	InsecureNetwork bool   `help:"Do without TLS, and without tokens too unless --secrets has one. Whoever can reach the nodes can then read and change everything."`
 
 	NodeFlags map[string]string `mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role, such as station='--uplink-mbit 50'."`
+	storeFlag
 	jsonFlag
 }
 
@@ -48,6 +49,7 @@ func (c *machineCommand) Run(ctx context.Context) error {
 	config.Tolerant = true
 	config.APIPort = defaultAPIPort
 	config.MQTT = c.MQTT
+	config.HistoryStore = c.HistoryStore
 	config.Secrets = trust.Secrets(c.Secrets)
 	config.Insecure = c.InsecureNetwork
 	config.Args = func(n cluster.Node) []string { return strings.Fields(c.NodeFlags[string(n.Role)]) }

@@ -21,9 +21,14 @@ type mergerCommand struct {
 	FetchMB   int    `default:"128" env:"GRIDLINE_FETCH_MB" help:"Megabytes a second of older frames to fetch for new queries, and as much again for a rebuild. Those that stations thin first count a sixteenth."`
 	MemoryMB  int    `env:"GRIDLINE_MEMORY_MB" help:"The most memory to use. By default what the control group and the resource limits allow, and at most half of the machine's."`
 	Workers   int    `help:"Threads over which a second's work is spread. By default one a core, up to 16."`
+	storeFlag
 }
 
 func (c *mergerCommand) Run(ctx context.Context) error {
+	history, err := c.openStore(c.Dir)
+	if err != nil {
+		return err
+	}
 	p, err := process.Open(c.Options, view.Node{Name: c.Name, Role: view.Merger})
 	if err != nil {
 		return err
@@ -44,6 +49,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Workers:      c.Workers,
 		Log:          p.Log,
 		Metrics:      p.Metrics,
+		Store:        history,
 		MemoryLimit:  limit,
 		Cores:        min(p.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Busy:         p.Busy,

@@ -93,6 +93,9 @@ func repairNotes(s *api.Status) (notes []note) {
 		if n.Repair != "" {
 			notes = append(notes, note{n.Name, n.Repair})
 		}
+		if n.History != "" {
+			notes = append(notes, note{n.Name, n.History})
+		}
 	}
 	for _, g := range s.Groups {
 		if g.Repair != "" {

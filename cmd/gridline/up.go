@@ -26,6 +26,7 @@ type upCommand struct {
 	TLS          bool   `help:"Use TLS on every connection, with a certificate authority of the cluster's own. The folder then always uses TLS."`
 
 	WebhookAllow []string `placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
+	storeFlag
 	jsonFlag
 }
 
@@ -39,7 +40,7 @@ func (c *upCommand) Run(ctx context.Context) error {
 	}
 	running, err := startCluster(ctx, cluster.Config{
 		City: place, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
-		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, Args: c.nodeFlags, Tolerant: true,
+		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, HistoryStore: c.HistoryStore, Args: c.nodeFlags, Tolerant: true,
 	})
 	if err != nil {
 		return err

@@ -29,6 +29,9 @@ type Config struct {
 	Binary  string              // the program to run; this one if left out
 	Args    func(Node) []string // further flags for a node
 
+	// HistoryStore is a folder or a bucket. By default it is the folder history in Dir.
+	HistoryStore string
+
 	// Tolerant lets the cluster count as serving while some of its nodes are not healthy.
 	Tolerant bool
 
@@ -179,7 +182,14 @@ func (b *nodeBuilder) roleFlags(n *Node) []string {
 			"--etcd-peers", strings.Join(b.etcdPeers, ","),
 			"--etcd-listen", address(b.bind, b.listen[n.Name+" etcd"])}
 	}
-	return []string{"--name", n.Name}
+	store := b.HistoryStore
+	if store == "" {
+		return []string{"--name", n.Name}
+	}
+	if absolute, err := filepath.Abs(store); err == nil && !strings.Contains(store, "://") {
+		store = absolute
+	}
+	return []string{"--name", n.Name, "--history-store", store}
 }
 
 func address(host string, port int) string { return net.JoinHostPort(host, fmt.Sprint(port)) }

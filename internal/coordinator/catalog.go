@@ -51,14 +51,16 @@ func (c *catalog) getQuery(b *batch, id string) (*view.Query, *control.Failure) 
 	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
 }
 
-// putQuery registers a query. Repeating an identical request returns the first result.
+// putQuery registers a query, or puts a changed one in its place. Repeating an identical request returns the first result.
 func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) control.PutResult {
 	old, exists := lookUp(c.view.Queries, &b.Queries, q.ID)
 	limit := c.maxRowBytes
 	switch {
-	case exists && bytes.Equal(old.Request, q.Request):
+	case exists && bytes.Equal(old.Request, q.Request) && (q.Changed == nil || q.FirstKey() == old.FirstKey()):
 		return control.PutResult{Key: old.Key, Created: old.Created, FirstEnd: old.FirstEnd}
-	case exists:
+	case q.Changed != nil && q.Changed.Replaces != old.Key:
+		return control.PutResult{Failure: control.ErrConflict.WithDetail("query %q was changed or deleted meanwhile", q.ID)}
+	case exists && q.Changed == nil:
 		return control.PutResult{Failure: control.ErrConflict.WithDetail("a different query has the id %q; delete it first", q.ID)}
 	case q.ID == "" || len(q.ID) > maxIDBytes || q.Refresh < 1 || q.Window < 1:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("a query needs an id, a window and a refresh")}
@@ -66,14 +68,14 @@ func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) c
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("area: the query takes more than the %d bytes that can be stored", limit)}
 	case len(c.view.Queries)+len(b.Queries.Put) >= maxQueries:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("the cluster has %d queries already", maxQueries)}
-	case q.Cost > quota.limit-quota.spent:
+	case q.Cost-old.Cost > quota.limit-quota.spent:
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
 			q.Owner, quota.limit, quota.spent, q.Cost)}
 	}
 	if refusal := c.room.refusal(now, &q); refusal != nil {
 		return control.PutResult{Failure: refusal}
 	}
-	quota.spent += q.Cost
+	quota.spent += q.Cost - old.Cost
 	c.owners.add(&q)
 	b.head.LastKey++
 	q.Key = b.head.LastKey

@@ -49,7 +49,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.groups.noteWanted(m.Station, h.Wanted)
 	}
 	if h.Merger != nil {
-		m.room = h.Merger.Room
+		m.room, m.history = h.Merger.Room, h.Merger.History
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)
 		l.layouts.recordProgress(now, m, h.Merger)
 	}

@@ -36,6 +36,7 @@ type member struct {
 	station    *wire.StationLoad // of a station: the load in its last heartbeat
 	caughtUp   map[int64]bool    // of a merger, by layout
 	room       *wire.MergerRoom  // of a merger: what it has left for new queries
+	history    string            // of a merger: what is wrong with its store
 
 	troubles troubles // of a station
 	delivery delivery // the publisher's state for this node

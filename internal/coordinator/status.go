@@ -59,6 +59,7 @@ func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 		return s
 	}
 	s.SkewMS = l.clock.Skew(m.offset)
+	s.History = m.history
 	if r := m.station; r != nil {
 		s.Load = &api.Load{
 			Station: int32(m.Station), CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,

@@ -66,7 +66,7 @@ func (a *answerer) answerSlice(now node.Now, queries []*query.State, first int, 
 			update(i)
 		}
 		q, b := queries[i], a.buffers[chunk]
-		for !q.Done() && q.Owned && q.End() <= newest+1 && (q.Complete() || millis >= a.deadline(q) || q.Suspended() && !q.Once) {
+		for q.Answers() && q.End() <= newest+1 && (q.Complete() || millis >= a.deadline(q) || q.Suspended() && !q.Once) {
 			q.Answer(&b.scratch)
 			b.encoded = b.scratch.Append(b.encoded)
 			b.counts[b.scratch.Status]++
@@ -101,7 +101,7 @@ func (a *answerer) watchDeadlines(queries []*query.State) {
 // deadline returns when a query's next window must be answered even if it is incomplete.
 // Data is not missing before it can have been sealed, nor before this merger has had time to fetch it.
 func (a *answerer) deadline(q *query.State) int64 {
-	if q.Done() || !q.Owned {
+	if !q.Answers() {
 		return math.MaxInt64
 	}
 	catchUp := q.Patience // A one-off query's window is usually long past, and its patience is meant for this wait.

@@ -15,6 +15,7 @@
 //   - exchange sends panes to the territory that owns a query, which layout chooses.
 //   - The answerer answers a window when it is complete, or as incomplete when its patience
 //     ends. The time comes from the stations' seals, not from the local wall clock.
+//   - recorder writes the bins into which each query sums its panes, and remakes those that were missed.
 //   - outbox sends the answers to the gateways.
 //
 // A merger keeps no readings or answers on disk. It can fetch everything again, and the other merger of its pair answers meanwhile.

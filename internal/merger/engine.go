@@ -17,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
+	"github.com/gridline/gridline/internal/merger/recorder"
 	"github.com/gridline/gridline/internal/merger/speculative"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -55,6 +56,7 @@ type engine struct {
 	background *build.Background
 	exchange   *exchange.Exchange
 	answers    *answerer
+	recorder   *recorder.Recorder
 }
 
 func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
@@ -78,6 +80,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.background = build.NewBackground(m.env, &l.City.Grid, workers, e.builtInBackground)
 	e.exchange = exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries)
 	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
+	e.recorder = m.newRecorder(e)
 	e.applyQueries(view.Changes[string, view.Query]{Put: m.view.Queries})
 	return e
 }
@@ -193,6 +196,7 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	if ticked {
 		e.pending.FetchOverdue(now, e.clock.NewestFor(now, pending.FetchAfter))
 		e.exchange.Retry(now, e.overduePanes(now))
+		e.recorder.Tick(now, e.overduePanes(now))
 	}
 	deadline := e.answers.enforceDeadlines(now, e.queries.All(), newest)
 	e.exchange.Flush()

@@ -12,6 +12,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/cellspeeds"
 	"github.com/gridline/gridline/internal/merger/fetch"
@@ -39,6 +40,7 @@ type Config struct {
 	Workers      int    // how many goroutines one call may use; the number changes no result
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
+	Store        store.Store // of history; without one no bins are written
 
 	MemoryLimit int     // bytes, for the whole process
 	Cores       float64 // that it may use
@@ -297,5 +299,6 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	}
 	m.fetcher.SetStandby(slices.ContainsFunc(layouts, func(p wire.LayoutProgress) bool { return p.Backfilling > 0 }))
 	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now), Link: m.link.Load()}
+	h.Merger.History = m.reportHistory()
 	m.setGauges(now, layouts)
 }

@@ -17,6 +17,7 @@ type metrics struct {
 	buildWait                                  prometheus.Histogram
 
 	queries, backfilling, pending, silent, newest, history prometheus.Gauge
+	missingBins, storeFailing                              prometheus.Gauge
 	memory, cores, services                                *prometheus.GaugeVec
 }
 
@@ -41,15 +42,17 @@ func newMetrics(r prometheus.Registerer) *metrics {
 			Name: "gridline_merger_build_wait_seconds", Help: "How long a live second's first unbuilt frame waited for others.",
 			Buckets: prometheus.ExponentialBuckets(0.002, 2, 8),
 		}),
-		queries:     gauges("queries", "Queries that this merger answers.").WithLabelValues(),
-		backfilling: gauges("backfilling_queries", "Queries with history that has not been requested yet.").WithLabelValues(),
-		pending:     gauges("pending_seconds", "Seconds from which some queries are still missing data.").WithLabelValues(),
-		silent:      gauges("silent_groups", "Groups of the territory that are not delivering frames.").WithLabelValues(),
-		newest:      gauges("newest_second", "The newest second that was built, in Unix time.").WithLabelValues(),
-		history:     gauges("history_seconds", "How far back the frames in memory go.").WithLabelValues(),
-		cores:       gauges("query_cores", "The counted work of the queries that are served, and the capacity for it.", "kind"),
-		services:    gauges("queries_by_service", "Queries that are answered promptly, deferred because they are expensive, or suspended for lack of room.", "service"),
-		memory:      gauges("memory_bytes", "Memory held by cached frames, by answers kept for replay and by data waiting to be built; reserved for queries; and the limits.", "kind"),
+		queries:      gauges("queries", "Queries that this merger answers.").WithLabelValues(),
+		backfilling:  gauges("backfilling_queries", "Queries with history that has not been requested yet.").WithLabelValues(),
+		pending:      gauges("pending_seconds", "Seconds from which some queries are still missing data.").WithLabelValues(),
+		silent:       gauges("silent_groups", "Groups of the territory that are not delivering frames.").WithLabelValues(),
+		newest:       gauges("newest_second", "The newest second that was built, in Unix time.").WithLabelValues(),
+		history:      gauges("history_seconds", "How far back the frames in memory go.").WithLabelValues(),
+		missingBins:  gauges("missing_bins", "Bins of history, within the stations' retention, that the store lacked at the last check.").WithLabelValues(),
+		storeFailing: gauges("history_store_failing", "1 while the store of history fails or does not answer.").WithLabelValues(),
+		cores:        gauges("query_cores", "The counted work of the queries that are served, and the capacity for it.", "kind"),
+		services:     gauges("queries_by_service", "Queries that are answered promptly, deferred because they are expensive, or suspended for lack of room.", "service"),
+		memory:       gauges("memory_bytes", "Memory held by cached frames, by answers kept for replay and by data waiting to be built; reserved for queries; and the limits.", "kind"),
 	}
 	m.rejected.WithLabelValues("malformed")
 	m.rejected.WithLabelValues("overlapping")

@@ -49,6 +49,10 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		if e := m.engine(message.Layout, message.To); e != nil {
 			e.exchange.Resend(from, message, e.pending.Newest())
 		}
+	case *wire.Remakes:
+		if e := m.engine(message.Layout, message.To); e != nil {
+			e.recorder.Receive(now, message)
+		}
 	case *wire.SubscribeAnswers:
 		m.outbox.Subscribe(now, from)
 	case *wire.ReplayRequest:

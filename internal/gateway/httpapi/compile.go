@@ -32,10 +32,8 @@ func checkID(field, id string) error {
 
 // compile checks what a query's schema cannot, and puts it in the form that is saved. The area is at areaField of the request.
 func compile(id string, q api.Query, areaField string, c *city.City) (view.Query, error) {
-	for i, quantile := range q.Quantiles {
-		if !(0 <= quantile && quantile <= 1) {
-			return view.Query{}, invalid(fmt.Sprintf("body.quantiles[%d]", i), "%v is not from 0 to 1 (the 85th percentile is 0.85)", quantile)
-		}
+	if err := checkQuantiles("body.quantiles", q.Quantiles); err != nil {
+		return view.Query{}, err
 	}
 	if q.WindowS > c.RetentionS {
 		return view.Query{}, invalid("body.window_s", "%d is longer than this cluster's retention_s of %d", q.WindowS, c.RetentionS)
@@ -75,6 +73,15 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 	compiled.Cost = costOf(&compiled, crossings)
 	compiled.Memory = memoryOf(&compiled, crossings, &c.Grid)
 	return compiled, nil
+}
+
+func checkQuantiles(field string, quantiles []float64) error {
+	for i, quantile := range quantiles {
+		if !(0 <= quantile && quantile <= 1) {
+			return invalid(fmt.Sprintf("%s[%d]", field, i), "%v is not from 0 to 1 (the 85th percentile is 0.85)", quantile)
+		}
+	}
+	return nil
 }
 
 // checkInCity refuses an area that no reading can be in, whose answers would be empty for ever.
@@ -141,7 +148,7 @@ func canonical(q api.Query) (text []byte, err error) {
 
 // registered is a saved query as the API shows it.
 func registered(q *view.Query, digest string) (api.Registered, error) {
-	r := api.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.Created, Generation: q.Key, Digest: digest, Owner: q.Owner, Cost: q.Cost}
+	r := api.Registered{ID: q.ID, FirstEndMS: q.FirstEnd.Millis(), CreatedMS: q.FirstCreated(), Generation: q.Key, FirstGeneration: q.FirstKey(), Digest: digest, Owner: q.Owner, Cost: q.Cost}
 	err := json.Unmarshal(q.Request, &r.Query)
 	return r, err
 }

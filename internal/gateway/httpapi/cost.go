@@ -103,7 +103,7 @@ func (b *backend) chargeHistory(ctx context.Context, queries ...view.Query) erro
 		each := 0
 		longest := 0
 		for i, q := range queries {
-			if b.Query(q.ID) == nil {
+			if b.Query(q.ID) == nil || q.Changed != nil {
 				each = each + cellsUnder(g, boxes[i])*q.Window
 				longest = max(longest, q.Window)
 			}

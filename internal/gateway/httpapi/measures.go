@@ -27,12 +27,9 @@ func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, g *grid.Gr
 	if m.Weight == api.ByDistance {
 		q.Weight = reading.ByDistance
 	}
-	for i, mps := range m.ThresholdsMPS {
-		speed, ok := reading.SpeedOf(mps)
-		if !ok {
-			return invalid(fmt.Sprintf("body.thresholds_mps[%d]", i), "%v is not from 0 to %v m/s", mps, reading.MaxSpeed.MPS())
-		}
-		q.Thresholds = append(q.Thresholds, speed)
+	var err error
+	if q.Thresholds, err = speedsOf("body.thresholds_mps", m.ThresholdsMPS); err != nil {
+		return err
 	}
 	switch {
 	case m.Direction == "":
@@ -43,6 +40,17 @@ func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, g *grid.Gr
 		return invalid("body.direction", "give direction or heading_deg, not both")
 	}
 	return compileDirection(q, lines, m.Direction, g)
+}
+
+func speedsOf(field string, inMPS []float64) (speeds []reading.Speed, _ error) {
+	for i, mps := range inMPS {
+		speed, ok := reading.SpeedOf(mps)
+		if !ok {
+			return nil, invalid(fmt.Sprintf("%s[%d]", field, i), "%v is not from 0 to %v m/s", mps, reading.MaxSpeed.MPS())
+		}
+		speeds = append(speeds, speed)
+	}
+	return speeds, nil
 }
 
 // maxCourseCost bounds a corridor's segments times its cells. Each pair is looked at when a merger compiles its direction.

@@ -22,8 +22,12 @@ const (
 	maxCollectionBytes = 32 << 20
 )
 
-// queryHandlers register, show and delete standing queries.
-type queryHandlers struct{ backend *backend }
+// queryHandlers register, show, change and delete standing queries.
+type queryHandlers struct {
+	backend *backend
+	alerts  *alertHandlers
+	history *historyHandlers
+}
 
 func (h *queryHandlers) register(rs *routes) {
 	register(rs, operation{
@@ -35,6 +39,11 @@ func (h *queryHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "GET /v1/queries/{id}", right: Read, id: "get-query", summary: "Show a query", refusals: []int{http.StatusNotFound},
 	}, h.getQuery)
+	register(rs, operation{
+		route: "PATCH /v1/queries/{id}", right: Manage, id: "change-query", summary: "Change a query, and keep its history",
+		details:  "Its answers go on from the new first_end_ms, with a new generation. The same body again is harmless.",
+		refusals: []int{http.StatusNotFound, http.StatusConflict}, maxBody: maxRuleBytes,
+	}, h.changeQuery)
 	register(rs, operation{
 		route: "DELETE /v1/queries/{id}", right: Manage, id: "delete-query", summary: "End a query", refusals: []int{http.StatusNotFound},
 	}, h.deleteQuery)
@@ -102,7 +111,7 @@ func idTaken(field, id string) error {
 }
 
 func notOwner(id string) error {
-	return refuse(http.StatusForbidden, "path.id", "%q was made with another token, so deleting it needs the right to administer", id)
+	return refuse(http.StatusForbidden, "path.id", "%q was made with another token, so this needs the right to administer", id)
 }
 
 func unknownQuery(field, id string) error {
@@ -143,6 +152,7 @@ func (h *queryHandlers) deleteQuery(ctx context.Context, in *Named) (*struct{}, 
 	if err == nil && !access.PrincipalOf(ctx).Owns(q.Owner) {
 		return nil, notOwner(in.ID)
 	} else if err == nil {
+		h.history.keepDeleted(q)
 		_, err = h.backend.control.Call(ctx, &control.Request{DeleteQuery: &control.QueryRef{ID: q.ID, Key: q.Key}})
 	}
 	if errors.Is(err, control.ErrNotFound) {

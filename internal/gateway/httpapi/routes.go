@@ -56,9 +56,9 @@ func (rs *routes) mount(mux *access.Router) {
 }
 
 func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
-	// curl labels every body as a form unless told otherwise. A page of another site can POST a form, but cannot PUT one, so only a
-	// PUT is read as JSON whatever its label.
-	if r.Method == http.MethodPut {
+	// curl labels every body as a form unless told otherwise. A page of another site can POST a form, but cannot PUT or PATCH one,
+	// so only those are read as JSON whatever their label.
+	if r.Method == http.MethodPut || r.Method == http.MethodPatch {
 		r.Header.Set("Content-Type", "application/json")
 	}
 	rs.mux.ServeHTTP(w, r)
@@ -78,6 +78,7 @@ type operation struct {
 	details     string
 	refusals    []int // besides those that any operation can give
 	maxBody     int64
+	unchecked   bool                      // its body is too large to check against the schema, so the handler must check it
 	replies     map[string]*huma.Response // those that the handler's type does not show
 
 	parameters []string // of its URL, which register finds in the handler's type
@@ -94,7 +95,7 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 	huma.Register(rs.huma, huma.Operation{
 		Method: method, Path: path, OperationID: o.id, Summary: o.summary, Description: o.details,
 		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
-		DefaultStatus: o.status, Security: []map[string][]string{{"token": o.right.Names()}},
+		DefaultStatus: o.status, SkipValidateBody: o.unchecked, Security: []map[string][]string{{"token": o.right.Names()}},
 	}, func(ctx context.Context, in *I) (*O, error) {
 		out, err := handler(ctx, in)
 		return out, asProblem(err)

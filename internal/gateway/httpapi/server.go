@@ -15,6 +15,7 @@ import (
 	"log/slog"
 
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -33,6 +34,7 @@ type Options struct {
 	Name     string
 	Log      *slog.Logger
 	Webhooks alert.Allowlist
+	History  store.Store
 }
 
 // A Server is a gateway together with its API. It is a node.Role.
@@ -55,8 +57,10 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		alerts:  &alertHandlers{backend: b, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}},
 		tokens:  &tokenHandlers{backend: b},
 	}
+	history := newHistoryHandlers(ctx, b, o)
 	for _, handlers := range []interface{ register(*routes) }{
-		&queryHandlers{backend: b},
+		&queryHandlers{backend: b, alerts: s.alerts, history: history},
+		history,
 		&questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions)},
 		&answerHandlers{backend: b},
 		&exportHandlers{backend: b, alerts: s.alerts},
@@ -68,6 +72,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	}
 	allowNulls(s.routes.huma.OpenAPI())
 	go b.learnTime(ctx)
+	go history.keepCompacting()
 	return s
 }
 

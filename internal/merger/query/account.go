@@ -40,12 +40,10 @@ func (q *State) shortage() answer.Shortage {
 // Reset frees an admitted query's panes, and returns the empty State that takes its place. The old State is done,
 // so nothing that pending seconds and builds still have for it can be counted twice.
 func (t *Table) Reset(q *State, clusterFirst, newest reading.Second) *State {
-	fresh := &State{Query: q.Query, Compiled: q.Compiled, Footprint: q.Footprint, Owner: q.Owner, Owned: q.Owned, Admitted: q.Admitted, Account: q.Account}
-	for i := range q.Parts {
-		fresh.Parts = append(fresh.Parts, Part{Territory: q.Parts[i].Territory, all: q.Parts[i].all})
-	}
+	fresh := q.blank()
 	fresh.begin(clusterFirst, newest)
 	fresh.SkipTo(q.end)
+	fresh.beginBins(t.binLength())
 	fresh.Account.Since = fresh.Start()
 	fresh.Account.Held = 0
 	q.finish()
@@ -53,5 +51,17 @@ func (t *Table) Reset(q *State, clusterFirst, newest reading.Second) *State {
 	t.subjects.add(fresh)
 	i, _ := t.search(q.Key)
 	t.admitted[i] = fresh
+	return fresh
+}
+
+// blank returns a State of the same query that has counted nothing.
+func (q *State) blank() *State {
+	fresh := &State{
+		Query: q.Query, Compiled: q.Compiled, Footprint: q.Footprint, Owner: q.Owner, Owned: q.Owned,
+		Admitted: q.Admitted, Account: q.Account, Remake: q.Remake, bound: q.bound,
+	}
+	for i := range q.Parts {
+		fresh.Parts = append(fresh.Parts, Part{Territory: q.Parts[i].Territory, all: q.Parts[i].all})
+	}
 	return fresh
 }

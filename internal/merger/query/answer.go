@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Answer sets a to the answer for the next window, complete or not, and moves on to the window after. It reuses a's slices.
@@ -33,24 +34,24 @@ func (q *State) answerComplete(a *answer.Answer) {
 			q.sum.Add(q.Pane(&q.Parts[i], q.summed))
 		}
 	}
-	a.Observed = q.observed()
+	a.Observed = max(0, 1-q.unobserved(q.Start(), q.end)/float64(q.Window))
 	q.sum.Answer(&q.Query, a)
 }
 
-// observed returns the fraction of the next window's cell-seconds in which readings could be saved.
-func (q *State) observed() float64 {
-	var unobserved, total float64
+// unobserved returns for how many of some complete seconds readings could not be saved. Each counts by its part of the area.
+func (q *State) unobserved(from, to reading.Second) float64 {
+	var unobserved, area float64
 	for i := range q.Parts {
 		p := &q.Parts[i]
-		total += p.all.Weight * float64(q.Window)
-		for r := range p.Unobserved.Runs(q.Start(), q.end) {
+		area += p.all.Weight
+		for r := range p.Unobserved.Runs(from, to) {
 			unobserved += r.Missing.Weight * float64(r.To-r.From)
 		}
 	}
 	if unobserved == 0 {
-		return 1
+		return 0
 	}
-	return max(0, 1-unobserved/total)
+	return unobserved / area
 }
 
 // answerIncomplete says what fraction of the next window is covered, and from which stations the rest is missing.

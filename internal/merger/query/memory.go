@@ -19,6 +19,9 @@ func (q *State) Memory() Memory {
 			m.Fixed += perVertex * len(ring)
 		}
 	}
+	for _, p := range q.bins.panes[:min(len(q.bins.panes), 1)] { // the sum; the few after it are mostly in the window too
+		m.Fixed += p.Size()
+	}
 	for i := range q.Parts {
 		lists, bytes, seconds := q.Parts[i].panes.size()
 		m.Lists += lists

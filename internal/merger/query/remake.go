@@ -1,6 +1,7 @@
 package query
 
 import (
+	"encoding/binary"
 	"fmt"
 
 	"github.com/cespare/xxhash/v2"
@@ -11,7 +12,8 @@ import (
 
 // RemakeKey returns the key of the remake of some of a query's seconds. It is the same at every merger, and above those of all other queries.
 func RemakeKey(of uint64, from, to reading.Second) uint64 {
-	return 1<<63 | xxhash.Sum64(fmt.Append(nil, of, from, to))
+	le := binary.LittleEndian
+	return 1<<63 | xxhash.Sum64(le.AppendUint64(le.AppendUint64(le.AppendUint64(make([]byte, 0, 24), of), uint64(from)), uint64(to)))
 }
 
 // NewRemake returns a one-off query for some whole bins of a standing one, to be admitted like a query that was
@@ -34,6 +36,6 @@ func (t *Table) NewRemake(of *State, from, to reading.Second) *State {
 
 func (t *Table) binLength() reading.Second { return reading.Second(t.layout.City.HistoryBinS) }
 
-// Building reports whether some second of a remake, before a given one, has not been looked at yet.
+// Building reports whether some second of a remake, within a range, has not been looked at yet.
 // One that is not building only waits for stations, and costs no work.
-func (q *State) Building(before reading.Second) bool { return q.hasUnknown(q.Start(), before) }
+func (q *State) Building(from, to reading.Second) bool { return q.hasUnknown(from, to) }

@@ -29,6 +29,7 @@ type State struct {
 	Admitted  int64              // when it entered the Table, in milliseconds of cluster time
 	Parts     []Part             // this territory's first; nil once the query is done
 	Account   Account
+	Remake    *Remake // nil for a query from the view
 
 	end     reading.Second // of the oldest window that is not answered yet
 	done    bool           // no window is left
@@ -38,6 +39,9 @@ type State struct {
 	// only when their window is answered, since an earlier window may still be waiting for data.
 	sum    sketch.Window
 	summed reading.Second
+
+	bound float64 // the query's own, of which Epsilon is the part that its panes may spend
+	bins  binning
 
 	pool *panePool // nil unless another query has had the same subject
 }
@@ -60,7 +64,11 @@ func (p *Part) markUnobserved(from, to reading.Second, weight float64) {
 
 // compile returns nil if the territory neither owns the query nor is touched by it.
 func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Query) *State {
-	q := &State{Query: row, Compiled: pane.Compile(&l.City.Grid, &row, tiles)}
+	bound := row.Epsilon
+	if row.KeepsHistory() {
+		row.Epsilon *= paneShare
+	}
+	q := &State{Query: row, Compiled: pane.Compile(&l.City.Grid, &row, tiles), bound: bound}
 	touched, owner := l.Assign(&row, q.Compiled.Cover)
 	q.Owner = owner
 	q.Owned = owner == territory
@@ -107,6 +115,9 @@ func (q *State) End() reading.Second { return q.end }
 
 // Done reports whether the query was dropped, or was a one-off and is answered.
 func (q *State) Done() bool { return q.done }
+
+// Answers reports whether this territory has windows of the query left to answer.
+func (q *State) Answers() bool { return !q.done && q.Owned && q.Remake == nil }
 
 // Local returns this territory's part. The query must not be done.
 func (q *State) Local() *Part { return &q.Parts[0] }
@@ -184,9 +195,12 @@ func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 func (q *State) Complete() bool { return q.CompleteBefore(q.end) }
 
 // CompleteBefore reports whether nothing is missing from Start up to a later second.
-func (q *State) CompleteBefore(end reading.Second) bool {
+func (q *State) CompleteBefore(end reading.Second) bool { return q.CompleteFrom(q.Start(), end) }
+
+// CompleteFrom reports whether nothing is missing from a range of needed seconds.
+func (q *State) CompleteFrom(from, to reading.Second) bool {
 	for i := range q.Parts {
-		if !q.Parts[i].Coverage.Complete(q.Start(), end) {
+		if !q.Parts[i].Coverage.Complete(from, to) {
 			return false
 		}
 	}
@@ -226,6 +240,7 @@ func (q *State) SkipTo(end reading.Second) {
 	refresh := reading.Second(q.Refresh)
 	step := (end - q.end + refresh - 1) / refresh * refresh
 	start := q.Start() + step
+	q.takePanes(start, LastSecond)
 	for i := range q.Parts {
 		p := &q.Parts[i]
 		for s, old := range p.panes.between(q.Start(), start) {
@@ -252,4 +267,5 @@ func (q *State) finish() {
 	q.done = true
 	q.Parts = nil
 	q.sum = sketch.Window{}
+	q.bins = binning{}
 }

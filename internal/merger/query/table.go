@@ -126,6 +126,7 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 	compiled = slices.CompactFunc(compiled, func(a, b *State) bool { return a.Key == b.Key })
 	for _, q := range compiled {
 		q.begin(clusterFirst, newest)
+		q.beginBins(t.binLength())
 		t.subjects.add(q)
 		q.Admitted = millis
 		q.initial = !t.loaded
@@ -160,7 +161,7 @@ func (t *Table) Progress(from, to reading.Second) (owned, backfilling int) {
 		backfilling = owned
 	}
 	for _, q := range t.admitted {
-		if !q.Owned {
+		if !q.Owned || q.Remake != nil {
 			continue
 		}
 		owned++

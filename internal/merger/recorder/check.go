@@ -25,11 +25,11 @@ type expected struct {
 // dueCheck returns a check of the bins that should have been written by a second, or nil if none is due.
 func (r *Recorder) dueCheck(due reading.Second) *check {
 	to := (due - query.BinPatience) / r.bin * r.bin
-	if !r.Queries.Loaded() || to <= r.checkedTo && (r.checkFrom >= to || r.newest < r.began+retryAfter) {
+	if !r.Queries.Loaded() || to <= r.checkedTo && (r.checkFrom >= to || r.newest < r.checkedAt+retryAfter) {
 		return nil
 	}
 	// The check begins one bin early. If that one is gone, the store has lost files.
-	retained := (r.newest - reading.Second(r.View.City.RetentionS) + r.bin) / r.bin * r.bin
+	retained := (r.oldestRetained() + r.bin) / r.bin * r.bin
 	c := &check{from: max(r.checkFrom-r.bin, retained, r.View.Cluster.First/r.bin*r.bin), to: to, bin: r.bin}
 	for _, q := range r.Queries.All() {
 		if from := max(c.from, q.FirstBin(r.bin)); q.Owned && q.KeepsHistory() && from < to {
@@ -60,4 +60,8 @@ func (c *check) run(ctx context.Context, h *history.History) error {
 		}
 	}
 	return err
+}
+
+func (r *Recorder) oldestRetained() reading.Second {
+	return r.newest - reading.Second(r.View.City.RetentionS)
 }

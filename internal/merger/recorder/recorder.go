@@ -63,6 +63,7 @@ type Recorder struct {
 
 	checkFrom reading.Second // the store had every earlier bin
 	checkedTo reading.Second
+	checkedAt reading.Second
 	missing   int // bins, at the last check
 }
 
@@ -71,6 +72,8 @@ type batch struct {
 	second reading.Second
 	bins   []query.Bin
 	bytes  int
+
+	rounded bool // each bin has one pane, as small as its bound allows
 }
 
 // New returns a recorder that has yet to look at the store.
@@ -89,11 +92,9 @@ func (r *Recorder) Tick(now node.Now, newest reading.Second) {
 	if r.History == nil {
 		return
 	}
-	if bins := slices.Concat(taken...); len(bins) > 0 {
+	// When the queue is full it is the newest bins that are dropped, since the stations will have those longest.
+	if bins := slices.Concat(taken...); len(bins) > 0 && r.Status().WaitingBytes < r.MaxBytes {
 		r.queue = append(r.queue, newBatch(newest, bins))
-		for len(r.queue) > 1 && r.Status().WaitingBytes > r.MaxBytes {
-			r.queue = slices.Delete(r.queue, len(r.queue)-1, len(r.queue)) // the stations keep the newest longest
-		}
 	}
 	r.openAhead(now)
 	if !r.running && (r.failure == nil || newest >= r.began+retryAfter) {
@@ -135,22 +136,24 @@ func (r *Recorder) startJob() {
 func (j *job) run(h *history.History, length reading.Second) {
 	ctx := context.Background()
 	for i, b := range j.batches {
-		j.batches[i] = newBatch(b.second, rounded(b.bins))
+		j.batches[i] = b.round()
 	}
 	if j.err = j.write(ctx, h, length); j.err == nil && j.check != nil {
 		j.err = j.check.run(ctx, h)
 	}
 }
 
-// rounded returns bins that have one pane each, as small as its bound allows.
-func rounded(bins []query.Bin) []query.Bin {
-	bins = slices.Clone(bins)
-	for i := range bins {
-		if b := &bins[i]; b.Bound >= 0 {
-			b.Panes, b.Bound = []sketch.Pane{sketch.Merge(b.Bound, b.Panes...)}, -1
+// round returns a rounded copy, since the recorder may look at the batch meanwhile.
+func (b batch) round() batch {
+	if !b.rounded {
+		bins := slices.Clone(b.bins)
+		for i := range bins {
+			bins[i].Panes = []sketch.Pane{sketch.Merge(bins[i].Bound, bins[i].Panes...)}
 		}
+		b = newBatch(b.second, bins)
+		b.rounded = true
 	}
-	return bins
+	return b
 }
 
 // write writes those of the bins that the store lacks.
@@ -197,13 +200,12 @@ func (r *Recorder) finishJob(now node.Now, j *job) {
 		r.Log.Info("history is written again")
 	}
 	r.running, r.failure = false, j.err
-	n := min(len(j.batches), len(r.queue))
 	if j.err != nil {
-		copy(r.queue[:n], j.batches)
+		copy(r.queue, j.batches)
 		return
 	}
-	r.queue = slices.Delete(r.queue, 0, n)
-	if j.check != nil {
+	r.queue = slices.Delete(r.queue, 0, len(j.batches))
+	if _, running := r.View.Layouts[r.Layout]; running && j.check != nil {
 		r.remakeMissing(now, j.check)
 	}
 }

@@ -56,7 +56,7 @@ func (r *Recorder) openAhead(now node.Now) {
 // at a time, and none while its live seconds are incomplete, since that remake would only hold memory.
 func (r *Recorder) remakeMissing(now node.Now, c *check) {
 	verified := r.checkFrom
-	r.checkFrom, r.checkedTo, r.missing = c.to, c.to, 0
+	r.checkFrom, r.checkedTo, r.checkedAt, r.missing = c.to, c.to, r.newest, 0
 	if len(c.lacking) == 0 {
 		return
 	}
@@ -100,7 +100,7 @@ func (r *Recorder) coming() (bins map[binKey]bool, busy map[uint64]bool) {
 			for _, start := range q.Remake.Left {
 				bins[binKey{q.FirstKey(), start}] = true
 			}
-			busy[q.Remake.Of] = busy[q.Remake.Of] || q.Building(r.newest-pending.LiveSeconds)
+			busy[q.Remake.Of] = busy[q.Remake.Of] || q.Building(r.oldestRetained(), r.newest-pending.LiveSeconds)
 		}
 	}
 	return bins, busy
@@ -116,7 +116,7 @@ func (r *Recorder) isLive(q *query.State) bool {
 func (r *Recorder) tendRemakes() {
 	var over []string
 	asks := map[int][]wire.QueryRange{}
-	expired := r.newest - reading.Second(r.View.City.RetentionS) - remakeLease
+	expired := r.oldestRetained() - remakeLease
 	for _, key := range slices.Backward(slices.Sorted(maps.Keys(r.remakes))) { // the table drops its last query fastest
 		q := r.Queries.Find(key)
 		if q == nil {

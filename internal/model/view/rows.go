@@ -72,7 +72,8 @@ type Query struct {
 	FirstEnd reading.Second // the end of its first window
 	Once     bool           // the first window is the only one, and may lie in the past
 
-	NoHistory bool `cbor:",omitempty"`
+	NoHistory bool    `cbor:",omitempty"`
+	Changed   *Change `cbor:",omitempty"` // nil unless it has taken the place of a query with the same area and filter
 
 	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
 	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
@@ -80,6 +81,37 @@ type Query struct {
 	Memory int `cbor:",omitempty"` // an estimate of the bytes that it will take at a merger, for use until one has counted them
 
 	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
+}
+
+// A Change links a query to those that it continues, whose history it keeps.
+type Change struct {
+	Replaces     uint64 // a key
+	FirstKey     uint64
+	FirstCreated int64
+}
+
+// KeepsHistory reports whether the query's readings are summed in bins.
+func (q *Query) KeepsHistory() bool { return !q.Once && !q.NoHistory }
+
+// FirstKey is the key that the query had before any change. Its bins are kept under it.
+func (q *Query) FirstKey() uint64 {
+	if q.Changed != nil {
+		return q.Changed.FirstKey
+	}
+	return q.Key
+}
+
+// FirstCreated is when the query was registered, before any change.
+func (q *Query) FirstCreated() int64 {
+	if q.Changed != nil {
+		return q.Changed.FirstCreated
+	}
+	return q.Created
+}
+
+// FirstBin is the start of the query's first bin of history, in a city whose bins have a given length.
+func (q *Query) FirstBin(length reading.Second) reading.Second {
+	return (reading.SecondOf(q.FirstCreated())/length + 1) * length
 }
 
 // Wait is how many milliseconds after a window's end the query stops waiting for missing data, in a city with the given

@@ -126,6 +126,7 @@ type MergerLoad struct {
 	Layouts []LayoutProgress
 	Room    *MergerRoom `cbor:",omitempty"`
 	Link    LinkLoad    `cbor:",omitzero"`
+	History string      `cbor:",omitempty"` // what is wrong with its store
 }
 
 // LinkLoad is what a merger has measured of its link from the stations in the last second.

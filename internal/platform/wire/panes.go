@@ -9,6 +9,7 @@ import (
 func init() {
 	register[Panes](80)
 	register[PanesRequest](81)
+	register[Remakes](82)
 }
 
 // Panes carries one territory's part of some queries to the territory that answers them. Each merger of the
@@ -46,4 +47,11 @@ type PanesRequest struct {
 	Layout   int64
 	From, To int
 	Wanted   []QueryRange
+}
+
+// Remakes asks a territory to count some bins of standing queries again, and to send their panes. It is repeated while they are wanted.
+type Remakes struct {
+	Layout int64
+	To     int
+	Wanted []QueryRange
 }

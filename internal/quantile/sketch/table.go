@@ -59,6 +59,15 @@ func (t *table[T]) apply(c *contents, sign uint64) {
 	}
 }
 
+func (t *table[T]) addEntries(ascending []int32, weights []int64) {
+	t.grow(uint64(ascending[len(ascending)-1]))
+	sums, all := t.split()
+	for i, speed := range ascending {
+		all[speed] += T(weights[i])
+		sums[uint32(speed)/blockSize] += T(weights[i])
+	}
+}
+
 // at returns the speed with a rank from 1 to the total weight.
 func (t table[T]) at(rank uint64) reading.Speed {
 	sums, weights := t.split()

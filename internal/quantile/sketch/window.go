@@ -33,6 +33,21 @@ func (w *Window) Add(p Pane) {
 	}
 }
 
+// AddEntries is Add for a sketch that is given as its parts. The speeds must ascend, and the weights add up to the total.
+func (w *Window) AddEntries(speeds []int32, weights []int64, slack uint64, totals Totals) {
+	w.totals.Add(totals)
+	w.slack += slack
+	switch w.widen(max(w.totals.Weight, maxList+1)); {
+	case len(speeds) == 0:
+	case w.small != nil:
+		w.small.addEntries(speeds, weights)
+	case w.medium != nil:
+		w.medium.addEntries(speeds, weights)
+	default:
+		w.large.addEntries(speeds, weights)
+	}
+}
+
 // Subtract takes away a pane that was added.
 func (w *Window) Subtract(p Pane) {
 	if c := p.decode(); c.Count > 0 {

@@ -1,0 +1,25 @@
+package main
+
+import (
+	"fmt"
+	"path/filepath"
+
+	"github.com/gridline/gridline/internal/history/store"
+)
+
+// storeFlag says where the mergers and gateways of a cluster keep its history.
+type storeFlag struct {
+	HistoryStore string `env:"GRIDLINE_HISTORY_STORE" placeholder:"FOLDER|s3://BUCKET/PREFIX" help:"Where history is kept. All mergers and gateways must share it. By default the folder history beside the nodes' own."`
+}
+
+// openStore opens the store of a node with a given folder.
+func (f storeFlag) openStore(dir string) (store.Store, error) {
+	if f.HistoryStore == "" {
+		return store.Folder(filepath.Join(filepath.Dir(dir), "history")), nil
+	}
+	s, err := store.Open(f.HistoryStore)
+	if err != nil {
+		return nil, fmt.Errorf("--history-store: %w", err)
+	}
+	return s, nil
+}

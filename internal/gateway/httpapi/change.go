@@ -1,0 +1,85 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// changeQuery replaces a query by one that counts the same readings. The nodes treat that as
+// a new query, which is why it has a new generation, but its bins stay under the first.
+func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
+	Named
+	Body api.Change
+}) (*reply[api.Registered], error) {
+	c, err := h.backend.city()
+	if err != nil {
+		return nil, err
+	}
+	old, err := h.backend.control.GetQuery(ctx, in.ID)
+	if errors.Is(err, control.ErrNotFound) || err == nil && old.Once {
+		return nil, unknownQuery("path.id", in.ID)
+	} else if err != nil {
+		return nil, err
+	} else if !access.PrincipalOf(ctx).Owns(old.Owner) {
+		return nil, notOwner(in.ID)
+	}
+	was, err := registered(old, "")
+	if err != nil {
+		return nil, err
+	}
+	q, err := compileWithinLimits(ctx, in.ID, changed(was.Query, &in.Body), "body.area", c)
+	if err == nil {
+		err = h.checkRules(ctx, was.Query, changed(was.Query, &in.Body), in.ID)
+	}
+	if err == nil {
+		q.Owner, q.Changed = old.Owner, &view.Change{Replaces: old.Key, FirstKey: old.FirstKey(), FirstCreated: old.FirstCreated()}
+		err = h.backend.chargeHistory(ctx, q)
+	}
+	if err == nil {
+		_, err = h.backend.control.PutQuery(ctx, &q)
+	}
+	if err != nil {
+		return nil, err
+	}
+	r, err := registered(&q, area.Digest(q.Area))
+	return &reply[api.Registered]{r}, err
+}
+
+func changed(q api.Query, c *api.Change) api.Query {
+	setIfGiven(&q.Quantiles, c.Quantiles)
+	setIfGiven(&q.ThresholdsMPS, c.ThresholdsMPS)
+	setIfGiven(&q.WindowS, c.WindowS)
+	setIfGiven(&q.RefreshS, c.RefreshS)
+	if c.PatienceS != nil {
+		q.PatienceS = c.PatienceS
+	}
+	return q
+}
+
+func setIfGiven[T any](field, value *T) {
+	if value != nil {
+		*field = *value
+	}
+}
+
+// checkRules refuses a change that would take away what an alert rule looks at.
+func (h *queryHandlers) checkRules(ctx context.Context, was, is api.Query, id string) error {
+	if err := h.backend.catchUp(ctx); err != nil {
+		return err
+	}
+	rules, err := h.alerts.list()
+	for _, r := range rules {
+		if r.Query == id && slices.Contains(was.Quantiles, r.Quantile) && !slices.Contains(is.Quantiles, r.Quantile) {
+			return refuse(http.StatusConflict, "body.quantiles", "alert rule %q needs the quantile %v; change or delete the rule first", r.ID, r.Quantile)
+		}
+	}
+	return err
+}

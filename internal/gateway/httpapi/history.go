@@ -1,0 +1,268 @@
+package httpapi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net/http"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/history/store"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// A reply is built in memory, so these bound it. The second allows any request for one query.
+	maxHistoryAnswers = 250_000
+	maxHistoryValues  = 256 * history.MaxSteps
+
+	maxHistoryBytes = 32 << 20
+	// maxStoreUsers bounds the requests that use the store at once, and so the threads that one which hangs can hold.
+	maxStoreUsers = 4
+	storeTimeout  = 5 * time.Minute
+)
+
+// historyHandlers read, import and remove history, and look after its store.
+type historyHandlers struct {
+	backend *backend
+	ctx     context.Context // ends the work in the background
+	name    string
+	log     *slog.Logger
+	store   store.Store
+	users   chan struct{} // a semaphore
+	deleted deletedWriter
+}
+
+func newHistoryHandlers(ctx context.Context, b *backend, o Options) *historyHandlers {
+	return &historyHandlers{
+		backend: b, ctx: ctx, name: o.Name, log: o.Log, store: o.History,
+		users: make(chan struct{}, maxStoreUsers), deleted: newDeletedWriter(),
+	}
+}
+
+func (h *historyHandlers) register(rs *routes) {
+	notFound := []int{http.StatusNotFound}
+	register(rs, operation{
+		route: "GET /v1/queries/{id}/history", right: Read, id: "get-history", summary: "Answer for any choice of a query's bins", refusals: notFound,
+		details: "The times and the step are multiples of the city's history_bin_s, and the step divides the span into at most 10,000.",
+	}, h.getHistory)
+	register(rs, operation{
+		route: "POST /v1/history", right: Read, id: "post-history", summary: "Answer for any choice of bins, for many queries",
+		details: "It gives at most 250,000 answers.", refusals: notFound, maxBody: maxHistoryBytes,
+	}, h.postHistory)
+	register(rs, operation{
+		route: "POST /v1/history/import", right: Manage, id: "import-history", summary: "Add bins that were made from old readings",
+		refusals: notFound, maxBody: maxHistoryBytes, unchecked: true,
+	}, h.importHistory)
+	register(rs, operation{
+		route: "GET /v1/history/deleted", right: Read, id: "list-deleted", summary: "List the deleted queries whose history is kept",
+	}, h.listDeleted)
+	register(rs, operation{
+		route: "DELETE /v1/queries/{id}/history", right: Manage, id: "remove-history", summary: "Remove the history of a deleted query, for good",
+		refusals: []int{http.StatusNotFound, http.StatusConflict},
+	}, h.removeHistory)
+}
+
+// open returns the cluster's history and its city.
+func (h *historyHandlers) open() (kept *history.History, c *city.City, err error) {
+	err = h.backend.do(func(node.Now) error {
+		v := h.backend.View()
+		if h.store == nil || v == nil {
+			return errors.New("this gateway has no store of history")
+		}
+		kept, c = &history.History{Store: h.store, Cluster: v.Cluster.ID, Log: h.log}, v.City
+		return nil
+	})
+	return kept, c, err
+}
+
+// useStore calls f in its turn. A folder that hangs ignores contexts, so f runs on a goroutine that can be left behind.
+func useStore[T any](ctx context.Context, h *historyHandlers, f func(context.Context, *history.History) (T, error)) (none T, _ error) {
+	kept, _, err := h.open()
+	if err != nil {
+		return none, err
+	}
+	ctx, cancel := context.WithTimeout(ctx, storeTimeout)
+	defer cancel()
+	const longestWait = 30 * time.Second
+	select {
+	case h.users <- struct{}{}:
+	case <-time.After(longestWait):
+		return none, errors.New("the store of history is busy or slow; try again later")
+	case <-ctx.Done():
+		return none, ctx.Err()
+	}
+	var result T
+	done := make(chan error, 1)
+	go func() {
+		defer func() { <-h.users }()
+		var err error
+		result, err = f(ctx, kept)
+		done <- err
+	}()
+	select {
+	case err := <-done:
+		if err != nil {
+			return none, fmt.Errorf("the store of history failed: %w", err)
+		}
+		return result, nil
+	case <-ctx.Done():
+		return none, errors.New("the store of history did not answer in time")
+	}
+}
+
+// A historyRequest is an api.HistoryRequest for one query, as the parameters of a URL.
+type historyRequest struct {
+	Named
+	Generation uint64    `query:"generation" doc:"Which of the queries that have had this id. By default the one that exists now."`
+	FromMS     int64     `query:"from_ms" required:"true" minimum:"0" maximum:"7258118400000"`
+	ToMS       int64     `query:"to_ms" required:"true" minimum:"0" maximum:"7258118400000"`
+	StepS      int64     `query:"step_s" minimum:"1" maximum:"7258118400" doc:"By default there is one answer for the whole span."`
+	GroupBy    string    `query:"group_by" enum:"hour,weekday_hour" doc:"In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."`
+	Days       string    `query:"days" maxLength:"100" doc:"Only the bins that start on these days, such as mon,tue or mon-fri."`
+	Hours      string    `query:"hours" maxLength:"100" doc:"Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."`
+	TZ         string    `query:"tz" maxLength:"100" doc:"The IANA name of the zone of the days and hours. By default UTC."`
+	Partial    bool      `query:"partial" doc:"Answer from the bins that are there. A missing one then counts 0 in observed."`
+	Quantiles  []float64 `query:"quantile,explode" maxItems:"128" doc:"By default the query's own."`
+	Thresholds []float64 `query:"threshold_mps,explode" maxItems:"128" doc:"By default the query's own."`
+}
+
+func (h *historyHandlers) getHistory(ctx context.Context, in *historyRequest) (*reply[api.History], error) {
+	return h.answer(ctx, &api.HistoryRequest{
+		Queries: []string{in.ID}, Generation: in.Generation, FromMS: in.FromMS, ToMS: in.ToMS, StepS: in.StepS, GroupBy: in.GroupBy,
+		Days: in.Days, Hours: in.Hours, TZ: in.TZ, Partial: in.Partial, Quantiles: in.Quantiles, ThresholdsMPS: in.Thresholds,
+	}, fieldNames{"query.", "path.id", "query.quantile", "query.threshold_mps"})
+}
+
+func (h *historyHandlers) postHistory(ctx context.Context, in *struct{ Body api.HistoryRequest }) (*reply[api.History], error) {
+	return h.answer(ctx, &in.Body, fieldNames{"body.", "body.queries", "body.quantiles", "body.thresholds_mps"})
+}
+
+// fieldNames are what the two forms of a request call their fields.
+type fieldNames struct{ prefix, queries, quantiles, thresholds string }
+
+func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fields fieldNames) (*reply[api.History], error) {
+	_, c, err := h.open()
+	if err != nil {
+		return nil, err
+	}
+	queries, err := h.find(ctx, r, fields)
+	if err != nil {
+		return nil, err
+	}
+	period, err := history.NewPeriod(r, c.HistoryBinS)
+	if bad, ok := errors.AsType[*history.FieldError](err); ok {
+		return nil, invalid(fields.prefix+bad.Field, "%s", bad.Problem)
+	}
+	asked, err := askOf(queries, r, period.Steps(), fields)
+	if err != nil {
+		return nil, err
+	}
+	answers, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Answer, error) {
+		answers := make([]api.Answer, len(queries)*period.Steps())
+		return answers, kept.Answer(ctx, asked, period, func(a *history.Answer) {
+			shown := &answers[a.Query*period.Steps()+a.Step]
+			*shown = answerOf(&gateway.Event{Query: &queries[a.Query], Answer: a.Answer})
+			start, end := period.Span(a.Step)
+			shown.StartMS, shown.EndMS, shown.Imported = start.Millis(), end.Millis(), a.Imported
+		})
+	})
+	return &reply[api.History]{api.History{Answers: answers}}, err
+}
+
+// askOf gives the queries the request's quantiles and thresholds, and checks that the reply will not be too large.
+func askOf(queries []gateway.Query, r *api.HistoryRequest, steps int, fields fieldNames) (asked []*view.Query, err error) {
+	if err := checkQuantiles(fields.quantiles, r.Quantiles); err != nil {
+		return nil, err
+	}
+	thresholds, err := speedsOf(fields.thresholds, r.ThresholdsMPS)
+	if err != nil {
+		return nil, err
+	}
+	values := 0
+	for i := range queries {
+		q := &queries[i].Query
+		if len(r.Quantiles) > 0 {
+			q.Quantiles = r.Quantiles
+		}
+		if len(thresholds) > 0 {
+			q.Thresholds = thresholds
+		}
+		values += steps * (len(q.Quantiles) + len(q.Thresholds))
+		asked = append(asked, q)
+	}
+	if answers := steps * len(queries); answers > maxHistoryAnswers || values > maxHistoryValues {
+		return nil, invalid(fields.queries, "that makes %d answers with %d values, and the most are %d and %d; ask for fewer queries at a time",
+			answers, values, maxHistoryAnswers, maxHistoryValues)
+	}
+	return asked, nil
+}
+
+// find returns copies of the queries that a request names.
+func (h *historyHandlers) find(ctx context.Context, r *api.HistoryRequest, fields fieldNames) (found []gateway.Query, err error) {
+	if r.Generation != 0 && len(r.Queries) != 1 {
+		return nil, invalid(fields.prefix+"generation", "it goes with exactly one query")
+	}
+	found, err = h.standing(ctx, fields.queries, r.Queries)
+	if r.Generation == 0 || err == nil && hasHad(&found[0].Query, r.Generation) {
+		return found, err
+	}
+	d, err := h.findDeleted(ctx, fields.prefix+"generation", r.Queries[0], r.Generation)
+	if err != nil {
+		return nil, err
+	}
+	q := gateway.Query{Digest: d.Digest, BBox: d.BBox, Query: view.Query{
+		ID: d.ID, Key: d.Generation, Changed: &view.Change{FirstKey: d.FirstGeneration}, Quantiles: d.Quantiles, Epsilon: d.Epsilon, MinCount: d.MinCount,
+	}}
+	q.Thresholds, err = speedsOf(fields.thresholds, d.ThresholdsMPS)
+	return []gateway.Query{q}, err
+}
+
+// hasHad reports whether a generation of a query's id is this query's, before or after some change.
+func hasHad(q *view.Query, generation uint64) bool {
+	return q.FirstKey() <= generation && generation <= q.Key
+}
+
+// standing returns copies of the queries with some ids, which must all keep history. Without ids it returns all that do.
+func (h *historyHandlers) standing(ctx context.Context, field string, ids []string) (found []gateway.Query, err error) {
+	stale := h.backend.catchUp(ctx) // or the history might be that of a query which has been replaced
+	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query {
+		if len(ids) == 0 {
+			return slices.DeleteFunc(h.backend.Queries(), func(q *gateway.Query) bool { return q.NoHistory })
+		}
+		queries := make([]*gateway.Query, len(ids))
+		for i, id := range ids {
+			queries[i] = h.backend.standingQuery(id)
+		}
+		return queries
+	})
+	if len(ids) == 0 {
+		slices.SortFunc(queries, func(a, b *gateway.Query) int { return strings.Compare(a.ID, b.ID) })
+	}
+	named := make(map[*gateway.Query]bool, len(queries))
+	for i, q := range queries {
+		switch {
+		case q == nil && stale != nil:
+			return nil, huma.Error503ServiceUnavailable(stale.Error())
+		case q == nil:
+			return nil, unknownQuery(field, ids[i])
+		case q.NoHistory:
+			return nil, refuse(http.StatusNotFound, field, "query %q keeps no history", q.ID)
+		case named[q]:
+			return nil, invalid(field, "query %q is named twice", q.ID)
+		}
+		named[q] = true
+		found = append(found, *q)
+	}
+	return found, err
+}

@@ -1,0 +1,204 @@
+package httpapi
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+func (h *historyHandlers) importHistory(ctx context.Context, in *struct{ Body api.Import }) (*struct{}, error) {
+	ids := make([]string, len(in.Body.Queries))
+	for i, q := range in.Body.Queries {
+		ids[i] = q.Query
+	}
+	if len(ids) == 0 {
+		return nil, invalid("body.queries", "there is nothing to import")
+	}
+	_, c, err := h.open()
+	if err != nil {
+		return nil, err
+	}
+	queries, err := h.standing(ctx, "body.queries", ids)
+	if err != nil {
+		return nil, err
+	}
+	var millis int64
+	if err := h.backend.do(func(now node.Now) error { millis = h.backend.Millis(now); return h.backend.Ready(now) }); err != nil {
+		return nil, err
+	}
+	binMS, oldest := int64(c.HistoryBinS)*1000, max(0, time.UnixMilli(millis).AddDate(0, 0, -c.HistoryDays).UnixMilli())
+	var bins []history.Bin
+	for i, imported := range in.Body.Queries {
+		q := &queries[i].Query
+		if !access.PrincipalOf(ctx).Owns(q.Owner) {
+			return nil, refuse(http.StatusForbidden, "body.queries", "%q was made with another token, so importing needs the right to administer", q.ID)
+		}
+		for j := range imported.Bins {
+			b, err := history.Imported(q, &imported.Bins[j], c.HistoryBinS, max(millis, 1))
+			if b.StartMS%binMS != 0 || b.StartMS < oldest || b.StartMS > millis-binMS {
+				err = fmt.Errorf("start_ms %d is not the start of a bin of %d s that has ended, within the last %d days", b.StartMS, c.HistoryBinS, c.HistoryDays)
+			}
+			if err != nil {
+				return nil, invalid(fmt.Sprintf("body.queries[%d].bins[%d]", i, j), "%v", err)
+			}
+			bins = append(bins, b)
+		}
+	}
+	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) { return nil, kept.Write(ctx, bins) })
+}
+
+// A deletedWriter stores the records of deleted queries, without holding up a deletion when the store fails.
+type deletedWriter struct{ waiting, writing chan struct{} } // semaphores
+
+func newDeletedWriter() deletedWriter {
+	const mostWaiting, mostWriting = 10_000, 16
+	return deletedWriter{make(chan struct{}, mostWaiting), make(chan struct{}, mostWriting)}
+}
+
+// keepDeleted stores the record of a query that is about to be deleted. It waits briefly for the first try, and repeats it in the background.
+func (h *historyHandlers) keepDeleted(q *view.Query) {
+	const firstTry, retryEvery = time.Second, 10 * time.Second
+	kept, _, err := h.open()
+	if err != nil || !q.KeepsHistory() {
+		return
+	}
+	d := &history.Deleted{BBox: area.Bounds(q.Area).Degrees()}
+	d.Registered, _ = registered(q, area.Digest(q.Area))
+	d.DeletedMS, _ = inspect(h.backend, h.backend.Millis)
+	select {
+	case h.deleted.waiting <- struct{}{}:
+	default:
+		h.log.Error("a deleted query's history can now be read only from its files, because the store is failing", "query", q.ID, "generation", q.FirstKey())
+		return
+	}
+	tried := make(chan struct{}, 1)
+	go func() {
+		defer func() { <-h.deleted.waiting }()
+		for h.ctx.Err() == nil {
+			h.deleted.writing <- struct{}{}
+			err := kept.KeepDeleted(h.ctx, d)
+			<-h.deleted.writing
+			select {
+			case tried <- struct{}{}:
+			default:
+			}
+			if err == nil {
+				return
+			}
+			time.Sleep(retryEvery)
+		}
+	}()
+	select {
+	case <-tried:
+	case <-time.After(firstTry):
+	}
+}
+
+func (h *historyHandlers) findDeleted(ctx context.Context, field, id string, generation uint64) (*history.Deleted, error) {
+	found, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
+		return kept.ListDeleted(ctx, id, 1, func(first, last uint64) bool { return first <= generation && generation <= last })
+	})
+	if err != nil {
+		return nil, err
+	} else if len(found) == 0 {
+		return nil, refuse(http.StatusNotFound, field, "no history is kept of generation %d of query %q", generation, id)
+	}
+	return found[0], nil
+}
+
+// standingKeys returns the first key of each query that exists. Such a query has a record too if an attempt to delete it failed.
+func (h *historyHandlers) standingKeys() (map[uint64]bool, error) {
+	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
+	keys := make(map[uint64]bool, len(queries))
+	for _, q := range queries {
+		keys[q.FirstKey()] = true
+	}
+	return keys, err
+}
+
+func (h *historyHandlers) listDeleted(ctx context.Context, in *struct {
+	Query  string `query:"query" maxLength:"200" doc:"Only those that had this id."`
+	Before uint64 `query:"before" doc:"Only those of an earlier generation."`
+}) (*reply[api.DeletedQueries], error) {
+	const page = 200
+	_ = h.backend.catchUp(ctx) // without a leader the list is as old as the view
+	standing, err := h.standingKeys()
+	if err != nil {
+		return nil, err
+	}
+	found, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]*history.Deleted, error) {
+		return kept.ListDeleted(ctx, in.Query, page+1, func(first, last uint64) bool { return !standing[first] && (in.Before == 0 || last < in.Before) })
+	})
+	list := api.DeletedQueries{Queries: []api.DeletedQuery{}, More: len(found) > page}
+	for _, d := range found[:min(len(found), page)] {
+		d.Area.Coordinates = []byte("[]")
+		list.Queries = append(list.Queries, d.DeletedQuery)
+	}
+	return &reply[api.DeletedQueries]{list}, err
+}
+
+func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
+	Named
+	Generation uint64 `query:"generation" required:"true" minimum:"1"`
+}) (*struct{}, error) {
+	if err := h.backend.catchUp(ctx); err != nil {
+		return nil, err
+	}
+	d, err := h.findDeleted(ctx, "query.generation", in.ID, in.Generation)
+	q, _ := inspect(h.backend, func(node.Now) *gateway.Query { return h.backend.standingQuery(in.ID) })
+	switch {
+	case q != nil && hasHad(&q.Query, in.Generation):
+		return nil, refuse(http.StatusConflict, "query.generation", "query %q still exists; delete it first", in.ID)
+	case err != nil:
+		return nil, err
+	case !access.PrincipalOf(ctx).Owns(d.Owner):
+		return nil, notOwner(in.ID)
+	}
+	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) { return nil, kept.Remove(ctx, d) })
+}
+
+// keepCompacting compacts the store from time to time. Each gateway leaves files alone for longer
+// than the one before it by name, so the first that is up does the work.
+func (h *historyHandlers) keepCompacting() {
+	const every, settle, stagger = 5 * time.Minute, time.Minute, 20 * time.Minute
+	for ticker := time.NewTicker(every); ; {
+		select {
+		case <-ticker.C:
+		case <-h.ctx.Done():
+			return
+		}
+		var gateways []string
+		var now time.Time
+		err := h.backend.do(func(at node.Now) error {
+			if err := h.backend.Ready(at); err != nil {
+				return err
+			}
+			for name, n := range h.backend.View().Nodes {
+				if n.Role == view.Gateway {
+					gateways = append(gateways, name)
+				}
+			}
+			now = time.UnixMilli(min(h.backend.Millis(at), at.Wall)) // one wrong clock must not expire anything
+			return nil
+		})
+		kept, c, noStore := h.open()
+		if err != nil || noStore != nil {
+			continue
+		}
+		slices.Sort(gateways)
+		rank, _ := slices.BinarySearch(gateways, h.name)
+		if err := kept.Compact(h.ctx, now.Add(-settle-time.Duration(rank)*stagger), now.AddDate(0, 0, -c.HistoryDays)); err != nil && h.ctx.Err() == nil {
+			h.log.Error("cannot compact history", "error", err)
+		}
+	}
+}
