@@ -310,6 +310,48 @@ components:
         - median_mps
         - missing
       type: object
+    Change:
+      additionalProperties: false
+      properties:
+        patience_s:
+          format: double
+          maximum: 3600
+          minimum: 0
+          type:
+            - number
+            - "null"
+        quantiles:
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          minItems: 1
+          type:
+            - array
+            - "null"
+        refresh_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type:
+            - integer
+            - "null"
+        thresholds_mps:
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        window_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type:
+            - integer
+            - "null"
+      type: object
     City:
       additionalProperties: false
       properties:
@@ -561,6 +603,197 @@ components:
           type: integer
       required:
         - areas
+        - quantiles
+        - window_s
+        - refresh_s
+        - epsilon
+      type: object
+    DeletedQueries:
+      additionalProperties: false
+      properties:
+        more:
+          description: There are older ones; ask for those before the last generation here.
+          type:
+            - boolean
+            - "null"
+        queries:
+          items:
+            $ref: "#/components/schemas/DeletedQuery"
+          type:
+            - array
+            - "null"
+      required:
+        - queries
+      type: object
+    DeletedQuery:
+      additionalProperties: false
+      properties:
+        area:
+          $ref: "#/components/schemas/Geometry"
+        classes:
+          description: Only readings of these classes are counted.
+          items:
+            enum:
+              - other
+              - car
+              - truck
+              - bus
+              - tram
+              - motorcycle
+              - bicycle
+            type: string
+          maxItems: 32
+          minItems: 1
+          type:
+            - array
+            - "null"
+        cost:
+          description: What it counts against that token's query_cost.
+          format: int64
+          type: integer
+        created_ms:
+          format: int64
+          type: integer
+        deleted_ms:
+          format: int64
+          type: integer
+        digest:
+          description: Of the area, as in each answer.
+          type: string
+        direction:
+          description: "For a corridor, in place of heading_deg: only readings whose heading is within 45 degrees of the nearest segment's bearing, or of its reverse, are counted."
+          enum:
+            - along
+            - against
+          type:
+            - string
+            - "null"
+        epsilon:
+          description: The rank error allowed. 0 is exact.
+          format: double
+          maximum: 0.5
+          minimum: 0
+          type: number
+        first_end_ms:
+          description: The end of the query's first window.
+          format: int64
+          type: integer
+        first_generation:
+          description: The generation before any change. Files of history have this one.
+          format: int64
+          minimum: 0
+          type: integer
+        generation:
+          description: As in each answer.
+          format: int64
+          minimum: 0
+          type: integer
+        heading_deg:
+          description: "Two whole degrees from 0 to 359. Only readings whose heading runs clockwise from the first to the second, both included, are counted: [315, 45] is northbound."
+          items:
+            format: int64
+            type: integer
+          maxItems: 2
+          minItems: 2
+          type:
+            - array
+            - "null"
+        history:
+          description: Whether its readings are summed in bins and kept. By default true.
+          type:
+            - boolean
+            - "null"
+        id:
+          type: string
+        min_count:
+          description: An answer over fewer readings is withheld.
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        min_speed_mps:
+          description: Slower readings are left out.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
+        owner:
+          description: The name of the token that made it, unless that is the root token.
+          type:
+            - string
+            - "null"
+        patience_s:
+          description: How long after a window's end missing data is waited for. By default 5.
+          format: double
+          maximum: 3600
+          minimum: 0
+          type:
+            - number
+            - "null"
+        quantiles:
+          description: "Each from 0 to 1: 0.85 is the 85th percentile."
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          minItems: 1
+          type: array
+        refresh_s:
+          description: Windows end at multiples of this.
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+        stale:
+          description: The gateway could reach no leading coordinator, so the query may have been deleted since.
+          type:
+            - boolean
+            - "null"
+        thresholds_mps:
+          description: Speeds from 0 to 163.8. Each answer gives the share above each.
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        usage:
+          $ref: "#/components/schemas/Usage"
+          description: What it takes at the mergers. It is absent until one has counted it, and in the reply to a registration.
+        weight:
+          description: By time, the default, each reading weighs 1. By distance it weighs its speed, which estimates what a roadside survey sees.
+          enum:
+            - time
+            - distance
+          type:
+            - string
+            - "null"
+        width_m:
+          description: The corridor's whole width, when the area is a LineString or a MultiLineString.
+          exclusiveMinimum: 0
+          format: double
+          type:
+            - number
+            - "null"
+        window_s:
+          format: int64
+          maximum: 3600
+          minimum: 1
+          type: integer
+      required:
+        - deleted_ms
+        - id
+        - first_end_ms
+        - created_ms
+        - generation
+        - first_generation
+        - digest
+        - cost
+        - area
         - quantiles
         - window_s
         - refresh_s
@@ -860,6 +1093,158 @@ components:
         - lag_ms
         - readings_per_s
       type: object
+    History:
+      additionalProperties: false
+      properties:
+        answers:
+          items:
+            $ref: "#/components/schemas/Answer"
+          type:
+            - array
+            - "null"
+      required:
+        - answers
+      type: object
+    HistoryRequest:
+      additionalProperties: false
+      properties:
+        days:
+          description: Only the bins that start on these days, such as mon,tue or mon-fri.
+          maxLength: 100
+          type:
+            - string
+            - "null"
+        from_ms:
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type: integer
+        generation:
+          description: "With one query: which of those that have had its id. By default the one that exists now."
+          format: int64
+          minimum: 0
+          type:
+            - integer
+            - "null"
+        group_by:
+          description: "In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00, in the zone tz."
+          enum:
+            - hour
+            - weekday_hour
+          type:
+            - string
+            - "null"
+        hours:
+          description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+          maxLength: 100
+          type:
+            - string
+            - "null"
+        partial:
+          description: Answer from the bins that are there. A missing one then counts 0 in observed.
+          type:
+            - boolean
+            - "null"
+        quantiles:
+          description: By default each query's own.
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        queries:
+          description: None means all that keep history.
+          items:
+            type: string
+          maxItems: 250000
+          type:
+            - array
+            - "null"
+        step_s:
+          description: By default there is one answer for the whole span.
+          format: int64
+          maximum: 7258118400
+          minimum: 1
+          type:
+            - integer
+            - "null"
+        thresholds_mps:
+          description: By default each query's own.
+          items:
+            format: double
+            type: number
+          maxItems: 128
+          type:
+            - array
+            - "null"
+        to_ms:
+          format: int64
+          maximum: 7258118400000
+          minimum: 0
+          type: integer
+        tz:
+          description: The IANA name of the zone of the days and hours. By default UTC.
+          maxLength: 100
+          type:
+            - string
+            - "null"
+      required:
+        - from_ms
+        - to_ms
+      type: object
+    Import:
+      additionalProperties: false
+      properties:
+        queries:
+          items:
+            $ref: "#/components/schemas/ImportedQuery"
+          type: array
+      required:
+        - queries
+      type: object
+    ImportedBin:
+      additionalProperties: false
+      properties:
+        counts:
+          description: How many readings had each speed.
+          items:
+            format: int32
+            minimum: 0
+            type: integer
+          type:
+            - array
+            - "null"
+        speeds_cmps:
+          description: In 0.01 m/s, ascending.
+          items:
+            format: int32
+            maximum: 65535
+            minimum: 0
+            type: integer
+          type:
+            - array
+            - "null"
+        start_ms:
+          format: int64
+          type: integer
+      required:
+        - start_ms
+      type: object
+    ImportedQuery:
+      additionalProperties: false
+      properties:
+        bins:
+          items:
+            $ref: "#/components/schemas/ImportedBin"
+          type: array
+        query:
+          type: string
+      required:
+        - query
+        - bins
+      type: object
     LayoutStatus:
       additionalProperties: false
       properties:
@@ -1060,6 +1445,10 @@ components:
         draining:
           type:
             - boolean
+            - "null"
+        history:
+          type:
+            - string
             - "null"
         http:
           type: string
@@ -1462,6 +1851,11 @@ components:
           description: The end of the query's first window.
           format: int64
           type: integer
+        first_generation:
+          description: The generation before any change. Files of history have this one.
+          format: int64
+          minimum: 0
+          type: integer
         generation:
           description: As in each answer.
           format: int64
@@ -1568,6 +1962,7 @@ components:
         - first_end_ms
         - created_ms
         - generation
+        - first_generation
         - digest
         - cost
         - area
@@ -2748,6 +3143,243 @@ paths:
         - token:
             - administer
       summary: Give up a station's log as lost for good
+  /v1/history:
+    post:
+      description: It gives at most 250,000 answers.
+      operationId: post-history
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/HistoryRequest"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/History"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Answer for any choice of bins, for many queries
+  /v1/history/deleted:
+    get:
+      operationId: list-deleted
+      parameters:
+        - description: Only those that had this id.
+          explode: false
+          in: query
+          name: query
+          schema:
+            description: Only those that had this id.
+            maxLength: 200
+            type: string
+        - description: Only those of an earlier generation.
+          explode: false
+          in: query
+          name: before
+          schema:
+            description: Only those of an earlier generation.
+            format: int64
+            minimum: 0
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/DeletedQueries"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: List the deleted queries whose history is kept
+  /v1/history/import:
+    post:
+      operationId: import-history
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Import"
+        required: true
+      responses:
+        "204":
+          description: No Content
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Add bins that were made from old readings
   /v1/metrics:
     get:
       operationId: answer-metrics
@@ -3327,6 +3959,108 @@ paths:
         - token:
             - read
       summary: Show a query
+    patch:
+      description: Its answers go on from the new first_end_ms, with a new generation. The same body again is harmless.
+      operationId: change-query
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+      requestBody:
+        content:
+          application/json:
+            schema:
+              $ref: "#/components/schemas/Change"
+        required: true
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Registered"
+          description: OK
+        "400":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Bad Request
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "408":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Timeout
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "413":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Request Entity Too Large
+        "415":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unsupported Media Type
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Change a query, and keep its history
     put:
       description: The reply comes once the query is durable. The same body again is harmless; another body under the same id is a conflict.
       operationId: put-query
@@ -3429,6 +4163,252 @@ paths:
         - token:
             - manage
       summary: Register a standing query
+  /v1/queries/{id}/history:
+    delete:
+      operationId: remove-history
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+        - explode: false
+          in: query
+          name: generation
+          required: true
+          schema:
+            format: int64
+            minimum: 1
+            type: integer
+      responses:
+        "204":
+          description: No Content
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "409":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Conflict
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - manage
+      summary: Remove the history of a deleted query, for good
+    get:
+      description: The times and the step are multiples of the city's history_bin_s, and the step divides the span into at most 10,000.
+      operationId: get-history
+      parameters:
+        - in: path
+          name: id
+          required: true
+          schema:
+            maxLength: 200
+            minLength: 1
+            pattern: ^[^\x00-\x1f\x7f-\x9f]+$
+            patternDescription: free of control characters
+            type: string
+        - description: Which of the queries that have had this id. By default the one that exists now.
+          explode: false
+          in: query
+          name: generation
+          schema:
+            description: Which of the queries that have had this id. By default the one that exists now.
+            format: int64
+            minimum: 0
+            type: integer
+        - explode: false
+          in: query
+          name: from_ms
+          required: true
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - explode: false
+          in: query
+          name: to_ms
+          required: true
+          schema:
+            format: int64
+            maximum: 7258118400000
+            minimum: 0
+            type: integer
+        - description: By default there is one answer for the whole span.
+          explode: false
+          in: query
+          name: step_s
+          schema:
+            description: By default there is one answer for the whole span.
+            format: int64
+            maximum: 7258118400
+            minimum: 1
+            type: integer
+        - description: "In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."
+          explode: false
+          in: query
+          name: group_by
+          schema:
+            description: "In place of steps: an answer for each of the 24 hours of the day, or of the 168 of the week from Monday 0:00."
+            enum:
+              - hour
+              - weekday_hour
+            type: string
+        - description: Only the bins that start on these days, such as mon,tue or mon-fri.
+          explode: false
+          in: query
+          name: days
+          schema:
+            description: Only the bins that start on these days, such as mon,tue or mon-fri.
+            maxLength: 100
+            type: string
+        - description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+          explode: false
+          in: query
+          name: hours
+          schema:
+            description: "Only the bins that start in these hours: 7-10 is from 7:00 to before 10:00, and 20-6 wraps."
+            maxLength: 100
+            type: string
+        - description: The IANA name of the zone of the days and hours. By default UTC.
+          explode: false
+          in: query
+          name: tz
+          schema:
+            description: The IANA name of the zone of the days and hours. By default UTC.
+            maxLength: 100
+            type: string
+        - description: Answer from the bins that are there. A missing one then counts 0 in observed.
+          explode: false
+          in: query
+          name: partial
+          schema:
+            description: Answer from the bins that are there. A missing one then counts 0 in observed.
+            type: boolean
+        - description: By default the query's own.
+          explode: true
+          in: query
+          name: quantile
+          schema:
+            description: By default the query's own.
+            items:
+              format: double
+              type: number
+            maxItems: 128
+            type:
+              - array
+              - "null"
+        - description: By default the query's own.
+          explode: true
+          in: query
+          name: threshold_mps
+          schema:
+            description: By default the query's own.
+            items:
+              format: double
+              type: number
+            maxItems: 128
+            type:
+              - array
+              - "null"
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/History"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "404":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Not Found
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Answer for any choice of a query's bins
   /v1/queries/{id}/latest:
     get:
       operationId: latest

@@ -14,6 +14,8 @@ type Query struct {
 	Area       *Area
 	FirstEndMS int64
 	Digest     string // of the area, as acknowledged; if empty, any is accepted
+
+	offsetMS int64 // of the windows' ends from the multiples of the refresh, which only steps of history have
 }
 
 // NewQuery pairs a request with its acknowledgement, of which it trusts only the id, the digest and the first window.
@@ -60,7 +62,7 @@ func (f *StreamChecker) Take(a *api.Answer) *Violation {
 	if a.Status == api.Gap {
 		first = a.FirstEndMS
 	}
-	if a.EndMS%f.RefreshMS() != 0 || first%f.RefreshMS() != 0 || first > a.EndMS {
+	if a.EndMS%f.RefreshMS() != f.offsetMS || first%f.RefreshMS() != f.offsetMS || first > a.EndMS {
 		return f.violation(Disorder, a.EndMS, "is not a window of a query that refreshes every %d s", f.Asked.RefreshS)
 	}
 	f.NextEndMS = max(due, a.EndMS+f.RefreshMS())

@@ -1,0 +1,62 @@
+package store
+
+import (
+	"errors"
+	"io/fs"
+	"net/http/httptest"
+	"path/filepath"
+	"testing"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+)
+
+func check(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func TestAFolderAndABucketBehaveAlike(t *testing.T) {
+	buckets := s3mem.New()
+	check(t, buckets.CreateBucket("traffic"))
+	server := httptest.NewServer(gofakes3.New(buckets).Server())
+	defer server.Close()
+	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	ctx := t.Context()
+	for _, location := range []string{filepath.Join(t.TempDir(), "not", "yet"), "s3://traffic/some/prefix", "s3://traffic"} {
+		s, err := Open(location)
+		check(t, err)
+		if entries, err := s.List(ctx, "c"); len(entries) > 0 || err != nil {
+			t.Errorf("%s begins with %v, %v", location, entries, err)
+		}
+		for _, name := range []string{"c/day=2/b", "c/day=2/a", "c/day=1/a", "cc/a"} {
+			check(t, s.Write(ctx, name, []byte(name)))
+		}
+		if days, err := s.List(ctx, "c"); err != nil || len(days) != 2 || days[0].Name != "day=1" {
+			t.Errorf("%s has the folders %v, %v", location, days, err)
+		}
+		if files, err := s.List(ctx, "c/day=2"); err != nil || len(files) != 2 || files[1].Name != "b" || files[1].Size != 9 || files[1].Modified.IsZero() {
+			t.Errorf("%s has the files %v, %v", location, files, err)
+		}
+		part := make([]byte, 3)
+		if err := s.ReadAt(ctx, "c/day=1/a", part, 2); err != nil || string(part) != "day" {
+			t.Errorf("%s gives %q, %v", location, part, err)
+		}
+		check(t, errors.Join(s.Remove(ctx, "c/day=1/a"), s.Remove(ctx, "c/day=1/a")))
+		if err := s.ReadAt(ctx, "c/day=1/a", part, 0); !errors.Is(err, fs.ErrNotExist) {
+			t.Errorf("%s reads a removed file: %v", location, err)
+		}
+		if days, _ := s.List(ctx, "c"); len(days) != 1 {
+			t.Errorf("%s keeps an empty folder: %v", location, days)
+		}
+	}
+	missing, err := Open("s3://no-such-bucket")
+	check(t, err)
+	if _, err := missing.List(ctx, "c"); err == nil {
+		t.Error("a bucket that does not exist seems empty")
+	}
+}
