@@ -27,9 +27,13 @@ func (c *Client) ImportHistory(ctx context.Context, bins api.Import) error {
 
 // DeletedQueries lists the deleted queries whose history is still kept, the newest first. With an id it lists only those that had it.
 func (c *Client) DeletedQueries(ctx context.Context, id string) (all []api.DeletedQuery, err error) {
-	for before := uint64(0); ; before = all[len(all)-1].Generation {
+	parameters := url.Values{}
+	if id != "" {
+		parameters.Set("query", id)
+	}
+	for ; ; parameters.Set("before", fmt.Sprint(all[len(all)-1].Generation)) {
 		var page api.DeletedQueries
-		err := c.call(ctx, http.MethodGet, fmt.Sprintf("/v1/history/deleted?query=%s&before=%d", url.QueryEscape(id), before), nil, &page)
+		err := c.call(ctx, http.MethodGet, "/v1/history/deleted?"+parameters.Encode(), nil, &page)
 		if all = append(all, page.Queries...); err != nil || !page.More || len(page.Queries) == 0 {
 			return all, err
 		}
