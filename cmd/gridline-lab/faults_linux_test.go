@@ -60,6 +60,29 @@ var bugsUnderFaults = []struct {
 				Code: "return t.client.Txn(t.ctx).Then(ops...).Commit()"}}},
 		"--faults 8 --only pause-leader", []audit.Kind{faults.LostQuery, audit.Missing, faults.Stuck, faults.Crash},
 	},
+	{
+		mutants.Bug{Name: "headings-lost-from-the-log", Edits: []mutants.Edit{
+			{Package: "internal/model/packed", After: "*kept = reading.AttributesOf(heading, kept.Class()^reading.Class(changes[classField][at]))",
+				Code: "*kept = reading.AttributesOf(reading.NoHeading, kept.Class())"}}},
+		"--faults 1 --only kill-station", []audit.Kind{audit.WrongCount},
+	},
+	{
+		mutants.Bug{Name: "weighed-by-time", Edits: []mutants.Edit{
+			{Package: "internal/gateway/httpapi", After: "q.Weight = reading.ByDistance", Code: "q.Weight = reading.ByTime"}}},
+		"--faults 1 --only kill-merger", []audit.Kind{audit.WrongRank},
+	},
+	{
+		mutants.Bug{Name: "mean-of-the-sample", Edits: []mutants.Edit{
+			{Package: "internal/quantile/sketch", After: "sampled.slack = b.sample(int(float64(budget)*samplingShare), roots)", Code: `
+				sampled.Sum = 0
+				for speed, n := range b.counts { sampled.Sum += uint64(speed) * uint64(n) }`}}},
+		"--faults 1 --only kill-merger", []audit.Kind{audit.WrongMean},
+	},
+	{
+		mutants.Bug{Name: "share-without-a-band", Edits: []mutants.Edit{
+			{Package: "internal/model/answer", After: "func (a *Answer) Band(share float64) (low, high float64) {", Code: "return share, share"}}},
+		"--faults 1 --only kill-gateway", []audit.Kind{audit.WrongShare},
+	},
 }
 
 func TestEveryBugUnderFaultsStillHasItsPlace(t *testing.T) {

@@ -91,6 +91,7 @@ func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *
 	rate := cmp.Or(c.Rate, 1000*len(place.Stations))
 	summary.Seed = cmp.Or(c.Seed, 1+rand.Uint64N(1e9))
 	model := traffic.New(place, rate, summary.Seed)
+	model.Attributes = true
 	stadium := &load.Stadium{}
 	work := load.Load{Source: load.Synthetic(model, stadium.Surge), First: soon(), End: load.Forever}
 	if c.Seconds > 0 {

@@ -26,6 +26,11 @@ type edge struct {
 type Area struct {
 	edges    []edge // part by part
 	min, max point
+	segments []segment // of a corridor, one for each part
+}
+
+func emptyArea() *Area {
+	return &Area{min: point{math.MaxInt32, math.MaxInt32}, max: point{math.MinInt32, math.MinInt32}}
 }
 
 // NewArea reads a GeoJSON Polygon or MultiPolygon.
@@ -43,7 +48,7 @@ func NewArea(g api.Geometry) (*Area, error) {
 	if err != nil {
 		return nil, fmt.Errorf("area: %w", err)
 	}
-	a := &Area{min: point{math.MaxInt32, math.MaxInt32}, max: point{math.MinInt32, math.MinInt32}}
+	a := emptyArea()
 	for part, rings := range parts {
 		for _, ring := range rings {
 			for i, vertex := range ring {

@@ -9,7 +9,7 @@
 //   - A StreamChecker takes a query's answers as a subscriber got them, and checks all that needs no
 //     readings: order, presence, and that each answer is well formed and about what was asked.
 //   - Verify counts the saved readings in the window and area of each answer, and checks its
-//     count, its rank errors and its bands.
+//     count, its rank errors, its bands, its mean and its shares.
 //
 // A Record does all three for a run that is small enough to be written down reading by reading.
 package audit
@@ -31,6 +31,8 @@ const (
 	WrongCount    Kind = "count"         // an answer's count or status does not match the saved readings
 	WrongRank     Kind = "rank"          // a value is further from its quantile than the answer or the query allows
 	WrongBand     Kind = "band"          // the exact percentile is outside the band
+	WrongMean     Kind = "mean"          // the mean is not the exact one to the nearest 0.001
+	WrongShare    Kind = "share"         // the exact share above a speed is outside its band, or the band is too wide
 )
 
 // A Violation is one breach of the contract.

@@ -86,7 +86,7 @@ func TestTheIndexFindsWhatTestingEveryReadingFinds(t *testing.T) {
 		x := index{bucketGrid: &l}
 		got := make([]uint32, len(want))
 		x.fill(readings)
-		if x.count(l.footprint(a), got); !slices.Equal(got, want) {
+		if x.count(l.footprint(a), nil, got); !slices.Equal(got, want) {
 			t.Fatal("the index lost, doubled or added a reading")
 		}
 	})
@@ -114,6 +114,7 @@ type fixture struct {
 func newFixture() *fixture {
 	s := &fixture{}
 	asked := api.Query{Area: harbor, Quantiles: []float64{0, 0.5, 0.99, 1}, WindowS: 2, RefreshS: 1, Epsilon: 0.01}
+	asked.ThresholdsMPS = []float64{9.996}
 	s.query, _ = NewQuery(asked, api.Registered{ID: "harbor", FirstEndMS: 10_000, Digest: "d"})
 	random := rand.New(rand.NewPCG(1, 2))
 	for i := range 20_000 {
@@ -151,6 +152,14 @@ func (s *fixture) sorted(end int64) api.Answer {
 			a.Status = api.OK
 			a.Values = append(a.Values, api.Value{Quantile: q, SpeedMPS: v, LowMPS: v, HighMPS: v})
 		}
+	}
+	if n := float64(len(speeds)); n > 0 {
+		for _, v := range speeds {
+			a.MeanMPS += v / n
+		}
+		slower, _ := slices.BinarySearch(speeds, 10.005)
+		share := (n - float64(slower)) / n
+		a.Above = []api.Share{{SpeedMPS: 10, Share: share, Low: share, High: share}}
 	}
 	return a
 }
@@ -198,16 +207,20 @@ func TestEachViolationIsCaught(t *testing.T) {
 		"empty though it is not": {WrongCount, func(_ *fixture, a *api.Answer) {
 			a.Status = api.Empty
 			a.Count = 0
-			a.Values = nil
+			a.Values, a.Above, a.MeanMPS = nil, nil, 0
 		}},
 		"withheld for no reason": {WrongCount, func(_ *fixture, a *api.Answer) {
 			a.Status = api.Withheld
-			a.Values = nil
+			a.Values, a.Above, a.MeanMPS = nil, nil, 0
 		}},
 		"further off than it says":  {WrongRank, func(_ *fixture, a *api.Answer) { a.Values[1].SpeedMPS += 0.1 }},
 		"says more than its bound":  {WrongRank, func(_ *fixture, a *api.Answer) { a.Error = 0.011 }},
 		"a band that is too high":   {WrongBand, func(_ *fixture, a *api.Answer) { a.Values[1].LowMPS += 0.01; a.Values[1].HighMPS++ }},
 		"a band that is too low":    {WrongBand, func(_ *fixture, a *api.Answer) { a.Values[1].HighMPS -= 0.01; a.Values[1].LowMPS-- }},
+		"a mean that is off":        {WrongMean, func(_ *fixture, a *api.Answer) { a.MeanMPS += 0.0006 }},
+		"a share beside its band":   {WrongShare, func(_ *fixture, a *api.Answer) { a.Above[0] = api.Share{SpeedMPS: 10, Share: 0.5, Low: 0.5, High: 0.5} }},
+		"a share's band too wide":   {WrongShare, func(_ *fixture, a *api.Answer) { a.Above[0].High += 0.021 }},
+		"a share left out":          {Malformed, func(_ *fixture, a *api.Answer) { a.Above = nil }},
 		"another window":            {Malformed, func(_ *fixture, a *api.Answer) { a.StartMS += 1000 }},
 		"another bound":             {Malformed, func(_ *fixture, a *api.Answer) { a.Epsilon = 0.05 }},
 		"another area":              {Malformed, func(_ *fixture, a *api.Answer) { a.Area.BBox[2] += 1e-7 }},
@@ -215,7 +228,7 @@ func TestEachViolationIsCaught(t *testing.T) {
 		"incomplete, with a number": {Malformed, func(_ *fixture, a *api.Answer) { a.Status = api.Incomplete }},
 		"incomplete, yet covered": {Malformed, func(_ *fixture, a *api.Answer) {
 			a.Status = api.Incomplete
-			a.Values = nil
+			a.Values, a.Above, a.MeanMPS = nil, nil, 0
 			a.Covered = 1
 		}},
 		"a window skipped":         {Missing, func(s *fixture, _ *api.Answer) { s.answers = slices.Delete(s.answers, 3, 4) }},
@@ -238,6 +251,38 @@ func TestAReadingWithStatusUnknownMayCountOnceOrNot(t *testing.T) {
 		s.answers[6].Count += uint64(extra)
 		if r := s.check(t); r.Wrong != wrong || r.Undecided != 1 || len(s.Unsettled()) != 1 {
 			t.Errorf("counted %d times: %+v", extra, r)
+		}
+	}
+}
+
+func TestFiltersAreThoseOfTheContract(t *testing.T) {
+	// The corridor runs north, and then east.
+	corridor := api.Query{Area: api.LineString([][2]float64{{0, 0}, {0, 0.001}, {0.001, 0.001}}), WidthM: 20}
+	const none = -1
+	for _, c := range []struct {
+		api.Measures
+		x, y    int32
+		class   string
+		in, out []float64
+	}{
+		{Measures: api.Measures{HeadingDeg: []int{315, 45}}, in: []float64{314.5, 0, 360, 45.4}, out: []float64{314.4, 45.5, 180, none}},
+		{Measures: api.Measures{HeadingDeg: []int{7, 7}}, in: []float64{7}, out: []float64{6, 8}},
+		{Measures: api.Measures{Classes: []string{"other"}}, in: []float64{none, 7}},
+		{Measures: api.Measures{Classes: []string{"other", "tram"}}, class: "bus", out: []float64{none, 7}},
+		{Measures: api.Measures{Direction: api.Along}, y: 5000, in: []float64{315, 45}, out: []float64{314, 46, none}},
+		{Measures: api.Measures{Direction: api.Against}, x: 5000, y: 10000, in: []float64{225, 315}, out: []float64{224, 316, 90}},
+		{Measures: api.Measures{Direction: api.Along}, x: -100, y: 10300, in: []float64{0}, out: []float64{90}}, // a tie
+	} {
+		corridor.Measures = c.Measures
+		q, _ := NewQuery(corridor, api.Registered{})
+		for _, heading := range slices.Concat(c.in, c.out) {
+			a, _ := client.NewAttributes(client.NoHeading, c.class)
+			if heading != none {
+				a, _ = client.NewAttributes(heading, c.class)
+			}
+			if got := q.filter()(client.Position{X: c.x, Y: c.y}, a); got != slices.Contains(c.in, heading) {
+				t.Errorf("%+v: heading %v passes: %v", c, heading, got)
+			}
 		}
 	}
 }

@@ -29,11 +29,12 @@ func (l *bucketGrid) row(y int64) int64    { return (y - l.origin.y) >> l.shift 
 // An index is some readings in order of bucket.
 type index struct {
 	*bucketGrid
-	starts    []uint32 // by bucket, and one more
-	positions []client.Position
-	speeds    []client.Speed
-	fastest   client.Speed
-	low, high point // round the readings
+	starts     []uint32 // by bucket, and one more
+	positions  []client.Position
+	speeds     []client.Speed
+	attributes []client.Attributes
+	fastest    client.Speed
+	low, high  point // round the readings
 }
 
 func (x *index) bucket(p client.Position) int64 {
@@ -46,6 +47,7 @@ func (x *index) fill(readings []client.Reading) {
 	x.starts = slices.Grow(x.starts[:0], buckets+2)[:buckets+2]
 	x.positions = slices.Grow(x.positions[:0], len(readings))[:len(readings)]
 	x.speeds = slices.Grow(x.speeds[:0], len(readings))[:len(readings)]
+	x.attributes = slices.Grow(x.attributes[:0], len(readings))[:len(readings)]
 	clear(x.starts)
 	x.fastest = 0
 	x.low = point{1 << 32, 1 << 32}
@@ -64,6 +66,7 @@ func (x *index) fill(readings []client.Reading) {
 		next := &x.starts[x.bucket(readings[i].Position)+1]
 		x.positions[*next] = readings[i].Position
 		x.speeds[*next] = readings[i].Speed
+		x.attributes[*next] = readings[i].Attributes
 		*next++
 	}
 }
@@ -73,18 +76,18 @@ func (x *index) mayHold(a *Area) bool {
 	return a.min.x <= x.high.x && x.low.x <= a.max.x && a.min.y <= x.high.y && x.low.y <= a.max.y
 }
 
-// count adds the readings in a footprint to counts, by speed.
-func (x *index) count(f footprint, counts []uint32) {
+// count adds the readings in a footprint to counts, by speed, if they pass the filter or that is nil.
+func (x *index) count(f footprint, filter func(client.Position, client.Attributes) bool, counts []uint32) {
 	for _, r := range f {
 		from, to := x.starts[r.first], x.starts[r.last+1]
-		if r.edges == nil {
+		if r.edges == nil && filter == nil {
 			for _, speed := range x.speeds[from:to] {
 				counts[speed]++
 			}
 			continue
 		}
 		for i := from; i < to; i++ {
-			if encloses(r.edges, pointOf(x.positions[i])) {
+			if (r.edges == nil || encloses(r.edges, pointOf(x.positions[i]))) && (filter == nil || filter(x.positions[i], x.attributes[i])) {
 				counts[x.speeds[i]]++
 			}
 		}

@@ -30,8 +30,9 @@ type identity struct {
 
 type entry struct {
 	speed        client.Speed
+	attributes   client.Attributes
 	statuses     acks.Set
-	speedsDiffer bool // copies differed in speed, and a sender cannot know which was saved first
+	copiesDiffer bool // in speed, heading or class, and a sender cannot know which was saved first
 }
 
 // fastest is the greatest speed that a station accepts.
@@ -50,7 +51,7 @@ func (r *Record) Ack(sent client.Reading, v client.ReadingStatus) {
 	}
 	id := identity{sent.Vehicle, sent.Time, sent.Position}
 	e, known := r.readings[id]
-	r.readings[id] = entry{sent.Speed, e.statuses.With(v), e.speedsDiffer || known && e.speed != sent.Speed}
+	r.readings[id] = entry{sent.Speed, sent.Attributes, e.statuses.With(v), e.copiesDiffer || known && id.with(e) != sent}
 }
 
 // Unsettled returns, in order of time, the readings that must be resent before every answer can be checked exactly.
@@ -60,15 +61,15 @@ func (r *Record) Unsettled() []client.Reading {
 	var readings []client.Reading
 	for id, e := range r.readings {
 		if e.statuses.Doubtful() {
-			readings = append(readings, id.with(e.speed))
+			readings = append(readings, id.with(e))
 		}
 	}
 	slices.SortFunc(readings, inOrder)
 	return readings
 }
 
-func (id identity) with(speed client.Speed) client.Reading {
-	return client.Reading{Vehicle: id.vehicle, Time: id.time, Position: id.position, Speed: speed}
+func (id identity) with(e entry) client.Reading {
+	return client.Reading{Vehicle: id.vehicle, Time: id.time, Position: id.position, Speed: e.speed, Attributes: e.attributes}
 }
 
 func inOrder(a, b client.Reading) int {
@@ -125,13 +126,13 @@ func (r *Record) Check(ctx context.Context) Result {
 	var certain, doubtful, contradictory []client.Reading
 	for id, e := range r.readings {
 		switch {
-		case e.statuses.Doubtful(), e.statuses.Saved() && e.speedsDiffer:
-			doubtful = append(doubtful, id.with(e.speed))
+		case e.statuses.Doubtful(), e.statuses.Saved() && e.copiesDiffer:
+			doubtful = append(doubtful, id.with(e))
 		case e.statuses.Saved():
-			certain = append(certain, id.with(e.speed))
+			certain = append(certain, id.with(e))
 		}
 		if e.statuses.Contradictory() {
-			contradictory = append(contradictory, id.with(e.speed))
+			contradictory = append(contradictory, id.with(e))
 		}
 	}
 	slices.SortFunc(contradictory, inOrder)

@@ -20,7 +20,7 @@ type Query struct {
 
 // NewQuery pairs a request with its acknowledgement, of which it trusts only the id, the digest and the first window.
 func NewQuery(asked api.Query, ack api.Registered) (*Query, error) {
-	area, err := NewArea(asked.Area)
+	area, err := AreaOf(asked)
 	if err != nil {
 		return nil, fmt.Errorf("query %s: %w", ack.ID, err)
 	}
@@ -119,7 +119,7 @@ func (q *Query) misstated(a *api.Answer) string {
 
 // forbidden says what an answer has, or lacks, against the rules for its status.
 func (q *Query) forbidden(a *api.Answer) string {
-	if a.Status != api.OK && len(a.Values) > 0 {
+	if a.Status != api.OK && (len(a.Values)+len(a.Above) > 0 || a.MeanMPS != 0) {
 		return "is " + a.Status + ", but has values"
 	}
 	if !(0 <= a.Observed && a.Observed <= 1) {
@@ -129,7 +129,7 @@ func (q *Query) forbidden(a *api.Answer) string {
 	case api.OK:
 		return q.badValues(a)
 	case api.Empty:
-		if a.Count != 0 {
+		if a.Count != 0 && q.Asked.Weight != api.ByDistance {
 			return fmt.Sprintf("is empty, but has a count of %d", a.Count)
 		}
 	case api.Incomplete:
@@ -157,6 +157,17 @@ func (q *Query) badValues(a *api.Answer) string {
 		}
 		if math.IsNaN(v.SpeedMPS) || !(0 <= v.LowMPS && v.LowMPS <= v.HighMPS) {
 			return fmt.Sprintf("gives %v in a band from %v to %v", v.SpeedMPS, v.LowMPS, v.HighMPS)
+		}
+	}
+	if len(a.Above) != len(q.Asked.ThresholdsMPS) {
+		return fmt.Sprintf("has %d shares for %d thresholds", len(a.Above), len(q.Asked.ThresholdsMPS))
+	}
+	for i, s := range a.Above {
+		if math.Abs(s.SpeedMPS-float64(nearestSpeed(q.Asked.ThresholdsMPS[i]))/100) > 1e-9 {
+			return fmt.Sprintf("gives the share above %v in place of %v", s.SpeedMPS, q.Asked.ThresholdsMPS[i])
+		}
+		if !(0 <= s.Low && s.Low <= s.Share && s.Share <= s.High && s.High <= 1) {
+			return fmt.Sprintf("gives the share %v in a band from %v to %v", s.Share, s.Low, s.High)
 		}
 	}
 	return ""

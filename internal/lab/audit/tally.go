@@ -16,11 +16,14 @@ const roundOff = 1e-12
 type tally struct {
 	answer     *api.Answer
 	count      uint64         // readings that were certainly saved
+	weight     uint64         // theirs
+	weighted   uint64         // the sum of their weights times their speeds
 	doubtful   uint64         // readings that may or may not have been saved
 	rankCounts [][4]rankCount // for each of the answer's values, indexed by the constants below
+	thresholds []rankCount    // for each of its shares
 }
 
-// A rankCount counts the readings that are no faster than a speed, in units of 0.01 m/s.
+// A rankCount is the weight of the readings that are no faster than a speed, in units of 0.01 m/s.
 type rankCount struct {
 	speed int
 	upto  uint64
@@ -44,6 +47,9 @@ func newTally(a *api.Answer) tally {
 			uptoHigh:   {speed: speedUpto(v.HighMPS)},
 		}
 	}
+	for _, s := range a.Above {
+		t.thresholds = append(t.thresholds, rankCount{speed: nearestSpeed(s.SpeedMPS)})
+	}
 	return t
 }
 
@@ -54,21 +60,34 @@ func speedBelow(mps float64) int { return int(math.Ceil(min(mps, 1000)*100-1e-6)
 
 func nearestSpeed(mps float64) int { return int(math.Round(mps * 100)) }
 
-// add counts some readings of the window, given as a cumulative histogram of their speeds.
-func (t *tally) add(upto []uint32, doubtful bool) {
-	last := len(upto) - 1
+// sums describe some of a query's readings.
+type sums struct {
+	count    uint64
+	upto     []uint64 // for each speed up to the fastest, the weight of those that are no faster
+	weighted uint64   // the sum of weight times speed
+}
+
+// add counts some readings of the window.
+func (t *tally) add(s *sums, doubtful bool) {
 	if doubtful {
-		t.doubtful += uint64(upto[last])
+		t.doubtful += s.count
 		return
 	}
-	t.count += uint64(upto[last])
-	for i := range t.rankCounts {
-		for j := range t.rankCounts[i] {
-			if m := &t.rankCounts[i][j]; m.speed >= 0 {
-				m.upto += uint64(upto[min(m.speed, last)])
+	last := len(s.upto) - 1
+	t.count += s.count
+	t.weight += s.upto[last]
+	t.weighted += s.weighted
+	add := func(counts []rankCount) {
+		for i, m := range counts {
+			if m.speed >= 0 {
+				counts[i].upto += s.upto[min(m.speed, last)]
 			}
 		}
 	}
+	for i := range t.rankCounts {
+		add(t.rankCounts[i][:])
+	}
+	add(t.thresholds)
 }
 
 func (t *tally) verify(q *Query, result *Result) {
@@ -79,13 +98,30 @@ func (t *tally) verify(q *Query, result *Result) {
 		return
 	}
 	result.Checked++
-	for i := 0; i < len(t.rankCounts) && violation == nil && t.count > 0; i++ {
+	for i := 0; i < len(t.rankCounts) && violation == nil && t.weight > 0; i++ {
 		if q.Asked.Epsilon > 0 {
 			result.WorstErrorOverBound = max(result.WorstErrorOverBound, t.rankError(i)/q.Asked.Epsilon)
 		}
 		violation = t.verifyValue(q, i)
 	}
+	if violation == nil && t.answer.Status == api.OK {
+		violation = t.verifyMeanAndShares(q)
+	}
 	result.Add(violation)
+}
+
+func (t *tally) verifyMeanAndShares(q *Query) *Violation {
+	a := t.answer
+	if mean := float64(t.weighted) / float64(t.weight) / 100; !(math.Abs(a.MeanMPS-mean) <= 0.0005+roundOff) {
+		return q.violation(WrongMean, a.EndMS, "has the mean %v, but that of its %d readings is %v", a.MeanMPS, t.count, mean)
+	}
+	for i, s := range a.Above {
+		share := float64(t.weight-t.thresholds[i].upto) / float64(t.weight)
+		if share < s.Low || share > s.High || s.High-s.Low > 2*q.Asked.Epsilon {
+			return q.violation(WrongShare, a.EndMS, "has %v to %v above %v, with the bound %v, and the true share is %v", s.Low, s.High, s.SpeedMPS, q.Asked.Epsilon, share)
+		}
+	}
+	return nil
 }
 
 func (t *tally) verifyCount(q *Query) *Violation {
@@ -97,14 +133,16 @@ func (t *tally) verifyCount(q *Query) *Violation {
 		}
 	case a.Count < t.count || a.Count > t.count+t.doubtful:
 		return q.violation(WrongCount, a.EndMS, "is %s with a count of %d, but %d readings were saved and %d more may have been", a.Status, a.Count, t.count, t.doubtful)
-	case a.Status == api.OK && a.Count < q.Asked.MinCount:
+	case a.Count > 0 && a.Count < q.Asked.MinCount:
 		return q.violation(WrongCount, a.EndMS, "is over only %d readings, but was not withheld", a.Count)
+	case a.Status == api.Empty && t.weight > 0, a.Status == api.OK && t.weight+t.doubtful == 0:
+		return q.violation(WrongCount, a.EndMS, "is %s, but its readings weigh %d", a.Status, t.weight)
 	}
 	return nil
 }
 
 func (t *tally) rankError(value int) float64 {
-	n := float64(t.count)
+	n := float64(t.weight)
 	quantile := t.answer.Values[value].Quantile
 	rankCounts := &t.rankCounts[value]
 	return max(0, float64(rankCounts[belowValue].upto)/n-quantile, quantile-float64(rankCounts[uptoValue].upto)/n)
@@ -118,9 +156,9 @@ func (t *tally) verifyValue(q *Query, value int) *Violation {
 		return q.violation(WrongRank, a.EndMS, "%v for quantile %v is off by %v of %d readings; it claims %v, within %v",
 			v.SpeedMPS, v.Quantile, off, t.count, a.Error, q.Asked.Epsilon)
 	}
-	if rank := nearestRank(v.Quantile, t.count); rankCounts[belowLow].upto >= rank || rankCounts[uptoHigh].upto < rank {
+	if rank := nearestRank(v.Quantile, t.weight); rankCounts[belowLow].upto >= rank || rankCounts[uptoHigh].upto < rank {
 		return q.violation(WrongBand, a.EndMS, "%v to %v holds ranks %d to %d of %d, but quantile %v is rank %d",
-			v.LowMPS, v.HighMPS, rankCounts[belowLow].upto+1, rankCounts[uptoHigh].upto, t.count, v.Quantile, rank)
+			v.LowMPS, v.HighMPS, rankCounts[belowLow].upto+1, rankCounts[uptoHigh].upto, t.weight, v.Quantile, rank)
 	}
 	return nil
 }

@@ -65,7 +65,7 @@ func Measure(ctx context.Context, claims []Claim, truth Truth) []Measurement {
 	for _, c := range countAll(ctx, claims, truth) {
 		for _, t := range c.tallies {
 			m := Measurement{Claim: Claim{c.query, *t.answer}, Count: t.count}
-			for i := 0; i < len(t.rankCounts) && t.count > 0; i++ {
+			for i := 0; i < len(t.rankCounts) && t.weight > 0; i++ {
 				m.RankError = max(m.RankError, t.rankError(i))
 			}
 			measurements = append(measurements, m)
@@ -145,6 +145,7 @@ func (c *queryCase) including(second int64) []tally {
 type counter struct {
 	index
 	counts []uint32
+	sums   sums
 }
 
 func (c *counter) countSecond(cases []*queryCase, truth Truth, second int64) {
@@ -158,27 +159,34 @@ func (c *counter) countSecond(cases []*queryCase, truth Truth, second int64) {
 			if !c.mayHold(qc.query.Area) {
 				continue
 			}
-			upto := c.ranks(qc)
+			c.sum(qc)
 			qc.mu.Lock()
 			for tallies, i := qc.including(second), 0; i < len(tallies); i++ {
-				tallies[i].add(upto, doubtful)
+				tallies[i].add(&c.sums, doubtful)
 			}
 			qc.mu.Unlock()
 		}
 	})
 }
 
-// ranks returns, for each speed up to the fastest, how many of the query's readings are no faster.
-func (c *counter) ranks(qc *queryCase) []uint32 {
+// sum sets the counter's sums to those of the query's readings.
+func (c *counter) sum(qc *queryCase) {
 	speeds := int(c.fastest) + 1
 	c.counts = slices.Grow(c.counts[:0], speeds)[:speeds]
 	clear(c.counts)
-	c.count(qc.footprint, c.counts)
+	c.count(qc.footprint, qc.query.filter(), c.counts)
 	clear(c.counts[:min(speeds, nearestSpeed(qc.query.Asked.MinSpeedMPS))])
-	total := uint32(0)
+	s := sums{upto: slices.Grow(c.sums.upto[:0], speeds)[:speeds]}
+	total, byDistance := uint64(0), qc.query.Asked.Weight == api.ByDistance
 	for speed, n := range c.counts {
-		total += n
-		c.counts[speed] = total
+		weight := uint64(n)
+		if byDistance {
+			weight *= uint64(speed)
+		}
+		total += weight
+		s.count += uint64(n)
+		s.weighted += weight * uint64(speed)
+		s.upto[speed] = total
 	}
-	return c.counts
+	c.sums = s
 }

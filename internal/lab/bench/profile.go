@@ -34,7 +34,7 @@ type Profile struct {
 	Cellular       bool `json:"cellular,omitempty"` // some readings are delayed further: see traffic.Model
 
 	Tight   bool `json:"tight,omitempty"`   // one cell has a fifth of the traffic, and half of the bounds are tight
-	Streets int  `json:"streets,omitempty"` // further queries, about stretches of street
+	Streets int  `json:"streets,omitempty"` // further queries, about stretches of street; readings then have headings and classes
 
 	CentreMbit float64 `json:"centre_mbit,omitempty"` // the width of a link to the centre that all stations share; 0 for no such link
 
@@ -104,6 +104,7 @@ func (p Profile) model(c *city.City) *traffic.Model {
 	}
 	m := traffic.New(c, p.Rate, p.Seed)
 	m.Cellular = p.Cellular
+	m.Attributes = p.Streets > 0
 	return m
 }
 

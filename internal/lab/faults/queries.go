@@ -34,7 +34,7 @@ type standingQuery struct {
 }
 
 // addStandingQueries registers exact queries of the whole city, of a part of it and of each station's
-// own cell, whose covered fractions can be worked out, and some of the default mix.
+// own cell, whose covered fractions can be worked out, some of the default mix, and some with filters and weights.
 func (t *workload) addStandingQueries() error {
 	g := &t.run.city.Grid
 	part := g.Box
@@ -57,6 +57,29 @@ func (t *workload) addStandingQueries() error {
 		q := draw(n, traffic.Mix{Window: windows[n%len(windows)]})
 		q.Refresh = min(q.Refresh, 2)
 		errs = append(errs, t.addStanding(q.ID, q.Request(), nil))
+	}
+	return errors.Join(append(errs, t.addMeasuredQueries())...)
+}
+
+// measures are the filters, weights and thresholds that are asked for.
+var measures = []api.Measures{
+	{HeadingDeg: []int{315, 135}, Classes: []string{"car", "bus"}, Weight: api.ByDistance, ThresholdsMPS: []float64{8.94, 13.41}},
+	{Weight: api.ByDistance, ThresholdsMPS: []float64{0, 13.889}},
+	{HeadingDeg: []int{90, 270}, ThresholdsMPS: []float64{0, 8.94}},
+	{Classes: []string{"other", "truck"}},
+}
+
+// addMeasuredQueries registers each of the measures for the whole city and for a drawn area, and some stretches of street by direction.
+func (t *workload) addMeasuredQueries() error {
+	var errs []error
+	for n, m := range measures {
+		box := t.run.city.Grid.Box
+		city := api.Query{Area: geometryOf(box), Quantiles: []float64{0, 0.5, 0.85, 1}, WindowS: windows[n], RefreshS: 1, Epsilon: 0.01 * float64(n), Measures: m}
+		drawn, street := t.model.StadiumQuery(n, traffic.Mix{Window: windows[n]}), t.model.StreetQuery(n, traffic.Mix{Window: windows[n]})
+		drawn.Refresh, drawn.Measures = 1, m
+		street.Refresh, street.Measures.Weight = 1, m.Weight
+		errs = append(errs, t.addStanding(fmt.Sprint("measured-city", n), city, &box),
+			t.addStanding("measured-"+drawn.ID, drawn.Request(), nil), t.addStanding(street.ID, street.Request(), nil))
 	}
 	return errors.Join(errs...)
 }

@@ -35,7 +35,7 @@ type Promise struct {
 
 var promises = []Promise{
 	{Text: "An acknowledged reading is counted exactly once", kinds: []audit.Kind{audit.Contradiction, audit.WrongCount, LostReadings, ForgottenStatus}},
-	{Text: "An answer is within its bound, or says how much is missing", kinds: []audit.Kind{audit.WrongRank, audit.WrongBand, audit.Malformed, Coverage}},
+	{Text: "An answer is within its bound, or says how much is missing", kinds: []audit.Kind{audit.WrongRank, audit.WrongBand, audit.WrongMean, audit.WrongShare, audit.Malformed, Coverage}},
 	{Text: "Answers come in order, and normally on time", kinds: []audit.Kind{audit.Disorder, Slow}},
 	{Text: "An acknowledged query lasts, and no window is skipped", kinds: []audit.Kind{audit.Missing, LostQuery}},
 	{Text: "The cluster recovers once the faults are removed", kinds: []audit.Kind{Stuck, Crash}},

@@ -60,6 +60,11 @@ func (v *vehicles) drive() {
 func (v *vehicles) fill(batch *load.StationSecond) {
 	start := batch.Second - (batch.Second-v.first)%surgeEvery + 2
 	load.Synthetic(v.model, func() traffic.Surge { return traffic.Surge{Start: start, End: start + surgeSeconds} })(batch)
+	if batch.Second%3 == 0 { // logs and frames have another form for readings without headings and classes
+		for i := range batch.Readings {
+			batch.Readings[i].Attributes = 0
+		}
+	}
 	seal := 1000 + v.run.city.GraceMS
 	for i := 0; i < len(batch.Readings); i += stragglerOneIn {
 		batch.ReceivedMS[i] = uint16(seal - 300 + int((batch.Readings[i].Vehicle+uint64(batch.Second))*37%600))

@@ -212,11 +212,15 @@ func burstOfQueries(c *cluster, _ *machine) func() {
 		question := c.drawQuery()
 		question.RefreshS = 1
 		c.create(question, c.Second()-reading.Second(c.Random.IntN(15)))
+		c.create(c.withMeasures(question), c.Second()-reading.Second(c.Random.IntN(15)))
 		return func() {}
 	}
 	c.announce("a burst of queries is created")
 	for range 35 {
 		c.create(c.drawQuery(), 0)
+	}
+	for range 5 {
+		c.create(c.withMeasures(c.drawQuery()), 0)
 	}
 	return func() {}
 }

@@ -67,10 +67,10 @@ func TestEveryBugStillHasItsPlace(t *testing.T) {
 func TestTheSimulationCatchesMutants(t *testing.T) {
 	long.Only(t, "the tests are built again, with bugs in the cluster")
 	programs := t.TempDir()
-	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", slices.Concat(mutantBugs, successorBugs)...); err != nil {
+	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", slices.Concat(mutantBugs, measureBugs, successorBugs)...); err != nil {
 		t.Fatal(err)
 	}
-	catchAll(t, programs, "PromisesHoldThroughAnyFaults", mutantBugs)
+	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
 	catchAll(t, programs, "PromisesHoldWhileAMemberIsDead", successorBugs)
 }
 

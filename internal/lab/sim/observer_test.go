@@ -275,7 +275,7 @@ func (c *cluster) footprintOf(q *query) *footprint {
 	if q.footprint != nil {
 		return q.footprint
 	}
-	shape, err := audit.NewArea(q.asked.Area)
+	shape, err := audit.AreaOf(q.asked)
 	must(err)
 	box := area.Bounds(q.row.Area).Degrees()
 	low, _ := grid.PointAt(max(box[0], west), max(box[1], south))

@@ -11,7 +11,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // A query is what was asked, in both its forms, and what became of it.
@@ -86,14 +85,13 @@ func (c *cluster) create(asked api.Query, end reading.Second) *query {
 }
 
 func (c *cluster) createAs(id string, asked api.Query, end reading.Second) *query {
-	shape, err := area.FromGeoJSON(asked.Area.Type, asked.Area.Coordinates)
-	must(err)
 	request := fmt.Append(nil, len(c.queries))
 	minSpeed, _ := reading.SpeedOf(asked.MinSpeedMPS)
 	q := &query{asked: asked, row: view.Query{
-		ID: id, Area: shape, Quantiles: asked.Quantiles, Window: asked.WindowS, Refresh: asked.RefreshS, Epsilon: asked.Epsilon,
+		ID: id, Quantiles: asked.Quantiles, Window: asked.WindowS, Refresh: asked.RefreshS, Epsilon: asked.Epsilon,
 		Patience: int64(*asked.PatienceS * 1000), Filter: reading.Filter{MinSpeed: minSpeed}, MinCount: asked.MinCount, Once: end != 0, FirstEnd: end, Request: request,
 	}}
+	compileAreaAndMeasures(&q.row, asked)
 	c.queries = append(c.queries, q)
 	askedAt := c.Millis()
 	c.call(control.Request{PutQueries: []view.Query{q.row}}, func(reply *control.Reply) { c.acknowledge(q, reply.Puts[0], askedAt) })

@@ -29,6 +29,9 @@ func (c *cluster) runScenario(scenario func(*cluster)) {
 	for range 4 {
 		c.create(c.drawQuery(), 0)
 	}
+	for range 2 {
+		c.create(c.withMeasures(c.drawQuery()), 0)
+	}
 	scenario(c)
 	c.awaitRecovery()
 	c.rereadHistory()

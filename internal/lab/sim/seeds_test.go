@@ -66,7 +66,7 @@ var mustHappen = []string{
 	"answers not fully observed",
 	"slot transfers", "targeted faults at a transfer's offer", "targeted faults at a change of a membership",
 	"leaders lost after a speculative frame", "stations stopped by a peer as superseded",
-	"queries made again under their ids",
+	"queries made again under their ids", "queries weighed by distance", "queries for a direction",
 	"confirmed speculative frames", "panes between territories", "frames repaired",
 	"speculative frames: plain", "speculative parts: exact", "speculative parts: compact", "speculative parts: panes",
 	"added frames: plain", "added parts: compact", "fetched parts: compact", "fetched parts: panes",

@@ -52,6 +52,7 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 			Vehicle: c.Random.Uint64N(5000), Time: c.Millis() - (age + c.Between(0, 50*ms)).Milliseconds(),
 			Position: c.pointIn(cell), Speed: reading.Speed(pick(c, 0, 1389, c.Random.IntN(3000), c.Random.IntN(3000))),
 		}
+		batch[i].Attributes = attributesOf(&batch[i])
 		c.record.Ack(batch[i], reading.Unknown)
 	}
 	stations := c.all(view.Station)

@@ -19,6 +19,11 @@ type Query struct {
 	Window    int // seconds
 	Refresh   int // seconds
 	Epsilon   float64
+	Measures  api.Measures
+
+	// A corridor is asked for by its centre line and width. Its Area is then only roughly its outline.
+	Line   []grid.Point
+	WidthM float64
 }
 
 // A Mix is the kind of queries to draw. The zero Mix is the default blend; each field that is set
@@ -45,7 +50,14 @@ func (q Query) Request() api.Query {
 	if len(parts) > 1 {
 		area = api.MultiPolygon(parts...)
 	}
-	return api.Query{Area: area, Quantiles: q.Quantiles, WindowS: q.Window, RefreshS: q.Refresh, Epsilon: q.Epsilon}
+	if q.Line != nil {
+		line := make([][2]float64, len(q.Line))
+		for i, p := range q.Line {
+			line[i][0], line[i][1] = p.Degrees()
+		}
+		area = api.LineString(line)
+	}
+	return api.Query{Area: area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.Window, RefreshS: q.Refresh, Epsilon: q.Epsilon, Measures: q.Measures}
 }
 
 const (

@@ -21,6 +21,7 @@ type segment struct {
 
 	from, along, across grid.Point // a corner and two sides
 
+	bearing    uint16 // in degrees clockwise from north
 	limit      reading.Speed
 	light, jam uint16 // phases of its traffic light, and of the waves of congestion
 	anySpeed   bool   // speeds ignore the limit, and are spread evenly over the whole range
@@ -28,7 +29,7 @@ type segment struct {
 
 // appendReadings appends the readings of one second from the given fraction of the segment's positions.
 // It uses integers only, so that every machine makes the same readings.
-func (s *segment) appendReadings(receptions []Reception, second reading.Second, salt uint64, part float64) []Reception {
+func (s *segment) appendReadings(receptions []Reception, second reading.Second, salt uint64, part float64, attributes bool) []Reception {
 	n := int(float64(s.positions) * part)
 	if n == 0 {
 		return receptions
@@ -62,10 +63,28 @@ func (s *segment) appendReadings(receptions []Reception, second reading.Second, 
 		r.Position.X = s.from.X + int32((int64(s.along.X)*along+int64(s.across.X)*across)>>32)
 		r.Position.Y = s.from.Y + int32((int64(s.along.Y)*along+int64(s.across.Y)*across)>>32)
 		r.Speed = reading.Speed(speed)
+		if r.Attributes = 0; attributes {
+			r.Attributes = s.attributesOf(&r.Reading, speedHash)
+		}
 		r.Delay = uint16(positionHash >> 32 & 0xffff * (MaxDelay + 1) >> 16)
 		r.Duplicate = positionHash>>48 < 1<<16/100
 	}
 	return receptions
+}
+
+// fleet has each class as often as it occurs among twenty vehicles.
+var fleet = [20]reading.Class{
+	reading.Other, reading.Truck, reading.Truck, reading.Bus, reading.Tram, reading.Motorcycle, reading.Bicycle,
+	reading.Car, reading.Car, reading.Car, reading.Car, reading.Car, reading.Car, reading.Car, reading.Car, reading.Car, reading.Car, reading.Car, reading.Car, reading.Car,
+}
+
+// attributesOf gives a vehicle a heading within 8 degrees of its lane's. As in real feeds, many that stand still have none.
+func (s *segment) attributesOf(r *reading.Reading, hash uint64) reading.Attributes {
+	heading := reading.Heading((uint64(s.bearing)+360-8+hash>>16&0xffff*17>>16)%360 + 1)
+	if r.Speed == 0 && hash>>33&1 == 0 {
+		heading = reading.NoHeading
+	}
+	return reading.AttributesOf(heading, fleet[r.Vehicle>>32*uint64(len(fleet))>>32])
 }
 
 // conditions returns the fraction of vehicles that stand still, in 65536ths, and the speed around which the others cluster.

@@ -197,12 +197,13 @@ func (m *Model) segmentsOf(lane []piece, positions []int, first uint64, random *
 		from, to, side := m.plane.pointOf(p.from), m.plane.pointOf(p.to), m.plane.pointOf(p.from.plus(kerb))
 		segments[i] = segment{
 			lane: c, offset: c.positions, positions: uint32(positions[i]),
-			from:   from,
-			along:  grid.Point{X: to.X - from.X, Y: to.Y - from.Y},
-			across: grid.Point{X: side.X - from.X, Y: side.Y - from.Y},
-			limit:  p.limit,
-			light:  uint16(random.Uint32()),
-			jam:    uint16(int((p.from.x + p.from.y/2) / m.plane.spacing * 6000)),
+			from:    from,
+			along:   grid.Point{X: to.X - from.X, Y: to.Y - from.Y},
+			across:  grid.Point{X: side.X - from.X, Y: side.Y - from.Y},
+			bearing: uint16(360.5+math.Atan2(p.to.x-p.from.x, p.to.y-p.from.y)*180/math.Pi) % 360,
+			limit:   p.limit,
+			light:   uint16(random.Uint32()),
+			jam:     uint16(int((p.from.x + p.from.y/2) / m.plane.spacing * 6000)),
 		}
 		c.positions += uint32(positions[i])
 	}

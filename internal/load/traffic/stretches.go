@@ -4,15 +4,27 @@ import (
 	"fmt"
 	"math"
 	"math/rand/v2"
+
+	"github.com/gridline/gridline/api"
 )
 
 // StreetQuery returns the nth of an endless sequence of queries about stretches of street, 100 to 500 m long. They lie
-// evenly over the whole road network, and each is a little wider than the street's two lanes.
+// evenly over the whole road network, and each is a little wider than the street's two lanes. Each is for one
+// direction, and a tenth are for one class.
 func (m *Model) StreetQuery(n int, mix Mix) Query {
 	id := fmt.Sprintf("street%d", n)
 	random := newRandom(m.seed, id)
 	q := m.parameters(id, n, mix, random)
-	q.Area = m.points(corridor(m.stretch(between(random, 100, 500), random), 2.5*laneWidth*m.plane.spacing))
+	line := m.stretch(between(random, 100, 500), random)
+	q.WidthM = 2.5 * laneWidth * m.plane.spacing
+	q.Area = m.points(corridor(line, q.WidthM))
+	for _, at := range line {
+		q.Line = append(q.Line, m.plane.pointOf(at))
+	}
+	q.Measures.Direction = []string{api.Along, api.Against}[n%2]
+	if random.IntN(10) == 0 {
+		q.Measures.Classes = []string{[]string{"bus", "truck", "car"}[random.IntN(3)]}
+	}
 	return q
 }
 

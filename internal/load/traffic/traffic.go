@@ -31,6 +31,8 @@ type Model struct {
 	// Cellular, if set before the model is used, delays one reading in twenty by a further
 	// 100 to 300 ms, as a mobile network's retransmissions do. The readings stay the same.
 	Cellular bool
+	// Attributes, if set before the model is used, gives the same readings headings and classes.
+	Attributes bool
 
 	seed     uint64
 	downtown float64
@@ -77,11 +79,11 @@ func (m *Model) Received(receptions []Reception, station int, second reading.Sec
 	salt := mix(m.seed ^ mix(uint64(second)))
 	start := len(receptions)
 	for i := range s.segments {
-		receptions = s.segments[i].appendReadings(receptions, second, salt, 1)
+		receptions = s.segments[i].appendReadings(receptions, second, salt, 1, m.Attributes)
 	}
 	if crowd > 0 {
 		for i := range s.crowd {
-			receptions = s.crowd[i].appendReadings(receptions, second, salt, crowd)
+			receptions = s.crowd[i].appendReadings(receptions, second, salt, crowd, m.Attributes)
 		}
 	}
 	if m.Cellular {
@@ -128,7 +130,7 @@ func (m *Model) Fingerprint() uint64 {
 		for _, segments := range [][]segment{st.segments, st.crowd} {
 			for _, s := range segments {
 				sum = mix(sum ^ uint64(uint32(s.from.X))<<32 ^ uint64(uint32(s.from.Y)))
-				sum = mix(sum ^ uint64(uint32(s.along.X))<<32 ^ uint64(uint32(s.along.Y)) ^ uint64(s.positions)<<20)
+				sum = mix(sum ^ uint64(uint32(s.along.X))<<32 ^ uint64(uint32(s.along.Y)) ^ uint64(s.positions)<<20 ^ uint64(s.bearing)<<40)
 			}
 		}
 	}
