@@ -1,13 +1,19 @@
 package api
 
-// A Rule raises an alert when one of a query's percentiles is beyond a threshold for a time.
-// It is evaluated on the range from LowMPS to HighMPS, so a sketch's error can never raise it.
+// A Rule raises an alert when one of a query's percentiles, its mean or one of its shares is beyond a threshold for a time.
+// It is evaluated on the band that holds the exact value, so a sketch's error can never raise it.
 type Rule struct {
 	Query    string   `json:"query" minLength:"1" maxLength:"200"`
-	Quantile float64  `json:"quantile" minimum:"0" maximum:"1" doc:"One of the query's quantiles."`
-	BelowMPS *float64 `json:"below_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile is surely below this. Give this or above_mps."`
-	AboveMPS *float64 `json:"above_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile is surely above this."`
+	Quantile float64  `json:"quantile" required:"false" minimum:"0" maximum:"1" doc:"One of the query's quantiles, unless the rule is on the mean or on a share."`
+	BelowMPS *float64 `json:"below_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely below this. Give this or above_mps."`
+	AboveMPS *float64 `json:"above_mps,omitempty" minimum:"0" maximum:"163.8" doc:"Fire when the percentile or the mean is surely above this."`
 	HoldS    int      `json:"hold_s,omitempty" minimum:"0" maximum:"86400" doc:"How long the breach, or a lack of data, must last."`
+
+	Mean bool `json:"mean,omitempty" doc:"Evaluate the mean in place of a percentile."`
+
+	ThresholdMPS *float64 `json:"threshold_mps,omitempty" minimum:"0" maximum:"163.8" doc:"One of the query's thresholds. Evaluate the share above it in place of a percentile."`
+	BelowShare   *float64 `json:"below_share,omitempty" minimum:"0" maximum:"1" doc:"Fire when that share is surely below this. Give this or above_share."`
+	AboveShare   *float64 `json:"above_share,omitempty" minimum:"0" maximum:"1" doc:"Fire when that share is surely above this."`
 
 	Webhook string            `json:"webhook,omitempty" maxLength:"2000" doc:"URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it."`
 	Labels  map[string]string `json:"labels,omitempty" maxProperties:"32" doc:"Added to each alert, for routing."`

@@ -4,17 +4,33 @@ components:
       additionalProperties: false
       properties:
         above_mps:
-          description: Fire when the percentile is surely above this.
+          description: Fire when the percentile or the mean is surely above this.
           format: double
           maximum: 163.8
           minimum: 0
           type:
             - number
             - "null"
+        above_share:
+          description: Fire when that share is surely above this.
+          format: double
+          maximum: 1
+          minimum: 0
+          type:
+            - number
+            - "null"
         below_mps:
-          description: Fire when the percentile is surely below this. Give this or above_mps.
+          description: Fire when the percentile or the mean is surely below this. Give this or above_mps.
           format: double
           maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
+        below_share:
+          description: Fire when that share is surely below this. Give this or above_share.
+          format: double
+          maximum: 1
           minimum: 0
           type:
             - number
@@ -45,17 +61,24 @@ components:
           type:
             - object
             - "null"
+        mean:
+          description: Evaluate the mean in place of a percentile.
+          type:
+            - boolean
+            - "null"
         owner:
           description: The name of the token that made it, unless that is the root token. Only it and administrators are shown the webhook.
           type:
             - string
             - "null"
         quantile:
-          description: One of the query's quantiles.
+          description: One of the query's quantiles, unless the rule is on the mean or on a share.
           format: double
           maximum: 1
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         query:
           maxLength: 200
           minLength: 1
@@ -74,6 +97,14 @@ components:
             - no_traffic
             - no_data
           type: string
+        threshold_mps:
+          description: One of the query's thresholds. Evaluate the share above it in place of a percentile.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
         webhook:
           description: URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it.
           maxLength: 2000
@@ -85,7 +116,6 @@ components:
         - created_ms
         - state
         - query
-        - quantile
       type: object
     AlertList:
       additionalProperties: false
@@ -1987,17 +2017,33 @@ components:
       additionalProperties: false
       properties:
         above_mps:
-          description: Fire when the percentile is surely above this.
+          description: Fire when the percentile or the mean is surely above this.
           format: double
           maximum: 163.8
           minimum: 0
           type:
             - number
             - "null"
+        above_share:
+          description: Fire when that share is surely above this.
+          format: double
+          maximum: 1
+          minimum: 0
+          type:
+            - number
+            - "null"
         below_mps:
-          description: Fire when the percentile is surely below this. Give this or above_mps.
+          description: Fire when the percentile or the mean is surely below this. Give this or above_mps.
           format: double
           maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
+        below_share:
+          description: Fire when that share is surely below this. Give this or above_share.
+          format: double
+          maximum: 1
           minimum: 0
           type:
             - number
@@ -2018,16 +2064,31 @@ components:
           type:
             - object
             - "null"
+        mean:
+          description: Evaluate the mean in place of a percentile.
+          type:
+            - boolean
+            - "null"
         quantile:
-          description: One of the query's quantiles.
+          description: One of the query's quantiles, unless the rule is on the mean or on a share.
           format: double
           maximum: 1
           minimum: 0
-          type: number
+          type:
+            - number
+            - "null"
         query:
           maxLength: 200
           minLength: 1
           type: string
+        threshold_mps:
+          description: One of the query's thresholds. Evaluate the share above it in place of a percentile.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
         webhook:
           description: URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it.
           maxLength: 2000
@@ -2036,7 +2097,6 @@ components:
             - "null"
       required:
         - query
-        - quantile
       type: object
     Share:
       additionalProperties: false
@@ -2952,7 +3012,7 @@ paths:
       summary: Go on without a coordinator that is lost
   /v1/export:
     get:
-      description: By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.
+      description: By default the last five minutes. A row for each percentile and each share of an ok answer, and one for each other answer.
       operationId: export
       parameters:
         - description: Ids of queries. None means all of them.

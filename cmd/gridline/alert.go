@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"text/tabwriter"
@@ -11,7 +12,7 @@ import (
 )
 
 type alertCommand struct {
-	Add  alertAddCommand    `cmd:"" help:"Make a rule on one of a query's percentiles."`
+	Add  alertAddCommand    `cmd:"" help:"Make a rule on one of a query's percentiles, its mean or a share."`
 	List alertListCommand   `cmd:"" aliases:"ls" help:"List the rules and their states."`
 	Rm   alertRemoveCommand `cmd:"" help:"Remove rules, and resolve their alerts."`
 }
@@ -20,8 +21,10 @@ type alertAddCommand struct {
 	ID         string            `arg:"" help:"The rule's id."`
 	Query      string            `short:"q" required:"" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
 	Percentile percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
-	Below      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is certainly below this."`
-	Above      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when the percentile is certainly above this."`
+	Mean       bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
+	ShareOver  *float64          `xor:"measure" placeholder:"SPEED" help:"Evaluate the share above one of the query's speeds in place of a percentile. --below and --above are then percentages."`
+	Below      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
+	Above      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly above this."`
 	Hold       flags.Span        `default:"60s" help:"How long that, or a lack of data, must last."`
 	Webhook    string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
 	Label      map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
@@ -31,18 +34,15 @@ type alertAddCommand struct {
 }
 
 func (*alertAddCommand) Help() string {
-	return `Example:
+	return `Examples:
 
-  gridline alert add jam -q harbor -p 50 --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts`
+  gridline alert add jam -q harbor -p 50 --below 15 --hold 2m --webhook http://localhost:9093/api/v2/alerts
+  gridline alert add speeding -q school --share-over 30 --above 15`
 }
 
 func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	rule := api.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, Labels: c.Label}
-	if c.Below != nil {
-		rule.BelowMPS = new(c.toMPS(*c.Below))
-	} else {
-		rule.AboveMPS = new(c.toMPS(*c.Above))
-	}
+	c.setCondition(&rule)
 	a, err := apiClient.PutRule(ctx, c.ID, rule)
 	if err != nil {
 		return err
@@ -50,14 +50,36 @@ func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	return c.say(a, "Rule %s fires when %s.", a.ID, c.condition(a.Rule))
 }
 
-func (f unitFlag) condition(r api.Rule) string {
-	side := "below"
-	threshold := r.BelowMPS
-	if threshold == nil {
-		side = "above"
-		threshold = r.AboveMPS
+func (c *alertAddCommand) setCondition(r *api.Rule) {
+	limit := *cmp.Or(c.Below, c.Above)
+	below, above, value := &r.BelowMPS, &r.AboveMPS, c.toMPS(limit)
+	if c.ShareOver != nil {
+		r.ThresholdMPS = new(c.toMPS(*c.ShareOver))
+		below, above, value = &r.BelowShare, &r.AboveShare, limit/100
 	}
-	return fmt.Sprintf("%s of %s is %s %s for %d s", percentileName(r.Quantile), r.Query, side, f.speed(*threshold), r.HoldS)
+	if r.Mean = c.Mean; c.Mean || c.ShareOver != nil {
+		r.Quantile = 0
+	}
+	if c.Below != nil {
+		*below = &value
+	} else {
+		*above = &value
+	}
+}
+
+func (f unitFlag) condition(r api.Rule) string {
+	side := "above"
+	if r.BelowMPS != nil || r.BelowShare != nil {
+		side = "below"
+	}
+	if r.ThresholdMPS != nil {
+		return fmt.Sprintf("the share of %s over %s is %s %.10g%% for %d s", r.Query, f.speed(*r.ThresholdMPS), side, 100**cmp.Or(r.BelowShare, r.AboveShare), r.HoldS)
+	}
+	what := percentileName(r.Quantile)
+	if r.Mean {
+		what = "the mean"
+	}
+	return fmt.Sprintf("%s of %s is %s %s for %d s", what, r.Query, side, f.speed(*cmp.Or(r.BelowMPS, r.AboveMPS)), r.HoldS)
 }
 
 type alertListCommand struct {

@@ -28,13 +28,14 @@ type queryCommand struct {
 type questionFlags struct {
 	Area        string       `xor:"area" placeholder:"FILE" help:"GeoJSON geometry, Feature or FeatureCollection; - reads standard input. By default the whole city."`
 	Box         *box         `xor:"area" placeholder:"W,S,E,N" help:"A rectangle, in place of --area."`
-	Width       float64      `placeholder:"METRES" help:"Width of the corridor along a LineString."`
+	Width       float64      `placeholder:"METRES" help:"Width of the corridor along a line."`
 	Percentiles []percentile `short:"p" default:"50,85" help:"Percentiles, each from 0 to 100."`
 	Window      flags.Span   `short:"w" default:"60s" help:"Length of the window."`
 	Epsilon     float64      `default:"0.01" help:"Rank error allowed: 0.01 lets p85 be anything from p84 to p86. 0 is exact."`
 	Patience    *flags.Span  `placeholder:"5s" help:"How long to wait for missing data before answering incomplete."`
 	MinSpeed    float64      `placeholder:"SPEED" help:"Leave out slower readings, such as those of standing vehicles."`
 	MinCount    uint64       `placeholder:"N" help:"Withhold answers over fewer readings."`
+	measureFlags
 	unitFlag
 }
 
@@ -50,6 +51,7 @@ func (b *box) UnmarshalText(text []byte) error {
 // query returns what the flags ask, and the features if the area is a collection.
 func (f *questionFlags) query(ctx context.Context, c *client.Client) (q api.Query, features []api.Feature, err error) {
 	q = api.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinSpeedMPS: f.toMPS(f.MinSpeed), MinCount: f.MinCount}
+	q.Measures = f.measures(f.unitFlag)
 	for _, p := range f.Percentiles {
 		q.Quantiles = append(q.Quantiles, p.quantile())
 	}
@@ -107,6 +109,8 @@ func (*queryAddCommand) Help() string {
 
   gridline query add harbor --area harbor.geojson -p 50,99 --window 5m
   gridline query add ring-road --area road.geojson --width 30 -p 85 --min-speed 5
+  gridline query add northbound --area road.geojson --width 30 -p 85 --heading north --weight distance --above 50
+  gridline query add bus/ --area stretches.geojson --width 20 --direction along --class bus
   gridline query add district/ --area districts.geojson --name-by NAME`
 }
 
@@ -134,7 +138,7 @@ func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.C
 	queries, err := apiClient.PutCollection(ctx, api.Collection{
 		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID,
 		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
-		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
+		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
 	})
 	done()
 	if err != nil {
@@ -145,7 +149,7 @@ func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.C
 
 func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 	return func(w *tabwriter.Writer) {
-		fmt.Fprintln(w, "ID\tAREA\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE")
+		fmt.Fprintln(w, "ID\tAREA\tVEHICLES\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE")
 		for _, q := range queries {
 			var names []string
 			for _, quantile := range q.Quantiles {
@@ -155,7 +159,8 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 			if q.WidthM > 0 {
 				shape = fmt.Sprintf("corridor of %g m", q.WidthM)
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%d s\t%d s\t%g\t%s\n", q.ID, shape, strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d s\t%d s\t%g\t%s\n", q.ID, shape, describeMeasures(q.Measures),
+				strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage))
 		}
 	}
 }
@@ -257,7 +262,7 @@ func (c *queryAskCommand) Run(ctx context.Context, apiClient *client.Client) err
 	done := showWaiting("Fetching the saved readings")
 	a, err := apiClient.Ask(ctx, api.Question{
 		Area: q.Area, WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, EndMS: int64(c.End), Epsilon: q.Epsilon,
-		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount,
+		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
 	})
 	done()
 	if err != nil {

@@ -80,10 +80,13 @@ func (c *watchCommand) Run(ctx context.Context) error {
 	})
 }
 
-// describe puts an answer in words. The band in brackets, rounded outwards, holds the exact percentile.
+// describe puts an answer in words. The band in brackets, rounded outwards, holds the exact percentile or share.
 func (f unitFlag) describe(a *api.Answer) string {
 	switch a.Status {
 	case api.Empty:
+		if a.Count > 0 {
+			return fmt.Sprintf("all %d readings are of standing vehicles%s", a.Count, observedNote(a))
+		}
 		return "no readings" + observedNote(a)
 	case api.Withheld:
 		return "withheld: too few readings" + observedNote(a)
@@ -97,6 +100,14 @@ func (f unitFlag) describe(a *api.Answer) string {
 		fmt.Fprintf(&text, "%s %s ", percentileName(v.Quantile), f.speed(v.SpeedMPS))
 		if v.LowMPS < v.HighMPS {
 			fmt.Fprintf(&text, "(%.1f to %.1f) ", math.Floor(10*f.fromMPS(v.LowMPS))/10, math.Ceil(10*f.fromMPS(v.HighMPS))/10)
+		}
+		text.WriteString(" ")
+	}
+	fmt.Fprintf(&text, "mean %s  ", f.speed(a.MeanMPS))
+	for _, s := range a.Above {
+		fmt.Fprintf(&text, "over %s %.1f%% ", f.speed(s.SpeedMPS), 100*s.Share)
+		if s.Low < s.High {
+			fmt.Fprintf(&text, "(%.1f to %.1f) ", math.Floor(1000*s.Low)/10, math.Ceil(1000*s.High)/10)
 		}
 		text.WriteString(" ")
 	}

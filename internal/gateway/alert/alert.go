@@ -1,6 +1,6 @@
 // Package alert evaluates rules against answers, and posts the resulting alerts to a webhook.
 //
-// An answer gives a band, from low to high, that holds the exact percentile. A window is a breach only if the entire band is
+// An answer gives a band, from low to high, that holds the exact percentile, mean or share. A window is a breach only if the entire band is
 // beyond the threshold, and is clear only if none of it is. A band across the threshold raises nothing and resolves nothing.
 // Neither does missing data: it has an alert of its own, and a speed alert that was firing when its station went down keeps
 // firing.
@@ -16,7 +16,6 @@ package alert
 
 import (
 	"cmp"
-	"slices"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -46,15 +45,15 @@ const minObserved = 0.5
 
 // Evaluate returns a window's outcome, and the value that it rests on.
 func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
-	i := slices.IndexFunc(a.Values, func(v api.Value) bool { return v.Quantile == r.Quantile })
+	v, found := r.measure(a)
 	wellObserved := a.Observed >= answer.WellObserved
 	switch {
 	case (a.Status == api.Empty || a.Status == api.Withheld) && wellObserved:
 		return NoTraffic, api.Value{}
-	case a.Status != api.OK || i < 0:
+	case a.Status != api.OK || !found:
 		return Missing, api.Value{}
 	}
-	switch v := a.Values[i]; {
+	switch {
 	case r.beyond(v.LowMPS) && r.beyond(v.HighMPS):
 		return Breach, v
 	case a.Observed < minObserved:
@@ -64,10 +63,6 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 	default:
 		return Clear, v
 	}
-}
-
-func (r *Rule) beyond(mps float64) bool {
-	return r.BelowMPS != nil && mps < *r.BelowMPS || r.AboveMPS != nil && mps > *r.AboveMPS
 }
 
 // An Episode is an unbroken run of windows that are all breaches, or all missing.

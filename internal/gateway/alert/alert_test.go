@@ -153,3 +153,30 @@ func TestANotifierRetriesInOrderAndFollowsNoRedirect(t *testing.T) {
 		t.Errorf("got %q and %q", first, second)
 	}
 }
+
+func TestRulesOnTheMeanAndOnSharesGoByTheirBands(t *testing.T) {
+	a := &api.Answer{Status: api.OK, EndMS: 1000, Observed: 1, MeanMPS: 10, Above: []api.Share{{SpeedMPS: 13.89, Share: 0.2, Low: 0.19, High: 0.21}}}
+	for _, c := range []struct {
+		api.Rule
+		want    Outcome
+		summary string
+	}{
+		{api.Rule{Mean: true, BelowMPS: new(10.001)}, Breach, "the mean of q is 36.0 km/h (22.4 mph), below 36.0 km/h (22.4 mph)"},
+		{api.Rule{Mean: true, AboveMPS: new(9.9999)}, Uncertain, ""},
+		{api.Rule{Mean: true, AboveMPS: new(11.0)}, Clear, ""},
+		{api.Rule{ThresholdMPS: new(13.889), AboveShare: new(0.15)}, Breach, "the share of q over 50.0 km/h (31.1 mph) is 20.0%, above 15.0%"},
+		{api.Rule{ThresholdMPS: new(13.889), AboveShare: new(0.195)}, Uncertain, ""},
+		{api.Rule{ThresholdMPS: new(13.889), BelowShare: new(0.19)}, Clear, ""},
+		{api.Rule{ThresholdMPS: new(9.0), BelowShare: new(0.19)}, Missing, ""},
+	} {
+		rule := Rule{Rule: c.Rule}
+		rule.Query = "q"
+		state, summary := rule.Step(rule.Start(), a), ""
+		for _, n := range rule.Firing(state) {
+			summary = n.Annotations["summary"]
+		}
+		if state.Last != c.want || summary != c.summary {
+			t.Errorf("got %v and %q, want %v and %q", state.Last, summary, c.want, c.summary)
+		}
+	}
+}

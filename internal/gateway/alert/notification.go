@@ -4,7 +4,6 @@ import (
 	"crypto/sha256"
 	"fmt"
 	"maps"
-	"strconv"
 	"time"
 )
 
@@ -62,16 +61,7 @@ func (r *Rule) notification(name string, e Episode, s State) Notification {
 		n.Annotations["summary"] = fmt.Sprintf("%s has no complete answers, or too little of it was observed, so rule %s cannot be evaluated", r.Query, r.ID)
 		return n
 	}
-	side := "below"
-	threshold := r.BelowMPS
-	if threshold == nil {
-		side = "above"
-		threshold = r.AboveMPS
-	}
-	n.Annotations["summary"] = fmt.Sprintf("p%.10g of %s is %s, %s %s", 100*r.Quantile, r.Query, formatSpeed(s.Value.SpeedMPS), side, formatSpeed(*threshold))
-	n.Annotations["speed_mps"] = strconv.FormatFloat(s.Value.SpeedMPS, 'f', -1, 64)
-	n.Annotations["low_mps"] = strconv.FormatFloat(s.Value.LowMPS, 'f', -1, 64)
-	n.Annotations["high_mps"] = strconv.FormatFloat(s.Value.HighMPS, 'f', -1, 64)
+	r.annotate(n.Annotations, s.Value)
 	return n
 }
 

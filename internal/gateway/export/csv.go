@@ -15,7 +15,7 @@ import (
 	"github.com/gridline/gridline/api"
 )
 
-var errOtherColumns = errors.New("its columns are not those of an export")
+var errOtherColumns = errors.New("its columns are not those that this version exports")
 
 func columnsOf(schema *parquet.Schema) (names []string) {
 	for _, column := range schema.Fields() {

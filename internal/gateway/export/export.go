@@ -1,12 +1,13 @@
 // Package export writes answers as tables, for spreadsheets and data frames.
 //
-// There is a row for each percentile of an ok answer, and one for each other answer, so a window
+// There is a row for each percentile and each share of an ok answer, and one for each other answer, so a window
 // without a number is as plain to see as one with. What an answer does not have is null, never zero.
 package export
 
 import (
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -48,6 +49,12 @@ type row struct {
 	GapFrom  *time.Time `parquet:"gap_first_end,timestamp(millisecond)"`
 	Reason   *string    `parquet:"reason"`
 	Observed *float64   `parquet:"observed"`
+
+	Mean      *float64 `parquet:"mean_mps"`
+	Threshold *float64 `parquet:"threshold_mps"`
+	Share     *float64 `parquet:"share"`
+	ShareLow  *float64 `parquet:"share_low"`
+	ShareHigh *float64 `parquet:"share_high"`
 }
 
 func rowsOf(a *api.Answer) []row {
@@ -59,18 +66,19 @@ func rowsOf(a *api.Answer) []row {
 	case api.OK:
 		r.Count = new(int64(a.Count))
 		r.Error = &a.Error
-		rows := make([]row, len(a.Values))
+		r.Mean = &a.MeanMPS
+		rows := slices.Repeat([]row{r}, len(a.Values)+len(a.Above))
 		for i := range a.Values {
-			v := &a.Values[i]
-			r.Quantile = &v.Quantile
-			r.Speed = &v.SpeedMPS
-			r.Low = &v.LowMPS
-			r.High = &v.HighMPS
-			rows[i] = r
+			r, v := &rows[i], &a.Values[i]
+			r.Quantile, r.Speed, r.Low, r.High = &v.Quantile, &v.SpeedMPS, &v.LowMPS, &v.HighMPS
+		}
+		for i := range a.Above {
+			r, s := &rows[len(a.Values)+i], &a.Above[i]
+			r.Threshold, r.Share, r.ShareLow, r.ShareHigh = &s.SpeedMPS, &s.Share, &s.Low, &s.High
 		}
 		return rows
 	case api.Empty:
-		r.Count = new(int64)
+		r.Count = new(int64(a.Count))
 	case api.Incomplete:
 		r.Covered = &a.Covered
 		r.Missing = new(strings.Trim(fmt.Sprint(a.Missing), "[]"))

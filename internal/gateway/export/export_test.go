@@ -10,7 +10,8 @@ import (
 )
 
 var oneOfEach = []api.Answer{
-	{Query: "a,b", Status: api.OK, EndMS: 1000, Observed: 1, Count: 9, Values: []api.Value{{}, {Quantile: 1, SpeedMPS: 2, LowMPS: 1.5, HighMPS: 3}}},
+	{Query: "a,b", Status: api.OK, EndMS: 1000, Observed: 1, Count: 9, MeanMPS: 1.5, Above: []api.Share{{SpeedMPS: 13.89}},
+		Values: []api.Value{{}, {Quantile: 1, SpeedMPS: 2, LowMPS: 1.5, HighMPS: 3}}},
 	{Query: "q", Status: api.Empty, EndMS: 2000},
 	{Query: "q", Status: api.Incomplete, EndMS: 3000, Missing: []int{4, 5}},
 	{Query: "q", Status: api.Gap, EndMS: 9000, FirstEndMS: 4000, Reason: "why"},
@@ -31,12 +32,13 @@ func written(t *testing.T, format string) []byte {
 }
 
 func TestCSVTellsZeroFromUnknown(t *testing.T) {
-	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1
-"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1
-q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0
-q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,
-q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,
+	const want = `query,status,window_start,window_end,quantile,speed_mps,low_mps,high_mps,count,error,epsilon,covered,missing,gap_first_end,reason,observed,mean_mps,threshold_mps,share,share_low,share_high
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,0,0,0,0,9,0,0,,,,,1,1.5,,,,
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,1,2,1.5,3,9,0,0,,,,,1,1.5,,,,
+"a,b",ok,1970-01-01T00:00:00Z,1970-01-01T00:00:01Z,,,,,9,0,0,,,,,1,1.5,13.89,0,0,0
+q,empty,1970-01-01T00:00:00Z,1970-01-01T00:00:02Z,,,,,0,,0,,,,,0,,,,,
+q,incomplete,1970-01-01T00:00:00Z,1970-01-01T00:00:03Z,,,,,,,0,0,4 5,,,,,,,,
+q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,why,,,,,,
 `
 	if got := string(written(t, "csv")); got != want {
 		t.Error(got)
@@ -46,10 +48,11 @@ q,gap,1970-01-01T00:00:00Z,1970-01-01T00:00:09Z,,,,,,,0,,,1970-01-01T00:00:04Z,w
 func TestParquetTellsZeroFromUnknown(t *testing.T) {
 	file := written(t, "parquet")
 	rows, err := parquet.Read[row](bytes.NewReader(file), int64(len(file)))
-	if err != nil || len(rows) != 5 {
+	if err != nil || len(rows) != 6 {
 		t.Fatal(rows, err)
 	}
-	if *rows[0].Speed != 0 || *rows[1].Low != 1.5 || *rows[2].Count != 0 || rows[2].Speed != nil || rows[3].Count != nil || rows[4].GapFrom.Unix() != 4 {
+	if *rows[0].Speed != 0 || *rows[1].Low != 1.5 || *rows[2].Share != 0 || rows[2].Quantile != nil ||
+		*rows[3].Count != 0 || rows[3].Speed != nil || rows[4].Count != nil || rows[5].GapFrom.Unix() != 4 {
 		t.Errorf("%+v", rows)
 	}
 }

@@ -65,7 +65,7 @@ func TestALogThatIsCutAnywhereIsResumedWithoutLossOrRepeat(t *testing.T) {
 	check(t, record(t, path, Refuse, answers).Close())
 	complete := contents(t, path)
 	// Until a query has one complete answer, nothing shows how many rows its answers have.
-	firstAnswer := len(bytes.Join(bytes.SplitAfter(complete, []byte("\n"))[:3], nil))
+	firstAnswer := len(bytes.Join(bytes.SplitAfter(complete, []byte("\n"))[:4], nil))
 	for cut := firstAnswer; cut <= len(complete); cut++ {
 		if nearNewline := bytes.Contains(complete[cut-2:min(cut+1, len(complete))], []byte("\n")); !nearNewline {
 			continue

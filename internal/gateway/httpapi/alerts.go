@@ -54,8 +54,8 @@ func (h *alertHandlers) register(rs *routes) {
 var labelName = regexp.MustCompile(`^[a-zA-Z_][a-zA-Z0-9_]*$`)
 
 func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) error {
-	if (r.BelowMPS == nil) == (r.AboveMPS == nil) {
-		return invalid("body.below_mps", "give either below_mps or above_mps")
+	if err := checkCondition(r); err != nil {
+		return err
 	}
 	for _, name := range slices.Sorted(maps.Keys(r.Labels)) {
 		if !labelName.MatchString(name) || slices.Contains([]string{"alertname", "rule", "query"}, name) {
@@ -69,8 +69,8 @@ func (h *alertHandlers) checkRule(ctx context.Context, id string, r *api.Rule) e
 		return err
 	}
 	return h.backend.do(func(now node.Now) error {
-		if q := h.backend.standingQuery(r.Query); q != nil && !slices.Contains(q.Quantiles, r.Quantile) {
-			return invalid("body.quantile", "query %q answers for the quantiles %v only", r.Query, q.Quantiles)
+		if err := checkAnswered(r, h.backend.standingQuery(r.Query)); err != nil {
+			return err
 		}
 		if len(h.monitors) >= maxRules && h.monitors[id] == nil {
 			return huma.Error429TooManyRequests("there are as many rules as gateways can evaluate; delete some first")

@@ -10,17 +10,21 @@ import (
 )
 
 var (
-	speedMetric    = describeAnswer("speed_meters_per_second", "A percentile of the speeds in the newest window. Absent unless that answer is ok.", "percentile")
-	lowMetric      = describeAnswer("speed_low_meters_per_second", "The exact percentile is at least this.", "percentile")
-	highMetric     = describeAnswer("speed_high_meters_per_second", "The exact percentile is at most this.", "percentile")
-	countMetric    = describeAnswer("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.")
-	errorMetric    = describeAnswer("rank_error", "The rank error proved for the newest answer.")
-	coveredMetric  = describeAnswer("covered_ratio", "The fraction of the newest window that is covered. Absent in a gap.")
-	observedMetric = describeAnswer("observed_ratio", "The fraction of the newest window in which readings could be saved. Absent when incomplete or in a gap.")
-	statusMetric   = describeAnswer("status", "1 for the status of the newest answer.", "status")
-	endMetric      = describeAnswer("window_end_seconds", "Unix time of the end of the newest window.")
-	alertMetric    = prometheus.NewDesc("gridline_alert_state", "1 for the state of an alert rule.", []string{"rule", "query", "state"}, nil)
-	failingMetric  = prometheus.NewDesc("gridline_alert_delivery_failing", "1 while a rule's webhook does not take its alerts.", []string{"rule", "query"}, nil)
+	speedMetric     = describeAnswer("speed_meters_per_second", "A percentile of the speeds in the newest window. Absent unless that answer is ok.", "percentile")
+	lowMetric       = describeAnswer("speed_low_meters_per_second", "The exact percentile is at least this.", "percentile")
+	highMetric      = describeAnswer("speed_high_meters_per_second", "The exact percentile is at most this.", "percentile")
+	meanMetric      = describeAnswer("mean_speed_meters_per_second", "The mean of the speeds in the newest window. Absent unless that answer is ok.")
+	shareMetric     = describeAnswer("above_ratio", "The share of the newest window that is above a speed. Absent unless that answer is ok.", "threshold_mps")
+	shareLowMetric  = describeAnswer("above_low_ratio", "The exact share is at least this.", "threshold_mps")
+	shareHighMetric = describeAnswer("above_high_ratio", "The exact share is at most this.", "threshold_mps")
+	countMetric     = describeAnswer("readings", "Saved readings in the newest window. Absent unless that answer is ok or empty.")
+	errorMetric     = describeAnswer("rank_error", "The rank error proved for the newest answer.")
+	coveredMetric   = describeAnswer("covered_ratio", "The fraction of the newest window that is covered. Absent in a gap.")
+	observedMetric  = describeAnswer("observed_ratio", "The fraction of the newest window in which readings could be saved. Absent when incomplete or in a gap.")
+	statusMetric    = describeAnswer("status", "1 for the status of the newest answer.", "status")
+	endMetric       = describeAnswer("window_end_seconds", "Unix time of the end of the newest window.")
+	alertMetric     = prometheus.NewDesc("gridline_alert_state", "1 for the state of an alert rule.", []string{"rule", "query", "state"}, nil)
+	failingMetric   = prometheus.NewDesc("gridline_alert_delivery_failing", "1 while a rule's webhook does not take its alerts.", []string{"rule", "query"}, nil)
 )
 
 func describeAnswer(name, help string, labels ...string) *prometheus.Desc {
@@ -66,6 +70,16 @@ func collectAnswer(to chan<- prometheus.Metric, a *api.Answer) {
 		gauge(observedMetric, a.Observed)
 		gauge(countMetric, float64(a.Count))
 		gauge(errorMetric, a.Error)
+	}
+	if a.Status == api.OK {
+		gauge(meanMetric, a.MeanMPS)
+	}
+	for i, s := range a.Above {
+		if threshold := strconv.FormatFloat(s.SpeedMPS, 'f', -1, 64); !slices.Contains(a.Above[:i], s) {
+			gauge(shareMetric, s.Share, threshold)
+			gauge(shareLowMetric, s.Low, threshold)
+			gauge(shareHighMetric, s.High, threshold)
+		}
 	}
 	for i, v := range a.Values {
 		if slices.ContainsFunc(a.Values[:i], func(earlier api.Value) bool { return percentileLabel(earlier) == percentileLabel(v) }) {

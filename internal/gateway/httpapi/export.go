@@ -34,7 +34,7 @@ type exportHandlers struct {
 func (h *exportHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "GET /v1/export", right: Read, longRunning: true, id: "export", summary: "Download the answers that are kept, as a table",
-		details:  "By default the last five minutes. A row for each percentile of an ok answer, and one for each other answer.",
+		details:  "By default the last five minutes. A row for each percentile and each share of an ok answer, and one for each other answer.",
 		refusals: []int{http.StatusNotFound},
 		replies:  map[string]*huma.Response{"200": content[string](rs, "The table.", export.Formats["csv"].MediaType, export.Formats["parquet"].MediaType)},
 	}, h.export)

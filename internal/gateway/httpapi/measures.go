@@ -2,8 +2,10 @@ package httpapi
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -74,6 +76,35 @@ func compileDirection(q *view.Query, lines area.Lines, direction string, g *grid
 	if segments*cells > maxCourseCost {
 		return invalid("body.direction", "the corridor has %d segments and touches %d cells, and with a direction their product may be at most %d; simplify or divide it",
 			segments, cells, maxCourseCost)
+	}
+	return nil
+}
+
+// checkCondition checks that a rule is on one percentile, mean or share, and has one limit of the same kind.
+func checkCondition(r *api.Rule) error {
+	switch share := r.ThresholdMPS != nil; {
+	case r.Mean && share || r.Quantile != 0 && (r.Mean || share):
+		return invalid("body.quantile", "give one of quantile, mean and threshold_mps")
+	case !share && (r.BelowShare != nil || r.AboveShare != nil):
+		return invalid("body.threshold_mps", "a rule on a share needs the speed that it is the share above")
+	case !share && (r.BelowMPS == nil) == (r.AboveMPS == nil):
+		return invalid("body.below_mps", "give either below_mps or above_mps")
+	case share && ((r.BelowShare == nil) == (r.AboveShare == nil) || r.BelowMPS != nil || r.AboveMPS != nil):
+		return invalid("body.below_share", "give a rule on a share either below_share or above_share")
+	}
+	return nil
+}
+
+// checkAnswered checks that a query's answers have what a rule is on, if the query is there.
+func checkAnswered(r *api.Rule, q *gateway.Query) error {
+	switch {
+	case q == nil || r.Mean:
+	case r.ThresholdMPS != nil:
+		if speed, _ := reading.SpeedOf(*r.ThresholdMPS); !slices.Contains(q.Thresholds, speed) {
+			return invalid("body.threshold_mps", "%v is not among the thresholds_mps of query %q", speed.MPS(), r.Query)
+		}
+	case !slices.Contains(q.Quantiles, r.Quantile):
+		return invalid("body.quantile", "query %q answers for the quantiles %v only", r.Query, q.Quantiles)
 	}
 	return nil
 }

@@ -24,7 +24,7 @@ func TestAnOutageShowsInTablesAndMetrics(t *testing.T) {
 	own := httptest.NewRecorder()
 	promhttp.HandlerFor(registry, promhttp.HandlerOpts{}).ServeHTTP(own, httptest.NewRequest("GET", "/metrics", nil))
 	for want, got := range map[string]string{
-		",0.25\n": r.text(r.request("GET", "/v1/export", "")),
+		",0.25,": r.text(r.request("GET", "/v1/export", "")),
 		`gridline_answer_observed_ratio{query="q"} 0.25`:     r.text(r.request("GET", "/v1/metrics", "")),
 		"gridline_gateway_poorly_observed_windows_total 1\n": own.Body.String(),
 	} {

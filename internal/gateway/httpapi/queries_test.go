@@ -51,6 +51,19 @@ func TestABadQueryIsRefusedWithAProblemThatNamesTheField(t *testing.T) {
 		{`[0,0.1]`, `[0,0.1],[0.1,0.1]`, "area"},
 		{triangle, `{"type":"LineString","coordinates":[[0,0],[0.1,0]]}`, "width_m"},
 		{triangle, `{"type":"LineString","coordinates":[[0,null],[0.1,0]]},"width_m":9`, "area"},
+		{triangle, `{"type":"MultiLineString","coordinates":[[[0,0],[0.1,0]],[[0,0]]]},"width_m":9`, "line 1"},
+		{triangle, `{"type":"LineString","coordinates":[[0,0],[0.1,0]]},"width_m":9,"direction":"along","heading_deg":[0,9]`, "direction"},
+		{`"epsilon":0`, `"epsilon":0,"direction":"along"`, "direction"},
+		{`"epsilon":0`, `"epsilon":0,"classes":[]`, "classes"},
+		{`"epsilon":0`, `"epsilon":0,"classes":["boat"]`, "classes"},
+		{`"epsilon":0`, `"epsilon":0,"classes":[null]`, "classes"},
+		{`"epsilon":0`, `"epsilon":0,"heading_deg":[]`, "heading_deg"},
+		{`"epsilon":0`, `"epsilon":0,"heading_deg":[0,360]`, "heading_deg[1]"},
+		{`"epsilon":0`, `"epsilon":0,"heading_deg":[0.5,9]`, "heading_deg"},
+		{`"epsilon":0`, `"epsilon":0,"heading_deg":[null,9]`, "heading_deg"},
+		{`"epsilon":0`, `"epsilon":0,"weight":"mass"`, "weight"},
+		{`"epsilon":0`, `"epsilon":0,"thresholds_mps":[1,-1]`, "thresholds_mps[1]"},
+		{`"epsilon":0`, `"epsilon":0,"thresholds_mps":[null]`, "thresholds_mps"},
 		{goodBody, strings.Repeat(" ", maxQueryBytes+1), "too large"},
 	} {
 		response := r.request("PUT", "/v1/queries/q", strings.Replace(goodBody, c[0], c[1], 1))
@@ -68,7 +81,10 @@ func TestTheSameQueryAgainIsHarmlessAndAnotherIsAConflict(t *testing.T) {
 	for _, c := range []struct {
 		body string
 		want int
-	}{{goodBody, 201}, {goodBody, 200}, {respelt, 200}, {strings.Replace(goodBody, "60", "61", 1), 409}} {
+	}{
+		{goodBody, 201}, {goodBody, 200}, {respelt, 200}, {strings.Replace(goodBody, "60", "61", 1), 409},
+		{`{"weight":"time",` + goodBody[1:], 200}, {`{"weight":"distance",` + goodBody[1:], 409}, {`{"thresholds_mps":[5],` + goodBody[1:], 409},
+	} {
 		response := r.request("PUT", "/v1/queries/q", c.body)
 		if text := r.text(response); response.StatusCode != c.want || c.want < 300 && !strings.Contains(text, `"epsilon":0`) {
 			t.Errorf("got %d %s, want %d", response.StatusCode, text, c.want)

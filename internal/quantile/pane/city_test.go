@@ -16,11 +16,13 @@ import (
 )
 
 var (
-	rateFlag    = flag.Int("rate", 2_000_000, "readings a second in the benchmarks' city")
-	tightFlag   = flag.Bool("tight", false, "use the traffic and queries of the tight profile")
-	exactFlag   = flag.Bool("exact", false, "give every query a bound of 0")
-	streetsFlag = flag.Int("streets", 0, "further queries about stretches of street")
-	queriesFlag = flag.Int("queries", 5000, "queries in the benchmarks' city")
+	rateFlag     = flag.Int("rate", 2_000_000, "readings a second in the benchmarks' city")
+	tightFlag    = flag.Bool("tight", false, "use the traffic and queries of the tight profile")
+	exactFlag    = flag.Bool("exact", false, "give every query a bound of 0")
+	streetsFlag  = flag.Int("streets", 0, "further queries about stretches of street")
+	headingsFlag = flag.Int("headings", 0, "give each of the city's queries one of so many ranges of headings")
+	distanceFlag = flag.Bool("distance", false, "weigh the city's queries by distance")
+	queriesFlag  = flag.Int("queries", 5000, "queries in the benchmarks' city")
 )
 
 // A load is the city profile: a few seconds of readings, to be used in turn, and the queries.
@@ -38,6 +40,7 @@ func newLoad(b *testing.B) *load {
 		m = traffic.NewTight(m.City, *rateFlag, 1)
 		draw = m.TightQuery
 	}
+	m.Attributes = *streetsFlag+*headingsFlag > 0
 	var mix traffic.Mix
 	if *exactFlag {
 		mix.Epsilon = new(float64)
@@ -50,7 +53,15 @@ func newLoad(b *testing.B) *load {
 		if n == *queriesFlag {
 			draw = m.StreetQuery
 		}
-		l.queries = append(l.queries, rowOf(draw(n, mix), n))
+		q := rowOf(draw(n, mix), n)
+		if *headingsFlag > 0 {
+			first := n % *headingsFlag * 360 / *headingsFlag
+			q.Headings = reading.HeadingsOf(first, first+90+n%*headingsFlag%14)
+		}
+		if *distanceFlag {
+			q.Weight = reading.ByDistance
+		}
+		l.queries = append(l.queries, q)
 		l.compiled = append(l.compiled, Compile(g, l.queries[n], nil))
 	}
 	return l

@@ -15,6 +15,7 @@ import (
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -34,6 +35,9 @@ func sharesOf(g *grid.Grid, readings []reading.Reading, perCell uint64) []frame.
 		cell, x, y := g.Locate(r.Position)
 		s := &shares[uint64(cell)*perCell+r.Vehicle%perCell]
 		s.Cell, s.Speeds, s.X, s.Y = cell, append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
+		if readings[0].Attributes != 0 || readings[len(readings)-1].Attributes != 0 {
+			s.Attributes = append(s.Attributes, r.Attributes)
+		}
 	}
 	f, err := frame.Decode((&frame.Frame{Shares: shares}).Encode()) // lays the columns out as a merger has them
 	if err != nil {
@@ -45,7 +49,12 @@ func sharesOf(g *grid.Grid, readings []reading.Reading, perCell uint64) []frame.
 func queryOf(m *traffic.Model, n int) *view.Query { return rowOf(m.Query(n, traffic.Mix{}), n) }
 
 func rowOf(q traffic.Query, n int) *view.Query {
-	return &view.Query{Key: uint64(n), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon}
+	row := &view.Query{Key: uint64(n), Area: q.Area, Quantiles: q.Quantiles, Window: q.Window, Refresh: q.Refresh, Epsilon: q.Epsilon}
+	if q.Line != nil {
+		row.Course, row.Against = area.Lines{q.Line}, n%2 == 1
+		row.Area, _ = area.Around(row.Course, q.WidthM)
+	}
+	return row
 }
 
 // exactSpeeds returns a query's speeds in order, testing its cover one reading at a time.

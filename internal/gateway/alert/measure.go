@@ -1,0 +1,60 @@
+package alert
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strconv"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// measure returns the percentile, mean or share that the rule is on, with the band that holds its exact value. A share is
+// returned in the fields that are otherwise speeds. It reports false if the answer lacks it.
+func (r *Rule) measure(a *api.Answer) (api.Value, bool) {
+	if r.Mean {
+		const rounding = 0.0005
+		return api.Value{SpeedMPS: a.MeanMPS, LowMPS: max(a.MeanMPS-rounding, 0), HighMPS: a.MeanMPS + rounding}, true
+	}
+	if r.ThresholdMPS != nil {
+		threshold, _ := reading.SpeedOf(*r.ThresholdMPS)
+		if i := slices.IndexFunc(a.Above, func(s api.Share) bool { return s.SpeedMPS == threshold.MPS() }); i >= 0 {
+			return api.Value{SpeedMPS: a.Above[i].Share, LowMPS: a.Above[i].Low, HighMPS: a.Above[i].High}, true
+		}
+	} else if i := slices.IndexFunc(a.Values, func(v api.Value) bool { return v.Quantile == r.Quantile }); i >= 0 {
+		return a.Values[i], true
+	}
+	return api.Value{}, false
+}
+
+// limit returns the value beyond which the rule fires, and whether that is below it.
+func (r *Rule) limit() (limit float64, below bool) {
+	return *cmp.Or(r.BelowMPS, r.BelowShare, r.AboveMPS, r.AboveShare), r.BelowMPS != nil || r.BelowShare != nil
+}
+
+func (r *Rule) beyond(value float64) bool {
+	limit, below := r.limit()
+	return below && value < limit || !below && value > limit
+}
+
+// annotate describes a breach.
+func (r *Rule) annotate(annotations map[string]string, v api.Value) {
+	what, format, names := fmt.Sprintf("p%.10g of %s", 100*r.Quantile, r.Query), formatSpeed, []string{"speed_mps", "low_mps", "high_mps"}
+	if r.Mean {
+		what = "the mean of " + r.Query
+	} else if r.ThresholdMPS != nil {
+		what, format, names = fmt.Sprintf("the share of %s over %s", r.Query, formatSpeed(*r.ThresholdMPS)), formatShare, []string{"share", "low", "high"}
+	}
+	limit, below := r.limit()
+	side := "above"
+	if below {
+		side = "below"
+	}
+	annotations["summary"] = fmt.Sprintf("%s is %s, %s %s", what, format(v.SpeedMPS), side, format(limit))
+	for i, value := range []float64{v.SpeedMPS, v.LowMPS, v.HighMPS} {
+		annotations[names[i]] = strconv.FormatFloat(value, 'f', -1, 64)
+	}
+}
+
+func formatShare(share float64) string { return fmt.Sprintf("%.1f%%", 100*share) }

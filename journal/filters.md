@@ -1,0 +1,1 @@
+# Filters, weights and the mean
