@@ -31,14 +31,18 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if m.listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
 		l.env.Send(from, m.describeHolder(now))
 	}
-	if revision := max(h.Revision, h.SavedRevision); revision > l.state.view.Revision && l.state.bootstrapped() && revision < 1<<62 {
+	if revision := max(h.Revision, h.SavedRevision); l.state.bootstrapped() && revision < 1<<62 {
 		l.nodeRevision = max(l.nodeRevision, revision)
 	}
+	known := l.state.knows(h.Revision)
+	ready := l.recallGroups(m, h)
 	if m.listed && h.Run != m.Run {
 		return // heartbeats count only from the process that holds the name
 	}
 	l.registry.markAlive(now, m, h.Clock)
 	m.uptimeMS = h.UptimeMS
+	m.revision = h.Revision
+	m.leased = h.Leased
 	if h.Station != nil && m.Role == view.Station {
 		l.registry.recordStation(now, m, h.Station)
 		l.indexes.record(h.Station)
@@ -53,7 +57,45 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)
 		l.layouts.recordProgress(now, m, h.Merger)
 	}
-	l.publisher.reply(now, m, h)
+	if ready && known {
+		l.renewLease(now, m, h)
+	}
+	if ready {
+		l.publisher.reply(now, m, h)
+	}
+}
+
+// recallGroups deals with a node whose view has changes that the store has lost. That view is replaced, but only after the node
+// has sent its groups, since the logs that they describe still exist. It reports whether the node may be sent a view.
+func (l *leader) recallGroups(m *member, h *wire.Heartbeat) bool {
+	lost := h.SavedRevision
+	if !l.state.knows(h.Revision) {
+		lost, h.Revision = h.Revision, 0
+	}
+	if l.state.knows(lost) || lost == m.recalled {
+		return true
+	}
+	m.delivery.connected = false
+	if h.Groups == nil {
+		l.env.Send(m.Name, &wire.ViewUpdate{Leading: true, WantGroups: true})
+		return false
+	}
+	l.config.Log.Warn("a node has a view that the store does not know", "name", m.Name, "revision", lost)
+	l.groups.noteRecalled(m, h.Groups)
+	m.recalled = lost
+	return true
+}
+
+// renewLease lets a station go on adding to its logs, in reply to every other heartbeat. A leader that may be deposed does not.
+func (l *leader) renewLease(now node.Now, m *member, h *wire.Heartbeat) {
+	due := !m.delivery.connected || now.Mono-m.leasedAt > tickInterval*3/2
+	if m.Role != view.Station || !due || now.Mono-l.confirmedAt > confirmedFor {
+		return
+	}
+	lease := &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: l.groups.fence}
+	l.env.Send(m.Name, &wire.ViewUpdate{Leading: true, Lease: lease})
+	m.leasedAt = now.Mono
+	m.delivery.lastSent = now.Mono
 }
 
 // describeHolder says which process holds the member's name. One that has just been given it has had no time to report.

@@ -13,7 +13,7 @@ import (
 )
 
 // This file is the leader's side of node.Registration. A node's row in the view says which process (Run) holds the name, and
-// the revision at which that process got it (Incarnation).
+// how late that process got it (Incarnation).
 
 // A joinRequest is a process's request to be listed in the view.
 type joinRequest struct {
@@ -41,6 +41,8 @@ func (r *registry) requestJoin(now node.Now, j joinRequest) {
 
 // admit adds the queued processes to b.
 func (r *registry) admit(now node.Now, b *batch) {
+	// Within one store the count is enough. The clock keeps incarnations in order when the store has lost some.
+	next := max(b.head.LastIncarnation+1, now.Wall/1000)
 	for name, j := range r.joining {
 		listed := r.view.Nodes[name]
 		if !j.valid(listed) {
@@ -51,7 +53,8 @@ func (r *registry) admit(now node.Now, b *batch) {
 		if n.Run == listed.Run {
 			n.Incarnation = max(n.Incarnation, listed.Incarnation)
 		}
-		n.Incarnation = cmp.Or(n.Incarnation, b.Revision)
+		n.Incarnation = cmp.Or(n.Incarnation, max(next, listed.Incarnation+1))
+		b.head.LastIncarnation = max(b.head.LastIncarnation, n.Incarnation)
 		if n != listed {
 			put(&b.Nodes, name, n)
 		}

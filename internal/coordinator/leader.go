@@ -1,10 +1,13 @@
 package coordinator
 
 import (
+	"fmt"
 	"log/slog"
 	"maps"
 	"slices"
 	"time"
+
+	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/plan"
@@ -48,11 +51,12 @@ type leader struct {
 	mustConfirm bool          // the term may be over, so no view is published until a commit has succeeded
 	confirmedAt time.Duration // when the last successful commit was started
 	ended       bool
+	inherited   bool // the term has yet to leave the range of revisions that an earlier one used
 
 	nextTick      time.Duration
 	decisionsDue  bool  // the last tick's decisions are not yet in a batch
 	successorsDue bool  // a log may have stopped, and its successor need not wait for a tick
-	nodeRevision  int64 // the highest revision that a node has reported above the store's
+	nodeRevision  int64 // the highest revision that a node has reported
 }
 
 // A termOwner is what a leader needs from its Coordinator.
@@ -79,6 +83,7 @@ func newLeader(now node.Now, config *Config, env node.Env, owner termOwner, stor
 	}
 	l := &leader{
 		config: config, env: env, owner: owner, store: store, state: state, nextTick: now.Mono,
+		confirmedAt: -never, inherited: state.bootstrapped(),
 		registry: info.registry, clock: info.clock, topology: info.topology,
 
 		publisher: newPublisher(env, state, info.registry),
@@ -109,7 +114,7 @@ func (l *leader) advance(now node.Now) time.Duration {
 	if !l.committing {
 		wake = min(wake, l.startCommit(now))
 	}
-	if !l.mustConfirm && l.state.bootstrapped() {
+	if !l.mustConfirm && len(l.groups.recalled) == 0 && l.state.bootstrapped() {
 		wake = min(wake, l.publisher.advance(now, l.registry))
 	}
 	return wake - now.Mono
@@ -143,12 +148,21 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 	}
 	serving := len(l.queue.waiting) > 0 && l.clockKnown(now)
 	joining := len(l.registry.joining) > 0 && now.Mono >= l.registry.nextAdmit
-	if !serving && !joining && !l.decisionsDue && !l.successorsDue && !l.mustConfirm && len(l.indexes.newLogs) == 0 && l.planner.Due() > now.Mono {
+	recovering := l.mustSkip() || l.mustConfirm || len(l.groups.recalled) > 0
+	if !serving && !joining && !recovering && !l.decisionsDue && !l.successorsDue && len(l.indexes.newLogs) == 0 && l.planner.Due() > now.Mono {
 		return wake
 	}
 
 	b := l.state.newBatch()
-	l.skipPastNodes(b)
+	if l.mustSkip() {
+		l.state.skip(b, l.nodeRevision, xxhash.Sum64(fmt.Append(nil, l.config.Self, now)))
+		l.inherited = false
+		l.groups.noteFence(now, b)
+	}
+	if len(l.groups.recalled) > 0 {
+		l.mustConfirm = true
+		l.groups.restoreRecalled(now, b)
+	}
 	if joining {
 		l.registry.admit(now, b)
 		l.groups.noteRelocations(b)
@@ -158,6 +172,7 @@ func (l *leader) startCommit(now node.Now) (wake time.Duration) {
 		l.decide(now, b)
 	}
 	if l.successorsDue && l.clockKnown(now) {
+		l.clock.Update(l.registry.clockSamples(now))
 		l.groups.startSuccessors(now, b)
 	}
 	l.successorsDue = false
@@ -193,6 +208,7 @@ func (l *leader) decide(now node.Now, b *batch) {
 			l.layouts.reconcile(now, b)
 		}
 		l.groups.replaceLostLogs(now, b)
+		l.groups.replaceGivenUpLogs(now, b)
 		l.groups.noteReportedDestinations(now, b)
 		l.groups.trackVoters(now, b)
 		l.groups.stopStalledLogs(now, b)
@@ -201,10 +217,11 @@ func (l *leader) decide(now node.Now, b *batch) {
 }
 
 // commit writes b in the background, and then applies it and replies to its requests. Any error ends the term.
+// A batch without changes only confirms the term, which leases depend on.
 func (l *leader) commit(started time.Duration, b *batch) {
 	writes := l.state.changes(b)
 	confirms := l.mustConfirm
-	if !writes && !confirms && len(l.queue.committing) == 0 {
+	if !writes && !confirms && len(l.queue.committing) == 0 && started-l.confirmedAt < tickInterval/2 {
 		return
 	}
 	if writes {
@@ -259,18 +276,6 @@ func (l *leader) applyView(now node.Now, u *view.Update) {
 	l.planner.ApplyView(u)
 }
 
-// skipPastNodes handles a store that is older than the nodes' views, as after a restore from backup. Nodes accept only
-// revisions above their own, so the batch jumps past their revisions and past any query key that may have been issued, and
-// every node is sent a full view. If the real cause is that this leader is deposed, the commit fails.
-func (l *leader) skipPastNodes(b *batch) {
-	if l.nodeRevision <= l.state.view.Revision {
-		return
-	}
-	const jump = 1 << 32
-	l.config.Log.Warn("a node has a newer view than the store", "store", l.state.view.Revision, "node", l.nodeRevision)
-	b.Revision = l.nodeRevision + jump
-	b.head.LastKey = max(b.head.LastKey, uint64(b.Revision)) + jump
-	for t := range topics {
-		b.head.Horizons[t] = b.Revision
-	}
-}
+// mustSkip reports whether the next commit must start a new range of revisions (terms.go). Nodes accept only revisions above
+// their own, so that is repeated if one is ahead of the store. If the real cause is that this leader is deposed, the commit fails.
+func (l *leader) mustSkip() bool { return l.inherited || l.nodeRevision > l.state.view.Revision }

@@ -93,7 +93,7 @@ func (gm *groupManager) replaceLostLogs(now node.Now, b *batch) {
 			continue
 		}
 		if _, reported := gm.registry.groupLeader(now, id); reported == nil {
-			next := gm.nextEpoch(now, id, g, g.Members)
+			next := gm.nextEpoch(id, g, g.Members, gm.firstUnusedSecond(now, id, g, g.Members))
 			next.LostAt = next.First
 			gm.log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", next.Epoch, "first", next.First)
 			put(&b.Groups, id, next)

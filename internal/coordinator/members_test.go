@@ -139,7 +139,10 @@ func TestALostGroupWaitsForTheOperator(t *testing.T) {
 	w.expect(control.ErrConflict, replace)
 	w.Run(15 * time.Second)
 	g := w.expect(nil, replace).Group
-	if g.Epoch != 1 || g.First.Millis() < w.Millis()+3000 || slices.Contains(g.Members, 5) {
+	for end := w.Elapsed() + 3*time.Second; g.Epoch == 0 && w.Elapsed() < end; {
+		g = w.expect(nil, replace).Group
+	}
+	if g.Epoch == 0 || g.First.Millis() < w.Millis()+3000 || slices.Contains(g.Members, 5) {
 		t.Errorf("%+v", g)
 	}
 	if again := w.expect(nil, replace).Group; !reflect.DeepEqual(again, g) {

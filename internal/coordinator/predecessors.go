@@ -41,7 +41,8 @@ func (gm *groupManager) dropPredecessors(now node.Now, b *batch) {
 				}
 				settled[ref] = since
 			}
-			age := int(gm.clock.Second(now) - max(p.End, p.Handover))
+			sealed, _ := gm.registry.newestSeconds(id)
+			age := int(min(gm.clock.Second(now), sealed) - max(p.End, p.Handover))
 			switch since, ok := settled[ref]; {
 			case ok && now.Mono-since >= settledAfter && age > gm.city.ResendHorizonS:
 				gm.log.Info("a stopped log has settled its last seconds", "group", id, "epoch", p.Epoch)
@@ -64,7 +65,7 @@ func (gm *groupManager) dropPredecessors(now node.Now, b *batch) {
 
 // handover returns the second from which a later log than p owns the group's cells, or 0 if that is not yet known.
 func (gm *groupManager) handover(now node.Now, id city.StationID, g, p view.Group) reading.Second {
-	next, kept := g.Log(p.Epoch + 1)
+	next, kept := g.Successor(p)
 	if !kept {
 		return p.End // The next log is lost, and may have owned them from its start.
 	}

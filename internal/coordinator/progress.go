@@ -89,18 +89,20 @@ func (r *registry) voters(now node.Now, group city.StationID) (voters []city.Sta
 	return voters
 }
 
-// newestSeal is the newest second that any member of a group has ever reported as sealed.
-func (r *registry) newestSeal(group city.StationID) (newest reading.Second) {
+// newestSeconds returns the newest second that a member of a group, alive or not, has reported as sealed,
+// and the newest that is sealed or has readings.
+func (r *registry) newestSeconds(group city.StationID) (sealed, used reading.Second) {
 	for _, id := range r.view.Groups[group].Members {
 		if m := r.byID[id]; m != nil && m.station != nil {
 			for _, g := range m.station.Groups {
 				if g.Group == group {
-					newest = max(newest, g.Sealed)
+					sealed = max(sealed, g.Sealed)
+					used = max(used, g.Sealed, g.Newest)
 				}
 			}
 		}
 	}
-	return newest
+	return sealed, used
 }
 
 // hasWork reports whether a node is in a group or a layout, or still has a log or frames to hand off. A station keeps a log

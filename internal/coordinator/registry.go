@@ -29,6 +29,10 @@ type member struct {
 	reported   bool              // it has sent a heartbeat in this term
 	lastSeen   time.Duration     // its last heartbeat, or else when the leader learnt of it
 	uptimeMS   int64             // in that heartbeat, if it came from the process that now holds the name
+	revision   int64             // of its view, in that heartbeat
+	recalled   int64             // the revision of a view that the store does not know, whose groups it has sent
+	leasedAt   time.Duration     // of a station: when its lease was last renewed
+	leased     []city.StationID  // of a station: the groups that may have a lease from it
 	namedAt    time.Duration     // when the name last passed to another process
 	aliveSince time.Duration     // the start of its current unbroken series of heartbeats
 	silentFor  time.Duration     // how long it has been silent while most stations were alive
@@ -47,6 +51,9 @@ type member struct {
 func (m *member) alive(now node.Now) bool {
 	return m.reported && now.Mono-m.lastSeen <= limits.NodeTimeout
 }
+
+// ranFor reports whether the process that holds the name had run for some time at its last heartbeat.
+func (m *member) ranFor(d time.Duration) bool { return m.uptimeMS > d.Milliseconds() }
 
 // A registry tracks the health and last heartbeat of every node that is in the view or has asked to join.
 type registry struct {

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -71,6 +72,8 @@ func (gm *groupManager) describeLog(now node.Now, id city.StationID, g view.Grou
 	down := gm.down(now, g.Members)
 	absent, awaitsOne := gm.awaitsOne(now, id, g)
 	switch {
+	case g.GivenUp:
+		return fmt.Sprintf("Its log is given up. A new one begins when more than half of the stations %v have been up for %v.", gm.view.Grantors(id), limits.LogLease)
 	case len(down) > 1:
 		return fmt.Sprintf("It saves nothing while %s are down. If neither will return, run replace-group %d.", joinNames(down), id)
 	case awaitsOne && slices.ContainsFunc(g.Unfenced, func(s city.StationID) bool { return s != absent }):

@@ -40,7 +40,7 @@ func (l *leader) serve(now node.Now, b *batch, r *control.Request) *control.Repl
 	case r.Forget != nil:
 		reply.Failure = l.registry.forget(now, b, *r.Forget)
 	case r.ReplaceGroup != nil:
-		reply.Group, reply.Failure = l.groups.replace(now, b, *r.ReplaceGroup)
+		reply.Group, reply.Failure = l.groups.giveUp(now, b, *r.ReplaceGroup)
 	}
 	return reply
 }

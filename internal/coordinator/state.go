@@ -27,6 +27,10 @@ type head struct {
 	Format   int
 	LastKey  uint64        // the key of the newest query
 	Horizons [topics]int64 // by topic: tombstones up to this revision have been deleted
+
+	TermStart       int64  `cbor:",omitempty"` // the first revision of the newest term
+	EarlierTerms    []span `cbor:",omitempty"` // the revisions of the terms before it, as far as they are remembered
+	LastIncarnation int64  `cbor:",omitempty"`
 }
 
 // A State is everything in the store: the view, and the revision at which each of its rows last changed.
@@ -179,7 +183,7 @@ func (s *State) expireTombstones(b *batch) {
 
 // changes reports whether a batch has anything to write.
 func (s *State) changes(b *batch) bool {
-	return b.head != s.head || b.Cluster != nil || touched(b.Nodes) || touched(b.Groups) || touched(b.Layouts) ||
+	return b.head.TermStart != s.head.TermStart || b.Cluster != nil || touched(b.Nodes) || touched(b.Groups) || touched(b.Layouts) ||
 		touched(b.Queries) || touched(b.Plan) || touched(b.Deliveries) || touched(b.Records)
 }
 
@@ -249,12 +253,12 @@ func (s *State) oldestBase(a audience) (oldestBase int64) {
 	return oldestBase
 }
 
-// newest is the revision that an audience's views should have: for stations, that of the last change that they see.
+// newest is the revision that an audience's views should have: for stations, that of the last change that they see in this term.
 func (s *State) newest(a audience) int64 {
 	if a != stations {
 		return s.view.Revision
 	}
-	newest := s.oldestBase(a)
+	newest := max(s.oldestBase(a), s.head.TermStart)
 	for t := range topics {
 		if a.sees(t) {
 			newest = max(newest, s.history[t].last())

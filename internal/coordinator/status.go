@@ -81,7 +81,8 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 			s.Voting = append(s.Voting, int32(m))
 		}
 	}
-	s.SealedMS = max(l.registry.newestSeal(id)+1, g.First).Millis()
+	sealed, _ := l.registry.newestSeconds(id)
+	s.SealedMS = max(sealed+1, g.First).Millis()
 	s.LagMS = l.clock.Millis(now) - s.SealedMS
 	if leader, reported := l.registry.groupLeader(now, id); reported != nil {
 		s.Leader = leader.Name()

@@ -85,7 +85,7 @@ func (gm *groupManager) stallLimit(now node.Now, g view.Group, absent city.Stati
 // startSuccessors gives a new log to each group whose log has stopped.
 func (gm *groupManager) startSuccessors(now node.Now, b *batch) {
 	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
-		if g := gm.row(b, id); g.Stopping {
+		if g := gm.row(b, id); g.Stopping && !g.GivenUp {
 			if absent, ok := gm.hasStopped(now, id, g); ok {
 				put(&b.Groups, id, gm.successor(now, id, g, absent))
 			}
@@ -139,18 +139,18 @@ func (gm *groupManager) hasStopped(now node.Now, id city.StationID, g view.Group
 }
 
 func (gm *groupManager) successor(now node.Now, id city.StationID, g view.Group, absent []city.StationID) view.Group {
-	next := gm.nextEpoch(now, id, g, g.Members)
-	next.Absent = absent
 	old := view.Group{
 		Members: g.Members, InitialMembers: g.InitialMembers, Absent: g.Absent, Leaving: g.Leaving,
-		Epoch: g.Epoch, First: g.First, End: next.First, Committed: g.Committed, Bootstrapping: g.Bootstrapping,
+		Epoch: g.Epoch, First: g.First, End: gm.firstUnusedSecond(now, id, g, g.Members), Committed: g.Committed, Bootstrapping: g.Bootstrapping,
 	}
 	for _, r := range gm.registry.reports(now, id, g) {
 		old.Committed = max(old.Committed, r.Committed)
-		if r.End != 0 { // The successor is running already, and the store was restored from before it began.
-			old.End, next.First = r.End, r.End
+		if r.End != 0 { // A member was told the end before, in a commit that the store has lost.
+			old.End = r.End
 		}
 	}
+	next := gm.nextEpoch(id, g, g.Members, old.End)
+	next.Absent = absent
 	next.Predecessors = append(slices.Clone(g.Predecessors), old)
 	gm.log.Warn("starting a successor log", "group", id, "epoch", next.Epoch, "first", next.First, "without", absent)
 	return next

@@ -32,7 +32,7 @@ func TestALogThatWaitsForOneStationGetsASuccessorAndIsKept(t *testing.T) {
 	w.stall(0)
 	w.Run(8 * time.Second)
 	g := w.view().Groups[1]
-	if g.Epoch != 1 || len(g.InitialVoters()) != 2 || len(g.Predecessors) != 1 || g.Predecessors[0].End != g.First {
+	if g.Epoch == 0 || len(g.InitialVoters()) != 2 || len(g.Predecessors) != 1 || g.Predecessors[0].End != g.First {
 		t.Fatalf("%+v", g)
 	}
 	if said := w.expect(nil, control.Request{Status: true}).Status.Groups[1].Repair; !strings.Contains(said, "until the return of station-0") {
@@ -80,7 +80,7 @@ func TestAStoreThatHasForgottenASuccessorGivesItTheSameFirstSecond(t *testing.T)
 	end := w.Second() - 1
 	w.stall(end)
 	w.Run(8 * time.Second)
-	if g := w.view().Groups[1]; g.Epoch != 1 || g.First != end {
+	if g := w.view().Groups[1]; g.Epoch == 0 || g.First != end {
 		t.Fatalf("%+v", g)
 	}
 }

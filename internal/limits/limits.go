@@ -19,6 +19,10 @@ const (
 	// OfflineStartAfter is how long a node that starts looks for a leader, before it uses the view on its disk.
 	// Even with the third coordinator lost, the other two usually have a leader sooner, and its view may be newer than the saved one.
 	OfflineStartAfter = 8 * time.Second
+	// LogLease is how long a group's leader may add to its log after it last learnt that no operator has replaced the log.
+	LogLease = 10 * time.Second
+	// LogLeaseRenewal is the age at which a lease is renewed by other stations, if no coordinator has renewed it.
+	LogLeaseRenewal = 7 * time.Second
 	// LoadStaleAfter is the age at which the planner stops using the load in a station's heartbeat.
 	LoadStaleAfter = 3 * time.Second
 )

@@ -239,7 +239,7 @@ func (l *leader) drain(now node.Now) {
 }
 
 func (l *leader) propose(now node.Now, p proposal) bool {
-	if l.log.Propose(p.entry) != nil {
+	if !l.leased(now) || l.log.Propose(p.entry) != nil {
 		return false
 	}
 	p.size = l.inflight.add(max(len(p.entry), len(p.uncompressed)))

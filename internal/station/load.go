@@ -54,6 +54,7 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		g := m.log.Load(now)
 		m.reportSuccession(&g)
 		g.Sealed = m.ledger.Sealed()
+		g.Newest = m.ledger.FirstUnusedSecond() - 1
 		if m.leader != nil {
 			g.Readings = m.leader.rates.Readings
 			g.Cells = m.leader.rates.Cells

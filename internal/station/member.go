@@ -193,6 +193,12 @@ func (m *member) awaitsBootstrap() bool {
 	return m.checkpoints.applied == 0 && !m.log.Stopped() && m.station.view.Groups[m.log.ID].Bootstrapping
 }
 
+// leased reports whether the log cannot have been replaced without this station's knowledge.
+// A predecessor needs no lease, since it saves nothing beyond its end.
+func (m *member) leased(now node.Now) bool {
+	return m.station.Leased == nil || m.log.Stopped() || m.station.Leased(now, m.log.ID, m.log.Epoch)
+}
+
 // Close implements replica.StateMachine.
 func (m *member) Close(now node.Now) {
 	m.Lead(now, false)

@@ -71,7 +71,7 @@ func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool 
 	if !found {
 		return false
 	}
-	successor, _ := group.Log(predecessor.Epoch + 1)
+	successor, _ := group.Successor(predecessor)
 	others := slices.DeleteFunc(slices.Clone(predecessor.Members), func(id city.StationID) bool {
 		return id == s.ID || slices.Contains(successor.Absent, id)
 	})
@@ -129,8 +129,7 @@ func (m *member) withholdExpired(second reading.Second, statuses []reading.Statu
 }
 
 func (m *member) followsPredecessor() bool {
-	_, kept := m.station.view.Groups[m.log.ID].Log(m.log.Epoch - 1)
-	return kept
+	return slices.ContainsFunc(m.station.view.Groups[m.log.ID].Predecessors, func(p view.Group) bool { return p.End == m.ledger.Self.First })
 }
 
 // transfersOf returns the transfers of a cell that a router should be told of.

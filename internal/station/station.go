@@ -50,6 +50,8 @@ type Config struct {
 	Collect func(node.Now)
 	// HeartbeatNow, if set, has the next heartbeat sent at once.
 	HeartbeatNow func()
+	// Leased, if set, reports whether the station may add to a log that it leads.
+	Leased func(now node.Now, group city.StationID, epoch uint32) bool
 	// Usage, if set, lets the station refuse what it has no capacity for.
 	Usage func(node.Now) node.Usage
 }

@@ -30,7 +30,7 @@ type unobserved struct {
 	noted   []ledger.Unobserved // waiting or proposed, and not closed
 }
 
-// noteRound detects when the leader itself has been held up.
+// noteRound detects when the leader itself has been held up, or without a lease.
 func (l *leader) noteRound(now node.Now) {
 	u := &l.unobserved
 	if now.Mono-u.lastRound > l.schedule.Interval()+maxHarmlessStall {
@@ -38,7 +38,9 @@ func (l *leader) noteRound(now node.Now) {
 		u.stalled = true
 		u.checked = false
 	}
-	u.lastRound = now.Mono
+	if l.leased(now) {
+		u.lastRound = now.Mono
+	}
 }
 
 // noteOutage is called before each seal. The last seal in the log shows when the group last worked.

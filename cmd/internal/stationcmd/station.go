@@ -30,7 +30,10 @@ func (c *Command) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	logic, err := station.Open(station.Config{ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics, Usage: p.Usage, HeartbeatNow: p.HeartbeatNow})
+	logic, err := station.Open(station.Config{
+		ID: c.ID, Env: p, Disk: folder, Run: rand.Uint64(), Log: p.Log, Metrics: p.Metrics,
+		Usage: p.Usage, HeartbeatNow: p.HeartbeatNow, Leased: p.Leased,
+	})
 	if err != nil {
 		return err
 	}

@@ -169,7 +169,8 @@ func (c *cluster) start(m *machine) {
 			}, env)
 			return m.coordinator
 		}
-		attached := node.Attach(c.role(m, env), env, m.self, m.cluster, coordinators)
+		var attached *node.Attached
+		attached = node.Attach(c.role(m, env, func() *node.Attached { return attached }), env, m.self, m.cluster, coordinators)
 		m.attached = attached
 		if folder, err := cmp.Or(m.disk, m.viewDisk).Sub(node.Folder); err == nil {
 			attached.UseDisk(folder, c.logOf(m))
@@ -192,7 +193,7 @@ func (c *cluster) formOf(coordinator *machine) *view.Form {
 	return forms[(slices.Index(c.machines, coordinator)+coordinator.Starts())%len(forms)]
 }
 
-func (c *cluster) role(m *machine, env node.Env) node.Role {
+func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached) node.Role {
 	run := c.Random.Uint64() | 1
 	switch m.self.Role {
 	case view.Gateway:
@@ -205,6 +206,9 @@ func (c *cluster) role(m *machine, env node.Env) node.Role {
 	before := m.Sending
 	m.station, err = station.Open(station.Config{
 		ID: m.self.Station, Env: env, Disk: m.disk, Run: run, Log: c.logOf(m),
+		Leased: func(now node.Now, group city.StationID, epoch uint32) bool {
+			return attached().Leased(now, group, epoch)
+		},
 		Usage: func(node.Now) node.Usage {
 			return node.Usage{Uplink: m.Sending - before, UplinkLimit: float64(m.Uplink())}
 		},

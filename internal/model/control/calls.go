@@ -2,8 +2,10 @@ package control
 
 import (
 	"context"
+	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -151,9 +153,15 @@ func (c *Client) Forget(ctx context.Context, node string) error {
 	return err
 }
 
-// ReplaceGroup gives up the given epoch of a group as lost for good, and returns the next.
+// ReplaceGroup gives up the given epoch of a group as lost for good, and waits for the next.
 // It returns ErrConflict while a majority of the group's members still send heartbeats.
 func (c *Client) ReplaceGroup(ctx context.Context, group city.StationID, epoch uint32) (*view.Group, error) {
-	reply, err := c.Call(ctx, &Request{ReplaceGroup: &GroupRef{group, epoch}})
-	return reply.Group, err
+	const patience = 2 * limits.LogLease
+	for start := time.Now(); time.Since(start) < patience; time.Sleep(4 * retryPause) {
+		reply, err := c.Call(ctx, &Request{ReplaceGroup: &GroupRef{group, epoch}})
+		if err != nil || reply.Group.Epoch > epoch {
+			return reply.Group, err
+		}
+	}
+	return nil, ErrUnavailable.WithDetail("the log is given up, but the next has not begun: the status says what it waits for")
 }

@@ -23,8 +23,9 @@ type Group struct {
 	// Watchers are stations with partial views that need this row, although it does not otherwise name them: mostly former members.
 	Watchers []city.StationID `cbor:",omitempty"`
 
-	// A log that cannot go on is followed by a new epoch, which has
-	// a new log and is responsible for the seconds from First on.
+	// A log that cannot go on is followed by a new epoch, which has a new log and is responsible for the seconds from First on.
+	// A group's first epoch is 0. A later one is numbered by its first second, counted from the cluster's, so that
+	// coordinators that have forgotten an epoch do not give its number to another log.
 	Epoch uint32
 	First reading.Second
 
@@ -40,6 +41,8 @@ type Group struct {
 
 	// Stopping asks the members to take no more part in this log, so that a successor can be started.
 	Stopping bool `cbor:",omitempty"`
+	// GivenUp says that an operator has replaced this log. The next epoch begins once nobody can have a lease on it.
+	GivenUp bool `cbor:",omitempty"`
 	// Predecessors are the stopped logs that have yet to settle their last seconds, oldest first.
 	Predecessors []Group `cbor:",omitempty"`
 	// End is set only in a predecessor. It is the First of its successor.
@@ -79,6 +82,16 @@ func (g Group) Logs(yield func(Group) bool) {
 func (g Group) Log(epoch uint32) (Group, bool) {
 	for log := range g.Logs {
 		if log.Epoch == epoch {
+			return log, true
+		}
+	}
+	return Group{}, false
+}
+
+// Successor returns the log that began where a predecessor ends, if the row still has it.
+func (g Group) Successor(predecessor Group) (Group, bool) {
+	for log := range g.Logs {
+		if log.First == predecessor.End {
 			return log, true
 		}
 	}

@@ -1,6 +1,11 @@
 package view
 
-import "github.com/gridline/gridline/internal/model/city"
+import (
+	"cmp"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+)
 
 // In a large city a station's view is partial: it has only the groups, nodes and plan that concern that station. All of those
 // are as they were at the view's revision, but for the commit indexes of groups that it neither has a part in nor is asked about.
@@ -10,10 +15,15 @@ import "github.com/gridline/gridline/internal/model/city"
 func (v *View) Partial() bool { return v.Cluster.Neighbourhood > 0 }
 
 // SampleFor returns the stations, spread over the city, that are sent a group's row although they may have nothing to do with
-// the group. A member that starts without the coordinators asks them whether its own row is out of date.
+// the group. A member that is without the coordinators asks them whether its own row is out of date.
 func (v *View) SampleFor(group city.StationID) []city.StationID {
 	const most = 8
-	return v.City.Sample(group, 1+min(most, v.Cluster.Neighbourhood))
+	return v.City.Sample(group, 1+min(most, cmp.Or(v.Cluster.Neighbourhood, most)))
+}
+
+// Grantors returns the stations that can give a lease on a group's log: those of its sample that are part of the cluster.
+func (v *View) Grantors(group city.StationID) []city.StationID {
+	return slices.DeleteFunc(v.SampleFor(group), func(id city.StationID) bool { return v.Nodes[id.Name()].Role != Station })
 }
 
 // A Directory is what is needed to send readings to some groups. It is only a hint, and is not saved.

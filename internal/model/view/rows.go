@@ -30,7 +30,7 @@ type Node struct {
 	Draining bool           `cbor:",omitempty"` // its work is being moved to others
 
 	Run         uint64 `cbor:",omitempty"` // drawn at random when the process starts
-	Incarnation int64  `cbor:",omitempty"` // the revision at which the process was given the name
+	Incarnation int64  `cbor:",omitempty"` // greater than that of any process that had the name before
 }
 
 // A Layout divides the city among pairs of mergers. Each layout can answer every query by

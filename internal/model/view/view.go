@@ -65,6 +65,15 @@ type Changes[K comparable, V any] struct {
 	Drop []K
 }
 
+// TermGap is the least distance from the last revision of one coordinator's term to the first of the next.
+const TermGap = 1 << 32
+
+// AppliesTo reports whether the update is right for a view at a revision. One that leads from one term into another is right only for the
+// very revision that it was made for: a view in between may have changes that the coordinators have lost, which the update would not undo.
+func (u *Update) AppliesTo(revision int64) bool {
+	return u.Since == 0 || u.Since == revision || u.Since < revision && u.Revision-u.Since < TermGap
+}
+
 // Empty reports whether the update changes no rows.
 func (u *Update) Empty() bool {
 	return u.Since != 0 && u.Cluster == nil && u.Nodes.empty() && u.Groups.empty() && u.Layouts.empty() &&

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -37,6 +38,7 @@ type Attached struct {
 	file    *viewFile // nil without a disk
 	offline offlineStart
 	witness *witness // nil unless the node is a station with a disk
+	leases  leases
 
 	leader        int           // index of the coordinator that gets the heartbeats
 	lastContact   time.Duration // when its last message arrived, or was first tried
@@ -44,6 +46,7 @@ type Attached struct {
 	retry         time.Duration
 	lastHeartbeat time.Duration
 	due           time.Duration // of an extra heartbeat; never if there is none
+	groupsWanted  bool          // the next heartbeat is to carry the view's groups
 }
 
 const never = time.Duration(1 << 62)
@@ -53,6 +56,7 @@ func Attach(role Role, env Env, self view.Node, cluster string, coordinators []s
 	return &Attached{
 		role: role, env: env, registration: Registration{Self: self}, cluster: cluster,
 		coordinators: slices.Sorted(slices.Values(coordinators)),
+		leases:       leases{fromPeers: map[city.StationID]*peerLease{}, granted: map[city.StationID]time.Duration{}},
 		seeking:      true, retry: firstRetry,
 	}
 }
@@ -77,6 +81,12 @@ func (a *Attached) Receive(now Now, from string, m wire.Message) {
 		}
 	case *wire.DirectoryRequest:
 		a.env.Send(from, &wire.DirectoryReply{Directory: a.view.LookUp(m.Groups)})
+	case *wire.LeaseRequest:
+		if a.grantLease(now, m) {
+			a.env.Send(from, (*wire.LeaseGrant)(m))
+		}
+	case *wire.LeaseGrant:
+		a.leases.noteGrant(from, m)
 	case *wire.LogsRequest:
 		a.describeLogs(from, m)
 	case *wire.LogsReply:
@@ -114,6 +124,9 @@ func (a *Attached) Advance(now Now) time.Duration {
 	if a.file != nil {
 		sleep = min(sleep, a.file.advance(now, &a.view)-now.Mono)
 	}
+	if a.offline.reading && a.registration.Self.Role == view.Station {
+		return sleep // The saved view may be the only record of a log that the coordinators have lost, and theirs would replace it.
+	}
 	if now.Mono-a.lastContact > limits.CoordinatorTimeout {
 		a.tryCoordinator(now, a.leader+1)
 	}
@@ -142,6 +155,11 @@ func (a *Attached) sendHeartbeat(now Now) {
 	if saved := a.offline.saved; saved != nil {
 		h.SavedRevision = saved.Revision
 	}
+	if a.groupsWanted {
+		a.groupsWanted = false
+		h.Groups = a.newestGroups()
+	}
+	h.Leased = a.leases.grantedTo(now)
 	self := &a.registration.Self
 	listed := a.view.Nodes[self.Name]
 	listed.Draining = false
@@ -181,6 +199,13 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	if m.Cluster != nil && a.view.City == nil {
 		a.clusterRow = m.Cluster
 	}
+	if m.Lease != nil {
+		a.leases.offered = m.Lease
+	}
+	if m.WantGroups {
+		a.groupsWanted = true
+		a.due = min(a.due, now.Mono+firstRetry)
+	}
 	var err error
 	if m.Holder != nil && !a.yieldsTo(now, m) {
 		err = a.applyHolder(now, *m.Holder)
@@ -191,6 +216,7 @@ func (a *Attached) receiveViewUpdate(now Now, from string, m *wire.ViewUpdate) {
 	if err != nil {
 		a.env.Fail(err)
 	}
+	a.leases.applyView(&a.view)
 }
 
 func (a *Attached) applyHolder(now Now, holder view.Node) error {
@@ -225,11 +251,11 @@ func (a *Attached) update(now Now, u *view.Update) error {
 	if a.view.Offline && (u.Since != 0 || u.Nodes.Put[self.Name].Run != self.Run) {
 		return nil // the saved view may be of a history that the coordinators have lost, so no changes are applied to it
 	}
-	if u.Since > a.view.Revision {
-		a.due = min(a.due, now.Mono+firstRetry) // an update was lost: tell the leader our revision
+	if u.Revision <= a.view.Revision {
 		return nil
 	}
-	if u.Revision <= a.view.Revision {
+	if !u.AppliesTo(a.view.Revision) {
+		a.due = min(a.due, now.Mono+firstRetry) // the leader is wrong about our revision
 		return nil
 	}
 	if err := a.view.Apply(u); err != nil {

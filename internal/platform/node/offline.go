@@ -32,7 +32,8 @@ const (
 // An offlineStart is what a node needs in order to start without a leader.
 type offlineStart struct {
 	log         *slog.Logger
-	loading     bool
+	begun       bool
+	reading     bool         // the view on the disk
 	saved       *view.Update // the view on the disk, until the node has taken this or the leader's
 	leaderHeard time.Duration
 
@@ -57,10 +58,12 @@ func (a *Attached) UseDisk(folder disk.Folder, log *slog.Logger) {
 // advanceOffline takes the next step towards a start from the disk.
 func (a *Attached) advanceOffline(now Now) error {
 	o := &a.offline
-	if !o.loading {
-		o.loading = true
+	if !o.begun {
+		o.begun = true
+		o.reading = true
 		o.leaderHeard = now.Mono
 		a.file.load(func(saved *view.Update) {
+			o.reading = false
 			if saved != nil && !a.started && (a.cluster == "" || a.cluster == saved.Cluster.ID) {
 				o.saved = saved
 			}
@@ -157,12 +160,17 @@ func (a *Attached) sampleOfStations() (names []string) {
 	return names
 }
 
-// describeLogs answers another station's request, from the newest view that this one has.
-func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
-	groups := a.view.Groups
+// newestGroups returns the groups of the node's view, or of the saved one if that is newer.
+func (a *Attached) newestGroups() map[city.StationID]view.Group {
 	if saved := a.offline.saved; saved != nil && saved.Revision > a.view.Revision {
-		groups = saved.Groups.Put
+		return saved.Groups.Put
 	}
+	return a.view.Groups
+}
+
+// describeLogs answers another station's request.
+func (a *Attached) describeLogs(from string, request *wire.LogsRequest) {
+	groups := a.newestGroups()
 	if len(groups) == 0 {
 		return
 	}

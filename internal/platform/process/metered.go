@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/cgroup"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -52,6 +53,11 @@ func (p *Process) Busy() time.Duration {
 
 // Cores returns how many cores the process may use.
 func (p *Process) Cores() float64 { return cpuLimit() }
+
+// Leased is node.Attached.Leased. It is called as a method of the logic.
+func (p *Process) Leased(now node.Now, group city.StationID, epoch uint32) bool {
+	return p.attached.Leased(now, group, epoch)
+}
 
 // HeartbeatNow causes a heartbeat to be sent at once. It is called as a method of the logic.
 func (p *Process) HeartbeatNow() { p.attached.HeartbeatNow() }

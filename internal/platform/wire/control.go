@@ -15,6 +15,8 @@ func init() {
 	register[ViewUpdate](2)
 	register[LogsRequest](12)
 	register[LogsReply](13)
+	register[LeaseRequest](14)
+	register[LeaseGrant](15)
 	register[DirectoryRequest](17)
 	register[DirectoryReply](18)
 }
@@ -30,6 +32,9 @@ type Heartbeat struct {
 	SavedRevision int64 `cbor:",omitempty"` // of the view on its disk, until the leader has sent it one
 
 	Wanted []city.StationID `cbor:",omitempty"` // groups that a partial view lacks, although the station's logs depend on them
+	Leased []city.StationID `cbor:",omitempty"` // groups on whose logs the station has granted leases that may still hold
+
+	Groups map[city.StationID]view.Group `cbor:",omitempty"` // the rows of its view, in reply to WantGroups
 
 	Run         uint64 `cbor:",omitempty"` // of the process, as in its Node
 	Incarnation int64  `cbor:",omitempty"` // 0 until it has been given its name
@@ -50,10 +55,29 @@ type ViewUpdate struct {
 	Refusal string        `cbor:",omitempty"` // why the node may not join; it stops
 	Holder  *view.Node    `cbor:",omitempty"` // the process that holds the node's name, if the node may not know
 
+	Lease      *Lease `cbor:",omitempty"`
+	WantGroups bool   `cbor:",omitempty"` // the node's view has changes that the coordinators have lost
+
 	HolderAlive    bool              `cbor:",omitempty"` // it is sending heartbeats, or the leader is too new to know
 	HolderUptimeMS int64             `cbor:",omitempty"` // it has run for at least this long
 	Coordinators   map[string]string `cbor:",omitempty"` // from a coordinator that does not lead: the addresses of all, by name
 }
+
+// A Lease from the leading coordinator covers all of a station's logs, once its view has reached a revision.
+type Lease struct {
+	From     Stamp // of the station's heartbeat
+	Revision int64
+}
+
+// A LeaseRequest is from the leader of a log who gets no lease from the coordinators, to the group's grantors.
+type LeaseRequest struct {
+	Group city.StationID
+	Epoch uint32
+	From  Stamp // when it was sent
+}
+
+// A LeaseGrant repeats a LeaseRequest, to say that the sender's view does not show the log as replaced.
+type LeaseGrant LeaseRequest
 
 // A DirectoryRequest is from a station that has readings for groups that are not in its partial view, to a merger or a coordinator.
 type DirectoryRequest struct{ Groups []city.StationID }
@@ -93,6 +117,7 @@ type GroupLoad struct {
 	Leading bool
 	Voting  bool // false while the member is catching up
 	Sealed  reading.Second
+	Newest  reading.Second `cbor:",omitempty"` // the newest second that is sealed or has a saved reading
 
 	Committed uint64 `cbor:",omitempty"` // an index of the log that is committed
 	Lost      bool   `cbor:",omitempty"` // no member has as much of the log as the view says was committed

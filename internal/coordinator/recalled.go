@@ -1,0 +1,88 @@
+package coordinator
+
+import (
+	"maps"
+	"reflect"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// When the store has lost commits, most of what they said is simply undone. But a group's row describes logs on the stations' disks,
+// which cannot be undone. So the leader takes those rows back from the nodes' views before it replaces them.
+
+// noteRecalled takes the rows that a node has sent. A station may have been stolen, so it is believed only about groups that it has a part in.
+func (gm *groupManager) noteRecalled(from *member, rows map[city.StationID]view.Group) {
+	if from.Role == view.Station {
+		maps.DeleteFunc(rows, func(id city.StationID, _ view.Group) bool {
+			return id != from.Station && !slices.Contains(slices.Concat(gm.view.Groups[id].Stations(), gm.view.SampleFor(id)), from.Station)
+		})
+	}
+	gm.recalled = append(gm.recalled, rows)
+}
+
+// restoreRecalled adds to b whatever the rows that nodes have sent know and the store's do not.
+func (gm *groupManager) restoreRecalled(now node.Now, b *batch) {
+	for _, rows := range gm.recalled {
+		for _, id := range slices.Sorted(maps.Keys(rows)) {
+			stored := gm.row(b, id)
+			if g := mergeRows(stored, rows[id]); !reflect.DeepEqual(g, stored) {
+				put(&b.Groups, id, g)
+				gm.noteFence(now, b)
+			}
+		}
+	}
+	gm.recalled = nil
+}
+
+// mergeRows combines a stored row with one from a node's view, which may be older or newer.
+func mergeRows(g, recalled view.Group) view.Group {
+	destinations := union(g.Destinations, recalled.Destinations)
+	switch {
+	case len(g.Members) == 0 || recalled.Epoch > g.Epoch:
+		g = recalled
+	case recalled.Epoch == g.Epoch && recalled.First == g.First:
+		mayVote := union(g.Leaving, slices.Concat(recalled.Members, recalled.Leaving))
+		g.Leaving = without(mayVote, func(s city.StationID) bool { return slices.Contains(g.Members, s) })
+		g.Unfenced = union(g.Unfenced, recalled.Unfenced)
+		g.Committed = max(g.Committed, recalled.Committed)
+		g.Bootstrapping = g.Bootstrapping && recalled.Bootstrapping
+		g.Stopping = g.Stopping || recalled.Stopping
+		g.GivenUp = g.GivenUp || recalled.GivenUp
+		g.Predecessors = without(g.Predecessors, func(p view.Group) bool { return recalled.HasDropped(p.Epoch) })
+	default:
+		// A predecessor that was given a second, later successor would seal the first one's seconds as empty.
+		g.Predecessors = without(g.Predecessors, func(p view.Group) bool {
+			overlaps := p.Epoch < recalled.Epoch && p.End > recalled.First
+			if overlaps {
+				g.LostAt = max(g.LostAt, p.End)
+			}
+			return overlaps
+		})
+	}
+	g.Destinations = destinations
+	g.LostAt = max(g.LostAt, recalled.LostAt)
+	return g
+}
+
+// union and without leave their arguments as they are, since rows share memory.
+
+func union(a, b []city.StationID) []city.StationID {
+	for _, s := range b {
+		if !slices.Contains(a, s) {
+			a = append(slices.Clip(a), s)
+		}
+	}
+	return a
+}
+
+func without[T any](all []T, unwanted func(T) bool) (rest []T) {
+	for _, x := range all {
+		if !unwanted(x) {
+			rest = append(rest, x)
+		}
+	}
+	return rest
+}
