@@ -54,7 +54,9 @@ func (s *Station) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		g := m.log.Load(now)
 		m.reportSuccession(&g)
 		g.Sealed = m.ledger.Sealed()
-		g.Newest = m.ledger.FirstUnusedSecond() - 1
+		if _, led := m.log.Leader(); !led || m.log.Stopped() {
+			g.Newest = m.ledger.FirstUnusedSecond() - 1
+		}
 		if m.leader != nil {
 			g.Readings = m.leader.rates.Readings
 			g.Cells = m.leader.rates.Cells

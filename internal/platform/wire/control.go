@@ -117,7 +117,7 @@ type GroupLoad struct {
 	Leading bool
 	Voting  bool // false while the member is catching up
 	Sealed  reading.Second
-	Newest  reading.Second `cbor:",omitempty"` // the newest second that is sealed or has a saved reading
+	Newest  reading.Second `cbor:",omitempty"` // of a log without a leader: the newest second that is sealed or has a saved reading
 
 	Committed uint64 `cbor:",omitempty"` // an index of the log that is committed
 	Lost      bool   `cbor:",omitempty"` // no member has as much of the log as the view says was committed
