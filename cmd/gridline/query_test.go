@@ -56,7 +56,10 @@ func TestAPersonCanAskWatchAlertAndExport(t *testing.T) {
 		{"alert rm moving", "Deleted moving"},
 		{"query rm all road/7", "Deleted road/7"},
 	} {
-		if got := string(harness.Launch(t, step[0]+" --dir "+r.Dir).MustSucceed(t)); !strings.Contains(got, step[1]) {
+		run := func() string { return string(harness.Launch(t, step[0]+" --dir "+r.Dir).MustSucceed(t)) }
+		if step[0] == "alert list" { // a rule may see an answer later than a subscriber does
+			harness.Await(t, "a rule is "+step[1], func() bool { return strings.Contains(run(), step[1]) })
+		} else if got := run(); !strings.Contains(got, step[1]) {
 			t.Errorf("gridline %s printed no %q:\n%s", step[0], step[1], got)
 		}
 	}
