@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/faults/drive"
+	"github.com/gridline/gridline/internal/lab/faults/network"
 	"github.com/gridline/gridline/internal/model/view"
 )
 
@@ -83,4 +84,29 @@ func loseTwoForGood(s *injection) {
 	s.powerOn(o.down[0], drive.Empty)
 	s.powerOn(o.down[1], nil)
 	s.restart(o.down...)
+}
+
+// replaceCutOff has the operator give up logs whose members are only cut off, and which senders still reach. Those
+// must stop acknowledging readings before the new logs begin.
+func replaceCutOff(s *injection) {
+	s.auditHistory(s.ctx) // before the history is lost
+	if !s.require(s.awaitRecovery(s.ctx)) {
+		return
+	}
+	status, _ := s.status(s.ctx)
+	members := namesOf(pick(s.random, s.before.Groups).Members)
+	away := without(members, pick(s.random, members))
+	s.say("%s are cut off together", list(away))
+	s.vehicles.lostBeforeMS.Store(math.MaxInt64)
+	for _, rule := range bothWays(network.Rule{From: away, To: without(s.names, away...), Loss: 1}) {
+		defer s.network.Impose(rule)()
+	}
+	for _, g := range status.Groups {
+		if len(without(namesOf(g.Members), away...)) < 2 && !s.operate("replace-group", "--yes", fmt.Sprint(g.Group)) {
+			return
+		}
+	}
+	s.require(s.awaitRecovery(s.ctx, away...))
+	s.historyMS = time.Now().UnixMilli()
+	s.vehicles.lostBeforeMS.Store(s.historyMS)
 }

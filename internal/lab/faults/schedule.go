@@ -59,6 +59,7 @@ var toTheCluster = []faultType{
 	{name: "split", execute: split, copies: 3},
 	{name: "lose-two", execute: loseTwo, copies: 3},
 	{name: "lose-two-for-good", execute: loseTwoForGood, copies: 1},
+	{name: "replace-cut-off", execute: replaceCutOff, copies: 1},
 	{name: "three-empty-disks", execute: loseDisks(0), copies: 1},
 	{name: "three-old-disks", execute: loseDisks(3), copies: 1},
 	{name: "two-empty-one-old", execute: loseDisks(1), copies: 1},

@@ -56,10 +56,26 @@ var successorBugs = []mutants.Bug{
 	bug("a-restart-resets-the-timer", "coordinator", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
 }
 
+// These need the coordinators to be wrong: about what they have committed, about the time, or about a group's members being dead.
+var (
+	lostCommitBugs = []mutants.Bug{
+		bug("a-term-skips-no-numbers", "coordinator", "func (l *leader) mustSkip() bool {", "l.inherited = false"),
+		bug("groups-are-not-recalled", "coordinator", "func mergeRows(g, recalled view.Group) view.Group {", "return g"),
+	}
+	wrongCentreBugs = []mutants.Bug{
+		bug("a-successor-goes-by-the-leaders-clock", "coordinator", "_, used := gm.registry.newestSeconds(id)", "clock = now.Wall"),
+	}
+	cutOffBugs = []mutants.Bug{
+		bug("a-leader-needs-no-lease", "station", "func (m *member) leased(now node.Now) bool {", "return true"),
+		bug("a-new-log-awaits-no-lease", "coordinator", "func (gm *groupManager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
+	}
+	allBugs = slices.Concat(mutantBugs, measureBugs, successorBugs, lostCommitBugs, wrongCentreBugs, cutOffBugs)
+)
+
 var firstViolation = regexp.MustCompile(`seed \d+: .*`)
 
 func TestEveryBugStillHasItsPlace(t *testing.T) {
-	if err := mutants.Check(t.Context(), slices.Concat(mutantBugs, successorBugs)...); err != nil {
+	if err := mutants.Check(t.Context(), allBugs...); err != nil {
 		t.Error(err)
 	}
 }
@@ -67,11 +83,14 @@ func TestEveryBugStillHasItsPlace(t *testing.T) {
 func TestTheSimulationCatchesMutants(t *testing.T) {
 	long.Only(t, "the tests are built again, with bugs in the cluster")
 	programs := t.TempDir()
-	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", slices.Concat(mutantBugs, measureBugs, successorBugs)...); err != nil {
+	if err := mutants.BuildTests(t.Context(), programs, "internal/lab/sim", allBugs...); err != nil {
 		t.Fatal(err)
 	}
 	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
 	catchAll(t, programs, "PromisesHoldWhileAMemberIsDead", successorBugs)
+	catchAll(t, programs, "WhenTheCoordinatorsLoseCommits", lostCommitBugs)
+	catchAll(t, programs, "WhenTheCentresClockIsWrong", wrongCentreBugs)
+	catchAll(t, programs, "WhenAGroupThatIsOnlyCutOffIsReplaced", cutOffBugs)
 }
 
 func catchAll(t *testing.T, programs, test string, bugs []mutants.Bug) {

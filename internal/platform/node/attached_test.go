@@ -1,6 +1,7 @@
 package node
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -88,5 +89,16 @@ func TestANodeStopsRatherThanJoinAnotherCluster(t *testing.T) {
 	r := newHarness(t, "theirs")
 	if r.update("a", 0, 5); r.failure == nil || len(r.seen) > 0 {
 		t.Fatalf("the role saw %v, and the failure is %v", r.seen, r.failure)
+	}
+}
+
+func TestAnUpdateFromOneTermIntoAnotherAppliesOnlyToTheRevisionThatItWasMadeFor(t *testing.T) {
+	r := newHarness(t, "")
+	r.update("a", 0, 5)
+	r.update("a", 4, 6)
+	r.update("b", 5, 7+view.TermGap) // its sender may have lost revision 6
+	r.update("b", 6, 8+view.TermGap)
+	if want := []int64{5, 6, 8 + view.TermGap}; !slices.Equal(r.seen, want) {
+		t.Errorf("applied %v, wanted %v", r.seen, want)
 	}
 }

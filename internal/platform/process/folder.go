@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"syscall"
+	"time"
 
 	"github.com/gridline/gridline/internal/platform/disk"
 )
@@ -44,8 +45,17 @@ func openFolder(path, name string) (*folder, error) {
 	return f, nil
 }
 
+// lock waits a moment for the lock, since a process that was just killed keeps it until a busy machine has taken it down.
+func (f *folder) lock() error {
+	for start := time.Now(); ; time.Sleep(20 * time.Millisecond) {
+		if err := syscall.Flock(int(f.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err == nil || time.Since(start) > 2*time.Second {
+			return err
+		}
+	}
+}
+
 func (f *folder) lockAndCheck(name string) error {
-	if err := syscall.Flock(int(f.dir.Fd()), syscall.LOCK_EX|syscall.LOCK_NB); err != nil {
+	if err := f.lock(); err != nil {
 		return fmt.Errorf("another process is using it: %w", err)
 	}
 	names, _ := f.dir.Readdirnames(0)

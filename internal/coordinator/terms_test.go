@@ -1,0 +1,86 @@
+package coordinator
+
+import (
+	"maps"
+	"reflect"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
+)
+
+func TestLostCommitsAreUndoneInANodeThatReturnsWhenTheStoreHasOvertakenIt(t *testing.T) {
+	for lostTerms := range 3 {
+		w := bootstrappedCluster(t, 6)
+		backup := maps.Clone(w.store.Rows)
+		for range lostTerms {
+			w.elect("coordinator-2")
+			w.Run(3 * time.Second)
+		}
+		lost := w.put(testQuery("lost"))[0]
+		w.expect(nil, control.Request{WriteRecord: &control.RecordWrite{Key: access.RecordPrefix + "lost", Value: []byte("{}")}})
+		w.Run(time.Second)
+		heal := w.cut(sim.Around("gateway-0", "merger-0", "merger-1", "station-3"))
+		w.store.Rows = backup
+		w.elect("coordinator-1")
+		for _, q := range testQueries("new", 30) {
+			if key := w.put(q)[0].Key; key == lost.Key {
+				t.Errorf("key %d is used again", key)
+			}
+		}
+		heal()
+		w.Run(10 * time.Second)
+		w.expectViewsInSync()
+	}
+}
+
+func TestAStoreThatHasLostAnEpochTakesItBackFromTheNodes(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	backup := maps.Clone(w.store.Rows)
+	w.stall(0)
+	w.Run(8 * time.Second)
+	want := w.view().Groups[1]
+	w.store.Rows = backup
+	w.elect("coordinator-1")
+	w.Run(5 * time.Second)
+	if got := w.view().Groups[1]; want.Epoch == 0 || !reflect.DeepEqual(got, want) {
+		t.Errorf("got %+v, wanted %+v", got, want)
+	}
+}
+
+func TestAPredecessorThatWasGivenTwoSuccessorsIsDropped(t *testing.T) {
+	members := []city.StationID{0, 1, 2}
+	stored := view.Group{Members: members, Epoch: 90, First: 190, Predecessors: []view.Group{{Members: members, First: 100, End: 190}}}
+	recalled := view.Group{Members: members, Epoch: 50, First: 150}
+	if g := mergeRows(stored, recalled); g.Epoch != 90 || len(g.Predecessors) > 0 || g.LostAt != 190 {
+		t.Errorf("%+v", g)
+	}
+	if g := mergeRows(stored, view.Group{Members: members, First: 100}); !reflect.DeepEqual(g, stored) {
+		t.Errorf("a row that is only old changes it to %+v", g)
+	}
+}
+
+func TestAGroupIsNotReplacedWhileHalfOfItsGrantorsMayBeWithItsMembers(t *testing.T) {
+	w := bootstrappedCluster(t, 3)
+	w.kill("station-0")
+	w.kill("station-1")
+	w.startStation(3)
+	w.startStation(4)
+	w.Run(20 * time.Second)
+	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 0}}
+	if why := w.expect(control.ErrConflict, replace).Failure.Detail; !strings.Contains(why, "empty folders") {
+		t.Error(why)
+	}
+	w.startStation(0).role.stuck = true
+	w.hosts["station-2"].role.stuck = true
+	w.Run(30 * time.Second)
+	w.expect(nil, replace)
+	if w.Run(3 * time.Second); w.view().Groups[0].Epoch == 0 {
+		t.Errorf("%+v", w.view().Groups[0])
+	}
+}

@@ -1,0 +1,66 @@
+package node
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/lab/memdisk"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// startStation returns one of five stations, with a view at revision 5 and no lease.
+func startStation() *diskNode {
+	n := startOn(memdisk.New(1), view.Station, 1)
+	n.admit(5, 5)
+	n.now.Wall = 1_800_000_000_000
+	return n
+}
+
+func (n *diskNode) stamp() wire.Stamp {
+	return wire.Stamp{Mono: n.now.Mono.Milliseconds(), Wall: n.now.Wall}
+}
+
+func TestACoordinatorsLeaseNeedsItsRevisionAndEndsByEitherClock(t *testing.T) {
+	n := startStation()
+	n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Lease: &wire.Lease{From: n.stamp(), Revision: 6}})
+	if n.Leased(n.now, 0, 0) {
+		t.Error("a view that may lack a replacement gives a lease")
+	}
+	n.apply(&view.Update{Since: 5, Revision: 6})
+	later := Now{Mono: n.now.Mono + limits.LogLease, Wall: n.now.Wall}
+	afterSuspension := Now{Mono: n.now.Mono, Wall: n.now.Wall + limits.LogLease.Milliseconds()}
+	if !n.Leased(n.now, 0, 0) || n.Leased(later, 0, 0) || n.Leased(afterSuspension, 0, 0) {
+		t.Errorf("%+v", n.leases)
+	}
+}
+
+func TestHalfOfTheGrantorsGiveALeaseOnOneLog(t *testing.T) {
+	n := startStation()
+	for i, grantor := range []string{"station-1", "station-1", "station-77", "station-2"} {
+		if n.Leased(n.now, 0, 0) {
+			t.Fatalf("leased after %d grants", i)
+		}
+		n.Receive(n.now, grantor, &wire.LeaseGrant{From: n.stamp()})
+	}
+	if !n.Leased(n.now, 0, 0) || n.Leased(n.now, 1, 0) || n.Leased(n.now, 0, 9) {
+		t.Errorf("%+v", n.leases)
+	}
+}
+
+func TestAStationGrantsNoLeaseOnALogThatItKnowsToBeGivenUp(t *testing.T) {
+	n := startStation()
+	u := &view.Update{Since: 5, Revision: 6}
+	u.Groups.Put = map[city.StationID]view.Group{1: {GivenUp: true}, 2: {Epoch: 40}}
+	n.apply(u)
+	for group, want := range []bool{true, false, false} {
+		if got := n.grantLease(n.now, &wire.LeaseRequest{Group: city.StationID(group)}); got != want {
+			t.Errorf("group %d: granted: %v", group, got)
+		}
+	}
+	if n.pass(limits.LogLease - time.Second); len(n.leases.grantedTo(n.now)) != 1 {
+		t.Error("it does not report the lease that it has granted")
+	}
+}
