@@ -37,6 +37,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Replication](replication.md) | Every start is suspect, so a member is mute until it has heard both fellows. |
 | [Lost disks](lost-disks.md) | The coordinators record how far each log has come, and a group that has less gets a new epoch. |
 | [Successor logs](successor-logs.md) | When a log must wait for a dead member, the other two stop it and start another on later seconds. |
+| [One number, two histories](two-histories.md) | Each term skips ahead, an epoch is named by its first second, and a log's leader needs a lease. |
 | [A power cut on separate machines](blackout.md) | Readings were saved again after 19 s, once a fault that one machine had hidden was fixed. |
 | [Fencing a station](fencing.md) | Each start has a higher run number, which both peers save before the member counts. |
 | [The cost of a round](rounds.md) | The largest cost was Go's scheduler waking up, not Raft. |

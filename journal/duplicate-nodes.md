@@ -25,7 +25,7 @@ Now the address does not change, and the old process stopped 0.2 to 0.4 s after 
 | Any new random id wins, and the old ones are remembered | The list grows. A delayed first report of a process that is already dead would stop the live one. |
 | **The leader numbers the processes, by compare-and-swap** | Chosen. |
 
-A process asks for its name and says which incarnation it replaces. The leader writes the new one, which is the revision of that commit, so it also
+A process asks for its name and says which incarnation it replaces. The leader writes the new one, which was the revision of that commit ([now a count](two-histories.md)), so it also
 grows when a node is forgotten and joins again. The role starts only after that, and never asks again. A process that was paused before it learnt that it had the
 name may still ask, but it has done nothing yet, and nobody could tell it from one that started later.
 
