@@ -52,9 +52,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Store:        history,
 		MemoryLimit:  limit,
 		Cores:        min(p.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
-		Busy:         p.Busy,
-		Starved:      p.Starved,
-		Heap:         process.LiveHeap,
+		Clock:        process.Stopwatch,
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})
 	p.Ready(m.Ready)

@@ -79,7 +79,7 @@ func (k *roomKeeper) refusal(now node.Now, q *view.Query) *control.Failure {
 
 func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Query) *control.Failure {
 	const megabyte = 1e6
-	free := limits.MemoryFor(q.Memory, room.Memory) - room.MemoryUsed
+	free := limits.RoomFor(q.Memory, room.Memory) - room.MemoryUsed
 	if q.Memory > free {
 		return control.ErrOverLimit.WithDetail("the mergers are short of memory: this query may need %.2f MB, and %.2f MB are left for one of its size. "+
 			"A shorter window_s, a larger epsilon or a simpler area needs less", float64(q.Memory)/megabyte, float64(max(0, free))/megabyte)

@@ -57,14 +57,22 @@ const (
 	MergerRetention = 330 * time.Second
 )
 
-// MemoryFor returns how many bytes a merger's queries may use in all, once a new query of size bytes is added. The merger has memory
-// bytes for queries. A large query may fill only three quarters of that, which leaves room for small ones.
+// What one second of one query may take of a merger's core.
+const (
+	// HeavyWork is the most for which other queries wait. A query that takes more is built alone, after them.
+	HeavyWork = 10 * time.Millisecond
+	// MaxWork is the most that is served at all. One core builds a query's seconds, and must keep up.
+	MaxWork = 500 * time.Millisecond
+)
+
+// RoomFor returns how much of a merger's memory or CPU its queries may use in all, once a new query of some size is added.
+// A large query may fill only three quarters of the capacity, which leaves room for small ones.
 // Coordinators refuse queries by this rule, and mergers suspend them by it.
-func MemoryFor(size, memory int) int {
-	if size > memory/500 {
-		return memory / 4 * 3
+func RoomFor[T ~int | ~int64](size, capacity T) T {
+	if size > capacity/500 {
+		return capacity / 4 * 3
 	}
-	return memory / 10 * 9
+	return capacity / 10 * 9
 }
 
 // FetchOrdersBytes limits the orders that a merger sends with a fetch of old frames. They describe its queries, so that the station

@@ -4,6 +4,7 @@ import (
 	"math"
 	"time"
 
+	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
@@ -11,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // Unless their type says otherwise, times in this file are milliseconds of cluster time.
@@ -22,6 +24,8 @@ const (
 	maxCatchUp = 5000
 	// minDeadlineGap is the least time between two checks of the deadlines, since each looks at every query.
 	minDeadlineGap = 20
+	// windowsAtOnce is how many of one query's windows are answered before the others have had their turn.
+	windowsAtOnce = 2
 )
 
 // An answerer decides when each window is answered: as soon as it is complete, or else at its deadline.
@@ -30,9 +34,12 @@ type answerer struct {
 	outbox  *outbox.Outbox
 	metrics *metrics
 	workers int
+	budget  *budget.Scheduler
+	evict   func(*query.State) // suspends a query that has outgrown the memory
 
 	resumed      node.Now        // when the merger last started or resumed after a pause
 	nextDeadline int64           // when to check the deadlines again
+	behind       []*query.State  // those that have further windows due
 	buffers      []*answerBuffer // one for each chunk of queries
 }
 
@@ -41,49 +48,100 @@ type answerBuffer struct {
 	encoded []byte
 	counts  [answer.Statuses]int // by status
 	scratch answer.Answer
+
+	behind, evicted []*query.State
+	time            time.Duration // when it finished the last query
 }
 
-// answerDue answers every window of the queries that is due, up to the one that ends with the newest second. For each
-// query it first calls update, if that is not nil, on the same goroutine, so that the window enters the CPU cache only once.
-func (a *answerer) answerDue(now node.Now, queries []*query.State, newest reading.Second, update func(i int)) {
+// answerDue answers the windows of the queries that are due, up to the one that ends with the newest second.
+func (a *answerer) answerDue(now node.Now, queries []*query.State, newest reading.Second) {
+	a.updateAndAnswer(now, queries, newest, nil, nil)
+}
+
+// updateAndAnswer is answerDue, but for each query it first calls update, on the same goroutine, so that the
+// window enters the CPU cache only once. Each query is charged the time that this takes by the clock.
+func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest reading.Second, update func(i int), clock timebox.Clock) {
 	// The gateways can start on the answers of one slice while the next is computed.
 	const slice = 8192
+	millis := a.clock.Millis(now)
 	for first := 0; first < len(queries); first += slice {
-		a.answerSlice(now, queries[:min(first+slice, len(queries))], first, newest, update)
+		n := min(slice, len(queries)-first)
+		chunks := parallel.Chunks(n)
+		for len(a.buffers) < chunks {
+			a.buffers = append(a.buffers, new(answerBuffer))
+		}
+		parallel.ForChunked(a.workers, n, func(chunk, i int) {
+			q, b := queries[first+i], a.buffers[chunk]
+			if update == nil {
+				a.answer(q, b, newest, millis)
+				return
+			}
+			began := b.time
+			if began == 0 {
+				began = clock.Now()
+			}
+			update(first + i)
+			a.answer(q, b, newest, millis)
+			if !q.Done() && !a.budget.Grow(q) {
+				q.Finish()
+				b.evicted = append(b.evicted, q)
+			}
+			b.time = clock.Now()
+			q.Account.Spent += b.time - began
+		})
+		for _, b := range a.buffers[:chunks] {
+			a.outbox.Add(now, b.encoded)
+			a.metrics.countAnswers(b.counts)
+			a.behind = append(a.behind, b.behind...)
+			for _, q := range b.evicted {
+				a.evict(q)
+			}
+			*b = answerBuffer{encoded: b.encoded[:0], scratch: b.scratch}
+		}
 	}
 }
 
-// answerSlice is answerDue for the queries from an index on.
-func (a *answerer) answerSlice(now node.Now, queries []*query.State, first int, newest reading.Second, update func(i int)) {
-	chunks := parallel.Chunks(len(queries) - first)
-	for len(a.buffers) < chunks {
-		a.buffers = append(a.buffers, new(answerBuffer))
-	}
-	millis := a.clock.Millis(now)
-	parallel.ForChunked(a.workers, len(queries)-first, func(chunk, n int) {
-		i := first + n
-		if update != nil {
-			update(i)
+// answer answers the next few windows of a query, if they are due. If more are, it leaves them to catchUp.
+func (a *answerer) answer(q *query.State, b *answerBuffer, newest reading.Second, millis int64) {
+	for answered := 0; !q.Behind && !q.Done(); answered++ {
+		summed := q.Slide()
+		if !q.Answers() || q.End() > newest+1 {
+			return
 		}
-		q, b := queries[i], a.buffers[chunk]
-		for q.Answers() && q.End() <= newest+1 && (q.Complete() || millis >= a.deadline(q) || q.Suspended() && !q.Once) {
-			q.Answer(&b.scratch)
-			b.encoded = b.scratch.Append(b.encoded)
-			b.counts[b.scratch.Status]++
+		complete := q.Complete()
+		if !complete && millis < a.deadline(q) && (!q.Suspended() || q.Once) {
+			return
 		}
-	})
-	for _, b := range a.buffers[:chunks] {
-		a.outbox.Add(now, b.encoded)
-		a.metrics.countAnswers(b.counts)
-		*b = answerBuffer{encoded: b.encoded[:0], scratch: b.scratch}
+		if q.Behind = complete && !summed || answered == windowsAtOnce; q.Behind {
+			b.behind = append(b.behind, q)
+			return
+		}
+		q.Answer(&b.scratch)
+		b.encoded = b.scratch.Append(b.encoded)
+		b.counts[b.scratch.Status]++
 	}
+}
+
+// catchUp gives some of the queries that are behind their next turn. It reports false if there are none.
+func (a *answerer) catchUp(now node.Now, newest reading.Second) bool {
+	const atOnce = 1024
+	queries := a.behind[:min(atOnce, len(a.behind))]
+	if a.behind = a.behind[len(queries):]; len(a.behind) == 0 {
+		a.behind = nil
+	}
+	for _, q := range queries {
+		q.Behind = false
+	}
+	a.updateAndAnswer(now, queries, newest, func(int) {}, nil)
+	a.watchDeadlines(queries)
+	return len(queries) > 0
 }
 
 // enforceDeadlines answers the windows that have waited long enough, and returns when it must next be called.
 func (a *answerer) enforceDeadlines(now node.Now, all []*query.State, newest reading.Second) time.Duration {
 	millis := a.clock.Millis(now)
 	if millis >= a.nextDeadline {
-		a.answerDue(now, all, newest, nil)
+		a.answerDue(now, all, newest)
 		a.nextDeadline = math.MaxInt64
 		a.watchDeadlines(all)
 		a.nextDeadline = max(a.nextDeadline, millis+minDeadlineGap)
@@ -94,7 +152,9 @@ func (a *answerer) enforceDeadlines(now node.Now, all []*query.State, newest rea
 // watchDeadlines brings the next check forward to the earliest deadline of some queries.
 func (a *answerer) watchDeadlines(queries []*query.State) {
 	for _, q := range queries {
-		a.nextDeadline = min(a.nextDeadline, a.deadline(q))
+		if !q.Behind {
+			a.nextDeadline = min(a.nextDeadline, a.deadline(q))
+		}
 	}
 }
 

@@ -10,7 +10,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/exchange"
-	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
@@ -27,6 +26,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/quantile/form"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // An engine runs one territory of one layout. The state is in its parts; the engine passes data between them.
@@ -36,8 +36,6 @@ type engine struct {
 	territory *coverage.Territory
 	stopped   bool
 
-	compileBegan time.Duration // the running job that compiles new queries, if there is one
-
 	// Shared with the merger's other engines.
 	env     node.Env
 	view    *view.View
@@ -46,6 +44,7 @@ type engine struct {
 	budget  *budget.Scheduler
 	metrics *metrics
 	workers int
+	timer   timebox.Clock
 
 	queries    *query.Table
 	standing   *orders.Book // the queries for which live frames are packed
@@ -64,7 +63,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	workers := m.config.Workers
 	e := &engine{
 		layout: l, index: index, territory: territory,
-		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers,
+		env: m.env, view: m.view, clock: &m.clock, outbox: m.outbox, budget: m.budget, metrics: m.metrics, workers: workers, timer: m.config.Clock,
 	}
 	e.queries = query.NewTable(l, index)
 	e.standing = orders.NewBook(l.City, territory)
@@ -74,12 +73,14 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 		Standing: e.standing, Precomputed: e.precompute.Covers, Overlap: m.rejections.overlapping, Workers: workers,
 	})
 	e.backfill = backfill.New(backfill.Config{
-		View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, Budget: m.budget, MaxUnbuilt: m.memory.unbuilt,
+		View: m.view, Territory: territory, Pending: e.pending, Fetcher: m.fetcher, Cache: m.cache, MaxUnbuilt: m.memory.unbuilt,
 	})
-	e.live = build.NewLive(&l.City.Grid, territory.Size(), workers)
-	e.background = build.NewBackground(m.env, &l.City.Grid, workers, e.builtInBackground)
+	builders := build.Config{Grid: &l.City.Grid, Workers: workers, Clock: e.timer, MaxBytes: m.memory.unbuilt}
+	e.live = build.NewLive(builders, territory.Size())
+	e.background = build.NewBackground(m.env, builders)
 	e.exchange = exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries)
-	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
+	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers, budget: m.budget}
+	e.answers.evict = func(q *query.State) { e.suspend(q, answer.ShortOfMemory) }
 	e.recorder = m.newRecorder(e)
 	e.applyQueries(view.Changes[string, view.Query]{Put: m.view.Queries})
 	return e
@@ -109,15 +110,13 @@ func (e *engine) admit(now node.Now, compiled []*query.State) {
 		return
 	}
 	e.openNewSeconds(now)
-	e.budget.Passing(func() {
-		newest := e.pending.Newest()
-		admitted := e.queries.Admit(compiled, e.view.Cluster.First, newest, e.clock.Millis(now))
-		admitted = e.carryOut(now, e.budget.Admit(admitted))
-		slices.SortFunc(admitted, query.ByKey)
-		e.reportUsage(admitted)
-		e.answers.answerDue(now, admitted, newest, nil)
-		e.answers.watchDeadlines(admitted)
-	})
+	newest := e.pending.Newest()
+	admitted := e.queries.Admit(compiled, e.view.Cluster.First, newest, e.clock.Millis(now))
+	admitted = e.carryOut(now, e.budget.Admit(admitted))
+	slices.SortFunc(admitted, query.ByKey)
+	e.reportUsage(admitted)
+	e.answers.answerDue(now, admitted, newest)
+	e.answers.watchDeadlines(admitted)
 }
 
 // openNewSeconds opens a pending second for each second that should have been sealed by now.
@@ -179,20 +178,17 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	}
 	e.openNewSeconds(now)
 	newest := e.pending.Newest()
-	if !e.queries.Compiling() {
-		e.compileBegan = now.Mono
-	}
 	e.queries.Compile(e.env, e.workers, e.admit)
-	wake := e.buildDue(now)
-	var opened bool
-	e.budget.Passing(func() { opened = e.backfill.Advance(now, ticked, oldestRetained(e.view, newest)) })
-	if opened {
-		wake = e.buildDue(now)
-	}
+	wake := e.pending.BuildDue(now, e.build)
 	if e.precompute.Due(newest) <= now.Mono {
-		e.precompute.Build(e.live, e.queries.All())
-		e.metrics.builds.WithLabelValues("speculative").Inc()
+		e.buildEarly()
 	}
+	worked := e.catchUp(now)
+	// More may be left to count, and a second that was counted or opened just now may be due.
+	if e.backfill.Advance(now, ticked, oldestRetained(e.view, newest)) || worked {
+		wake = now.Mono
+	}
+	e.background.Start(now)
 	if ticked {
 		e.pending.FetchOverdue(now, e.clock.NewestFor(now, pending.FetchAfter))
 		e.exchange.Retry(now, e.overduePanes(now))
@@ -203,17 +199,39 @@ func (e *engine) advance(now node.Now, ticked bool) time.Duration {
 	return min(wake, e.precompute.Due(newest), deadline)
 }
 
-// buildDue starts the builds that are due, and returns when the next one will be.
-func (e *engine) buildDue(now node.Now) time.Duration {
-	wake := e.pending.BuildDue(now, e.build)
-	e.background.Start()
-	return wake
+// buildEarly precomputes the next second.
+func (e *engine) buildEarly() {
+	in := e.precompute.Build(e.live, e.queries.All())
+	for i := range in.Results {
+		if after := in.Results[i].GivenUp; after > 0 {
+			e.overran(in.Queries[i], after)
+		}
+	}
+	e.metrics.builds.WithLabelValues("speculative").Inc()
+}
+
+// catchUpTime is how long a live second may have to wait for work on other seconds.
+const catchUpTime = 3 * time.Millisecond
+
+// catchUp counts what has been built in the background, and answers the queries that are behind. It reports whether there was any such work.
+func (e *engine) catchUp(now node.Now) (worked bool) {
+	for began := e.timer.Now(); ; {
+		in := e.background.Next()
+		if in != nil {
+			e.count(now, in)
+			e.metrics.builds.WithLabelValues("background").Inc()
+		}
+		more := e.answers.catchUp(now, e.pending.Newest()) || in != nil
+		if worked = worked || more; !more || e.timer.Now()-began > catchUpTime {
+			return worked
+		}
+	}
 }
 
 // build builds a pending second, or queues it. It returns false if it has postponed some of the queries.
 func (e *engine) build(now node.Now, p *pending.Second) bool {
 	if !e.pending.IsLive(p) {
-		e.background.Enqueue(p)
+		e.background.Enqueue(now, p)
 		return true
 	}
 	if complete, waiting := e.precompute.Split(now, p); complete != nil {
@@ -243,25 +261,21 @@ func (e *engine) traced(now node.Now, s reading.Second, last trace.Arrival, work
 	e.outbox.EndTrace(now)
 }
 
-func (e *engine) builtInBackground(now node.Now, in *build.Increment) {
-	e.metrics.builds.WithLabelValues("background").Inc()
-	switch {
-	case e.stopped:
-	case in.Pending.Priority == fetch.Live:
-		e.count(now, in)
-	default:
-		e.budget.Passing(func() { e.count(now, in) })
-	}
-}
-
 // count adds an increment's panes to their queries, and sends the answers and panes that this completes.
 func (e *engine) count(now node.Now, in *build.Increment) {
 	s := in.Pending.Second()
-	e.answers.answerDue(now, in.Queries, e.pending.Newest(), in.Apply)
+	var timer timebox.Clock
+	if in.Timed {
+		timer = e.timer
+	}
+	e.answers.updateAndAnswer(now, in.Queries, e.pending.Newest(), in.Apply, timer)
 	var remaining []*query.State
 	for i, q := range in.Queries {
 		switch r := &in.Results[i]; {
-		case r.Unusable: // backfill takes only what the query can use
+		case r.Unusable && q.Needs(s): // backfill takes only what the query can use
+			if r.GivenUp > 0 {
+				e.overran(q, r.GivenUp)
+			}
 			e.backfill.Add(q, s, s+1)
 			e.metrics.unusable.Inc()
 		case !r.Missing.None() && q.Needs(s):
@@ -269,8 +283,10 @@ func (e *engine) count(now node.Now, in *build.Increment) {
 		}
 		e.exchange.Publish(q, s)
 	}
-	e.pending.Built(in.Pending, in.Bytes, remaining)
-	e.backfill.Built(in.Pending)
+	if remaining, last := in.Counted(remaining); last {
+		e.pending.Built(in.Pending, in.Bytes, remaining)
+		e.backfill.Built(in.Pending)
+	}
 }
 
 func (e *engine) receiveSpeculative(now node.Now, f *form.Frame) {
@@ -286,7 +302,7 @@ func (e *engine) receivePanes(now node.Now, from string, m *wire.Panes) error {
 		return nil
 	}
 	e.traced(now, e.pending.Newest(), trace.Arrival{Wall: now.Wall, From: from}, func() {
-		e.answers.answerDue(now, in.Queries, e.pending.Newest(), in.Apply)
+		e.answers.updateAndAnswer(now, in.Queries, e.pending.Newest(), in.Apply, nil)
 	})
 	err := in.Err()
 	if err == nil && m.More {

@@ -40,6 +40,9 @@ type harness struct {
 	loss, repeats float64
 	jitter        time.Duration
 
+	tick          time.Duration        // see newShortHarness
+	aroundAdvance func(advance func()) // if set, it is to make each call of Advance
+
 	stations
 	audit
 }
@@ -242,7 +245,14 @@ func (h *host) call(f func(node.Now)) {
 		f(h.clock())
 		h.timer++
 		timer := h.timer
-		h.after(h.merger.Advance(h.clock()), func() {
+		var sleep time.Duration
+		advance := func() { sleep = h.merger.Advance(h.clock()) }
+		if h.aroundAdvance != nil {
+			h.aroundAdvance(advance)
+		} else {
+			advance()
+		}
+		h.after(sleep, func() {
 			if timer == h.timer {
 				h.call(func(node.Now) {})
 			}

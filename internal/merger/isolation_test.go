@@ -2,22 +2,43 @@ package merger
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// slowMachine makes the harness's little traffic cost about as much as a city's.
-const slowMachine = 1000
+// newShortHarness has a merger whose clock goes on by w.tick each time that it is read. So a plain query takes two ticks
+// each second, and an intricate one takes another for each timebox.Stride of its steps.
+func newShortHarness(t *testing.T, tick time.Duration, configure func(*Config)) *harness {
+	return newHarness(t, options{configure: func(w *harness) {
+		w.tick = tick
+		w.useClock(func() time.Duration { return w.tick })
+		configure(&w.config)
+	}})
+}
 
-func newShortHarness(t *testing.T, configure func(*Config)) *harness {
-	w := newHarness(t, options{configure: func(w *harness) { configure(&w.config) }})
+func (w *harness) useClock(tick func() time.Duration) {
+	var elapsed time.Duration
 	w.short = true
-	return w
+	w.config.Workers = 1
+	w.config.Clock = func() time.Duration {
+		elapsed += tick()
+		return elapsed
+	}
+}
+
+// intricate is a triangle that cuts the hot cell, so many times over.
+func (w *harness) intricate(times int) [][][]grid.Point {
+	box := w.view.City.Grid.Bounds(hotCell)
+	triangle := []grid.Point{{X: box.Min.X + 1, Y: box.Min.Y + 1}, {X: box.Max.X - 1, Y: box.Min.Y + 1}, {X: box.Min.X + 1, Y: box.Max.Y - 1}}
+	return slices.Repeat([][][]grid.Point{{triangle}}, times)
 }
 
 func (w *harness) addQueries(n int, q view.Query) (records []*record) {
@@ -45,40 +66,83 @@ func skipped(records []*record, end int, shortage answer.Shortage) (n int) {
 }
 
 func TestAQueryThatTrafficMakesExpensiveIsDeferredThenSuspendedAloneAndRecovers(t *testing.T) {
-	w := newShortHarness(t, func(c *Config) { c.WorkScale, c.Cores = slowMachine, 0.3 })
-	exact := w.addQuery(view.Query{Area: everywhere, Window: 3})
-	loose := w.addQuery(view.Query{Area: everywhere, Window: 3, Epsilon: 0.1})
+	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 0.05 })
+	exact := w.addQuery(view.Query{Area: w.intricate(32), Window: 3})
+	loose := w.addQuery(view.Query{Area: northEast, Window: 3, Epsilon: 0.1})
 	for _, step := range []struct {
 		hot  int
 		want answer.Service
-	}{{0, answer.Prompt}, {3000, answer.Deferred}, {30_000, answer.Suspended}, {0, answer.Prompt}} {
+	}{{0, answer.Prompt}, {15_000, answer.Deferred}, {90_000, answer.Suspended}, {0, answer.Prompt}} {
 		w.hot = step.hot
-		if w.run(8); exact.usage.Service != step.want || loose.usage.Service != answer.Prompt {
-			t.Fatalf("with %d readings in a cell, the usages are %+v and %+v", step.hot, exact.usage, loose.usage)
+		var got []answer.Service
+		for range 8 {
+			if w.run(1); loose.usage.Service != answer.Prompt {
+				t.Fatalf("the other query's usage is %+v", loose.usage)
+			}
+			got = append(got, exact.usage.Service)
+		}
+		if !slices.Contains(got[3:], step.want) {
+			t.Fatalf("with %d readings in a cell, the services are %v", step.hot, got)
 		}
 	}
-	w.wantComplete(loose, 2, 31, prompt)
+	w.run(4)
+	w.wantComplete(loose, 2, 35, prompt)
 	w.wantComplete(exact, 2, 16, normal)
-	w.wantComplete(exact, 30, 31, prompt)
+	w.wantComplete(exact, 34, 35, prompt)
 	w.wantInOrder(exact)
-	if skipped([]*record{exact}, 22, answer.ShortOfCPU) != 1 {
+	if skipped([]*record{exact}, 21, answer.ShortOfCPU) != 1 {
 		t.Error("its windows were not skipped with the reason")
 	}
 }
 
+func TestQueriesThatOverrunTogetherTakeOnlyTheSlackFromTheOthers(t *testing.T) {
+	w := newShortHarness(t, time.Millisecond, func(c *Config) { c.Cores = 16 })
+	victim := w.addQuery(view.Query{Area: everywhere, Epsilon: 0.01})
+	w.hot = 40_000
+	w.run(3)
+	hostile := w.addQueries(12, view.Query{Area: w.intricate(32), Window: 1})
+	m := w.hosts["a"].merger
+	var longest time.Duration
+	w.aroundAdvance = func(advance func()) {
+		began := m.config.Clock()
+		advance()
+		longest = max(longest, m.config.Clock()-began)
+	}
+	// Together they take over 200 ms.
+	if w.run(7); longest > 120*time.Millisecond {
+		t.Errorf("the merger was busy for %v at once", longest)
+	}
+	w.wantComplete(victim, 2, 9, prompt)
+	for _, r := range hostile {
+		if w.wantComplete(r, 5, 9, normal); r.usage.Service != answer.Deferred {
+			t.Errorf("the usage is %+v", r.usage)
+		}
+	}
+}
+
+func TestAQueryThatOneCoreCannotKeepUpWithIsSuspendedAndHoldsNoPanes(t *testing.T) {
+	w := newShortHarness(t, 3*time.Millisecond, func(c *Config) { c.Cores = 16 })
+	r := w.addQuery(view.Query{Area: w.intricate(4000), Window: 30})
+	w.hot = 4000
+	w.run(9)
+	if q := w.hosts["a"].merger.engines[0].queries.Find(r.Key); !q.Suspended() || q.Account.Shortage != answer.ShortOfCPU || q.Account.Held > 0 {
+		t.Errorf("its account is %+v", q.Account)
+	}
+}
+
 func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testing.T) {
-	w := newShortHarness(t, func(c *Config) { c.Cores = 0.001 })
-	w.hot = 2000
-	old := w.addQueries(50, view.Query{Area: everywhere, Epsilon: 0.01})
+	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.05 })
+	w.hot = 6000
+	old := w.addQueries(12, view.Query{Area: w.intricate(32), Window: 2, Epsilon: 0.01})
 	w.run(20)
-	dear := w.addQueries(100, view.Query{Area: everywhere})
+	dear := w.addQueries(100, view.Query{Area: w.intricate(32), Window: 2})
 	cheap := w.addQueries(10, view.Query{Area: southWest, Epsilon: 0.1})
 	w.run(10)
 	if n := skipped(dear, 28, answer.ShortOfCPU); n < 30 || n == len(dear) {
 		t.Errorf("%d of the dear queries were skipped", n)
 	}
 	for _, r := range old {
-		w.wantComplete(r, 2, 29, prompt)
+		w.wantComplete(r, 2, 29, normal)
 		w.drop(r.ID)
 	}
 	for _, r := range dear[20:] {
@@ -89,53 +153,26 @@ func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testin
 		w.wantComplete(r, 24, 40, normal)
 	}
 	for _, r := range dear[:20] {
-		w.wantComplete(r, 35, 40, prompt)
+		w.wantComplete(r, 35, 40, normal)
 	}
 }
 
-func TestAMergerThatIsReallyBehindSuspendsQueriesUntilItKeepsUp(t *testing.T) {
-	var w *harness
-	var busy, sampled time.Duration
-	slowdown := 10.0 // of the real machine, against the counts
-	w = newShortHarness(t, func(c *Config) {
-		c.WorkScale = slowMachine
-		c.Busy = func() time.Duration {
-			cores, _ := w.hosts["a"].merger.budget.Cores()
-			busy += time.Duration(min(1, slowdown*cores/4) * float64(w.now-sampled))
-			sampled = w.now
-			return busy
-		}
-	})
+func TestAMergerThatIsSlowSuspendsQueriesUntilItKeepsUp(t *testing.T) {
+	w := newShortHarness(t, 3*time.Millisecond, func(c *Config) { c.Cores = 1 })
 	records := w.addQueries(200, view.Query{Area: everywhere, Epsilon: 0.01})
 	w.run(15)
-	if cores, _ := w.hosts["a"].merger.budget.Cores(); slowdown*cores/4 > 0.85 || slowdown*cores/4 < 0.4 || !w.room().ShortOfCPU {
-		t.Errorf("it serves %v cores of work, and its room is %+v", cores, w.room())
+	if n := skipped(records, 14, answer.ShortOfCPU); n < 80 || n > 180 {
+		t.Errorf("%d queries were skipped", n)
 	}
-	slowdown = 1
+	w.tick /= 20
 	w.run(12)
 	for _, r := range records {
 		w.wantComplete(r, 25, 26, prompt)
 	}
 }
 
-func TestAMergerThatFallsBehindInCompilingHasNoRoom(t *testing.T) {
-	w := newShortHarness(t, func(*Config) {})
-	w.run(5)
-	w.addQuery(view.Query{Area: everywhere})
-	for !w.hosts["a"].merger.engines[0].queries.Compiling() {
-		w.run(0.0001)
-	}
-	if w.room().ShortOfCPU {
-		t.Error("it is short of CPU as soon as it compiles")
-	}
-	w.hosts["a"].pause(3 * time.Second)
-	if w.run(2); !w.room().ShortOfCPU {
-		t.Error("it has room, though it has been compiling for 2 s")
-	}
-}
-
 func TestTheBackfillOfAFloodOfQueriesHoldsUpNoLaterOneAndEndsWithIt(t *testing.T) {
-	w := newShortHarness(t, func(c *Config) { c.WorkScale, c.Cores = 100, 0.1 })
+	w := newShortHarness(t, 50*time.Microsecond, func(c *Config) { c.Cores = 0.1 })
 	w.run(50)
 	flood := w.addQueries(250, view.Query{Area: everywhere, Window: 50})
 	w.run(3)
@@ -152,7 +189,7 @@ func TestTheBackfillOfAFloodOfQueriesHoldsUpNoLaterOneAndEndsWithIt(t *testing.T
 }
 
 func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
-	w := newShortHarness(t, func(c *Config) { c.MemoryLimit = 100 << 20 })
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 100 << 20 })
 	small := w.addQuery(view.Query{Area: everywhere, Epsilon: 0.01})
 	hours := w.addQueries(20, view.Query{Area: everywhere, Window: 3600})
 	w.run(5)
@@ -176,49 +213,100 @@ func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
 	w.wantComplete(hours[1], 24, 25, prompt)
 }
 
-func TestAnExpensiveQuestionIsPacedAndDelaysNoNewQuery(t *testing.T) {
-	w := newShortHarness(t, func(c *Config) { c.WorkScale, c.Cores, c.HistoryBytes = slowMachine, 1, 50_000 })
+// Each of these queries holds a few hundred bytes on a quiet road, and 30 kB as soon as one second has many different speeds.
+func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
+	victim := w.addQuery(view.Query{Area: northEast, Epsilon: 0.01})
+	w.addQueries(250, view.Query{Area: w.intricate(1), Window: 1})
+	w.run(20)
+	m := w.hosts["a"].merger
+	w.aroundAdvance = func(advance func()) {
+		advance()
+		held := 0
+		for _, q := range m.engines[0].queries.All() {
+			held += q.Account.Fixed + q.Account.Held
+		}
+		if held > m.memory.queries {
+			t.Fatalf("the queries hold %d bytes of %d", held, m.memory.queries)
+		}
+	}
+	if m.services[answer.Suspended] > 0 {
+		t.Fatal("they do not fit on a quiet road")
+	}
+	w.hot = 3000
+	if w.run(6); m.services[answer.Suspended] == 0 {
+		t.Fatal("they fit on a busy road")
+	}
+	w.wantComplete(victim, 2, 25, prompt)
+}
+
+func TestAQueryThatIsSuspendedReservesNothingForItsIndexes(t *testing.T) {
+	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 30 << 20 })
+	victim := w.addQuery(view.Query{Area: northEast, Epsilon: 0.01})
+	w.run(3)
+	huge := w.addQuery(view.Query{Area: w.intricate(3000)})
+	w.run(5)
+	later := w.addQuery(view.Query{Area: southWest, Epsilon: 0.01})
+	w.run(3)
+	if huge.usage.Service != answer.Suspended || w.room().MemoryUsed > w.room().Memory/3 {
+		t.Errorf("its usage is %+v, and the room %+v", huge.usage, w.room())
+	}
+	w.wantComplete(victim, 2, 10, prompt)
+	w.wantComplete(later, 9, 10, normal)
+}
+
+func TestAHeavyQuestionDelaysNoNewQuery(t *testing.T) {
+	w := newShortHarness(t, 4*time.Millisecond, func(c *Config) { c.Cores, c.HistoryBytes = 1, 50_000 })
 	w.hot = 5000
 	w.run(41)
-	question := w.addQuery(view.Query{Area: everywhere, Window: 40, Once: true, FirstEnd: origin + 40, Patience: 60_000})
+	question := w.addQuery(view.Query{Area: w.intricate(100), Window: 40, Once: true, FirstEnd: origin + 40, Patience: 60_000})
 	w.run(1)
 	newcomer := w.addQuery(view.Query{Area: northEast, Window: 30, Epsilon: 0.05})
 	w.run(30)
 	w.wantComplete(newcomer, 0, 70, normal)
 	w.wantComplete(question, 40, 40, forever)
-	if took := question.best(origin + 40).late; took < 40*question.usage.Work {
-		t.Errorf("40 seconds of %v each took only %v", question.usage.Work, took)
-	}
 }
 
-// For the first minute the machine keeps seeming behind or full, so queries change their service amid all the other faults.
+// For the first minute the clock keeps jumping and the memory runs out, so queries change their service amid all the other faults.
 func TestChangesOfServiceUnderRandomFaultsCostTimeButNeverARightAnswer(t *testing.T) {
 	for seed := range max(*seeds/2, 1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
 			runRandomFaults(t, uint64(seed), seed%2 == 0, func(w *harness) {
-				w.short = true
-				w.config.WorkScale = 3 * slowMachine
-				w.config.MemoryLimit = 1 << 30
-				w.config.Busy = func() time.Duration { // busy for four seconds in eight
-					const phase = 4 * time.Second
-					now := min(w.now, time.Minute)
-					return now/(2*phase)*phase + min(now%(2*phase), phase)
-				}
-				w.config.Heap = func() int {
-					if w.now < time.Minute && w.rand.IntN(12) == 0 {
-						return 1<<30 + w.rand.IntN(1000)
+				w.useClock(func() time.Duration {
+					if w.now < time.Minute && w.rand.IntN(6) == 0 {
+						return w.upTo(oneOf(w, 10*time.Millisecond, 50*time.Millisecond, time.Second))
 					}
-					return 0
+					return time.Microsecond
+				})
+				for range 100 {
+					w.after(w.upTo(time.Minute), w.evictOne)
+				}
+				for range 6 {
+					w.after(w.upTo(time.Minute), func() { w.addQuery(view.Query{Area: w.intricate(300), Window: 13}) })
 				}
 			})
 		})
 	}
 }
 
+// evictOne suspends a query as if it had outgrown the memory.
+func (w *harness) evictOne() {
+	if h := w.hosts[oneOf(w, allMergers...)]; h != nil {
+		h.call(func(node.Now) {
+			for _, e := range h.merger.engines {
+				if all := e.queries.All(); len(all) > 0 {
+					if q := oneOf(w, all...); !q.Done() {
+						e.answers.evict(q)
+					}
+				}
+			}
+		})
+	}
+}
+
 func TestANewerLayoutThatDoesNotFitTakesNoRoomFromTheOlder(t *testing.T) {
-	w := newShortHarness(t, func(c *Config) { c.Cores = 0.001 })
-	w.hot = 2000
+	w := newShortHarness(t, 100*time.Microsecond, func(c *Config) { c.Cores = 0.08 })
 	old := w.addQueries(80, view.Query{Area: everywhere, Epsilon: 0.01})
 	w.run(20)
 	w.putLayout(2, []string{"a"}, []string{"a"}, []string{"a"})
@@ -235,6 +323,6 @@ func TestANewerLayoutThatDoesNotFitTakesNoRoomFromTheOlder(t *testing.T) {
 		}
 	}
 	for _, r := range old {
-		w.wantComplete(r, 2, 49, prompt)
+		w.wantComplete(r, 2, 49, normal)
 	}
 }

@@ -1,7 +1,6 @@
 package merger
 
 import (
-	"cmp"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -29,6 +28,7 @@ import (
 	"github.com/gridline/gridline/internal/platform/clustertime"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // Config is a merger's settings. Only Name and Run are required.
@@ -44,11 +44,8 @@ type Config struct {
 
 	MemoryLimit int     // bytes, for the whole process
 	Cores       float64 // that it may use
-	WorkScale   float64 // how many times slower a core is than the one on which the counts of work were calibrated
-	// With Busy, Starved and Heap the merger corrects its counts by the real machine; see budget.Config.
-	Busy    func() time.Duration
-	Starved func() bool
-	Heap    func() int
+	// Clock times the queries. Without it they take no time, so none is deferred or suspended for lack of CPU.
+	Clock timebox.Clock
 	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.
 	Wall func() int64
 }
@@ -129,6 +126,7 @@ func New(env node.Env, c Config) *Merger {
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
 		outbox:      answers,
+		budget:      budget.New(c.Cores, memory.queries),
 	}
 }
 
@@ -155,17 +153,12 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 		m.view = v
 		m.clock.Grace = int64(v.City.GraceMS)
 		m.fetcher = fetch.New(m.env, v, m.link, m.config.FetchRate)
-		c := &m.config
-		m.budget = budget.New(budget.Config{
-			Cores: c.Cores, WorkScale: cmp.Or(c.WorkScale, 1), QueryBytes: m.memory.queries, MemoryLimit: c.MemoryLimit,
-			Busy: c.Busy, Starved: c.Starved, Heap: c.Heap,
-		}, &v.City.Grid)
 		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, m.fetcher, m.cache)
 	}
 	m.fetcher.ApplyView(u)
 	for _, e := range m.engines {
-		m.budget.Passing(func() { e.applyQueries(u.Queries) })
+		e.applyQueries(u.Queries)
 	}
 	layoutsChanged := len(u.Layouts.Put)+len(u.Layouts.Drop) > 0
 	if layoutsChanged {
@@ -298,7 +291,7 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 		}
 	}
 	m.fetcher.SetStandby(slices.ContainsFunc(layouts, func(p wire.LayoutProgress) bool { return p.Backfilling > 0 }))
-	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(now), Link: m.link.Load()}
+	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(), Link: m.link.Load()}
 	h.Merger.History = m.reportHistory()
 	m.setGauges(now, layouts)
 }

@@ -11,7 +11,7 @@ import (
 
 type metrics struct {
 	deliveredBytes, fetchedBytes, relayedBytes prometheus.Counter
-	unusable, wastedPrecomputes                prometheus.Counter
+	unusable, overruns, wastedPrecomputes      prometheus.Counter
 	answers                                    [answer.Statuses]prometheus.Counter
 	rejected, builds                           *prometheus.CounterVec
 	buildWait                                  prometheus.Histogram
@@ -34,7 +34,8 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		deliveredBytes:    frames.WithLabelValues("delivery"),
 		relayedBytes:      frames.WithLabelValues("relay"),
 		fetchedBytes:      frames.WithLabelValues("fetch"),
-		unusable:          counters("unusable_total", "Times that a query could not use a second as it was delivered, and fetched it again.").WithLabelValues(),
+		unusable:          counters("unusable_total", "Times that a query could not use a second as it was delivered or built, and was backfilled.").WithLabelValues(),
+		overruns:          counters("overruns_total", "Times that a query took too long in a build, and was put behind the others.").WithLabelValues(),
 		wastedPrecomputes: counters("wasted_precomputes_total", "Seconds that were built from speculative frames, and had to be built again.").WithLabelValues(),
 		rejected:          counters("refusals_total", "Data that no correct node sends, and that was not counted. Any increase means a fault.", "kind"),
 		builds:            counters("builds_total", "Times that part or all of a second was built into panes.", "kind"),
@@ -50,7 +51,7 @@ func newMetrics(r prometheus.Registerer) *metrics {
 		history:      gauges("history_seconds", "How far back the frames in memory go.").WithLabelValues(),
 		missingBins:  gauges("missing_bins", "Bins of history, within the stations' retention, that the store lacked at the last check.").WithLabelValues(),
 		storeFailing: gauges("history_store_failing", "1 while the store of history fails or does not answer.").WithLabelValues(),
-		cores:        gauges("query_cores", "The counted work of the queries that are served, and the capacity for it.", "kind"),
+		cores:        gauges("query_cores", "The measured work of the queries that are served, and the capacity for it.", "kind"),
 		services:     gauges("queries_by_service", "Queries that are answered promptly, deferred because they are expensive, or suspended for lack of room.", "service"),
 		memory:       gauges("memory_bytes", "Memory held by cached frames, by answers kept for replay and by data waiting to be built; reserved for queries; and the limits.", "kind"),
 	}

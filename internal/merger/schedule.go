@@ -23,97 +23,109 @@ func (m *Merger) plan(now node.Now) {
 	}
 	m.planned = m.clock.NewestFor(now, planAfter)
 	var queries []*query.State
-	waiting := 0
 	for _, e := range m.engines {
-		for _, q := range e.queries.All() {
-			q.Account.Redundant = e.layout.ID != m.engines[0].layout.ID
-			queries = append(queries, q)
-		}
-		waiting = max(waiting, e.background.DeferredWaiting())
+		queries = append(queries, e.queries.All()...)
 	}
-	decisions := m.budget.Plan(now, m.planned, queries, waiting)
+	// Each query's usage is reported every few seconds, and less often when there are very many.
+	reportEvery := 4 * uint64(1+len(queries)/usagesPerMessage)
+	decisions := m.budget.Plan(m.planned, queries)
 	clear(m.services[:])
 	for _, e := range m.engines {
-		var changed []*query.State
-		m.budget.Passing(func() { changed = e.carryOut(now, decisions) })
-		var due, suspended []*query.State
+		changed := e.carryOut(now, decisions)
+		var suspended []*query.State
 		for _, q := range e.queries.All() {
+			q.Account.Redundant = e.layout.ID != m.engines[0].layout.ID
 			m.services[q.Account.Service]++
-			if budget.Due(q, m.planned, len(queries)) {
-				due = append(due, q)
+			if (q.Key+uint64(m.planned))%reportEvery == 0 {
+				changed = append(changed, q)
 			}
 			if q.Suspended() {
 				suspended = append(suspended, q)
 			}
 		}
-		e.answers.answerDue(now, suspended, e.pending.Newest(), nil)
-		e.reportUsage(slices.Concat(due, changed))
+		e.answers.answerDue(now, suspended, e.pending.Newest())
+		e.reportUsage(changed)
 	}
 }
 
 // carryOut applies those of the decisions that are about this engine's queries, and returns these.
 func (e *engine) carryOut(now node.Now, decisions []budget.Decision) (changed []*query.State) {
-	newest := e.pending.Newest()
 	for _, d := range decisions {
 		q := d.Query
 		if e.queries.Find(q.Key) != q {
 			continue
 		}
-		e.removeFromLive(q)
 		if d.Service == answer.Suspended {
 			q = e.suspend(q, d.Shortage)
-		} else if q.Suspended() {
-			e.backfill.Add(q, q.Account.Since, newest+1)
-			if q.Account.Shortage != answer.NoShortage { // it is not merely new
-				e.backfill.Resumed()
-			}
-			q.Account.Since = newest
-			q.Admitted = e.clock.Millis(now)
-		}
-		q.Account.Service = d.Service
-		if !q.Suspended() && q.NeedsFrom(newest-pending.LiveSeconds) {
-			e.standing.Add(q)
-			if d.Service == answer.Prompt {
-				e.live.Add(q)
-			}
+		} else {
+			e.serve(now, q, d.Service)
 		}
 		changed = append(changed, q)
 	}
 	return changed
 }
 
-// suspend returns the query's State, which is a new one if its memory had to be freed.
+// serve makes a query prompt or deferred. One that was suspended starts with an empty window, which is backfilled.
+func (e *engine) serve(now node.Now, q *query.State, service answer.Service) {
+	newest := e.pending.Newest()
+	standing := q.NeedsFrom(newest - pending.LiveSeconds)
+	if q.Suspended() {
+		e.backfill.Add(q, q.Start(), newest+1)
+		q.Account.Since = newest
+		q.Admitted = e.clock.Millis(now)
+		if standing {
+			e.standing.Add(q)
+		}
+	}
+	q.Account.Service = service
+	if service == answer.Prompt && standing {
+		e.live.Add(q)
+	} else {
+		e.live.Remove(q)
+	}
+}
+
+// overran puts a query behind the others, after a build has given up on it.
+func (e *engine) overran(q *query.State, after time.Duration) {
+	e.metrics.overruns.Inc()
+	e.live.Remove(q)
+	q.Account.Overran(after)
+	q.Account.Service = answer.Deferred
+}
+
+// suspend returns the empty State that takes the query's place.
 func (e *engine) suspend(q *query.State, shortage answer.Shortage) *query.State {
-	if !q.Suspended() {
-		q.Account.Since = e.pending.Newest() + 1
+	if !q.Suspended() || q.Done() {
+		e.removeFromLive(q)
+		q = e.queries.Reset(q, e.view.Cluster.First, e.pending.Newest())
 	}
-	q.Account.Shortage = shortage
-	if shortage == answer.ShortOfMemory {
-		return e.queries.Reset(q, e.view.Cluster.First, e.pending.Newest())
-	}
+	q.Account.Service, q.Account.Shortage = answer.Suspended, shortage
 	return q
 }
 
-// room says what is left for new queries. A merger that cannot even compile them as fast as they come has no CPU for more.
-func (m *Merger) room(now node.Now) *wire.MergerRoom {
-	const slowCompile = 1500 * time.Millisecond
+// room says what is left for new queries.
+func (m *Merger) room() *wire.MergerRoom {
 	room := m.budget.Room()
 	room.Counted = math.MaxUint64
 	for _, e := range m.engines {
 		room.Counted = min(room.Counted, e.queries.Counted())
-		room.ShortOfCPU = room.ShortOfCPU || e.queries.Compiling() && now.Mono-e.compileBegan > slowCompile
 	}
 	return &room
 }
 
-// reportUsage tells the gateways what some queries cost.
+const usagesPerMessage = 10_000
+
+// reportUsage tells the gateways what some queries take.
 func (e *engine) reportUsage(queries []*query.State) {
-	const perMessage = 10_000
-	for chunk := range slices.Chunk(queries, perMessage) {
+	for chunk := range slices.Chunk(queries, usagesPerMessage) {
 		m := &wire.QueryUsages{Layout: e.layout.ID, Territory: e.index, Queries: make([]wire.QueryUsage, len(chunk))}
 		for i, q := range chunk {
 			a := &q.Account
-			m.Queries[i] = wire.QueryUsage{Key: q.Key, Work: a.Work, Bytes: a.Fixed + a.Held, FullBytes: a.Fixed + a.Reserved, Service: a.Service, Shortage: a.Shortage}
+			full := a.Needed
+			if q.Suspended() {
+				full = a.Reserved
+			}
+			m.Queries[i] = wire.QueryUsage{Key: q.Key, Work: a.Work, Bytes: a.Fixed + a.Held, FullBytes: a.Fixed + full, Service: a.Service, Shortage: a.Shortage}
 		}
 		e.outbox.Announce(m)
 	}

@@ -54,6 +54,8 @@ type Config struct {
 	Leased func(now node.Now, group city.StationID, epoch uint32) bool
 	// Usage, if set, lets the station refuse what it has no capacity for.
 	Usage func(node.Now) node.Usage
+	// CPUTime, if set, lets the station give up packing a frame when that takes too long.
+	CPUTime func() time.Duration
 }
 
 // A Station is a node.Role, and an ingest.Station.
@@ -133,6 +135,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 	}
 	s.view = v
 	s.packer = form.NewPacker(v.City)
+	s.packer.Clock, s.archive.CPUTime = s.CPUTime, s.CPUTime
 	s.schedule = rounds.New(now, v, s.ID)
 	s.router = router.New(router.Config{
 		Self:         s.name,

@@ -3,15 +3,14 @@
 // It opens pending seconds a range at a time, so that history takes bounded memory. It goes newest
 // first, because windows slide and the oldest seconds may never be needed. A single query reads only
 // its own cells, and the one with least left to read goes first. Many queries at once share one
-// scan, in which each second is read, and its tiles are summed, only once. All of it is paced to the cores that live
-// work leaves. Expensive queries share no scan, and are not pushed down to the stations.
+// scan, in which each second is read, and its tiles are summed, only once. Each kind of range has its own limit.
+// Heavy queries share no scan, and are not pushed down to the stations.
 package backfill
 
 import (
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
@@ -19,7 +18,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/merger/timeline"
-	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -31,25 +29,21 @@ const MinSharedScan = 32
 const (
 	rangeBytes   = 48 << 20
 	rangeSeconds = 64
-	rangeWork    = 200 * time.Millisecond // for one query
-	scanWork     = 600 * time.Millisecond // for all the queries of a shared scan
+	rangeWork    = 500 * time.Millisecond // by the queries' measured work
 )
 
 // Each kind of range has its own limit, so that a backfill from memory never waits for the stations.
 type kind int
 
 const (
-	cached    kind = iota // one query, from the frame cache
-	remote                // one query, from the stations
-	shared                // many queries
-	expensive             // one deferred query
+	cached kind = iota // one query, from the frame cache
+	remote             // one query, from the stations
+	shared             // many queries
+	heavy              // one heavy query
 	kinds
-	suspended = kinds // no range is opened
 )
 
-var maxRanges = [kinds]int{cached: 4, remote: 3, shared: 2, expensive: 1}
-
-var budgets = [kinds]budget.Past{cached: budget.OneQuery, remote: budget.OneQuery, shared: budget.SharedScan, expensive: budget.ExpensiveQuery}
+var maxRanges = [kinds]int{cached: 4, remote: 3, shared: 2, heavy: 1}
 
 // Config is what a Scheduler depends on.
 type Config struct {
@@ -58,7 +52,6 @@ type Config struct {
 	Pending    *pending.Table
 	Fetcher    *fetch.Fetcher
 	Cache      *framecache.Store
-	Budget     *budget.Scheduler
 	MaxUnbuilt int
 }
 
@@ -66,13 +59,9 @@ type Config struct {
 type Scheduler struct {
 	config Config
 
-	tasks  map[*query.State]*task // each is in one of single, scan and parked
+	tasks  map[*query.State]*task // each is in single or in scan
 	single []*task
 	scan   []*task // in order of key
-
-	// The tasks of suspended queries are looked at seldom, or a suspended query would cost more than one that is served.
-	parked   []*task
-	unparkAt time.Duration
 
 	rangeOf        map[*pending.Second]*openRange
 	ranges         [kinds]int // how many are open
@@ -109,7 +98,7 @@ func (b *Scheduler) Queries() int { return len(b.tasks) }
 
 // Ranges is the number of open ranges.
 func (b *Scheduler) Ranges() int {
-	return b.ranges[cached] + b.ranges[remote] + b.ranges[shared] + b.ranges[expensive]
+	return b.ranges[cached] + b.ranges[remote] + b.ranges[shared] + b.ranges[heavy]
 }
 
 // Add schedules some seconds for a query, which must be in no pending second for any of them.
@@ -128,12 +117,6 @@ func (b *Scheduler) Add(q *query.State, from, to reading.Second) {
 		b.single = append(b.single, t)
 	}
 	t.todo.Set(from, to, timeline.Missing{})
-	b.changed = true
-}
-
-// Resumed notes that some query is no longer suspended.
-func (b *Scheduler) Resumed() {
-	b.unparkAt = 0
 	b.changed = true
 }
 
@@ -158,31 +141,14 @@ func (b *Scheduler) Advance(now node.Now, tick bool, oldestRetained reading.Seco
 	}
 	b.changed = false
 	b.oldestRetained = oldestRetained
-	b.park(now)
 	b.shareScan(cached)
 	b.shareScan(remote)
 	for k := range kinds {
-		for b.ranges[k] < maxRanges[k] && b.config.Pending.Unbuilt() < b.config.MaxUnbuilt && b.config.Budget.AllowsPast(now, budgets[k]) && b.openRange(now, k) {
+		for b.ranges[k] < maxRanges[k] && b.config.Pending.Unbuilt() < b.config.MaxUnbuilt && b.openRange(now, k) {
 			opened = true
 		}
 	}
 	return opened
-}
-
-// park sets aside the tasks of suspended queries. Now and then it looks at them again, to find those that are resumed or done.
-func (b *Scheduler) park(now node.Now) {
-	const parkFor = 5 * time.Second
-	if now.Mono >= b.unparkAt {
-		b.unparkAt = now.Mono + parkFor
-		b.single = append(b.single, b.prune(b.parked)...)
-		b.parked = nil
-	}
-	b.single = slices.DeleteFunc(b.single, func(t *task) bool {
-		if t.query.Suspended() {
-			b.parked = append(b.parked, t)
-		}
-		return t.query.Suspended()
-	})
 }
 
 // prune removes the tasks that have nothing left to do.
@@ -197,13 +163,10 @@ func (b *Scheduler) prune(tasks []*task) []*task {
 	})
 }
 
-// kindOf goes by how a task's query is served, and by where its newest second is likely to be found.
+// kindOf goes by how long a task's query takes, and by where its newest second is likely to be found.
 func (b *Scheduler) kindOf(t *task) kind {
-	switch t.query.Account.Service {
-	case answer.Suspended:
-		return suspended
-	case answer.Deferred:
-		return expensive
+	if t.query.Account.Heavy() {
+		return heavy
 	}
 	if oldest, ok := b.config.Cache.Oldest(); ok && t.end() > oldest {
 		return cached
@@ -243,7 +206,7 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	if k != remote { // remote seconds arrive as panes, which take little memory
 		from = max(from, to-1-reading.Second(rangeBytes/b.bytesPerSecond(footprint)))
 	}
-	from = max(from, to-1-secondsWithinWork(k, tasks, to))
+	from = max(from, to-1-secondsWithinWork(tasks, to))
 	if oldest, _ := b.config.Cache.Oldest(); k == cached {
 		from = max(from, oldest)
 	}
@@ -265,7 +228,6 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 		if p := b.config.Pending.OpenPast(now, s, priority, queries, book, footprint, k == cached || k == remote); p != nil {
 			b.rangeOf[p] = r
 			r.unbuilt++
-			b.charge(k, p)
 		}
 	}
 	for _, t := range tasks {
@@ -278,34 +240,21 @@ func (b *Scheduler) openRange(now node.Now, k kind) bool {
 }
 
 // secondsWithinWork returns how many seconds a range that ends at to may have besides its first.
-func secondsWithinWork(k kind, tasks []*task, to reading.Second) reading.Second {
+func secondsWithinWork(tasks []*task, to reading.Second) reading.Second {
 	work := time.Duration(1)
 	for _, t := range tasks {
 		if t.end() > to-rangeSeconds {
 			work += t.query.Account.Work
 		}
 	}
-	if k == shared {
-		return reading.Second(scanWork / work)
-	}
 	return reading.Second(rangeWork / work)
-}
-
-func (b *Scheduler) charge(k kind, p *pending.Second) {
-	var work time.Duration
-	bytes := 0
-	for _, q := range p.Queries {
-		work += q.Account.Work
-		bytes += q.Account.PaneBytes
-	}
-	b.config.Budget.ChargePast(budgets[k], work, bytes)
 }
 
 // choose returns the tasks for the next range of a kind.
 func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 	if k == shared {
 		b.scan = slices.DeleteFunc(b.prune(b.scan), func(t *task) bool {
-			leaves := t.query.Account.Service != answer.Prompt
+			leaves := t.query.Account.Heavy()
 			if leaves {
 				b.single = append(b.single, t)
 			}
@@ -325,7 +274,7 @@ func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 			least = left
 		}
 	}
-	if k == expensive {
+	if k == heavy {
 		return best, fetch.Bulk
 	}
 	return best, fetch.NewQuery

@@ -1,9 +1,10 @@
 // Package budget shares a merger's CPU and memory among its queries, so that none can hurt another.
 //
-// A query's cost is counted from its shape and the traffic of the newest second, before the work is done. Once a second the
-// Scheduler places the queries, cheapest first, until the capacity is used. Most are prompt. An expensive one is deferred,
-// which delays only itself. One for which there is no room is suspended: its windows become gaps, and it
-// is resumed when it fits again. Work on the past gets what is left.
+// It goes by the time that each query was measured to take, and by the bytes that it holds. Once a second the Scheduler
+// places the queries. The cheapest are prompt. The others are deferred, which delays only themselves. One for which there
+// is no room is suspended: it is emptied, its windows become gaps, and it is tried again later.
+//
+// Between two plans, package build stops a query that overruns, and Grow refuses one that would overfill the memory.
 //
 // Queries that are being served keep their place against newcomers. Otherwise anyone could evict them by
 // registering cheaper ones, and after the overload their windows would all have to be filled again.
@@ -12,63 +13,54 @@ package budget
 import (
 	"cmp"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/answer"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/form"
-	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 const (
-	// A query is always deferred if it takes more than maxPromptWork each second. One that takes more than smallWork
-	// becomes prompt only while the prompt queries together take at most joinSpan on all cores, and stays so up to promptSpan.
-	maxPromptWork = 10 * time.Millisecond
-	smallWork     = 500 * time.Microsecond
-	joinSpan      = 25 * time.Millisecond
-	promptSpan    = 120 * time.Millisecond
-	// One query's second is built by one core, which must keep up.
-	maxWork = 600 * time.Millisecond
+	// Of each second on each core, all queries together may take allSpan, and the prompt ones promptSpan.
+	// The rest is for receiving frames, collecting garbage and work on the past.
+	allSpan    = 500 * time.Millisecond
+	promptSpan = 120 * time.Millisecond
 
-	// Each query is counted again after this many seconds.
-	recountEvery = 4
-	// Costs are reported as often as they are counted, unless that would be more than this many each second.
-	reportsPerSecond = 2500
-	// One goroutine counts the costs of up to this many queries.
-	queriesPerWorker = 10_000
 	// A query is a newcomer until it has been served for this many seconds.
 	newcomerSeconds = 15
-	// A suspended query is resumed only into this part of the capacity, so that it is not suspended again at once.
-	resumeShare = 0.9
 )
 
-// Config is what a Scheduler shares out, and how it sees the real machine. A simulation leaves the functions nil.
-type Config struct {
-	Cores       float64
-	WorkScale   float64 // by which counted work is multiplied
-	QueryBytes  int
-	MemoryLimit int
-	Busy        func() time.Duration // for how long in all the merger's logic has run
-	Starved     func() bool          // whether other programs have kept it from the cores since the last call
-	Heap        func() int           // the bytes that were live at the last collection
+// less returns seven eighths of an amount. That is the margin by which a query must fit before it gets a better service,
+// so that it does not lose it again at once. It is also how much of an old measurement is still believed a second later.
+func less[T ~int | ~int64](amount T) T { return amount / 8 * 7 }
+
+// A load is an amount of each resource that queries use.
+type load struct {
+	work  time.Duration // of one core, each second
+	bytes int
+}
+
+func (l load) plus(other load) load { return load{l.work + other.work, l.bytes + other.bytes} }
+
+// demand is what a query takes if it is served. A one-off question's work is all on the past, which gets only what is left.
+func demand(q *query.State) load {
+	if q.Once {
+		return load{0, q.Account.Reserved}
+	}
+	return load{q.Account.Work, q.Account.Reserved}
 }
 
 // A Scheduler decides how each query of a merger is served.
 type Scheduler struct {
-	config   Config
-	meter    trafficMeter
-	traffic  pane.Traffic
-	capacity capacity
-	used     load
-	held     int // of used.bytes, those that are not only reserved
-	past     pastBudget
-	passing  time.Duration // of the logic's time; see Passing
+	workers        int
+	capacity, used load
+	promptWork     time.Duration // that all prompt queries may take
+	promptUpTo     time.Duration // the Work of the dearest query for which that leaves room
+	unreserved     atomic.Int64  // bytes
 }
 
 // A Decision changes how a query is served.
@@ -78,205 +70,193 @@ type Decision struct {
 	Shortage answer.Shortage
 }
 
-// New returns a scheduler for a city's grid.
-func New(c Config, g *grid.Grid) *Scheduler {
-	s := &Scheduler{config: c, meter: make(trafficMeter, g.Cells()), capacity: newCapacity(&c)}
-	s.traffic, _ = s.meter.snapshot()
+// New returns a scheduler for so many cores, and so many bytes for queries.
+func New(cores float64, bytes int) *Scheduler {
+	onAllCores := func(span time.Duration) time.Duration { return time.Duration(cores * float64(span)) }
+	s := &Scheduler{workers: int(cores), capacity: load{onAllCores(allSpan), less(bytes)}, promptWork: onAllCores(promptSpan), promptUpTo: limits.HeavyWork}
+	s.unreserved.Store(int64(bytes))
 	return s
 }
 
-// Observe notes the traffic in a frame that has just been sealed.
-func (s *Scheduler) Observe(f *form.Frame) { s.meter.observe(f) }
-
-// Passing runs work that will end by itself, such as taking in new queries or backfilling them.
-// Its time says nothing of how many queries the merger can serve, and suspending queries would only make more of it.
-func (s *Scheduler) Passing(work func()) {
-	if s.config.Busy == nil {
-		work()
-		return
+// Grow is called when a query may have grown. It reserves what the query now holds, or reports false if there is no room for that.
+// It may be called for different queries in parallel.
+func (s *Scheduler) Grow(q *query.State) bool {
+	q.Weigh()
+	if more := int64(q.Account.Held - q.Account.Reserved); more > 0 {
+		if s.unreserved.Add(-more) < 0 {
+			s.unreserved.Add(more)
+			return false
+		}
+		q.Account.Reserved = q.Account.Held
 	}
-	before := s.config.Busy()
-	work()
-	s.passing += s.config.Busy() - before
-}
-
-// Due reports whether it is a query's turn, among so many, to have its cost reported in a second.
-func Due(q *query.State, second reading.Second, queries int) bool {
-	return isTurnOf(q, second, recountEvery*uint64(1+queries/(recountEvery*reportsPerSecond)))
-}
-
-func isTurnOf(q *query.State, second reading.Second, every uint64) bool {
-	return (q.Key+uint64(second))%every == 0
+	return true
 }
 
 // Admit places new queries in the room that is left. They must be suspended, and there is a decision for each.
-func (s *Scheduler) Admit(queries []*query.State) []Decision {
+func (s *Scheduler) Admit(queries []*query.State) (decisions []Decision) {
+	before := s.used.bytes
 	for _, q := range queries {
-		s.count(q)
 		s.used.bytes += q.Account.Fixed
 	}
-	return s.placeAll(queries, s.cheapestFirst(queries), 0)
-}
-
-// Plan places all queries afresh. It is called once a second, with the number of deferred seconds that wait to be built.
-func (s *Scheduler) Plan(now node.Now, second reading.Second, queries []*query.State, waiting int) []Decision {
-	s.adjustCapacity(now, waiting)
-	var surged bool
-	s.traffic, surged = s.meter.snapshot()
-	s.past.bytes = 0
-	s.held = 0
-	s.used = load{}
-	var demand load
-	allPrompt := true
-	parallel.ForChunked(min(int(s.config.Cores), 1+len(queries)/queriesPerWorker), len(queries), func(_, i int) {
-		if q := queries[i]; surged || isTurnOf(q, second, recountEvery) || q.Done() {
-			s.count(q)
+	for _, r := range s.ranked(queries, 0) {
+		d := Decision{Query: r.query, Shortage: s.place(r.query, newcomer)}
+		if d.Shortage != answer.NoShortage {
+			d.Service = answer.Suspended
 		}
-	})
-	for _, q := range queries {
-		a := &q.Account
-		s.used.bytes += a.Fixed
-		s.held += a.Fixed + a.Held
-		demand.bytes += a.Fixed + a.Reserved
-		demand.prompt += standingWork(q)
-		allPrompt = allPrompt && a.Service == answer.Prompt && a.Work <= maxPromptWork
+		decisions = append(decisions, d)
 	}
-	if allPrompt && demand.bytes <= s.capacity.bytes && demand.prompt <= min(s.capacity.prompt, s.onAllCores(promptSpan)) {
-		s.used = demand
-		return nil
-	}
-	return s.placeAll(queries, s.cheapestFirst(queries), second-newcomerSeconds)
+	s.unreserved.Add(int64(before - s.used.bytes))
+	return decisions
 }
 
-func (s *Scheduler) adjustCapacity(now node.Now, waiting int) {
-	starved := (s.capacity.behind || waiting > 0) && s.config.Starved != nil && s.config.Starved()
-	s.capacity.adjustDeferred(s.used.deferred, waiting, starved)
-	if s.config.Busy != nil {
-		s.capacity.adjustPrompt(s.used.prompt, now.Mono, s.config.Busy(), s.passing, starved)
-	}
-	if s.config.Heap != nil {
-		s.capacity.adjustMemory(s.held, s.config.Heap(), s.config.MemoryLimit)
-	}
-}
-
-// count brings a query's costs up to date.
-func (s *Scheduler) count(q *query.State) {
-	a := &q.Account
-	cost := q.Compiled.Cost(s.traffic)
-	memory := q.Memory()
-	a.PaneBytes = int(float64(cost.PaneBytes) * cmp.Or(a.Scale, 1))
-	if memory.Seconds > 0 {
-		a.PaneBytes = memory.Panes / memory.Seconds
-		// Panes that are much larger than counted are from a busier time, and say nothing of those to come.
-		a.Scale = min(float64(a.PaneBytes)/float64(cost.PaneBytes), 2)
-	}
-	a.Work = time.Duration(s.config.WorkScale * float64(cost.Work))
-	a.Fixed = memory.Fixed
-	a.Held = memory.Lists + memory.Panes
-	a.Reserved = memory.Lists + max(memory.Panes, a.PaneBytes*q.Window)
-	if q.Done() {
-		a.Reserved = 0
-	}
-}
-
-// standingWork leaves out one-off questions, whose work is all on the past.
-func standingWork(q *query.State) time.Duration {
-	if q.Once {
-		return 0
-	}
-	return q.Account.Work
-}
-
-func (s *Scheduler) onAllCores(span time.Duration) time.Duration {
-	return time.Duration(s.config.Cores * float64(span))
-}
-
-// cheapestFirst returns a query's cost in the resource that some queries are shortest of.
-func (s *Scheduler) cheapestFirst(queries []*query.State) func(*query.State) int {
-	var work, bytes float64
-	for _, q := range queries {
-		work += float64(standingWork(q))
-		bytes += float64(q.Account.Reserved)
-	}
-	if bytes/float64(1+s.capacity.bytes) > max(1, work/float64(s.capacity.prompt)) {
-		return func(q *query.State) int { return q.Account.Reserved }
-	}
-	return func(q *query.State) int { return int(standingWork(q)) }
-}
-
-// placeAll places first the queries that have been served since a second, then the newcomers and the suspended, and last the redundant.
-func (s *Scheduler) placeAll(queries []*query.State, cost func(*query.State) int, since reading.Second) (decisions []Decision) {
-	type ranked struct {
-		query *query.State
-		class int // 0 if established, 1 for a newcomer, 2 if redundant
-		cost  int
-	}
-	order := make([]ranked, 0, len(queries))
-	for _, q := range queries {
-		r := ranked{query: q, cost: cost(q)}
-		if q.Suspended() || q.Account.Since > since {
-			r.class = 1
-		}
-		if q.Account.Redundant {
-			r.class = 2
-		}
-		if q.Suspended() {
-			r.cost += r.cost / 8 // or queries of nearly equal cost would keep changing places
-		}
-		if !q.Done() {
-			order = append(order, r)
+// Plan places all queries afresh. It is called once a second.
+func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisions []Decision) {
+	var fixed, served load
+	var unsure, kept []*query.State
+	accounts := parallel.Map(s.workers, queries, update)
+	for i, a := range accounts {
+		switch fixed.bytes += a.fixed; {
+		case a.unsure:
+			unsure = append(unsure, queries[i])
+		case !a.done:
+			served = served.plus(a.load)
+			kept = append(kept, queries[i])
 		}
 	}
-	slices.SortFunc(order, func(a, b ranked) int { return cmp.Or(a.class-b.class, a.cost-b.cost) })
-	for _, r := range order {
-		q := r.query
-		if d := s.place(q, r.class > 0); d.Service != q.Account.Service || q.Suspended() && d.Shortage != q.Account.Shortage {
-			decisions = append(decisions, d)
+	s.used = fixed.plus(served)
+	if s.used.work > limits.RoomFor(s.capacity.work, s.capacity.work) || s.used.bytes > limits.RoomFor(s.capacity.bytes, s.capacity.bytes) {
+		s.used, unsure, kept = fixed, append(unsure, kept...), nil
+	}
+	for _, r := range s.ranked(unsure, second-newcomerSeconds) {
+		if q, shortage := r.query, s.place(r.query, r.class); shortage == answer.NoShortage {
+			kept = append(kept, q)
+		} else if !q.Suspended() || shortage != q.Account.Shortage {
+			decisions = append(decisions, Decision{q, answer.Suspended, shortage})
+		}
+	}
+	s.unreserved.Store(int64(s.capacity.bytes/7*8 - s.used.bytes))
+	s.promptUpTo = s.dearestPrompt(kept)
+	for i, service := range parallel.Map(s.workers, kept, s.serviceOf) {
+		if service != unchanged {
+			decisions = append(decisions, Decision{Query: kept[i], Service: service})
 		}
 	}
 	return decisions
 }
 
-// place decides how to serve one query, and adds it to what is used.
-func (s *Scheduler) place(q *query.State, newcomer bool) Decision {
-	a := &q.Account
-	share := 1.0
-	if q.Suspended() {
-		share = resumeShare
-	}
-	memory := int(share * float64(s.capacity.bytes))
-	if newcomer {
-		memory = min(memory, limits.MemoryFor(a.Reserved, s.capacity.bytes))
-	}
-	if s.used.bytes+a.Reserved > memory {
-		return Decision{q, answer.Suspended, answer.ShortOfMemory}
-	}
+// A summary is what Plan needs of each query's account.
+type summary struct {
+	load
+	fixed        int
+	done, unsure bool // an unsure query may get no room even if the merger has some
+}
 
-	span := joinSpan
-	if a.Service == answer.Prompt {
-		span = promptSpan
+// update brings a query's account up to date. A suspended query cannot be measured, and the traffic may
+// have fallen. So it is taken to need less and less, until it fits and is tried again.
+func update(q *query.State) summary {
+	a := &q.Account
+	if q.Suspended() {
+		a.Assume(less(a.Work))
+	} else {
+		a.Sample()
 	}
-	service, used, capacity := answer.Prompt, &s.used.prompt, s.capacity.prompt
-	if a.Work > maxPromptWork || a.Work > smallWork && s.used.prompt+a.Work > s.onAllCores(span) {
-		service, used, capacity = answer.Deferred, &s.used.deferred, s.capacity.deferred
+	a.Reserved = max(a.Needed, less(a.Reserved))
+	return summary{demand(q), a.Fixed, q.Done(), !q.Done() && (q.Suspended() || a.Work > limits.MaxWork)}
+}
+
+// A class says which queries get room first.
+type class int
+
+const (
+	established class = iota
+	newcomer
+	redundant
+	suspended
+)
+
+type ranked struct {
+	query *query.State
+	class class
+	share float64 // of the resource that it takes most of
+}
+
+// ranked orders queries by class, and then the cheapest first. Those that have been served since a second are established.
+func (s *Scheduler) ranked(queries []*query.State, since reading.Second) []ranked {
+	order := make([]ranked, len(queries))
+	for i, q := range queries {
+		d := demand(q)
+		r := ranked{query: q, share: max(float64(d.work)/float64(s.capacity.work), float64(d.bytes)/float64(s.capacity.bytes))}
+		switch {
+		case q.Suspended():
+			r.class = suspended
+		case q.Account.Redundant:
+			r.class = redundant
+		case q.Account.Since > since:
+			r.class = newcomer
+		}
+		order[i] = r
 	}
-	free := time.Duration(min(share*float64(capacity)-float64(*used), share*float64(s.capacity.most.prompt)-float64(s.used.prompt+s.used.deferred)))
-	if work := standingWork(q); work > max(0, min(free, maxWork)) {
-		s.used.bytes += a.Held // it keeps its panes, so that only the seconds that it misses must be filled later
-		return Decision{q, answer.Suspended, answer.ShortOfCPU}
+	slices.SortFunc(order, func(a, b ranked) int { return cmp.Or(cmp.Compare(a.class, b.class), cmp.Compare(a.share, b.share)) })
+	return order
+}
+
+// place adds a query to what is used, or returns what there is too little of.
+func (s *Scheduler) place(q *query.State, c class) answer.Shortage {
+	d, room, most := demand(q), s.capacity, limits.MaxWork
+	if c != established {
+		room = load{limits.RoomFor(d.work, room.work), limits.RoomFor(d.bytes, room.bytes)}
 	}
-	*used += standingWork(q)
-	s.used.bytes += a.Reserved
-	return Decision{Query: q, Service: service}
+	if c == suspended {
+		room, most = load{less(room.work), less(room.bytes)}, less(most)
+	}
+	switch after := s.used.plus(d); {
+	case after.bytes > room.bytes:
+		return answer.ShortOfMemory
+	case q.Account.Work > most || d.work > 0 && after.work > room.work:
+		return answer.ShortOfCPU
+	default:
+		s.used = after
+		return answer.NoShortage
+	}
+}
+
+// dearestPrompt returns the Work up to which all the served queries can be prompt.
+func (s *Scheduler) dearestPrompt(served []*query.State) time.Duration {
+	if s.used.work <= s.promptWork {
+		return limits.HeavyWork
+	}
+	works := parallel.Map(s.workers, served, func(q *query.State) time.Duration { return demand(q).work })
+	slices.Sort(works)
+	left := s.promptWork
+	for _, work := range works {
+		if left -= work; left < 0 {
+			return min(work-1, limits.HeavyWork)
+		}
+	}
+	return limits.HeavyWork
+}
+
+const unchanged = answer.Suspended
+
+// serviceOf returns the service for a query that there is room for, or unchanged.
+func (s *Scheduler) serviceOf(q *query.State) answer.Service {
+	a := &q.Account
+	service := answer.Deferred
+	if a.Work <= less(s.promptUpTo) && !a.Doubtful || a.Work <= s.promptUpTo && a.Service == answer.Prompt {
+		service = answer.Prompt
+	}
+	if service == a.Service {
+		return unchanged
+	}
+	return service
 }
 
 // Room says what is left for new queries.
 func (s *Scheduler) Room() wire.MergerRoom {
-	free := min(resumeShare*float64(s.capacity.prompt)-float64(s.used.prompt), resumeShare*float64(s.capacity.most.prompt)-float64(s.used.prompt+s.used.deferred))
-	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: free < float64(smallWork)}
+	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: s.used.work > less(s.capacity.work)}
 }
 
-// Cores returns the counted work of the queries that are served, and the capacity for it.
+// Cores returns the measured work of the queries that are served, and the capacity for it.
 func (s *Scheduler) Cores() (used, capacity float64) {
-	return (s.used.prompt + s.used.deferred).Seconds(), s.capacity.prompt.Seconds()
+	return s.used.work.Seconds(), s.capacity.work.Seconds()
 }

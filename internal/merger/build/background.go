@@ -1,139 +1,208 @@
 package build
 
 import (
+	"cmp"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/merger/fetch"
+	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
-	"github.com/gridline/gridline/internal/model/answer"
-	"github.com/gridline/gridline/internal/model/frame"
-	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 const (
-	// A second with at most this many queries is built for each query separately.
-	maxSeparateQueries = 4
-	maxSeparateJobs    = 3
-
-	jobBytes   = 16 << 20
-	jobQueries = 20_000 // a job's results are applied in one step, which holds up live seconds
+	// A job goes on to another increment only within this time.
+	jobTime = 20 * time.Millisecond
+	// A new second of deferred queries that has waited this long is left to backfill, so that its frames are freed.
+	maxWait = 5 * time.Second
 )
 
+// A method is how an increment is built. Each has goroutines of its own, so that the heavy queries cannot take them all.
+type method int
+
+const (
+	separately method = iota // a few queries, one by one
+	together                 // many queries, in a pane.Set
+	deferred                 // likewise, in a set that keeps the deferred queries from one second to the next
+	alone                    // one heavy query
+	methods
+)
+
+// With more queries than this, an increment is worth a pyramid of tiles.
+const maxSeparateQueries = 4
+
 // Background builds the seconds that are not live: backfill, data that came late, and the seconds of deferred queries.
+// They wait in one queue, in the order of their deadlines.
 type Background struct {
-	env     node.Env
-	grid    *grid.Grid
-	workers int
-	built   func(node.Now, *Increment)
+	env    node.Env
+	config Config
 
-	separate, together  queue // past seconds of a few queries, and of many
-	deferred, expensive queue // new and past seconds of expensive queries, for which no other query must wait
+	queue   []piece
+	changed bool // a job may be able to start
+	idle    [methods]int
+	sets    [methods]*sharedSet // nil until they are needed
+	built   []*job              // whose increments have yet to be counted
 }
 
-type queue struct {
-	waiting []*pending.Second
-	running int        // jobs
-	set     *sharedSet // if the queue runs one job at a time, for many queries; nil until it is needed
+// A piece is an increment in the queue.
+type piece struct {
+	*Increment
+	method method
+	work   time.Duration // of its query, if that is built alone
+	queued time.Duration
 }
 
-// NewBackground returns an idle builder. It calls built, on the node's goroutine, for each increment that it has built.
-func NewBackground(env node.Env, g *grid.Grid, workers int, built func(node.Now, *Increment)) *Background {
-	return &Background{env: env, grid: g, workers: workers, built: built}
+// compare puts the seconds that answers are waiting for first: the oldest, and in one second the
+// cheapest. The past comes last, in the order in which backfill asked for it.
+func (p piece) compare(other piece) int {
+	a, b := p.Pending, other.Pending
+	if a.Priority != fetch.Live || b.Priority != fetch.Live {
+		return cmp.Compare(a.Priority, b.Priority)
+	}
+	return cmp.Or(cmp.Compare(a.Second(), b.Second()), cmp.Compare(p.work, other.work))
 }
 
-// Enqueue queues a pending second. Its data is taken only when its job starts, so it includes what arrives meanwhile.
-func (b *Background) Enqueue(p *pending.Second) {
-	q := &b.together
+// A job is some pieces of one method, which one goroutine builds in turn.
+type job struct {
+	method method
+	pieces []piece
+}
+
+// NewBackground returns an idle builder.
+func NewBackground(env node.Env, c Config) *Background {
+	return &Background{env: env, config: c, idle: [...]int{separately: 3, together: 1, deferred: 1, alone: (c.Workers + 1) / 2}}
+}
+
+// Enqueue takes a pending second's data, and queues it. Each of its own heavy queries gets a piece to itself.
+func (b *Background) Enqueue(now node.Now, p *pending.Second) {
+	p.Building = true
+	in := Take(p, b.config.Workers)
+	in.Timed = p.Deferred
+	m := separately
 	switch {
 	case p.Deferred:
-		q = &b.deferred
-	case p.Priority == fetch.Live || len(p.Queries) > maxSeparateQueries:
-	case len(p.Queries) > 0 && p.Queries[0].Account.Service != answer.Prompt:
-		q = &b.expensive
-	default:
-		q = &b.separate
+		m = deferred
+	case p.Priority == fetch.Live || len(in.Queries) > maxSeparateQueries:
+		m = together
 	}
-	q.waiting = append(q.waiting, p)
-	p.Building = true
+	if p.Deferred || len(in.Queries) == 1 {
+		for _, heavy := range in.extract(func(q *query.State) bool { return q.Account.Heavy() }) {
+			heavy.Timed = true
+			b.insert(piece{heavy, alone, heavy.Queries[0].Account.Work, now.Mono})
+		}
+	}
+	if len(in.Queries) > 0 || in.whole.uncounted == 0 {
+		b.insert(piece{in, m, 0, now.Mono})
+	}
+}
+
+func (b *Background) insert(p piece) {
+	i := len(b.queue)
+	for i > 0 && b.queue[i-1].compare(p) > 0 {
+		i--
+	}
+	b.queue = slices.Insert(b.queue, i, p)
+	b.changed = true
 }
 
 // Start starts as many jobs as may run.
-func (b *Background) Start() {
-	for len(b.separate.waiting) > 0 && b.separate.running < maxSeparateJobs {
-		b.startJob(&b.separate, (*Increment).buildEach)
-	}
-	if len(b.expensive.waiting) > 0 && b.expensive.running == 0 {
-		b.startJob(&b.expensive, (*Increment).buildEach)
-	}
-	b.startShared(&b.together, b.workers/4)
-	b.startShared(&b.deferred, b.workers/2)
-}
-
-func (b *Background) startShared(q *queue, workers int) {
-	if len(q.waiting) > 0 && q.running == 0 {
-		if q.set == nil {
-			q.set = &sharedSet{set: pane.NewSet(b.grid, max(1, workers)), workers: max(1, workers)}
-		}
-		b.startJob(q, q.set.build)
-	}
-}
-
-// DeferredWaiting is the number of deferred queries' seconds that wait for an earlier one to be built.
-func (b *Background) DeferredWaiting() int { return len(b.deferred.waiting) }
-
-func (b *Background) startJob(q *queue, build func(*Increment)) {
-	var job []*Increment
-	var bytes, queries int
-	for len(q.waiting) > 0 && bytes < jobBytes && queries < jobQueries {
-		in := Take(q.waiting[0], b.workers)
-		q.waiting[0] = nil
-		q.waiting = q.waiting[1:]
-		job = append(job, in)
-		bytes += in.Bytes
-		queries += len(in.Queries)
-	}
-	q.running++
-	b.env.Background(func() {
-		for _, in := range job {
-			build(in)
-		}
-	}, func(now node.Now) {
-		q.running--
-		for _, in := range job {
-			in.Pending.Building = false
-			b.built(now, in)
-		}
-	})
-}
-
-// A sharedSet is a pane.Set that keeps the queries of the last increment, since the next one usually has nearly the same.
-type sharedSet struct {
-	set     *pane.Set
-	workers int
-	members []*pane.Query // in order of key
-	scratch []frame.Share
-}
-
-func (s *sharedSet) build(in *Increment) {
-	in.useReduced(s.workers)
-	if len(in.Shares) == 0 {
+func (b *Background) Start(now node.Now) {
+	if !b.changed {
 		return
 	}
-	old := s.members
-	s.members = make([]*pane.Query, len(in.Queries))
-	for i, q := range in.Queries {
-		s.members[i] = q.Compiled
-		for ; len(old) > 0 && old[0].Key <= q.Key && old[0] != q.Compiled; old = old[1:] {
-			s.set.Remove(old[0].Key)
-		}
-		if len(old) > 0 && old[0] == q.Compiled {
-			old = old[1:]
-		} else {
-			s.set.Add(q.Compiled)
+	b.changed = false
+	for m := range methods {
+		for b.idle[m] > 0 && b.startJob(now, m) {
+			b.idle[m]--
 		}
 	}
-	for _, q := range old {
-		s.set.Remove(q.Key)
+}
+
+// startJob reports false if no piece waits for the method.
+func (b *Background) startJob(now node.Now, m method) bool {
+	j := &job{method: m}
+	queries := 0
+	b.queue = slices.DeleteFunc(b.queue, func(p piece) bool {
+		if p.method != m || queries >= sliceQueries || m == alone && len(j.pieces) > 0 {
+			return false
+		}
+		b.leaveOut(now, p)
+		j.pieces = append(j.pieces, p)
+		queries += len(p.Queries)
+		return true
+	})
+	if len(j.pieces) == 0 {
+		return false
 	}
-	s.scratch = in.buildTogether(s.set.Panes, s.scratch)
+	build, clock := b.builderFor(m), b.config.Clock
+	done := 0
+	b.env.Background(func() {
+		for began := clock.Now(); done == 0 || done < len(j.pieces) && clock.Now()-began < jobTime; done++ {
+			build(j.pieces[done].Increment)
+		}
+	}, func(node.Now) {
+		b.queue = slices.Concat(j.pieces[done:], b.queue)
+		slices.SortStableFunc(b.queue, piece.compare)
+		j.pieces = j.pieces[:done]
+		b.built = append(b.built, j)
+	})
+	return true
+}
+
+// leaveOut marks the queries that are not to be built in a piece after all.
+func (b *Background) leaveOut(now node.Now, p piece) {
+	s, expired := p.Pending.Second(), p.Pending.Deferred && now.Mono-p.queued > maxWait
+	leaves := func(q *query.State) bool { return expired || !q.Needs(s) || q.Account.Heavy() && p.method != alone }
+	for i, left := range parallel.Map(b.config.Workers, p.Queries, leaves) {
+		if left {
+			p.Results[i].Unusable = true
+		}
+	}
+}
+
+func (b *Background) builderFor(m method) func(*Increment) {
+	c := b.config
+	switch m {
+	case separately:
+		return func(in *Increment) { in.buildEach(c.Clock, maxShared) }
+	case alone:
+		return func(in *Increment) { in.buildEach(c.Clock, limits.MaxWork) }
+	case together:
+		c.Workers /= 4
+	default:
+		c.Workers /= 2
+	}
+	if b.sets[m] == nil {
+		c.Workers = max(c.Workers, 1)
+		b.sets[m] = &sharedSet{config: c, set: c.newSet(limits.MaxWork, false)}
+	}
+	return b.sets[m].build
+}
+
+// sliceQueries is how many queries' results are counted at a time, while live seconds may be waiting.
+const sliceQueries = 1024
+
+// Next returns a small part of what has been built, which the caller must count, or nil. The jobs take turns.
+func (b *Background) Next() *Increment {
+	if len(b.built) == 0 {
+		return nil
+	}
+	j := b.built[0]
+	b.built = slices.Delete(b.built, 0, 1)
+	in := j.pieces[0].Increment
+	if len(in.Queries) > sliceQueries {
+		in = in.cut(sliceQueries)
+	} else {
+		j.pieces = j.pieces[1:]
+	}
+	if len(j.pieces) > 0 {
+		b.built = append(b.built, j)
+	} else {
+		b.idle[j.method]++
+		b.changed = true
+	}
+	return in
 }

@@ -3,6 +3,7 @@ package coverage
 import (
 	"iter"
 	"slices"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/merger/timeline"
 	"github.com/gridline/gridline/internal/model/city"
@@ -153,15 +154,15 @@ func (t *Territory) HomesOf(f Footprint) iter.Seq2[city.StationID, bool] {
 	}
 }
 
-// Homes yields the homes that the footprint touches, as indexes into Territory.Homes.
-func (f Footprint) Homes() iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for i := range f.parts {
-			if !yield(f.parts[i].home) {
-				return
-			}
+// Size is about the memory that the footprint takes.
+func (f Footprint) Size() int {
+	size := cap(f.parts) * int(unsafe.Sizeof(homePart{}))
+	for _, part := range f.parts {
+		if !part.whole {
+			size += cap(part.cells) * int(unsafe.Sizeof(grid.Cell(0)))
 		}
 	}
+	return size
 }
 
 // Empty reports whether the footprint has no cells.

@@ -33,7 +33,7 @@ func (x *Exchange) Receive(m *wire.Panes, newest reading.Second) *Incoming {
 	index := map[*query.State]int{}
 	for _, r := range m.Parts {
 		q := x.queries.Find(r.Seconds.Query)
-		if q == nil || q.Suspended() {
+		if q == nil || q.Suspended() || q.Done() {
 			continue
 		}
 		if _, listed := index[q]; !listed {
@@ -136,7 +136,7 @@ func (x *Exchange) request(territory int, wanted []wire.QueryRange, peers []stri
 func (x *Exchange) incomplete(overdue reading.Second) [][]wire.QueryRange {
 	wanted := make([][]wire.QueryRange, len(x.outgoing))
 	for _, q := range x.queries.All() {
-		for i := 1; i < len(q.Parts) && !q.Suspended(); i++ {
+		for i := 1; i < len(q.Parts) && !q.Suspended() && !q.Done(); i++ {
 			p := &q.Parts[i]
 			for r := range p.Coverage.Runs(q.Start(), q.NeededUpTo(overdue+1)) {
 				if !r.Complete() {

@@ -197,7 +197,7 @@ func (t *Table) BuildDue(now node.Now, build func(node.Now, *Second) bool) time.
 
 // Built records that some bytes of a pending second have been counted, and which queries are still missing data.
 func (t *Table) Built(p *Second, bytes int, remaining []*query.State) {
-	p.Queries = remaining
+	p.Queries, p.Building = remaining, false
 	t.unbuilt -= bytes
 	t.newestBuilt = max(t.newestBuilt, p.second)
 }

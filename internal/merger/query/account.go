@@ -3,26 +3,87 @@ package query
 import (
 	"time"
 
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
-// An Account is what a query costs, and how the merger serves it. Package budget decides that.
+// An Account is what a query takes, and how the merger serves it. Package budget decides that.
 type Account struct {
 	Service   answer.Service
 	Shortage  answer.Shortage // why it is suspended, or was until it has caught up
-	Since     reading.Second  // when it was last suspended or resumed; if suspended, the first second that was not opened for it
 	Redundant bool            // the merger also runs an older layout, which comes first
+	Doubtful  bool            // it has overrun, and has not been measured since
+	Since     reading.Second  // when it was last resumed
 
-	Work      time.Duration // for each second
-	PaneBytes int           // for each second
-	Fixed     int           // bytes that it holds even when suspended
-	Held      int           // bytes of panes that it holds now
-	Reserved  int           // bytes of panes that it will hold when its window is full
-	Scale     float64       // the real size of its panes over the counted size; 0 until it is known
+	// Work is the time of one core that a second of the query takes. It is the median of three
+	// samples, since a thread that loses its core makes any query seem slow.
+	Work    time.Duration
+	samples [3]time.Duration
+	Spent   time.Duration // since the last sample
+	Live    *pane.Meter   // what live builds have spent; nil unless it is prompt
+	seconds int           // that were built in the background since the last sample
+	last    reading.Second
+
+	Fixed    int // bytes that it holds even when suspended
+	Held     int // further bytes that it holds now
+	Needed   int // further bytes that it will hold when its window is full, if the traffic stays as it is
+	Reserved int // further bytes that no other query can take
+	indexes  int // of Needed
 }
 
-// Suspended reports whether no new seconds are opened for the query.
+// Heavy reports whether the query takes so long that no other should wait for it.
+func (a *Account) Heavy() bool { return a.Work > limits.HeavyWork }
+
+// Built notes that some of a second was built in the background, and that its time is in Spent.
+func (a *Account) Built(s reading.Second) {
+	if s != a.last {
+		a.last = s
+		a.seconds++
+	}
+}
+
+// Sample brings Work up to date. It is called once a second.
+func (a *Account) Sample() {
+	if a.Live != nil {
+		a.Spent += a.Live.Take()
+	} else if a.seconds == 0 {
+		return
+	}
+	sample := a.Spent / time.Duration(max(a.seconds, 1))
+	a.Spent, a.seconds = 0, 0
+	if a.Doubtful {
+		a.Assume(sample)
+	}
+	a.record(sample)
+	a.Doubtful = false
+}
+
+func (a *Account) record(sample time.Duration) {
+	x, y := a.samples[1], a.samples[2]
+	a.samples = [...]time.Duration{x, y, sample}
+	a.Work = max(min(x, y), min(max(x, y), sample))
+}
+
+// Assume replaces the measurements by a guess.
+func (a *Account) Assume(work time.Duration) {
+	a.samples = [...]time.Duration{work, work, work}
+	a.Work = work
+}
+
+// Overran notes that a build of one second was given up after some time.
+func (a *Account) Overran(after time.Duration) {
+	if a.Heavy() {
+		a.record(4 * after) // nobody knows how much more it would have taken
+		return
+	}
+	a.Assume(max(a.Work, after))
+	a.Spent, a.seconds = 0, 0
+	a.Doubtful = true
+}
+
+// Suspended reports whether no seconds are opened for the query.
 func (q *State) Suspended() bool { return q.Account.Service == answer.Suspended }
 
 // shortage says what the merger was short of, if that is why the next window is not complete.
@@ -31,22 +92,23 @@ func (q *State) shortage() answer.Shortage {
 	switch {
 	case q.Suspended():
 		return a.Shortage
-	case a.Shortage == answer.NoShortage && a.Service == answer.Prompt || !q.hasUnknown(q.Start(), q.end):
+	case a.Shortage == answer.NoShortage && !a.Heavy() || !q.hasUnknown(q.Start(), q.end):
 		return answer.NoShortage
 	}
 	return max(a.Shortage, answer.ShortOfCPU)
 }
 
-// Reset frees an admitted query's panes, and returns the empty State that takes its place. The old State is done,
+// Reset frees an admitted query's panes and indexes, and returns the empty State that takes its place. The old State is done,
 // so nothing that pending seconds and builds still have for it can be counted twice.
 func (t *Table) Reset(q *State, clusterFirst, newest reading.Second) *State {
+	q.Finish()
+	q.Compiled.Cover.DropIndexes()
 	fresh := q.blank()
 	fresh.begin(clusterFirst, newest)
 	fresh.SkipTo(q.end)
 	fresh.beginBins(t.binLength())
-	fresh.Account.Since = fresh.Start()
-	fresh.Account.Held = 0
-	q.finish()
+	fresh.Account.Reserved = max(q.Account.Reserved, q.Account.Needed)
+	fresh.Weigh()
 	t.subjects.remove(q)
 	t.subjects.add(fresh)
 	i, _ := t.search(q.Key)

@@ -9,6 +9,7 @@ import (
 )
 
 // Answer sets a to the answer for the next window, complete or not, and moves on to the window after. It reuses a's slices.
+// If the window is complete, Slide must have reached it.
 func (q *State) Answer(a *answer.Answer) {
 	a.Reset(q.Key, q.end)
 	if q.Complete() {
@@ -22,18 +23,13 @@ func (q *State) Answer(a *answer.Answer) {
 		q.answerIncomplete(a)
 	}
 	if q.Once {
-		q.finish()
+		q.Finish()
 	} else {
 		q.SkipTo(q.end + 1)
 	}
 }
 
 func (q *State) answerComplete(a *answer.Answer) {
-	for ; q.summed < q.end; q.summed++ {
-		for i := range q.Parts {
-			q.sum.Add(q.Pane(&q.Parts[i], q.summed))
-		}
-	}
 	a.Observed = max(0, 1-q.unobserved(q.Start(), q.end)/float64(q.Window))
 	q.sum.Answer(&q.Query, a)
 }

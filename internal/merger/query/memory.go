@@ -1,32 +1,33 @@
 package query
 
-import "unsafe"
+import (
+	"unsafe"
 
-// Memory is what a query holds at a merger, in bytes.
-type Memory struct {
-	Fixed   int // whatever the window's length: the area, as given and as compiled, and the sum of the panes
-	Lists   int // that hold the panes
-	Panes   int
-	Seconds int // how many seconds with readings those panes hold
+	"github.com/gridline/gridline/internal/model/answer"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// openAccount returns the account of a query that is being admitted. It starts suspended.
+func (q *State) openAccount() Account {
+	const overhead = 600 // of its entries in the view and in the merger's tables
+	indexes := q.Compiled.Cover.IndexSize()
+	fixed := overhead + int(unsafe.Sizeof(*q)) + area.Size(q.Area) + q.Compiled.Size() + q.Footprint.Size()
+	return Account{Service: answer.Suspended, Fixed: fixed, Needed: indexes, Reserved: indexes, indexes: indexes}
 }
 
-// Memory returns what the query holds now. Mergers keep within their limit by it, so it must leave out nothing large.
-func (q *State) Memory() Memory {
-	const perVertex, overhead = 8, 600
-	m := Memory{Fixed: overhead + int(unsafe.Sizeof(*q)) + q.Compiled.Size() + q.sum.Size()}
-	for _, part := range q.Area {
-		for _, ring := range part {
-			m.Fixed += perVertex * len(ring)
-		}
-	}
-	for _, p := range q.bins.panes[:min(len(q.bins.panes), 1)] { // the sum; the few after it are mostly in the window too
-		m.Fixed += p.Size()
+// Weigh brings the account's Held and Needed up to date. Mergers keep within their limit by these, so it must leave out nothing large.
+func (q *State) Weigh() {
+	rest, panes, seconds := q.sum.Size(), 0, 0
+	if len(q.bins.panes) > 0 {
+		rest += q.bins.panes[0].Size() // their sum; the few after it are mostly in the window too
 	}
 	for i := range q.Parts {
-		lists, bytes, seconds := q.Parts[i].panes.size()
-		m.Lists += lists
-		m.Panes += q.pool.shareOf(bytes)
-		m.Seconds = max(m.Seconds, seconds)
+		lists, bytes, n := q.Parts[i].panes.size()
+		rest += lists
+		panes += q.pool.shareOf(bytes)
+		seconds = max(seconds, n)
 	}
-	return m
+	a := &q.Account
+	a.Held = rest + panes
+	a.Needed = a.indexes + rest + max(panes, panes*q.Window/max(seconds, 1))
 }

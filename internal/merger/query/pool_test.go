@@ -10,20 +10,21 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
+func paneOf(first reading.Speed) sketch.Pane {
+	builder := sketch.NewBuilder()
+	for i := range reading.Speed(500) {
+		builder.AddSpeeds([]reading.Speed{first + 20*i})
+	}
+	return builder.Pane(0)
+}
+
 func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	const seconds, queries = 100, 50
-	builder := sketch.NewBuilder()
-	paneOf := func(first reading.Speed) sketch.Pane {
-		for i := range reading.Speed(500) {
-			builder.AddSpeeds([]reading.Speed{first + 20*i})
-		}
-		return builder.Pane(0)
-	}
 	all := subjects{}
 	var states []*State
 	for n := range queries {
 		q := &State{Query: view.Query{Window: seconds + n, Refresh: 1}, Compiled: &pane.Query{Cover: &area.Cover{}}, Parts: make([]Part, 1), end: seconds}
-		q.summed = q.Start()
+		q.kept, q.summed = q.Start(), q.Start()
 		all.add(q)
 		for s := range reading.Second(seconds) {
 			q.Add(q.Local(), s, paneOf(reading.Speed(s)))
@@ -33,7 +34,8 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	}
 	var reported int
 	for _, q := range states {
-		reported += q.Memory().Lists + q.Memory().Panes
+		q.Weigh()
+		reported += q.Account.Held
 	}
 	pool := states[0].pool
 	if len(pool.panes) != seconds || reported < pool.bytes || reported > 3*pool.bytes {
@@ -41,7 +43,7 @@ func TestQueriesWithOneSubjectKeepEachPaneOnce(t *testing.T) {
 	}
 	for _, q := range states {
 		q.SkipTo(seconds + 70)
-		q.finish()
+		q.Finish()
 		all.remove(q)
 	}
 	if len(pool.panes) > 0 || pool.bytes != 0 || pool.held != 0 || len(all) > 0 {

@@ -27,18 +27,19 @@ type State struct {
 	Owner     int                // the territory that answers
 	Owned     bool               // the owner is this territory
 	Admitted  int64              // when it entered the Table, in milliseconds of cluster time
-	Parts     []Part             // this territory's first; nil once the query is done
+	Parts     []Part             // this territory's first
 	Account   Account
 	Remake    *Remake // nil for a query from the view
+	Behind    bool    // it has more windows due than are answered at a time, and is in the list of such queries
 
 	end     reading.Second // of the oldest window that is not answered yet
 	done    bool           // no window is left
 	initial bool           // it is older than the Table, and has not had all its history yet
 
-	// sum is the sum of all panes from Start up to summed. Later panes are added
-	// only when their window is answered, since an earlier window may still be waiting for data.
-	sum    sketch.Window
-	summed reading.Second
+	// sum is the sum of all panes from kept up to summed. Slide moves these to the start and the end of the next window.
+	// Later panes are added only when that has been answered, since it may still be waiting for data.
+	sum          sketch.Window
+	kept, summed reading.Second
 
 	bound float64 // the query's own, of which Epsilon is the part that its panes may spend
 	bins  binning
@@ -91,8 +92,9 @@ func compile(l *layout.Layout, territory int, tiles *pane.Territory, row view.Qu
 // begin chooses the first window to answer. Seconds before the cluster's first are complete and unobserved.
 func (q *State) begin(clusterFirst, newest reading.Second) {
 	q.end = q.FirstEnd
-	q.summed = q.Start()
+	q.kept, q.summed = q.Start(), q.Start()
 	q.SkipOld(newest)
+	q.Slide()
 	completeUpTo := clusterFirst
 	if q.Footprint.Empty() { // an area outside the city never waits for data
 		completeUpTo = LastSecond
@@ -157,14 +159,20 @@ func (q *State) Pane(p *Part, s reading.Second) sketch.Pane { return p.panes.at(
 
 // Add counts more readings of a needed second. They are merged into the second's
 // one pane, which is exactly what is subtracted when the second leaves the window.
-func (q *State) Add(p *Part, s reading.Second, more sketch.Pane) {
-	if more.Count() == 0 {
-		return
+func (q *State) Add(p *Part, s reading.Second, more ...sketch.Pane) {
+	sum, changed := q.Pane(p, s), false
+	for _, pane := range more {
+		switch {
+		case pane.Size() == 0:
+		case sum.Size() == 0:
+			sum, changed = pane, true
+		default:
+			sum, changed = sketch.Merge(q.Epsilon, sum, pane), true
+		}
 	}
-	if old := q.Pane(p, s); old.Count() > 0 {
-		more = sketch.Merge(q.Epsilon, old, more)
+	if changed {
+		q.replace(p, s, sum)
 	}
-	q.replace(p, s, more)
 }
 
 // MarkComplete records that all of a second has been added, and how much of the area was unobserved in it.
@@ -232,40 +240,31 @@ func (q *State) SkipOld(newest reading.Second) {
 	q.SkipTo(newest - reading.Second(q.Patience/1000) - lookback)
 }
 
-// SkipTo moves on to the first window that ends at or after a second, and frees the panes before it.
+// SkipTo moves on to the first window that ends at or after a second. Slide frees the panes before it.
 func (q *State) SkipTo(end reading.Second) {
 	if q.Once || q.done || end <= q.end {
 		return
 	}
 	refresh := reading.Second(q.Refresh)
 	step := (end - q.end + refresh - 1) / refresh * refresh
-	start := q.Start() + step
-	q.takePanes(start, LastSecond)
-	for i := range q.Parts {
-		p := &q.Parts[i]
-		for s, old := range p.panes.between(q.Start(), start) {
-			if s < q.summed {
-				q.sum.Subtract(old)
-			}
-			q.pool.release(old)
-		}
-		p.panes.forget(start)
-		p.Coverage.Forget(start)
-		p.Unobserved.Forget(start)
-	}
+	q.takePanes(q.Start()+step, LastSecond)
 	q.end += step
-	q.summed = max(q.summed, start)
+	for i := range q.Parts {
+		q.Parts[i].Coverage.Forget(q.Start())
+		q.Parts[i].Unobserved.Forget(q.Start())
+	}
+	q.Slide()
 }
 
-// finish frees the query's memory at once, since pending seconds may point to it for a while yet.
-func (q *State) finish() {
-	for i := range q.Parts {
-		for _, p := range q.Parts[i].panes.between(q.Start(), LastSecond) {
-			q.pool.release(p)
+// Finish ends the query and frees its memory at once, since pending seconds may point to it for a while yet.
+func (q *State) Finish() {
+	for i, p := range q.Parts {
+		for _, pane := range p.panes.between(q.kept, LastSecond) {
+			q.pool.release(pane)
 		}
+		q.Parts[i] = Part{Territory: p.Territory, all: p.all}
 	}
 	q.done = true
-	q.Parts = nil
 	q.sum = sketch.Window{}
 	q.bins = binning{}
 }

@@ -7,7 +7,6 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/layout"
 	"github.com/gridline/gridline/internal/merger/parallel"
-	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -60,7 +59,7 @@ func (t *Table) Apply(changes view.Changes[string, view.Query]) (dropped []*Stat
 		key, known := t.keys[id]
 		delete(t.keys, id)
 		if i, found := t.search(key); known && found {
-			t.admitted[i].finish()
+			t.admitted[i].Finish()
 			t.subjects.remove(t.admitted[i])
 			dropped = append(dropped, t.admitted[i])
 			t.admitted = slices.Delete(t.admitted, i, i+1)
@@ -130,7 +129,9 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 		t.subjects.add(q)
 		q.Admitted = millis
 		q.initial = !t.loaded
-		q.Account = Account{Service: answer.Suspended, Since: q.Start()}
+		if q.Account = q.openAccount(); t.loaded { // Until it has been measured, it is taken to need what the coordinators allowed for.
+			q.Account.Reserved = max(q.Account.Reserved, q.Memory-q.Account.Fixed)
+		}
 	}
 	last := max(len(t.admitted)-1, 0)
 	t.admitted = append(t.admitted, compiled...)
@@ -140,9 +141,6 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 	t.loaded = true
 	return compiled
 }
-
-// Compiling reports whether a job of Compile is running.
-func (t *Table) Compiling() bool { return t.compiling > 0 }
 
 // Counted returns the key up to which every query of the view has been admitted, or is not this territory's.
 func (t *Table) Counted() uint64 { return t.countedKey }

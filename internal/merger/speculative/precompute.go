@@ -6,7 +6,6 @@ import (
 
 	"github.com/gridline/gridline/internal/merger/build"
 	"github.com/gridline/gridline/internal/merger/coverage"
-	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/model/frame"
@@ -14,15 +13,12 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/form"
-	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
 const (
 	// Missing speculative frames are waited for until quietWait after the last one, and at least until sealLead before the seal.
 	quietWait = 40 * time.Millisecond
 	sealLead  = 120 * time.Millisecond
-	// Queries that are admitted after the precompute are built one by one. With more than this many, it is not worth using.
-	maxNewQueries = 64
 )
 
 // A Precomputer builds one territory's panes of the next second from speculative frames.
@@ -81,8 +77,8 @@ func (p *Precomputer) Due(sealed reading.Second) time.Duration {
 	return p.next.due
 }
 
-// Build precomputes the queries' panes from the speculative frames that have arrived.
-func (p *Precomputer) Build(live *build.Live, queries []*query.State) {
+// Build precomputes the queries' panes from the speculative frames that have arrived, and returns them.
+func (p *Precomputer) Build(live *build.Live, queries []*query.State) *build.Increment {
 	next := &p.next
 	next.due = 0
 	next.shares = make([]frame.Share, 0, p.territory.Size())
@@ -101,6 +97,7 @@ func (p *Precomputer) Build(live *build.Live, queries []*query.State) {
 		}
 	}
 	next.built = live.BuildEarly(next.shares, queries)
+	return next.built
 }
 
 // Covers reports whether nearly all of a second has been precomputed.
@@ -116,15 +113,15 @@ func (p *Precomputer) Split(now node.Now, second *pending.Second) (complete *bui
 		return nil, nil
 	}
 	all := build.Peek(second, p.workers)
-	complete = &build.Increment{Pending: second, Data: pending.Data{Shares: all.Shares, Reduced: all.Reduced}}
+	var whole []*query.State
 	for i, q := range all.Queries {
 		if all.Results[i].Missing.None() {
-			complete.Queries = append(complete.Queries, q)
+			whole = append(whole, q)
 		} else {
 			waiting = append(waiting, q)
 		}
 	}
-	complete.Results = make([]build.Result, len(complete.Queries))
+	complete = all.Select(whole)
 	// A query that is missing nothing touches no cell from which anything is missing, so those cells can be ignored.
 	if !p.use(complete, second.Coverage.Needs) {
 		return nil, nil
@@ -145,38 +142,24 @@ func (p *Precomputer) Consume(in *build.Increment) (wasted bool) {
 // use gives an increment the precomputed panes, and leaves it only the readings that are not in them. It does
 // nothing and returns false if a precomputed reading, outside the ignored cells, is not in the increment.
 func (p *Precomputer) use(in *build.Increment, ignored func(grid.Cell) bool) bool {
-	next := &p.next
-	panes, unbuilt := next.panesOf(in.Queries)
-	rest, ok := next.subtractFrom(in.Shares, ignored)
-	if !ok || len(unbuilt) > maxNewQueries {
+	rest, ok := p.next.subtractFrom(in.Shares, ignored)
+	if !ok {
 		return false
 	}
-	parallel.For(p.workers, len(unbuilt), func(n int) { panes[unbuilt[n]] = in.Queries[unbuilt[n]].Compiled.Pane(next.shares) })
-	for i := range in.Results {
-		in.Results[i].Prebuilt = panes[i]
-	}
 	in.Shares = [][]frame.Share{rest}
-	return true
-}
-
-// panesOf returns the pane of each of some queries, which are in order
-// of key, and the indexes of those that need a pane and have none.
-func (c *precompute) panesOf(queries []*query.State) (panes []sketch.Pane, unbuilt []int) {
-	panes = make([]sketch.Pane, len(queries))
-	built := c.built.Queries
-	at := 0
-	for i, q := range queries {
-		for at < len(built) && built[at] != q && built[at].Key < q.Key { // comparing pointers first avoids cache misses
+	built, at := p.next.built, 0
+	for i, q := range in.Queries {
+		for at < len(built.Queries) && built.Queries[at] != q && built.Queries[at].Key < q.Key { // comparing pointers first avoids cache misses
 			at++
 		}
-		if at < len(built) && built[at] == q {
-			panes[i] = c.built.Results[at].Pane
+		if at < len(built.Queries) && built.Queries[at] == q {
+			in.Results[i].Prebuilt, in.Results[i].Unusable = built.Results[at].Pane, built.Results[at].Unusable
 			at++
-		} else if q.Needs(c.second) {
-			unbuilt = append(unbuilt, i)
+		} else {
+			in.Results[i].Unusable = true // it has become prompt since, and is backfilled so that no other query waits for it
 		}
 	}
-	return panes, unbuilt
+	return true
 }
 
 // subtractFrom returns the taken readings that were not precomputed, and

@@ -25,12 +25,9 @@ func (p *Process) Do(f func(node.Now)) {
 	if p.logic == nil || p.failed.Load() {
 		return
 	}
-	began := p.now()
-	p.meter.callBegan = began.Mono
-	if f(began); !p.failed.Load() {
+	if f(p.now()); !p.failed.Load() {
 		p.advance(p.now())
 	}
-	p.meter.busy += time.Since(p.startedAt) - began.Mono
 }
 
 // advance lets the logic check its timeouts, but only once it has received the messages that are waiting.

@@ -17,10 +17,7 @@ type meter struct {
 	coresExpiry time.Duration
 
 	cpu, cpuSpent time.Duration // at the last call of Usage: the CPU time, and that divided by the cores allowed
-	busy          time.Duration // for how long in all the logic has run, before the present call
-	callBegan     time.Duration
-	threads       threadTimes // at the last call of Starved
-	replyBytes    uint64      // bytes that were queued in replies to fetches
+	replyBytes    uint64        // bytes that were queued in replies to fetches
 }
 
 func (m *meter) limit(now node.Now) float64 {
@@ -35,7 +32,7 @@ func (m *meter) limit(now node.Now) float64 {
 // History and repair are left out: they use only spare bandwidth, and must not cause a reading to be refused.
 func (p *Process) Usage(now node.Now) (spent node.Usage) {
 	m := &p.meter
-	cpu := cpuTime()
+	cpu := CPUTime()
 	m.cpuSpent += time.Duration(float64(cpu-m.cpu) / m.limit(now))
 	m.cpu = cpu
 	if spent.UplinkLimit = p.options.uplink(); spent.UplinkLimit > 0 {
@@ -46,10 +43,10 @@ func (p *Process) Usage(now node.Now) (spent node.Usage) {
 	return spent
 }
 
-// Busy returns for how long in all the logic has run. It is called as a method of the logic.
-func (p *Process) Busy() time.Duration {
-	return p.meter.busy + time.Since(p.startedAt) - p.meter.callBegan
-}
+var programStart = time.Now()
+
+// Stopwatch returns the time since the program started. It takes a few tens of nanoseconds.
+func Stopwatch() time.Duration { return time.Since(programStart) }
 
 // Cores returns how many cores the process may use.
 func (p *Process) Cores() float64 { return cpuLimit() }
@@ -72,7 +69,7 @@ type metered struct {
 }
 
 func newMetered(role node.Role, p *Process) *metered {
-	return &metered{Role: role, process: p, cpu: cpuTime()}
+	return &metered{Role: role, process: p, cpu: CPUTime()}
 }
 
 func (m *metered) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
@@ -80,7 +77,7 @@ func (m *metered) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 	if h.Station == nil {
 		return
 	}
-	cpu := cpuTime()
+	cpu := CPUTime()
 	sent := m.process.mesh.Sent.Load()
 	elapsed := max(now.Mono-m.at, 250*time.Millisecond).Seconds() // over a shorter time, one round's work would look like a high rate
 	h.Station.CPU = (cpu - m.cpu).Seconds() / elapsed
@@ -95,7 +92,8 @@ func (m *metered) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 // cpuLimit is the cores that this process may use.
 func cpuLimit() float64 { return min(float64(runtime.GOMAXPROCS(0)), cgroup.Cores()) }
 
-func cpuTime() time.Duration {
+// CPUTime returns the CPU time that the process has used.
+func CPUTime() time.Duration {
 	var usage syscall.Rusage
 	syscall.Getrusage(syscall.RUSAGE_SELF, &usage)
 	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())

@@ -8,7 +8,7 @@
 // border. Each border cell gets a Clip: the few edges that pass through it, with all that
 // the others contribute folded into a constant. So the cost of a reading does not grow with the
 // number of vertices, and most readings, being in inner cells, are never looked at. A cell that
-// many edges pass through gets an index, in which a point costs a few binary searches at most.
+// many edges pass through gets an index, in which a point costs a few binary searches unless the edges cross.
 package area
 
 import (
@@ -47,6 +47,18 @@ func Sum(a Area) [sha256.Size]byte {
 		}
 	}
 	return sha256.Sum256(b)
+}
+
+// Size is about the memory that an area takes.
+func Size(a Area) int {
+	size := sizeOf(a)
+	for _, part := range a {
+		size += sizeOf(part)
+		for _, ring := range part {
+			size += sizeOf(ring)
+		}
+	}
+	return size
 }
 
 // Bounds is the bounding box of an area.

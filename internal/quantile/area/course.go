@@ -135,6 +135,9 @@ func (c *Course) In(cell grid.Cell) (Bend, reading.Headings) {
 // Straight reports whether the bend leaves no reading out.
 func (b *Bend) Straight() bool { return b.course == nil }
 
+// Steps is the work of telling the headings at one point, in the steps of a timebox.Box.
+func (b *Bend) Steps() int { return batch * len(b.near) }
+
 // Headings returns those that count at a point, given as offsets from the cell's corner. The bend must not be straight.
 func (b *Bend) Headings(x, y uint16) (headings reading.Headings) {
 	const tie = 1e-6 // about 10 nm, and far more than any rounding: of two segments that are equally near, the earlier wins

@@ -3,9 +3,11 @@ package area
 import (
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // A Cover is the cells of a grid that an area touches. It is safe for concurrent use, and what it says never changes.
@@ -21,7 +23,7 @@ type Cover struct {
 	terms  []term
 	edges  []edge
 
-	indexes    map[int32]*index // for those of border that are tested faster with one
+	crowded    map[int32]*crowdedCell // by index in border
 	indexBytes int
 }
 
@@ -72,15 +74,22 @@ func (c *Cover) Weight(cell grid.Cell) float64 {
 	if !c.Touches(cell) {
 		return 0
 	}
-	box := c.grid.Bounds(cell)
 	clip, clipped := c.ClipOf(cell)
-	if !clipped {
-		return c.cellsIn(box)
+	switch {
+	case !clipped:
+		return c.cellsIn(c.grid.Bounds(cell))
+	case len(clip.terms) > maxPlainTerms:
+		return c.crowded[clip.index].weight()
 	}
+	return clip.weight()
+}
+
+func (c Clip) weight() float64 {
+	box, bounds := c.cover.grid.Bounds(c.cover.border[c.index]), c.cover.bounds
 	corner := box.Min
-	box.Min = grid.Point{X: max(box.Min.X, c.bounds.Min.X), Y: max(box.Min.Y, c.bounds.Min.Y)}
-	box.Max = grid.Point{X: min(box.Max.X, c.bounds.Max.X), Y: min(box.Max.Y, c.bounds.Max.Y)}
-	return c.cellsIn(box) * clip.fractionOf(box, corner)
+	box.Min = grid.Point{X: max(box.Min.X, bounds.Min.X), Y: max(box.Min.Y, bounds.Min.Y)}
+	box.Max = grid.Point{X: min(box.Max.X, bounds.Max.X), Y: min(box.Max.Y, bounds.Max.Y)}
+	return c.cover.cellsIn(box) * c.fractionOf(box, corner)
 }
 
 func (c *Cover) cellsIn(box grid.Box) float64 {
@@ -98,7 +107,32 @@ func (c Clip) fractionOf(box grid.Box, corner grid.Point) float64 {
 		x[i] = uint16(box.Min.X-corner.X) + uint16((2*i+1)*width/(2*points))
 		y[i] = uint16(box.Min.Y-corner.Y) + uint16((2*(i*step%points)+1)*height/(2*points))
 	}
-	var s Selection
+	s := Selection{Box: &timebox.Box{Urgent: true}}
 	s.Add(c, stopped[:], x[:], y[:])
 	return max(float64(s.Select(func([]reading.Speed) {})), 0.5) / points
+}
+
+// MostEdges returns the greatest number of edges that pass through one border cell.
+func (c *Cover) MostEdges() (most int) {
+	for i := range c.border {
+		edges := 0
+		for _, t := range c.Clip(i).terms {
+			if t.edge != noEdge {
+				edges++
+			}
+		}
+		most = max(most, edges)
+	}
+	return most
+}
+
+// Size is about the memory that the cover takes, without its indexes.
+func (c *Cover) Size() int {
+	const perCrowdedCell = 200
+	return int(unsafe.Sizeof(*c)) + sizeOf(c.spans) + sizeOf(c.inner) + sizeOf(c.border) + sizeOf(c.starts) + sizeOf(c.terms) + sizeOf(c.edges) + perCrowdedCell*len(c.crowded)
+}
+
+func sizeOf[T any](list []T) int {
+	var element T
+	return cap(list) * int(unsafe.Sizeof(element))
 }

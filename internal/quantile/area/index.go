@@ -5,33 +5,37 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
-	"time"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 const (
-	// A clip with up to this many terms is tested fastest term by term, many points at a time.
-	maxPlainTerms = 48
+	// A clip with up to this many terms is tested term by term, many points at a time.
+	maxPlainTerms = 96
 	// Building an index costs about as much as testing this many points without it, so it waits until so many have come.
 	pointsBeforeIndex = 2048
 	maxRasterBits     = 9
 )
 
+// A crowdedCell is a border cell that many edges pass through.
+type crowdedCell struct {
+	weight   func() float64 // it is slow to work out, so it is kept
+	tested   atomic.Int64   // points, until the index is built
+	building sync.Mutex
+	index    atomic.Pointer[index]
+}
+
 // An index tests points against a clip that has many edges. A raster decides the points that are near no edge, and
 // segment trees decide the others. It gives the same results as the clip's terms.
 type index struct {
-	batchWork time.Duration // to test a batch of points
-
-	tested atomic.Int64 // points, until it is built
-	once   sync.Once
-
 	corner         grid.Point
 	trees          []segmentTree
-	raster         []pixel // row by row
+	raster         []pixel // row by row; nil if the index was too large to keep
 	bits           uint    // the raster has 2^bits pixels each way
 	shiftX, shiftY uint    // from a point to its pixel
+	terms          int
 }
 
 // A pixel says whether all of its points are outside the area or inside, or that an edge may pass through it.
@@ -43,58 +47,80 @@ const (
 	mixed
 )
 
-// addIndexes gives an index, which is not built yet, to each clip that is tested faster with one.
-func (c *Cover) addIndexes() {
+func (c *Cover) findCrowdedCells() {
 	for i := range c.border {
-		clip := c.Clip(i)
-		if len(clip.terms) <= maxPlainTerms {
-			continue
+		if clip := c.Clip(i); len(clip.terms) > maxPlainTerms {
+			if c.crowded == nil {
+				c.crowded = map[int32]*crowdedCell{}
+			}
+			c.crowded[clip.index] = &crowdedCell{weight: sync.OnceValue(clip.weight)}
+			c.indexBytes += rasterBytes(len(clip.terms)) + treeBytes(len(clip.terms))
 		}
-		work := clip.indexedWork()
-		if pointsBeforeIndex/batch*work > clip.plainWork(pointsBeforeIndex) {
-			continue
-		}
-		if c.indexes == nil {
-			c.indexes = map[int32]*index{}
-		}
-		c.indexes[int32(i)] = &index{batchWork: work}
-		c.indexBytes += indexBytes(len(clip.terms))
 	}
 }
 
-// indexFor returns the index with which to test some more points, or nil if the terms are cheaper.
-func (c Clip) indexFor(points int) *index {
-	in := c.cover.indexes[c.index]
-	if in == nil || in.tested.Load() < pointsBeforeIndex && in.tested.Add(int64(points)) < pointsBeforeIndex {
+// IndexSize is the most memory that the cover's indexes can take.
+func (c *Cover) IndexSize() int { return c.indexBytes }
+
+// DropIndexes frees the indexes. They are built again when they are needed.
+func (c *Cover) DropIndexes() {
+	for _, cell := range c.crowded {
+		cell.index.Store(nil)
+	}
+}
+
+// indexFor returns the index with which to test some more points of a crowded cell, or nil if there is none yet.
+func (c Clip) indexFor(points int, box *timebox.Box) *index {
+	cell := c.cover.crowded[c.index]
+	if cell == nil {
 		return nil
 	}
-	in.once.Do(func() { in.build(c) })
-	return in
+	if cell.index.Load() == nil && cell.tested.Add(int64(points)) >= pointsBeforeIndex && (box == nil || !box.Urgent) && cell.building.TryLock() {
+		if in := new(index); box.Spend(timebox.Stride) && in.build(c, box) {
+			cell.index.Store(in)
+		}
+		cell.building.Unlock()
+	}
+	if in := cell.index.Load(); in != nil && in.raster != nil {
+		return in
+	}
+	return nil
 }
 
 // rasterBits makes the raster finer for more terms, so that few of its pixels are mixed.
 func rasterBits(terms int) uint { return min(uint(bits.Len(uint(terms)))-1, maxRasterBits) }
 
-// indexBytes estimates the memory of the index of a clip with so many terms.
-func indexBytes(terms int) int { return 1<<(2*rasterBits(terms)) + 16*terms*bits.Len(uint(terms)) }
+func rasterBytes(terms int) int { return 1 << (2 * rasterBits(terms)) }
 
-func (in *index) build(c Clip) {
+// treeBytes is the most that the trees of a clip may take. They take more only if most edges cross, and are then no faster than the terms.
+func treeBytes(terms int) int { return (terms + 4) * (320 + 32*bits.Len(uint(terms))) }
+
+// build reports false if its time ran out.
+func (in *index) build(c Clip, box *timebox.Box) bool {
 	in.corner = c.corner()
+	in.terms = len(c.terms)
+	size := 0
 	for terms := c.terms; len(terms) > 0; {
 		var tree segmentTree
 		tree, terms = newSegmentTree(terms, c.cover.edges, in.corner)
 		in.trees = append(in.trees, tree)
+		size += tree.size()
+	}
+	if size > treeBytes(in.terms) {
+		in.trees = nil
+		return true
 	}
 	in.bits = rasterBits(len(c.terms))
 	in.shiftX = max(16-uint(c.cover.scaleBits.x), in.bits) - in.bits
 	in.shiftY = max(16-uint(c.cover.scaleBits.y), in.bits) - in.bits
 	in.raster = make([]pixel, 1<<(2*in.bits))
 	for _, t := range c.terms {
-		if t.edge != noEdge {
+		if t.edge != noEdge && box.Spend(batch<<in.bits) {
 			in.markMixed(c.cover.edges[t.edge])
 		}
 	}
-	in.fillRaster(c.cover.grid)
+	in.fillRaster(c.cover.grid, box)
+	return !box.Expired()
 }
 
 // markMixed marks the pixels that an edge passes through. Each pixel is taken to reach to the next one's first point,
@@ -112,7 +138,7 @@ func (in *index) markMixed(e edge) {
 }
 
 // fillRaster tests one point of each run of pixels that no edge divides.
-func (in *index) fillRaster(g *grid.Grid) {
+func (in *index) fillRaster(g *grid.Grid, box *timebox.Box) {
 	lastRow := min(int(g.Height-1)>>in.shiftY, 1<<in.bits-1)
 	lastCol := min(int(g.Width-1)>>in.shiftX, 1<<in.bits-1)
 	for row := range lastRow + 1 {
@@ -121,6 +147,8 @@ func (in *index) fillRaster(g *grid.Grid) {
 			switch p := &in.raster[row<<in.bits+col]; {
 			case *p == mixed:
 				run = mixed
+			case run == mixed && !box.Spend(in.terms):
+				return
 			case run == mixed:
 				run = in.search(uint16(col<<in.shiftX), uint16(row<<in.shiftY))
 				*p = run
@@ -142,10 +170,10 @@ func (in *index) search(x, y uint16) pixel {
 }
 
 // filter copies to kept the speeds of the readings that are in the area, and returns their number.
-func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16) (n int) {
+func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16, box *timebox.Box) (n int) {
 	const chunk = 256
 	var pixels [chunk]pixel
-	for len(speeds) > 0 {
+	for len(speeds) > 0 && box.Spend(batch*chunk) {
 		found := pixels[:min(chunk, len(speeds))]
 		in.lookUp(found, xs, ys)
 		for at := 0; ; at++ {
@@ -154,6 +182,9 @@ func (in *index) filter(kept, speeds []reading.Speed, xs, ys []uint16) (n int) {
 				break
 			}
 			at += next
+			if !box.Spend(in.terms) {
+				return 0
+			}
 			found[at] = in.search(xs[at], ys[at])
 		}
 		n += keepInside(kept[n:], speeds, found)

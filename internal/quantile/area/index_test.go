@@ -5,9 +5,11 @@ import (
 	"math"
 	"math/rand/v2"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 func TestAnIndexAgreesWithTheTerms(t *testing.T) {
@@ -23,11 +25,11 @@ func TestAnIndexAgreesWithTheTerms(t *testing.T) {
 		for i, cell := range cover.Border() {
 			clip := cover.Clip(i)
 			var in index
-			in.build(clip)
+			in.build(clip, nil)
 			for _, p := range s.probes(s.grid.Bounds(cell)) {
 				_, x, y := s.grid.Locate(p)
 				want := clip.Contains(x, y)
-				kept := in.filter(make([]reading.Speed, 1), []reading.Speed{1}, []uint16{x}, []uint16{y})
+				kept := in.filter(make([]reading.Speed, 1), []reading.Speed{1}, []uint16{x}, []uint16{y}, nil)
 				if (in.search(x, y) == inside) != want || (kept == 1) != want {
 					t.Fatalf("seed %d: the index is wrong about %v, which is inside: %v", seed, p, want)
 				}
@@ -82,8 +84,23 @@ func TestASelectionIsTheSameBeforeAndAfterItsIndexIsBuilt(t *testing.T) {
 			stopped := s.Select(func(list []reading.Speed) { taken = append(taken, list...) })
 			results = append(results, fmt.Sprint(stopped, taken))
 		}
-		if clip.cover.indexes[0].raster == nil || results[0] != results[4] {
+		if clip.indexFor(0, nil) == nil || results[0] != results[4] {
 			t.Errorf("without the index %s, and with it %s", results[0], results[4])
+		}
+	}
+}
+
+func TestASelectionStopsWhenItsTimeIsUpAndBuildsNoIndexIfItIsUrgent(t *testing.T) {
+	speeds, x, y := readingsInOneCell(5 * pointsBeforeIndex)
+	for _, urgent := range []bool{true, false} {
+		clip := NewCover(&oneCell, comb(2000)).Clip(0)
+		var looks time.Duration
+		s := Selection{Box: &timebox.Box{Clock: func() time.Duration { looks++; return looks }, Deadline: 2, Urgent: urgent}}
+		s.Add(clip, speeds, x, y)
+		lists, taken := 0, 0
+		s.Select(func(list []reading.Speed) { lists, taken = lists+1, taken+len(list) })
+		if !s.Box.Expired() || lists != 1 || taken > 0 || looks != 3 || clip.cover.crowded[0].index.Load() != nil {
+			t.Errorf("urgent %v: it took %d points in %d lists, and looked at the clock %d times", urgent, taken, lists, looks)
 		}
 	}
 }
@@ -97,7 +114,7 @@ func BenchmarkManyEdges(b *testing.B) {
 		for _, vertices := range []int{50, 100, 1000, 10_000} {
 			indexed := NewCover(&oneCell, shape.make(vertices))
 			plain := *indexed
-			plain.indexes = nil
+			plain.crowded = nil
 			for i, cover := range []*Cover{&plain, indexed} {
 				b.Run(fmt.Sprintf("%s-%d/%s", shape.name, vertices, []string{"terms", "index"}[i]), func(b *testing.B) {
 					var s Selection
@@ -110,7 +127,7 @@ func BenchmarkManyEdges(b *testing.B) {
 			}
 			b.Run(fmt.Sprintf("%s-%d/build", shape.name, vertices), func(b *testing.B) {
 				for b.Loop() {
-					new(index).build(indexed.Clip(0))
+					new(index).build(indexed.Clip(0), nil)
 				}
 			})
 		}
@@ -119,7 +136,7 @@ func BenchmarkManyEdges(b *testing.B) {
 
 func TestEdgesThatDoNotCrossNeedOneSearchAtEachLevelOfTheTree(t *testing.T) {
 	var in index
-	in.build(NewCover(&oneCell, comb(10_000)).Clip(0))
+	in.build(NewCover(&oneCell, comb(10_000)).Clip(0), nil)
 	for n, lists := range in.trees[0].nodes {
 		if len(lists) > 1 {
 			t.Fatalf("node %d has %d lists", n, len(lists))

@@ -136,6 +136,17 @@ func (t *segmentTree) insert(spans []span, bottom, top int64) {
 	}
 }
 
+func (t *segmentTree) size() int {
+	size := sizeOf(t.bottoms) + sizeOf(t.parity) + sizeOf(t.nodes) + sizeOf(t.level)
+	for _, lists := range t.nodes {
+		size += sizeOf(lists)
+		for _, list := range lists {
+			size += sizeOf(list)
+		}
+	}
+	return size
+}
+
 func (t *segmentTree) slabOf(y int64) int {
 	i, found := slices.BinarySearch(t.bottoms, y)
 	if !found {

@@ -8,6 +8,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // A Selection tests lists of readings against their clips. The zero Selection is empty.
@@ -15,6 +16,8 @@ import (
 // It takes many lists at once because more time goes into waiting for memory than into testing points. It prefetches
 // the next list's columns while it tests this one's.
 type Selection struct {
+	Box *timebox.Box // once it has expired, no more points are taken
+
 	jobs   []job
 	points int
 	buffer []reading.Speed // for the speeds of the moving readings that are taken
@@ -27,7 +30,8 @@ type job struct {
 	clip   Clip
 	speeds []reading.Speed
 	x, y   *uint16
-	end    int // of its speeds in the buffer
+	end    int  // of its speeds in the buffer
+	more   bool // its list goes on in the next job
 }
 
 // progress is the next point to test, how many points were inside so far, and how many of those have a speed above 0.
@@ -41,18 +45,26 @@ const batch = 32
 
 // Add adds readings of a clip's cell, as three columns. They must not change until Select is called.
 func (s *Selection) Add(c Clip, speeds []reading.Speed, x, y []uint16) {
-	if n := len(speeds); n > 0 {
-		_, _ = x[n-1], y[n-1]
-		if len(c.terms) > maxPlainTerms {
-			c, speeds = s.filter(c, speeds, x, y)
+	if len(speeds) == 0 {
+		return
+	}
+	_, _ = x[len(speeds)-1], y[len(speeds)-1]
+	if len(c.terms) > maxPlainTerms {
+		c, speeds = s.filter(c, speeds, x, y)
+	}
+	for s.points += len(speeds); len(speeds) > 0; {
+		n := len(speeds)
+		if n*len(c.terms) > timebox.Stride { // a job cannot be interrupted
+			n = min(n, (timebox.Stride/len(c.terms)/batch+1)*batch)
 		}
 		s.jobs = append(s.jobs, job{})
 		j := &s.jobs[len(s.jobs)-1]
 		j.clip = c
-		j.speeds = speeds
+		j.speeds = speeds[:n]
 		j.x = &x[0]
 		j.y = &y[0]
-		s.points += len(speeds)
+		j.more = n < len(speeds)
+		speeds, x, y = speeds[n:], x[n:], y[n:]
 	}
 }
 
@@ -72,13 +84,13 @@ var (
 
 // filter applies a clip's index, if it has one. It returns a clip and at least one speed, which select the same readings.
 func (s *Selection) filter(c Clip, speeds []reading.Speed, x, y []uint16) (Clip, []reading.Speed) {
-	in := c.indexFor(len(speeds))
+	in := c.indexFor(len(speeds), s.Box)
 	if in == nil {
 		return c, speeds
 	}
 	start := len(s.kept)
 	s.kept = slices.Grow(s.kept, len(speeds))
-	n := in.filter(s.kept[start:start+len(speeds)], speeds, x, y)
+	n := in.filter(s.kept[start:start+len(speeds)], speeds, x, y, s.Box)
 	if n == 0 {
 		return nowhere, speeds[:1]
 	}
@@ -93,16 +105,37 @@ func (s *Selection) Select(take func([]reading.Speed)) (stopped int) {
 		return 0
 	}
 	s.prepare()
-	implementations[len(implementations)-1](s)
+	s.run()
 	start := 0
 	for i := range s.jobs {
-		take(s.buffer[start:s.jobs[i].end])
-		start = s.jobs[i].end
+		if j := &s.jobs[i]; i >= s.job && !j.more {
+			take(nil)
+		} else if !j.more {
+			take(s.buffer[start:j.end])
+			start = j.end
+		}
 	}
 	s.jobs = s.jobs[:0]
 	s.kept = s.kept[:0]
 	s.points = 0
 	return s.taken - s.moving
+}
+
+// run runs the jobs, a few at a time, until they are done or the time is up.
+func (s *Selection) run() {
+	all := s.jobs
+	for end := 0; end < len(all); {
+		steps := 0
+		for ; end < len(all) && steps < timebox.Stride; end++ {
+			steps += (len(all[end].speeds) + batch) * len(all[end].clip.terms)
+		}
+		if !s.Box.Spend(steps) {
+			break
+		}
+		s.jobs = all[:end]
+		implementations[len(implementations)-1](s)
+	}
+	s.jobs = all
 }
 
 func (s *Selection) prepare() {

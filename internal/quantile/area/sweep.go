@@ -30,7 +30,7 @@ func NewCover(g *grid.Grid, a Area) *Cover {
 	c.starts = slices.Clone(c.starts)
 	c.terms = slices.Clone(c.terms)
 	c.edges = slices.Clone(c.edges)
-	c.addIndexes()
+	c.findCrowdedCells()
 	return c
 }
 

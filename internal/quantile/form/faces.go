@@ -79,12 +79,17 @@ type division struct {
 	labels []uint32 // for each reading, the index of its face
 }
 
+const (
+	stepsPerLookUp    = 128      // of a cell in a cover
+	maxSignatureBytes = 16 << 20 // of the points of one cell
+)
+
 // faces divides each of a batch's shares.
 func (b *batch) faces(g *grid.Grid) []division {
 	divisions := make([]division, len(b.shares))
-	d := divider{bySignature: map[string]uint32{}}
+	d := divider{bySignature: map[string]uint32{}, selection: area.Selection{Box: b.box}}
 	for i := range b.shares {
-		if s := &b.shares[i]; len(s.Speeds) > 0 {
+		if s := &b.shares[i]; len(s.Speeds) > 0 && b.box.Spend(stepsPerLookUp*len(b.order.queries)) {
 			d.clips = b.clips(i, d.clips[:0])
 			d.bends = b.bends(i, d.bends[:0])
 			divisions[i] = d.divide(s, cellSizeOf(g, s.Cell))
@@ -125,7 +130,9 @@ func (d *divider) divide(s *frame.Share, size cellSize) division {
 	}
 	var faces []face
 	clear(d.bySignature)
-	d.sign(s.X, s.Y)
+	if !d.sign(s.X, s.Y) {
+		return division{}
+	}
 	for i := range labels {
 		number, known := d.bySignature[string(d.signature(i))]
 		if !known {
@@ -171,7 +178,9 @@ func (d *divider) findNodes(faces []face, size cellSize) {
 			x, y := size.middle(n)
 			d.x, d.y = append(d.x, x), append(d.y, y)
 		}
-		d.sign(d.x, d.y)
+		if !d.sign(d.x, d.y) {
+			return
+		}
 		for i, n := range d.candidates {
 			if number, known := d.bySignature[string(d.signature(i))]; known && !faces[number].found {
 				faces[number].node = n
@@ -203,18 +212,22 @@ func (d *divider) signature(point int) []byte {
 	return d.signatures[point*d.signatureSize():][:d.signatureSize()]
 }
 
-// sign works out the signatures of some points.
-func (d *divider) sign(x, y []uint16) {
-	size := d.signatureSize()
+// sign works out the signatures of some points. It reports false if they would take too much time or memory.
+func (d *divider) sign(x, y []uint16) bool {
+	size, box := d.signatureSize(), d.selection.Box
+	if size*len(x) > maxSignatureBytes {
+		box.Expire()
+		return false
+	}
 	d.signatures = slices.Grow(d.signatures[:0], size*len(x))[:size*len(x)]
 	clear(d.signatures)
 	for n, bend := range d.bends {
-		for i := range x {
+		for i := 0; i < len(x) && box.Spend(bend.Steps()); i++ {
 			h := bend.Headings(x[i], y[i])
 			binary.LittleEndian.PutUint32(d.signatures[(i+1)*size-4*(n+1):], uint32(h.First)<<16|uint32(h.Last))
 		}
 	}
-	for start := 0; start < len(x); start += len(area.Ordinals) {
+	for start := 0; start < len(x) && !box.Expired(); start += len(area.Ordinals) {
 		n := min(len(x)-start, len(area.Ordinals))
 		for _, clip := range d.clips {
 			d.selection.Add(clip, area.Ordinals[:n], x[start:], y[start:])
@@ -228,4 +241,5 @@ func (d *divider) sign(x, y []uint16) {
 			clip++
 		})
 	}
+	return !box.Expired()
 }

@@ -5,6 +5,9 @@ import (
 	"reflect"
 	"slices"
 	"testing"
+	"time"
+
+	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
@@ -177,4 +180,56 @@ func FuzzOrders(f *testing.F) {
 			must(Unpack(town.City, packer.Pack(plain, view.Panes, 0.5)))
 		}
 	})
+}
+
+func TestAnOrderThatTakesTooLongIsGivenUpAndRestsWhileEveryQueryStaysExact(t *testing.T) {
+	town := smallTown()
+	for _, form := range []view.Form{view.Compact, view.Panes} {
+		packer := town.packer(0)
+		kindAt := func(s reading.Second) Kind {
+			plain := town.frames(town.Readings(nil, 1000, 0))[0]
+			f := frame.Reopen(plain)
+			f.Second = s
+			got := must(Unpack(town.City, packer.Pack(f.Encode(), form, 0.5)))
+			if unusable := town.check(t, plain, got); len(unusable) > 0 {
+				t.Fatalf("%v is of no use to %v", form, unusable)
+			}
+			return got.Parts[0].Kind
+		}
+		kindAt(1000)
+		var used time.Duration
+		packer.Clock = func() time.Duration { used += time.Second; return used }
+		slow := kindAt(1001)
+		packer.Clock = nil
+		if resting, later := kindAt(1002), kindAt(1001+restSeconds); slow != Exact || resting != Exact || later == Exact {
+			t.Errorf("%v: the kinds were %v, %v and %v", form, slow, resting, later)
+		}
+	}
+}
+
+func TestAnOrderWithTooManyEdgesIsNotKeptAndIsAskedForAgainOnceItFits(t *testing.T) {
+	town := smallTown()
+	plain := town.frames(town.Readings(nil, 1000, 0))[0]
+	packer := town.packer(0)
+	var orders []Order
+	if err := cbor.Unmarshal(town.order(0), &orders); err != nil {
+		t.Fatal(err)
+	}
+	fair, box := orders[0], town.City.Grid.Bounds(orders[0].Corners.First)
+	huge := Order{Home: fair.Home, Corners: fair.Corners, Demand: Demand{Keys: append(slices.Clone(fair.Keys), 1000)}}
+	huge.Define(&town.City.Grid, &view.Query{Key: 1000, Area: slices.Repeat([][][]grid.Point{{{box.Min, box.Max, {X: box.Min.X, Y: box.Max.Y}}}}, maxCrossings/3)})
+	bare := fair
+	bare.Queries = nil
+	for _, step := range []struct {
+		order Order
+		kind  Kind
+		keys  int
+	}{{huge, Exact, len(huge.Keys)}, {bare, Exact, 0}, {fair, Compact, len(fair.Keys)}} {
+		if err := packer.Apply(EncodeOrders(step.order)); err != nil {
+			t.Fatal(err)
+		}
+		if got := must(Unpack(town.City, packer.Pack(plain, view.Compact, 0))).Parts[0]; got.Kind != step.kind || len(got.Keys) != step.keys {
+			t.Errorf("got %v for %d keys, and not %v for %d", got.Kind, len(got.Keys), step.kind, step.keys)
+		}
+	}
 }

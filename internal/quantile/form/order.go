@@ -75,19 +75,19 @@ func EncodeOrders(orders ...Order) []byte {
 	return b
 }
 
-// compile prepares the query for the grid of its order's rectangle.
-func (q *Query) compile(g *grid.Grid) (*query, error) {
+// decode prepares the query for the grid of its order's rectangle. It is compiled only when a frame is packed for it.
+func (q *Query) decode(g *grid.Grid) (*query, error) {
 	a, err := decodeArea(q.Area, g.Box.Min)
 	if err != nil {
 		return nil, err
 	}
-	c := &query{key: q.Key, epsilon: q.Epsilon, filter: q.Filter, cover: area.NewCover(g, a)}
+	c := &query{key: q.Key, epsilon: q.Epsilon, filter: q.Filter, crossings: area.Cost(g, a), shape: &shape{area: a, against: q.Against}}
 	if q.Course != nil {
 		lines, err := decodeArea(q.Course, g.Box.Min)
 		if err != nil || len(lines) != 1 || slices.ContainsFunc(lines[0], func(l []grid.Point) bool { return len(l) != 2 || l[0] == l[1] }) {
 			return nil, errMalformedOrder
 		}
-		c.course = area.NewCourse(c.cover, lines[0], q.Against)
+		c.lines = lines[0]
 	}
 	return c, nil
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -67,16 +68,19 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	if form == view.Plain {
 		return compress(plain)
 	}
+	if p.gaveUp {
+		return plain
+	}
 	f, err := frame.Decode(plain)
 	outside := func(s frame.Share) bool { return int(s.Cell) >= p.city.Grid.Cells() }
 	if err != nil || len(plain) > maxReadings*frame.ReadingSize || slices.ContainsFunc(f.Shares, outside) {
 		return plain
 	}
 	p.forgetStale(f.Second)
-	batches := p.byHome(&f)
-	if !p.charge(batches, form) {
-		return plain
+	if p.forFetch {
+		defer func(began time.Duration) { p.work += p.Clock.Now() - began }(p.Clock.Now())
 	}
+	batches := p.byHome(&f)
 
 	e := &encoder{Encoder: rangecode.NewEncoder([]byte{packedMark})}
 	e.Number(&e.header, uint64(f.Group))
@@ -91,7 +95,9 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	}
 	e.Number(&e.header, uint64(len(batches)))
 	for i := range batches {
-		e.part(p, &batches[i], form, errorBudget)
+		if e.part(p, &batches[i], form, errorBudget); p.gaveUp {
+			return plain
+		}
 	}
 	return e.Finish()
 }
@@ -111,6 +117,10 @@ func (e *encoder) part(p *Packer, b *batch, form view.Form, errorBudget float64)
 		last = s.Cell
 	}
 	kind, readings := b.choose(p, form, errorBudget)
+	// Old frames are made into panes to save work, which sending them as they are then does better.
+	if p.gaveUp = p.forFetch && form == view.Panes && b.box.Expired(); p.gaveUp {
+		return
+	}
 	e.Uniform(uint32(kind), kinds)
 	if e.Bit(&e.flag, b.order != nil) {
 		e.demand(b.order)
@@ -133,30 +143,42 @@ func (e *encoder) demand(h *home) {
 // minCompactBits is less than any realistic reading takes in the compact form.
 const minCompactBits = 3
 
-// choose returns the smallest kind that the form allows, and a function that encodes the readings as that kind.
-// To save time it does not make a kind that is sure, or very likely, to be the larger.
+// choose returns the kind for a batch, and a function that encodes the readings as that kind.
 func (b *batch) choose(p *Packer, form view.Form, errorBudget float64) (Kind, func(*encoder)) {
-	readings := b.readings()
-	switch {
-	case readings == 0:
+	if b.readings() == 0 {
 		return Empty, func(*encoder) {}
-	case !b.reducible:
-		return Exact, func(e *encoder) { e.exact(b) }
 	}
+	if b.order != nil && b.order.ready(b.second, b.box) {
+		if kind, encode := b.reduce(p, form, errorBudget); !b.box.Expired() {
+			return kind, encode
+		}
+		b.order.restUntil = b.second + restSeconds
+	}
+	return Exact, func(e *encoder) { e.exact(b) }
+}
+
+// reduce makes the smallest kind that the form allows, which is useless if the batch's time runs out.
+// To save time it does not make a kind that is sure, or very likely, to be the larger.
+func (b *batch) reduce(p *Packer, form view.Form, errorBudget float64) (Kind, func(*encoder)) {
 	panes := sync.OnceValue(func() []sketch.Pane { return b.panes(errorBudget) })
 	faces := sync.OnceValue(func() []division { return b.faces(&p.city.Grid) })
 	asPanes := func(e *encoder) { e.sketched(b, panes(), !p.forFetch) }
 	asFaces := func(e *encoder) { e.compact(b, faces()) }
 	switch {
 	case form != view.Panes:
+		faces()
 		return Compact, asFaces
 	case p.forFetch:
+		panes()
 		return Sketched, asPanes
 	}
 	panesBits := sync.OnceValue(func() int { return bitsOf(asPanes) })
 	guess := b.guessPanesBits(errorBudget)
-	if least := minCompactBits * readings; guess < least && panesBits() < least {
+	if least := minCompactBits * b.readings(); guess < least && panesBits() < least {
 		return Sketched, asPanes
+	}
+	if faces(); b.box.Expired() {
+		return Exact, nil
 	}
 	if compactBits := bitsOf(asFaces); guess < compactBits && panesBits() < compactBits {
 		return Sketched, asPanes

@@ -12,15 +12,19 @@ import (
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
-	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // A Packer holds the orders that a station was sent, and packs frames by them. It is not safe for concurrent use.
 type Packer struct {
+	// Clock gives the CPU time that has been used. Without it packing takes no time, and is never given up.
+	Clock timebox.Clock
+
 	city     *city.City
 	homes    map[city.StationID]*home
 	forFetch bool // its orders came with a fetch, and serve only that
+	gaveUp   bool // on that fetch
 	work     time.Duration
 }
 
@@ -32,15 +36,35 @@ type home struct {
 	strictest float64
 	unknown   int            // keys of the order for which no query was sent
 	used      reading.Second // the newest second that was packed by it
+	restUntil reading.Second // it is not followed before this second, since that took too long
 }
 
 type query struct {
-	key     uint64
-	epsilon float64
-	filter  reading.Filter
-	cover   *area.Cover  // on the home's grid
-	course  *area.Course // or nil
+	key       uint64
+	epsilon   float64
+	filter    reading.Filter
+	crossings int // of its edges through the home's cells
+	*shape        // nil if the order is too large
 }
+
+// A shape is a query's area on its home's grid: first as it was sent, and then compiled.
+type shape struct {
+	area    area.Area
+	lines   area.Lines
+	against bool
+
+	cover  *area.Cover
+	course *area.Course // or nil
+}
+
+// A station's CPU and memory are for saving readings. Beyond these limits it sends a home's readings with their positions,
+// and leaves the clipping to the mergers.
+const (
+	maxClipping      = 60 * time.Millisecond // for a live frame
+	maxFetchClipping = 15 * time.Millisecond // for an old one
+	restSeconds      = 10                    // before an order that took too long is tried again
+	maxCrossings     = 500_000               // of one order's edges through cells, at about 40 bytes each
+)
 
 // NewPacker returns a packer for live frames, which has no orders yet.
 func NewPacker(c *city.City) *Packer { return &Packer{city: c, homes: map[city.StationID]*home{}} }
@@ -82,26 +106,53 @@ func (p *Packer) compile(o *Order) (*home, error) {
 	h.grid = grid.Grid{Box: o.box(&g), Width: g.Width, Height: g.Height, Cols: east - west + 1, Rows: north - south + 1}
 	known := map[uint64]*query{}
 	if old := p.homes[o.Home]; old != nil && old.corners == o.Corners {
-		h.used = old.used
+		h.used, h.restUntil = old.used, old.restUntil
 		for _, q := range old.queries {
 			known[q.key] = q
 		}
 	}
 	for _, q := range o.Queries {
-		compiled, err := q.compile(&h.grid)
+		compiled, err := q.decode(&h.grid)
 		if err != nil {
 			return nil, err
 		}
 		known[q.Key] = compiled
 	}
-	for _, key := range slices.Compact(o.Keys) {
+	keys, crossings := slices.Compact(o.Keys), 0
+	for _, key := range keys {
 		if q := known[key]; q != nil {
 			h.queries = append(h.queries, q)
-		} else {
-			h.unknown++
+			crossings += q.crossings
 		}
 	}
+	// An order that is too large keeps its keys, or the merger would send its queries again and again.
+	if crossings > maxCrossings {
+		for _, q := range h.queries {
+			q.shape = nil
+		}
+	} else {
+		h.queries = slices.DeleteFunc(h.queries, func(q *query) bool { return q.shape == nil })
+	}
+	h.unknown = len(keys) - len(h.queries)
 	return h, nil
+}
+
+// ready reports whether the order can be followed for a second. It compiles the queries for which there is time.
+func (h *home) ready(s reading.Second, box *timebox.Box) bool {
+	// If the order lacks many queries, they would all have to fetch the frame again.
+	if s < h.restUntil || h.unknown > len(h.queries)/8 {
+		return false
+	}
+	for _, q := range h.queries {
+		if q.shape == nil || q.cover == nil && !box.Spend(timebox.Stride) {
+			return false
+		}
+		if q.cover == nil {
+			cover := area.NewCover(&h.grid, q.area)
+			*q.shape = shape{cover: cover, course: area.NewCourse(cover, q.lines, q.against)}
+		}
+	}
+	return !box.Expired()
 }
 
 // staleAfter is for how many seconds an order outlives its last use. Mergers update only the orders that are in use.
@@ -116,18 +167,24 @@ func (p *Packer) forgetStale(s reading.Second) {
 
 // A batch is the shares of one home in a frame, with their order if there is one.
 type batch struct {
-	id        city.StationID
-	shares    []frame.Share
-	cells     []grid.Cell // of the shares, on the order's grid
-	order     *home
-	reducible bool // the order is to be followed
+	id     city.StationID
+	shares []frame.Share
+	cells  []grid.Cell // of the shares, on the order's grid
+	order  *home
+	second reading.Second
+	box    *timebox.Box // shared by the frame's batches
 }
 
 // byHome divides a frame's shares, which it sorts, among their homes.
 func (p *Packer) byHome(f *frame.Frame) (batches []batch) {
+	limit := maxClipping
+	if p.forFetch {
+		limit = maxFetchClipping
+	}
+	box := &timebox.Box{Clock: p.Clock, Deadline: p.Clock.Now() + limit, Urgent: true}
 	slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(p.city.Home(a.Cell), p.city.Home(b.Cell)) })
 	for rest := f.Shares; len(rest) > 0; {
-		b := batch{id: p.city.Home(rest[0].Cell)}
+		b := batch{id: p.city.Home(rest[0].Cell), second: f.Second, box: box}
 		n := 1
 		for n < len(rest) && p.city.Home(rest[n].Cell) == b.id {
 			n++
@@ -171,55 +228,7 @@ func (b *batch) clips(i int, clips []area.Clip) []area.Clip {
 	return clips
 }
 
-// clipping is about how long it takes to test each of the readings against its cell's clips.
-func (b *batch) clipping() (work time.Duration) {
-	var clips []area.Clip
-	for i := range b.shares {
-		clips = b.clips(i, clips[:0])
-		for _, clip := range clips {
-			work += clip.Work(len(b.shares[i].Speeds))
-		}
-	}
-	return work
-}
-
-// A station's CPU is for saving readings, so it leaves to the mergers any clipping that costs more than this.
-const (
-	maxClipping = 40 * time.Millisecond // for one home's second
-	// An old frame is only worth making into panes if that costs not many times more than sending it.
-	workPerFrame       = 50 * time.Microsecond
-	maxFetchPerReading = 25
-)
-
-// charge decides which orders are followed, and counts the work. It reports false if the frame had better stay plain.
-func (p *Packer) charge(batches []batch, form view.Form) bool {
-	const panesPerReading, compactPerReading = 2, 150
-	work := workPerFrame
-	for i := range batches {
-		b := &batches[i]
-		readings := time.Duration(b.readings())
-		var clipping time.Duration
-		// If the order lacks many queries, they would all have to fetch the frame again.
-		if b.order != nil && b.order.unknown <= len(b.order.queries)/8 {
-			clipping = b.clipping()
-			b.reducible = clipping <= maxClipping
-		}
-		switch {
-		case p.forFetch && form == view.Panes && clipping > workPerFrame+readings*maxFetchPerReading:
-			return false
-		case !b.reducible:
-			work += readings * compactPerReading
-		case form == view.Panes:
-			work += clipping + readings*panesPerReading
-		default:
-			work += 3*clipping + readings*compactPerReading
-		}
-	}
-	p.work += work
-	return true
-}
-
-// TakeWork returns about how long the frames took to pack since it was last called. It is counted, not timed.
+// TakeWork returns how long a fetch's frames took to pack since it was last called.
 func (p *Packer) TakeWork() time.Duration {
 	work := p.work
 	p.work = 0

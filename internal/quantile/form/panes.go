@@ -22,6 +22,8 @@ type paneModels struct {
 func (b *batch) panes(errorBudget float64) (panes []sketch.Pane) {
 	c := pane.GetCollector()
 	defer c.Release()
+	c.Within(b.box)
+	readings := b.readings()
 	// A collector would spend half of the budget on saving time. Rounding its exact pane spends it all on saving bytes.
 	finish := func(epsilon float64, weight reading.Weight) {
 		panes = append(panes, sketch.Merge(min(errorBudget, 1)*epsilon, c.Pane(0, weight)))
@@ -31,6 +33,10 @@ func (b *batch) panes(errorBudget float64) (panes []sketch.Pane) {
 			c.AddCovered(&b.shares[i], cell, q.cover, q.course, q.filter)
 		}
 		finish(q.epsilon, q.filter.Weight)
+		const stepsPerReading, stepsPerByte = 8, 128 // to count it, and later to encode the pane
+		if !b.box.Spend(stepsPerReading*readings + stepsPerByte*panes[len(panes)-1].Size()) {
+			return nil
+		}
 	}
 	if b.order.strictest < NoBound {
 		for i := range b.shares {

@@ -9,6 +9,7 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // A Collector collects readings and makes a pane of them. It can then be used for the next pane.
@@ -31,7 +32,13 @@ var collectors = sync.Pool{New: func() any { return &Collector{builder: sketch.N
 func GetCollector() *Collector { return collectors.Get().(*Collector) }
 
 // Release returns the collector to the pool. Nothing may have been added since its last pane.
-func (c *Collector) Release() { collectors.Put(c) }
+func (c *Collector) Release() {
+	c.Within(nil)
+	collectors.Put(c)
+}
+
+// Within limits the collector's time. A pane that it makes after the box has expired lacks readings.
+func (c *Collector) Within(box *timebox.Box) { c.clipped.Box, c.picker.selection.Box = box, box }
 
 // Add adds the readings of a share that pass a filter.
 func (c *Collector) Add(s *frame.Share, f reading.Filter) {

@@ -29,20 +29,31 @@ type pick struct {
 	bend   area.Bend
 }
 
+// Matching a reading's attributes takes about as long as testing it against this many edges.
+const stepsPerMatch = 8
+
 // add picks from a share whose cell is wholly in the area.
 func (p *picker) add(k pick) {
 	start := len(p.speeds)
 	p.speeds = slices.Grow(p.speeds, len(k.share.Speeds))
+	if !p.selection.Box.Spend(stepsPerMatch * len(k.share.Speeds)) {
+		return
+	}
 	if k.bend.Straight() {
 		p.speeds = appendMatches(p.speeds, k.share, k.filter)
 	} else {
 		for i, speed := range k.share.Speeds {
-			if a := k.share.AttributesAt(i); k.filter.Matches(a) && k.bend.Keeps(k.share.X[i], k.share.Y[i], a.Heading()) {
+			if k.filter.Matches(k.share.AttributesAt(i)) && p.onCourse(&k, i) {
 				p.speeds = append(p.speeds, speed)
 			}
 		}
 	}
 	p.endList(start, k.filter.MinSpeed)
+}
+
+// onCourse reports whether a share's ith reading heads the right way, in a bend that is not straight.
+func (p *picker) onCourse(k *pick, i int) bool {
+	return p.selection.Box.Spend(k.bend.Steps()) && k.bend.Keeps(k.share.X[i], k.share.Y[i], k.share.AttributesAt(i).Heading())
 }
 
 // addClipped picks from a share of a border cell.
@@ -75,7 +86,7 @@ func (p *picker) moveTo(b *sketch.Builder) {
 		s := k.share
 		for _, ordinal := range inside {
 			i := k.first + int(ordinal) - 1
-			if a := s.AttributesAt(i); k.filter.Matches(a) && (k.bend.Straight() || k.bend.Keeps(s.X[i], s.Y[i], a.Heading())) {
+			if k.filter.Matches(s.AttributesAt(i)) && (k.bend.Straight() || p.onCourse(k, i)) {
 				p.speeds = append(p.speeds, s.Speeds[i])
 			}
 		}

@@ -20,7 +20,6 @@ type pyramid struct {
 	tiles      []sketch.Run        // by tile; set only for those that have users
 	exactUsers []int32             // by tile: how many of its users read histograms
 	histograms []*sketch.Histogram // by tile; set only for those that have such users, and are worth counting
-	clips      []int32             // by tile of one cell: how many queries have it on their border
 	tileShares []interval          // by tile: its shares
 
 	// The shares that have readings, in order of tile. Those of any tile are then consecutive.
@@ -54,7 +53,6 @@ func newPyramid(g *grid.Grid) *pyramid {
 	p := &pyramid{grid: g, leaves: make([]uint32, g.Cells()), tiles: make([]sketch.Run, tiles), tileShares: make([]interval, tiles)}
 	p.unfiltered.users, p.filtered.users = make([]int32, tiles), make([]int32, tiles)
 	p.exactUsers = make([]int32, tiles)
-	p.clips = make([]int32, tiles)
 	p.histograms = make([]*sketch.Histogram, tiles)
 	p.numberLeaves(wholeGrid(g))
 	return p
@@ -67,12 +65,6 @@ func (q *Query) usesHistograms() bool {
 
 // addUser counts a query among the users of its tiles, or with a change of -1 no longer.
 func (p *pyramid) addUser(q *Query, change int32) {
-	for _, b := range q.border {
-		p.clips[b.tile] += change
-	}
-	if q.Filter.ReadsAttributes() {
-		return
-	}
 	for _, t := range q.tiles {
 		p.unfiltered.users[t] += change
 		if !q.usesHistograms() {
@@ -82,14 +74,6 @@ func (p *pyramid) addUser(q *Query, change int32) {
 			p.histograms[t] = nil
 		}
 	}
-}
-
-// pointTests is how often the queries will test a reading of a share against a clip.
-func (p *pyramid) pointTests(s *frame.Share) int {
-	if int(s.Cell) >= len(p.leaves) {
-		return 0
-	}
-	return len(s.Speeds) * int(p.clips[p.leaves[s.Cell]])
 }
 
 func (p *pyramid) numberLeaves(t tile) {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -12,6 +13,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
 	"github.com/gridline/gridline/internal/quantile/sketch"
+	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
 // A Query is a view.Query compiled for a grid. It is immutable, and safe for concurrent use.
@@ -69,6 +71,11 @@ type Subject struct {
 // Subject returns the query's subject.
 func (q *Query) Subject() Subject { return Subject{q.areaSum, q.Filter} }
 
+// Size is about the memory that the compiled query takes, without its cover's indexes.
+func (q *Query) Size() int {
+	return int(unsafe.Sizeof(*q)) + q.Cover.Size() + q.course.Size() + 4*len(q.tiles) + 8*len(q.border)
+}
+
 // addTiles adds the largest tiles within t that are made of inner cells.
 func (q *Query) addTiles(g *grid.Grid, t tile, territory *Territory) {
 	if !t.overlaps(q.extent) || !territory.intersects(t) {
@@ -104,9 +111,13 @@ func innerCells(g *grid.Grid, spans []grid.Span, t tile) (some, all bool) {
 
 // Pane returns this query's pane of some lists of shares, such as those of several frames, in any order.
 // Its cost grows with the shares given, so leave out frames that the query does not touch.
-func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane {
+func (q *Query) Pane(shares ...[]frame.Share) sketch.Pane { return q.PaneWithin(nil, shares...) }
+
+// PaneWithin is Pane with a limit on its time. The pane is useless if the box has expired.
+func (q *Query) PaneWithin(box *timebox.Box, shares ...[]frame.Share) sketch.Pane {
 	g := GetCollector()
 	defer g.Release()
+	g.Within(box)
 	var (
 		inner   grid.Span // of the last share: the next is usually in it too
 		isInner bool

@@ -50,6 +50,9 @@ const (
 
 // An Archive is part of a station's node.Logic, and may be called only from it.
 type Archive struct {
+	// CPUTime, if set, limits and paces the packing of old frames.
+	CPUTime func() time.Duration
+
 	folder disk.Folder
 	env    node.Env
 	self   city.StationID

@@ -33,9 +33,9 @@ type readJob struct {
 	workLimit time.Duration
 	checkOnly bool
 
-	frames     [][]byte      // valid until release
-	work       time.Duration // counted, not timed
-	frameBytes int           // bytes of whole frames
+	frames     [][]byte // valid until release
+	work       time.Duration
+	frameBytes int // bytes of whole frames
 	through    reading.Second
 
 	*buffers

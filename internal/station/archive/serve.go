@@ -68,6 +68,7 @@ func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) 
 	}
 	if m.Form != view.Plain && len(m.Orders) <= limits.FetchOrdersBytes {
 		if packer, err := form.NewFetchPacker(a.view.City, m.Orders); err == nil {
+			packer.Clock = a.CPUTime
 			r.packing = &packing{packer, m.Form, m.ErrorBudget}
 		}
 	}

@@ -3,6 +3,7 @@ package archive
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -25,6 +26,8 @@ func pushdownOf(c *city.City, slivers int32) *wire.FetchRequest {
 func TestAQueryThatIsCostlyToClipGetsPlainFramesAndNotPanes(t *testing.T) {
 	c, s := singleStation(t, 1)
 	c.seal(10, 2000)
+	var used time.Duration
+	s.CPUTime = func() time.Duration { used += 3 * time.Millisecond; return used }
 	packed := func(slivers int32) (n, of int) {
 		frames := s.fetch(pushdownOf(s.view.City, slivers)).Frames
 		return len(slices.DeleteFunc(slices.Clone(frames), func(b []byte) bool { return !form.IsPacked(b) })), len(frames)

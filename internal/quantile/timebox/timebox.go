@@ -1,0 +1,50 @@
+// Package timebox stops arithmetic that takes too long.
+//
+// What a query costs depends on its shape and on where the readings lie, in more ways than can be foreseen. So the loops
+// whose length a query decides report their steps to a Box, which looks at the clock now and then, and tells them when to stop.
+package timebox
+
+import "time"
+
+// A Clock returns the time since some fixed moment. A nil Clock stands still, so that a simulation is never interrupted.
+type Clock func() time.Duration
+
+// Now reads the clock.
+func (c Clock) Now() time.Duration {
+	if c == nil {
+		return 0
+	}
+	return c()
+}
+
+// Stride is how many steps are taken between two looks at the clock. A step is the test of one point against one edge, or as much work.
+const Stride = 1 << 18
+
+// A Box is the time that some work may take. A nil Box never expires.
+type Box struct {
+	Clock    Clock
+	Deadline time.Duration
+	// Urgent says that others wait for the work, so it should begin nothing long that only pays later, such as an index.
+	Urgent bool
+
+	steps   int
+	expired bool
+}
+
+// Spend counts some steps, and reports whether the work may go on. If not, its result is useless.
+func (b *Box) Spend(steps int) bool {
+	if b == nil {
+		return true
+	}
+	if b.steps += steps; b.steps >= Stride && !b.expired {
+		b.steps = 0
+		b.expired = b.Clock.Now() > b.Deadline
+	}
+	return !b.expired
+}
+
+// Expire stops the work for a reason other than time.
+func (b *Box) Expire() { b.expired = true }
+
+// Expired reports whether Spend has told the work to stop.
+func (b *Box) Expired() bool { return b != nil && b.expired }
