@@ -97,7 +97,7 @@ type Registered struct {
 
 // Usage is what a query takes at one merger of each pair, with the traffic of the last few seconds.
 type Usage struct {
-	Cores           float64 `json:"cores" doc:"Its counted work, in cores. For a suspended query, what it would take."`
+	Cores           float64 `json:"cores" doc:"Its measured work, in cores. For a suspended query, what it would take."`
 	MemoryBytes     int     `json:"memory_bytes"`
 	FullMemoryBytes int     `json:"full_memory_bytes" doc:"The memory that it takes once its window is full."`
 	Service         string  `json:"service" enum:"prompt,deferred,suspended" doc:"A deferred query is answered after the others. A suspended one gets gaps until there is room for it."`

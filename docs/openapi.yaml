@@ -2223,7 +2223,7 @@ components:
       additionalProperties: false
       properties:
         cores:
-          description: Its counted work, in cores. For a suspended query, what it would take.
+          description: Its measured work, in cores. For a suspended query, what it would take.
           format: double
           type: number
         full_memory_bytes:

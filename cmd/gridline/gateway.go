@@ -18,6 +18,7 @@ type gatewayCommand struct {
 	Name         string   `required:"" help:"This gateway's name, unique in the cluster."`
 	WebhookAllow []string `env:"GRIDLINE_WEBHOOK_ALLOW" placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
 	storeFlag
+	MemoryMB int `env:"GRIDLINE_MEMORY_MB" help:"The most memory to use. By default what the control group and the resource limits allow, and at most half of the machine's."`
 
 	Page         web.Settings `embed:""`
 	DemoControls string       `hidden:"" help:"The socket of the demo that started this gateway."`
@@ -37,6 +38,7 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 		return err
 	}
 	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history})
+	server.Memory = p.LimitMemory(c.MemoryMB) / 2 // the rest is for requests, subscribers and garbage
 	server.Control.SetCredentials(p.CoordinatorCredentials())
 	server.Mount(p.Mux)
 	if c.Page.Demo = c.DemoControls != ""; c.Page.Demo {

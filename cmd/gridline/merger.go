@@ -36,10 +36,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 	if os.Getenv("GOGC") == "" {
 		debug.SetGCPercent(merger.GCPercent)
 	}
-	limit := cmp.Or(c.MemoryMB<<20, process.MemoryLimit())
-	// The runtime's limit leaves out the program's code and the kernel's buffers.
-	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(limit/100*85)))
-	p.Log.Info("memory is limited", "mb", limit>>20)
+	limit := p.LimitMemory(c.MemoryMB)
 	process.PreferHugePages(min(3*c.HistoryMB<<20, limit/2))
 	m := merger.New(p, merger.Config{
 		Name:         c.Name,

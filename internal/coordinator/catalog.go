@@ -33,6 +33,7 @@ type catalog struct {
 
 // applyView updates the catalog's indexes after a commit.
 func (c *catalog) applyView(u *view.Update) {
+	c.room.applyView(u)
 	for _, id := range u.Queries.Drop {
 		delete(c.expiry, id)
 	}
@@ -72,14 +73,14 @@ func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) c
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
 			q.Owner, quota.limit, quota.spent, q.Cost)}
 	}
-	if refusal := c.room.refusal(now, &q); refusal != nil {
+	if refusal := c.room.refusal(now, b, &q); refusal != nil {
 		return control.PutResult{Failure: refusal}
 	}
 	quota.spent += q.Cost - old.Cost
 	c.owners.add(&q)
 	b.head.LastKey++
 	q.Key = b.head.LastKey
-	c.room.add(now, &q)
+	c.room.add(now, b, &q)
 	q.Created = c.clock.Millis(now)
 	if !q.Once || q.FirstEnd == 0 {
 		q.FirstEnd = c.firstEnd(&q)

@@ -25,7 +25,8 @@ var coordinatorNames = []string{"coordinator-0", "coordinator-1", "coordinator-2
 
 // A simCluster runs real coordinators and fake stations, mergers and gateways in simulated time, over an in-memory store.
 type simCluster struct {
-	mergerRoom *wire.MergerRoom // what every merger reports
+	mergerRoom    *wire.MergerRoom // what every merger reports
+	gatewayMemory int              // and every gateway
 
 	testing.TB
 	*sim.World
@@ -253,6 +254,8 @@ func (r *role) FillHeartbeat(_ node.Now, heartbeat *wire.Heartbeat) {
 			}
 			heartbeat.Merger.Layouts = append(heartbeat.Merger.Layouts, p)
 		}
+	case view.Gateway:
+		heartbeat.GatewayMemory = r.simCluster.gatewayMemory
 	case view.Station:
 		heartbeat.Station = &wire.StationLoad{CPULimit: 1, PendingHandoffs: r.pendingHandoffs}
 		for _, id := range slices.Sorted(maps.Keys(r.joined)) {

@@ -52,6 +52,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	if m.Role == view.Station {
 		l.groups.noteWanted(m.Station, h.Wanted)
 	}
+	m.memory = h.GatewayMemory
 	if h.Merger != nil {
 		m.room, m.history = h.Merger.Room, h.Merger.History
 		l.planner.RecordLink(now.Mono, m.Name, h.Merger.Link)

@@ -41,6 +41,7 @@ type member struct {
 	caughtUp   map[int64]bool    // of a merger, by layout
 	room       *wire.MergerRoom  // of a merger: what it has left for new queries
 	history    string            // of a merger: what is wrong with its store
+	memory     int               // of a gateway: the bytes that it has for queries
 
 	troubles troubles // of a station
 	delivery delivery // the publisher's state for this node

@@ -1,6 +1,7 @@
 package coordinator
 
 import (
+	"math"
 	"slices"
 	"sort"
 	"time"
@@ -16,12 +17,19 @@ import (
 // A merger that has not counted a query after this long never will: the query was deleted, or never committed.
 const uncountedFor = 10 * time.Second
 
-// roomKeeper refuses the queries for which the mergers have no room, whatever the token. It goes by their heartbeats, and
-// by an estimate for the queries that are newer. A query that it lets in wrongly is suspended by the mergers.
+// maxStoredBytes bounds all queries together, well within etcd's quota.
+const maxStoredBytes = 2 << 30
+
+// roomKeeper refuses the queries for which there is no room, whatever the token. What a query takes at the coordinators and
+// the gateways is known beforehand. For the mergers it goes by their heartbeats, and by an estimate for the queries that are
+// newer. A query that it lets in wrongly is suspended by the mergers.
 type roomKeeper struct {
 	clusterInfo
 	recent []registration // in order of key
 	total  int            // bytes, of all registrations in this term
+
+	sizes     map[string]querySize // of the committed queries
+	committed querySize            // their sum
 
 	layout int64
 	byHome map[city.StationID]*view.Territory // in that layout
@@ -33,7 +41,33 @@ type registration struct {
 	before int // the total before it
 }
 
-func (k *roomKeeper) add(now node.Now, q *view.Query) {
+// A querySize is the bytes that queries take in the store, and at each gateway.
+type querySize struct{ stored, kept int }
+
+func sizeOf(q *view.Query) querySize { return querySize{control.Size(q), q.Kept} }
+
+func (s *querySize) add(other querySize, times int) {
+	s.stored += times * other.stored
+	s.kept += times * other.kept
+}
+
+func (k *roomKeeper) applyView(u *view.Update) {
+	if k.sizes == nil {
+		k.sizes = map[string]querySize{}
+	}
+	for _, id := range u.Queries.Drop {
+		k.committed.add(k.sizes[id], -1)
+		delete(k.sizes, id)
+	}
+	for id, q := range u.Queries.Put {
+		k.committed.add(k.sizes[id], -1)
+		k.sizes[id] = sizeOf(&q)
+		k.committed.add(k.sizes[id], 1)
+	}
+}
+
+func (k *roomKeeper) add(now node.Now, b *batch, q *view.Query) {
+	b.added.add(sizeOf(q), 1)
 	// A key is used again if the commit that gave it out has failed.
 	for n := len(k.recent); n > 0 && k.recent[n-1].key >= q.Key; n-- {
 		k.total = k.recent[n-1].before
@@ -56,7 +90,10 @@ func (k *roomKeeper) uncounted(now node.Now, key uint64) int {
 }
 
 // refusal returns why there is no room for a query, or nil. One merger of a pair is enough, so that a slow one stops nobody.
-func (k *roomKeeper) refusal(now node.Now, q *view.Query) *control.Failure {
+func (k *roomKeeper) refusal(now node.Now, b *batch, q *view.Query) *control.Failure {
+	if refusal := k.refusalBySize(now, b, q); refusal != nil {
+		return refusal
+	}
 	var newest int64
 	for id := range k.view.Layouts {
 		newest = max(newest, id)
@@ -77,8 +114,31 @@ func (k *roomKeeper) refusal(now node.Now, q *view.Query) *control.Failure {
 	return nil
 }
 
+const megabyte = 1e6
+
+// refusalBySize goes by the gateway with least memory, since every gateway keeps every query's answers.
+func (k *roomKeeper) refusalBySize(now node.Now, b *batch, q *view.Query) *control.Failure {
+	used := k.committed
+	used.add(b.added, 1)
+	if used.stored+control.Size(q) > limits.RoomFor(control.Size(q), maxStoredBytes) {
+		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the queries take %.0f MB. An area with fewer vertices needs less", float64(used.stored)/megabyte)
+	}
+	if b.gatewayMemory == 0 {
+		b.gatewayMemory = math.MaxInt
+		for _, m := range k.registry.order {
+			if m.memory > 0 && m.alive(now) {
+				b.gatewayMemory = min(b.gatewayMemory, m.memory)
+			}
+		}
+	}
+	if free := limits.RoomFor(q.Kept, b.gatewayMemory) - used.kept; q.Kept > free {
+		return control.ErrOverLimit.WithDetail("the gateways are short of memory: this query and its answers need %.2f MB, and %.2f MB are left for one of its size. "+
+			"Fewer quantiles, a shorter patience_s or a longer refresh_s need less", float64(q.Kept)/megabyte, float64(max(0, free))/megabyte)
+	}
+	return nil
+}
+
 func (k *roomKeeper) refusalBy(now node.Now, room *wire.MergerRoom, q *view.Query) *control.Failure {
-	const megabyte = 1e6
 	free := limits.RoomFor(q.Memory, room.Memory) - room.MemoryUsed
 	if q.Memory > free {
 		return control.ErrOverLimit.WithDetail("the mergers are short of memory: this query may need %.2f MB, and %.2f MB are left for one of its size. "+

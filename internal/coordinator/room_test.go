@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -40,5 +41,35 @@ func TestEvenTheRootsQueriesAreRefusedWhenTheMergersHaveNoRoom(t *testing.T) {
 	report(wire.MergerRoom{Memory: 1 << 30, ShortOfCPU: true})
 	if !strings.Contains(try("d", 100, false), "short of CPU") || try("a", 40_000, false) != "" || try("question", 100, true) != "" {
 		t.Error("a shortage of CPU must stop new standing queries, and nothing else")
+	}
+}
+
+func TestQueriesAreRefusedWhenAGatewayCouldNotKeepTheirAnswers(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.gatewayMemory = 1_000_000
+	w.Run(5 * time.Second)
+	accepted := func(kept int, ids ...string) (n int) {
+		var queries []view.Query
+		for _, id := range ids {
+			q := testQuery(id)
+			q.Kept = kept
+			queries = append(queries, q)
+		}
+		for _, put := range w.put(queries...) {
+			if put.Failure == nil {
+				n++
+			} else if !errors.Is(put.Failure, control.ErrOverLimit) || !strings.Contains(put.Failure.Detail, "gateways") {
+				t.Fatal(put.Failure)
+			}
+		}
+		return n
+	}
+	if accepted(300_000, "a", "b", "c") != 2 || accepted(300_000, "d") != 0 || accepted(1000, "small") != 1 {
+		t.Error("large queries must fill three quarters of the memory, and leave room for a small one")
+	}
+	w.kill(w.leader.Name)
+	w.Run(10 * time.Second)
+	if accepted(300_000, "d") != 0 {
+		t.Error("a new leader forgot what the queries take")
 	}
 }

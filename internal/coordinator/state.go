@@ -157,6 +157,9 @@ type batch struct {
 	view.Update
 	head    head
 	expired [topics][]string // the ids of tombstones to delete
+
+	added         querySize // of its new queries
+	gatewayMemory int       // the least that any gateway has; 0 until a query has needed to know
 }
 
 func (s *State) newBatch() *batch {

@@ -34,15 +34,19 @@ const tick = 200 * time.Millisecond
 
 // A Gateway is a node.Role. Its other methods, and those of its subscribers, are called as the role's are: one at a time.
 type Gateway struct {
+	// Memory is the bytes that queries and their answers may take, or 0 for no limit. The coordinators refuse queries beyond it.
+	Memory int
+
 	env   node.Env
 	view  *view.View
 	clock clustertime.Gateway
 
-	byID    map[string]*windowRing
-	byKey   map[uint64]*windowRing
-	rings   []*windowRing
-	maxKey  uint64 // keys only grow, so a query with a greater one has not reached this gateway yet
-	orphans orphans
+	byID      map[string]*windowRing
+	byKey     map[uint64]*windowRing
+	rings     []*windowRing
+	maxKey    uint64 // keys only grow, so a query with a greater one has not reached this gateway yet
+	orphans   orphans
+	ringBytes int
 	// The view's revision when its queries last changed. An older view may show some that have been deleted.
 	queriesRevision int64
 
@@ -103,7 +107,14 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 }
 
 func (g *Gateway) addRing(now node.Now, q view.Query) {
-	r := newWindowRing(newQuery(q), g.grace())
+	capacity := capacityFor(&q, g.grace())
+	// This gateway has less memory than those that were up when the query was accepted. Keeping fewer answers is better than dying.
+	if g.Memory > 0 && g.ringBytes+capacity*entrySize(&q) > g.Memory {
+		const fewest = 16
+		capacity = min(capacity, fewest)
+	}
+	r := newWindowRing(newQuery(q), g.grace(), capacity)
+	g.ringBytes += len(r.entries)
 	r.index = len(g.rings)
 	g.rings = append(g.rings, r)
 	g.byID[q.ID] = r
@@ -125,6 +136,7 @@ func (g *Gateway) dropRing(r *windowRing) {
 	g.rings = g.rings[:len(g.rings)-1]
 	delete(g.byID, r.ID)
 	delete(g.byKey, r.Key)
+	g.ringBytes -= len(r.entries)
 	r.deleted = true
 	r.wakeCursors()
 }
@@ -250,8 +262,8 @@ func (g *Gateway) Advance(now node.Now) time.Duration {
 	return tick
 }
 
-// FillHeartbeat adds nothing: the plan does not depend on gateways.
-func (g *Gateway) FillHeartbeat(node.Now, *wire.Heartbeat) {}
+// FillHeartbeat implements node.Role.
+func (g *Gateway) FillHeartbeat(_ node.Now, h *wire.Heartbeat) { h.GatewayMemory = g.Memory }
 
 // Ready says why the gateway cannot yet tell which windows are current, or returns nil.
 func (g *Gateway) Ready(node.Now) error {

@@ -9,6 +9,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/mistake"
@@ -20,7 +21,10 @@ import (
 const (
 	maxIDLength      = 200
 	defaultPatienceS = 5.0
-	maxAreaCost      = 2_000_000 // about 32 MB at each merger
+
+	// These bound the time that an area takes to compile, and its memory at a merger: about 8 MB, without its indexes.
+	maxCrossings   = 250_000
+	maxEdgesInCell = 20_000
 )
 
 func checkID(field, id string) error {
@@ -46,8 +50,12 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 		return view.Query{}, err
 	}
 	crossings := area.Cost(&c.Grid, shape)
-	if crossings > maxAreaCost {
-		return view.Query{}, invalid(areaField, "its edges cross over %d cells in all; simplify it", maxAreaCost)
+	if crossings > maxCrossings {
+		return view.Query{}, invalid(areaField, "its edges pass through %d cells in all, and the limit is %d; simplify or divide it", crossings, maxCrossings)
+	}
+	cover := area.NewCover(&c.Grid, shape)
+	if edges := cover.MostEdges(); edges > maxEdgesInCell {
+		return view.Query{}, invalid(areaField, "%d of its edges pass through one cell, and the limit is %d; simplify it", edges, maxEdgesInCell)
 	}
 	if q.PatienceS == nil {
 		q.PatienceS = new(defaultPatienceS)
@@ -67,11 +75,12 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
 		NoHistory: q.History != nil,
 	}
-	if err := compileMeasures(&compiled, q.Measures, lines, &c.Grid); err != nil {
+	if err := compileMeasures(&compiled, q.Measures, lines, cover); err != nil {
 		return view.Query{}, err
 	}
+	compiled.Kept = gateway.MemoryFor(&compiled, int64(c.GraceMS))
 	compiled.Cost = costOf(&compiled, crossings)
-	compiled.Memory = memoryOf(&compiled, crossings, &c.Grid)
+	compiled.Memory = memoryOf(&compiled, cover, &c.Grid)
 	return compiled, nil
 }
 

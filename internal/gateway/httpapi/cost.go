@@ -20,10 +20,12 @@ import (
 // How much of each kind of work at a merger adds 1 to a query's cost. They are rough: 1 is meant to be at most about 100 kB, or
 // some tens of microseconds a second.
 const (
-	crossingsPerCost = 25     // of an edge through a cell, each of which is tested against that cell's readings
-	speedsPerCost    = 2000   // in the pane that is made each second
-	keptPerCost      = 40_000 // speeds in all the panes of a window
-	quantilesPerCost = 8      // in each answer
+	crossingsPerCost = 25      // of an edge through a cell, each of which is tested against that cell's readings
+	speedsPerCost    = 2000    // in the pane that is made each second
+	keptPerCost      = 40_000  // speeds in all the panes of a window
+	quantilesPerCost = 8       // in each answer
+	bytesPerCost     = 100_000 // at each gateway
+	textPerCost      = 10_000  // bytes of its body, which the coordinators hold several times
 )
 
 // costOf is what a query counts against its token's limit. It ignores traffic, so it is the same at every gateway, and bounds the
@@ -32,17 +34,18 @@ func costOf(q *view.Query, crossings int) int {
 	speeds := int(min(1/q.Epsilon, float64(reading.MaxSpeed)))
 	// A window that waits keeps the seconds that come meanwhile.
 	seconds := q.Window + int(q.Patience/1000)
-	return 1 + crossings/crossingsPerCost + speeds/speedsPerCost + speeds*seconds/keptPerCost + len(q.Quantiles)/quantilesPerCost
+	return 1 + crossings/crossingsPerCost + speeds/speedsPerCost + speeds*seconds/keptPerCost + len(q.Quantiles)/quantilesPerCost +
+		q.Kept/bytesPerCost + len(q.Request)/textPerCost
 }
 
 // memoryOf estimates the bytes that a query will take at a merger, in a busy city.
-func memoryOf(q *view.Query, crossings int, g *grid.Grid) int {
+func memoryOf(q *view.Query, cover *area.Cover, g *grid.Grid) int {
 	const (
-		fixed, perCrossing, perPane, perSpeed = 8000, 64, 32, 2
-		readingsInCell, commonSpeeds          = 100, 5000
+		fixed, perPane, perSpeed     = 8000, 32, 2
+		readingsInCell, commonSpeeds = 100, 5000
 	)
-	speeds := min(1/q.Epsilon, commonSpeeds, float64(readingsInCell*cellsUnder(g, area.Bounds(q.Area))))
-	return fixed + perCrossing*crossings + q.Window*(perPane+perSpeed*int(speeds))
+	speeds := min(1/q.Epsilon, commonSpeeds, float64(readingsInCell*cellsUnder(g, cover.Bounds())))
+	return fixed + area.Size(q.Area) + 2*cover.Size() + cover.IndexSize() + q.Window*(perPane+perSpeed*int(speeds))
 }
 
 // usageOf is a query's measured cost as the API shows it.
@@ -54,7 +57,7 @@ func usageOf(u *wire.QueryUsage) *api.Usage {
 	switch u.Service {
 	case answer.Deferred:
 		shown.Service = api.ServiceDeferred
-		shown.Reason = "it is expensive, so it is answered after the other queries"
+		shown.Reason = "it takes long, so it is answered after the other queries"
 	case answer.Suspended:
 		shown.Service = api.ServiceSuspended
 		shown.Reason = string(gateway.ReasonFor(u.Shortage))

@@ -6,14 +6,13 @@ import (
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/gateway"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // compileMeasures gives a query its filters, weight and thresholds. The lines are those of its corridor, if it is one.
-func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, g *grid.Grid) error {
+func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, cover *area.Cover) error {
 	for i, degrees := range m.HeadingDeg {
 		if degrees < 0 || degrees > 359 {
 			return invalid(fmt.Sprintf("body.heading_deg[%d]", i), "%d is not from 0 to 359 (north is 0)", degrees)
@@ -41,7 +40,7 @@ func compileMeasures(q *view.Query, m api.Measures, lines area.Lines, g *grid.Gr
 	case m.HeadingDeg != nil:
 		return invalid("body.direction", "give direction or heading_deg, not both")
 	}
-	return compileDirection(q, lines, m.Direction, g)
+	return compileDirection(q, lines, m.Direction, cover)
 }
 
 func speedsOf(field string, inMPS []float64) (speeds []reading.Speed, _ error) {
@@ -58,19 +57,15 @@ func speedsOf(field string, inMPS []float64) (speeds []reading.Speed, _ error) {
 // maxCourseCost bounds a corridor's segments times its cells. Each pair is looked at when a merger compiles its direction.
 const maxCourseCost = 4_000_000
 
-func compileDirection(q *view.Query, lines area.Lines, direction string, g *grid.Grid) error {
+func compileDirection(q *view.Query, lines area.Lines, direction string, cover *area.Cover) error {
 	against := direction == api.Against
 	if headings, ok := area.CommonHeadings(lines, against); ok {
 		q.Headings = headings
 		return nil
 	}
 	q.Course, q.Against = lines, against
-	segments := len(q.Area)
-	if segments*g.Cells() <= maxCourseCost {
-		return nil
-	}
-	cells := 0
-	for _, span := range area.NewCover(g, q.Area).Spans() {
+	segments, cells := len(q.Area), 0
+	for _, span := range cover.Spans() {
 		cells += int(span.Last-span.First) + 1
 	}
 	if segments*cells > maxCourseCost {

@@ -79,6 +79,7 @@ type Query struct {
 	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
 
 	Memory int `cbor:",omitempty"` // an estimate of the bytes that it will take at a merger, for use until one has counted them
+	Kept   int `cbor:",omitempty"` // the bytes that it takes at each gateway, with its answers
 
 	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
 }

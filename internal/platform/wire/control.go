@@ -43,6 +43,8 @@ type Heartbeat struct {
 
 	Station *StationLoad `cbor:",omitempty"`
 	Merger  *MergerLoad  `cbor:",omitempty"`
+
+	GatewayMemory int `cbor:",omitempty"` // the bytes that a gateway has for queries and their answers
 }
 
 // A ViewUpdate answers a Heartbeat, and is also sent unasked when the view changes. The leader answers

@@ -99,12 +99,18 @@ func roundRing[F ~float64](positions [][]F) ([]grid.Point, error) {
 	return ring, nil
 }
 
+// maxOrdinates allows for an altitude and a measure, which are ignored but stored with the query.
+const maxOrdinates = 4
+
 // roundLine rounds positions to points, leaving out any that repeats the one before.
 func roundLine[F ~float64](positions [][]F) ([]grid.Point, error) {
 	line := make([]grid.Point, len(positions))
 	for i, position := range positions {
 		if len(position) < 2 {
 			return nil, fmt.Errorf("has no longitude and latitude at position %d", i)
+		}
+		if len(position) > maxOrdinates {
+			return nil, fmt.Errorf("has %d numbers at position %d, and a position may have at most %d", len(position), i, maxOrdinates)
 		}
 		var ok bool
 		if line[i], ok = grid.PointAt(float64(position[0]), float64(position[1])); !ok {

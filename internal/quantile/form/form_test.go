@@ -183,11 +183,11 @@ func FuzzOrders(f *testing.F) {
 }
 
 func TestAnOrderThatTakesTooLongIsGivenUpAndRestsWhileEveryQueryStaysExact(t *testing.T) {
-	town := smallTown()
+	town := newTown(3, 90_000, 60, traffic.Mix{})
+	plain := town.frames(town.Readings(nil, 1000, 0))[0]
 	for _, form := range []view.Form{view.Compact, view.Panes} {
 		packer := town.packer(0)
 		kindAt := func(s reading.Second) Kind {
-			plain := town.frames(town.Readings(nil, 1000, 0))[0]
 			f := frame.Reopen(plain)
 			f.Second = s
 			got := must(Unpack(town.City, packer.Pack(f.Encode(), form, 0.5)))
