@@ -67,8 +67,8 @@ func TestQueriesAreRefusedWhenAGatewayCouldNotKeepTheirAnswers(t *testing.T) {
 	if accepted(300_000, "a", "b", "c") != 2 || accepted(300_000, "d") != 0 || accepted(1000, "small") != 1 {
 		t.Error("large queries must fill three quarters of the memory, and leave room for a small one")
 	}
-	w.kill(w.leader.Name)
-	w.Run(10 * time.Second)
+	w.elect("coordinator-1")
+	w.Run(3 * time.Second)
 	if accepted(300_000, "d") != 0 {
 		t.Error("a new leader forgot what the queries take")
 	}

@@ -4,7 +4,6 @@ import (
 	"math"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/budget"
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/parallel"
 	"github.com/gridline/gridline/internal/merger/query"
@@ -34,7 +33,6 @@ type answerer struct {
 	outbox  *outbox.Outbox
 	metrics *metrics
 	workers int
-	budget  *budget.Scheduler
 	evict   func(*query.State) // suspends a query that has outgrown the memory
 
 	resumed      node.Now        // when the merger last started or resumed after a pause
@@ -82,8 +80,12 @@ func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest 
 			}
 			update(first + i)
 			a.answer(q, b, newest, millis)
-			if !q.Done() && !a.budget.Grow(q) {
-				q.Finish()
+			if !q.Done() {
+				q.Weigh()
+				q.Reserve(0)
+			}
+			if q.Outgrown {
+				q.Outgrown = false
 				b.evicted = append(b.evicted, q)
 			}
 			b.time = clock.Now()

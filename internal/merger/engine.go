@@ -79,7 +79,7 @@ func (m *Merger) newEngine(l *layout.Layout, index int) *engine {
 	e.live = build.NewLive(builders, territory.Size())
 	e.background = build.NewBackground(m.env, builders)
 	e.exchange = exchange.New(loopback{m.env, m.config.Name, m.Receive}, m.view, l, index, e.queries)
-	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers, budget: m.budget}
+	e.answers = &answerer{clock: &m.clock, outbox: m.outbox, metrics: m.metrics, workers: workers}
 	e.answers.evict = func(q *query.State) { e.suspend(q, answer.ShortOfMemory) }
 	e.recorder = m.newRecorder(e)
 	e.applyQueries(view.Changes[string, view.Query]{Put: m.view.Queries})

@@ -4,7 +4,7 @@
 // places the queries. The cheapest are prompt. The others are deferred, which delays only themselves. One for which there
 // is no room is suspended: it is emptied, its windows become gaps, and it is tried again later.
 //
-// Between two plans, package build stops a query that overruns, and Grow refuses one that would overfill the memory.
+// Between two plans, package build stops a query that overruns, and one that grows beyond its reservation and the unreserved memory is suspended at once.
 //
 // Queries that are being served keep their place against newcomers. Otherwise anyone could evict them by
 // registering cheaper ones, and after the overload their windows would all have to be filled again.
@@ -13,7 +13,6 @@ package budget
 import (
 	"cmp"
 	"slices"
-	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -60,7 +59,7 @@ type Scheduler struct {
 	capacity, used load
 	promptWork     time.Duration // that all prompt queries may take
 	promptUpTo     time.Duration // the Work of the dearest query for which that leaves room
-	unreserved     atomic.Int64  // bytes
+	unreserved     query.Room
 }
 
 // A Decision changes how a query is served.
@@ -78,25 +77,12 @@ func New(cores float64, bytes int) *Scheduler {
 	return s
 }
 
-// Grow is called when a query may have grown. It reserves what the query now holds, or reports false if there is no room for that.
-// It may be called for different queries in parallel.
-func (s *Scheduler) Grow(q *query.State) bool {
-	q.Weigh()
-	if more := int64(q.Account.Held - q.Account.Reserved); more > 0 {
-		if s.unreserved.Add(-more) < 0 {
-			s.unreserved.Add(more)
-			return false
-		}
-		q.Account.Reserved = q.Account.Held
-	}
-	return true
-}
-
 // Admit places new queries in the room that is left. They must be suspended, and there is a decision for each.
 func (s *Scheduler) Admit(queries []*query.State) (decisions []Decision) {
 	before := s.used.bytes
 	for _, q := range queries {
 		s.used.bytes += q.Account.Fixed
+		q.Account.Room = &s.unreserved
 	}
 	for _, r := range s.ranked(queries, 0) {
 		d := Decision{Query: r.query, Shortage: s.place(r.query, newcomer)}

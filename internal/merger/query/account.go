@@ -31,6 +31,7 @@ type Account struct {
 	Needed   int // further bytes that it will hold when its window is full, if the traffic stays as it is
 	Reserved int // further bytes that no other query can take
 	indexes  int // of Needed
+	Room     *Room
 }
 
 // Heavy reports whether the query takes so long that no other should wait for it.

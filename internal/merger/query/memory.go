@@ -1,6 +1,7 @@
 package query
 
 import (
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/answer"
@@ -30,4 +31,25 @@ func (q *State) Weigh() {
 	a := &q.Account
 	a.Held = rest + panes
 	a.Needed = a.indexes + rest + max(panes, panes*q.Window/max(seconds, 1))
+}
+
+// Room is the bytes that no query has reserved. Queries take from it in parallel.
+type Room struct{ atomic.Int64 }
+
+// Reserve makes sure that the query has reserved what it held when it was last weighed, and some more.
+// If there is no room for that, the query has outgrown the memory, and is finished at once.
+func (q *State) Reserve(more int) bool {
+	a := &q.Account
+	lacking := int64(a.Held + more - a.Reserved)
+	switch {
+	case lacking <= 0 || a.Room == nil:
+	case a.Room.Add(-lacking) >= 0:
+		a.Reserved += int(lacking)
+	default:
+		a.Room.Add(lacking)
+		a.Needed = max(a.Needed, a.Held+more)
+		q.Outgrown = true
+		q.Finish()
+	}
+	return !q.Outgrown
 }

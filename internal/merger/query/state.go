@@ -31,6 +31,7 @@ type State struct {
 	Account   Account
 	Remake    *Remake // nil for a query from the view
 	Behind    bool    // it has more windows due than are answered at a time, and is in the list of such queries
+	Outgrown  bool    // it was finished for lack of memory, and must be Reset
 
 	end     reading.Second // of the oldest window that is not answered yet
 	done    bool           // no window is left
@@ -189,6 +190,9 @@ func (q *State) Discard(p *Part, s reading.Second) {
 
 func (q *State) replace(p *Part, s reading.Second, with sketch.Pane) {
 	if s < q.summed {
+		if !q.Reserve(q.sum.Growth(with)) {
+			return
+		}
 		q.sum.Subtract(q.Pane(p, s))
 		q.sum.Add(with)
 	}

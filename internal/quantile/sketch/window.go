@@ -166,6 +166,17 @@ func (w *Window) upTo(speed reading.Speed) uint64 {
 	return uint64(n)
 }
 
+// Growth is the least by which Size would grow if a pane were added.
+func (w *Window) Growth(p Pane) int {
+	c := p.decode()
+	weight := w.totals.Weight + c.Weight
+	if weight <= maxList {
+		return 0
+	}
+	bytesPerSpeed := 2 << (bits.Len(uint(bits.Len64(weight)-1) / 16)) // 2, 4 or 8
+	return max(0, bytesPerSpeed*int(c.greatest)-w.Size())
+}
+
 // widen changes to a form that can hold so much weight.
 func (w *Window) widen(weight uint64) {
 	if w.small == nil && w.medium == nil && w.large == nil && weight > maxList {
