@@ -67,6 +67,12 @@ func (a Answer) MarshalJSON() ([]byte, error) {
 	return json.Marshal(full)
 }
 
+// LatestAnswers is the newest answers of some queries.
+type LatestAnswers struct {
+	Answers []Answer `json:"answers" nullable:"false"`
+	Total   int      `json:"total" doc:"How many queries match, which may be more than the limit."`
+}
+
 // Area identifies the area that an answer is about.
 type Area struct {
 	Digest string     `json:"digest"`

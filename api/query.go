@@ -38,6 +38,9 @@ func geometry(kind string, coordinates any) Geometry {
 
 // A Query is a standing question about the speeds in an area.
 type Query struct {
+	Name     string  `json:"name,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters" doc:"What people call it. It need not be unique."`
+	LimitMPS float64 `json:"limit_mps,omitempty" minimum:"0" maximum:"163.8" doc:"The posted speed limit, for maps and charts. It changes no answer."`
+
 	Area      Geometry  `json:"area"`
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"The corridor's whole width, when the area is a LineString or a MultiLineString."`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128" doc:"Each from 0 to 1: 0.85 is the 85th percentile."`
@@ -73,6 +76,9 @@ const (
 
 // A Change gives new values to some fields of a Query. The others decide which readings are counted, or how they are kept.
 type Change struct {
+	Name     *string  `json:"name,omitempty" maxLength:"300" pattern:"^[^\\x00-\\x1f\\x7f-\\x9f]*$" patternDescription:"free of control characters"`
+	LimitMPS *float64 `json:"limit_mps,omitempty" minimum:"0" maximum:"163.8"`
+
 	Quantiles     *[]float64 `json:"quantiles,omitempty" nullable:"false" minItems:"1" maxItems:"128"`
 	ThresholdsMPS *[]float64 `json:"thresholds_mps,omitempty" maxItems:"128"`
 	WindowS       *int       `json:"window_s,omitempty" minimum:"1" maximum:"3600"`
@@ -129,8 +135,11 @@ type Question struct {
 // A Collection defines one query for each feature of a GeoJSON FeatureCollection. Its other fields mean the same as in Query.
 type Collection struct {
 	Areas      FeatureCollection `json:"areas"`
-	IDProperty string            `json:"id_property,omitempty" doc:"The property that names each query. By default a feature's id, or else its name."`
-	IDPrefix   string            `json:"id_prefix,omitempty" doc:"Goes before each name."`
+	IDProperty string            `json:"id_property,omitempty" doc:"The property that gives each query its id. By default a feature's id, or else its name."`
+	IDPrefix   string            `json:"id_prefix,omitempty" doc:"Goes before each id."`
+
+	NameProperty  string `json:"name_property,omitempty" doc:"The property that gives each query its name."`
+	LimitProperty string `json:"limit_property,omitempty" doc:"The property that gives each query its limit_mps. Without thresholds_mps, that is its threshold too."`
 
 	WidthM    float64   `json:"width_m,omitempty" exclusiveMinimum:"0" doc:"For each line that has no width_m property."`
 	Quantiles []float64 `json:"quantiles" nullable:"false" minItems:"1" maxItems:"128"`
@@ -161,8 +170,9 @@ type Feature struct {
 	Properties map[string]any `json:"properties,omitempty" nullable:"true"`
 }
 
-// A QueryList holds queries in order of id or, for a Collection, in the order of its features.
+// A QueryList holds queries in the order asked for or, for a Collection, in the order of its features.
 type QueryList struct {
 	Queries []Registered `json:"queries"`
+	Total   int          `json:"total" doc:"How many match, which may be more than the limit."`
 	Stale   bool         `json:"stale,omitempty" doc:"No coordinator leads, so the newest changes may be missing."`
 }

@@ -15,11 +15,11 @@ const module = "github.com/gridline/gridline/"
 var layers = [][]string{
 	{"api", "internal/model", "internal/limits"},
 	{"internal/model/control"},
-	{"client", "internal/quantile", "internal/platform"},
+	{"client", "internal/quantile", "internal/platform", "internal/streets"},
 	{"internal/history"},
 	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},
-	{"internal/cluster", "internal/load"},
-	{"internal/demo", "internal/backup", "internal/gtfs"},
+	{"internal/cluster", "internal/load", "internal/gtfs"},
+	{"internal/demo", "internal/backup"},
 	{"internal/lab", "cmd/internal"},
 	{"cmd/gridline", "cmd/gridline-station", "cmd/gridline-lab"},
 }

@@ -343,6 +343,20 @@ components:
     Change:
       additionalProperties: false
       properties:
+        limit_mps:
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
+        name:
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
+            - "null"
         patience_s:
           format: double
           maximum: 3600
@@ -561,12 +575,17 @@ components:
             - boolean
             - "null"
         id_prefix:
-          description: Goes before each name.
+          description: Goes before each id.
           type:
             - string
             - "null"
         id_property:
-          description: The property that names each query. By default a feature's id, or else its name.
+          description: The property that gives each query its id. By default a feature's id, or else its name.
+          type:
+            - string
+            - "null"
+        limit_property:
+          description: The property that gives each query its limit_mps. Without thresholds_mps, that is its threshold too.
           type:
             - string
             - "null"
@@ -582,6 +601,11 @@ components:
           minimum: 0
           type:
             - number
+            - "null"
+        name_property:
+          description: The property that gives each query its name.
+          type:
+            - string
             - "null"
         patience_s:
           format: double
@@ -735,6 +759,14 @@ components:
             - "null"
         id:
           type: string
+        limit_mps:
+          description: The posted speed limit, for maps and charts. It changes no answer.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
         min_count:
           description: An answer over fewer readings is withheld.
           format: int64
@@ -749,6 +781,14 @@ components:
           minimum: 0
           type:
             - number
+            - "null"
+        name:
+          description: What people call it. It need not be unique.
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
             - "null"
         owner:
           description: The name of the token that made it, unless that is the root token.
@@ -1275,6 +1315,21 @@ components:
         - query
         - bins
       type: object
+    LatestAnswers:
+      additionalProperties: false
+      properties:
+        answers:
+          items:
+            $ref: "#/components/schemas/Answer"
+          type: array
+        total:
+          description: How many queries match, which may be more than the limit.
+          format: int64
+          type: integer
+      required:
+        - answers
+        - total
+      type: object
     LayoutStatus:
       additionalProperties: false
       properties:
@@ -1626,6 +1681,14 @@ components:
           type:
             - boolean
             - "null"
+        limit_mps:
+          description: The posted speed limit, for maps and charts. It changes no answer.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
         min_count:
           description: An answer over fewer readings is withheld.
           format: int64
@@ -1640,6 +1703,14 @@ components:
           minimum: 0
           type:
             - number
+            - "null"
+        name:
+          description: What people call it. It need not be unique.
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
             - "null"
         patience_s:
           description: How long after a window's end missing data is waited for. By default 5.
@@ -1713,8 +1784,13 @@ components:
           type:
             - boolean
             - "null"
+        total:
+          description: How many match, which may be more than the limit.
+          format: int64
+          type: integer
       required:
         - queries
+        - total
       type: object
     Question:
       additionalProperties: false
@@ -1908,6 +1984,14 @@ components:
             - "null"
         id:
           type: string
+        limit_mps:
+          description: The posted speed limit, for maps and charts. It changes no answer.
+          format: double
+          maximum: 163.8
+          minimum: 0
+          type:
+            - number
+            - "null"
         min_count:
           description: An answer over fewer readings is withheld.
           format: int64
@@ -1922,6 +2006,14 @@ components:
           minimum: 0
           type:
             - number
+            - "null"
+        name:
+          description: What people call it. It need not be unique.
+          maxLength: 300
+          pattern: ^[^\x00-\x1f\x7f-\x9f]*$
+          patternDescription: free of control characters
+          type:
+            - string
             - "null"
         owner:
           description: The name of the token that made it, unless that is the root token.
@@ -2142,6 +2234,119 @@ components:
             - "null"
       required:
         - answers
+      type: object
+    Street:
+      additionalProperties: false
+      properties:
+        geometry:
+          $ref: "#/components/schemas/StreetLine"
+        id:
+          description: The ids of the queries that "gridline query add-streets" makes for it begin with this.
+          type: string
+        properties:
+          $ref: "#/components/schemas/StreetProperties"
+        type:
+          enum:
+            - Feature
+          type: string
+      required:
+        - type
+        - id
+        - geometry
+        - properties
+      type: object
+    StreetLine:
+      additionalProperties: false
+      properties:
+        coordinates:
+          items:
+            items:
+              format: double
+              type: number
+            maxItems: 2
+            minItems: 2
+            type:
+              - array
+              - "null"
+          type: array
+        type:
+          enum:
+            - LineString
+          type: string
+      required:
+        - type
+        - coordinates
+      type: object
+    StreetProperties:
+      additionalProperties: false
+      properties:
+        from:
+          description: The name of the street that it meets at or near its start.
+          type:
+            - string
+            - "null"
+        kind:
+          enum:
+            - motorway
+            - trunk
+            - primary
+            - secondary
+            - tertiary
+            - minor
+          type: string
+        limit_back_mps:
+          description: The posted limit against the line, if it is known.
+          format: double
+          type:
+            - number
+            - "null"
+        limit_mps:
+          description: The posted limit along the line, if it is known.
+          format: double
+          type:
+            - number
+            - "null"
+        name:
+          type:
+            - string
+            - "null"
+        one_way:
+          type:
+            - boolean
+            - "null"
+        to:
+          description: The name of the street that it meets at or near its end.
+          type:
+            - string
+            - "null"
+      required:
+        - kind
+      type: object
+    Streets:
+      additionalProperties: false
+      properties:
+        credit:
+          description: Whom a map of these streets must credit.
+          type:
+            - string
+            - "null"
+        features:
+          description: Main roads come first.
+          items:
+            $ref: "#/components/schemas/Street"
+          type: array
+        total:
+          description: How many match, which may be more than the limit.
+          format: int64
+          type: integer
+        type:
+          enum:
+            - FeatureCollection
+          type: string
+      required:
+        - type
+        - total
+        - features
       type: object
     Target:
       additionalProperties: false
@@ -3440,6 +3645,99 @@ paths:
         - token:
             - manage
       summary: Add bins that were made from old readings
+  /v1/latest:
+    get:
+      description: The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out.
+      operationId: list-latest
+      parameters:
+        - description: "West, south, east, north: only those whose own box touches this one."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "West, south, east, north: only those whose own box touches this one."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+            maxLength: 200
+            type: string
+        - description: At most so many. By default all.
+          explode: false
+          in: query
+          name: limit
+          schema:
+            description: At most so many. By default all.
+            format: int64
+            minimum: 1
+            type: integer
+        - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all.
+          explode: false
+          in: query
+          name: order
+          schema:
+            description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all.
+            enum:
+              - id
+              - size
+            type: string
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/LatestAnswers"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: Show the newest answers of many queries
   /v1/metrics:
     get:
       operationId: answer-metrics
@@ -3758,6 +4056,48 @@ paths:
   /v1/queries:
     get:
       operationId: list-queries
+      parameters:
+        - description: "West, south, east, north: only those whose own box touches this one."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "West, south, east, north: only those whose own box touches this one."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+            maxLength: 200
+            type: string
+        - description: At most so many. By default all.
+          explode: false
+          in: query
+          name: limit
+          schema:
+            description: At most so many. By default all.
+            format: int64
+            minimum: 1
+            type: integer
+        - description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all.
+          explode: false
+          in: query
+          name: order
+          schema:
+            description: By id, which is the default, or with the largest boxes first, as suits a map that cannot show all.
+            enum:
+              - id
+              - size
+            type: string
       responses:
         "200":
           content:
@@ -3777,6 +4117,12 @@ paths:
               schema:
                 $ref: "#/components/schemas/ErrorModel"
           description: Forbidden
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
         "429":
           content:
             application/problem+json:
@@ -4580,6 +4926,89 @@ paths:
         - token:
             - read
       summary: Show the state of the cluster
+  /v1/streets:
+    get:
+      description: There are none unless the gateway was given a streets file.
+      operationId: list-streets
+      parameters:
+        - description: "West, south, east, north: only those whose own box touches this one."
+          explode: false
+          in: query
+          name: bbox
+          schema:
+            description: "West, south, east, north: only those whose own box touches this one."
+            items:
+              format: double
+              type: number
+            maxItems: 4
+            minItems: 4
+            type:
+              - array
+              - "null"
+        - description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+          explode: false
+          in: query
+          name: search
+          schema:
+            description: Only those whose name (or id, for a query) contains each of these words, whatever the case and accents.
+            maxLength: 200
+            type: string
+        - description: At most so many. By default all.
+          explode: false
+          in: query
+          name: limit
+          schema:
+            description: At most so many. By default all.
+            format: int64
+            minimum: 1
+            type: integer
+      responses:
+        "200":
+          content:
+            application/json:
+              schema:
+                $ref: "#/components/schemas/Streets"
+          description: OK
+        "401":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unauthorized
+        "403":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Forbidden
+        "422":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Unprocessable Entity
+        "429":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Too Many Requests
+        "500":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Internal Server Error
+        "503":
+          content:
+            application/problem+json:
+              schema:
+                $ref: "#/components/schemas/ErrorModel"
+          description: Service Unavailable
+      security:
+        - token:
+            - read
+      summary: List the streets, as GeoJSON
   /v1/targets:
     get:
       operationId: targets

@@ -9,6 +9,7 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"sync"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
@@ -16,6 +17,7 @@ import (
 	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/streets"
 )
 
 type demoCommand struct {
@@ -24,7 +26,7 @@ type demoCommand struct {
 }
 
 func (c *demoCommand) Run(ctx context.Context) error {
-	town, err := demo.NewTown()
+	town, err := demo.NewTown(ctx)
 	if err != nil {
 		return err
 	}
@@ -33,6 +35,10 @@ func (c *demoCommand) Run(ctx context.Context) error {
 		return err
 	}
 	defer folder.Remove()
+	streetsFile := filepath.Join(folder.Path, "streets.geojson")
+	if err := streets.Save(streetsFile, town.Streets); err != nil {
+		return err
+	}
 	socket, err := listenPrivately()
 	if err != nil {
 		return err
@@ -40,7 +46,7 @@ func (c *demoCommand) Run(ctx context.Context) error {
 	defer os.RemoveAll(filepath.Dir(socket.Addr().String()))
 
 	running, err := startCluster(ctx, cluster.Config{
-		City: town.City, Dir: folder.Path, APIPort: defaultAPIPort, MQTT: true,
+		City: town.City, Streets: streetsFile, Dir: folder.Path, APIPort: defaultAPIPort, MQTT: true,
 		Args: func(n cluster.Node) []string {
 			return map[view.Role][]string{
 				view.Station: {"--uplink-mbit", fmt.Sprint(demo.UplinkMbit)},
@@ -98,24 +104,36 @@ func (c *demoCommand) drive(ctx context.Context, town demo.Town, stadium *load.S
 	if err := c.welcome(running); err != nil {
 		return err
 	}
+	var importing sync.WaitGroup
+	defer importing.Wait()
+	importing.Go(func() {
+		ready := func() { fmt.Fprintf(os.Stderr, historyNote, demo.HistoryDays, demo.CalmedStreet) }
+		if err := unlessInterrupted(ctx, town.MakeUpHistory(ctx, apiClient, ready)); err != nil {
+			fmt.Fprintln(os.Stderr, err)
+		}
+	})
 	context.AfterFunc(ctx, sender.Close) // nobody needs the last acks
-	sender.Run(ctx, load.Load{Source: load.Synthetic(town.Model, stadium.Surge), First: soon() - 1, End: load.Forever})
+	sender.Run(ctx, load.Load{Source: town.Traffic(stadium), First: soon() - 1, End: load.Forever})
 	return nil
 }
 
 const demoBanner = `
-A small town is sending %d readings a second. Open its live map:
+%d made-up cars and some buses are driving through central Helsinki. Open the live map:
 
     %s
 
 There you can draw an area, empty the stadium, or kill a station. Or, in another terminal in this folder:
 
     %[3]s watch downtown%[4]s
-    %[3]s query list%[4]s
+    %[3]s query list --search unioninkatu%[4]s
     %[3]s status%[4]s
-    curl -H "Authorization: Bearer %[6]s" %[5]s/v1/queries/expressway/latest
+    curl -H "Authorization: Bearer %[6]s" %[5]s/v1/queries/downtown/latest
 
 docs/tutorial.md goes on from here. Ctrl-C stops the demo and deletes its data.`
+
+const historyNote = `
+The last %d days now have history. It is made up, and is marked as imported. In it, %s became slower a week ago.
+`
 
 func (c *demoCommand) welcome(running *cluster.Cluster) error {
 	serving := describeServing(running)
@@ -125,7 +143,7 @@ func (c *demoCommand) welcome(running *cluster.Cluster) error {
 	}
 	token := running.Manifest().Token // which ends with the demo, so it may be printed anywhere
 	serving.Page = serving.API[0] + "/#token=" + token
-	return c.say(serving, demoBanner, demo.Rate, serving.Page, invocation(), where, serving.API[0], token)
+	return c.say(serving, demoBanner, demo.Cars, serving.Page, invocation(), where, serving.API[0], token)
 }
 
 // invocation is what to type in order to run this program.

@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/process"
+	"github.com/gridline/gridline/internal/streets"
 	"github.com/gridline/gridline/web"
 )
 
@@ -17,6 +18,7 @@ type gatewayCommand struct {
 	process.Options
 	Name         string   `required:"" help:"This gateway's name, unique in the cluster."`
 	WebhookAllow []string `env:"GRIDLINE_WEBHOOK_ALLOW" placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
+	Streets      string   `type:"path" placeholder:"FILE" help:"The streets for the web page, from \"gridline init\". By default none."`
 	storeFlag
 	MemoryMB int `env:"GRIDLINE_MEMORY_MB" help:"The most memory to use. By default what the control group and the resource limits allow, and at most half of the machine's."`
 
@@ -33,11 +35,17 @@ func (c *gatewayCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	var roads *streets.Map
+	if c.Streets != "" {
+		if roads, err = streets.Load(c.Streets); err != nil {
+			return err
+		}
+	}
 	p, err := process.Open(c.Options, view.Node{Name: c.Name, Role: view.Gateway})
 	if err != nil {
 		return err
 	}
-	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history})
+	server := httpapi.New(ctx, p, httpapi.Options{Name: c.Name, Log: p.Log, Webhooks: webhooks, History: history, Streets: roads})
 	server.Memory = p.LimitMemory(c.MemoryMB) / 2 // the rest is for requests, subscribers and garbage
 	server.Control.SetCredentials(p.CoordinatorCredentials())
 	server.Mount(p.Mux)

@@ -16,10 +16,12 @@ import (
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/cmd/internal/flags"
 	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/load/driving"
 	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/streets"
 )
 
 type loadCommand struct {
@@ -88,12 +90,13 @@ func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *
 	if c.Rate < 0 {
 		return load.Load{}, errors.New("--rate cannot be negative")
 	}
-	rate := cmp.Or(c.Rate, 1000*len(place.Stations))
 	summary.Seed = cmp.Or(c.Seed, 1+rand.Uint64N(1e9))
-	model := traffic.New(place, rate, summary.Seed)
-	model.Attributes = true
 	stadium := &load.Stadium{}
-	work := load.Load{Source: load.Synthetic(model, stadium.Surge), First: soon(), End: load.Forever}
+	source, rate, err := c.vehicles(ctx, place, summary.Seed, stadium)
+	if err != nil {
+		return load.Load{}, err
+	}
+	work := load.Load{Source: source, First: soon(), End: load.Forever}
 	if c.Seconds > 0 {
 		work.End = work.First + reading.Second(c.Seconds)
 	}
@@ -110,6 +113,30 @@ func (c *loadCommand) synthetic(ctx context.Context, place *city.City, summary *
 	summary.OriginMS = work.First.Millis()
 	fmt.Fprintf(os.Stderr, "Sending %d readings a second to %d stations, with seed %d.\n", rate, len(place.Stations), summary.Seed)
 	return work, ctx.Err()
+}
+
+// vehicles follow the city's real streets if it has any, and made-up ones otherwise.
+func (c *loadCommand) vehicles(ctx context.Context, place *city.City, seed uint64, stadium *load.Stadium) (source load.Source, rate int, err error) {
+	apiClient, err := c.ProvideClient()
+	if err != nil {
+		return nil, 0, err
+	}
+	defer apiClient.Close()
+	roads, err := apiClient.Streets(ctx, client.Search{})
+	if err != nil {
+		return nil, 0, err
+	}
+	rate = cmp.Or(c.Rate, 1000*len(place.Stations))
+	if roads.Total == 0 {
+		model := traffic.New(place, rate, seed)
+		model.Attributes = true
+		return load.Synthetic(model, stadium.Surge), rate, nil
+	}
+	stretches := streets.Stretches(roads.Features)
+	vehicles := driving.New(place, seed)
+	vehicles.AddCars(driving.NewRoads(stretches), rate)
+	vehicles.AddCrowd(stretches, stretches[seed%uint64(len(stretches))].Line[0], traffic.SurgeFactor*rate/len(place.Stations), stadium)
+	return vehicles.Fill, rate, nil
 }
 
 func (c *loadCommand) replay(ctx context.Context, place *city.City, summary *loadSummary) (load.Load, error) {

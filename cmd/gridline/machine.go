@@ -102,5 +102,9 @@ func (c *partFlags) config() (cluster.Config, error) {
 			part.Stations = append(part.Stations, s.ID)
 		}
 	}
-	return cluster.Config{City: place, Part: part, Mergers: c.Mergers, Gateways: c.Gateways}, nil
+	config := cluster.Config{City: place, Part: part, Mergers: c.Mergers, Gateways: c.Gateways}
+	if c.Gateways > 0 {
+		config.Streets, err = streetsOf(c.City)
+	}
+	return config, err
 }

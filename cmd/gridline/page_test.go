@@ -54,6 +54,8 @@ func (v pageTest) arrive() {
 	}
 	v.sees("#readout", `85th percentile.*km/h.*Median.*readings`)
 	v.paints("#map", "")
+	v.paints(".leaflet-names-pane", "#33404d")
+	v.sees("#map", "OpenStreetMap contributors")
 	v.run("window.confirm = () => true")
 }
 
@@ -111,13 +113,13 @@ func (v pageTest) loadDistricts() {
 	}
 	ward := func(name string, west, south float64) string {
 		return fmt.Sprintf(`{"type": "Feature", "properties": {"code": 1, "ward_name": %q}, "geometry": {"type": "Polygon", "coordinates": %s}}`,
-			name, api.Box(west, south, west+0.03, south+0.03).Coordinates)
+			name, api.Box(west, south, west+0.01, south+0.015).Coordinates)
 	}
 	load("ward,speed")
 	v.sees("#notice", "not GeoJSON")
 	load(ward("On a national grid", 330000, 380000))
 	v.sees("#notice", "not in longitude and latitude")
-	load(`{"type": "FeatureCollection", "features": [` + ward("West End", -3.1, 53.3) + "," + ward("East End", -3.07, 53.3) + "]}")
+	load(`{"type": "FeatureCollection", "features": [` + ward("West End", 24.935, 60.164) + "," + ward("East End", 24.945, 60.164) + "]}")
 	v.sees("#query-form", "2 places")
 	v.fill("#query-form [name=least_count]", "")
 	v.click("#query-form .primary")

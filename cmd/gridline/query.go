@@ -17,11 +17,13 @@ import (
 )
 
 type queryCommand struct {
-	Add  queryAddCommand    `cmd:"" help:"Register a standing query, or one for each feature of a FeatureCollection."`
-	List queryListCommand   `cmd:"" aliases:"ls" help:"List the queries."`
-	Show queryShowCommand   `cmd:"" help:"Show a query and its newest answer."`
-	Rm   queryRemoveCommand `cmd:"" help:"End queries."`
-	Ask  queryAskCommand    `cmd:"" help:"Ask once, about now or about a past window."`
+	Add        queryAddCommand        `cmd:"" help:"Register a standing query, or one for each feature of a FeatureCollection."`
+	AddStreets queryAddStreetsCommand `cmd:"" help:"Register a query for every stretch of road in each direction, with its name and posted limit."`
+	AddRoutes  queryAddRoutesCommand  `cmd:"" help:"Register a query for every stretch from stop to stop in a GTFS schedule."`
+	List       queryListCommand       `cmd:"" aliases:"ls" help:"List the queries."`
+	Show       queryShowCommand       `cmd:"" help:"Show a query and its newest answer."`
+	Rm         queryRemoveCommand     `cmd:"" help:"End queries."`
+	Ask        queryAskCommand        `cmd:"" help:"Ask once, about now or about a past window."`
 }
 
 // questionFlags are what is asked, whether once or again and again.
@@ -46,6 +48,14 @@ func (b *box) UnmarshalText(text []byte) error {
 		return fmt.Errorf("%q is not four numbers: west, south, east, north", text)
 	}
 	return nil
+}
+
+// degrees is nil for a flag that was not given.
+func (b *box) degrees() *[4]float64 {
+	if b == nil {
+		return nil
+	}
+	return &[4]float64{b.west, b.south, b.east, b.north}
 }
 
 // query returns what the flags ask, and the features if the area is a collection.
@@ -144,12 +154,12 @@ func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.C
 	if err != nil {
 		return err
 	}
-	return c.print(api.QueryList{Queries: queries}, queryTable(queries...))
+	return c.print(api.QueryList{Queries: queries, Total: len(queries)}, queryTable(queries...))
 }
 
 func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 	return func(w *tabwriter.Writer) {
-		fmt.Fprintln(w, "ID\tAREA\tVEHICLES\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE")
+		fmt.Fprintln(w, "ID\tAREA\tVEHICLES\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE\tNAME")
 		for _, q := range queries {
 			var names []string
 			for _, quantile := range q.Quantiles {
@@ -159,8 +169,8 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 			if q.WidthM > 0 {
 				shape = fmt.Sprintf("corridor of %g m", q.WidthM)
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d s\t%d s\t%g\t%s\n", q.ID, shape, describeMeasures(q.Measures),
-				strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage))
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d s\t%d s\t%g\t%s\t%s\n", q.ID, shape, describeMeasures(q.Measures),
+				strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage), q.Name)
 		}
 	}
 }
@@ -173,19 +183,23 @@ func usageColumns(u *api.Usage) string {
 }
 
 type queryListCommand struct {
+	Search string `placeholder:"NAME" help:"Only the queries whose name or id contains these words."`
+	Box    *box   `placeholder:"W,S,E,N" help:"Only the queries that reach into this rectangle."`
 	jsonFlag
 	flags.Cluster
 }
 
 func (c *queryListCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	queries, err := apiClient.Queries(ctx)
-	if err != nil {
+	list, err := apiClient.FindQueries(ctx, client.Search{Text: c.Search, BBox: c.Box.degrees()})
+	switch {
+	case err != nil:
 		return err
+	case list.Total > 0:
+		return c.print(list, queryTable(list.Queries...))
+	case c.Search != "" || c.Box != nil:
+		return c.say(list, "No query matches.")
 	}
-	if len(queries) == 0 {
-		return c.say(api.QueryList{Queries: queries}, "There are no queries. To make one: gridline query add ID")
-	}
-	return c.print(api.QueryList{Queries: queries}, queryTable(queries...))
+	return c.say(list, "There are no queries. To make one: gridline query add ID")
 }
 
 type queryShowCommand struct {

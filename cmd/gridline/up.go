@@ -2,7 +2,9 @@ package main
 
 import (
 	"context"
+	"errors"
 	"fmt"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -11,13 +13,14 @@ import (
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/streets"
 )
 
 // defaultAPIPort is the first gateway's port when it is free.
 const defaultAPIPort = 8410
 
 type upCommand struct {
-	City         string `required:"" type:"path" help:"The city file: its box, its stations and any settings."`
+	City         string `required:"" type:"path" help:"The city file: its box, its stations and any settings. Streets are taken from NAME.streets.geojson beside it, if that exists."`
 	Dir          string `default:"gridline-data" type:"path" help:"Folder for all the nodes' data. The same folder again resumes."`
 	Coordinators int    `default:"3" help:"Number of coordinators."`
 	Mergers      int    `default:"2" help:"Number of mergers. Each pair has a territory."`
@@ -38,8 +41,12 @@ func (c *upCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	streetsFile, err := streetsOf(c.City)
+	if err != nil {
+		return err
+	}
 	running, err := startCluster(ctx, cluster.Config{
-		City: place, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
+		City: place, Streets: streetsFile, Dir: c.Dir, APIPort: defaultAPIPort, MQTT: c.MQTT, Security: cluster.Security{TLS: c.TLS},
 		Coordinators: c.Coordinators, Mergers: c.Mergers, Gateways: c.Gateways, HistoryStore: c.HistoryStore, Args: c.nodeFlags, Tolerant: true,
 	})
 	if err != nil {
@@ -51,6 +58,16 @@ func (c *upCommand) Run(ctx context.Context) error {
 		return err
 	}
 	return reportTrouble(ctx, running, os.Stderr)
+}
+
+// streetsOf checks the streets file beside a city file, and returns its path. That is empty if there is none.
+func streetsOf(cityFile string) (string, error) {
+	path := streets.FileOf(cityFile)
+	_, err := streets.Load(path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return "", nil
+	}
+	return path, err
 }
 
 func (c *upCommand) nodeFlags(n cluster.Node) []string {

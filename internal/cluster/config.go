@@ -18,6 +18,8 @@ type Config struct {
 	City *city.City
 	Dir  string
 
+	Streets string // the file of streets that the gateways serve, if there is one
+
 	// A single-machine cluster has 3 coordinators, 2 mergers and 2 gateways unless these say otherwise.
 	Coordinators, Mergers, Gateways int
 	// Part, if set, makes this machine one of several. It then has only the mergers and gateways asked for.
@@ -164,6 +166,9 @@ func (b *nodeBuilder) complete(n *Node, binary string) {
 		port := b.ports.port(n.Name+" MQTT", 0)
 		n.MQTT = address(b.host, port)
 		n.Argv = append(n.Argv, "--mqtt", address(b.bind, port))
+	}
+	if b.Streets != "" && n.Role == view.Gateway {
+		n.Argv = append(n.Argv, "--streets", b.Streets)
 	}
 	if b.Part != nil {
 		n.Argv = append(n.Argv, "--advertise", b.host, "--machine", b.host, "--zone="+b.Part.Zone)

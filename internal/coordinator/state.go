@@ -294,7 +294,7 @@ func (s *State) update(a audience, since int64, area grid.Box) (u *view.Update, 
 	if a == mergers {
 		u.LastKey = s.head.LastKey
 		for id, q := range u.Queries.Put {
-			q.Request = nil
+			q.Name, q.Request = "", nil
 			u.Queries.Put[id] = q
 		}
 	}

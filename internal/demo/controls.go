@@ -12,7 +12,6 @@ import (
 
 	"github.com/gridline/gridline/internal/load"
 	"github.com/gridline/gridline/internal/model/city"
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
@@ -73,16 +72,7 @@ func Relay(socket string) http.Handler {
 }
 
 func (c *controls) describeTown(w http.ResponseWriter, _ *http.Request) {
-	type street struct {
-		Line     [][2]float64 `json:"line"`
-		LimitMPS float64      `json:"limit_mps"`
-	}
-	var streets []street
-	for _, s := range c.town.Streets() {
-		streets = append(streets, street{degrees(s.Line), s.Limit.MPS()})
-	}
-	stadium, _ := c.town.Stadium()
-	writeJSON(w, map[string]any{"streets": streets, "stadium": degrees([]grid.Point{stadium})[0]})
+	writeJSON(w, map[string]any{"stadium": stadium})
 }
 
 func (c *controls) describeState(w http.ResponseWriter, _ *http.Request) {

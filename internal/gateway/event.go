@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/search"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/quantile/area"
 )
@@ -17,11 +18,13 @@ type Query struct {
 	Digest string
 	BBox   [4]float64
 
+	SearchText string // its id and name, folded
+
 	text []byte // length-prefixed JSON fragments: up to the status; the area, generation and epsilon; the start of each value
 }
 
 func newQuery(of view.Query) Query {
-	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees()}
+	q := Query{Query: of, Digest: area.Digest(of.Area), BBox: area.Bounds(of.Area).Degrees(), SearchText: search.Fold(of.ID + " " + of.Name)}
 	id, _ := json.Marshal(q.ID)
 	box, _ := json.Marshal(q.BBox)
 	q.text = addFragment(q.text, fmt.Appendf(nil, `{"query":%s,"status":"`, id))

@@ -1,4 +1,4 @@
-// The demo's extras: the town's streets, and buttons that cause surges and failures, with a note on their effect.
+// The demo's extras: the stadium, and buttons that cause surges and failures, with a note on their effect.
 
 import { every, get, retry, send } from "./api.js";
 import { $, attempt, h, show } from "./dom.js";
@@ -16,19 +16,15 @@ const running = (id) => !demo.value.stopped.includes(id);
 
 // startDemo returns a maker of each station's own button.
 export function startDemo(map, city) {
-  retry(() => get("v1/demo/town")).then((town) => drawStreets(map, town));
+  retry(() => get("v1/demo/town")).then((town) => drawStadium(map, town));
   every(1000, async () => demo.set(await get("v1/demo/state")));
   $("demo").hidden = false;
   watch([demo, plan, status], () => show($("demo"), h("h2", "Try it"), surgeControls(), stationControls(map, city)));
   return ({ id }) => h("button.quiet", { onclick: () => (running(id) ? kill(id) : restart(id)) }, running(id) ? "Kill" : "Restart");
 }
 
-function drawStreets(map, { streets, stadium }) {
-  map.createPane("streets").style.zIndex = 250; // above the speeds
-  for (const { line, limit_mps } of streets) {
-    L.polyline(line.map(placeOf), { pane: "streets", color: "white", weight: limit_mps / 16, opacity: 0.6, interactive: false }).addTo(map);
-  }
-  L.circle(placeOf(stadium), { pane: "streets", radius: 70, color: "#5d6b7a", weight: 3, fillColor: "white", fillOpacity: 1, interactive: false }).addTo(map);
+function drawStadium(map, { stadium }) {
+  L.circle(placeOf(stadium), { radius: 45, color: "#5d6b7a", weight: 3, fillColor: "white", fillOpacity: 1, interactive: false }).addTo(map);
 }
 
 function surgeControls() {

@@ -21,7 +21,7 @@ export function startList(map) {
   const newest = signal(new Map());
   let [matches, stop] = [0, () => {}];
   const filter = () => {
-    const found = queries.value.filter(({ id }) => id.toLowerCase().includes($("search").value.toLowerCase()));
+    const found = queries.value.filter(({ id, name = "" }) => `${id} ${name}`.toLowerCase().includes($("search").value.toLowerCase()));
     const first = found.slice(0, MAX_LISTED);
     matches = found.length;
     if (first.map(identity).join() !== listed.value.map(identity).join()) listed.set(first);
@@ -53,7 +53,7 @@ function item(map, query, answer) {
   };
   const [figure, caption] = headline(query, answer);
   return h("button.item", { ariaPressed: query.id === chosenID.value, onclick: choose },
-    h("b.clipped", { title: query.id }, query.id), figure,
+    h("b.clipped", { title: query.id }, query.name ?? query.id), figure,
     h("small.clipped", capital(terms(query))), h("small.number", caption));
 }
 

@@ -12,6 +12,7 @@ import { startMap } from "./map.js";
 import { startSpeeds } from "./speeds.js";
 import { chosenID, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
+import { startStreets } from "./streets.js";
 
 readFragment();
 const settings = await retry(() => get("page/settings.json"));
@@ -21,6 +22,7 @@ if (settings.demo && !chosenID.value) chosenID.set("stadium");
 
 const map = startMap(city, settings);
 startHeader(map, settings);
+startStreets(map);
 startSpeeds(map, city);
 startStations(map, city);
 startList(map);

@@ -7,6 +7,7 @@ export const INK = "#1b2733";
 
 export const boundsOf = ([west, south, east, north]) => L.latLngBounds([south, west], [north, east]);
 export const placeOf = ([lon, lat]) => L.latLng(lat, lon);
+export const metresPerPixel = (map) => map.containerPointToLatLng([0, 0]).distanceTo(map.containerPointToLatLng([100, 0])) / 100;
 
 export function startMap(city, { demo }) {
   const map = L.map($("map"), { zoomSnap: 0, maxZoom: 20, doubleClickZoom: false });
@@ -22,7 +23,7 @@ export function startMap(city, { demo }) {
   const outlines = L.layerGroup().addTo(map);
   watch([listed, queries, chosenID, view], () => {
     outlines.clearLayers();
-    const others = view.value === "traffic" ? listed.value.filter(({ id }) => id !== chosenID.value) : [];
+    const others = view.value === "traffic" ? listed.value.filter(({ id, direction }) => id !== chosenID.value && !direction) : [];
     for (const query of others) outlines.addLayer(outline(query));
     if (chosen()) outlines.addLayer(highlight(chosen()));
   });
@@ -46,8 +47,7 @@ const Road = L.Polyline.extend({
     this.widen();
   },
   widen() {
-    const metresPerPixel = this.map.containerPointToLatLng([0, 0]).distanceTo(this.map.containerPointToLatLng([100, 0])) / 100;
-    this.setStyle({ weight: Math.max(3, this.options.widthM / metresPerPixel) });
+    this.setStyle({ weight: Math.max(3, this.options.widthM / metresPerPixel(this.map)) });
   },
 });
 

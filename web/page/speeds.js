@@ -32,7 +32,7 @@ export function startSpeeds(map, city) {
     layer.repaint();
   });
   watch([view, reachable, cellSpeeds, unit], () => {
-    layer.setOpacity(stale() || view.value === "cluster" ? 0.22 : 0.92);
+    layer.setOpacity(stale() || view.value === "cluster" ? 0.22 : 0.6);
     showLegend(cellSpeeds.value, stale());
   });
   explainOnHover(map, city, cellSpeeds, picture);

@@ -67,7 +67,7 @@ const byName = new Intl.Collator("en", { numeric: true }).compare;
 export async function loadQueries() {
   const at = { ...status.value, at: now() };
   const list = await (await send("GET", "v1/queries")).json();
-  queries.set((list.queries ?? []).sort((a, b) => byName(a.id, b.id)));
+  queries.set((list.queries ?? []).sort((a, b) => Boolean(a.direction) - Boolean(b.direction) || byName(a.id, b.id)));
   if (!chosen()) chosenID.set(queries.value[0]?.id);
   loaded = at;
 }

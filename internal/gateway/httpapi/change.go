@@ -54,6 +54,8 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 }
 
 func changed(q api.Query, c *api.Change) api.Query {
+	setIfGiven(&q.Name, c.Name)
+	setIfGiven(&q.LimitMPS, c.LimitMPS)
 	setIfGiven(&q.Quantiles, c.Quantiles)
 	setIfGiven(&q.ThresholdsMPS, c.ThresholdsMPS)
 	setIfGiven(&q.WindowS, c.WindowS)

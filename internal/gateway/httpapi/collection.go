@@ -6,9 +6,13 @@ import (
 	"errors"
 	"fmt"
 	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/area"
@@ -31,7 +35,7 @@ func (h *queryHandlers) putCollection(ctx context.Context, in *struct{ Body api.
 	if err != nil {
 		return nil, err
 	}
-	list := api.QueryList{Queries: make([]api.Registered, len(queries))}
+	list := api.QueryList{Queries: make([]api.Registered, len(queries)), Total: len(queries)}
 	for i, put := range puts {
 		q := &queries[i]
 		if put.Failure != nil && errors.Is(put.Failure, control.ErrConflict) {
@@ -67,7 +71,11 @@ func (h *queryHandlers) compileCollection(ctx context.Context, c *api.Collection
 			return nil, invalid(featureField(i), "%q is also the name of feature %d", name, other)
 		}
 		seen[id] = i
-		if queries[i], err = compileWithinLimits(ctx, id, featureQuery(f, c), featureField(i)+".geometry", city); err != nil {
+		q := featureQuery(f, c)
+		if _, ok := reading.SpeedOf(q.LimitMPS); !ok || utf8.RuneCountInString(q.Name) > maxNameLength {
+			return nil, invalid(featureField(i)+".properties", "a name has at most %d characters, and a limit is from 0 to %v m/s", maxNameLength, reading.MaxSpeed.MPS())
+		}
+		if queries[i], err = compileWithinLimits(ctx, id, q, featureField(i)+".geometry", city); err != nil {
 			return nil, err
 		}
 	}
@@ -94,6 +102,15 @@ func featureQuery(f api.Feature, c *api.Collection) api.Query {
 	q := api.Query{
 		Area: f.Geometry, Quantiles: c.Quantiles, WindowS: c.WindowS, RefreshS: c.RefreshS, Epsilon: c.Epsilon,
 		PatienceS: c.PatienceS, MinSpeedMPS: c.MinSpeedMPS, MinCount: c.MinCount, Measures: c.Measures, History: c.History,
+	}
+	if c.NameProperty != "" {
+		q.Name = strings.Join(strings.FieldsFunc(featureName(f, c.NameProperty), unicode.IsControl), " ")
+	}
+	if c.LimitProperty != "" {
+		q.LimitMPS, _ = f.Properties[c.LimitProperty].(float64)
+	}
+	if q.LimitMPS > 0 && len(q.ThresholdsMPS) == 0 {
+		q.ThresholdsMPS = []float64{q.LimitMPS}
 	}
 	if f.Geometry.IsLine() {
 		q.WidthM = c.WidthM

@@ -20,6 +20,7 @@ import (
 
 const (
 	maxIDLength      = 200
+	maxNameLength    = 300
 	defaultPatienceS = 5.0
 
 	// These bound the time that an area takes to compile, and its memory at a merger: about 8 MB, without its indexes.
@@ -71,7 +72,7 @@ func compile(id string, q api.Query, areaField string, c *city.City) (view.Query
 		return view.Query{}, err
 	}
 	compiled := view.Query{
-		ID: id, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
+		ID: id, Name: q.Name, Area: shape, Quantiles: q.Quantiles, Window: q.WindowS, Refresh: q.RefreshS, Epsilon: q.Epsilon,
 		Patience: int64(math.Round(*q.PatienceS * 1000)), Filter: reading.Filter{MinSpeed: minSpeedOf(q.MinSpeedMPS)}, MinCount: q.MinCount, Request: request,
 		NoHistory: q.History != nil,
 	}

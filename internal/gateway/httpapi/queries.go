@@ -4,8 +4,6 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
-	"strings"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -47,7 +45,6 @@ func (h *queryHandlers) register(rs *routes) {
 	register(rs, operation{
 		route: "DELETE /v1/queries/{id}", right: Manage, id: "delete-query", summary: "End a query", refusals: []int{http.StatusNotFound},
 	}, h.deleteQuery)
-	register(rs, operation{route: "GET /v1/queries", right: Read, id: "list-queries", summary: "List the queries"}, h.listQueries)
 	register(rs, operation{
 		route: "POST /v1/queries", right: Manage, id: "put-collection", summary: "Register a query for each feature of a FeatureCollection",
 		details:  "Every feature is checked before any is registered. The same body again is harmless, and completes one that was cut short.",
@@ -162,28 +159,4 @@ func (h *queryHandlers) deleteQuery(ctx context.Context, in *Named) (*struct{}, 
 	}
 	_ = h.backend.catchUp(ctx) // so that its answers end here before the reply; it is deleted either way
 	return nil, nil
-}
-
-func (h *queryHandlers) listQueries(ctx context.Context, _ *struct{}) (*reply[api.QueryList], error) {
-	stale := h.backend.catchUp(ctx)
-	usages := map[uint64]*api.Usage{}
-	queries, err := inspect(h.backend, func(node.Now) []*gateway.Query {
-		queries := h.backend.Queries()
-		for _, q := range queries {
-			usages[q.Key] = usageOf(h.backend.Usage(q.ID))
-		}
-		return queries
-	})
-	if err != nil {
-		return nil, err
-	}
-	slices.SortFunc(queries, func(a, b *gateway.Query) int { return strings.Compare(a.ID, b.ID) })
-	list := api.QueryList{Queries: make([]api.Registered, len(queries)), Stale: stale != nil}
-	for i, q := range queries {
-		if list.Queries[i], err = registered(&q.Query, q.Digest); err != nil {
-			return nil, err
-		}
-		list.Queries[i].Usage = usages[q.Key]
-	}
-	return &reply[api.QueryList]{list}, nil
 }

@@ -9,6 +9,7 @@ import (
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/danielgtaylor/huma/v2/adapters/humago"
+	"github.com/klauspost/compress/gzhttp"
 
 	"github.com/gridline/gridline/internal/platform/access"
 )
@@ -42,11 +43,15 @@ func newRoutes() *routes {
 
 func (rs *routes) mount(mux *access.Router) {
 	for _, o := range rs.operations {
+		serve := rs.serve
+		if o.compress {
+			serve = gzhttp.GzipHandler(http.HandlerFunc(rs.serve))
+		}
 		mux.HandleFunc(o.route, o.right, func(w http.ResponseWriter, r *http.Request) {
 			if o.longRunning {
-				rs.serve(w, r)
+				serve(w, r)
 			} else {
-				access.PrincipalOf(r.Context()).LimitConcurrency(r.Context(), func() { rs.serve(w, r) })
+				access.PrincipalOf(r.Context()).LimitConcurrency(r.Context(), func() { serve(w, r) })
 			}
 		}, o.parameters...)
 	}
@@ -72,6 +77,7 @@ type operation struct {
 	route       string // such as "GET /v1/queries"
 	right       access.Rights
 	longRunning bool // it has a limit of its own, and does not count against its token's concurrent requests
+	compress    bool // its replies can be long, so they are compressed for a client that accepts that
 	status      int  // of success, if not the default
 	id          string
 	summary     string

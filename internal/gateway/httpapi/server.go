@@ -11,6 +11,7 @@
 package httpapi
 
 import (
+	"cmp"
 	"context"
 	"log/slog"
 
@@ -20,6 +21,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/streets"
 )
 
 // A Host is the process that a gateway runs in.
@@ -35,6 +37,7 @@ type Options struct {
 	Log      *slog.Logger
 	Webhooks alert.Allowlist
 	History  store.Store
+	Streets  *streets.Map // may be nil
 }
 
 // A Server is a gateway together with its API. It is a node.Role.
@@ -61,6 +64,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 	for _, handlers := range []interface{ register(*routes) }{
 		&queryHandlers{backend: b, alerts: s.alerts, history: history},
 		history,
+		&findHandlers{backend: b, streets: cmp.Or(o.Streets, &streets.Map{})},
 		&questionHandlers{backend: b, asking: make(chan struct{}, maxQuestions)},
 		&answerHandlers{backend: b},
 		&exportHandlers{backend: b, alerts: s.alerts},

@@ -135,11 +135,11 @@ func (m *Model) weigh(lanes [][]piece, random *rand.Rand) {
 	m.raiseDowntown(lanes)
 }
 
-// raiseDowntown adds just enough traffic around the most central station that it receives m.downtown
+// raiseDowntown adds just enough traffic around the most central station that it receives 10.5
 // times the mean, or two thirds of everything where the stations are too few for that.
 func (m *Model) raiseDowntown(lanes [][]piece) {
 	busiest := nearest(m.stations, m.plane.size.times(0.5), -1)[0]
-	target := min(m.downtown/float64(len(m.stations)), 2.0/3)
+	target := min(10.5/float64(len(m.stations)), 2.0/3)
 	downtown := hotspot{m.stations[busiest].at, m.plane.spacing / 2, 1}
 	for range 8 {
 		// Both sums are how far the station is above its target: now, and for each unit of the hotspot's height.
@@ -209,22 +209,4 @@ func (m *Model) segmentsOf(lane []piece, positions []int, first uint64, random *
 	}
 	c.step = max(1, c.positions/uint32(len(lane)*secondsInSegment))
 	return segments
-}
-
-// A Street is a centre line and its speed limit, for drawing.
-type Street struct {
-	Line  []grid.Point
-	Limit reading.Speed
-}
-
-// Streets returns every street.
-func (m *Model) Streets() []Street {
-	streets := make([]Street, len(m.streets))
-	for i, s := range m.streets {
-		streets[i].Limit = s.limit
-		for _, at := range s.line {
-			streets[i].Line = append(streets[i].Line, m.plane.pointOf(at))
-		}
-	}
-	return streets
 }

@@ -35,7 +35,6 @@ type Model struct {
 	Attributes bool
 
 	seed     uint64
-	downtown float64
 	plane    plane
 	stations []station
 	streets  []street
@@ -50,11 +49,8 @@ type station struct {
 }
 
 // New lays out streets in c, and puts on them as many vehicles as make rate readings a second.
-func New(c *city.City, rate int, seed uint64) *Model { return NewWithDowntown(c, rate, seed, 10.5) }
-
-// NewWithDowntown is New with a downtown whose station receives so many times the mean.
-func NewWithDowntown(c *city.City, rate int, seed uint64, downtown float64) *Model {
-	m := &Model{City: c, seed: seed, downtown: downtown, plane: newPlane(c)}
+func New(c *city.City, rate int, seed uint64) *Model {
+	m := &Model{City: c, seed: seed, plane: newPlane(c)}
 	random := newRandom(seed, "streets")
 	m.stations = stationsOf(c, m.plane)
 	m.streets = layStreets(m.plane, random)

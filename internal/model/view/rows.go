@@ -81,6 +81,7 @@ type Query struct {
 	Memory int `cbor:",omitempty"` // an estimate of the bytes that it will take at a merger, for use until one has counted them
 	Kept   int `cbor:",omitempty"` // the bytes that it takes at each gateway, with its answers
 
+	Name    string `cbor:",omitempty"` // for people; sent to gateways only
 	Request []byte `cbor:",omitempty"` // the body that made it, in canonical JSON; sent to gateways only
 }
 

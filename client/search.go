@@ -1,0 +1,49 @@
+package client
+
+import (
+	"context"
+	"fmt"
+	"net/http"
+	"net/url"
+
+	"github.com/gridline/gridline/api"
+)
+
+// A Search narrows a list. The zero Search matches everything.
+type Search struct {
+	Text  string      // words that the name must contain
+	BBox  *[4]float64 // west, south, east, north
+	Limit int
+}
+
+func (s Search) parameters() string {
+	v := url.Values{}
+	if s.Text != "" {
+		v.Set("search", s.Text)
+	}
+	if b := s.BBox; b != nil {
+		v.Set("bbox", fmt.Sprintf("%v,%v,%v,%v", b[0], b[1], b[2], b[3]))
+	}
+	if s.Limit > 0 {
+		v.Set("limit", fmt.Sprint(s.Limit))
+	}
+	return "?" + v.Encode()
+}
+
+// FindQueries returns the queries that match, in order of id.
+func (c *Client) FindQueries(ctx context.Context, s Search) (list api.QueryList, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/queries"+s.parameters(), nil, &list)
+	return list, err
+}
+
+// FindLatest returns the newest answers of the queries that match.
+func (c *Client) FindLatest(ctx context.Context, s Search) (latest api.LatestAnswers, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/latest"+s.parameters(), nil, &latest)
+	return latest, err
+}
+
+// Streets returns the streets that match, main roads first.
+func (c *Client) Streets(ctx context.Context, s Search) (streets api.Streets, err error) {
+	err = c.call(ctx, http.MethodGet, "/v1/streets"+s.parameters(), nil, &streets)
+	return streets, err
+}

@@ -1,0 +1,126 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/streets"
+	"github.com/gridline/gridline/internal/streets/osm"
+)
+
+type initCommand struct {
+	Extract     string `arg:"" type:"existingfile" help:"An OpenStreetMap extract, such as CITY.osm.pbf."`
+	Out         string `short:"o" default:"city.json" placeholder:"FILE" help:"The city file to write. The streets go beside it, in city.streets.geojson."`
+	Box         *box   `placeholder:"W,S,E,N" help:"Take only this part of the extract."`
+	Stations    int    `xor:"stations" placeholder:"N" help:"Propose so many stations. By default one for each 100 km of road, from 3 to 24."`
+	StationsCSV string `xor:"stations" type:"existingfile" placeholder:"FILE" help:"Take the stations from a file with the columns lon, lat and perhaps id."`
+	Overwrite   bool   `help:"Replace the files if they exist."`
+	jsonFlag
+}
+
+// An initSummary is what the init command prints.
+type initSummary struct {
+	City      string    `json:"city"`
+	Streets   string    `json:"streets"`
+	BBox      []float64 `json:"bbox"`
+	Stations  int       `json:"stations"`
+	Stretches int       `json:"stretches"`
+	RoadKM    float64   `json:"road_km"`
+	PostedKM  float64   `json:"posted_km"` // with a known limit
+}
+
+const initBanner = `Found %.0f km of road, in %d stretches. %.0f%% of it has a posted limit.
+Wrote %s, with %d stations, and %s. Next:
+
+    gridline up --city %[4]s
+
+and, in another terminal:
+
+    gridline query add-streets
+    gridline load               # made-up vehicles, until you have a feed of your own`
+
+func (c *initCommand) Run(ctx context.Context) error {
+	told := initSummary{City: c.Out, Streets: streets.FileOf(c.Out)}
+	for _, path := range []string{told.City, told.Streets} {
+		if _, err := os.Stat(path); err == nil && !c.Overwrite {
+			return fmt.Errorf("%s exists: add --overwrite, or choose another name with --out", path)
+		}
+	}
+	roads, err := c.readExtract(ctx)
+	if err != nil {
+		return err
+	}
+	for _, s := range roads.Features {
+		km := streets.Line(s.Geometry.Coordinates).Length() / 1000
+		if told.RoadKM += km; s.Properties.LimitMPS > 0 {
+			told.PostedKM += km
+		}
+	}
+	file := streets.City(roads.Features)
+	if file.Stations, err = c.stations(roads, told.RoadKM); err != nil {
+		return err
+	}
+	cityText, _ := json.MarshalIndent(file, "", "  ")
+	if _, err := city.Parse(cityText); err != nil {
+		return fmt.Errorf("that makes no valid city: %w", err)
+	}
+	if err := streets.Save(told.Streets, roads); err != nil {
+		return err
+	}
+	if err := os.WriteFile(told.City, append(cityText, '\n'), 0o644); err != nil {
+		return err
+	}
+	told.BBox, told.Stations, told.Stretches = file.BBox, len(file.Stations), roads.Total
+	return c.say(told, initBanner, told.RoadKM, told.Stretches, 100*told.PostedKM/told.RoadKM, told.City, told.Stations, told.Streets)
+}
+
+func (c *initCommand) readExtract(ctx context.Context) (api.Streets, error) {
+	var within *grid.Box
+	if b := c.Box; b != nil {
+		southWest, ok1 := grid.PointAt(b.west, b.south)
+		northEast, ok2 := grid.PointAt(b.east, b.north)
+		if !ok1 || !ok2 || b.west >= b.east || b.south >= b.north {
+			return api.Streets{}, errors.New("--box: want west, south, east and north, in degrees")
+		}
+		within = &grid.Box{Min: southWest, Max: northEast}
+	}
+	file, err := os.Open(c.Extract)
+	if err != nil {
+		return api.Streets{}, err
+	}
+	defer file.Close()
+	defer showWaiting("Reading the extract")()
+	roads, err := osm.Read(ctx, file, within)
+	if err != nil {
+		return roads, fmt.Errorf("%s: %w", c.Extract, err)
+	}
+	return roads, nil
+}
+
+func (c *initCommand) stations(roads api.Streets, roadKM float64) ([]city.Station, error) {
+	const most = 100_000
+	switch {
+	case c.StationsCSV != "":
+		file, err := os.Open(c.StationsCSV)
+		if err != nil {
+			return nil, err
+		}
+		defer file.Close()
+		stations, err := streets.ReadStations(file)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", c.StationsCSV, err)
+		}
+		return stations, nil
+	case c.Stations == 0:
+		return streets.ProposeStations(roads.Features, min(max(int(roadKM/100), city.GroupSize), 24)), nil
+	case c.Stations < city.GroupSize || c.Stations > most:
+		return nil, fmt.Errorf("--stations: want %d to %d", city.GroupSize, most)
+	}
+	return streets.ProposeStations(roads.Features, c.Stations), nil
+}

@@ -1,0 +1,62 @@
+package main
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+const helsinki = "../../internal/demo/helsinki/"
+
+func TestAnExtractBecomesACityWhoseStreetsHaveAnswers(t *testing.T) {
+	t.Parallel()
+	r := &harness.Launcher{Dir: t.TempDir(), CityFile: filepath.Join(t.TempDir(), "helsinki.json"), Flags: "--coordinators 1 --mergers 1 --gateways 1"}
+	initCity := "init " + helsinki + "helsinki.osm.pbf -o " + r.CityFile
+	harness.Launch(t, initCity).MustSucceed(t)
+	mustRefuse(t, initCity, "add --overwrite")
+	place, err := city.Load(r.CityFile)
+	check(t, err)
+	place.GraceMS = harness.SmallCity().GraceMS
+	check(t, os.Rename(harness.WriteCity(t, place.File), r.CityFile))
+	r.Up(t)
+
+	add := func(command string) (told stretchSummary) {
+		p := harness.Launch(t, "query "+command+" --window 10s --refresh 1s --json --dir "+r.Dir)
+		p.MustSucceed(t)
+		p.LastLine(t, &told)
+		return told
+	}
+	one, rest, buses := add("add-streets --search fabianinkatu"), add("add-streets"), add("add-routes "+helsinki+"buses --route 2")
+	if one.Registered < 4 || rest.Existing != one.Registered || rest.Registered < 150 || buses != (stretchSummary{Registered: 8}) {
+		t.Errorf("registered %+v, then %+v, then %+v", one, rest, buses)
+	}
+	mustRefuse(t, "query add-routes "+r.CityFile+" --dir "+r.Dir, "no zip file")
+
+	harness.Launch(t, "load --rate 500 --dir "+r.Dir)
+	apiClient, road := r.Connect(t), client.Search{Text: "unioninkatu northbound rauhankatu yliopistonkatu", Limit: 1}
+	found, err := apiClient.FindQueries(t.Context(), road)
+	check(t, err)
+	if found.Total == 0 {
+		t.Fatal("found no query")
+	} else if q := found.Queries[0]; !strings.HasPrefix(q.Name, "Unioninkatu northbound") || q.LimitMPS < 8 || q.Direction != api.Along || q.Weight != api.ByDistance {
+		t.Errorf("found %+v", q)
+	}
+	harness.Await(t, "made-up vehicles drive along it", func() bool {
+		latest, _ := apiClient.FindLatest(t.Context(), road)
+		return len(latest.Answers) == 1 && latest.Answers[0].Status == api.OK && len(latest.Answers[0].Above) == 1
+	})
+}
+
+func mustRefuse(t *testing.T, command, saying string) {
+	t.Helper()
+	p := harness.Launch(t, command)
+	if <-p.Ended; p.ProcessState.Success() || !p.HasSaid(saying) {
+		t.Errorf("%s ended with %v, and did not say %q", command, p.ProcessState, saying)
+	}
+}

@@ -1,0 +1,149 @@
+package httpapi
+
+import (
+	"cmp"
+	"context"
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/danielgtaylor/huma/v2"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/search"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+// findHandlers list what is in a box or has a name, so that a map need load only what it shows.
+//
+// They have no index: a scan of 100,000 boxes takes a few milliseconds, and is done without the node's lock.
+type findHandlers struct {
+	backend *backend
+	streets *streets.Map
+}
+
+func (h *findHandlers) register(rs *routes) {
+	register(rs, operation{route: "GET /v1/queries", right: Read, compress: true, id: "list-queries", summary: "List the queries"}, h.listQueries)
+	register(rs, operation{
+		route: "GET /v1/latest", right: Read, compress: true, id: "list-latest", summary: "Show the newest answers of many queries",
+		details: "The queries are those that GET /v1/queries lists for the same parameters. One that has no answer yet is left out.",
+	}, h.listLatest)
+	register(rs, operation{
+		route: "GET /v1/streets", right: Read, compress: true, id: "list-streets", summary: "List the streets, as GeoJSON",
+		details: "There are none unless the gateway was given a streets file.",
+	}, h.listStreets)
+}
+
+// Search is the part of a URL that narrows a list.
+type Search struct {
+	BBox  []float64 `query:"bbox" minItems:"4" maxItems:"4" doc:"West, south, east, north: only those whose own box touches this one."`
+	Text  string    `query:"search" maxLength:"200" doc:"Only those whose name (or id, for a query) contains each of these words, whatever the case and accents."`
+	Limit int       `query:"limit" minimum:"1" doc:"At most so many. By default all."`
+
+	box grid.Box
+}
+
+// Resolve checks the box, and fills in what was left out.
+func (s *Search) Resolve(huma.Context) []error {
+	b := s.BBox
+	if len(b) != 4 {
+		b = []float64{-180, -90, 180, 90}
+	}
+	if !(b[0] <= b[2] && b[1] <= b[3]) {
+		return []error{&huma.ErrorDetail{Location: "query.bbox", Message: "want west, south, east and north, in that order"}}
+	}
+	// A map that is zoomed far out shows more than the globe.
+	corner := func(lon, lat float64) grid.Point {
+		p, _ := grid.PointAt(min(max(lon, -180), 180), min(max(lat, -90), 90))
+		return p
+	}
+	s.box = grid.Box{Min: corner(b[0], b[1]), Max: corner(b[2], b[3])}
+	s.Limit = cmp.Or(s.Limit, math.MaxInt)
+	return nil
+}
+
+type querySearch struct {
+	Search
+	Order string `query:"order" enum:"id,size" doc:"By id, which is the default, or with the largest boxes first, as suits a map that cannot show all."`
+}
+
+// find returns the queries that a search chooses, and how many match it.
+func (h *findHandlers) find(in *querySearch) (found []*gateway.Query, total int, err error) {
+	found, err = inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
+	terms, box := search.Parse(in.Text), in.box.Degrees()
+	found = slices.DeleteFunc(found, func(q *gateway.Query) bool {
+		return q.BBox[0] > box[2] || q.BBox[2] < box[0] || q.BBox[1] > box[3] || q.BBox[3] < box[1] || !terms.Match(q.SearchText)
+	})
+
+	type sized struct {
+		size  float64
+		query *gateway.Query
+	}
+	sorted := make([]sized, len(found))
+	for i, q := range found {
+		if sorted[i].query = q; in.Order == "size" {
+			sorted[i].size = q.BBox[2] - q.BBox[0] + q.BBox[3] - q.BBox[1]
+		}
+	}
+	slices.SortFunc(sorted, func(a, b sized) int {
+		if a.size != b.size {
+			return cmp.Compare(b.size, a.size)
+		}
+		return strings.Compare(a.query.ID, b.query.ID)
+	})
+	for i := range sorted {
+		found[i] = sorted[i].query
+	}
+	return found[:min(len(found), in.Limit)], len(found), err
+}
+
+func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*reply[api.QueryList], error) {
+	stale := h.backend.catchUp(ctx)
+	queries, total, err := h.find(in)
+	if err != nil {
+		return nil, err
+	}
+	list := api.QueryList{Queries: make([]api.Registered, len(queries)), Total: total, Stale: stale != nil}
+	for i, q := range queries {
+		if list.Queries[i], err = registered(&q.Query, q.Digest); err != nil {
+			return nil, err
+		}
+	}
+	err = h.inChunks(queries, func(i int) { list.Queries[i].Usage = usageOf(h.backend.Usage(queries[i].ID)) })
+	return &reply[api.QueryList]{list}, err
+}
+
+func (h *findHandlers) listLatest(_ context.Context, in *querySearch) (*reply[api.LatestAnswers], error) {
+	queries, total, err := h.find(in)
+	if err != nil {
+		return nil, err
+	}
+	list := api.LatestAnswers{Answers: make([]api.Answer, 0, len(queries)), Total: total}
+	err = h.inChunks(queries, func(i int) {
+		if e, ok := h.backend.Latest(queries[i].ID); ok {
+			list.Answers = append(list.Answers, answerOf(&e))
+		}
+	})
+	return &reply[api.LatestAnswers]{list}, err
+}
+
+// inChunks calls f for each query with the node's lock held. It lets go of the lock often, so that a long list delays no answers.
+func (h *findHandlers) inChunks(queries []*gateway.Query, f func(i int)) (err error) {
+	const chunk = 500
+	for first := 0; first < len(queries) && err == nil; first += chunk {
+		err = h.backend.do(func(node.Now) error {
+			for i := first; i < min(first+chunk, len(queries)); i++ {
+				f(i)
+			}
+			return nil
+		})
+	}
+	return err
+}
+
+func (h *findHandlers) listStreets(_ context.Context, in *Search) (*reply[api.Streets], error) {
+	return &reply[api.Streets]{h.streets.Find(in.box, search.Parse(in.Text), in.Limit)}, nil
+}

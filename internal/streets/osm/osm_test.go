@@ -1,0 +1,141 @@
+package osm
+
+import (
+	"bytes"
+	"fmt"
+	"math"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/streets"
+)
+
+// extract writes ways as "tags: nodes". A node such as 2/3 is 200 m east and 300 m north of where the equator meets the prime meridian.
+func extract(ways ...string) *strings.Reader {
+	var nodes, body strings.Builder
+	for i, way := range ways {
+		tags, points, _ := strings.Cut(way, ": ")
+		fmt.Fprintf(&body, `<way id="%d">`, i+1)
+		for point := range strings.FieldsSeq(points) {
+			var x, y float64
+			fmt.Sscanf(point, "%g/%g", &x, &y)
+			id := 1 + int(x*10)*1000 + int(y*10)
+			fmt.Fprintf(&nodes, `<node id="%d" lon="%.7f" lat="%.7f"/>`, id, x*100/grid.MetresPerDegree, y*100/grid.MetresPerDegree)
+			fmt.Fprintf(&body, `<nd ref="%d"/>`, id)
+		}
+		for tag := range strings.SplitSeq(tags, ",") {
+			key, value, _ := strings.Cut(tag, "=")
+			fmt.Fprintf(&body, `<tag k=%q v=%q/>`, key, value)
+		}
+		body.WriteString("</way>")
+	}
+	return strings.NewReader("<osm>" + nodes.String() + body.String() + "</osm>")
+}
+
+func TestWaysBecomeStretchesInEachDirection(t *testing.T) {
+	for name, c := range map[string]struct{ ways, want []string }{
+		"pieces are joined, whichever way they were drawn, and cut at junctions": {
+			[]string{"highway=primary,name=High,maxspeed=36: 0/0 0/0.5", "highway=primary,name=High,maxspeed=36: 0/4 0/2 0/0.5", "highway=residential,name=Low,oneway=yes: 0/2 1/2"},
+			[]string{"High northbound, from Low 200 10", "High northbound, to Low 200 10", "High southbound, from Low 200 10", "High southbound, to Low 200 10", "Low eastbound, from High 100 0"},
+		},
+		"junctions that are close together do not cut": {
+			[]string{"highway=trunk,ref=A1,oneway=yes: 0/0 0.4/0 1.5/0", "highway=residential,oneway=-1: 0.4/0 0.4/1"},
+			[]string{"A1 eastbound 150 0", "Unnamed road southbound, to A1 100 0"},
+		},
+		"a new limit cuts, and each direction has its own": {
+			[]string{"highway=tertiary,name=B,maxspeed=30 mph: 0/0 0/1", "highway=tertiary,name=B,maxspeed:forward=72,maxspeed:backward=DE:zone36: 0/2 0/1"},
+			[]string{"B northbound 100 10", "B northbound 100 13.4112", "B southbound 100 13.4112", "B southbound 100 20"},
+		},
+		"a limit that holds for a few metres does not": {
+			[]string{"highway=primary,oneway=yes,maxspeed=72: 0/0 0/0.1", "highway=primary,oneway=yes,maxspeed=36: 0/0.1 0/1", "highway=primary,oneway=yes: 0/1 0/1.2"},
+			[]string{"Unnamed road northbound 120 10"},
+		},
+		"a long motorway is one-way, and is divided": {
+			[]string{"highway=motorway,ref=M,maxspeed=none: 9/0 0/0"},
+			[]string{"M westbound 450 0", "M westbound 450 0"},
+		},
+		"a ring is halved": {
+			[]string{"highway=secondary,name=O,junction=roundabout: 0/0 0.4/0 0.4/0.2 0/0.2 0/0"},
+			[]string{"O eastbound 60 0", "O westbound 60 0"},
+		},
+		"only public roads are taken, and once": {
+			[]string{"highway=footway: 0/0 0/1", "highway=service: 1/0 1/1", "highway=residential,access=private: 2/0 2/1",
+				"highway=residential,access=no,bus=yes,oneway=yes: 3/0 3/1", "highway=residential,access=no,bus=yes,oneway=yes: 3/0 3/1"},
+			[]string{"Unnamed road northbound 100 0"},
+		},
+	} {
+		found, err := Read(t.Context(), extract(c.ways...), nil)
+		var got []string
+		for _, s := range streets.Stretches(found.Features) {
+			got = append(got, fmt.Sprintf("%s %.0f %v", s.Name, s.Line.Length(), s.LimitMPS))
+		}
+		if slices.Sort(got); err != nil || !slices.Equal(got, c.want) {
+			t.Errorf("%s: got %q, %v", name, got, err)
+		}
+	}
+}
+
+func helsinki(t *testing.T) []byte {
+	text, err := os.ReadFile("../../demo/helsinki/helsinki.osm.pbf")
+	if err != nil {
+		t.Fatal(err)
+	}
+	return text
+}
+
+func TestARealExtractKeepsAllItsRoadAndABoxCropsIt(t *testing.T) {
+	read := func(box *grid.Box) (found api.Streets, km float64) {
+		found, err := Read(t.Context(), bytes.NewReader(helsinki(t)), box)
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, s := range found.Features {
+			line := streets.Line(s.Geometry.Coordinates)
+			if km += line.Length() / 1000; line.Length() > longest+1 || box != nil && box.Union(line.Bounds()) != *box {
+				t.Errorf("%s is %.0f m long, within %v", s.ID, line.Length(), line.Bounds().Degrees())
+			}
+		}
+		return found, km
+	}
+	const taggedKM = 21.23 // the ways' lengths, added up by another program
+	whole, km := read(nil)
+	if math.Abs(km-taggedKM) > 0.1 {
+		t.Errorf("found %.2f km", km)
+	}
+	south, southKM := read(&grid.Box{Max: grid.Point{X: 25e7, Y: 60.17e7}})
+	if southKM < km/4 || southKM > km*3/4 {
+		t.Errorf("the south has %.2f km", southKM)
+	}
+	kept := slices.DeleteFunc(slices.Clone(south.Features), func(s api.Street) bool {
+		return !slices.ContainsFunc(whole.Features, func(w api.Street) bool { return w.ID == s.ID })
+	})
+	if len(kept) < south.Total*3/4 {
+		t.Errorf("only %d of %d stretches have the same id in both", len(kept), south.Total)
+	}
+}
+
+func TestAnUnusableFileIsExplained(t *testing.T) {
+	good := string(helsinki(t))
+	files := map[string]string{
+		"":                                "is empty",
+		"\x1f\x8b\x08 gzip":               "not an OpenStreetMap extract",
+		"<!doctype html><h1>404</h1>":     "not an OpenStreetMap extract",
+		`<osm version="0.6"></osm>`:       "no roads",
+		`<osm><node id="1" lat="1" lon="`: "damaged or cut short",
+		good[:20]:                         "damaged or cut short",
+		good[:len(good)/2]:                "damaged or cut short",
+		good[:len(good)-1]:                "damaged or cut short",
+	}
+	for at := 1000; at < len(good); at += 10_000 {
+		files[good[:at]+"????"+good[at+4:]] = "damaged or cut short"
+	}
+	for file, want := range files {
+		if _, err := Read(t.Context(), strings.NewReader(file), nil); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%.30q of %d bytes: got %v, want %q", file, len(file), err, want)
+		}
+	}
+}

@@ -1,0 +1,103 @@
+// Package streets is a city's road network, as stretches with names and posted limits.
+//
+// No count or answer depends on it. Gateways serve it to the page from a GeoJSON file, and commands make queries and made-up traffic from it.
+package streets
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/search"
+)
+
+// Kinds lists the kinds of street, from main roads down.
+var Kinds = []string{"motorway", "trunk", "primary", "secondary", "tertiary", "minor"}
+
+// FileOf is where the streets of a city file are kept.
+func FileOf(cityFile string) string {
+	return strings.TrimSuffix(cityFile, filepath.Ext(cityFile)) + ".streets.geojson"
+}
+
+// Save writes a streets file, with a line for each stretch.
+func Save(path string, s api.Streets) error {
+	text, err := json.Marshal(s)
+	if err != nil {
+		return err
+	}
+	const feature = `{"type":"Feature",`
+	return os.WriteFile(path, append(bytes.ReplaceAll(text, []byte(feature), []byte("\n"+feature)), '\n'), 0o644)
+}
+
+// A Map finds streets by place and by name. The zero Map has none. It is safe for concurrent use.
+type Map struct {
+	credit  string
+	streets []api.Street // main roads first
+	bounds  []grid.Box
+	names   []string // folded
+}
+
+// Load reads and checks a streets file.
+func Load(path string) (*Map, error) {
+	var file api.Streets
+	text, err := os.ReadFile(path)
+	if err != nil {
+		return nil, fmt.Errorf("streets file: %w", err)
+	}
+	if err = json.Unmarshal(text, &file); err == nil {
+		err = check(file.Features)
+	}
+	if err != nil {
+		return nil, fmt.Errorf(`streets file %s: %w; "gridline init" makes a new one`, path, err)
+	}
+	m := &Map{credit: file.Credit, streets: file.Features}
+	slices.SortStableFunc(m.streets, func(a, b api.Street) int {
+		return cmp.Compare(slices.Index(Kinds, a.Properties.Kind), slices.Index(Kinds, b.Properties.Kind))
+	})
+	for _, s := range m.streets {
+		m.bounds = append(m.bounds, Line(s.Geometry.Coordinates).Bounds())
+		m.names = append(m.names, search.Fold(s.Properties.Name))
+	}
+	return m, nil
+}
+
+func check(streets []api.Street) error {
+	if len(streets) == 0 {
+		return errors.New("it has no features")
+	}
+	offTheGlobe := func(p Point) bool { _, ok := grid.PointAt(p[0], p[1]); return !ok }
+	ids := map[string]bool{"": true}
+	for i, s := range streets {
+		switch line := Line(s.Geometry.Coordinates); {
+		case len(line) < 2 || line[0] == line.End() || slices.ContainsFunc(line, offTheGlobe):
+			return fmt.Errorf("features[%d] is not a line from one longitude and latitude to another", i)
+		case !slices.Contains(Kinds, s.Properties.Kind):
+			return fmt.Errorf("features[%d] has the kind %q, which is none of %s", i, s.Properties.Kind, strings.Join(Kinds, ", "))
+		case ids[s.ID]:
+			return fmt.Errorf("features[%d] has no id of its own", i)
+		}
+		ids[s.ID] = true
+	}
+	return nil
+}
+
+// Find returns the first streets that reach into a box and whose names match.
+func (m *Map) Find(box grid.Box, terms search.Terms, limit int) api.Streets {
+	found := api.Streets{Type: "FeatureCollection", Credit: m.credit, Features: []api.Street{}}
+	for i := range m.streets {
+		if m.bounds[i].Overlaps(box) && terms.Match(m.names[i]) {
+			if found.Total++; found.Total <= limit {
+				found.Features = append(found.Features, m.streets[i])
+			}
+		}
+	}
+	return found
+}

@@ -1,0 +1,69 @@
+package streets
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/city"
+)
+
+func street(id, kind string, line ...Point) api.Street {
+	return api.Street{Type: "Feature", ID: id, Geometry: api.StreetLine{Type: "LineString", Coordinates: line}, Properties: api.StreetProperties{Kind: kind}}
+}
+
+func TestProposedStationsGoWhereTheRoadsAre(t *testing.T) {
+	roads := []api.Street{street("west", "minor", Point{0, 0}, Point{0, 0.01})}
+	for i := range 3 {
+		roads = append(roads, street("east", "minor", Point{0.1 + float64(i)/1000, 0}, Point{0.1 + float64(i)/1000, 0.01}))
+	}
+	file := City(roads)
+	file.Stations = ProposeStations(roads, 8)
+	west := 0
+	for _, s := range file.Stations {
+		if s.Lon == 0 {
+			west++
+		}
+	}
+	if _, err := city.New(file); err != nil || len(file.Stations) != 8 || west != 2 {
+		t.Errorf("got %+v, %v", file, err)
+	}
+}
+
+func TestStationsAreReadFromCSVOrTheLineAtFaultIsNamed(t *testing.T) {
+	stations, err := ReadStations(strings.NewReader("\ufeffID,Name,Latitude,Longitude\n7,Market,60.1,24.9\n"))
+	if err != nil || len(stations) != 1 || stations[0] != (city.Station{ID: 7, Lon: 24.9, Lat: 60.1}) {
+		t.Errorf("got %v, %v", stations, err)
+	}
+	for text, want := range map[string]string{
+		"": "is empty", "lon;lat\n1;2": "separated by commas", "lon,lat\n1,2\n385000,6672000": "line 3", "id,lon,lat\nA,1,2": "line 2", "lon,lat\n1": "line 2",
+	} {
+		if _, err := ReadStations(strings.NewReader(text)); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("%q: got %v, want %q", text, err, want)
+		}
+	}
+}
+
+func TestAFaultyStreetsFileIsRefused(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "streets.geojson")
+	good := street("a", "minor", Point{0, 0}, Point{1, 1})
+	for want, features := range map[string][]api.Street{
+		"no features": nil,
+		"not a line":  {street("a", "minor", Point{0, 0})},
+		"the kind":    {street("a", "alley", Point{0, 0}, Point{1, 1})},
+		"no id":       {good, good},
+	} {
+		if err := Save(path, api.Streets{Features: features}); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := Load(path); err == nil || !strings.Contains(err.Error(), want) {
+			t.Errorf("got %v, want %q", err, want)
+		}
+	}
+	os.Truncate(path, 50)
+	if _, err := Load(path); err == nil || !strings.Contains(err.Error(), path) {
+		t.Errorf("a file that is cut short gave %v", err)
+	}
+}

@@ -1,0 +1,70 @@
+package streets
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/search"
+)
+
+// A Stretch is a piece of road or of a bus route, in one direction. It is what a query is made for.
+type Stretch struct {
+	ID, Name string
+	Line     Line // as the traffic goes
+	Kind     string
+	WidthM   float64
+	LimitMPS float64 // 0 if it is not known
+}
+
+// widths are those of corridors, by kind of street. They leave room for the error of a satellite position.
+var widths = []float64{40, 35, 30, 30, 25, 20}
+
+// Stretches returns each direction in which traffic may follow the streets.
+func Stretches(streets []api.Street) (all []Stretch) {
+	for _, s := range streets {
+		p := s.Properties
+		add := func(line Line, from, to string, limit float64) {
+			name := cmp.Or(p.Name, "Unnamed road") + " " + line.Compass()
+			switch {
+			case from != "" && from == to:
+				name += ", at " + from
+			case from != "" && to != "":
+				name += fmt.Sprintf(", %s to %s", from, to)
+			case from != "":
+				name += ", from " + from
+			case to != "":
+				name += ", to " + to
+			}
+			all = append(all, Stretch{s.ID + "-" + line.Compass(), name, line, p.Kind, widths[slices.Index(Kinds, p.Kind)], limit})
+		}
+		add(s.Geometry.Coordinates, p.From, p.To, p.LimitMPS)
+		if !p.OneWay {
+			add(Line(s.Geometry.Coordinates).Reversed(), p.To, p.From, p.LimitBackMPS)
+		}
+	}
+	return all
+}
+
+// Collection returns a query for each stretch, which counts the traffic that goes its way. The rest is as in template.
+func Collection(template api.Collection, stretches []Stretch) api.Collection {
+	c := template
+	c.NameProperty, c.LimitProperty, c.Direction = "name", "limit_mps", api.Along
+	c.Areas = api.FeatureCollection{Type: "FeatureCollection"}
+	for _, s := range stretches {
+		c.Areas.Features = append(c.Areas.Features, api.Feature{
+			ID: s.ID, Geometry: api.LineString(s.Line),
+			Properties: map[string]any{"name": fmt.Sprintf("%.300s", s.Name), "limit_mps": s.LimitMPS, "width_m": cmp.Or(template.WidthM, s.WidthM)},
+		})
+	}
+	return c
+}
+
+// Slug makes a name fit to be part of an id, which is typed in a shell. It returns fallback for a name with no letters or digits.
+func Slug(name, fallback string) string {
+	words := strings.FieldsFunc(search.Fold(fmt.Sprintf("%.40s", name)), func(r rune) bool { return !unicode.In(r, unicode.L, unicode.N, unicode.M) })
+	return cmp.Or(strings.Join(words, "-"), fallback)
+}

@@ -1,0 +1,117 @@
+// The city's streets and their names. Only those in view are loaded, main roads first.
+
+import { get, retry } from "./api.js";
+import { h } from "./dom.js";
+import { metresPerPixel, placeOf } from "./map.js";
+import { signal, watch } from "./state.js";
+
+// The streets that are loaded, as GeoJSON features.
+export const streets = signal([]);
+
+const MAX_LOADED = 6000;
+const WIDTH_M = { motorway: 18, trunk: 15, primary: 12, secondary: 11, tertiary: 9, minor: 7 };
+const FONT_PX = 11;
+
+// bboxOf is a part of the map as the API takes it.
+export const bboxOf = (bounds) => [bounds.getWest(), bounds.getSouth(), bounds.getEast(), bounds.getNorth()].map((degrees) => degrees.toFixed(5)).join();
+
+export function startStreets(map) {
+  // Roads go under the speeds, and their names over everything that is drawn.
+  Object.assign(map.createPane("streets").style, { zIndex: 190, pointerEvents: "none" });
+  Object.assign(map.createPane("names").style, { zIndex: 450, pointerEvents: "none" });
+  const layers = [new Sheet({ pane: "streets", paint: paintRoads }), new Sheet({ pane: "names", paint: paintNames })];
+  for (const layer of layers) layer.addTo(map);
+  watch([streets], () => layers.forEach((layer) => layer.repaint()));
+
+  let [loaded, newest] = [undefined, 0];
+  const load = async () => {
+    if (loaded?.contains(map.getBounds())) return;
+    const [bounds, request] = [map.getBounds().pad(0.2), ++newest];
+    const { features, total, credit } = await retry(() => request === newest && get(`v1/streets?limit=${MAX_LOADED}&bbox=${bboxOf(bounds)}`));
+    if (request !== newest) return;
+    loaded = total === features.length ? bounds : undefined;
+    // The control takes markup, and counts each credit that is added.
+    if (credit) map.attributionControl.removeAttribution(h("p", credit).innerHTML).addAttribution(h("p", credit).innerHTML);
+    streets.set(features);
+  };
+  map.on("moveend", load);
+  load();
+}
+
+// A Sheet is one canvas, a little larger than the map, which is painted afresh when the map comes to rest.
+// Leaflet's own canvas renderer places and scales it meanwhile. With an object for each of thousands of streets that would be slow.
+const Sheet = L.Canvas.extend({
+  options: { padding: 0.2 },
+
+  onAdd(map) {
+    L.Canvas.prototype.onAdd.call(this, map);
+    this.map = map;
+    this.on("update", this.repaint);
+    this.repaint();
+  },
+
+  repaint() {
+    const context = this.getPane().querySelector("canvas").getContext("2d");
+    context.save();
+    context.resetTransform();
+    context.clearRect(0, 0, context.canvas.width, context.canvas.height);
+    context.restore();
+    context.lineCap = context.lineJoin = "round";
+    const roads = streets.value.map(({ geometry, properties }) => ({ ...properties, points: geometry.coordinates.map((p) => this.map.project(placeOf(p)).subtract(this.map.getPixelOrigin())) }));
+    this.options.paint(context, roads, metresPerPixel(this.map));
+  },
+
+  _updatePaths() {}, // Leaflet would clear the canvas, since it holds none of Leaflet's shapes
+});
+
+function paintRoads(context, roads, scale) {
+  const paths = new Map(Object.keys(WIDTH_M).toReversed().map((kind) => [kind, new Path2D()]));
+  for (const { kind, points } of roads) points.forEach(({ x, y }, i) => paths.get(kind)[i ? "lineTo" : "moveTo"](x, y));
+  for (const [colour, edge] of [["#c3cad2", 1.5], ["white", 0]]) {
+    for (const [kind, path] of paths) {
+      const width = Math.min(WIDTH_M[kind] / scale, 2.5 * WIDTH_M[kind]);
+      if (edge === 0 && width < 1.5) continue;
+      Object.assign(context, { strokeStyle: colour, lineWidth: width < 1.5 ? WIDTH_M[kind] / 9 : width + edge });
+      context.stroke(path);
+    }
+  }
+}
+
+// paintNames writes each name beside a straight part of its road, unless that would cover another name or repeat one that is near.
+function paintNames(context, roads) {
+  Object.assign(context, { font: `500 ${FONT_PX}px system-ui, sans-serif`, textAlign: "center", fillStyle: "#33404d", strokeStyle: "#ffffffd9", lineWidth: 3 });
+  const [taken, written] = [new Set(), new Map()];
+  for (const { name, from, to } of straightParts(roads)) {
+    const [width, middle] = [context.measureText(name).width, from.add(to).divideBy(2)];
+    if (from.distanceTo(to) < 0.8 * width || written.get(name)?.some((other) => other.distanceTo(middle) < 260)) continue;
+    const angle = Math.atan((to.y - from.y) / (to.x - from.x));
+    const squares = [];
+    for (let along = -width / 2; along <= width / 2; along += 4) {
+      for (const up of [4, 4 + FONT_PX]) {
+        const [x, y] = [middle.x + along * Math.cos(angle) + up * Math.sin(angle), middle.y + along * Math.sin(angle) - up * Math.cos(angle)];
+        squares.push(`${Math.floor(x / FONT_PX)} ${Math.floor(y / FONT_PX)}`);
+      }
+    }
+    if (squares.some((square) => taken.has(square))) continue;
+    for (const square of squares) taken.add(square);
+    written.set(name, [...(written.get(name) ?? []), middle]);
+    context.save();
+    context.translate(middle.x, middle.y);
+    context.rotate(angle);
+    context.strokeText(name, 0, -7);
+    context.fillText(name, 0, -7);
+    context.restore();
+  }
+}
+
+// straightParts joins the stretches of each road, which come in order, since far out no single one is as long as its name.
+function* straightParts(roads) {
+  let line = [];
+  for (const [i, { name, points }] of roads.entries()) {
+    line.push(...points);
+    if (roads[i + 1]?.name === name && roads[i + 1].points[0].equals(points.at(-1))) continue;
+    const corners = name ? L.LineUtil.simplify(line, 4) : [];
+    for (let j = 1; j < corners.length; j++) if (corners[j - 1].distanceTo(corners[j]) > 30) yield { name, from: corners[j - 1], to: corners[j] };
+    line = [];
+  }
+}
