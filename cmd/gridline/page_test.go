@@ -139,7 +139,7 @@ func (v pageTest) addAnAlertAndRemoveItsQuery() {
 
 func (v pageTest) lookBackBeforeTheClusterBegan() {
 	long := v.query("stadium").Query
-	long.WindowS = 900
+	long.Name, long.WindowS = "", 900
 	_, err := v.apiClient.PutQuery(v.t.Context(), "long", long)
 	check(v.t, err)
 	long.MinSpeedMPS = 160

@@ -31,17 +31,27 @@ until [ -s %[2]s ]; do kill -0 $second; sleep 0.1; done
 `
 
 func TestTheTutorialWorksAsWritten(t *testing.T) {
-	long.Only(t, "it runs the demo, with other programs")
+	follow(t, "tutorial.md", t.TempDir())
+}
+
+func TestTheGuideToYourOwnCityWorksAsWritten(t *testing.T) {
+	dir := t.TempDir()
+	check(t, os.CopyFS(dir, os.DirFS(helsinki)))
+	follow(t, "city.md", dir)
+}
+
+// follow runs a document's commands in dir.
+func follow(t *testing.T, document, dir string) {
+	long.Only(t, "it runs a cluster, with other programs")
 	for _, needed := range []string{"bash", "curl", "python3"} {
 		if _, err := exec.LookPath(needed); err != nil {
 			t.Skip("the tutorial is NOT tested: ", err)
 		}
 	}
-	dir := t.TempDir()
 	script := "trap 'kill $(jobs -p); wait' EXIT\n"
 	printed := ""
 	expected := map[string]string{} // by the file that has what was printed
-	for i, block := range fenced.FindAllStringSubmatch(readText(t, "../../docs/tutorial.md"), -1) {
+	for i, block := range fenced.FindAllStringSubmatch(readText(t, "../../docs/"+document), -1) {
 		switch language, name, text := block[1], block[2], block[3]; {
 		case language == "text":
 			expected[printed] = text
