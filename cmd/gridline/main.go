@@ -19,12 +19,13 @@ type commands struct {
 	Machine machineCommand `cmd:"" group:"Running a cluster" help:"Start this machine's part of a cluster, and restart nodes that die."`
 
 	// Using a cluster.
-	Query  queryCommand  `cmd:"" group:"Using a cluster" help:"Add, list, show and remove standing queries, or ask once."`
-	Watch  watchCommand  `cmd:"" group:"Using a cluster" help:"Print answers as they come."`
-	Alert  alertCommand  `cmd:"" group:"Using a cluster" help:"Add, list and remove alert rules."`
-	Export exportCommand `cmd:"" group:"Using a cluster" help:"Record answers in a CSV or Parquet file."`
-	Status statusCommand `cmd:"" group:"Using a cluster" help:"Show the nodes, their load and their lag."`
-	Plan   planCommand   `cmd:"" group:"Using a cluster" help:"Show the cells that are split and the forms of delivery, and why."`
+	Query   queryCommand   `cmd:"" group:"Using a cluster" help:"Add, list, show, change and remove standing queries, or ask once."`
+	Watch   watchCommand   `cmd:"" group:"Using a cluster" help:"Print answers as they come."`
+	History historyCommand `cmd:"" group:"Using a cluster" help:"Print, save, compare, import and remove the history of queries."`
+	Alert   alertCommand   `cmd:"" group:"Using a cluster" help:"Add, list and remove alert rules."`
+	Export  exportCommand  `cmd:"" group:"Using a cluster" help:"Record answers in a CSV or Parquet file."`
+	Status  statusCommand  `cmd:"" group:"Using a cluster" help:"Show the nodes, their load and their lag."`
+	Plan    planCommand    `cmd:"" group:"Using a cluster" help:"Show the cells that are split and the forms of delivery, and why."`
 
 	// Administering a cluster.
 	Token              tokenCommand              `cmd:"" group:"Administering a cluster" help:"Make, list and revoke tokens."`

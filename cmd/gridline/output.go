@@ -59,6 +59,13 @@ var speedUnits = map[string]struct {
 func (f unitFlag) toMPS(speed float64) float64 { return speed / speedUnits[f.Unit].perMPS }
 func (f unitFlag) fromMPS(mps float64) float64 { return mps * speedUnits[f.Unit].perMPS }
 
+func (f unitFlag) allToMPS(speeds []float64) (mps []float64) {
+	for _, speed := range speeds {
+		mps = append(mps, f.toMPS(speed))
+	}
+	return mps
+}
+
 func (f unitFlag) speed(mps float64) string {
 	return fmt.Sprintf("%.1f %s", f.fromMPS(mps), speedUnits[f.Unit].name)
 }

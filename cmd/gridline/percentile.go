@@ -25,3 +25,10 @@ func (p *percentile) UnmarshalText(text []byte) error {
 
 // quantile makes 99.9 into 0.999, which a plain division misses by a bit.
 func (p percentile) quantile() float64 { return math.Round(float64(p)*1e10) / 1e12 }
+
+func quantilesOf(percentiles []percentile) (quantiles []float64) {
+	for _, p := range percentiles {
+		quantiles = append(quantiles, p.quantile())
+	}
+	return quantiles
+}

@@ -22,6 +22,7 @@ type queryCommand struct {
 	AddRoutes  queryAddRoutesCommand  `cmd:"" help:"Register a query for every stretch from stop to stop in a GTFS schedule."`
 	List       queryListCommand       `cmd:"" aliases:"ls" help:"List the queries."`
 	Show       queryShowCommand       `cmd:"" help:"Show a query and its newest answer."`
+	Change     queryChangeCommand     `cmd:"" help:"Change a query's percentiles, window or refresh, and keep its history."`
 	Rm         queryRemoveCommand     `cmd:"" help:"End queries."`
 	Ask        queryAskCommand        `cmd:"" help:"Ask once, about now or about a past window."`
 }
@@ -109,6 +110,7 @@ type queryAddCommand struct {
 	ID string `arg:"" optional:"" help:"The query's id. For a collection of several features, what goes before each one's name."`
 	questionFlags
 	Refresh flags.Span `short:"r" default:"1s" help:"Time between answers."`
+	History *bool      `negatable:"" help:"Whether to keep its history. By default it is kept."`
 	NameBy  string     `placeholder:"PROPERTY" help:"The property that names each feature's query. By default its id, or else its name."`
 	jsonFlag
 	flags.Cluster
@@ -129,7 +131,7 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 	if err != nil {
 		return err
 	}
-	q.RefreshS = int(c.Refresh)
+	q.RefreshS, q.History = int(c.Refresh), c.History
 	if len(features) > 1 || len(features) == 1 && (c.ID == "" || c.NameBy != "") {
 		return c.addCollection(ctx, apiClient, q, features)
 	}
@@ -146,7 +148,7 @@ func (c *queryAddCommand) Run(ctx context.Context, apiClient *client.Client) err
 func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.Client, q api.Query, features []api.Feature) error {
 	done := showWaiting(fmt.Sprintf("Registering %d queries", len(features)))
 	queries, err := apiClient.PutCollection(ctx, api.Collection{
-		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID,
+		Areas: api.FeatureCollection{Type: "FeatureCollection", Features: features}, IDProperty: c.NameBy, IDPrefix: c.ID, History: q.History,
 		WidthM: q.WidthM, Quantiles: q.Quantiles, WindowS: q.WindowS, RefreshS: q.RefreshS, Epsilon: q.Epsilon,
 		PatienceS: q.PatienceS, MinSpeedMPS: q.MinSpeedMPS, MinCount: q.MinCount, Measures: q.Measures,
 	})
@@ -238,6 +240,32 @@ func (c *queryShowCommand) Run(ctx context.Context, apiClient *client.Client) er
 			fmt.Fprintf(w, "\n%s  %s\n", timeOfDay(shown.Latest.EndMS), c.describe(shown.Latest))
 		}
 	})
+}
+
+type queryChangeCommand struct {
+	ID          string       `arg:"" help:"The query's id."`
+	Percentiles []percentile `short:"p" help:"Percentiles, each from 0 to 100."`
+	Above       []float64    `placeholder:"SPEED" help:"Speeds, for the share of readings above each."`
+	Window      *flags.Span  `short:"w" help:"Length of the window."`
+	Refresh     *flags.Span  `short:"r" help:"Time between answers."`
+	unitFlag
+	jsonFlag
+	flags.Cluster
+}
+
+func (c *queryChangeCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	change := api.Change{WindowS: (*int)(c.Window), RefreshS: (*int)(c.Refresh)}
+	if c.Percentiles != nil {
+		change.Quantiles = new(quantilesOf(c.Percentiles))
+	}
+	if c.Above != nil {
+		change.ThresholdsMPS = new(c.allToMPS(c.Above))
+	}
+	r, err := apiClient.ChangeQuery(ctx, c.ID, change)
+	if err != nil {
+		return err
+	}
+	return c.print(r, queryTable(r))
 }
 
 type queryRemoveCommand struct {

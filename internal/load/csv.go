@@ -10,7 +10,6 @@ import (
 	"io"
 	"math"
 	"runtime"
-	"strconv"
 	"strings"
 
 	"golang.org/x/sync/errgroup"
@@ -48,18 +47,12 @@ func readCSV(file *io.SectionReader, add func([]row) error) error {
 		block = append(block, rest...)
 		before := linesBefore
 		linesBefore += bytes.Count(block, []byte("\n"))
-		parsing.Go(func() error {
-			rows, err := parseCSV(block, len(names), at, before)
-			if err != nil {
-				return err
-			}
-			return add(rows)
-		})
+		parsing.Go(func() error { return add(parseCSV(block, len(names), at, before)) })
 	}
 	return parsing.Wait()
 }
 
-func parseCSV(block []byte, fields int, at [columnCount]int, linesBefore int) ([]row, error) {
+func parseCSV(block []byte, fields int, at [columnCount]int, linesBefore int) []row {
 	in := csv.NewReader(bytes.NewReader(block))
 	in.FieldsPerRecord = fields
 	in.ReuseRecord = true
@@ -68,10 +61,13 @@ func parseCSV(block []byte, fields int, at [columnCount]int, linesBefore int) ([
 	for {
 		record, err := in.Read()
 		if err == io.EOF {
-			return rows, nil
+			return rows
 		}
 		if bad, ok := errors.AsType[*csv.ParseError](err); ok {
-			return nil, fmt.Errorf("line %d: %w", linesBefore+bad.Line, bad.Err)
+			for range 1 + bad.Line - bad.StartLine { // a stray quote takes later lines with it
+				rows = append(rows, row{malformed: fmt.Errorf("line %d: %w", linesBefore+bad.Line, bad.Err)})
+			}
+			continue
 		}
 		r := row{vehicle: reading.VehicleID(record[at[vehicleColumn]])}
 		for column := timeColumn; column < columnCount; column++ {
@@ -80,9 +76,9 @@ func parseCSV(block []byte, fields int, at [columnCount]int, linesBefore int) ([
 			}
 			if column == classColumn {
 				r.numbers[column] = classNumber(record[at[column]])
-			} else if r.numbers[column], err = strconv.ParseFloat(record[at[column]], 64); err != nil {
+			} else if r.numbers[column], err = parseNumber(column, record[at[column]]); err != nil {
 				line, _ := in.FieldPos(0)
-				return nil, fmt.Errorf("line %d: %s: %q is not a number", linesBefore+line, columnNames[column], record[at[column]])
+				r.malformed = fmt.Errorf("line %d: %s: %q is not a number", linesBefore+line, columnNames[column], record[at[column]])
 			}
 		}
 		rows = append(rows, r)

@@ -5,7 +5,7 @@ import (
 	"io"
 	"math"
 	"runtime"
-	"strconv"
+	"time"
 
 	"github.com/parquet-go/parquet-go"
 	"github.com/parquet-go/parquet-go/format"
@@ -75,13 +75,17 @@ func readRowGroup(group parquet.RowGroup, at [columnCount]int, add func([]row) e
 type column struct {
 	parquet.ColumnChunkValueReader
 	divisor float64 // of a decimal's integer
+	perMS   int64   // of a timestamp's units; 1 for any other column
 }
 
 func openColumn(chunk parquet.ColumnChunk) *column {
-	c := &column{parquet.NewColumnChunkValueReader(chunk), 1}
+	c := &column{parquet.NewColumnChunkValueReader(chunk), 1, 1}
 	if logical := chunk.Type().LogicalType(); logical != nil {
 		if decimal, ok := logical.Value.(*format.DecimalType); ok {
 			c.divisor = math.Pow10(int(decimal.Scale))
+		}
+		if stamp, ok := logical.Value.(*format.TimestampType); ok {
+			c.perMS = int64(time.Millisecond / stamp.Unit.Value.Duration())
 		}
 	}
 	return c
@@ -105,7 +109,7 @@ func (c *column) read(rows []row, field int, values []parquet.Value) error {
 				rows[i].vehicle = vehicleOf(v)
 			} else if field == classColumn && !v.IsNull() {
 				rows[i].numbers[field] = classNumber(v.String())
-			} else if rows[i].numbers[field], err = c.number(v); err != nil {
+			} else if rows[i].numbers[field], err = c.number(field, v); err != nil {
 				return err
 			}
 		}
@@ -114,7 +118,7 @@ func (c *column) read(rows []row, field int, values []parquet.Value) error {
 	return nil
 }
 
-func (c *column) number(v parquet.Value) (float64, error) {
+func (c *column) number(field int, v parquet.Value) (float64, error) {
 	switch {
 	case v.IsNull():
 		return math.NaN(), nil
@@ -123,11 +127,14 @@ func (c *column) number(v parquet.Value) (float64, error) {
 	case v.Kind() == parquet.Float:
 		return float64(v.Float()), nil
 	case v.Kind() == parquet.Int64:
-		return float64(v.Int64()) / c.divisor, nil
+		return float64(v.Int64()/c.perMS) / c.divisor, nil
 	case v.Kind() == parquet.Int32:
 		return float64(v.Int32()) / c.divisor, nil
 	case v.Kind() == parquet.ByteArray && c.divisor == 1:
-		return strconv.ParseFloat(string(v.ByteArray()), 64)
+		if number, err := parseNumber(field, string(v.ByteArray())); err == nil {
+			return number, nil
+		}
+		return math.Inf(1), nil // which is out of range
 	}
 	return 0, fmt.Errorf("a %v is not a number", v.Kind())
 }

@@ -1,13 +1,15 @@
 package load
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"io"
 	"math"
 	"os"
+	"strconv"
+	"strings"
 	"sync"
+	"time"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/model/city"
@@ -33,8 +35,20 @@ var columnNames = [columnCount]string{"vehicle", "t_ms", "lon", "lat", "speed_mp
 
 // A row is one line of a recording. A number that is missing is NaN.
 type row struct {
-	vehicle uint64
-	numbers [columnCount]float64
+	vehicle   uint64
+	numbers   [columnCount]float64
+	malformed error // why the line cannot be parsed
+}
+
+// parseNumber parses a field's text. A time may also be given as in RFC 3339.
+func parseNumber(column int, text string) (float64, error) {
+	number, err := strconv.ParseFloat(text, 64)
+	if err != nil && column == timeColumn {
+		if t, err := time.Parse(time.RFC3339, strings.Replace(text, " ", "T", 1)); err == nil {
+			return float64(t.UnixMilli()), nil
+		}
+	}
+	return number, err
 }
 
 // classNumber returns a class as a row holds it: -1 if the name is not one.
@@ -95,12 +109,7 @@ func readRecording(file *io.SectionReader, c *city.City) (*Recording, error) {
 	for i, s := range c.Stations {
 		r.stations[s.ID] = i
 	}
-	read := readCSV
-	magic := make([]byte, 4)
-	if _, err := file.ReadAt(magic, 0); err == nil && bytes.Equal(magic, []byte("PAR1")) {
-		read = readParquet
-	}
-	if err := read(file, r.add); err != nil {
+	if err := scanFile(file, r.add); err != nil {
 		return nil, err
 	}
 	if r.Rows == r.Unusable {
@@ -114,7 +123,7 @@ func findColumns(names []string) (at [columnCount]int, err error) {
 	for column, name := range columnNames {
 		at[column] = -1
 		for i := range names {
-			if names[i] == name {
+			if names[i] == name || column == timeColumn && at[column] < 0 && (names[i] == "time_ms" || names[i] == "time") {
 				at[column] = i
 			}
 		}
@@ -130,6 +139,9 @@ func (r *Recording) add(rows []row) error {
 	seconds := map[secondKey]*recorded{}
 	unusable, reason := 0, ""
 	for i := range rows {
+		if err := rows[i].malformed; err != nil {
+			return err
+		}
 		sent, sendMS, problem := rows[i].reading()
 		if problem != "" {
 			unusable++
@@ -176,6 +188,8 @@ func (r *row) reading() (sent client.Reading, sendMS int64, problem string) {
 		class = reading.Class(r.numbers[classColumn])
 	}
 	switch {
+	case r.malformed != nil:
+		problem = "the line has the wrong number of fields, or text in place of a number"
 	case !(math.Abs(stamp) < longest && math.Abs(send) < longest):
 		problem = "t_ms or send_ms is missing or out of range"
 	case !onGlobe:

@@ -30,7 +30,7 @@ func Discover(ctx context.Context, options client.Options) (*Target, error) {
 		return nil, err
 	}
 	file := city.File{BBox: info.BBox[:], CellM: info.CellM, GraceMS: info.GraceMS, CommitMS: info.CommitMS,
-		RetentionS: info.RetentionS, ResendHorizonS: info.ResendHorizonS}
+		RetentionS: info.RetentionS, ResendHorizonS: info.ResendHorizonS, HistoryBinS: info.HistoryBinS, HistoryDays: info.HistoryDays}
 	var urls []string
 	for _, s := range info.Stations {
 		file.Stations = append(file.Stations, city.Station{ID: city.StationID(s.ID), Lon: s.Lon, Lat: s.Lat})

@@ -35,6 +35,11 @@ func checkID(field, id string) error {
 	return nil
 }
 
+// Compile puts a query in the form that is saved, for a program that counts readings by itself.
+func Compile(id string, q api.Query, c *city.City) (view.Query, error) {
+	return compile(id, q, "area", c)
+}
+
 // compile checks what a query's schema cannot, and puts it in the form that is saved. The area is at areaField of the request.
 func compile(id string, q api.Query, areaField string, c *city.City) (view.Query, error) {
 	if err := checkQuantiles("body.quantiles", q.Quantiles); err != nil {

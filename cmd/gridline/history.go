@@ -1,0 +1,216 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"text/tabwriter"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/history"
+)
+
+type historyCommand struct {
+	Show    historyShowCommand    `cmd:"" default:"withargs" help:"Print or save the history of queries. The word show may be left out."`
+	Compare historyCompareCommand `cmd:"" help:"Compare two periods."`
+	Import  historyImportCommand  `cmd:"" help:"Make history from a CSV or Parquet file of old readings."`
+	List    historyListCommand    `cmd:"" aliases:"ls" help:"List the deleted queries whose history is kept."`
+	Rm      historyRemoveCommand  `cmd:"" help:"Remove the history of a deleted query, for good."`
+}
+
+// binFlags choose queries and bins within a period, and what to ask of them.
+type binFlags struct {
+	IDs         []string     `arg:"" name:"id" help:"The queries' ids. One that ends in * stands for all that begin so."`
+	Generation  uint64       `help:"For a deleted query: its generation, as \"gridline history list\" shows it."`
+	Step        flags.Span   `xor:"step" placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
+	By          string       `xor:"step" enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
+	Days        string       `placeholder:"mon-fri" help:"Only these days."`
+	Hours       string       `placeholder:"7-10" help:"Only these hours: 7-10 is from 7:00 to before 10:00."`
+	Partial     bool         `help:"Use the bins that are there, even if some are missing."`
+	Percentiles []percentile `short:"p" help:"Percentiles, each from 0 to 100. By default the query's own."`
+	Above       []float64    `placeholder:"SPEED" help:"Speeds, for the share of readings above each. By default the query's own."`
+	Out         string       `short:"o" type:"path" placeholder:"FILE" help:"Save the table as FILE.csv or FILE.parquet."`
+	zoneFlag
+	unitFlag
+	jsonFlag
+	flags.Cluster
+}
+
+// A step is an answer, with its place in its period.
+type step struct {
+	api.Answer
+	number int
+}
+
+// fetch returns the steps of a period that have any selected bin, query by query. It divides a request that is too large.
+func (f *binFlags) fetch(ctx context.Context, c *client.Client, from, to flags.LocalTime) (steps []step, _ error) {
+	city, err := c.City(ctx)
+	if err != nil {
+		return nil, err
+	}
+	whole, err := f.request(from, to, int64(city.HistoryBinS))
+	if err != nil {
+		return nil, err
+	}
+	ids, err := expandIDs(ctx, c, f.IDs)
+	if err != nil {
+		return nil, err
+	}
+	defer showWaiting("Reading history")()
+	const mostAnswers = 100_000
+	perQuery, longest := int64(7*24), whole.ToMS-whole.FromMS
+	if whole.StepS > 0 {
+		perQuery, longest = longest/1000/whole.StepS, history.MaxSteps*whole.StepS*1000
+	}
+	for some := range slices.Chunk(ids, int(max(1, mostAnswers/perQuery))) {
+		byQuery := make([][]step, len(some))
+		for r, before := whole, 0; r.FromMS < whole.ToMS; r.FromMS, before = r.ToMS, before+history.MaxSteps {
+			r.Queries, r.ToMS = some, min(whole.ToMS, r.FromMS+longest)
+			period, err := history.NewPeriod(&r, city.HistoryBinS)
+			if bad, ok := errors.AsType[*history.FieldError](err); ok {
+				return nil, fmt.Errorf("--%s: %s", strings.Split(bad.Field, "_")[0], bad.Problem)
+			}
+			answers, err := c.History(ctx, r)
+			if err != nil {
+				return nil, err
+			}
+			for i, a := range answers {
+				if query, n := i/period.Steps(), i%period.Steps(); period.Selects(n) {
+					byQuery[query] = append(byQuery[query], step{a, before + n})
+				}
+			}
+		}
+		steps = append(steps, slices.Concat(byQuery...)...)
+	}
+	if len(steps) == 0 {
+		return nil, errors.New("--days and --hours leave nothing of the period")
+	}
+	return steps, nil
+}
+
+// request moves the period's start back to that of a step, and its end to that of the last whole one.
+func (f *binFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryRequest, err error) {
+	zone, err := f.zone()
+	if err != nil {
+		return r, err
+	}
+	const unwrittenFor = 10 * time.Second
+	start, end := from.In(zone), min(to.In(zone).Unix(), time.Now().Add(-unwrittenFor).Unix())
+	unit, first := max(int64(f.Step), binS), start.Unix()/binS*binS
+	if _, offset := start.Zone(); from.Relative() && unit%binS == 0 && 86400%unit == 0 {
+		first -= (first + int64(offset)) % unit
+	}
+	if end-first < unit {
+		return r, fmt.Errorf("the period has no whole step of %v that has ended", time.Duration(unit)*time.Second)
+	}
+	r = api.HistoryRequest{
+		Generation: f.Generation, FromMS: 1000 * first, ToMS: 1000 * (end - (end-first)%unit), StepS: int64(f.Step), GroupBy: strings.ReplaceAll(f.By, "-", "_"),
+		Days: f.Days, Hours: f.Hours, Partial: f.Partial, Quantiles: quantilesOf(f.Percentiles), ThresholdsMPS: f.allToMPS(f.Above),
+	}
+	if f.Days+f.Hours+f.By != "" {
+		r.TZ, err = f.zoneName()
+	}
+	return r, err
+}
+
+// expandIDs replaces each id that ends in * by those of the queries that begin so, and keep history.
+func expandIDs(ctx context.Context, c *client.Client, patterns []string) (ids []string, _ error) {
+	if !slices.ContainsFunc(patterns, func(id string) bool { return strings.HasSuffix(id, "*") }) {
+		return patterns, nil
+	}
+	queries, err := matchingQueries(ctx, c, patterns)
+	for _, q := range queries {
+		ids = append(ids, q.ID)
+	}
+	return ids, err
+}
+
+func matchingQueries(ctx context.Context, c *client.Client, patterns []string) ([]api.Registered, error) {
+	queries, err := c.Queries(ctx)
+	if err != nil {
+		return nil, err
+	}
+	matches := func(pattern string, q *api.Registered) bool {
+		prefix, wild := strings.CutSuffix(pattern, "*")
+		return q.History == nil && (q.ID == pattern || wild && strings.HasPrefix(q.ID, prefix))
+	}
+	for _, pattern := range patterns {
+		if !slices.ContainsFunc(queries, func(q api.Registered) bool { return matches(pattern, &q) }) {
+			return nil, fmt.Errorf("there is no query %q that keeps history", pattern)
+		}
+	}
+	return slices.DeleteFunc(queries, func(q api.Registered) bool {
+		return !slices.ContainsFunc(patterns, func(pattern string) bool { return matches(pattern, &q) })
+	}), nil
+}
+
+type historyShowCommand struct {
+	binFlags
+	From flags.LocalTime `default:"24h" placeholder:"TIME" help:"Start of the period: 2027-03-01, 2027-03-01T07:30, 07:30 today, 2h ago, or 7d for the midnight seven days ago."`
+	To   flags.LocalTime `default:"0s" placeholder:"TIME" help:"End of the period, which is not part of it. By default now."`
+}
+
+func (*historyShowCommand) Help() string {
+	return `The true percentile is always within the brackets. Examples:
+
+  gridline history harbor --from 7d --to 0d --step 15m -p 85 -o last-week.csv
+  gridline history 'route-7/*' --from 2027-03-01 --to 2027-04-01 --days mon-fri --hours 7-10 --unit mph`
+}
+
+func (c *historyShowCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	steps, err := c.fetch(ctx, apiClient, c.From, c.To)
+	if err != nil {
+		return err
+	}
+	var all api.History
+	t := c.newTable()
+	for _, s := range steps {
+		all.Answers = append(all.Answers, s.Answer)
+		t.addStep(&s)
+	}
+	return c.output(t, all)
+}
+
+type historyListCommand struct {
+	ID string `arg:"" optional:"" help:"Only the queries that had this id."`
+	jsonFlag
+	flags.Cluster
+}
+
+func (c *historyListCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	deleted, err := apiClient.DeletedQueries(ctx, c.ID)
+	if err != nil {
+		return err
+	}
+	list := api.DeletedQueries{Queries: append([]api.DeletedQuery{}, deleted...)}
+	if len(deleted) == 0 {
+		return c.say(list, "No history of a deleted query is kept. For the queries that exist: gridline query list")
+	}
+	return c.print(list, func(w *tabwriter.Writer) {
+		fmt.Fprintln(w, "ID\tGENERATION\tCREATED\tDELETED")
+		for _, q := range deleted {
+			fmt.Fprintf(w, "%s\t%d\t%s\t%s\n", q.ID, q.Generation, time.UnixMilli(q.CreatedMS).Format(time.DateTime), time.UnixMilli(q.DeletedMS).Format(time.DateTime))
+		}
+	})
+}
+
+type historyRemoveCommand struct {
+	ID         string `arg:"" help:"The deleted query's id."`
+	Generation uint64 `required:"" help:"Its generation, as \"gridline history list\" shows it."`
+	jsonFlag
+	flags.Cluster
+}
+
+func (c *historyRemoveCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	done := showWaiting("Removing its bins")
+	err := apiClient.RemoveHistory(ctx, c.ID, c.Generation)
+	if done(); err != nil {
+		return err
+	}
+	return c.say(map[string]any{"removed": c.ID, "generation": c.Generation}, "Removed the history of %s, generation %d.", c.ID, c.Generation)
+}

@@ -1,0 +1,109 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math"
+	"slices"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/cmd/internal/flags"
+)
+
+type historyCompareCommand struct {
+	binFlags
+	Before flags.Period `required:"" placeholder:"FROM..TO" help:"The first period, such as 2027-03-01..2027-03-08 or 14d..7d. Its end is not part of it."`
+	After  flags.Period `required:"" placeholder:"FROM..TO" help:"The second period."`
+}
+
+func (*historyCompareCommand) Help() string {
+	return `The true change is always within the brackets. They cover the error of the sketches, and not the chance that one week differs from another. Example:
+
+  gridline history compare high-street --before 2027-03-01..2027-03-08 --after 2027-03-15..2027-03-22 --days mon-fri -p 85`
+}
+
+// A comparison is one percentile of one step, in both periods.
+type comparison struct {
+	Query   string     `json:"query"`
+	Step    int        `json:"step"`
+	Before  api.Answer `json:"before"`
+	After   api.Answer `json:"after"`
+	Change  *api.Value `json:"change,omitempty"`
+	Verdict string     `json:"verdict"`
+}
+
+const tooClose = "cannot tell"
+
+func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Client) error {
+	before, err := c.fetch(ctx, apiClient, c.Before.From, c.Before.To)
+	if err != nil {
+		return fmt.Errorf("--before: %w", err)
+	}
+	after, err := c.fetch(ctx, apiClient, c.After.From, c.After.To)
+	if err != nil {
+		return fmt.Errorf("--after: %w", err)
+	}
+	if !slices.EqualFunc(before, after, func(a, b step) bool { return a.Query == b.Query }) {
+		return errors.New("the periods have different numbers of steps, so they cannot be set side by side")
+	}
+	var all []comparison
+	t := c.newTable()
+	for i := range before {
+		for _, row := range compare(&before[i], &after[i]) {
+			all = append(all, row)
+			t.addComparison(&before[i], &after[i], &row)
+		}
+	}
+	if slices.ContainsFunc(all, func(row comparison) bool { return row.Verdict == tooClose }) {
+		t.notes = append(t.notes, `Where it says "`+tooClose+`", the bands are too wide to tell the periods apart. A query with a smaller epsilon has narrower ones.`)
+	}
+	return c.output(t, map[string]any{"comparisons": all})
+}
+
+func compare(before, after *step) (rows []comparison) {
+	row := comparison{Query: before.Query, Step: before.number, Before: before.Answer, After: after.Answer}
+	if before.Status != api.OK || after.Status != api.OK {
+		row.Verdict = fmt.Sprintf("no figure: %s before, %s after", before.Status, after.Status)
+		return []comparison{row}
+	}
+	hundredths := func(mps float64) float64 { return math.Round(100*mps) / 100 }
+	for i, was := range before.Values[:min(len(before.Values), len(after.Values))] {
+		is := after.Values[i]
+		row.Change = &api.Value{
+			Quantile: was.Quantile, SpeedMPS: hundredths(is.SpeedMPS - was.SpeedMPS), LowMPS: hundredths(is.LowMPS - was.HighMPS), HighMPS: hundredths(is.HighMPS - was.LowMPS),
+		}
+		switch low, high := row.Change.LowMPS, row.Change.HighMPS; {
+		case low > 0:
+			row.Verdict = "faster"
+		case high < 0:
+			row.Verdict = "slower"
+		case low == high:
+			row.Verdict = "the same"
+		default:
+			row.Verdict = tooClose
+		}
+		rows = append(rows, row)
+	}
+	return rows
+}
+
+func (t *historyTable) addComparison(before, after *step, c *comparison) {
+	t.addRow(before)
+	if c.Change != nil {
+		of := func(a *api.Answer) api.Value {
+			return a.Values[slices.IndexFunc(a.Values, func(v api.Value) bool { return v.Quantile == c.Change.Quantile })]
+		}
+		t.set("percentile", percentileName(c.Change.Quantile))
+		t.setSpeed("before", of(&c.Before))
+		t.setSpeed("after", of(&c.After))
+		t.setSpeed("change", *c.Change)
+		t.set("readings_before", int64(before.Count))
+		t.set("readings_after", int64(after.Count))
+	}
+	t.set("verdict", c.Verdict)
+	if least := min(before.Observed, after.Observed); least < 1 && c.Change != nil {
+		t.setShare("observed", least)
+	}
+}
