@@ -27,8 +27,8 @@ type historyCommand struct {
 type binFlags struct {
 	IDs         []string     `arg:"" name:"id" help:"The queries' ids. One that ends in * stands for all that begin so."`
 	Generation  uint64       `help:"For a deleted query: its generation, as \"gridline history list\" shows it."`
-	Step        flags.Span   `xor:"step" placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
-	By          string       `xor:"step" enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
+	Step        flags.Span   `placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
+	By          string       `enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
 	Days        string       `placeholder:"mon-fri" help:"Only these days."`
 	Hours       string       `placeholder:"7-10" help:"Only these hours: 7-10 is from 7:00 to before 10:00."`
 	Partial     bool         `help:"Use the bins that are there, even if some are missing."`
@@ -98,6 +98,9 @@ func (f *binFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryR
 	zone, err := f.zone()
 	if err != nil {
 		return r, err
+	}
+	if f.By != "" && f.Step != 0 {
+		return r, errors.New("give --step or --by, not both")
 	}
 	const unwrittenFor = 10 * time.Second
 	start, end := from.In(zone), min(to.In(zone).Unix(), time.Now().Add(-unwrittenFor).Unix())

@@ -147,9 +147,9 @@ func (t *historyTable) setBand(column string, value, low, high float64, unit str
 			t.set(column+"_high"+unit, round(math.Ceil, high, 1000))
 		}
 	case low < high:
-		t.set(column+unit, fmt.Sprintf("%.1f (%.1f to %.1f)", value, round(math.Floor, low, 10), round(math.Ceil, high, 10)))
+		t.set(column+unit, fmt.Sprintf("%.1f (%.1f to %.1f)", round(math.Round, value, 10), round(math.Floor, low, 10), round(math.Ceil, high, 10)))
 	default:
-		t.set(column+unit, fmt.Sprintf("%.1f", value))
+		t.set(column+unit, fmt.Sprintf("%.1f", round(math.Round, value, 10)))
 	}
 }
 

@@ -49,6 +49,14 @@ func follow(t *testing.T, document, dir string) {
 		}
 	}
 	script := "trap 'kill $(jobs -p); wait' EXIT\n"
+	if strings.Contains(readText(t, "../../docs/"+document), "duckdb") {
+		script += withDuckDB(t)
+	}
+	if hour := time.Now().UTC().Hour(); hour > 0 && hour < 23 { // the tutorial counts days back, so it must not run over midnight
+		script += "export TZ=UTC\n"
+	} else {
+		script += "export TZ=Asia/Tokyo\n"
+	}
 	printed := ""
 	expected := map[string]string{} // by the file that has what was printed
 	for i, block := range fenced.FindAllStringSubmatch(readText(t, "../../docs/"+document), -1) {
@@ -100,4 +108,15 @@ func runScript(t *testing.T, dir, script string) {
 	if trace, err := shell.CombinedOutput(); err != nil {
 		t.Fatalf("%v\n%s", err, regexp.MustCompile(`(?m)^\+ (\[|'\['|kill -0|sleep 0\.1).*\n`).ReplaceAll(trace, nil))
 	}
+}
+
+// withDuckDB returns a line of shell after which python3 has DuckDB and pandas.
+func withDuckDB(t *testing.T) string {
+	venv, err := filepath.Abs("../../bin/venv/bin") // which .ci/run fills
+	check(t, err)
+	line := fmt.Sprintf("export PATH=%q:$PATH\n", venv)
+	if said, err := exec.Command("bash", "-c", line+"python3 -c 'import duckdb, pandas, pyarrow'").CombinedOutput(); err != nil {
+		t.Skipf("this is NOT tested, for want of Python's duckdb, pandas and pyarrow: %s", said)
+	}
+	return line
 }
