@@ -138,7 +138,7 @@ func (t *historyTable) setSpeed(column string, v api.Value) {
 // setBand rounds the band outwards. A file has it in two further columns. A low of NaN means that the value has none.
 func (t *historyTable) setBand(column string, value, low, high float64, unit string) {
 	round := func(f func(float64) float64, x, scale float64) float64 {
-		return f(math.Round(x*scale*1e6)/1e6)/scale + 0
+		return f(math.Round(x*scale*1e6)/1e6)/scale + 0 // never -0
 	}
 	switch {
 	case t.Out != "":

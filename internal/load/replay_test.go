@@ -104,7 +104,7 @@ func TestTheErrorForABadFileSaysWhatIsWrong(t *testing.T) {
 	many := strings.Repeat("1,0,-3.095,53.305,13.88,0"+strings.Repeat("0", 1000)+"\n", 5000)
 	for file, fault := range map[string]string{
 		"":                                 "column names",
-		"vehicle,time,lon,lat,speed_mps\n": `no column "t_ms"`,
+		"vehicle,when,lon,lat,speed_mps\n": `no column "t_ms"`,
 		head:                               "no row",
 		head + many + "1,0,x,53,1,0\n":     `line 5002: lon: "x"`,
 		head + "1,0,-3\n":                  "line 2: wrong number of fields",
