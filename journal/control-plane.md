@@ -42,7 +42,7 @@ So this does not show relief within 2 s, only the plan's part of it. Nearly all 
 | A whole small view at each change | Simple, but a new leader would not know what anyone has, and would send 40,000 views. |
 | **Changes to a set of rows that follows from the view** | Chosen. The set only grows, and only when some row changes, so the stored revisions say what a station lacks. |
 
-The set is listed in `internal/coordinator/interest.go`. Three things that rely on a view needed care.
+The set is listed in `internal/coordinator/publish/interest.go`. Three things that rely on a view needed care.
 
 - **A former member** needs its group's row to learn that it may delete the log. So the row keeps it among its `Watchers`. After a restore from backup, a station asks for the rows that its logs need.
 - **A start without coordinators** asks others whether its rows are out of date ([saved views](saved-views.md)). One that had never heard of the group would have agreed.

@@ -30,7 +30,7 @@ They were judged by counter-example. Only the last was built.
 5. When the third member answers, the predecessor recovers by the ordinary rules, elects a leader and seals those seconds as unobserved. It is dropped
    when its frames are on disk and the resend horizon has passed, or else with the retention.
 
-The code is in `internal/station/replica/stop.go`, `internal/station/ledger/close.go`, and `successors.go` and `predecessors.go` in `internal/coordinator`.
+The code is in `internal/station/replica/stop.go`, `internal/station/ledger/close.go`, and `successors.go` and `predecessors.go` in `internal/coordinator/groups`.
 
 ## Why it is safe
 
@@ -59,7 +59,7 @@ can only send slots home. If the successor had to wait for a destination, the pr
 ## Stations that are not dead, and no use
 
 Each heartbeat used to reset the timer after which a station is replaced. Now a restart, or being out of sync in all its groups, starts a second timer,
-which is reset only when the station has been well for half of `--replace-after`, and at least 10 s (`internal/coordinator/failing.go`).
+which is reset only when the station has been well for half of `--replace-after`, and at least 10 s (`internal/coordinator/nodes/failing.go`).
 
 ## Wrong guesses
 

@@ -19,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/process"
@@ -102,7 +103,7 @@ func (c *coordinatorCommand) backend(p *process.Process, witnesses etcd.Witnesse
 	return etcd.Embed(etcd.Config{
 		Name: c.Name, Dir: filepath.Join(c.Dir, "etcd"), Log: p.Log, Identity: p.Identity,
 		Peers: c.EtcdPeers, Listen: c.EtcdListen, ClientURL: c.EtcdClient,
-		Witnesses: witnesses, RevisionOf: coordinator.RevisionOf,
+		Witnesses: witnesses, RevisionOf: state.RevisionOf,
 	})
 }
 

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -13,10 +14,10 @@ import (
 
 // bootstrap creates the cluster once the city file's stations and a pair of mergers are alive, or new nodes have stopped
 // arriving.
-func (l *leader) bootstrap(now node.Now, b *batch) {
+func (l *leader) bootstrap(now node.Now, b *state.Batch) {
 	var present []city.StationID
 	mapped := 0
-	for _, m := range l.registry.present(now, view.Station) {
+	for _, m := range l.registry.Present(now, view.Station) {
 		present = append(present, m.Station)
 		if l.topology.Mapped(m.Station) {
 			mapped++
@@ -24,24 +25,25 @@ func (l *leader) bootstrap(now node.Now, b *batch) {
 	}
 	mergers := l.layouts.usableMergers(now)
 	wait := l.config.BootstrapAfter
+	_, joining := l.registry.NextAdmission()
 	switch {
-	case len(present) < city.GroupSize || len(l.registry.joining) > 0 || touched(b.Nodes):
+	case len(present) < city.GroupSize || joining || state.Touched(b.Nodes):
 		return
 	case mapped == len(l.config.City.Stations) && len(mergers) > 0 && len(mergers)%2 == 0:
 		wait = 200 * time.Millisecond
 	case mapped == len(l.config.City.Stations):
 		wait = min(wait, mergersSettle)
 	}
-	if now.Mono-l.registry.lastArrival < wait {
+	if now.Mono-l.registry.LastArrival < wait {
 		return
 	}
 	// An interrupted bootstrap may have left rows behind.
-	b.Groups.Drop = slices.Sorted(maps.Keys(l.state.view.Groups))
-	b.Layouts.Drop = slices.Sorted(maps.Keys(l.state.view.Layouts))
+	b.Groups.Drop = slices.Sorted(maps.Keys(l.state.View.Groups))
+	b.Layouts.Drop = slices.Sorted(maps.Keys(l.state.View.Layouts))
 	if len(mergers) > 0 {
 		layout := l.topology.Layout(mergers)
 		l.topology.UpdateLayout(layout)
-		put(&b.Layouts, b.Revision, layout)
+		state.Put(&b.Layouts, b.Revision, layout)
 	}
 	// Start at the next second to be sealed. Otherwise a city with a long grace would have no answers for that long.
 	first := l.clock.Second(now) - reading.Second(l.config.City.GraceMS/1000)

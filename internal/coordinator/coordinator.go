@@ -11,13 +11,14 @@
 //
 // The leader (leader.go) is made of these parts:
 //
-//   - registry: which nodes exist, who holds each name, and what they last reported;
-//   - writeQueue: requests that wait for a commit;
-//   - catalog: queries, records and quotas;
-//   - groupManager and commitIndexes: repair of groups, and detection of lost logs;
-//   - layoutManager: changes of the mergers' layout;
-//   - plan.Planner: slot transfers and the forms of delivery;
-//   - publisher: sending view updates to nodes.
+//   - package state: the view as it is stored, and the batch of changes for the next commit;
+//   - package nodes: which nodes exist, who holds each name, and what they last reported;
+//   - queue.go: requests that wait for a commit;
+//   - package catalog: queries, records and quotas;
+//   - package groups: the members of groups, and when a group gets a new log;
+//   - layouts.go: changes of the mergers' layout;
+//   - package plan: slot transfers and the forms of delivery;
+//   - package publish: sending view updates to nodes.
 //
 // The Coordinator is a node.Logic over a Store, with no clock or socket of its own. Run
 // joins it to a real process and to etcd.
@@ -33,7 +34,9 @@ import (
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -99,22 +102,20 @@ func digest(c *city.City) uint64 {
 }
 
 // Lead begins a term, given all that the store held at its start.
-func (c *Coordinator) Lead(now node.Now, store Store, state *State) {
+func (c *Coordinator) Lead(now node.Now, store Store, stored *state.State) {
 	c.Follow(now, "")
-	if state.bootstrapped() && digest(state.view.City) != c.city {
+	if stored.Bootstrapped() && digest(stored.View.City) != c.city {
 		store.Resign()
-		c.env.Fail(errors.New(cityMismatch))
+		c.env.Fail(errors.New(nodes.CityMismatch))
 		return
 	}
-	if holder, listed := state.view.Nodes[c.config.Self.Name]; listed && !c.applyHolder(now, holder) {
+	if holder, listed := stored.View.Nodes[c.config.Self.Name]; listed && !c.applyHolder(now, holder) {
 		store.Resign()
 		return
 	}
-	c.leader = newLeader(now, &c.config, c.env, c, store, state)
-	c.config.Log.Info("leading", "revision", state.view.Revision, "queries", len(state.view.Queries))
+	c.leader = newLeader(now, &c.config, c.env, c, store, stored)
+	c.config.Log.Info("leading", "revision", stored.View.Revision, "queries", len(stored.View.Queries))
 }
-
-const cityMismatch = "--city: this is not the city file with which the cluster was created; a new city needs new data folders"
 
 // Follow ends this coordinator's term, if it has one, and notes who leads. The name is empty if that is not known.
 func (c *Coordinator) Follow(now node.Now, leader string) {
@@ -144,9 +145,9 @@ func (c *Coordinator) Handle(request *control.Request, reply func(*control.Reply
 // Ready says why the coordinator is not ready, or returns nil.
 func (c *Coordinator) Ready(now node.Now) error {
 	switch {
-	case c.leader != nil && !c.leader.state.bootstrapped():
+	case c.leader != nil && !c.leader.state.Bootstrapped():
 		return fmt.Errorf("waiting to bootstrap the cluster: %d of %d stations have reported",
-			len(c.leader.registry.present(now, view.Station)), len(c.config.City.Stations))
+			len(c.leader.registry.Present(now, view.Station)), len(c.config.City.Stations))
 	case c.leader == nil && (!c.replied || now.Mono-c.lastReply > limits.NodeTimeout):
 		return errors.New("no contact with a leader")
 	}
@@ -164,7 +165,7 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 		}
 	case *wire.DirectoryRequest:
 		if c.leader != nil {
-			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.state.view.LookUp(m.Groups)})
+			c.env.Send(from, &wire.DirectoryReply{Directory: c.leader.state.View.LookUp(m.Groups)})
 		}
 	case *wire.ViewUpdate:
 		if m.Holder != nil && !c.applyHolder(now, *m.Holder) {
@@ -182,7 +183,7 @@ func (c *Coordinator) Receive(now node.Now, from string, m wire.Message) {
 // Lost implements node.Logic.
 func (c *Coordinator) Lost(_ node.Now, peer string) {
 	if c.leader != nil {
-		c.leader.registry.disconnect(peer)
+		c.leader.publisher.Disconnect(peer)
 	}
 }
 

@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/memstore"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
@@ -136,7 +137,7 @@ func (w *simCluster) cut(ways sim.Links) (heal func()) {
 // elect begins a term, and tells the other coordinators, except for those that are to go on believing in their own.
 func (w *simCluster) elect(name string, unaware ...string) {
 	term, rows := w.store.Elect()
-	state, err := Load(rows)
+	stored, err := state.Load(rows)
 	if err != nil {
 		w.Fatal(err)
 	}
@@ -146,7 +147,7 @@ func (w *simCluster) elect(name string, unaware ...string) {
 		h := w.hosts[other]
 		h.Do(func(now node.Now) {
 			if other == name {
-				h.coordinator.Lead(now, term, state)
+				h.coordinator.Lead(now, term, stored)
 			} else if !slices.Contains(unaware, other) {
 				h.coordinator.Follow(now, name)
 			}
@@ -155,7 +156,7 @@ func (w *simCluster) elect(name string, unaware ...string) {
 }
 
 // view returns the leader's view.
-func (w *simCluster) view() *view.View { return &w.leader.coordinator.leader.state.view }
+func (w *simCluster) view() *view.View { return &w.leader.coordinator.leader.state.View }
 
 // ask returns a coordinator's reply, or nil if it gives none.
 func (h *host) ask(r control.Request) *control.Reply {
@@ -236,7 +237,7 @@ func (r *role) ApplyView(_ node.Now, v *view.View, u *view.Update) {
 		if r.layouts == nil {
 			r.layouts = map[int64]time.Duration{}
 		}
-		if _, was := r.layouts[id]; !was && inLayout(layout, r.Name) {
+		if _, was := r.layouts[id]; !was && layout.Has(r.Name) {
 			r.layouts[id] = r.simCluster.Elapsed()
 		}
 	}

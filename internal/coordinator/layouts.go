@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -21,91 +23,88 @@ const (
 
 // A layoutManager decides when to start, cancel and retire layouts of mergers.
 type layoutManager struct {
-	clusterInfo
-	caughtUpSince time.Duration // since when the newest layout has been caught up; 0 if it is not
+	nodes.Cluster
+	progress      map[string]map[int64]bool // for each merger, the layouts in which it has caught up
+	caughtUpSince time.Duration             // since when the newest layout has been caught up; 0 if it is not
 }
 
 // applyView restarts the overlap whenever the layouts change.
 func (lm *layoutManager) applyView(u *view.Update) {
-	if touched(u.Layouts) {
+	if state.Touched(u.Layouts) {
 		_, newest := lm.latest()
-		lm.topology.UpdateLayout(newest)
+		lm.Topology.UpdateLayout(newest)
 		lm.caughtUpSince = 0
 	}
 }
 
 // latest returns the newest layout and its id, which is the revision that wrote it. The id is 0 if there is no layout.
 func (lm *layoutManager) latest() (id int64, _ view.Layout) {
-	for other := range lm.view.Layouts {
+	for other := range lm.View.Layouts {
 		id = max(id, other)
 	}
-	return id, lm.view.Layouts[id]
+	return id, lm.View.Layouts[id]
 }
 
 // usableMergers are those that are alive, or have a territory and may soon be back.
 func (lm *layoutManager) usableMergers(now node.Now) (usable []view.Node) {
 	_, newest := lm.latest()
-	for _, m := range lm.registry.order {
-		if m.Role == view.Merger && m.listed && lm.registry.health(now, m) > plan.Draining && (m.alive(now) || inLayout(newest, m.Name)) {
+	for _, m := range lm.Registry.All {
+		if m.Role == view.Merger && m.Listed && lm.Registry.Health(now, m) > plan.Draining && (m.Alive(now) || newest.Has(m.Name)) {
 			usable = append(usable, m.Node)
 		}
 	}
 	return usable
 }
 
-func inLayout(layout view.Layout, merger string) bool {
-	return slices.ContainsFunc(layout.Territories, func(t view.Territory) bool { return slices.Contains(t.Mergers, merger) })
-}
-
 // reconcile starts a new layout when the mergers have changed, and retires the old one when
 // it is no longer needed. There are never more than two: the one that answers, and the one that is wanted.
-func (lm *layoutManager) reconcile(now node.Now, b *batch) {
+func (lm *layoutManager) reconcile(now node.Now, b *state.Batch) {
 	id, newest := lm.latest()
-	all := slices.Sorted(maps.Keys(lm.view.Layouts))
+	all := slices.Sorted(maps.Keys(lm.View.Layouts))
 	if !lm.caughtUp(now, id) {
 		lm.caughtUpSince = 0
 	} else if lm.caughtUpSince == 0 {
 		lm.caughtUpSince = now.Mono
 	}
 	usable := lm.usableMergers(now)
-	leaving := func(name string) bool { return lm.registry.members[name] == nil || lm.registry.members[name].Draining }
-	oldWillDo := len(all) > 1 && lm.caughtUp(now, all[0]) && !lm.topology.Outdated(lm.view.Layouts[all[0]], usable, leaving)
+	leaving := func(name string) bool { return lm.Registry.ByName[name] == nil || lm.Registry.ByName[name].Draining }
+	oldWillDo := len(all) > 1 && lm.caughtUp(now, all[0]) && !lm.Topology.Outdated(lm.View.Layouts[all[0]], usable, leaving)
 	switch {
-	case oldWillDo && lm.topology.Outdated(newest, usable, leaving):
+	case oldWillDo && lm.Topology.Outdated(newest, usable, leaving):
 		// The reason for the change has gone, and going through with it could leave a merger without a replica.
-		lm.log.Info("cancelling a layout", "layout", id)
+		lm.Log.Info("cancelling a layout", "layout", id)
 		b.Layouts.Drop = all[1:]
 	case len(all) > 1 && lm.caughtUpSince > 0:
 		if now.Mono-lm.caughtUpSince >= layoutOverlap {
-			lm.log.Info("retiring a layout", "layout", all[0])
+			lm.Log.Info("retiring a layout", "layout", all[0])
 			b.Layouts.Drop = all[:len(all)-1]
 		}
-	case now.Mono-lm.registry.lastMergerArrival < mergersSettle:
-	case len(usable) > 0 && (id == 0 || lm.topology.Outdated(newest, usable, leaving)):
-		lm.log.Info("starting a layout", "layout", b.Revision, "mergers", len(usable))
+	case now.Mono-lm.Registry.LastMergerArrival < mergersSettle:
+	case len(usable) > 0 && (id == 0 || lm.Topology.Outdated(newest, usable, leaving)):
+		lm.Log.Info("starting a layout", "layout", b.Revision, "mergers", len(usable))
 		b.Layouts.Drop = all[min(1, len(all)):]
-		put(&b.Layouts, b.Revision, lm.topology.Layout(usable))
+		state.Put(&b.Layouts, b.Revision, lm.Topology.Layout(usable))
 	}
 }
 
 // recordProgress notes in which layouts a merger has caught up. New queries always need some backfill, so a merger that has
 // caught up once stays so while its answers are current and at most a tenth of its queries are backfilling.
-func (lm *layoutManager) recordProgress(now node.Now, m *member, load *wire.MergerLoad) {
-	recent := lm.clock.Second(now) - reading.Second(5+lm.city.GraceMS/1000)
+func (lm *layoutManager) recordProgress(now node.Now, m *nodes.Member, load *wire.MergerLoad) {
+	recent := lm.Clock.Second(now) - reading.Second(5+lm.City.GraceMS/1000)
 	caughtUp := map[int64]bool{}
 	for _, p := range load.Layouts {
-		caughtUp[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || m.caughtUp[p.Layout] && p.Backfilling*10 <= p.Queries)
+		caughtUp[p.Layout] = p.Newest >= recent && (p.Backfilling == 0 || lm.progress[m.Name][p.Layout] && p.Backfilling*10 <= p.Queries)
 	}
-	m.caughtUp = caughtUp
+	lm.progress[m.Name] = caughtUp
 }
 
 // caughtUp reports whether each territory has a merger that has caught up, and none that is still trying.
 func (lm *layoutManager) caughtUp(now node.Now, id int64) bool {
-	for _, t := range lm.view.Layouts[id].Territories {
+	for _, t := range lm.View.Layouts[id].Territories {
 		ready := false
 		for _, name := range t.Mergers {
-			if m := lm.registry.members[name]; m != nil && m.alive(now) {
-				ready = m.caughtUp[id]
+			if m := lm.Registry.ByName[name]; m != nil && m.Alive(now) {
+				ready = lm.progress[m.Name][id]
 				if !ready {
 					return false
 				}

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/coordinator/groups"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -156,7 +157,7 @@ func TestAGroupWhoseMembersReportButElectNobodyCanBeReplacedInTheEnd(t *testing.
 		w.hosts[id.Name()].role.stuck = true
 	}
 	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 5}}
-	w.Run(stuckAfter - 3*time.Second)
+	w.Run(groups.StuckAfter - 3*time.Second)
 	w.expect(control.ErrConflict, replace)
 	w.Run(5 * time.Second)
 	w.expect(nil, replace)

@@ -14,40 +14,40 @@ var gauges = []struct {
 	read func(now node.Now, l *leader) int
 }{
 	{gauge("leading", "1 on the leading coordinator."), func(node.Now, *leader) int { return 1 }},
-	{gauge("revision", "Revision of the view."), func(_ node.Now, l *leader) int { return int(l.state.view.Revision) }},
-	{gauge("queries", "Registered queries."), func(_ node.Now, l *leader) int { return len(l.state.view.Queries) }},
-	{gauge("layouts", "Layouts of mergers; 2 during a change."), func(_ node.Now, l *leader) int { return len(l.state.view.Layouts) }},
+	{gauge("revision", "Revision of the view."), func(_ node.Now, l *leader) int { return int(l.state.View.Revision) }},
+	{gauge("queries", "Registered queries."), func(_ node.Now, l *leader) int { return len(l.state.View.Queries) }},
+	{gauge("layouts", "Layouts of mergers; 2 during a change."), func(_ node.Now, l *leader) int { return len(l.state.View.Layouts) }},
 	{gauge("waiting_requests", "Requests that wait for a commit."), func(_ node.Now, l *leader) int { return len(l.queue.waiting) }},
-	{gauge("planned_cells", "Cells that have slot transfers."), func(_ node.Now, l *leader) int { return len(l.state.view.Plan) }},
+	{gauge("planned_cells", "Cells that have slot transfers."), func(_ node.Now, l *leader) int { return len(l.state.View.Plan) }},
 	{gauge("overloaded_stations", "Overloaded stations for which no capacity was found."), func(_ node.Now, l *leader) int { return l.planner.StillOverloaded() }},
 	{gauge("silent_nodes", "Nodes that send no heartbeats."), func(now node.Now, l *leader) (n int) {
-		for _, m := range l.registry.order {
-			if now.Mono-m.lastSeen > limits.NodeTimeout {
+		for _, m := range l.registry.All {
+			if now.Mono-m.LastSeen > limits.NodeTimeout {
 				n++
 			}
 		}
 		return n
 	}},
 	{gauge("skewed_nodes", "Nodes whose clocks are over a second from the cluster's."), func(now node.Now, l *leader) (n int) {
-		for _, m := range l.registry.order {
-			if skew := l.clock.Skew(m.offset); m.alive(now) && max(skew, -skew) > 1000 {
+		for _, m := range l.registry.All {
+			if skew := l.clock.Skew(m.ClockOffset); m.Alive(now) && max(skew, -skew) > 1000 {
 				n++
 			}
 		}
 		return n
 	}},
 	{gauge("short_groups", "Groups with a member missing or behind."), func(now node.Now, l *leader) (n int) {
-		for id, g := range l.state.view.Groups {
-			if len(l.registry.voters(now, id)) < len(g.Members) {
+		for id, g := range l.state.View.Groups {
+			if len(l.registry.Voters(now, id)) < len(g.Members) {
 				n++
 			}
 		}
 		return n
 	}},
-	{gauge("lost_logs", "Groups whose log was lost or given up within the retention."), func(now node.Now, l *leader) int { return l.groups.lostLogs(now) }},
+	{gauge("lost_logs", "Groups whose log was lost or given up within the retention."), func(now node.Now, l *leader) int { return l.groups.LostLogs(now) }},
 	{gauge("leaderless_groups", "Groups that no member says it leads."), func(now node.Now, l *leader) (n int) {
-		for id := range l.state.view.Groups {
-			if _, reported := l.registry.groupLeader(now, id); reported == nil {
+		for id := range l.state.View.Groups {
+			if _, reported := l.registry.GroupLeader(now, id); reported == nil {
 				n++
 			}
 		}

@@ -7,12 +7,15 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/publish"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // partialCluster has 90 stations with partial views, and three territories.
@@ -34,13 +37,13 @@ func (w *simCluster) transfer(home, to city.StationID) {
 	}
 	w.leader.Do(func(now node.Now) {
 		l := w.leader.coordinator.leader
-		b := l.state.newBatch()
+		b := l.state.NewBatch()
 		if cell := w.city.CellsOf(home)[0]; to == home {
-			drop(&b.Plan, cell)
+			state.Drop(&b.Plan, cell)
 		} else {
-			put(&b.Plan, cell, view.CellPlan{Transfers: []view.Transfer{{To: to, Slots: 1}}})
+			state.Put(&b.Plan, cell, view.CellPlan{Transfers: []view.Transfer{{To: to, Slots: 1}}})
 		}
-		l.groups.notePlannedDestinations(b)
+		l.groups.Finish(now, b, true)
 		l.commit(now.Mono, b)
 	})
 	w.Run(20 * time.Millisecond)
@@ -94,7 +97,7 @@ func (w *simCluster) expectPartialViewsInSync() {
 				w.Fatalf("%s has an old plan for cell %d", h.Name, cell)
 			}
 		}
-		if newest := w.leader.coordinator.leader.state.partialNewest(); seen.Revision != newest {
+		if newest := w.leader.coordinator.leader.state.PartialNewest(); seen.Revision != newest {
 			w.Fatalf("%s is at revision %d of %d", h.Name, seen.Revision, newest)
 		}
 	}
@@ -158,12 +161,12 @@ func TestAPlanReachesTheGroupsThatItConcernsAtOnceAndFewOthers(t *testing.T) {
 func TestAFormerMemberStaysAWatcherAndSoDoesOneThatAsks(t *testing.T) {
 	w := partialCluster(t)
 	l := w.leader.coordinator.leader
-	b, g := l.state.newBatch(), w.view().Groups[0]
+	b, g := l.state.NewBatch(), w.view().Groups[0]
 	former := g.Members[2]
 	g.Members, g.InitialMembers = []city.StationID{g.Members[0], g.Members[1], 1000}, nil
-	put(&b.Groups, 0, g)
-	l.groups.noteWanted(1001, []city.StationID{0, 1})
-	l.groups.keepWatchers(b)
+	state.Put(&b.Groups, 0, g)
+	l.groups.Record(1001, &wire.Heartbeat{Wanted: []city.StationID{0, 1}})
+	w.leader.Do(func(now node.Now) { l.groups.Finish(now, b, true) })
 	if got := b.Groups.Put; !slices.Equal(got[0].Watchers, []city.StationID{former, 1001}) || !slices.Equal(got[1].Watchers, []city.StationID{1001}) {
 		t.Errorf("%+v", got)
 	}
@@ -182,14 +185,14 @@ func TestAMergerHasTheQueriesOfItsTerritoriesAndFewOthers(t *testing.T) {
 		t.Helper()
 		for i := range 6 {
 			h := w.hosts[fmt.Sprint("merger-", i)]
-			seen, homes := h.role.seen, homesOf(w.view(), h.Name)
+			seen, homes := h.role.seen, publish.HomesOf(w.view(), h.Name)
 			for id, q := range w.view().Queries {
 				cell, _, _ := w.city.Grid.Locate(box.Clamp(q.Area[0][0][0]))
 				if got, has := seen.Queries[id]; got.Key != q.Key && (has || slices.Contains(homes, w.city.Home(cell))) {
 					t.Fatalf("%s has query %s with key %d, and not %d", h.Name, id, got.Key, q.Key)
 				}
 			}
-			if len(seen.Queries) > len(w.view().Queries)*4/5 || seen.LastKey != w.leader.coordinator.leader.state.head.LastKey {
+			if len(seen.Queries) > len(w.view().Queries)*4/5 || seen.LastKey != w.leader.coordinator.leader.state.LastKey() {
 				t.Fatalf("%s has %d queries, and knows of key %d", h.Name, len(seen.Queries), seen.LastKey)
 			}
 		}
@@ -208,7 +211,7 @@ func TestAMergerHasTheQueriesOfItsTerritoriesAndFewOthers(t *testing.T) {
 	w.leader.ask(control.Request{Drain: new("merger-5")})
 	w.elect("coordinator-1")
 	w.Run(40 * time.Second)
-	if len(homesOf(w.view(), "merger-5")) > 0 {
+	if len(publish.HomesOf(w.view(), "merger-5")) > 0 {
 		t.Fatal("the layout has not changed")
 	}
 	check()

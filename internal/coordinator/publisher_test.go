@@ -8,7 +8,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -106,7 +108,7 @@ func TestANewLeaderSendsNobodyAFullView(t *testing.T) {
 
 func TestANodeThatMissedExpiredTombstonesGetsAFullView(t *testing.T) {
 	w := bootstrappedCluster(t, 6)
-	const n = 2 * keptTombstones
+	const n = 2 * state.KeptTombstones
 	once := testQueries("a", n)
 	for i := range once {
 		once[i].Once = true
@@ -114,12 +116,12 @@ func TestANodeThatMissedExpiredTombstonesGetsAFullView(t *testing.T) {
 	w.put(once...)
 	w.Run(time.Second)
 	heal := w.cut(sim.To("merger-0"))
-	w.Run(keepOnce + 5*time.Second)
+	w.Run(catalog.KeepOnce + 5*time.Second)
 	w.put(testQuery("b"))
 	w.elect("coordinator-1")
 	heal()
 	w.expectViewsInSync()
-	if len(w.store.Rows) > keptTombstones+100 || w.hosts["merger-0"].snapshots < 2 || w.hosts["station-0"].snapshots != 1 {
+	if len(w.store.Rows) > state.KeptTombstones+100 || w.hosts["merger-0"].snapshots < 2 || w.hosts["station-0"].snapshots != 1 {
 		t.Errorf("%d rows; %d and %d full views", len(w.store.Rows), w.hosts["merger-0"].snapshots, w.hosts["station-0"].snapshots)
 	}
 }
@@ -143,8 +145,8 @@ func FuzzLoad(f *testing.F) {
 		f.Add(key, value)
 	}
 	f.Fuzz(func(t *testing.T, key string, value []byte) {
-		if s, err := Load([]etcd.Row{{Key: key, Value: value}}); err == nil {
-			s.update(mergers, 0, everywhere)
+		if s, err := state.Load([]etcd.Row{{Key: key, Value: value}}); err == nil {
+			s.Update(state.Mergers, 0, state.Everywhere)
 		}
 	})
 }

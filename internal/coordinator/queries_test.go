@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/catalog"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -143,7 +144,7 @@ func TestAOneOffQueryKeepsItsWindowAndIsRemoved(t *testing.T) {
 	if end := w.put(q, testQuery("standing"))[0].FirstEnd; end != q.FirstEnd {
 		t.Errorf("its window moved from %d to %d", q.FirstEnd, end)
 	}
-	w.Run(keepOnce - time.Second)
+	w.Run(catalog.KeepOnce - time.Second)
 	w.elect("coordinator-1")
 	w.expect(nil, control.Request{GetQuery: new("once")})
 	w.Run(5 * time.Second)

@@ -10,6 +10,7 @@ import (
 	"github.com/fxamacker/cbor/v2"
 
 	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -109,11 +110,11 @@ func serveTerm(p *process.Process, c *Coordinator, term *etcd.Term) error {
 	if err != nil {
 		return err
 	}
-	state, err := Load(rows)
+	stored, err := state.Load(rows)
 	if err != nil {
 		return errors.Join(errUnreadable, err)
 	}
-	p.Do(func(now node.Now) { c.Lead(now, term, state) })
+	p.Do(func(now node.Now) { c.Lead(now, term, stored) })
 	<-term.Done()
 	return term.Err()
 }

@@ -16,6 +16,7 @@ import (
 	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
@@ -91,7 +92,7 @@ func (r *realCluster) startCoordinator(name string) {
 	witnesses := NewWitnesses(p, r.city)
 	backend, err := etcd.Embed(etcd.Config{
 		Name: name, Dir: filepath.Join(r.dir, name, "etcd"), Peers: r.peers, Election: 500 * time.Millisecond, Log: p.Log,
-		Witnesses: witnesses, RevisionOf: RevisionOf,
+		Witnesses: witnesses, RevisionOf: state.RevisionOf,
 	})
 	must(r, err)
 	config := Config{

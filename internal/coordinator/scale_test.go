@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/memstore"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -130,7 +131,7 @@ func (w *largeCity) clock() node.Now {
 	return node.Now{Wall: 1_800_000_000_000 + w.now.Milliseconds(), Mono: w.now}
 }
 
-func (w *largeCity) view() *view.View { return &w.leader.leader.state.view }
+func (w *largeCity) view() *view.View { return &w.leader.leader.state.View }
 
 func (w *largeCity) Fail(err error) { w.Fatal(err) }
 
@@ -183,8 +184,8 @@ func (w *largeCity) call(f func()) {
 	w.longest = max(w.longest, took)
 	w.now += max(took, simulatedStep)
 	for _, n := range w.sending {
-		if m := w.leader.leader.registry.members[n.Name]; m != nil {
-			n.arriving = m.delivery.sent
+		if m := w.leader.leader.registry.ByName[n.Name]; m != nil {
+			n.arriving = w.leader.leader.publisher.Sent(m)
 		}
 	}
 	w.sending = w.sending[:0]
@@ -282,7 +283,7 @@ func (w *largeCity) elect(name string) {
 	term, rows := w.store.Elect()
 	w.jobs = nil
 	began := time.Now()
-	state, err := Load(rows)
+	stored, err := state.Load(rows)
 	if err != nil {
 		w.Fatal(err)
 	}
@@ -293,7 +294,7 @@ func (w *largeCity) elect(name string) {
 		Plan: plan.Settings{Mode: plan.Full, ErrorBudget: 0.5}, ReplaceAfter: 30 * time.Second, BootstrapAfter: time.Minute,
 		Neighbourhood: 32,
 	}, w)
-	w.call(func() { w.leader.Lead(w.clock(), term, state) })
+	w.call(func() { w.leader.Lead(w.clock(), term, stored) })
 }
 
 // bootstrap lasts until every node has a view, and every group may save readings.
@@ -306,11 +307,11 @@ func (w *largeCity) bootstrap() {
 		}
 	}
 	w.await(w.nodes, func(n *lightNode) bool { return w.receive(n) > 0 && !w.view().Groups[n.Station].Bootstrapping })
-	w.await(w.nodes, func(n *lightNode) bool { return n.Role != view.Station || w.hasRow(n, groupTopic, n.Station) })
+	w.await(w.nodes, func(n *lightNode) bool { return n.Role != view.Station || w.hasRow(n, state.GroupTopic, n.Station) })
 }
 
-func (w *largeCity) hasRow(n *lightNode, t topic, id any) bool {
-	return w.receive(n) >= w.leader.leader.state.history[t].newest[fmt.Sprint(id)].revision
+func (w *largeCity) hasRow(n *lightNode, t state.Topic, id any) bool {
+	return w.receive(n) >= w.leader.leader.state.RevisionOf(t, fmt.Sprint(id))
 }
 
 // register adds queries about triangles 1 km across, and lasts until the mergers and gateways have them.
@@ -334,7 +335,7 @@ func (w *largeCity) register(queries int) {
 			w.Fatalf("%+v", reply)
 		}
 	}
-	w.await(w.nodes[len(w.city.Stations):], func(n *lightNode) bool { return w.hasRow(n, queryTopic, last) })
+	w.await(w.nodes[len(w.city.Stations):], func(n *lightNode) bool { return w.hasRow(n, state.QueryTopic, last) })
 }
 
 // surge gives the stations around one place ten times their load. It lasts until each has a plan for its busiest cell, and
@@ -358,7 +359,7 @@ func (w *largeCity) surge() {
 		for _, t := range append(slices.Clone(w.view().Plan[n.cells[0]].Transfers), view.Transfer{To: n.Station}) {
 			for _, id := range w.view().Groups[t.To].Members {
 				member := w.nodes[id]
-				needs[member] = max(needs[member], w.leader.leader.state.history[planTopic].newest[fmt.Sprint(n.cells[0])].revision)
+				needs[member] = max(needs[member], w.leader.leader.state.RevisionOf(state.PlanTopic, fmt.Sprint(n.cells[0])))
 				involved = append(involved, member)
 			}
 		}
@@ -377,7 +378,7 @@ func (w *largeCity) restartStation() {
 	n.Incarnation, n.revision, n.arriving = 0, 0, 0
 	w.await(w.nodes[:1], func(*lightNode) bool { return w.view().Nodes[n.Name].Run == n.Run })
 	for _, id := range w.view().Groups[n.Station].Members {
-		w.await(w.nodes[id:id+1], func(member *lightNode) bool { return w.hasRow(member, nodeTopic, n.Name) })
+		w.await(w.nodes[id:id+1], func(member *lightNode) bool { return w.hasRow(member, state.NodeTopic, n.Name) })
 	}
 }
 
@@ -388,7 +389,7 @@ func (w *largeCity) failover() {
 	}
 	w.leader = nil
 	w.elect(coordinatorNames[1])
-	w.await(w.nodes, func(n *lightNode) bool { return n.heard && w.hasRow(n, nodeTopic, coordinatorNames[0]) })
+	w.await(w.nodes, func(n *lightNode) bool { return n.heard && w.hasRow(n, state.NodeTopic, coordinatorNames[0]) })
 	w.register(1)
 }
 

@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -14,12 +15,12 @@ import (
 )
 
 func (l *leader) status(now node.Now) *api.ClusterStatus {
-	v := &l.state.view
+	v := &l.state.View
 	s := &api.ClusterStatus{
 		Cluster: v.Cluster.ID, Leader: l.config.Self.Name, Revision: v.Revision,
 		TimeMS: l.clock.Millis(now), FirstMS: v.Cluster.First.Millis(), Queries: len(v.Queries),
 	}
-	for _, m := range slices.SortedFunc(slices.Values(l.registry.order), func(m, n *member) int {
+	for _, m := range slices.SortedFunc(slices.Values(l.registry.All), func(m, n *nodes.Member) int {
 		return cmp.Or(cmp.Compare(m.Role, n.Role), cmp.Compare(len(m.Name), len(n.Name)), cmp.Compare(m.Name, n.Name))
 	}) {
 		s.Nodes = append(s.Nodes, l.nodeStatus(now, m))
@@ -44,23 +45,23 @@ var whileDown = map[view.Role]string{
 	view.Coordinator: "It is down. The others go on without it, but no further one can be spared. Start it again, or replace it.",
 }
 
-func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
+func (l *leader) nodeStatus(now node.Now, m *nodes.Member) api.NodeStatus {
 	s := api.NodeStatus{
 		Name: m.Name, Role: string(m.Role), HTTP: m.HTTP, Machine: m.Machine, Zone: m.Zone,
-		Alive: m.alive(now), SilentMS: (now.Mono - m.lastSeen).Milliseconds(),
-		Draining: m.Draining, Drained: m.Draining && !l.registry.hasWork(now, m),
+		Alive: m.Alive(now), SilentMS: (now.Mono - m.LastSeen).Milliseconds(),
+		Draining: m.Draining, Drained: m.Draining && !l.registry.HasWork(now, m),
 	}
 	if m.Role == view.Station {
-		s.Repair = l.groups.describeStation(now, m)
-	} else if !s.Alive && now.Mono-m.lastSeen > limits.NodeTimeout {
+		s.Repair = l.groups.DescribeStation(now, m)
+	} else if !s.Alive && now.Mono-m.LastSeen > limits.NodeTimeout {
 		s.Repair = whileDown[m.Role]
 	}
 	if !s.Alive {
 		return s
 	}
-	s.SkewMS = l.clock.Skew(m.offset)
-	s.History = m.history
-	if r := m.station; r != nil {
+	s.SkewMS = l.clock.Skew(m.ClockOffset)
+	s.History = m.History
+	if r := m.Load; r != nil {
 		s.Load = &api.Load{
 			Station: int32(m.Station), CPU: r.CPU, CPULimit: r.CPULimit, Uplink: r.Uplink, UplinkLimit: r.UplinkLimit,
 			Received: r.Received, Replicated: r.Replicated, Refused: r.Refused,
@@ -73,29 +74,29 @@ func (l *leader) nodeStatus(now node.Now, m *member) api.NodeStatus {
 }
 
 func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
-	g := l.state.view.Groups[id]
+	g := l.state.View.Groups[id]
 	s := api.GroupStatus{Group: int32(id), Epoch: g.Epoch, Voting: []int32{}}
 	for _, m := range g.Members {
 		s.Members = append(s.Members, int32(m))
-		if reported := l.registry.progress(now, m, id); reported != nil && reported.Voting {
+		if reported := l.registry.Report(now, m, id); reported != nil && reported.Voting {
 			s.Voting = append(s.Voting, int32(m))
 		}
 	}
-	sealed, _ := l.registry.newestSeconds(id)
+	sealed, _ := l.registry.NewestSeconds(id)
 	s.SealedMS = max(sealed+1, g.First).Millis()
 	s.LagMS = l.clock.Millis(now) - s.SealedMS
-	if leader, reported := l.registry.groupLeader(now, id); reported != nil {
+	if leader, reported := l.registry.GroupLeader(now, id); reported != nil {
 		s.Leader = leader.Name()
 		s.Readings = reported.Readings
-		s.LagMS -= min(now.Mono-l.registry.byID[leader].lastSeen, tickInterval).Milliseconds()
+		s.LagMS -= min(now.Mono-l.registry.ByID[leader].LastSeen, nodes.TickInterval).Milliseconds()
 	}
 	s.LagMS = max(s.LagMS, 0)
-	s.Repair = l.groups.describeGroup(now, id)
+	s.Repair = l.groups.DescribeGroup(now, id)
 	return s
 }
 
 func (l *leader) plan(now node.Now) *api.Plan {
-	v := &l.state.view
+	v := &l.state.View
 	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}, Deliveries: []api.Delivery{}, Link: l.planner.Link(now.Mono)}
 	for _, id := range slices.Sorted(maps.Keys(v.Deliveries)) {
 		row := v.Deliveries[id]

@@ -8,9 +8,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
-	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
-	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 )
 
@@ -50,18 +48,6 @@ func TestAStoreThatHasLostAnEpochTakesItBackFromTheNodes(t *testing.T) {
 	w.Run(5 * time.Second)
 	if got := w.view().Groups[1]; want.Epoch == 0 || !reflect.DeepEqual(got, want) {
 		t.Errorf("got %+v, wanted %+v", got, want)
-	}
-}
-
-func TestAPredecessorThatWasGivenTwoSuccessorsIsDropped(t *testing.T) {
-	members := []city.StationID{0, 1, 2}
-	stored := view.Group{Members: members, Epoch: 90, First: 190, Predecessors: []view.Group{{Members: members, First: 100, End: 190}}}
-	recalled := view.Group{Members: members, Epoch: 50, First: 150}
-	if g := mergeRows(stored, recalled); g.Epoch != 90 || len(g.Predecessors) > 0 || g.LostAt != 190 {
-		t.Errorf("%+v", g)
-	}
-	if g := mergeRows(stored, view.Group{Members: members, First: 100}); !reflect.DeepEqual(g, stored) {
-		t.Errorf("a row that is only old changes it to %+v", g)
 	}
 }
 

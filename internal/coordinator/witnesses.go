@@ -5,7 +5,6 @@ import (
 	"sync"
 	"time"
 
-	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
@@ -94,10 +93,4 @@ func (w *Witnesses) observe(from string, m wire.Message) {
 			w.result = nil
 		}
 	}
-}
-
-// RevisionOf returns the revision that wrote a stored row.
-func RevisionOf(row etcd.Row) int64 {
-	revision, _, _ := splitRow(row)
-	return revision
 }

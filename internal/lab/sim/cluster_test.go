@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/internal/coordinator"
 	"github.com/gridline/gridline/internal/coordinator/etcd"
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/lab/memdisk"
 	"github.com/gridline/gridline/internal/lab/memstore"
@@ -277,14 +278,14 @@ func (c *cluster) campaign() {
 
 func (c *cluster) elect(m *machine) {
 	term, rows := c.store.Elect()
-	state, err := coordinator.Load(rows)
+	stored, err := state.Load(rows)
 	must(err)
 	c.term = term
 	c.holder = m
 	c.starts = m.Starts()
 	c.renewed = c.Elapsed()
 	c.logf("%s leads", m.Name)
-	m.Do(func(now node.Now) { m.coordinator.Lead(now, quorumTerm{term, c, m}, state) })
+	m.Do(func(now node.Now) { m.coordinator.Lead(now, quorumTerm{term, c, m}, stored) })
 }
 
 // leader returns the coordinator that was elected last.

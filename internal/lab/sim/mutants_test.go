@@ -48,26 +48,26 @@ var successorBugs = []mutants.Bug{
 	bug("a-predecessor-has-no-end", "station/ledger", "func (l *Ledger) seal(through reading.Second, o Observer) {", "l.sealThrough(through, o); return"),
 	bug("a-predecessor-trusts-two-members", "station/replica", "r, sum := &g.recovery, g.summary()",
 		"sum.enough = sum.enough || g.End() != 0 && len(r.statuses) > 0; r.committed = min(r.committed, sum.best.Last.Index)"),
-	bug("a-relocated-station-can-promise", "coordinator", "func (gm *groupManager) noteRelocations(b *batch) {", "return"),
-	bug("a-successor-begins-too-soon", "coordinator", "next.Absent = absent", "next.First -= epochLead + 4"),
-	bug("a-successor-asks-no-destination", "coordinator", "func (gm *groupManager) noteDestination(b *batch, cell grid.Cell, to city.StationID) {", "return"),
+	bug("a-relocated-station-can-promise", "coordinator/groups", "func (gm *Manager) NoteRelocations(b *state.Batch) {", "return"),
+	bug("a-successor-begins-too-soon", "coordinator/groups", "next.Absent = absent", "next.First -= epochLead + 4"),
+	bug("a-successor-asks-no-destination", "coordinator/groups", "func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {", "return"),
 	bug("a-second-in-doubt-is-late", "station", "func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool {",
 		"l.ack(from, b, slices.Repeat([]reading.Status{reading.Late}, b.Len())); return true"),
-	bug("a-restart-resets-the-timer", "coordinator", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
+	bug("a-restart-resets-the-timer", "coordinator/nodes", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
 }
 
 // These need the coordinators to be wrong: about what they have committed, about the time, or about a group's members being dead.
 var (
 	lostCommitBugs = []mutants.Bug{
 		bug("a-term-skips-no-numbers", "coordinator", "func (l *leader) mustSkip() bool {", "l.inherited = false"),
-		bug("groups-are-not-recalled", "coordinator", "func mergeRows(g, recalled view.Group) view.Group {", "return g"),
+		bug("groups-are-not-recalled", "coordinator/groups", "func mergeRows(g, recalled view.Group) view.Group {", "return g"),
 	}
 	wrongCentreBugs = []mutants.Bug{
-		bug("a-successor-goes-by-the-leaders-clock", "coordinator", "_, used := gm.registry.newestSeconds(id)", "clock = now.Wall"),
+		bug("a-successor-goes-by-the-leaders-clock", "coordinator/groups", "_, used := gm.Registry.NewestSeconds(id)", "clock = now.Wall"),
 	}
 	cutOffBugs = []mutants.Bug{
 		bug("a-leader-needs-no-lease", "station", "func (m *member) leased(now node.Now) bool {", "return true"),
-		bug("a-new-log-awaits-no-lease", "coordinator", "func (gm *groupManager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
+		bug("a-new-log-awaits-no-lease", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
 	}
 	allBugs = slices.Concat(mutantBugs, measureBugs, successorBugs, lostCommitBugs, wrongCentreBugs, cutOffBugs)
 )

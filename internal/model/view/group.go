@@ -59,6 +59,11 @@ func (g Group) InitialVoters() []city.StationID {
 	return voters
 }
 
+// MayVote reports whether a station may be in the log's actual membership.
+func (g Group) MayVote(s city.StationID) bool {
+	return slices.Contains(g.Members, s) || slices.Contains(g.Leaving, s)
+}
+
 // Stations returns the stations that have a part in any of the group's logs. Some are repeated.
 func (g Group) Stations() []city.StationID {
 	stations := slices.Concat(g.Members, g.InitialMembers, g.Leaving)
@@ -67,6 +72,9 @@ func (g Group) Stations() []city.StationID {
 	}
 	return stations
 }
+
+// Recipients returns the stations that the row names in any way. Some are repeated.
+func (g Group) Recipients() []city.StationID { return append(g.Stations(), g.Watchers...) }
 
 // Logs yields the group's predecessors, and then its current log.
 func (g Group) Logs(yield func(Group) bool) {

@@ -39,6 +39,11 @@ type Layout struct {
 	Territories []Territory
 }
 
+// Has reports whether a merger answers for any of the layout's territories.
+func (l Layout) Has(merger string) bool {
+	return slices.ContainsFunc(l.Territories, func(t Territory) bool { return slices.Contains(t.Mergers, merger) })
+}
+
 // A Territory is the cells whose homes are the given stations, and the mergers that each answer for them.
 type Territory struct {
 	Homes   []city.StationID

@@ -1,11 +1,14 @@
-package coordinator
+package nodes
 
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -30,20 +33,20 @@ func (j joinRequest) valid(listed view.Node) bool {
 	return j.Run == listed.Run || j.Incarnation > listed.Incarnation
 }
 
-// requestJoin queues a process for admission, unless the view already describes it correctly.
-func (r *registry) requestJoin(now node.Now, j joinRequest) {
+// RequestJoin queues a process for admission, unless the view already describes it correctly.
+func (r *Registry) RequestJoin(now node.Now, n view.Node, replaces int64) {
+	j := joinRequest{n, replaces}
 	m := r.add(now, j.Node)
 	j.Draining = m.Draining
-	if (!m.listed || j.Node != m.Node) && j.valid(r.view.Nodes[j.Name]) {
+	if (!m.Listed || j.Node != m.Node) && j.valid(r.view.Nodes[j.Name]) {
 		r.joining[j.Name] = j
 	}
 }
 
-// admit adds the queued processes to b.
-func (r *registry) admit(now node.Now, b *batch) {
-	// Within one store the count is enough. The clock keeps incarnations in order when the store has lost some.
-	next := max(b.head.LastIncarnation+1, now.Wall/1000)
-	for name, j := range r.joining {
+// Admit adds the queued processes to b.
+func (r *Registry) Admit(now node.Now, b *state.Batch) {
+	for _, name := range slices.Sorted(maps.Keys(r.joining)) {
+		j := r.joining[name]
 		listed := r.view.Nodes[name]
 		if !j.valid(listed) {
 			continue // another was admitted while it waited
@@ -53,25 +56,27 @@ func (r *registry) admit(now node.Now, b *batch) {
 		if n.Run == listed.Run {
 			n.Incarnation = max(n.Incarnation, listed.Incarnation)
 		}
-		n.Incarnation = cmp.Or(n.Incarnation, max(next, listed.Incarnation+1))
-		b.head.LastIncarnation = max(b.head.LastIncarnation, n.Incarnation)
+		b.NoteIncarnation(max(n.Incarnation, listed.Incarnation))
+		if n.Incarnation == 0 {
+			n.Incarnation = b.NextIncarnation(now.Wall / 1000) // The clock keeps them in order when the store has lost some.
+		}
 		if n != listed {
-			put(&b.Nodes, name, n)
+			state.Put(&b.Nodes, name, n)
 		}
 	}
 	clear(r.joining)
-	r.nextAdmit = now.Mono + max(joinGap/5, joinGap*time.Duration(len(r.order))/1000)
+	r.nextAdmit = now.Mono + max(joinGap/5, joinGap*time.Duration(len(r.All))/1000)
 }
 
-// refusal says why a node may not be part of this cluster, or returns "".
-func (r *registry) refusal(from string, h *wire.Heartbeat) string {
-	n, known := h.Node, r.members[from]
+// Refusal says why a node may not be part of this cluster, or returns "".
+func (r *Registry) Refusal(from string, h *wire.Heartbeat) string {
+	n, known := h.Node, r.ByName[from]
 	switch {
 	case h.Cluster != "" && h.Cluster != r.view.Cluster.ID:
 		return fmt.Sprintf("its folder belongs to cluster %s, and the coordinators' to %s",
 			h.Cluster, cmp.Or(r.view.Cluster.ID, "none yet"))
 	case h.City != 0 && h.City != r.cityDigest:
-		return cityMismatch
+		return CityMismatch
 	case n == nil:
 		return ""
 	case n.Name != from || n.Role == view.Station && (n.Station < 0 || n.Station.Name() != from):
@@ -86,8 +91,33 @@ func (r *registry) refusal(from string, h *wire.Heartbeat) string {
 		return "its addresses, machine and zone are too long"
 	case known != nil && known.Role != n.Role:
 		return fmt.Sprintf("the name %s is taken by a %s", from, known.Role)
-	case known == nil && len(r.members) >= maxNodes:
+	case known == nil && len(r.ByName) >= maxNodes:
 		return fmt.Sprintf("the cluster has %d nodes already", maxNodes)
 	}
 	return ""
+}
+
+// CityMismatch is why a coordinator with the wrong city file stops.
+const CityMismatch = "--city: this is not the city file with which the cluster was created; a new city needs new data folders"
+
+// DescribeHolder says which process holds the member's name. One that has just been given it has had no time to report.
+func (m *Member) DescribeHolder(now node.Now) *wire.ViewUpdate {
+	reply := &wire.ViewUpdate{Leading: true, Holder: new(m.Node), HolderAlive: now.Mono-max(m.LastSeen, m.namedAt) <= limits.NodeTimeout}
+	if m.uptimeMS > 0 {
+		reply.HolderUptimeMS = m.uptimeMS + (now.Mono - m.LastSeen).Milliseconds()
+	}
+	return reply
+}
+
+// NoteNewHolder forgets what came from the process that held the name until now.
+func (m *Member) NoteNewHolder(now node.Now) {
+	m.Load = nil
+	m.namedAt = now.Mono
+	m.uptimeMS = 0
+	m.troubles.noteRestart()
+}
+
+// NextAdmission returns when admit should be called, if any process is waiting for it.
+func (r *Registry) NextAdmission() (at time.Duration, waiting bool) {
+	return r.nextAdmit, len(r.joining) > 0
 }

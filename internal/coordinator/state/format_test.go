@@ -1,4 +1,4 @@
-package coordinator
+package state
 
 import (
 	"fmt"
@@ -17,7 +17,7 @@ func TestRowsOfThisFormatStayReadableAndOthersAreRefused(t *testing.T) {
 		{Key: "head", Value: []byte("\x81\x01\xa2\x66Format\x02\x67LastKey\x07")},
 	}
 	s, err := Load(rows)
-	if err != nil || s.view.Revision != 129 || s.head.LastKey != 7 || s.view.Groups[12].Epoch != 3 || len(s.view.Queries) != 1 || s.view.Queries["harbor"].Key != 7 {
+	if err != nil || s.View.Revision != 129 || s.head.LastKey != 7 || s.View.Groups[12].Epoch != 3 || len(s.View.Queries) != 1 || s.View.Queries["harbor"].Key != 7 {
 		t.Fatalf("%+v, %v", s, err)
 	}
 	rows[0].Value = []byte("\x05something else")

@@ -1,10 +1,11 @@
-package coordinator
+package groups
 
 import (
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -50,7 +51,7 @@ func (c *commitIndexes) record(load *wire.StationLoad) {
 
 // write adds the indexes that are due to b. A group's index is written together with the registration of any of its members.
 // A station cannot start before it sees its registration, so it always sees that index too.
-func (c *commitIndexes) write(now node.Now, b *batch) {
+func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 	groups := c.view.Groups
 	all := now.Mono >= c.nextFullWrite
 	registering := map[city.StationID]bool{}
@@ -65,14 +66,14 @@ func (c *commitIndexes) write(now node.Now, b *batch) {
 		due = slices.Collect(maps.Keys(groups))
 	}
 	for _, id := range due {
-		row, exists := lookUp(groups, &b.Groups, id)
+		row, exists := state.LookUp(groups, &b.Groups, id)
 		if !exists || !all && !row.Bootstrapping && !slices.ContainsFunc(row.Members, registers) {
 			continue
 		}
 		if index := c.highest[control.GroupRef{Group: id, Epoch: row.Epoch}]; index > row.Committed {
 			row.Committed = index
 			row.Bootstrapping = false
-			put(&b.Groups, id, row)
+			state.Put(&b.Groups, id, row)
 		}
 	}
 	c.newLogs = nil
@@ -83,28 +84,28 @@ func (c *commitIndexes) write(now node.Now, b *batch) {
 
 // replaceLostLogs starts a new epoch for each group whose log most members report as lost. Those members stay in recovery
 // and do not vote, so the old epoch can commit nothing more.
-func (gm *groupManager) replaceLostLogs(now node.Now, b *batch) {
-	if now.Mono > gm.registry.quietFrom {
+func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
+	if !gm.Registry.AnyLogInTrouble(now) {
 		return
 	}
-	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
+	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
-		if !gm.registry.mostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
+		if !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
 			continue
 		}
-		if _, reported := gm.registry.groupLeader(now, id); reported == nil {
+		if _, reported := gm.Registry.GroupLeader(now, id); reported == nil {
 			next := gm.nextEpoch(id, g, g.Members, gm.firstUnusedSecond(now, id, g, g.Members))
 			next.LostAt = next.First
-			gm.log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", next.Epoch, "first", next.First)
-			put(&b.Groups, id, next)
+			gm.Log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", next.Epoch, "first", next.First)
+			state.Put(&b.Groups, id, next)
 		}
 	}
 }
 
-// lostLogs counts the groups whose log was given up so recently that a window may still need the old one.
-func (gm *groupManager) lostLogs(now node.Now) (n int) {
-	for _, g := range gm.view.Groups {
-		if g.LostAt != 0 && g.LostAt > gm.clock.Second(now)-reading.Second(gm.city.RetentionS) {
+// LostLogs counts the groups whose log was given up so recently that a window may still need the old one.
+func (gm *Manager) LostLogs(now node.Now) (n int) {
+	for _, g := range gm.View.Groups {
+		if g.LostAt != 0 && g.LostAt > gm.Clock.Second(now)-reading.Second(gm.City.RetentionS) {
 			n++
 		}
 	}

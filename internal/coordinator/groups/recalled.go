@@ -1,10 +1,12 @@
-package coordinator
+package groups
 
 import (
 	"maps"
 	"reflect"
 	"slices"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -13,24 +15,33 @@ import (
 // When the store has lost commits, most of what they said is simply undone. But a group's row describes logs on the stations' disks,
 // which cannot be undone. So the leader takes those rows back from the nodes' views before it replaces them.
 
-// noteRecalled takes the rows that a node has sent. A station may have been stolen, so it is believed only about groups that it has a part in.
-func (gm *groupManager) noteRecalled(from *member, rows map[city.StationID]view.Group) {
+// NoteRecalled takes the rows that a node has sent. A station may have been stolen, so it is believed only about groups that it has a part in.
+func (gm *Manager) NoteRecalled(from *nodes.Member, revision int64, rows map[city.StationID]view.Group) {
 	if from.Role == view.Station {
 		maps.DeleteFunc(rows, func(id city.StationID, _ view.Group) bool {
-			return id != from.Station && !slices.Contains(slices.Concat(gm.view.Groups[id].Stations(), gm.view.SampleFor(id)), from.Station)
+			return id != from.Station && !slices.Contains(slices.Concat(gm.View.Groups[id].Stations(), gm.View.SampleFor(id)), from.Station)
 		})
 	}
 	gm.recalled = append(gm.recalled, rows)
+	gm.recalledAt[from.Name] = revision
 }
 
-// restoreRecalled adds to b whatever the rows that nodes have sent know and the store's do not.
-func (gm *groupManager) restoreRecalled(now node.Now, b *batch) {
+// HasRecalled reports whether a node has sent the rows of its view at a revision.
+func (gm *Manager) HasRecalled(name string, revision int64) bool {
+	return gm.recalledAt[name] == revision
+}
+
+// Recalling reports whether any such rows are yet to be restored. No view may be replaced meanwhile.
+func (gm *Manager) Recalling() bool { return len(gm.recalled) > 0 }
+
+// RestoreRecalled adds to b whatever the rows that nodes have sent know and the store's do not.
+func (gm *Manager) RestoreRecalled(now node.Now, b *state.Batch) {
 	for _, rows := range gm.recalled {
 		for _, id := range slices.Sorted(maps.Keys(rows)) {
 			stored := gm.row(b, id)
 			if g := mergeRows(stored, rows[id]); !reflect.DeepEqual(g, stored) {
-				put(&b.Groups, id, g)
-				gm.noteFence(now, b)
+				state.Put(&b.Groups, id, g)
+				gm.NoteFence(now, b)
 			}
 		}
 	}

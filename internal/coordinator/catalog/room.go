@@ -1,4 +1,4 @@
-package coordinator
+package catalog
 
 import (
 	"math"
@@ -6,6 +6,8 @@ import (
 	"sort"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -24,12 +26,16 @@ const maxStoredBytes = 2 << 30
 // the gateways is known beforehand. For the mergers it goes by their heartbeats, and by an estimate for the queries that are
 // newer. A query that it lets in wrongly is suspended by the mergers.
 type roomKeeper struct {
-	clusterInfo
+	nodes.Cluster
 	recent []registration // in order of key
 	total  int            // bytes, of all registrations in this term
 
 	sizes     map[string]querySize // of the committed queries
 	committed querySize            // their sum
+
+	batch         *state.Batch // the newest that a query was offered to
+	added         querySize    // of its new queries
+	gatewayMemory int          // the least that any gateway had when it began
 
 	layout int64
 	byHome map[city.StationID]*view.Territory // in that layout
@@ -66,8 +72,8 @@ func (k *roomKeeper) applyView(u *view.Update) {
 	}
 }
 
-func (k *roomKeeper) add(now node.Now, b *batch, q *view.Query) {
-	b.added.add(sizeOf(q), 1)
+func (k *roomKeeper) add(now node.Now, q *view.Query) {
+	k.added.add(sizeOf(q), 1)
 	// A key is used again if the commit that gave it out has failed.
 	for n := len(k.recent); n > 0 && k.recent[n-1].key >= q.Key; n-- {
 		k.total = k.recent[n-1].before
@@ -90,19 +96,19 @@ func (k *roomKeeper) uncounted(now node.Now, key uint64) int {
 }
 
 // refusal returns why there is no room for a query, or nil. One merger of a pair is enough, so that a slow one stops nobody.
-func (k *roomKeeper) refusal(now node.Now, b *batch, q *view.Query) *control.Failure {
+func (k *roomKeeper) refusal(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
 	if refusal := k.refusalBySize(now, b, q); refusal != nil {
 		return refusal
 	}
 	var newest int64
-	for id := range k.view.Layouts {
+	for id := range k.View.Layouts {
 		newest = max(newest, id)
 	}
 	for _, t := range k.territoriesOf(q, newest) {
 		var refusal *control.Failure
 		for _, name := range t.Mergers {
-			if m := k.registry.members[name]; m != nil && m.alive(now) && m.room != nil {
-				if refusal = k.refusalBy(now, m.room, q); refusal == nil {
+			if m := k.Registry.ByName[name]; m != nil && m.Alive(now) && m.Room != nil {
+				if refusal = k.refusalBy(now, m.Room, q); refusal == nil {
 					break
 				}
 			}
@@ -117,21 +123,22 @@ func (k *roomKeeper) refusal(now node.Now, b *batch, q *view.Query) *control.Fai
 const megabyte = 1e6
 
 // refusalBySize goes by the gateway with least memory, since every gateway keeps every query's answers.
-func (k *roomKeeper) refusalBySize(now node.Now, b *batch, q *view.Query) *control.Failure {
-	used := k.committed
-	used.add(b.added, 1)
-	if used.stored+control.Size(q) > limits.RoomFor(control.Size(q), maxStoredBytes) {
-		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the queries take %.0f MB. An area with fewer vertices needs less", float64(used.stored)/megabyte)
-	}
-	if b.gatewayMemory == 0 {
-		b.gatewayMemory = math.MaxInt
-		for _, m := range k.registry.order {
-			if m.memory > 0 && m.alive(now) {
-				b.gatewayMemory = min(b.gatewayMemory, m.memory)
+func (k *roomKeeper) refusalBySize(now node.Now, b *state.Batch, q *view.Query) *control.Failure {
+	if k.batch != b {
+		k.batch, k.added = b, querySize{}
+		k.gatewayMemory = math.MaxInt
+		for _, m := range k.Registry.All {
+			if m.GatewayMemory > 0 && m.Alive(now) {
+				k.gatewayMemory = min(k.gatewayMemory, m.GatewayMemory)
 			}
 		}
 	}
-	if free := limits.RoomFor(q.Kept, b.gatewayMemory) - used.kept; q.Kept > free {
+	used := k.committed
+	used.add(k.added, 1)
+	if used.stored+control.Size(q) > limits.RoomFor(control.Size(q), maxStoredBytes) {
+		return control.ErrOverLimit.WithDetail("the coordinators are short of room: the queries take %.0f MB. An area with fewer vertices needs less", float64(used.stored)/megabyte)
+	}
+	if free := limits.RoomFor(q.Kept, k.gatewayMemory) - used.kept; q.Kept > free {
 		return control.ErrOverLimit.WithDetail("the gateways are short of memory: this query and its answers need %.2f MB, and %.2f MB are left for one of its size. "+
 			"Fewer quantiles, a shorter patience_s or a longer refresh_s need less", float64(q.Kept)/megabyte, float64(max(0, free))/megabyte)
 	}
@@ -161,17 +168,17 @@ func (k *roomKeeper) territoriesOf(q *view.Query, layout int64) (reached []*view
 	if k.byHome == nil || k.layout != layout {
 		k.layout = layout
 		k.byHome = map[city.StationID]*view.Territory{}
-		for _, t := range k.view.Layouts[layout].Territories {
+		for _, t := range k.View.Layouts[layout].Territories {
 			for _, home := range t.Homes {
 				k.byHome[home] = &t
 			}
 		}
 	}
-	g := &k.city.Grid
+	g := &k.City.Grid
 	for _, part := range q.Area {
 		for i := 0; len(part) > 0 && i < len(part[0]); i += 1 + len(part[0])/samples {
 			cell, _, _ := g.Locate(g.Box.Clamp(part[0][i]))
-			if t := k.byHome[k.city.Home(cell)]; t != nil && !slices.Contains(reached, t) {
+			if t := k.byHome[k.City.Home(cell)]; t != nil && !slices.Contains(reached, t) {
 				reached = append(reached, t)
 			}
 		}

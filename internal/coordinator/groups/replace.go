@@ -1,15 +1,18 @@
-package coordinator
+package groups
 
 import (
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // An operator replaces a log that has lost most of its members. They may only be cut off, and still saving readings, so it takes two steps.
@@ -21,14 +24,14 @@ const (
 	lostAfter = 10 * time.Second
 	// It may also be replaced after this long without a leader: its Raft membership may need stations that the view no longer
 	// lists.
-	stuckAfter = 3 * lostAfter
+	StuckAfter = 3 * lostAfter
 	// A coordinator renews leases for this long after it last confirmed that it leads.
 	confirmedFor = 2500 * time.Millisecond
 )
 
-// giveUp takes the first step, and returns the group's row. Repeating the request is harmless, and shows when the row has a new epoch.
-func (gm *groupManager) giveUp(now node.Now, b *batch, ref control.GroupRef) (*view.Group, *control.Failure) {
-	g, exists := lookUp(gm.view.Groups, &b.Groups, ref.Group)
+// GiveUp takes the first step, and returns the group's row. Repeating the request is harmless, and shows when the row has a new epoch.
+func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef) (*view.Group, *control.Failure) {
+	g, exists := state.LookUp(gm.View.Groups, &b.Groups, ref.Group)
 	switch {
 	case !exists:
 		return nil, control.ErrNotFound.WithDetail("there is no group %d", ref.Group)
@@ -37,35 +40,35 @@ func (gm *groupManager) giveUp(now node.Now, b *batch, ref control.GroupRef) (*v
 	case g.Epoch > ref.Epoch || g.GivenUp:
 		return &g, nil
 	}
-	stuck := now.Mono-max(gm.registry.leads[ref.Group].at, gm.registry.started) >= stuckAfter
+	stuck := now.Mono-gm.Registry.LastLed(ref.Group) >= StuckAfter
 	if holders := gm.holders(now, ref.Group, g); 2*len(holders) > len(g.Members) && !stuck {
 		return nil, control.ErrConflict.WithDetail("group %d may not be lost: %v sent a heartbeat in the last %v, or this leader is too new to tell",
 			ref.Group, holders, lostAfter)
 	}
-	if gm.topology.PlaceNextEpoch(gm.registry.clusterState(now), ref.Group) == nil {
+	if gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), ref.Group) == nil {
 		return nil, control.ErrConflict.WithDetail("a new group needs %d healthy stations", city.GroupSize)
 	}
-	if !gm.mostGrantors(ref.Group, func(m *member) bool { return m.alive(now) }) {
+	if !gm.mostGrantors(ref.Group, func(m *nodes.Member) bool { return m.Alive(now) }) {
 		return nil, control.ErrConflict.WithDetail("group %d may still be saving readings, unless more than half of the stations %v are up: "+
-			"start some of them, with empty folders if theirs are lost", ref.Group, gm.view.Grantors(ref.Group))
+			"start some of them, with empty folders if theirs are lost", ref.Group, gm.View.Grantors(ref.Group))
 	}
-	gm.log.Warn("giving up a log", "group", ref.Group, "epoch", g.Epoch)
+	gm.Log.Warn("giving up a log", "group", ref.Group, "epoch", g.Epoch)
 	g.GivenUp = true
 	g.Stopping = true
-	put(&b.Groups, ref.Group, g)
-	gm.noteFence(now, b)
+	state.Put(&b.Groups, ref.Group, g)
+	gm.NoteFence(now, b)
 	return &g, nil
 }
 
 // holders returns the stations that may still have a group's log. A live station that has failed to catch up ever since it
 // started does not count: it is waiting for peers that are gone.
-func (gm *groupManager) holders(now node.Now, group city.StationID, g view.Group) (holders []string) {
-	for _, m := range gm.registry.order {
+func (gm *Manager) holders(now node.Now, group city.StationID, g view.Group) (holders []string) {
+	for _, m := range gm.Registry.All {
 		if m.Role != view.Station {
 			continue
 		}
-		reported := gm.registry.progress(now, m.Station, group)
-		recent := now.Mono-m.lastSeen < lostAfter && (!m.alive(now) || now.Mono-m.aliveSince < lostAfter)
+		reported := gm.Registry.Report(now, m.Station, group)
+		recent := now.Mono-m.LastSeen < lostAfter && (!m.Alive(now) || now.Mono-m.AliveSince < lostAfter)
 		if reported != nil && reported.Voting || recent && slices.Contains(g.Members, m.Station) {
 			holders = append(holders, m.Name)
 		}
@@ -73,50 +76,61 @@ func (gm *groupManager) holders(now node.Now, group city.StationID, g view.Group
 	return holders
 }
 
-// noteFence makes all leases from now on depend on a view that includes b.
-func (gm *groupManager) noteFence(now node.Now, b *batch) {
+// RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every other reply
+// has one, and each reply to a new process, unless the leader has not lately confirmed its term.
+func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmedAt time.Duration) *wire.Lease {
+	last, leased := gm.leasedAt[station]
+	if leased && h.Node == nil && now.Mono-last <= nodes.TickInterval*3/2 || now.Mono-confirmedAt > confirmedFor {
+		return nil
+	}
+	gm.leasedAt[station] = now.Mono
+	return &wire.Lease{From: wire.Stamp{Mono: h.UptimeMS, Wall: h.Clock}, Revision: gm.fence}
+}
+
+// NoteFence makes all leases from now on depend on a view that includes b.
+func (gm *Manager) NoteFence(now node.Now, b *state.Batch) {
 	gm.fence = b.Revision
 	gm.fencedAt = now.Mono
 }
 
 // replaceGivenUpLogs takes the second step for each log that is ready for it.
-func (gm *groupManager) replaceGivenUpLogs(now node.Now, b *batch) {
-	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
+func (gm *Manager) replaceGivenUpLogs(now node.Now, b *state.Batch) {
+	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
 		if !g.GivenUp || gm.mayBeLeased(now, id, g) {
 			continue
 		}
-		if members := gm.topology.PlaceNextEpoch(gm.registry.clusterState(now), id); members != nil {
+		if members := gm.Topology.PlaceNextEpoch(gm.Registry.ClusterState(now), id); members != nil {
 			next := gm.nextEpoch(id, g, members, gm.firstUnusedSecond(now, id, g, members))
 			next.LostAt = next.First
-			gm.log.Warn("replacing a lost group", "group", id, "epoch", next.Epoch, "members", members, "first", next.First)
-			put(&b.Groups, id, next)
+			gm.Log.Warn("replacing a lost group", "group", id, "epoch", next.Epoch, "members", members, "first", next.First)
+			state.Put(&b.Groups, id, next)
 		}
 	}
 }
 
 // mayBeLeased reports whether some station may still have a lease on a log that was given up, or be able to get one.
-func (gm *groupManager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {
+func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {
 	for _, station := range slices.Concat(g.Members, g.Leaving) {
-		last := gm.registry.started + confirmedFor // the last term's leader may have renewed it until then
-		if m := gm.registry.byID[station]; m != nil {
-			if m.revision >= gm.fence && m.ranFor(limits.LogLease) {
+		last := gm.Registry.Started + confirmedFor // the last term's leader may have renewed it until then
+		if m := gm.Registry.ByID[station]; m != nil {
+			if m.Revision >= gm.fence && m.RanFor(limits.LogLease) {
 				continue // It has stopped the log, and the leases of its earlier processes are over.
 			}
-			last = max(last, min(m.leasedAt, gm.fencedAt))
+			last = max(last, min(gm.leasedAt[station], gm.fencedAt))
 		}
 		if now.Mono-last <= limits.LogLease {
 			return true
 		}
 	}
-	return !gm.mostGrantors(id, func(m *member) bool {
-		return m.revision >= gm.fence && m.ranFor(limits.LogLease) && !slices.Contains(m.leased, id)
+	return !gm.mostGrantors(id, func(m *nodes.Member) bool {
+		return m.Revision >= gm.fence && m.RanFor(limits.LogLease) && !slices.Contains(m.Leased, id)
 	})
 }
 
 // mostGrantors reports whether test is true of so many of a group's grantors that the rest cannot give a lease.
-func (gm *groupManager) mostGrantors(id city.StationID, test func(*member) bool) bool {
-	grantors := gm.view.Grantors(id)
-	rest := slices.DeleteFunc(slices.Clone(grantors), func(s city.StationID) bool { return test(gm.registry.byID[s]) })
+func (gm *Manager) mostGrantors(id city.StationID, test func(*nodes.Member) bool) bool {
+	grantors := gm.View.Grantors(id)
+	rest := slices.DeleteFunc(slices.Clone(grantors), func(s city.StationID) bool { return test(gm.Registry.ByID[s]) })
 	return 2*len(rest) < max(len(grantors), 1)
 }

@@ -1,10 +1,16 @@
-package coordinator
+// Package publish sends each node the changes to its view.
+//
+// Mergers get only the queries near their territories (areas.go). In a large city, stations
+// get only the rows that concern them (interest.go, scope.go, partial.go).
+package publish
 
 import (
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -43,25 +49,57 @@ type delivery struct {
 	hasCluster bool // it has the cluster's row, so a partial snapshot is enough
 }
 
-// A publisher keeps the nodes' views up to date. It broadcasts to one audience at a time, and encodes an update once for all
+// A recipient is a node with the publisher's state for it.
+type recipient struct {
+	*nodes.Member
+	delivery delivery
+	follows  int  // of a station with a partial view: the number of groups that have it as a follower
+	queued   bool // it waits for an update of that view
+}
+
+type recipients map[*nodes.Member]*recipient
+
+// of returns nil only for nil.
+func (r recipients) of(m *nodes.Member) *recipient {
+	if m != nil && r[m] == nil {
+		r[m] = &recipient{Member: m}
+	}
+	return r[m]
+}
+
+// A Publisher keeps the nodes' views up to date. It broadcasts to one audience at a time, and encodes an update once for all
 // nodes that are at the same revision and need the same queries. Stations with partial views are sent to one by one (partial.go).
-type publisher struct {
+type Publisher struct {
 	env        node.Env
-	state      *State
+	state      *state.State
+	registry   *nodes.Registry
+	recipients recipients
 	cache      map[cacheKey]*encodedUpdate
-	broadcasts [audiences]broadcast
+	broadcasts [state.Audiences]broadcast
 	inFlight   []largeSend
 	sweepAt    time.Duration
 	areas      mergerAreas
 	partial    partialViews
 }
 
-func newPublisher(env node.Env, state *State, r *registry) publisher {
-	return publisher{
-		env: env, state: state, cache: map[cacheKey]*encodedUpdate{},
-		areas: mergerAreas{env: env, state: state}, partial: partialViews{interests: newInterests(state, r)},
+// New returns the publisher for one term.
+func New(env node.Env, s *state.State, r *nodes.Registry) *Publisher {
+	all := recipients{}
+	return &Publisher{
+		env: env, state: s, registry: r, recipients: all, cache: map[cacheKey]*encodedUpdate{},
+		areas: mergerAreas{env: env, state: s}, partial: partialViews{interests: newInterests(s, r, all)},
 	}
 }
+
+// Disconnect forgets what was sent to a node. Nothing more is, until its next heartbeat is replied to.
+func (p *Publisher) Disconnect(name string) {
+	if m := p.recipients.of(p.registry.ByName[name]); m != nil {
+		m.delivery.connected = false
+	}
+}
+
+// Sent returns the revision that a node will have if nothing is lost.
+func (p *Publisher) Sent(m *nodes.Member) int64 { return p.recipients.of(m).delivery.sent }
 
 // A broadcast is the outcome of the last pass over an audience.
 type broadcast struct {
@@ -71,7 +109,7 @@ type broadcast struct {
 }
 
 type cacheKey struct {
-	audience audience
+	audience state.Audience
 	since    int64
 	area     grid.Box // of the queries
 }
@@ -90,12 +128,13 @@ type largeSend struct {
 	started time.Duration
 }
 
-var audienceOf = map[view.Role]audience{view.Station: stations, view.Merger: mergers, view.Gateway: gateways}
+var audienceOf = map[view.Role]state.Audience{view.Station: state.Stations, view.Merger: state.Mergers, view.Gateway: state.Gateways}
 
 var stillLeading = wire.EncodeOnce(&wire.ViewUpdate{Leading: true})
 
-// reply answers a heartbeat, and schedules a resend if it shows that an update was lost.
-func (p *publisher) reply(now node.Now, m *member, r *wire.Heartbeat) {
+// Reply answers a heartbeat, with a lease if there is one, and schedules a resend if it shows that an update was lost.
+func (p *Publisher) Reply(now node.Now, to *nodes.Member, r *wire.Heartbeat, lease *wire.Lease) {
+	m := p.recipients.of(to)
 	hasCluster := r.Cluster != "" && max(r.Revision, r.SavedRevision) > 0
 	m.delivery.hasCluster = m.delivery.hasCluster || hasCluster
 	switch {
@@ -112,36 +151,39 @@ func (p *publisher) reply(now node.Now, m *member, r *wire.Heartbeat) {
 	}
 	m.delivery.sent = max(m.delivery.sent, r.Revision)
 	a, hasView := audienceOf[m.Role]
-	behind := hasView && r.Revision < p.state.newest(a)
+	behind := hasView && r.Revision < p.state.Newest(a)
 	if p.isPartial(m) {
 		behind = false // the update is reply enough
-		if m.delivery.stale || m.delivery.sent < p.state.partialNewest() {
+		if m.delivery.stale || m.delivery.sent < p.state.PartialNewest() {
 			p.enqueue(m)
 		}
 	}
-	if behind && m.delivery.sent < p.state.newest(a) {
+	if behind && m.delivery.sent < p.state.Newest(a) {
 		p.broadcasts[a].behind = true
 	}
-	if r.Node != nil || behind || now.Mono-m.delivery.lastSent > tickInterval*3/2 {
+	if lease != nil {
+		m.delivery.lastSent = now.Mono
+		p.env.Send(m.Name, &wire.ViewUpdate{Leading: true, Lease: lease})
+	} else if r.Node != nil || behind || now.Mono-m.delivery.lastSent > nodes.TickInterval*3/2 {
 		m.delivery.lastSent = now.Mono
 		p.env.Send(m.Name, stillLeading)
 	}
 }
 
-// advance runs the broadcasts that are due, and returns when the next is.
-func (p *publisher) advance(now node.Now, r *registry) (wake time.Duration) {
+// Advance runs the broadcasts that are due, and returns when the next is.
+func (p *Publisher) Advance(now node.Now) (wake time.Duration) {
 	wake = never
 	p.areas.prepare()
-	for _, a := range [...]audience{mergers, gateways, stations} {
-		if a == stations && p.state.view.Partial() {
-			wake = min(wake, p.advancePartial(now, r))
+	for _, a := range [...]state.Audience{state.Mergers, state.Gateways, state.Stations} {
+		if a == state.Stations && p.state.View.Partial() {
+			wake = min(wake, p.advancePartial(now))
 			continue
 		}
 		broadcast := &p.broadcasts[a]
-		newest := p.state.newest(a)
+		newest := p.state.Newest(a)
 		broadcast.behind = broadcast.behind || broadcast.revision != newest
 		if broadcast.behind && now.Mono >= broadcast.notBefore {
-			p.broadcast(now, r, a, newest)
+			p.broadcast(now, a, newest)
 		}
 		if broadcast.behind {
 			wake = min(wake, broadcast.notBefore)
@@ -154,26 +196,27 @@ func (p *publisher) advance(now node.Now, r *registry) (wake time.Duration) {
 	return wake
 }
 
-func (p *publisher) forgetFinishedSends(now node.Now) {
+func (p *Publisher) forgetFinishedSends(now node.Now) {
 	// A stalled send stays queued, but stops counting against the limits.
 	p.inFlight = slices.DeleteFunc(p.inFlight, func(t largeSend) bool {
 		return p.env.Queued(t.to) == 0 || now.Mono-t.started > time.Second+time.Duration(t.bytes)*confirmPerByte
 	})
 }
 
-func (p *publisher) broadcast(now node.Now, r *registry, a audience, newest int64) {
+func (p *Publisher) broadcast(now node.Now, a state.Audience, newest int64) {
 	p.forgetFinishedSends(now)
 	sent := 0
 	behind := false
-	members := r.order
-	if a != stations {
-		members = r.central
+	members := p.registry.All
+	if a != state.Stations {
+		members = p.registry.Central
 	}
-	for _, m := range members {
+	for _, member := range members {
+		m := p.recipients.of(member)
 		if !m.delivery.connected || m.delivery.sent >= newest {
 			continue
 		}
-		if of, hasView := audienceOf[m.Role]; !hasView || of != a || !m.alive(now) {
+		if of, hasView := audienceOf[m.Role]; !hasView || of != a || !m.Alive(now) {
 			continue
 		}
 		if p.send(now, m, a, newest) {
@@ -188,9 +231,9 @@ func (p *publisher) broadcast(now node.Now, r *registry, a audience, newest int6
 	p.broadcasts[a] = broadcast{revision: newest, behind: behind, notBefore: now.Mono + gap}
 }
 
-func (p *publisher) send(now node.Now, m *member, a audience, newest int64) bool {
-	key := cacheKey{a, m.delivery.sent, everywhere}
-	if a == mergers && p.state.hasQueriesFor(m.delivery.sent) { // otherwise all mergers share one update
+func (p *Publisher) send(now node.Now, m *recipient, a state.Audience, newest int64) bool {
+	key := cacheKey{a, m.delivery.sent, state.Everywhere}
+	if a == state.Mergers && p.state.HasQueriesFor(m.delivery.sent) { // otherwise all mergers share one update
 		key.area = p.areas.of(m.Name)
 	}
 	u := p.updateFrom(now, key, newest)
@@ -205,7 +248,7 @@ func (p *publisher) send(now node.Now, m *member, a audience, newest int64) bool
 	return true
 }
 
-func (p *publisher) transmit(now node.Now, m *member, message wire.Encoded) bool {
+func (p *Publisher) transmit(now node.Now, m *recipient, message wire.Encoded) bool {
 	if !p.env.Send(m.Name, message) {
 		m.delivery.connected = false // until its next heartbeat
 		return false
@@ -218,7 +261,7 @@ func (p *publisher) transmit(now node.Now, m *member, message wire.Encoded) bool
 	return true
 }
 
-func (p *publisher) roomFor(bytes int) bool {
+func (p *Publisher) roomFor(bytes int) bool {
 	for _, t := range p.inFlight {
 		bytes += t.bytes
 	}
@@ -227,8 +270,8 @@ func (p *publisher) roomFor(bytes int) bool {
 
 // updateFrom returns the update for a node at revision key.since. A large update is reused for a while even if the view has
 // changed, because a small update can follow with the rest.
-func (p *publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encodedUpdate {
-	oldestBase := p.state.oldestBase(key.audience)
+func (p *Publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encodedUpdate {
+	oldestBase := p.state.OldestBase(key.audience)
 	if key.since < oldestBase {
 		key.since = 0
 	}
@@ -237,7 +280,7 @@ func (p *publisher) updateFrom(now node.Now, key cacheKey, newest int64) *encode
 			return u
 		}
 	}
-	update, rows := p.state.update(key.audience, key.since, key.area)
+	update, rows := p.state.Update(key.audience, key.since, key.area)
 	viewUpdate := &wire.ViewUpdate{Leading: true, Update: update}
 	u := &encodedUpdate{revision: update.Revision, encodedAt: now.Mono}
 	p.cache[key] = u

@@ -1,10 +1,11 @@
-package coordinator
+package groups
 
 import (
 	"maps"
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/grid"
@@ -21,9 +22,9 @@ import (
 const settledAfter = 3 * time.Second
 
 // dropPredecessors tells predecessors how far their frames must go, and drops those that are no longer needed.
-func (gm *groupManager) dropPredecessors(now node.Now, b *batch) {
+func (gm *Manager) dropPredecessors(now node.Now, b *state.Batch) {
 	settled := map[control.GroupRef]time.Duration{}
-	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
+	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
 		var kept []view.Group
 		changed := false
@@ -41,15 +42,15 @@ func (gm *groupManager) dropPredecessors(now node.Now, b *batch) {
 				}
 				settled[ref] = since
 			}
-			sealed, _ := gm.registry.newestSeconds(id)
-			age := int(min(gm.clock.Second(now), sealed) - max(p.End, p.Handover))
+			sealed, _ := gm.Registry.NewestSeconds(id)
+			age := int(min(gm.Clock.Second(now), sealed) - max(p.End, p.Handover))
 			switch since, ok := settled[ref]; {
-			case ok && now.Mono-since >= settledAfter && age > gm.city.ResendHorizonS:
-				gm.log.Info("a stopped log has settled its last seconds", "group", id, "epoch", p.Epoch)
-			case age > max(gm.city.RetentionS, gm.city.ResendHorizonS):
-				gm.log.Info("the seconds of a stopped log are beyond the retention", "group", id, "epoch", p.Epoch)
-			case gm.registry.mostReport(now, id, p, func(r *wire.GroupLoad) bool { return r.Lost }):
-				gm.log.Error("saved readings are lost with a stopped log", "group", id, "epoch", p.Epoch)
+			case ok && now.Mono-since >= settledAfter && age > gm.City.ResendHorizonS:
+				gm.Log.Info("a stopped log has settled its last seconds", "group", id, "epoch", p.Epoch)
+			case age > max(gm.City.RetentionS, gm.City.ResendHorizonS):
+				gm.Log.Info("the seconds of a stopped log are beyond the retention", "group", id, "epoch", p.Epoch)
+			case gm.Registry.MostReport(now, id, p, func(r *wire.GroupLoad) bool { return r.Lost }):
+				gm.Log.Error("saved readings are lost with a stopped log", "group", id, "epoch", p.Epoch)
 				g.LostAt = max(g.LostAt, p.End)
 			default:
 				kept = append(kept, p)
@@ -57,19 +58,19 @@ func (gm *groupManager) dropPredecessors(now node.Now, b *batch) {
 		}
 		if changed || len(kept) < len(g.Predecessors) {
 			g.Predecessors = kept
-			put(&b.Groups, id, g)
+			state.Put(&b.Groups, id, g)
 		}
 	}
 	gm.settled = settled
 }
 
 // handover returns the second from which a later log than p owns the group's cells, or 0 if that is not yet known.
-func (gm *groupManager) handover(now node.Now, id city.StationID, g, p view.Group) reading.Second {
+func (gm *Manager) handover(now node.Now, id city.StationID, g, p view.Group) reading.Second {
 	next, kept := g.Successor(p)
 	if !kept {
 		return p.End // The next log is lost, and may have owned them from its start.
 	}
-	for _, r := range gm.registry.reports(now, id, next) {
+	for _, r := range gm.Registry.Reports(now, id, next) {
 		switch {
 		case r.Begun != 0 && next.End == 0:
 			return r.Begun
@@ -82,18 +83,18 @@ func (gm *groupManager) handover(now node.Now, id city.StationID, g, p view.Grou
 	return 0
 }
 
-func (gm *groupManager) hasSettled(now node.Now, id city.StationID, p view.Group) bool {
-	leaderHas := slices.ContainsFunc(gm.registry.reports(now, id, p), func(r *wire.GroupLoad) bool { return r.Leading && r.Settled })
-	return leaderHas && gm.registry.mostReport(now, id, p, func(r *wire.GroupLoad) bool { return r.Settled })
+func (gm *Manager) hasSettled(now node.Now, id city.StationID, p view.Group) bool {
+	leaderHas := slices.ContainsFunc(gm.Registry.Reports(now, id, p), func(r *wire.GroupLoad) bool { return r.Leading && r.Settled })
+	return leaderHas && gm.Registry.MostReport(now, id, p, func(r *wire.GroupLoad) bool { return r.Settled })
 }
 
 // partnersHaveSettled reports whether the groups that may have exchanged slots with a group have no more to offer it.
-func (gm *groupManager) partnersHaveSettled(now node.Now, id city.StationID) bool {
-	for other, g := range gm.view.Groups {
-		if !slices.Contains(g.Destinations, id) && !slices.Contains(gm.view.Groups[id].Destinations, other) {
+func (gm *Manager) partnersHaveSettled(now node.Now, id city.StationID) bool {
+	for other, g := range gm.View.Groups {
+		if !slices.Contains(g.Destinations, id) && !slices.Contains(gm.View.Groups[id].Destinations, other) {
 			continue
 		}
-		if _, leader := gm.registry.groupLeader(now, other); leader == nil || leader.Offering {
+		if _, leader := gm.Registry.GroupLeader(now, other); leader == nil || leader.Offering {
 			return false
 		}
 		if slices.ContainsFunc(g.Predecessors, func(p view.Group) bool { return !gm.hasSettled(now, other, p) }) {
@@ -105,7 +106,7 @@ func (gm *groupManager) partnersHaveSettled(now node.Now, id city.StationID) boo
 
 // notePlannedDestinations lists the destinations of the transfers in b in the rows of their cells' homes.
 // They are written together, so no station knows of a transfer whose destination is not listed.
-func (gm *groupManager) notePlannedDestinations(b *batch) {
+func (gm *Manager) notePlannedDestinations(b *state.Batch) {
 	for _, cell := range slices.Sorted(maps.Keys(b.Plan.Put)) {
 		for _, t := range b.Plan.Put[cell].Transfers {
 			gm.noteDestination(b, cell, t.To)
@@ -114,11 +115,11 @@ func (gm *groupManager) notePlannedDestinations(b *batch) {
 }
 
 // noteReportedDestinations does the same for the slots that leaders say they own, in case the store was restored from a backup.
-func (gm *groupManager) noteReportedDestinations(now node.Now, b *batch) {
-	for _, id := range slices.Sorted(maps.Keys(gm.view.Groups)) {
-		if _, leader := gm.registry.groupLeader(now, id); leader != nil {
+func (gm *Manager) noteReportedDestinations(now node.Now, b *state.Batch) {
+	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
+		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
 			for _, c := range leader.Cells {
-				if int(c.Cell) < gm.city.Grid.Cells() {
+				if int(c.Cell) < gm.City.Grid.Cells() {
 					gm.noteDestination(b, c.Cell, id)
 				}
 			}
@@ -126,10 +127,10 @@ func (gm *groupManager) noteReportedDestinations(now node.Now, b *batch) {
 	}
 }
 
-func (gm *groupManager) noteDestination(b *batch, cell grid.Cell, to city.StationID) {
-	home := gm.city.Home(cell)
+func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {
+	home := gm.City.Home(cell)
 	if g := gm.row(b, home); home != to && len(g.Members) > 0 && !slices.Contains(g.Destinations, to) {
 		g.Destinations = append(slices.Clone(g.Destinations), to)
-		put(&b.Groups, home, g)
+		state.Put(&b.Groups, home, g)
 	}
 }

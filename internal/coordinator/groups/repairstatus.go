@@ -1,4 +1,4 @@
-package coordinator
+package groups
 
 import (
 	"fmt"
@@ -6,6 +6,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
 	"github.com/gridline/gridline/internal/coordinator/plan"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
@@ -13,23 +14,14 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// describeStation tells an operator what is being done about a station that is down or failing. It is empty for any other.
-func (gm *groupManager) describeStation(now node.Now, m *member) string {
-	var problem string
-	left := gm.registry.replaceAfter - m.troubles.lasted
-	switch {
-	case m.troubles.restarts > 1:
-		problem = "It keeps restarting."
-	case !m.alive(now):
-		problem = "It is down."
-		left = gm.registry.replaceAfter - m.silentFor
-	case m.troubles.lagging(), m.troubles.failing:
-		problem = "It has not kept up with its groups."
-	default:
+// DescribeStation tells an operator what is being done about a station that is down or failing. It is empty for any other.
+func (gm *Manager) DescribeStation(now node.Now, m *nodes.Member) string {
+	problem, left := gm.Registry.Trouble(now, m)
+	if problem == "" {
 		return ""
 	}
 	seats, inDoubt := 0, false
-	for _, g := range gm.view.Groups {
+	for _, g := range gm.View.Groups {
 		if slices.Contains(g.Members, m.Station) {
 			seats++
 		}
@@ -39,22 +31,22 @@ func (gm *groupManager) describeStation(now node.Now, m *member) string {
 	switch {
 	case seats == 0:
 		action = "Other stations have taken its seats."
-	case !gm.registry.mostAlive:
+	case !gm.Registry.MostAlive:
 		action = "Its seats stay with it while most stations are down."
-	case gm.registry.health(now, m) == plan.Dead:
+	case gm.Registry.Health(now, m) == plan.Dead:
 		action = "Each of its seats goes to another station as soon as one is free and that group has a leader."
 	default:
 		action = fmt.Sprintf("Its seats go to other stations in %v, unless it recovers.", max(left, time.Second).Round(time.Second))
 	}
-	if inDoubt && !m.alive(now) {
+	if inDoubt && !m.Alive(now) {
 		action += " Some seconds are incomplete until it returns with its disk."
 	}
 	return problem + " " + action
 }
 
-// describeGroup does the same for a group that saves no readings, or has seconds in doubt.
-func (gm *groupManager) describeGroup(now node.Now, id city.StationID) string {
-	g := gm.view.Groups[id]
+// DescribeGroup does the same for a group that saves no readings, or has seconds in doubt.
+func (gm *Manager) DescribeGroup(now node.Now, id city.StationID) string {
+	g := gm.View.Groups[id]
 	sentences := []string{gm.describeLog(now, id, g)}
 	for _, p := range g.Predecessors {
 		sentences = append(sentences, gm.describePredecessor(now, id, p))
@@ -62,8 +54,8 @@ func (gm *groupManager) describeGroup(now node.Now, id city.StationID) string {
 	return strings.TrimSpace(strings.Join(sentences, " "))
 }
 
-func (gm *groupManager) describeLog(now node.Now, id city.StationID, g view.Group) string {
-	if _, leader := gm.registry.groupLeader(now, id); leader != nil {
+func (gm *Manager) describeLog(now node.Now, id city.StationID, g view.Group) string {
+	if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
 		if leader.Begun == 0 && len(g.Destinations) > 0 {
 			return fmt.Sprintf("Its new log waits to hear from groups %v, which may have slots of its cells.", g.Destinations)
 		}
@@ -73,7 +65,7 @@ func (gm *groupManager) describeLog(now node.Now, id city.StationID, g view.Grou
 	absent, awaitsOne := gm.awaitsOne(now, id, g)
 	switch {
 	case g.GivenUp:
-		return fmt.Sprintf("Its log is given up. A new one begins when more than half of the stations %v have been up for %v.", gm.view.Grantors(id), limits.LogLease)
+		return fmt.Sprintf("Its log is given up. A new one begins when more than half of the stations %v have been up for %v.", gm.View.Grantors(id), limits.LogLease)
 	case len(down) > 1:
 		return fmt.Sprintf("It saves nothing while %s are down. If neither will return, run replace-group %d.", joinNames(down), id)
 	case awaitsOne && slices.ContainsFunc(g.Unfenced, func(s city.StationID) bool { return s != absent }):
@@ -87,9 +79,9 @@ func (gm *groupManager) describeLog(now node.Now, id city.StationID, g view.Grou
 	return "It has no leader at the moment."
 }
 
-func (gm *groupManager) describePredecessor(now node.Now, id city.StationID, p view.Group) string {
+func (gm *Manager) describePredecessor(now node.Now, id city.StationID, p view.Group) string {
 	from := p.First
-	for _, r := range gm.registry.reports(now, id, p) {
+	for _, r := range gm.Registry.Reports(now, id, p) {
 		from = max(from, r.Sealed+1)
 	}
 	if from >= p.End {
@@ -102,10 +94,10 @@ func (gm *groupManager) describePredecessor(now node.Now, id city.StationID, p v
 	return span + " are being settled."
 }
 
-func (gm *groupManager) down(now node.Now, stations []city.StationID) []city.StationID {
+func (gm *Manager) down(now node.Now, stations []city.StationID) []city.StationID {
 	return slices.DeleteFunc(slices.Clone(stations), func(s city.StationID) bool {
-		m := gm.registry.byID[s]
-		return m != nil && m.alive(now)
+		m := gm.Registry.ByID[s]
+		return m != nil && m.Alive(now)
 	})
 }
 

@@ -1,4 +1,6 @@
-package coordinator
+// Package catalog makes clients' changes to queries and records. It refuses a query
+// that is over its token's limit (quota.go), or for which the cluster has no room (room.go).
+package catalog
 
 import (
 	"bytes"
@@ -6,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -18,21 +22,38 @@ const (
 	maxIDBytes = 1024
 	// A query's first window ends at most this long before its commit starts, however long the grace is.
 	maxFirstEndAgeMS = 1000
-	// keepOnce is how long the answer to a one-off query can be fetched.
-	keepOnce = time.Minute
+	// KeepOnce is how long the answer to a one-off query can be fetched.
+	KeepOnce = time.Minute
 )
 
-// A catalog validates and makes clients' changes to queries and records (tokens, alert rules and leases).
-type catalog struct {
-	clusterInfo
+// A Catalog validates and makes clients' changes to queries and records (tokens, alert rules and leases).
+type Catalog struct {
+	nodes.Cluster
 	maxRowBytes int
 	expiry      map[string]int64 // when each one-off query is to be removed, in milliseconds
 	owners      owners
 	room        roomKeeper
 }
 
-// applyView updates the catalog's indexes after a commit.
-func (c *catalog) applyView(u *view.Update) {
+// New returns the catalog for one term, in a store that takes rows up to some size.
+func New(info nodes.Cluster, maxRowBytes int) *Catalog {
+	return &Catalog{
+		Cluster: info, maxRowBytes: min(maxRowBytes, control.MaxRowBytes),
+		expiry: map[string]int64{}, owners: owners{}, room: roomKeeper{Cluster: info},
+	}
+}
+
+// PutQueries registers the queries of one request, which has one sender.
+func (c *Catalog) PutQueries(now node.Now, b *state.Batch, queries []view.Query) (results []control.PutResult) {
+	quota := c.quotaOf(b, queries[0].Owner)
+	for _, q := range queries {
+		results = append(results, c.putQuery(now, b, q, quota))
+	}
+	return results
+}
+
+// ApplyView updates the catalog's indexes after a commit.
+func (c *Catalog) ApplyView(u *view.Update) {
 	c.room.applyView(u)
 	for _, id := range u.Queries.Drop {
 		delete(c.expiry, id)
@@ -40,21 +61,22 @@ func (c *catalog) applyView(u *view.Update) {
 	for id, q := range u.Queries.Put {
 		c.owners.add(&q)
 		if q.Once {
-			c.expiry[id] = max(q.Created, q.FirstEnd.Millis()) + q.Wait(int64(c.city.GraceMS)) + keepOnce.Milliseconds()
+			c.expiry[id] = max(q.Created, q.FirstEnd.Millis()) + q.Wait(int64(c.City.GraceMS)) + KeepOnce.Milliseconds()
 		}
 	}
 }
 
-func (c *catalog) getQuery(b *batch, id string) (*view.Query, *control.Failure) {
-	if q, exists := lookUp(c.view.Queries, &b.Queries, id); exists {
+// GetQuery returns a query as it will be once b is committed.
+func (c *Catalog) GetQuery(b *state.Batch, id string) (*view.Query, *control.Failure) {
+	if q, exists := state.LookUp(c.View.Queries, &b.Queries, id); exists {
 		return &q, nil
 	}
 	return nil, control.ErrNotFound.WithDetail("there is no query %q", id)
 }
 
 // putQuery registers a query, or puts a changed one in its place. Repeating an identical request returns the first result.
-func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) control.PutResult {
-	old, exists := lookUp(c.view.Queries, &b.Queries, q.ID)
+func (c *Catalog) putQuery(now node.Now, b *state.Batch, q view.Query, quota *quota) control.PutResult {
+	old, exists := state.LookUp(c.View.Queries, &b.Queries, q.ID)
 	limit := c.maxRowBytes
 	switch {
 	case exists && bytes.Equal(old.Request, q.Request) && (q.Changed == nil || q.FirstKey() == old.FirstKey()):
@@ -67,7 +89,7 @@ func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) c
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("a query needs an id, a window and a refresh")}
 	case control.Size(&q) > limit:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("area: the query takes more than the %d bytes that can be stored", limit)}
-	case len(c.view.Queries)+len(b.Queries.Put) >= maxQueries:
+	case len(c.View.Queries)+len(b.Queries.Put) >= maxQueries:
 		return control.PutResult{Failure: control.ErrInvalid.WithDetail("the cluster has %d queries already", maxQueries)}
 	case q.Cost-old.Cost > quota.limit-quota.spent:
 		return control.PutResult{Failure: control.ErrOverLimit.WithDetail("token %q is at its limit: query_cost is %d, its queries cost %d, and this one costs %d",
@@ -78,36 +100,37 @@ func (c *catalog) putQuery(now node.Now, b *batch, q view.Query, quota *quota) c
 	}
 	quota.spent += q.Cost - old.Cost
 	c.owners.add(&q)
-	b.head.LastKey++
-	q.Key = b.head.LastKey
-	c.room.add(now, b, &q)
-	q.Created = c.clock.Millis(now)
+	q.Key = b.NextKey()
+	c.room.add(now, &q)
+	q.Created = c.Clock.Millis(now)
 	if !q.Once || q.FirstEnd == 0 {
 		q.FirstEnd = c.firstEnd(&q)
 	}
-	put(&b.Queries, q.ID, q)
+	state.Put(&b.Queries, q.ID, q)
 	return control.PutResult{IsNew: true, Key: q.Key, Created: q.Created, FirstEnd: q.FirstEnd}
 }
 
 // firstEnd returns the end of the first window that is not sealed yet. It may have ended already, but no query has had
 // its answer for it, so the new one is answered together with them. Mergers that hear of the query too late backfill it.
-func (c *catalog) firstEnd(q *view.Query) reading.Second {
+func (c *Catalog) firstEnd(q *view.Query) reading.Second {
 	refresh := reading.Second(q.Refresh)
-	sealed := reading.SecondOf(q.Created - min(int64(c.city.GraceMS), maxFirstEndAgeMS))
+	sealed := reading.SecondOf(q.Created - min(int64(c.City.GraceMS), maxFirstEndAgeMS))
 	return (sealed/refresh + 1) * refresh
 }
 
-func (c *catalog) expireQueries(now node.Now, b *batch) {
+// ExpireQueries removes the one-off queries whose answers need no longer be kept.
+func (c *Catalog) ExpireQueries(now node.Now, b *state.Batch) {
 	for id, at := range c.expiry {
-		if at <= c.clock.Millis(now) {
-			drop(&b.Queries, id)
+		if at <= c.Clock.Millis(now) {
+			state.Drop(&b.Queries, id)
 		}
 	}
 	slices.Sort(b.Queries.Drop)
 }
 
-func (c *catalog) writeRecord(b *batch, w *control.RecordWrite) *control.Failure {
-	old, exists := lookUp(c.view.Records, &b.Records, w.Key)
+// WriteRecord sets or removes a record.
+func (c *Catalog) WriteRecord(b *state.Batch, w *control.RecordWrite) *control.Failure {
+	old, exists := state.LookUp(c.View.Records, &b.Records, w.Key)
 	limit := c.maxRowBytes - 2*maxIDBytes
 	switch {
 	case !strings.Contains(w.Key, "/") || len(w.Key) > maxIDBytes:
@@ -118,11 +141,11 @@ func (c *catalog) writeRecord(b *batch, w *control.RecordWrite) *control.Failure
 	case w.Swap && !bytes.Equal(old, w.Old):
 		return control.ErrConflict.WithDetail("the record %q has changed", w.Key)
 	case len(w.Value) == 0:
-		drop(&b.Records, w.Key)
-	case !exists && len(c.view.Records)+len(b.Records.Put) >= maxRecords:
+		state.Drop(&b.Records, w.Key)
+	case !exists && len(c.View.Records)+len(b.Records.Put) >= maxRecords:
 		return control.ErrInvalid.WithDetail("the cluster has %d records already", maxRecords)
 	default:
-		put(&b.Records, w.Key, w.Value)
+		state.Put(&b.Records, w.Key, w.Value)
 	}
 	return nil
 }

@@ -1,8 +1,9 @@
-package coordinator
+package publish
 
 import (
 	"slices"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
 )
@@ -47,7 +48,7 @@ func (s *scope) all(yield func(v *vertex, since int64) bool) {
 
 // walk fills the scopes for a station.
 func (x *interests) walk(self *vertex) {
-	v := &x.state.view
+	v := &x.state.View
 	for kind, old := range x.scopes {
 		x.scopes[kind] = scope{kind, old.walk + 1, old.vertices[:0]}
 	}
@@ -93,7 +94,7 @@ func (x *interests) walk(self *vertex) {
 }
 
 // follow makes a station a follower of the groups in its scope, which only grows.
-func (x *interests) follow(m *member) {
+func (x *interests) follow(m *recipient) {
 	groups := x.scopes[groupScope].vertices
 	if len(groups) == m.follows {
 		return
@@ -107,11 +108,11 @@ func (x *interests) follow(m *member) {
 }
 
 // update is State.update for one station with a partial view. It leaves out the cluster's row, which is large and the same for all.
-func (x *interests) update(m *member, since int64) *view.Update {
-	s, v := x.state, &x.state.view
+func (x *interests) update(m *recipient, since int64) *view.Update {
+	s, v := x.state, &x.state.View
 	x.walk(x.vertex(m.Station))
 	x.follow(m)
-	u := &view.Update{Since: since, Revision: s.partialNewest()}
+	u := &view.Update{Since: since, Revision: s.PartialNewest()}
 	if since == 0 {
 		u.Groups.Put = make(map[city.StationID]view.Group, len(x.scopes[groupScope].vertices))
 		u.Nodes.Put = make(map[string]view.Node, len(x.scopes[stationScope].vertices)+8)
@@ -119,45 +120,40 @@ func (x *interests) update(m *member, since int64) *view.Update {
 	for group, concerns := range x.scopes[groupScope].all {
 		if max(concerns, group.group) > since {
 			if row, exists := v.Groups[group.id]; exists {
-				put(&u.Groups, group.id, row)
+				state.Put(&u.Groups, group.id, row)
 			}
 		}
 	}
 	for station, concerns := range x.scopes[stationScope].all {
 		if station.node > 0 && max(concerns, station.node) > since {
-			tables[nodeTopic].copy(u, v, station.name)
+			s.CopyRow(u, state.NodeTopic, station.name)
 		}
 	}
 	addNodes := func(names []string, concerns int64) {
 		for _, name := range names {
-			if max(concerns, s.history[nodeTopic].newest[name].revision) > since {
-				tables[nodeTopic].copy(u, v, name)
+			if max(concerns, s.RevisionOf(state.NodeTopic, name)) > since {
+				s.CopyRow(u, state.NodeTopic, name)
 			}
 		}
 	}
 	addNodes(x.coordinators, 0)
 	for home, concerns := range x.scopes[homeScope].all {
-		addNodes(home.mergers, max(concerns, s.history[layoutTopic].last()))
+		addNodes(home.mergers, max(concerns, s.LastChange(state.LayoutTopic)))
 		for cell, revision := range home.planned {
 			if max(concerns, revision) <= since {
 				continue
 			}
 			if row, exists := v.Plan[cell]; exists {
-				put(&u.Plan, cell, row)
+				state.Put(&u.Plan, cell, row)
 			} else if revision > since && since > 0 {
 				u.Plan.Drop = append(u.Plan.Drop, cell)
 			}
 		}
 	}
-	for c := range s.history[tokenTopic].newestAfter(since) {
-		tables[tokenTopic].copy(u, v, c.id)
+	for c := range s.ChangedAfter(state.TokenTopic, since) {
+		s.CopyRow(u, state.TokenTopic, c.Id)
 	}
 	slices.Sort(u.Nodes.Drop)
 	slices.Sort(u.Plan.Drop)
 	return u
-}
-
-// partialNewest is the revision that partial views should have. They depend on the layouts, without containing them.
-func (s *State) partialNewest() int64 {
-	return max(s.newest(stations), s.history[layoutTopic].last())
 }

@@ -1,7 +1,8 @@
-package coordinator
+package nodes
 
 import (
 	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -9,9 +10,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// drain starts or stops moving a node's work to others. It refuses to drain a node if too few would be left.
-func (r *registry) drain(now node.Now, b *batch, name string, draining bool) *control.Failure {
-	n, exists := lookUp(r.view.Nodes, &b.Nodes, name)
+// Drain starts or stops moving a node's work to others. It refuses to drain a node if too few would be left.
+func (r *Registry) Drain(now node.Now, b *state.Batch, name string, draining bool) *control.Failure {
+	n, exists := state.LookUp(r.view.Nodes, &b.Nodes, name)
 	if !exists {
 		return control.ErrNotFound.WithDetail("there is no node %q", name)
 	}
@@ -19,8 +20,8 @@ func (r *registry) drain(now node.Now, b *batch, name string, draining bool) *co
 		return nil
 	}
 	others := 0
-	for _, m := range r.order {
-		if other, _ := lookUp(r.view.Nodes, &b.Nodes, m.Name); other.Role == n.Role && !other.Draining && m.Name != name && r.health(now, m) != plan.Dead {
+	for _, m := range r.All {
+		if other, _ := state.LookUp(r.view.Nodes, &b.Nodes, m.Name); other.Role == n.Role && !other.Draining && m.Name != name && r.Health(now, m) != plan.Dead {
 			others++
 		}
 	}
@@ -29,21 +30,21 @@ func (r *registry) drain(now node.Now, b *batch, name string, draining bool) *co
 		return control.ErrConflict.WithDetail("%d other nodes could take the work of %s, and %d are needed", others, name, needed)
 	}
 	n.Draining = draining
-	put(&b.Nodes, name, n)
+	state.Put(&b.Nodes, name, n)
 	return nil
 }
 
-// forget removes a stopped node that has no work from the view.
-func (r *registry) forget(now node.Now, b *batch, name string) *control.Failure {
-	m := r.members[name]
+// Forget removes a stopped node that has no work from the view.
+func (r *Registry) Forget(now node.Now, b *state.Batch, name string) *control.Failure {
+	m := r.ByName[name]
 	switch {
-	case m == nil || !m.listed && !m.alive(now):
+	case m == nil || !m.Listed && !m.Alive(now):
 		return nil
-	case now.Mono-m.lastSeen <= limits.NodeTimeout:
+	case now.Mono-m.LastSeen <= limits.NodeTimeout:
 		return control.ErrConflict.WithDetail("%s may still be running: stop it, and wait a few seconds", name)
-	case r.hasWork(now, m):
+	case r.HasWork(now, m):
 		return control.ErrConflict.WithDetail("%s still has work: drain it first", name)
 	}
-	drop(&b.Nodes, name)
+	state.Drop(&b.Nodes, name)
 	return nil
 }

@@ -1,4 +1,4 @@
-package coordinator
+package state
 
 import (
 	"encoding/binary"
@@ -23,17 +23,17 @@ import (
 // by CBOR. A removed row stays for a while as a tombstone, which has only the revision. So a new leader can tell a node what
 // it has missed without sending a full view.
 
-// A topic is a table of the view, or the part of one that is sent to a different set of nodes.
-type topic uint8
+// A Topic is a table of the view, or the part of one that is sent to a different set of nodes.
+type Topic uint8
 
 const (
-	nodeTopic topic = iota
-	groupTopic
-	planTopic
-	tokenTopic
-	layoutTopic
+	NodeTopic Topic = iota
+	GroupTopic
+	PlanTopic
+	TokenTopic
+	LayoutTopic
 	clusterTopic // after the rows above, so that a bootstrap takes effect only when all of it is written
-	queryTopic
+	QueryTopic
 	recordTopic
 	deliveryTopic
 	topics
@@ -52,25 +52,25 @@ type table interface {
 }
 
 var tables = [topics]table{
-	nodeTopic: keyed[string, view.Node]{
+	NodeTopic: keyed[string, view.Node]{
 		func(u *view.Update) *view.Changes[string, view.Node] { return &u.Nodes },
 		func(v *view.View) map[string]view.Node { return v.Nodes }, nil},
-	groupTopic: keyed[city.StationID, view.Group]{
+	GroupTopic: keyed[city.StationID, view.Group]{
 		func(u *view.Update) *view.Changes[city.StationID, view.Group] { return &u.Groups },
 		func(v *view.View) map[city.StationID]view.Group { return v.Groups }, nil},
-	planTopic: keyed[grid.Cell, view.CellPlan]{
+	PlanTopic: keyed[grid.Cell, view.CellPlan]{
 		func(u *view.Update) *view.Changes[grid.Cell, view.CellPlan] { return &u.Plan },
 		func(v *view.View) map[grid.Cell]view.CellPlan { return v.Plan }, nil},
-	layoutTopic: keyed[int64, view.Layout]{
+	LayoutTopic: keyed[int64, view.Layout]{
 		func(u *view.Update) *view.Changes[int64, view.Layout] { return &u.Layouts },
 		func(v *view.View) map[int64]view.Layout { return v.Layouts }, nil},
-	queryTopic: keyed[string, view.Query]{
+	QueryTopic: keyed[string, view.Query]{
 		func(u *view.Update) *view.Changes[string, view.Query] { return &u.Queries },
 		func(v *view.View) map[string]view.Query { return v.Queries }, nil},
 	deliveryTopic: keyed[city.StationID, view.Delivery]{
 		func(u *view.Update) *view.Changes[city.StationID, view.Delivery] { return &u.Deliveries },
 		func(v *view.View) map[city.StationID]view.Delivery { return v.Deliveries }, nil},
-	tokenTopic:   records(true),
+	TokenTopic:   records(true),
 	recordTopic:  records(false),
 	clusterTopic: clusterTable{},
 }
@@ -111,20 +111,21 @@ func (t keyed[K, V]) each(u *view.Update, f func(string, any)) {
 func (t keyed[K, V]) decode(u *view.Update, id string, value []byte) error {
 	var row V
 	err := decoding.Unmarshal(value, &row)
-	put(t.changes(u), parseKey[K](id), row)
+	Put(t.changes(u), ParseKey[K](id), row)
 	return err
 }
 
 func (t keyed[K, V]) copy(u *view.Update, v *view.View, id string) {
-	c, k := t.changes(u), parseKey[K](id)
+	c, k := t.changes(u), ParseKey[K](id)
 	if row, exists := t.rows(v)[k]; exists {
-		put(c, k, row)
+		Put(c, k, row)
 	} else {
 		c.Drop = append(c.Drop, k)
 	}
 }
 
-func parseKey[K key](id string) (k K) {
+// ParseKey turns a row's id into its key in the view.
+func ParseKey[K key](id string) (k K) {
 	if text, ok := any(&k).(*string); ok {
 		*text = id
 		return k
@@ -155,22 +156,22 @@ func (clusterTable) decode(u *view.Update, _ string, value []byte) error {
 
 func (clusterTable) copy(u *view.Update, v *view.View, _ string) { u.Cluster = &v.Cluster }
 
-// put and drop edit an update. A row that is both dropped and put is put.
-
-func put[K comparable, V any](c *view.Changes[K, V], k K, row V) {
+// Put adds a row to an update. A row that is both dropped and put is put.
+func Put[K comparable, V any](c *view.Changes[K, V], k K, row V) {
 	if c.Put == nil {
 		c.Put = map[K]V{}
 	}
 	c.Put[k] = row
 }
 
-func drop[K comparable, V any](c *view.Changes[K, V], k K) {
+// Drop removes a row in an update.
+func Drop[K comparable, V any](c *view.Changes[K, V], k K) {
 	delete(c.Put, k)
 	c.Drop = append(c.Drop, k)
 }
 
-// lookUp finds a row as it will be once the changes are applied.
-func lookUp[K comparable, V any](rows map[K]V, c *view.Changes[K, V], k K) (row V, exists bool) {
+// LookUp finds a row as it will be once the changes are applied.
+func LookUp[K comparable, V any](rows map[K]V, c *view.Changes[K, V], k K) (row V, exists bool) {
 	row, exists = c.Put[k]
 	if exists || slices.Contains(c.Drop, k) {
 		return row, exists
@@ -181,7 +182,7 @@ func lookUp[K comparable, V any](rows map[K]V, c *view.Changes[K, V], k K) (row 
 
 var decoding, _ = cbor.DecOptions{MaxArrayElements: math.MaxInt32}.DecMode()
 
-func rowKey(t topic, id string) string { return topicNames[t] + "/" + id }
+func rowKey(t Topic, id string) string { return topicNames[t] + "/" + id }
 
 func encodeRow(key string, revision int64, value any) etcd.Row {
 	row := etcd.Row{Key: key, Value: binary.AppendUvarint(nil, uint64(revision))}
@@ -201,4 +202,24 @@ func splitRow(row etcd.Row) (revision int64, value []byte, err error) {
 		return 0, nil, errors.New("it has no revision")
 	}
 	return int64(r), row.Value[n:], nil
+}
+
+// TokenPrefix begins the key of every stored row that holds a token.
+var TokenPrefix = rowKey(TokenTopic, "")
+
+// TokensIn decodes those rows. One that is unreadable grants no access.
+func TokensIn(rows []etcd.Row) map[string][]byte {
+	var u view.Update
+	for _, row := range rows {
+		if _, value, err := splitRow(row); err == nil && len(value) > 0 {
+			_ = tables[TokenTopic].decode(&u, strings.TrimPrefix(row.Key, TokenPrefix), value)
+		}
+	}
+	return u.Records.Put
+}
+
+// RevisionOf returns the revision that wrote a stored row.
+func RevisionOf(row etcd.Row) int64 {
+	revision, _, _ := splitRow(row)
+	return revision
 }

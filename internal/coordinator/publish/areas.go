@@ -1,27 +1,21 @@
-package coordinator
+package publish
 
 import (
-	"math"
-
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
-	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 // A merger is sent only the queries whose bounding boxes overlap that of its territories. It gets a full view whenever the
 // layouts change, so it never keeps a query of whose removal it was not told.
 
-var (
-	everywhere = grid.Box{Min: grid.Point{X: math.MinInt32, Y: math.MinInt32}, Max: grid.Point{X: math.MaxInt32, Y: math.MaxInt32}}
-	nowhere    = grid.Box{Min: everywhere.Max, Max: everywhere.Min}
-)
+var nowhere = grid.Box{Min: state.Everywhere.Max, Max: state.Everywhere.Min}
 
 // mergerAreas knows the bounding box of each merger's territories.
 type mergerAreas struct {
 	env   node.Env
-	state *State
+	state *state.State
 
 	homes    map[city.StationID]grid.Box // of each home's cells; nil until they have been worked out
 	started  bool
@@ -32,9 +26,9 @@ type mergerAreas struct {
 // of returns the box in which a merger needs the queries. It may be larger than necessary.
 func (a *mergerAreas) of(merger string) grid.Box {
 	if a.homes == nil {
-		return everywhere
+		return state.Everywhere
 	}
-	if last := a.state.history[layoutTopic].last(); a.byMerger == nil || a.layouts != last {
+	if last := a.state.LastChange(state.LayoutTopic); a.byMerger == nil || a.layouts != last {
 		a.layouts = last
 		a.index()
 	}
@@ -46,10 +40,10 @@ func (a *mergerAreas) of(merger string) grid.Box {
 
 // prepare starts to work out the homes' boxes once there are several territories. That takes seconds in a large city.
 func (a *mergerAreas) prepare() {
-	for _, layout := range a.state.view.Layouts {
+	for _, layout := range a.state.View.Layouts {
 		if len(layout.Territories) > 1 && !a.started {
 			a.started = true
-			c := a.state.view.City
+			c := a.state.View.City
 			var homes map[city.StationID]grid.Box
 			a.env.Background(func() { homes = homeBoxes(c) }, func(node.Now) { a.homes = homes })
 		}
@@ -58,7 +52,7 @@ func (a *mergerAreas) prepare() {
 
 func (a *mergerAreas) index() {
 	a.byMerger = map[string]grid.Box{}
-	for _, layout := range a.state.view.Layouts {
+	for _, layout := range a.state.View.Layouts {
 		for _, t := range layout.Territories {
 			box := nowhere
 			for _, home := range t.Homes {
@@ -87,22 +81,4 @@ func homeBoxes(c *city.City) map[city.StationID]grid.Box {
 		homes[home] = box
 	}
 	return homes
-}
-
-// hasQueriesFor reports whether the update for a merger at a revision could contain any query.
-func (s *State) hasQueriesFor(since int64) bool {
-	if since < s.oldestBase(mergers) {
-		since = 0
-	}
-	return s.history[queryTopic].last() > since
-}
-
-// boxOf returns a query's bounding box. It is moved into the city, because a query outside it still needs a merger to answer it.
-func boxOf(q *view.Query, c *city.City) grid.Box {
-	if c == nil {
-		return everywhere
-	}
-	box := area.Bounds(q.Area)
-	least, most := c.Grid.Box.Clamp(box.Min), c.Grid.Box.Clamp(box.Max)
-	return grid.Box{Min: least, Max: least}.Union(grid.Box{Min: most, Max: most})
 }

@@ -1,10 +1,12 @@
-package coordinator
+package publish
 
 import (
 	"reflect"
 	"slices"
 	"strings"
 
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
@@ -23,9 +25,10 @@ import (
 
 // interests is the state as a graph, in which the rows that concern a station are a few steps from its own.
 type interests struct {
-	state    *State
-	registry *registry
-	indexed  int64 // the revision up to which the graph is complete
+	state      *state.State
+	registry   *nodes.Registry
+	recipients recipients
+	indexed    int64 // the revision up to which the graph is complete
 
 	vertices     map[city.StationID]*vertex
 	coordinators []string
@@ -46,7 +49,7 @@ type vertex struct {
 	planned               map[grid.Cell]int64 // the revision at which the plan last changed, for cells of this home
 	mergers               []string
 
-	followers []*member // the stations that the group concerns
+	followers []*recipient // the stations that the group concerns
 	marks     [scopeKinds]mark
 }
 
@@ -63,8 +66,8 @@ func link(from, to *vertex, forward, back *[]edge, revision int64) {
 	}
 }
 
-func newInterests(state *State, r *registry) *interests {
-	return &interests{state: state, registry: r, vertices: map[city.StationID]*vertex{}}
+func newInterests(s *state.State, r *nodes.Registry, all recipients) *interests {
+	return &interests{state: s, registry: r, recipients: all, vertices: map[city.StationID]*vertex{}}
 }
 
 func (x *interests) vertex(id city.StationID) *vertex {
@@ -84,8 +87,8 @@ func (x *interests) verticesOf(ids []city.StationID) []*vertex {
 
 // catchUp adds the changes since its last call to the graph. It calls note for each station that they may concern, or returns
 // true if that is all.
-func (x *interests) catchUp(note func(*member)) (all bool) {
-	history, v := &x.state.history, &x.state.view
+func (x *interests) catchUp(note func(*recipient)) (all bool) {
+	s, v := x.state, &x.state.View
 	noted := map[*vertex]bool{}
 	noteFollowers := func(group *vertex) {
 		if !noted[group] {
@@ -96,18 +99,18 @@ func (x *interests) catchUp(note func(*member)) (all bool) {
 		}
 	}
 	noteStation := func(station *vertex) {
-		if m := x.registry.byID[station.id]; m != nil {
+		if m := x.recipients.of(x.registry.ByID[station.id]); m != nil {
 			note(m)
 		}
 	}
-	for c := range history[groupTopic].newestAfter(x.indexed) {
-		group := x.vertex(parseKey[city.StationID](c.id))
-		if !x.addGroup(group, c.revision) {
+	for c := range s.ChangedAfter(state.GroupTopic, x.indexed) {
+		group := x.vertex(state.ParseKey[city.StationID](c.Id))
+		if !x.addGroup(group, c.Revision) {
 			for _, named := range group.names {
 				noteStation(named.to)
 			}
 			for _, other := range x.sampleFor(group) {
-				if m := x.registry.byID[other.id]; m != nil {
+				if m := x.recipients.of(x.registry.ByID[other.id]); m != nil {
 					m.delivery.stale = true // its next heartbeat is soon enough
 				}
 			}
@@ -123,30 +126,30 @@ func (x *interests) catchUp(note func(*member)) (all bool) {
 		}
 		noteFollowers(group)
 	}
-	for c := range history[planTopic].newestAfter(x.indexed) {
-		cell := parseKey[grid.Cell](c.id)
+	for c := range s.ChangedAfter(state.PlanTopic, x.indexed) {
+		cell := state.ParseKey[grid.Cell](c.Id)
 		home := x.vertex(v.City.Home(cell))
 		if home.planned == nil {
 			home.planned = map[grid.Cell]int64{}
 		}
-		home.planned[cell] = c.revision
+		home.planned[cell] = c.Revision
 		noteFollowers(home)
 	}
-	for c := range history[nodeTopic].newestAfter(x.indexed) {
-		number, isStation := strings.CutPrefix(c.id, "station-")
-		switch role := v.Nodes[c.id].Role; {
-		case slices.Contains(x.coordinators, c.id):
+	for c := range s.ChangedAfter(state.NodeTopic, x.indexed) {
+		number, isStation := strings.CutPrefix(c.Id, "station-")
+		switch role := v.Nodes[c.Id].Role; {
+		case slices.Contains(x.coordinators, c.Id):
 			all = true
 		case role == view.Coordinator:
-			x.coordinators = append(x.coordinators, c.id)
+			x.coordinators = append(x.coordinators, c.Id)
 			all = true
 		case role == view.Merger:
-			for _, home := range homesOf(v, c.id) {
+			for _, home := range HomesOf(v, c.Id) {
 				noteFollowers(x.vertex(home))
 			}
-		case isStation && (role == view.Station || c.removed):
-			station := x.vertex(parseKey[city.StationID](number))
-			station.node = c.revision
+		case isStation && (role == view.Station || c.Removed):
+			station := x.vertex(state.ParseKey[city.StationID](number))
+			station.node = c.Revision
 			noteStation(station)
 			noteFollowers(station)
 			for _, e := range station.namedBy {
@@ -154,11 +157,11 @@ func (x *interests) catchUp(note func(*member)) (all bool) {
 			}
 		}
 	}
-	if history[layoutTopic].last() > x.indexed {
+	if s.LastChange(state.LayoutTopic) > x.indexed {
 		x.addLayouts()
 		all = true
 	}
-	all = all || history[tokenTopic].last() > x.indexed
+	all = all || s.LastChange(state.TokenTopic) > x.indexed
 	x.indexed = v.Revision
 	return all
 }
@@ -166,7 +169,7 @@ func (x *interests) catchUp(note func(*member)) (all bool) {
 // addGroup takes a group's row. It returns false if only the commit index has changed, which concerns only the stations that the
 // row names and its sample. The others keep the older index until they are sent the row for another reason.
 func (x *interests) addGroup(group *vertex, revision int64) bool {
-	row := x.state.view.Groups[group.id]
+	row := x.state.View.Groups[group.id]
 	row.Committed = 0
 	row.Bootstrapping = false
 	group.group = revision
@@ -179,7 +182,7 @@ func (x *interests) addGroup(group *vertex, revision int64) bool {
 		}
 	}
 	group.row = &row
-	for _, station := range x.verticesOf(recipients(row)) {
+	for _, station := range x.verticesOf(row.Recipients()) {
 		link(group, station, &group.names, &station.namedBy, revision)
 	}
 	for _, to := range x.verticesOf(row.Destinations) {
@@ -190,7 +193,7 @@ func (x *interests) addGroup(group *vertex, revision int64) bool {
 
 func (x *interests) sampleFor(v *vertex) []*vertex {
 	if v.sample == nil {
-		v.sample = x.verticesOf(x.state.view.SampleFor(v.id))
+		v.sample = x.verticesOf(x.state.View.SampleFor(v.id))
 	}
 	return v.sample
 }
@@ -199,7 +202,7 @@ func (x *interests) addLayouts() {
 	for _, home := range x.vertices {
 		home.mergers = nil
 	}
-	for _, layout := range x.state.view.Layouts {
+	for _, layout := range x.state.View.Layouts {
 		for _, t := range layout.Territories {
 			for _, home := range x.verticesOf(t.Homes) {
 				home.mergers = append(home.mergers, t.Mergers...)
@@ -208,8 +211,8 @@ func (x *interests) addLayouts() {
 	}
 }
 
-// homesOf returns the homes of a merger's territories in all layouts.
-func homesOf(v *view.View, merger string) (homes []city.StationID) {
+// HomesOf returns the homes of a merger's territories in all layouts.
+func HomesOf(v *view.View, merger string) (homes []city.StationID) {
 	for _, layout := range v.Layouts {
 		for _, t := range layout.Territories {
 			if slices.Contains(t.Mergers, merger) {

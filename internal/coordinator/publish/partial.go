@@ -1,8 +1,9 @@
-package coordinator
+package publish
 
 import (
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
@@ -17,22 +18,22 @@ const stationsPerPass = 128
 // partialViews is the stations that wait for an update of their own.
 type partialViews struct {
 	interests *interests
-	waiting   []*member
-	starting  []*member    // those that need the cluster's row first, so that they do not hold up the others
+	waiting   []*recipient
+	starting  []*recipient // those that need the cluster's row first, so that they do not hold up the others
 	cluster   wire.Encoded // that row
 }
 
-func (p *publisher) isPartial(m *member) bool {
-	return m.Role == view.Station && p.state.view.Partial()
+func (p *Publisher) isPartial(m *recipient) bool {
+	return m.Role == view.Station && p.state.View.Partial()
 }
 
 // noteChange queues a station whose view may lack some rows.
-func (p *publisher) noteChange(m *member) {
+func (p *Publisher) noteChange(m *recipient) {
 	m.delivery.stale = true
 	p.enqueue(m)
 }
 
-func (p *publisher) enqueue(m *member) {
+func (p *Publisher) enqueue(m *recipient) {
 	if m.queued || !m.delivery.connected || m.Role != view.Station {
 		return
 	}
@@ -45,11 +46,11 @@ func (p *publisher) enqueue(m *member) {
 }
 
 // advancePartial sends to some of the queued stations, and returns when it should be called again.
-func (p *publisher) advancePartial(now node.Now, r *registry) (wake time.Duration) {
+func (p *Publisher) advancePartial(now node.Now) (wake time.Duration) {
 	q := &p.partial
-	if q.interests.indexed != p.state.view.Revision && q.interests.catchUp(p.noteChange) {
-		for _, m := range r.order {
-			p.noteChange(m)
+	if q.interests.indexed != p.state.View.Revision && q.interests.catchUp(p.noteChange) {
+		for _, m := range p.registry.All {
+			p.noteChange(p.recipients.of(m))
 		}
 	}
 	sent := 0
@@ -60,14 +61,14 @@ func (p *publisher) advancePartial(now node.Now, r *registry) (wake time.Duratio
 	}
 	if len(q.starting) > 0 {
 		if q.cluster == nil {
-			q.cluster = wire.EncodeOnce(&wire.ViewUpdate{Leading: true, Cluster: &p.state.view.Cluster})
+			q.cluster = wire.EncodeOnce(&wire.ViewUpdate{Leading: true, Cluster: &p.state.View.Cluster})
 		}
 		p.forgetFinishedSends(now)
 	}
 	for ; sent < stationsPerPass && len(q.starting) > 0 && p.roomFor(len(q.cluster)); sent++ {
 		m := q.starting[0]
 		q.starting = q.starting[1:]
-		if m.delivery.connected && m.alive(now) && p.env.Queued(m.Name) <= backlogBytes && p.transmit(now, m, q.cluster) {
+		if m.delivery.connected && m.Alive(now) && p.env.Queued(m.Name) <= backlogBytes && p.transmit(now, m, q.cluster) {
 			m.delivery.hasCluster = true
 		}
 		p.sendPartial(now, m)
@@ -79,15 +80,15 @@ func (p *publisher) advancePartial(now node.Now, r *registry) (wake time.Duratio
 }
 
 // sendPartial brings a station up to date. One that cannot be sent to now is queued again by its next heartbeat.
-func (p *publisher) sendPartial(now node.Now, m *member) {
+func (p *Publisher) sendPartial(now node.Now, m *recipient) {
 	m.queued = false
 	d := &m.delivery
 	backlog := backlogBytes + len(p.partial.cluster)
-	if !d.connected || !m.alive(now) || d.sent == 0 && !d.hasCluster || p.env.Queued(m.Name) > backlog {
+	if !d.connected || !m.Alive(now) || d.sent == 0 && !d.hasCluster || p.env.Queued(m.Name) > backlog {
 		return
 	}
-	u := &view.Update{Since: d.sent, Revision: p.state.partialNewest()}
-	if d.sent < max(1, p.state.oldestBase(stations)) {
+	u := &view.Update{Since: d.sent, Revision: p.state.PartialNewest()}
+	if d.sent < max(1, p.state.OldestBase(state.Stations)) {
 		u = p.partial.interests.update(m, 0)
 	} else if d.stale {
 		u = p.partial.interests.update(m, d.sent)

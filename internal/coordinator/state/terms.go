@@ -1,4 +1,4 @@
-package coordinator
+package state
 
 import (
 	"slices"
@@ -20,18 +20,18 @@ type span struct {
 	First, Last int64
 }
 
-// skip makes b the first commit of a term, with numbers beyond the store's and beyond a revision that a node has.
+// Skip makes b the first commit of a term, with numbers beyond the store's and beyond a revision that a node has.
 // Numbers stay below 2^53, which JavaScript can hold, for a million terms.
-func (s *State) skip(b *batch, nodeRevision int64, random uint64) {
+func (s *State) Skip(b *Batch, nodeRevision int64, random uint64) {
 	earlier := s.head.EarlierTerms[max(0, len(s.head.EarlierTerms)-keptTerms+1):]
-	b.head.EarlierTerms = append(slices.Clone(earlier), span{First: s.head.TermStart, Last: s.view.Revision})
-	b.Revision = max(s.view.Revision, int64(s.head.LastKey), nodeRevision) + view.TermGap + int64(random%view.TermGap)
+	b.head.EarlierTerms = append(slices.Clone(earlier), span{First: s.head.TermStart, Last: s.View.Revision})
+	b.Revision = max(s.View.Revision, int64(s.head.LastKey), nodeRevision) + view.TermGap + int64(random%view.TermGap)
 	b.head.TermStart = b.Revision
 	b.head.LastKey = uint64(b.Revision)
 }
 
-// knows reports whether a view at a revision is known to hold only changes that the store has too.
-func (s *State) knows(revision int64) bool {
+// Knows reports whether a view at a revision is known to hold only changes that the store has too.
+func (s *State) Knows(revision int64) bool {
 	has := func(term span) bool { return term.First <= revision && revision <= term.Last }
-	return revision == 0 || has(span{First: s.head.TermStart, Last: s.view.Revision}) || slices.ContainsFunc(s.head.EarlierTerms, has)
+	return revision == 0 || has(span{First: s.head.TermStart, Last: s.View.Revision}) || slices.ContainsFunc(s.head.EarlierTerms, has)
 }

@@ -1,9 +1,10 @@
-package coordinator
+package catalog
 
 import (
 	"encoding/json"
 	"math"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
 )
@@ -26,14 +27,14 @@ type quota struct{ limit, spent int }
 
 // quotaOf totals a token's queries as they will be after b. The leader does this because it orders all writes, so concurrent
 // requests at different gateways cannot exceed the limit. The root token has no record and no limit.
-func (c *catalog) quotaOf(b *batch, owner string) *quota {
+func (c *Catalog) quotaOf(b *state.Batch, owner string) *quota {
 	var token access.Record
-	if json.Unmarshal(c.view.Records[access.RecordPrefix+owner], &token) != nil {
+	if json.Unmarshal(c.View.Records[access.RecordPrefix+owner], &token) != nil {
 		return &quota{limit: math.MaxInt}
 	}
 	p := &quota{limit: access.WithDefaults(token.Limits).QueryCost}
 	for id := range c.owners[owner] {
-		if q, exists := lookUp(c.view.Queries, &b.Queries, id); exists && q.Owner == owner {
+		if q, exists := state.LookUp(c.View.Queries, &b.Queries, id); exists && q.Owner == owner {
 			p.spent += q.Cost
 		} else {
 			delete(c.owners[owner], id)

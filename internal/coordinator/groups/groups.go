@@ -1,0 +1,143 @@
+// Package groups decides which stations keep each group's log, and when a group needs a new log.
+//
+// A group goes on with the same log while most of its members do, and Repair replaces the others. It gets a new log, with a new epoch, in three cases:
+//
+//   - one member is dead and another has restarted (successors.go, predecessors.go);
+//   - its members have lost their disks (lostlogs.go);
+//   - an operator gives it up (replace.go).
+//
+// In each case the old log is first made unable to save anything, and the new one begins at a second that the old one cannot have used.
+package groups
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/nodes"
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/coordinator/state"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	// A new epoch starts this many seconds in the future, after any second for which the old one can have acknowledged a
+	// reading. A leader takes readings up to two seconds ahead, and a further second allows for clocks that differ.
+	epochLead = 4
+)
+
+// A Manager decides the members and epochs of groups.
+type Manager struct {
+	nodes.Cluster
+	stalled map[control.GroupRef]time.Duration  // since when each log has waited for one station
+	settled map[control.GroupRef]time.Duration  // since when each predecessor has had nothing left to do
+	wanted  map[city.StationID][]city.StationID // by group: the stations that have asked for its row
+
+	indexes       commitIndexes
+	successorsDue bool // a log may have stopped
+
+	recalledAt map[string]int64                // by node: the revision of a view that the store does not know, whose rows it has sent
+	recalled   []map[city.StationID]view.Group // the rows of nodes' views that the store does not know
+
+	leasedAt map[city.StationID]time.Duration // when each station was last given a lease
+	fence    int64                            // a view at this revision shows every log that has been given up
+	fencedAt time.Duration
+}
+
+// NewManager returns the manager for one term.
+func NewManager(c nodes.Cluster) *Manager {
+	return &Manager{
+		Cluster: c, indexes: commitIndexes{view: c.View, highest: map[control.GroupRef]uint64{}},
+		wanted: map[city.StationID][]city.StationID{}, recalledAt: map[string]int64{}, leasedAt: map[city.StationID]time.Duration{},
+	}
+}
+
+// Record takes what a station's heartbeat says about logs.
+func (gm *Manager) Record(station city.StationID, h *wire.Heartbeat) {
+	gm.noteWanted(station, h.Wanted)
+	if h.Station != nil {
+		gm.indexes.record(h.Station)
+		gm.successorsDue = gm.successorsDue || gm.reportsStop(h.Station)
+	}
+}
+
+// Due reports whether the manager has something to commit that should not wait for a tick.
+func (gm *Manager) Due() bool {
+	return gm.successorsDue || len(gm.indexes.newLogs) > 0 || gm.Recalling()
+}
+
+// Decide adds the decisions of one tick to b.
+func (gm *Manager) Decide(now node.Now, b *state.Batch) {
+	gm.replaceLostLogs(now, b)
+	gm.replaceGivenUpLogs(now, b)
+	gm.noteReportedDestinations(now, b)
+	gm.trackVoters(now, b)
+	gm.stopStalledLogs(now, b)
+	gm.dropPredecessors(now, b)
+}
+
+// Finish adds to b what follows from its other changes, and what heartbeats have made due. It must be the last to change b's groups.
+func (gm *Manager) Finish(now node.Now, b *state.Batch, clockKnown bool) {
+	if gm.successorsDue && clockKnown {
+		gm.Clock.Update(gm.Registry.ClockSamples(now))
+		gm.startSuccessors(now, b)
+	}
+	gm.successorsDue = false
+	gm.indexes.write(now, b)
+	gm.notePlannedDestinations(b)
+	gm.keepWatchers(b)
+}
+
+// row returns a group's row as it will be once b is committed.
+func (gm *Manager) row(b *state.Batch, id city.StationID) view.Group {
+	g, _ := state.LookUp(gm.View.Groups, &b.Groups, id)
+	return g
+}
+
+// Repair replaces members that are dead or draining, and rebalances the rest.
+func (gm *Manager) Repair(now node.Now, b *state.Batch) {
+	for _, move := range gm.Topology.Repair(gm.Registry.ClusterState(now), gm.Clock.Second(now)) {
+		gm.Log.Info("changing a group", "group", move.Group, "members", move.To.Members, "reason", move.Reason)
+		g := gm.row(b, move.Group)
+		if len(g.Members) == 0 {
+			g = move.To
+		}
+		g.Members, g.Leaving = move.To.Members, move.To.Leaving
+		state.Put(&b.Groups, move.Group, g)
+	}
+}
+
+// nextEpoch returns a group's row with a new log in place of the current one, which must no longer be able to save anything.
+func (gm *Manager) nextEpoch(id city.StationID, g view.Group, members []city.StationID, first reading.Second) view.Group {
+	next := plan.NewGroup(members, max(g.Epoch+1, uint32(first-gm.View.Cluster.First)), first)
+	next.Destinations = g.Destinations
+	next.LostAt = g.LostAt
+	next.Predecessors = g.Predecessors
+	return next
+}
+
+// firstUnusedSecond returns a second from which a group's logs have saved nothing, for a new one on some members.
+//
+// The old log's members say how far it got. But one of them may have forgotten, and another is away, so their word is not enough.
+// The stations' clocks bound the rest, since a leader takes no readings that are far ahead of those.
+func (gm *Manager) firstUnusedSecond(now node.Now, id city.StationID, g view.Group, members []city.StationID) reading.Second {
+	clock := gm.Registry.ClockOf(now, members, gm.Clock.Millis(now))
+	if gm.Registry.StationsKeepTime(now) {
+		clock = max(clock, gm.Clock.Millis(now))
+	}
+	_, used := gm.Registry.NewestSeconds(id)
+	first := max(max(reading.SecondOf(clock), used)+epochLead, g.First+1)
+	for _, p := range g.Predecessors {
+		first = max(first, p.Handover)
+	}
+	for _, home := range gm.View.Groups { // The old log may have returned slots from the first second of their home's epoch.
+		if slices.Contains(home.Destinations, id) {
+			first = max(first, home.First)
+		}
+	}
+	return first
+}

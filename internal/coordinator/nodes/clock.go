@@ -1,0 +1,50 @@
+package nodes
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/clustertime"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// ClockSamples yields the wall clocks from which the leader estimates the cluster's time. Seconds are sealed by the stations' clocks,
+// and the other nodes may all share one that is wrong. So theirs count only while the stations are too few to outvote one of their own.
+func (r *Registry) ClockSamples(now node.Now) clustertime.Samples {
+	return func(yield func(time.Duration, int64) bool) {
+		onlyStations := r.StationsKeepTime(now)
+		for _, m := range r.All {
+			if m.Alive(now) && (m.Role == view.Station || !onlyStations) && !yield(m.LastSeen, m.ClockOffset) {
+				return
+			}
+		}
+	}
+}
+
+// StationsKeepTime reports whether the cluster's time comes from the stations alone.
+func (r *Registry) StationsKeepTime(now node.Now) bool {
+	alive := 0
+	for _, m := range r.ByID {
+		if m.Alive(now) {
+			if alive++; alive == 3 {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// ClockOf returns the median of some stations' clocks, in Unix milliseconds. The cluster's time breaks a tie.
+func (r *Registry) ClockOf(now node.Now, stations []city.StationID, clusterTime int64) int64 {
+	var clocks []int64
+	for _, id := range stations {
+		if m := r.ByID[id]; m != nil && m.Alive(now) {
+			clocks = append(clocks, now.Mono.Milliseconds()+m.ClockOffset)
+		}
+	}
+	if len(clocks) == 0 {
+		return clusterTime
+	}
+	return clustertime.Median(clocks, clusterTime)
+}

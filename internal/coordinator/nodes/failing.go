@@ -1,0 +1,123 @@
+package nodes
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A station that stays silent is replaced after --replace-after. But a station can be useless without staying silent: it may crash
+// every few seconds, or send heartbeats while it cannot reach its peers. A timer that every heartbeat resets would never replace it.
+// So a second timer starts at the first sign of trouble, and is reset only when the station has been healthy for a good while.
+
+const (
+	// The second timer is reset after half of --replace-after without trouble, and no sooner than this.
+	minHealthyFor = 10 * time.Second
+	// A station that is behind for less than this is not lagging. It may just have joined a group.
+	laggingAfter = 5 * TickInterval / 2
+)
+
+// troubles is a station's record since the second timer was last reset.
+type troubles struct {
+	timer      time.Duration // 0 while there has been no trouble
+	healthyFor time.Duration // since it last restarted, was silent, or lagged
+	behindFor  time.Duration // for how long it has been behind in all its groups
+	restarts   int
+	failing    bool // the timer has run out, so other stations should take its place in its groups
+}
+
+func (t *troubles) noteRestart() {
+	t.restarts++
+	t.healthyFor = 0
+}
+
+func (t *troubles) lagging() bool { return t.behindFor >= laggingAfter }
+
+// keepsRestarting allows one restart, which may be an operator's.
+func (t *troubles) keepsRestarting() bool { return t.restarts > 1 }
+
+// add accounts for the time since the last tick, in which the station may have been silent, or behind in all its groups.
+func (t *troubles) add(elapsed time.Duration, silent, behind bool, replaceAfter time.Duration) {
+	t.behindFor += elapsed
+	if !behind {
+		t.behindFor = 0
+	}
+	unhealthy := silent || t.lagging()
+	if unhealthy || t.restarts > 0 || t.timer > 0 {
+		t.timer = max(t.timer+elapsed, t.behindFor)
+	}
+
+	// A station that seems to have recovered is not replaced, however long its troubles lasted.
+	justRestarted := t.keepsRestarting() && t.healthyFor == 0
+	if t.timer >= replaceAfter && (t.lagging() || justRestarted) {
+		t.failing = true
+	}
+
+	t.healthyFor += elapsed
+	if unhealthy {
+		t.healthyFor = 0
+	}
+	if t.healthyFor >= max(minHealthyFor, replaceAfter/2) {
+		*t = troubles{behindFor: t.behindFor}
+	}
+}
+
+// trackTroubles adds the time since the last tick to the record of every station.
+func (r *Registry) trackTroubles(now node.Now, elapsed time.Duration) {
+	inSync := r.inSyncAnywhere(now)
+	for id, m := range r.ByID {
+		if m.silentFor >= r.replaceAfter && !m.troubles.failing {
+			m.troubles = troubles{} // The first timer has replaced it. If it returns, it starts with a clean record.
+			continue
+		}
+		ok, judged := inSync[id]
+		behind := judged && !ok || m.troubles.failing && r.keepsFormerLog(m)
+		silent := m.silentFor > 0
+		m.troubles.add(elapsed, silent, behind && !silent, r.replaceAfter)
+	}
+}
+
+// inSyncAnywhere says of each station whether some group's leader reports it as caught up. A station is left out if no group can judge it.
+// A group can if two other members are caught up, since otherwise the fault is more likely its leader's.
+func (r *Registry) inSyncAnywhere(now node.Now) map[city.StationID]bool {
+	inSync := make(map[city.StationID]bool, len(r.ByID))
+	for id, g := range r.view.Groups {
+		_, leader := r.GroupLeader(now, id)
+		if leader == nil {
+			continue
+		}
+		for _, s := range g.Members {
+			if caughtUp := slices.Contains(leader.Members, s); caughtUp || len(leader.Members) > 1 {
+				inSync[s] = inSync[s] || caughtUp
+			}
+		}
+	}
+	return inSync
+}
+
+// keepsFormerLog reports whether a station still has the log of a group that has removed it.
+//
+// A station that is in no group cannot lag, so it would look healthy although it still cannot reach its peers.
+// But it deletes a log only when one of those peers tells it to. While it has the log, it has not reached them.
+func (r *Registry) keepsFormerLog(m *Member) bool {
+	return m.Load != nil && slices.ContainsFunc(m.Load.Groups, func(reported wire.GroupLoad) bool {
+		g := r.view.Groups[reported.Group]
+		return g.Epoch == reported.Epoch && !g.MayVote(m.Station)
+	})
+}
+
+// Trouble tells an operator what is wrong with a station, if anything, and how soon it will be replaced unless it recovers.
+func (r *Registry) Trouble(now node.Now, m *Member) (problem string, replacedIn time.Duration) {
+	switch t := &m.troubles; {
+	case t.keepsRestarting():
+		return "It keeps restarting.", r.replaceAfter - t.timer
+	case !m.Alive(now):
+		return "It is down.", r.replaceAfter - m.silentFor
+	case t.lagging() || t.failing:
+		return "It has not kept up with its groups.", r.replaceAfter - t.timer
+	}
+	return "", 0
+}

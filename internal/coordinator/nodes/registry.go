@@ -1,0 +1,206 @@
+// Package nodes is what the leading coordinator knows of the other nodes from their heartbeats. None of it outlives a term.
+//
+// The Registry says which process holds each name (join.go), which nodes are healthy (registry.go, failing.go) or
+// being drained (drain.go), what stations report of their logs (progress.go), and what their clocks say (clock.go).
+package nodes
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/plan"
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const (
+	// TickInterval is how often the leader checks the nodes' health and makes its decisions.
+	TickInterval = time.Second
+
+	maxNodes = 1 << 16
+	// A node is given work only once it has been alive for this long.
+	stableAfter = 5 * time.Second
+	// Every admission is sent to all nodes, so admissions are batched: they are this far apart for every thousand nodes.
+	joinGap = 250 * time.Millisecond
+)
+
+// A Member is a node as the leader knows it in this term.
+type Member struct {
+	view.Node
+	Listed bool // in the view
+
+	LastSeen   time.Duration // its last heartbeat, or else when the leader learnt of it
+	AliveSince time.Duration // the start of its current unbroken series of heartbeats
+
+	// From its last heartbeat.
+	Revision      int64             // of its view
+	ClockOffset   int64             // its wall clock minus the leader's monotonic clock, in milliseconds
+	Load          *wire.StationLoad // of a station
+	Leased        []city.StationID  // of a station: the groups that may have a lease from it
+	Room          *wire.MergerRoom  // of a merger: what it has left for new queries
+	History       string            // of a merger: what is wrong with its store
+	GatewayMemory int               // of a gateway: the bytes that it has for queries
+	uptimeMS      int64             // 0 unless it came from the process that now holds the name
+
+	reported  bool          // it has sent a heartbeat in this term
+	namedAt   time.Duration // when the name last passed to another process
+	silentFor time.Duration // how long it has been silent while most stations were alive
+	troubles  troubles      // of a station
+}
+
+// Alive reports whether the node has lately sent a heartbeat.
+func (m *Member) Alive(now node.Now) bool {
+	return m.reported && now.Mono-m.LastSeen <= limits.NodeTimeout
+}
+
+// RanFor reports whether the process that holds the name had run for some time at its last heartbeat.
+func (m *Member) RanFor(d time.Duration) bool { return m.uptimeMS > d.Milliseconds() }
+
+// A Registry tracks the health and last heartbeat of every node that is in the view or has asked to join.
+type Registry struct {
+	view         *view.View
+	cityDigest   uint64
+	replaceAfter time.Duration
+	Started      time.Duration // the start of the term
+
+	ByName  map[string]*Member
+	All     []*Member // in order of arrival, so that iteration is deterministic
+	Central []*Member // those that are not stations, in the same order
+	ByID    map[city.StationID]*Member
+	joining map[string]joinRequest
+	leads   map[city.StationID]leadership // by group
+
+	LastArrival       time.Duration // when any node last became alive
+	LastMergerArrival time.Duration
+	nextAdmit         time.Duration // no node is admitted before then
+	lastTick          time.Duration
+	quietFrom         time.Duration // after this, no live station has said that a log is lost, is stopped or waits for a member
+	MostAlive         bool          // more than half the stations are alive
+}
+
+// NewRegistry returns the registry of a term that begins now. A node's work goes to others after it has been silent for replaceAfter.
+func NewRegistry(now node.Now, v *view.View, cityDigest uint64, replaceAfter time.Duration) *Registry {
+	return &Registry{
+		view: v, cityDigest: cityDigest, replaceAfter: replaceAfter,
+		ByName: map[string]*Member{}, ByID: map[city.StationID]*Member{},
+		joining: map[string]joinRequest{}, leads: map[city.StationID]leadership{},
+		Started: now.Mono, LastArrival: now.Mono, LastMergerArrival: now.Mono, lastTick: now.Mono,
+	}
+}
+
+// add returns a node's member, which it creates if need be.
+func (r *Registry) add(now node.Now, n view.Node) *Member {
+	m := r.ByName[n.Name]
+	if m == nil {
+		m = &Member{Node: n, LastSeen: now.Mono}
+		r.ByName[n.Name] = m
+		r.All = append(r.All, m)
+		if n.Role == view.Station {
+			r.ByID[n.Station] = m
+		} else {
+			r.Central = append(r.Central, m)
+		}
+	}
+	return m
+}
+
+// ApplyView follows a committed change of the list of nodes.
+func (r *Registry) ApplyView(now node.Now, u *view.Update) {
+	for _, name := range u.Nodes.Drop {
+		if m := r.ByName[name]; m != nil {
+			r.All = slices.DeleteFunc(r.All, func(other *Member) bool { return other == m })
+			r.Central = slices.DeleteFunc(r.Central, func(other *Member) bool { return other == m })
+			delete(r.ByName, name)
+			if m.Role == view.Station {
+				delete(r.ByID, m.Station)
+			}
+		}
+	}
+	for _, name := range slices.Sorted(maps.Keys(u.Nodes.Put)) {
+		m := r.add(now, r.view.Nodes[name])
+		m.Node = r.view.Nodes[name]
+		m.Listed = true
+	}
+}
+
+// Tick adds to the silent time of nodes. It counts only time in which the leader was running and most stations were alive.
+// Otherwise the fault is more likely the leader's own.
+func (r *Registry) Tick(now node.Now) {
+	known, alive := 0, 0
+	for _, m := range r.ByID {
+		if m.Alive(now) {
+			alive++
+		}
+		if m.Alive(now) || !m.Draining {
+			known++
+		}
+	}
+	r.MostAlive = 2*alive > known
+	elapsed := min(now.Mono-r.lastTick, 2*TickInterval)
+	r.lastTick = now.Mono
+	for _, m := range r.All {
+		if now.Mono-m.LastSeen > TickInterval*3/2 && r.MostAlive {
+			m.silentFor += elapsed
+		}
+	}
+	if r.MostAlive {
+		r.trackTroubles(now, elapsed)
+	}
+}
+
+// Present returns the listed nodes of a role that are alive.
+func (r *Registry) Present(now node.Now, role view.Role) (present []*Member) {
+	for _, m := range r.All {
+		if m.Role == role && m.Listed && m.Alive(now) {
+			present = append(present, m)
+		}
+	}
+	return present
+}
+
+// Health says whether a node can be given work.
+func (r *Registry) Health(now node.Now, m *Member) plan.Health {
+	switch {
+	case m.silentFor >= r.replaceAfter || m.troubles.failing:
+		return plan.Dead
+	case m.Draining:
+		return plan.Draining
+	case !m.Alive(now) || !m.Listed || now.Mono-m.AliveSince < stableAfter || m.troubles.lagging() || m.troubles.keepsRestarting():
+		return plan.Suspect
+	}
+	return plan.Alive
+}
+
+// Record takes a heartbeat from the process that holds a member's name.
+func (r *Registry) Record(now node.Now, m *Member, h *wire.Heartbeat) {
+	r.MarkAlive(now, m, h.Clock)
+	m.uptimeMS = h.UptimeMS
+	m.Revision = h.Revision
+	m.Leased = h.Leased
+	m.GatewayMemory = h.GatewayMemory
+	if h.Station != nil && m.Role == view.Station {
+		r.recordStation(now, m, h.Station)
+	}
+	if h.Merger != nil {
+		m.Room, m.History = h.Merger.Room, h.Merger.History
+	}
+}
+
+// MarkAlive records a heartbeat, which carried the node's wall clock.
+func (r *Registry) MarkAlive(now node.Now, m *Member, clock int64) {
+	if !m.Alive(now) {
+		m.AliveSince = now.Mono
+		r.LastArrival = now.Mono
+		if m.Role == view.Merger {
+			r.LastMergerArrival = now.Mono
+		}
+	}
+	m.reported = true
+	m.LastSeen = now.Mono
+	m.silentFor = 0
+	m.ClockOffset = clock - now.Mono.Milliseconds()
+}

@@ -1,0 +1,108 @@
+package state
+
+import (
+	"math"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+// Everywhere is the area that contains every query.
+var Everywhere = grid.Box{Min: grid.Point{X: math.MinInt32, Y: math.MinInt32}, Max: grid.Point{X: math.MaxInt32, Y: math.MaxInt32}}
+
+// An Audience is the nodes that are sent the same rows.
+type Audience uint8
+
+const (
+	Stations Audience = iota
+	Mergers
+	Gateways
+	Audiences
+)
+
+func (a Audience) sees(t Topic) bool {
+	return a != Stations || t != LayoutTopic && t != QueryTopic && t != recordTopic && t != deliveryTopic
+}
+
+// OldestBase is the oldest revision from which an audience can be brought up to date with changes alone.
+func (s *State) OldestBase(a Audience) (oldestBase int64) {
+	if a == Mergers {
+		oldestBase = s.history[LayoutTopic].last()
+	}
+	for t := range topics {
+		if a.sees(t) {
+			oldestBase = max(oldestBase, s.head.Horizons[t])
+		}
+	}
+	return oldestBase
+}
+
+// Newest is the revision that an audience's views should have: for stations, that of the last change that they see in this term.
+func (s *State) Newest(a Audience) int64 {
+	if a != Stations {
+		return s.View.Revision
+	}
+	newest := max(s.OldestBase(a), s.head.TermStart)
+	for t := range topics {
+		if a.sees(t) {
+			newest = max(newest, s.history[t].last())
+		}
+	}
+	return newest
+}
+
+// Update returns the changes that an audience needs after revision since, which must be 0 (a full view) or at least
+// oldestBase. Queries are left out unless they overlap an area. The result shares no mutable memory with the state.
+func (s *State) Update(a Audience, since int64, area grid.Box) (u *view.Update, rows int) {
+	u = &view.Update{Since: since, Revision: s.Newest(a)}
+	for t := range topics {
+		if !a.sees(t) {
+			continue
+		}
+		h := &s.history[t]
+		for _, c := range h.after(since) {
+			elsewhere := t == QueryTopic && !c.box.Overlaps(area)
+			if elsewhere && !c.moved || since == 0 && (c.Removed || elsewhere) || h.newest[c.Id] != c {
+				continue
+			}
+			if rows++; elsewhere {
+				u.Queries.Drop = append(u.Queries.Drop, c.Id)
+			} else {
+				tables[t].copy(u, &s.View, c.Id)
+			}
+		}
+	}
+	if a == Mergers {
+		u.LastKey = s.head.LastKey
+		for id, q := range u.Queries.Put {
+			q.Name, q.Request = "", nil
+			u.Queries.Put[id] = q
+		}
+	}
+	return u, rows
+}
+
+// PartialNewest is the revision that partial views should have. They depend on the layouts, without containing them.
+func (s *State) PartialNewest() int64 {
+	return max(s.Newest(Stations), s.history[LayoutTopic].last())
+}
+
+// HasQueriesFor reports whether the update for a merger at a revision could contain any query.
+func (s *State) HasQueriesFor(since int64) bool {
+	if since < s.OldestBase(Mergers) {
+		since = 0
+	}
+	return s.history[QueryTopic].last() > since
+}
+
+// boxOf returns a query's bounding box. It is moved into the city, because a query outside it still needs a merger to answer it.
+func boxOf(q *view.Query, c *city.City) grid.Box {
+	if c == nil {
+		return Everywhere
+	}
+	box := area.Bounds(q.Area)
+	least, most := c.Grid.Box.Clamp(box.Min), c.Grid.Box.Clamp(box.Max)
+	return grid.Box{Min: least, Max: least}.Union(grid.Box{Min: most, Max: most})
+}

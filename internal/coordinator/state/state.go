@@ -1,0 +1,264 @@
+// Package state is the leader's copy of the store: the view, and the revision at which each of its rows last changed.
+//
+// Changes are collected in a Batch, written as rows (rows.go), and applied when they are committed. The revisions tell any
+// leader which rows a node lacks (audience.go), and whether a node has seen commits that the store has lost (terms.go).
+package state
+
+import (
+	"cmp"
+	"fmt"
+	"iter"
+	"slices"
+	"sort"
+	"strings"
+
+	"github.com/gridline/gridline/internal/coordinator/etcd"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+const (
+	// format is the version of the stored rows.
+	format  = 2
+	headKey = "head"
+	// KeptTombstones is how many removed rows of a topic are remembered. A node that has missed more gets a full view.
+	KeptTombstones = 4096
+)
+
+// The head is the first row of every commit. So even a partly written commit never stores a row without the counter that
+// numbered it.
+type head struct {
+	Format   int
+	LastKey  uint64        // the key of the newest query
+	Horizons [topics]int64 // by topic: tombstones up to this revision have been deleted
+
+	TermStart       int64  `cbor:",omitempty"` // the first revision of the newest term
+	EarlierTerms    []span `cbor:",omitempty"` // the revisions of the terms before it, as far as they are remembered
+	LastIncarnation int64  `cbor:",omitempty"`
+}
+
+// A State is everything in the store: the view, and the revision at which each of its rows last changed.
+type State struct {
+	View    view.View
+	head    head
+	history [topics]history
+}
+
+// A history is one topic's changes.
+type history struct {
+	newest     map[string]change
+	changes    []change // in order of revision; superseded changes are removed from time to time
+	tombstones int      // how many of newest are removals
+}
+
+// A change is the writing or the removal of one row.
+type change struct {
+	Id       string
+	Revision int64
+	Removed  bool
+
+	// Of a query only.
+	moved bool     // an earlier query with this id may have been somewhere else
+	box   grid.Box // see boxOf
+}
+
+// Load decodes the rows of a store. It is slow for a large one, so it runs outside the event loop.
+func Load(rows []etcd.Row) (*State, error) {
+	s := &State{head: head{Format: format}}
+	var snapshot view.Update
+	var unreadable error
+	for _, row := range rows {
+		if err := s.load(&snapshot, row); err != nil && unreadable == nil {
+			unreadable = fmt.Errorf("stored row %q: %w", row.Key, err)
+		}
+	}
+	if s.head.Format != format {
+		return nil, fmt.Errorf("the stored rows have format %d, and this version reads %d", s.head.Format, format)
+	}
+	if unreadable != nil {
+		return nil, unreadable
+	}
+	for t := range s.history {
+		slices.SortStableFunc(s.history[t].changes, func(a, b change) int { return cmp.Compare(a.Revision, b.Revision) })
+	}
+	err := s.View.Apply(&snapshot)
+	queries := &s.history[QueryTopic]
+	for i := range queries.changes {
+		c := &queries.changes[i]
+		q := s.View.Queries[c.Id]
+		c.box = boxOf(&q, s.View.City)
+		c.moved = true
+		queries.newest[c.Id] = *c
+	}
+	return s, err
+}
+
+func (s *State) load(snapshot *view.Update, row etcd.Row) error {
+	revision, value, err := splitRow(row)
+	if err != nil {
+		return err
+	}
+	snapshot.Revision = max(snapshot.Revision, revision)
+	if row.Key == headKey {
+		return decoding.Unmarshal(value, &s.head)
+	}
+	name, id, _ := strings.Cut(row.Key, "/")
+	t := slices.Index(topicNames[:], name)
+	if t < 0 {
+		return nil // a topic that a newer version added
+	}
+	s.history[t].record(change{Id: id, Revision: revision, Removed: len(value) == 0})
+	if len(value) == 0 {
+		return nil
+	}
+	return tables[t].decode(snapshot, id, value)
+}
+
+// Bootstrapped reports whether the cluster has been created.
+func (s *State) Bootstrapped() bool { return s.View.City != nil }
+
+func (h *history) record(c change) {
+	if h.newest == nil {
+		h.newest = map[string]change{}
+	}
+	if h.newest[c.Id].Removed {
+		h.tombstones--
+	}
+	if c.Removed {
+		h.tombstones++
+	}
+	h.newest[c.Id] = c
+	h.changes = append(h.changes, c)
+	if len(h.changes) > 2*len(h.newest)+64 {
+		h.changes = slices.DeleteFunc(h.changes, func(c change) bool { return h.newest[c.Id] != c })
+	}
+}
+
+// after returns the changes since a revision, among them some that are no longer the newest.
+func (h *history) after(revision int64) []change {
+	return h.changes[sort.Search(len(h.changes), func(i int) bool { return h.changes[i].Revision > revision }):]
+}
+
+// last returns the revision of the last change, or 0.
+func (h *history) last() int64 {
+	if len(h.changes) == 0 {
+		return 0
+	}
+	return h.changes[len(h.changes)-1].Revision
+}
+
+// A Batch is the changes of one commit.
+type Batch struct {
+	view.Update
+	head    head
+	expired [topics][]string // the ids of tombstones to delete
+}
+
+// NewBatch returns an empty batch for the next revision.
+func (s *State) NewBatch() *Batch {
+	return &Batch{Update: view.Update{Since: -1, Revision: s.View.Revision + 1}, head: s.head}
+}
+
+// ExpireTombstones makes a batch delete the oldest tombstones of any topic that has too many.
+func (s *State) ExpireTombstones(b *Batch) {
+	for t := range topics {
+		h := &s.history[t]
+		if h.tombstones < KeptTombstones*5/4 {
+			continue
+		}
+		rewritten := map[string]bool{}
+		tables[t].each(&b.Update, func(id string, _ any) { rewritten[id] = true })
+		for _, c := range h.changes {
+			if c.Removed && h.newest[c.Id] == c && !rewritten[c.Id] && h.tombstones-len(b.expired[t]) > KeptTombstones {
+				b.expired[t] = append(b.expired[t], c.Id)
+				b.head.Horizons[t] = max(b.head.Horizons[t], c.Revision)
+			}
+		}
+	}
+}
+
+// Changes reports whether a batch has anything to write.
+func (s *State) Changes(b *Batch) bool {
+	return b.head.TermStart != s.head.TermStart || b.Cluster != nil || Touched(b.Nodes) || Touched(b.Groups) || Touched(b.Layouts) ||
+		Touched(b.Queries) || Touched(b.Plan) || Touched(b.Deliveries) || Touched(b.Records)
+}
+
+// Touched reports whether any row of a table is put or dropped.
+func Touched[K comparable, V any](c view.Changes[K, V]) bool { return len(c.Put)+len(c.Drop) > 0 }
+
+// Rows returns what the store must write, in order.
+func (b *Batch) Rows() []etcd.Row {
+	rows := []etcd.Row{encodeRow(headKey, b.Revision, b.head)}
+	for t := range topics {
+		for _, id := range b.expired[t] {
+			rows = append(rows, etcd.Row{Key: rowKey(t, id)})
+		}
+		tables[t].each(&b.Update, func(id string, value any) { rows = append(rows, encodeRow(rowKey(t, id), b.Revision, value)) })
+	}
+	return rows
+}
+
+// Apply updates the state with a batch that has been committed.
+func (s *State) Apply(b *Batch) error {
+	s.head = b.head
+	for t := range topics {
+		h := &s.history[t]
+		for _, id := range b.expired[t] {
+			delete(h.newest, id)
+			h.tombstones--
+		}
+		tables[t].each(&b.Update, func(id string, value any) {
+			c := change{Id: id, Revision: b.Revision, Removed: value == nil}
+			if t == QueryTopic {
+				old, known := h.newest[id]
+				c.box = old.box
+				c.moved = old.moved
+				if q, put := value.(view.Query); put {
+					c.box = boxOf(&q, s.View.City)
+					c.moved = known
+				}
+			}
+			h.record(c)
+		})
+	}
+	return s.View.Apply(&b.Update)
+}
+
+// NextKey gives out the key for a new query.
+func (b *Batch) NextKey() uint64 {
+	b.head.LastKey++
+	return b.head.LastKey
+}
+
+// NextIncarnation gives out an incarnation above all earlier ones, and at least the given one.
+func (b *Batch) NextIncarnation(least int64) int64 {
+	b.head.LastIncarnation = max(b.head.LastIncarnation+1, least)
+	return b.head.LastIncarnation
+}
+
+// NoteIncarnation makes all later incarnations greater than one that was given out before.
+func (b *Batch) NoteIncarnation(old int64) { b.head.LastIncarnation = max(b.head.LastIncarnation, old) }
+
+// LastKey returns a key that no query's is above.
+func (s *State) LastKey() uint64 { return s.head.LastKey }
+
+// LastChange returns the revision at which a topic last changed, or 0.
+func (s *State) LastChange(t Topic) int64 { return s.history[t].last() }
+
+// RevisionOf returns the revision at which a row last changed, or 0.
+func (s *State) RevisionOf(t Topic, id string) int64 { return s.history[t].newest[id].Revision }
+
+// ChangedAfter yields the newest change of each row of a topic that has changed since a revision.
+func (s *State) ChangedAfter(t Topic, revision int64) iter.Seq[change] {
+	h := &s.history[t]
+	return func(yield func(change) bool) {
+		for _, c := range h.after(revision) {
+			if h.newest[c.Id] == c && !yield(c) {
+				return
+			}
+		}
+	}
+}
+
+// CopyRow adds a row to an update, or drops it there if it does not exist.
+func (s *State) CopyRow(u *view.Update, t Topic, id string) { tables[t].copy(u, &s.View, id) }
