@@ -1,60 +1,54 @@
 package ledger
 
-import (
-	"github.com/gridline/gridline/internal/model/ownership"
-	"github.com/gridline/gridline/internal/model/reading"
-)
+import "github.com/gridline/gridline/internal/model/reading"
 
-// A log that was stopped for a successor is a predecessor. Once its members can agree again, it makes the frames that are
-// missing between the last that it had sealed and the first of its successor.
+// When a group cannot go on with its log, it stops that log and starts a successor from a later second. No log has then
+// made frames for the seconds in between, so windows that need them are incomplete:
+//
+//	... sealed by the old log | no frames yet | the successor waits | sealed by the successor ...
+//	                                          ^ end                 ^ handover
+//
+// The successor waits only if other groups may still own slots of the group's cells (epoch.go). Otherwise the handover is the end.
+//
+// When the old log has a leader again, that leader fills the hole with a Close entry. It seals the missing seconds, with any
+// readings that had been committed for them, and marks them as unobserved, since the group was down.
 
-// EndAt gives the ledger the first second of its successor. Entries then save and seal nothing from that second on.
-// It is not itself an entry, since it must also hold for the uncommitted entries of a leader that was cut off. It has to be
-// called before any of those is applied. The earlier entries name no later second, so members may call it at different times.
+// EndAt tells the ledger the first second of its successor. From that second on, entries save no readings, and only a Close seals.
+//
+// The end cannot be an entry itself. A leader that was cut off may return with entries for later seconds, and those would come before it.
+// So each member is told separately, before it applies any such entry. For the entries before those, the end makes no difference.
 func (l *Ledger) EndAt(end reading.Second) { l.end = end }
 
-// Close ends a predecessor's part in slot transfers, and seals its seconds. It may be repeated with a later Until.
-//
-// Until is first the log's end. If the successor took up the home cells only later, Until then moves to that second,
-// and the frames in between are empty.
+// Close is the entry that fills the hole. The handover may become known only later, so a second Close may follow with a later Until.
 type Close struct {
 	Unobserved reading.Second // the first second in which the group may have been down
-	Until      reading.Second
+	Until      reading.Second // the seconds before this one are sealed: the handover, or the end while that is not known
 
-	// Begin gives the home cells to a log that was stopped before it had them, since the log before it may be lost and make no
-	// frames for its seconds. No other group may own any of their slots. Only the first Close can do this.
+	// Begin is for a log that was stopped so early that it never committed a Begin, and so owns no cells. Its frames would cover nothing,
+	// and if the log before it is lost, no others would either. With Begin it takes its cells from its first second, and declares them empty.
+	// The leader may set this only if the group has never transferred slots. Only the first Close can do it.
 	Begin bool `cbor:",omitempty"`
 }
 
-// Entry returns the entry that closes the log.
+// Entry returns the encoded entry.
 func (c Close) Entry() []byte { return encode(kindClose, c) }
 
-// Closed reports whether a Close has been applied. Whether the log has begun is then final.
+// Closed reports whether a Close has been applied. From then on, Begun cannot change.
 func (l *Ledger) Closed() bool { return l.closed }
 
 func (l *Ledger) close(c Close, o Observer) {
 	if !plausible(c.Until) || !plausible(l.end) {
 		return
 	}
-	for _, p := range l.peers {
-		l.returnAll(p, l.end)
+	// The successor knows nothing of the slots that other groups had transferred to this log, so they go back to their homes.
+	for _, home := range l.peers {
+		l.returnAll(home, l.end)
 	}
 	l.markUnobserved(Unobserved{From: min(c.Unobserved, l.end), Through: c.Until - 1}, o)
 	l.sealThrough(c.Until-1, o)
-	if c.Begin { // after the seal, so that a frame that was delivered ahead of it does not change
+	// This comes after the seal, and so makes frames of its own. A frame that a merger got ahead of the seal must not change.
+	if c.Begin {
 		l.begin(Begin{From: l.Self.First}, o)
 	}
 	l.closed = true
-}
-
-// HasOpenTransfers reports whether any slots that the group has transferred out or adopted are yet to go back.
-func (l *Ledger) HasOpenTransfers() bool {
-	for _, h := range l.holdings.all {
-		for _, t := range h.transfers {
-			if t.Until == ownership.Forever {
-				return true
-			}
-		}
-	}
-	return false
 }

@@ -219,3 +219,15 @@ func (l *Ledger) Consider(offer ownership.TransferOffer) (ack *ownership.Transfe
 func (l *Ledger) is(p ownership.GroupEpoch) bool {
 	return p.Group == l.Self.Group && p.Epoch == l.Self.Epoch
 }
+
+// HasOpenTransfers reports whether any slots that the group has transferred out or adopted are yet to go back.
+func (l *Ledger) HasOpenTransfers() bool {
+	for _, h := range l.holdings.all {
+		for _, t := range h.transfers {
+			if t.Until == ownership.Forever {
+				return true
+			}
+		}
+	}
+	return false
+}
