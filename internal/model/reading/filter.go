@@ -21,7 +21,7 @@ func (f Filter) KeepsAll() bool { return f == Filter{} }
 func (f Filter) OfAttributes() Filter { return Filter{Headings: f.Headings, Classes: f.Classes} }
 
 // ReadsAttributes reports whether the filter depends on a reading's heading or class.
-func (f Filter) ReadsAttributes() bool { return !f.OfAttributes().KeepsAll() }
+func (f Filter) ReadsAttributes() bool { return f.Classes != 0 || f.Headings.First != NoHeading }
 
 // Matches reports whether the filter keeps a reading with these attributes, if it is fast enough.
 func (f Filter) Matches(a Attributes) bool {

@@ -1,6 +1,7 @@
 package area
 
 import (
+	"cmp"
 	"math"
 	"slices"
 
@@ -11,13 +12,25 @@ import (
 // A Course tells which headings count as travelling along a corridor, or against it, at each of its points: those within
 // 45 degrees of the nearest segment's bearing, or of its reverse. It is immutable.
 type Course struct {
-	grid     *grid.Grid
+	cover    *Cover
 	segments []segment
-
-	cells  []grid.Cell // that the corridor touches, in order
-	starts []uint32    // cells[i] has near[starts[i]:starts[i+1]]
-	near   []uint16    // the segments that may be nearest to some point of a cell, in order; just one if they all agree
+	bends    []Bend   // in order of cell
+	near     []uint16 // the lists of all the bends
 }
+
+// A Bend is the part of a course that lies in one cell.
+type Bend struct {
+	Cell grid.Cell
+
+	// The headings that count at some point of the cell, and those that count at all of them. Sure is the zero value if there are none.
+	Maybe, Sure reading.Headings
+
+	clip        int32  // its index in the cover, or -1 if the cell is wholly inside
+	first, last uint32 // near[first:last] are the segments that may be nearest to some point of the cell, in order; none if it is straight
+}
+
+// Straight reports whether the same headings count everywhere in the cell.
+func (b *Bend) Straight() bool { return b.Maybe == b.Sure }
 
 type segment struct {
 	from, to grid.Point
@@ -63,20 +76,40 @@ func NewCourse(cover *Cover, lines Lines, against bool) *Course {
 	if len(lines) == 0 {
 		return nil
 	}
-	c := &Course{grid: cover.grid, segments: segmentsOf(lines, against), starts: []uint32{0}}
+	c := &Course{cover: cover, segments: segmentsOf(lines, against)}
 	for _, span := range cover.spans {
 		for cell := span.First; cell <= span.Last; cell++ {
-			first := len(c.near)
-			c.near = appendNear(c.near, c.segments, c.grid.Bounds(cell))
-			headings := c.segments[c.near[first]].headings
-			if !slices.ContainsFunc(c.near[first:], func(i uint16) bool { return c.segments[i].headings != headings }) {
-				c.near = c.near[:first+1]
+			b := Bend{Cell: cell, clip: -1, first: uint32(len(c.near))}
+			if clip, clipped := cover.ClipOf(cell); clipped {
+				b.clip = clip.index
 			}
-			c.cells = append(c.cells, cell)
-			c.starts = append(c.starts, uint32(len(c.near)))
+			c.near = appendNear(c.near, c.segments, cover.grid.Bounds(cell))
+			if b.Maybe, b.Sure = c.ranges(c.near[b.first:]); b.Straight() {
+				c.near = c.near[:b.first]
+			}
+			b.last = uint32(len(c.near))
+			c.bends = append(c.bends, b)
 		}
 	}
+	c.segments, c.bends, c.near = slices.Clone(c.segments), slices.Clone(c.bends), slices.Clone(c.near)
 	return c
+}
+
+// ranges returns a range that holds the headings of all the given segments, and one that each of them holds, if it finds one.
+func (c *Course) ranges(near []uint16) (maybe, sure reading.Headings) {
+	// Each range is moved by whole turns, so that it begins within half a turn of the first one.
+	origin, _ := c.segments[near[0]].headings.First.Degrees()
+	var firsts, lasts []int
+	for _, i := range near {
+		h := c.segments[i].headings
+		first := origin + (int(h.First)-1-origin+540)%360 - 180
+		firsts, lasts = append(firsts, first), append(lasts, first+(int(h.Last)-int(h.First)+360)%360)
+	}
+	maybe = reading.HeadingsOf(slices.Min(firsts), min(slices.Max(lasts), slices.Min(firsts)+359))
+	if slices.Max(firsts) <= slices.Min(lasts) {
+		sure = reading.HeadingsOf(slices.Max(firsts), slices.Min(lasts))
+	}
+	return maybe, sure
 }
 
 // appendNear appends the indexes of the segments that may be nearest to some point of a box.
@@ -111,40 +144,36 @@ func TrimLines(lines Lines, box grid.Box) (trimmed Lines) {
 	return trimmed
 }
 
-// Cells returns, in order, the cells that the corridor touches. The caller must not change them.
-func (c *Course) Cells() []grid.Cell { return c.cells }
-
-// A Bend is the part of a course that lies in one cell.
-type Bend struct {
-	course *Course
-	corner grid.Point
-	near   []uint16
-}
-
-// In returns the part of the course in a cell that the corridor touches. If all of it asks for the same headings, it
-// returns those instead, and a Bend for which Straight is true.
-func (c *Course) In(cell grid.Cell) (Bend, reading.Headings) {
-	i, _ := slices.BinarySearch(c.cells, cell)
-	near := c.near[c.starts[i]:c.starts[i+1]]
-	if len(near) == 1 {
-		return Bend{}, c.segments[near[0]].headings
-	}
-	return Bend{c, c.grid.Bounds(cell).Min, near}, reading.Headings{}
-}
-
-// Straight reports whether the bend leaves no reading out.
-func (b *Bend) Straight() bool { return b.course == nil }
-
 // Steps is the work of telling the headings at one point, in the steps of a timebox.Box.
-func (b *Bend) Steps() int { return batch * len(b.near) }
+func (b *Bend) Steps() int { return batch * int(b.last-b.first) }
 
-// Headings returns those that count at a point, given as offsets from the cell's corner. The bend must not be straight.
-func (b *Bend) Headings(x, y uint16) (headings reading.Headings) {
+// Bends returns, in order, one for each cell that the corridor touches. The caller must not change them.
+func (c *Course) Bends() []Bend { return c.bends }
+
+// In returns the bend of a cell, or nil if the corridor does not touch it.
+func (c *Course) In(cell grid.Cell) *Bend {
+	if i, found := slices.BinarySearchFunc(c.bends, cell, func(b Bend, cell grid.Cell) int { return cmp.Compare(b.Cell, cell) }); found {
+		return &c.bends[i]
+	}
+	return nil
+}
+
+// Clip returns the clip of a bend's cell, if that is on the corridor's border.
+func (c *Course) Clip(b *Bend) (Clip, bool) {
+	if b.clip < 0 {
+		return Clip{}, false
+	}
+	return c.cover.Clip(int(b.clip)), true
+}
+
+// Headings returns those that count at a point of a bend that is not straight, given as offsets from the cell's corner.
+func (c *Course) Headings(b *Bend, x, y uint16) (headings reading.Headings) {
 	const tie = 1e-6 // about 10 nm, and far more than any rounding: of two segments that are equally near, the earlier wins
-	p := grid.Point{X: b.corner.X + int32(x), Y: b.corner.Y + int32(y)}
+	corner := c.cover.grid.Bounds(b.Cell).Min
+	p := grid.Point{X: corner.X + int32(x), Y: corner.Y + int32(y)}
 	scale, least := lonScale(float64(p.Y)), math.Inf(1)
-	for _, i := range b.near {
-		s := &b.course.segments[i]
+	for _, i := range c.near[b.first:b.last] {
+		s := &c.segments[i]
 		if d := s.distance(p, scale); d < least-tie {
 			least, headings = d, s.headings
 		}
@@ -152,22 +181,10 @@ func (b *Bend) Headings(x, y uint16) (headings reading.Headings) {
 	return headings
 }
 
-// Keeps reports whether a reading at a point heads the right way. The bend must not be straight.
-func (b *Bend) Keeps(x, y uint16, h reading.Heading) bool {
-	agree := 0
-	for _, i := range b.near {
-		if b.course.segments[i].headings.Has(h) {
-			agree++
-		}
-	}
-	// Most readings go clearly one way or the other, and then it does not matter which segment is nearest.
-	return agree == len(b.near) || agree > 0 && b.Headings(x, y).Has(h)
-}
-
 // Size is about the memory that the course takes.
 func (c *Course) Size() int {
 	if c == nil {
 		return 0
 	}
-	return 20*cap(c.segments) + 4*cap(c.cells) + 4*cap(c.starts) + 2*cap(c.near)
+	return 80 + 20*cap(c.segments) + 24*cap(c.bends) + 2*cap(c.near)
 }

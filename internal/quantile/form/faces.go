@@ -98,23 +98,29 @@ func (b *batch) faces(g *grid.Grid) []division {
 	return divisions
 }
 
-// bends returns the bends of the ith share's cell that are not straight.
-func (b *batch) bends(i int, bends []area.Bend) []area.Bend {
+// bends returns those of the ith share's cell that are not straight.
+func (b *batch) bends(i int, bends []bend) []bend {
 	for _, q := range b.order.queries {
-		if q.course != nil && q.cover.Touches(b.cells[i]) {
-			if bend, _ := q.course.In(b.cells[i]); !bend.Straight() {
-				bends = append(bends, bend)
-			}
+		if q.course == nil {
+			continue
+		}
+		if in := q.course.In(b.cells[i]); in != nil && !in.Straight() {
+			bends = append(bends, bend{q.course, in})
 		}
 	}
 	return bends
+}
+
+type bend struct {
+	course *area.Course
+	in     *area.Bend
 }
 
 // A divider finds faces. A point's signature has a bit for each of the clips, which is set if the point lies in it,
 // and then the headings that each of the bends asks for there.
 type divider struct {
 	clips       []area.Clip
-	bends       []area.Bend
+	bends       []bend
 	bySignature map[string]uint32 // the number of each face
 
 	selection  area.Selection
@@ -221,9 +227,9 @@ func (d *divider) sign(x, y []uint16) bool {
 	}
 	d.signatures = slices.Grow(d.signatures[:0], size*len(x))[:size*len(x)]
 	clear(d.signatures)
-	for n, bend := range d.bends {
-		for i := 0; i < len(x) && box.Spend(bend.Steps()); i++ {
-			h := bend.Headings(x[i], y[i])
+	for n, b := range d.bends {
+		for i := 0; i < len(x) && box.Spend(b.in.Steps()); i++ {
+			h := b.course.Headings(b.in, x[i], y[i])
 			binary.LittleEndian.PutUint32(d.signatures[(i+1)*size-4*(n+1):], uint32(h.First)<<16|uint32(h.Last))
 		}
 	}

@@ -126,7 +126,7 @@ func (c *call) collectBorder(g *Collector, q *Query) {
 			if s := &c.shares[i]; q.course == nil {
 				g.AddClipped(s, q.Cover.Clip(int(b.clip)), q.Filter)
 			} else {
-				g.AddCovered(s, s.Cell, q.Cover, q.course, q.Filter)
+				g.addOnCourse(s, q.course, &q.course.Bends()[b.clip], q.Filter)
 			}
 		}
 	}

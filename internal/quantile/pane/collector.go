@@ -65,20 +65,23 @@ func (c *Collector) AddClipped(s *frame.Share, clip area.Clip, f reading.Filter)
 // AddCovered adds the readings of a share that are in a cover, pass a filter and, unless the course is nil, follow it.
 // The cell is the share's on the cover's grid.
 func (c *Collector) AddCovered(s *frame.Share, cell grid.Cell, cover *area.Cover, course *area.Course, f reading.Filter) {
-	clip, clipped := cover.ClipOf(cell)
-	switch {
-	case !clipped && !cover.Touches(cell):
-	case course != nil:
-		p := pick{share: s, filter: f}
-		if p.bend, p.filter.Headings = course.In(cell); clipped {
-			c.picker.addClipped(p, clip)
-		} else {
-			c.picker.add(p)
+	if course != nil {
+		if bend := course.In(cell); bend != nil {
+			c.addOnCourse(s, course, bend, f)
 		}
-	case clipped:
+	} else if clip, clipped := cover.ClipOf(cell); clipped {
 		c.AddClipped(s, clip, f)
-	default:
+	} else if cover.Touches(cell) {
 		c.Add(s, f)
+	}
+}
+
+func (c *Collector) addOnCourse(s *frame.Share, course *area.Course, bend *area.Bend, f reading.Filter) {
+	f.Headings = bend.Maybe
+	if clip, clipped := course.Clip(bend); clipped {
+		c.picker.addClipped(pick{share: s, filter: f, course: course, bend: bend}, clip)
+	} else {
+		c.picker.add(pick{share: s, filter: f, course: course, bend: bend})
 	}
 }
 

@@ -26,7 +26,8 @@ type pick struct {
 	share  *frame.Share
 	first  int
 	filter reading.Filter
-	bend   area.Bend
+	course *area.Course // or nil
+	bend   *area.Bend
 }
 
 // Matching a reading's attributes takes about as long as testing it against this many edges.
@@ -34,63 +35,79 @@ const stepsPerMatch = 8
 
 // add picks from a share whose cell is wholly in the area.
 func (p *picker) add(k pick) {
-	start := len(p.speeds)
-	p.speeds = slices.Grow(p.speeds, len(k.share.Speeds))
-	if !p.selection.Box.Spend(stepsPerMatch * len(k.share.Speeds)) {
-		return
+	for ; k.first < len(k.share.Speeds); k.first += len(area.Ordinals) {
+		p.take(&k, k.ordinals())
 	}
-	if k.bend.Straight() {
-		p.speeds = appendMatches(p.speeds, k.share, k.filter)
-	} else {
-		for i, speed := range k.share.Speeds {
-			if k.filter.Matches(k.share.AttributesAt(i)) && p.onCourse(&k, i) {
-				p.speeds = append(p.speeds, speed)
-			}
-		}
-	}
-	p.endList(start, k.filter.MinSpeed)
-}
-
-// onCourse reports whether a share's ith reading heads the right way, in a bend that is not straight.
-func (p *picker) onCourse(k *pick, i int) bool {
-	return p.selection.Box.Spend(k.bend.Steps()) && k.bend.Keeps(k.share.X[i], k.share.Y[i], k.share.AttributesAt(i).Heading())
 }
 
 // addClipped picks from a share of a border cell.
 func (p *picker) addClipped(k pick, clip area.Clip) {
 	for s := k.share; k.first < len(s.Speeds); k.first += len(area.Ordinals) {
-		n := min(len(s.Speeds)-k.first, len(area.Ordinals))
-		p.selection.Add(clip, area.Ordinals[:n], s.X[k.first:], s.Y[k.first:])
+		p.selection.Add(clip, k.ordinals(), s.X[k.first:], s.Y[k.first:])
 		p.clipped = append(p.clipped, k)
 	}
 }
 
-// endList ends the list that begins at an index of speeds. It takes out the readings that are too slow, or stopped.
-func (p *picker) endList(start int, minSpeed reading.Speed) {
-	slow := below(p.speeds[start:], max(minSpeed, 1))
-	if minSpeed == 0 {
+// ordinals numbers as many of the pick's readings as it can.
+func (k *pick) ordinals() []reading.Speed {
+	return area.Ordinals[:min(len(k.share.Speeds)-k.first, len(area.Ordinals))]
+}
+
+// noAttributes stands for the column of a share that has none.
+var noAttributes [len(area.Ordinals)]reading.Attributes
+
+// take adds a list of those of some readings that pass the pick's filter and follow its course.
+func (p *picker) take(k *pick, ordinals []reading.Speed) {
+	if !p.selection.Box.Spend(stepsPerMatch * len(ordinals)) {
+		return
+	}
+	s, attributes := k.share, noAttributes[:]
+	if len(s.Attributes) > 0 {
+		attributes = s.Attributes[k.first:]
+	}
+	maybe, start := k.filter.Matcher(), len(p.speeds)
+	p.speeds = slices.Grow(p.speeds, len(ordinals))
+	list, n := p.speeds[start:][:len(ordinals)], 0
+	for _, ordinal := range ordinals {
+		list[n] = ordinal
+		n += maybe.Count(attributes[ordinal-1])
+	}
+	list = list[:n]
+	if k.course != nil && !k.bend.Straight() {
+		list = p.onCourse(k, list, attributes)
+	}
+	speeds := s.Speeds[k.first:]
+	for i, ordinal := range list {
+		list[i] = speeds[ordinal-1]
+	}
+	slow := below(list, max(k.filter.MinSpeed, 1))
+	if k.filter.MinSpeed == 0 {
 		p.stopped += slow
 	}
-	if slow > 0 {
-		p.speeds = append(p.speeds[:start], p.speeds[start+slow:]...)
-	}
+	p.speeds = append(p.speeds, list[slow:]...)
 	p.ends = append(p.ends, len(p.speeds))
+}
+
+// onCourse keeps the ordinals of the readings that head the way of their nearest segment. Most do so wherever they are.
+func (p *picker) onCourse(k *pick, ordinals []reading.Speed, attributes []reading.Attributes) []reading.Speed {
+	x, y, sure := k.share.X[k.first:], k.share.Y[k.first:], k.bend.Sure
+	kept := ordinals[:0]
+	for _, ordinal := range ordinals {
+		h := attributes[ordinal-1].Heading()
+		if sure != (reading.Headings{}) && sure.Has(h) ||
+			p.selection.Box.Spend(k.bend.Steps()) && k.course.Headings(k.bend, x[ordinal-1], y[ordinal-1]).Has(h) {
+			kept = append(kept, ordinal)
+		}
+	}
+	return kept
 }
 
 // moveTo gives a builder all that was picked, and empties the picker. It must not be used again before the builder's next pane.
 func (p *picker) moveTo(b *sketch.Builder) {
 	next := 0
 	p.selection.Select(func(inside []reading.Speed) {
-		k, start := &p.clipped[next], len(p.speeds)
+		p.take(&p.clipped[next], inside)
 		next++
-		s := k.share
-		for _, ordinal := range inside {
-			i := k.first + int(ordinal) - 1
-			if k.filter.Matches(s.AttributesAt(i)) && (k.bend.Straight() || p.onCourse(k, i)) {
-				p.speeds = append(p.speeds, s.Speeds[i])
-			}
-		}
-		p.endList(start, k.filter.MinSpeed)
 	})
 	start := 0
 	for _, end := range p.ends {

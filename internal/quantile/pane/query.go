@@ -35,7 +35,7 @@ type Query struct {
 
 type borderCell struct {
 	tile uint32
-	clip int32 // its index in the cover, unless the query has a course
+	clip int32 // its index in the cover or, if the query has a course, among its bends
 }
 
 // Compile prepares a query for shares of a territory's cells only; nil means the whole city.
@@ -49,7 +49,10 @@ func Compile(g *grid.Grid, q *view.Query, t *Territory) *Query {
 	if c.course = area.NewCourse(c.Cover, q.Course, q.Against); c.course == nil {
 		c.addTiles(g, root, t)
 	} else {
-		cells = c.course.Cells()
+		cells = nil
+		for _, b := range c.course.Bends() {
+			cells = append(cells, b.Cell)
+		}
 		c.areaSum = sha256.Sum256(fmt.Append(c.areaSum[:], q.Course, q.Against))
 	}
 	for i, cell := range cells {

@@ -33,7 +33,8 @@ func (b *Builder) AddSpeeds(ascending []reading.Speed) {
 	if len(ascending) == 0 {
 		return
 	}
-	b.runs = append(b.runs, plainRun(ascending))
+	b.runs = append(b.runs, Run{})
+	b.runs[len(b.runs)-1].set(ascending)
 	// Short lists often lie end to end, and are summed much faster as one.
 	if n := len(b.unsummed); n+len(ascending) <= cap(b.unsummed) && &b.unsummed[:n+1][n] == &ascending[0] {
 		b.unsummed = b.unsummed[:n+len(ascending)]

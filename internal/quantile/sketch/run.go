@@ -32,7 +32,7 @@ func SubsampleLength(n int) int { return (n + SubsampleStep/2) / SubsampleStep }
 func NewRun(stopped int, ascending []reading.Speed, sum uint64, buffer []reading.Speed) Run {
 	var r Run
 	if len(ascending) > 0 {
-		r = plainRun(ascending)
+		r.set(ascending)
 	}
 	r.stopped, r.sum = uint32(stopped), sum
 	if subsample := buffer[:SubsampleLength(len(ascending))]; len(subsample) > 0 {
@@ -44,9 +44,11 @@ func NewRun(stopped int, ascending []reading.Speed, sum uint64, buffer []reading
 	return r
 }
 
-func plainRun(ascending []reading.Speed) Run {
+// set gives an empty run some speeds. It works in place, since copying a run that was just written stalls the processor.
+func (r *Run) set(ascending []reading.Speed) {
 	n := len(ascending)
-	return Run{speeds: &ascending[0], length: uint32(n), least: ascending[0], greatest: ascending[n-1], root: float32(math.Sqrt(float64(float32(n))))}
+	r.speeds, r.length, r.least, r.greatest = &ascending[0], uint32(n), ascending[0], ascending[n-1]
+	r.root = float32(math.Sqrt(float64(float32(n))))
 }
 
 // Moving returns the run's speeds, without those that NewRun was given only as a count of stopped readings.
@@ -55,7 +57,7 @@ func (r *Run) Moving() []reading.Speed { return unsafe.Slice(r.speeds, r.length)
 // From returns the run without its stopped readings and the first n of the others.
 func (r *Run) From(n int) (rest Run) {
 	if all := r.Moving(); n < len(all) {
-		rest = plainRun(all[n:])
+		rest.set(all[n:])
 		rest.sum = r.sum - SumOf(all[:n])
 	}
 	return rest
