@@ -82,7 +82,7 @@ var measureBugs = []mutants.Bug{
 	bug("no-heading-is-north", "model/reading", "h := uint32(a.Heading())", "h = max(h, 1)"),
 	bug("a-difference-has-no-attributes", "model/frame", "sum := Share{Cell: s.Cell, Slots: s.Slots}", "more = &Share{Speeds: more.Speeds, X: more.X, Y: more.Y}"),
 	bug("a-compact-share-ignores-bends", "quantile/form", "d.bends = b.bends(i, d.bends[:0])", "d.bends = nil"),
-	bug("an-order-forgets-the-way-of-travel", "quantile/form", "func (q *Query) compile(g *grid.Grid) (*query, error) {", "q.Against = false"),
+	bug("an-order-forgets-the-way-of-travel", "quantile/form", "shape: &shape{area: a, against: q.Against}}", "c.shape.against = false"),
 	bug("a-station-weighs-by-time", "quantile/form", "finish := func(epsilon float64, weight reading.Weight) {", "weight = reading.ByTime"),
 	bug("a-packed-pane-has-the-mean-of-its-entries", "quantile/form", "entries, slack, totals := p.Entries(), p.Slack(), p.Totals()", "totals.Sum = totalsOf(entries).Sum"),
 	bug("a-share-includes-its-threshold", "quantile/sketch", "func (w *Window) upTo(speed reading.Speed) uint64 {", "speed = max(speed, 1) - 1"),
