@@ -37,6 +37,7 @@ type commands struct {
 	ReplaceGroup       replaceGroupCommand       `cmd:"" group:"Administering a cluster" help:"Give up a station's log as lost for good, and start a new one."`
 	ResumeCoordinators resumeCoordinatorsCommand `cmd:"" group:"Administering a cluster" help:"Make two coordinators go on without a third that is lost."`
 	GTFS               gtfsCommand               `cmd:"" name:"gtfs" group:"Using a cluster" help:"Poll a GTFS-realtime feed of vehicle positions, and send them as readings."`
+	Kafka              kafkaCommand              `cmd:"" group:"Using a cluster" help:"Send the readings in Kafka topics: JSON, or J2735 safety messages from an ODE."`
 
 	// Testing.
 	Load loadCommand `cmd:"" group:"Testing" help:"Send made-up vehicles, or replay a file, to a running cluster."`

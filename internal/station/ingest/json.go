@@ -70,6 +70,18 @@ func decodeMessage(body []byte) (submission, error) {
 	return sent, err
 }
 
+// Decode reads a message that holds one reading or {"readings": [...]}. It returns the good readings, and an error for each of the others.
+func Decode(message []byte) (readings []reading.Reading, problems []error) {
+	sent, err := decodeMessage(message)
+	if err != nil {
+		return nil, []error{err}
+	}
+	for _, r := range sent.invalid {
+		problems = append(problems, errors.New(r.detail))
+	}
+	return sent.readings, problems
+}
+
 func decode(body []byte, top func(*decoder) error) (submission, error) {
 	d := decoderPool.Get().(*decoder)
 	defer decoderPool.Put(d)

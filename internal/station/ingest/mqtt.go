@@ -72,6 +72,7 @@ type mqttClient struct {
 	// Fixed by the CONNECT.
 	principal     *access.Principal
 	version       byte
+	bridge        bool          // it is a broker that forwards its own clients' messages
 	idleTimeout   time.Duration // after which the client counts as gone; 0 for never
 	maxPacketSize int           // the largest that the client accepts
 	wantsReasons  bool
@@ -108,7 +109,9 @@ func (c *mqttClient) connect(ctx context.Context, keyring *access.Keyring) error
 	if err != nil {
 		return err
 	}
-	if c.version = versionOf(b); c.version < mqtt31 || c.version > mqtt5 {
+	version := versionOf(b)
+	c.bridge = version&bridgeFlag != 0
+	if c.version = version &^ bridgeFlag; c.version < mqtt31 || c.version > mqtt5 {
 		c.sendNow(&packets.Connack{ReasonCode: unacceptableVersion})
 		return violation(packets.DisconnectProtocolError)
 	}

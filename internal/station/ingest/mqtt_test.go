@@ -156,6 +156,18 @@ func TestMQTT3TellsASubscriberOfARefusalBeforeAcknowledgingIt(t *testing.T) {
 	d.expectHangUp() // unknown must be sent again
 }
 
+func TestABridgeIsNeverHeldUpByAMessageThatIsNotSaved(t *testing.T) {
+	d := newStation().connectDevice(t)
+	(&old.ConnectPacket{FixedHeader: old.FixedHeader{MessageType: old.Connect}, ProtocolName: "MQTT", ProtocolVersion: 4 | bridgeFlag}).Write(d)
+	if p := expect3[*old.ConnackPacket](d); p.ReturnCode != 0 {
+		t.Fatal(p)
+	}
+	for i, payload := range []string{with("90817", "1"), with("90817", "4"), "{", goodJSON} {
+		d.publish3(uint16(i+1), payload)
+		expect3[*old.PubackPacket](d)
+	}
+}
+
 func TestMQTTRefusesAnOversizedPacketUnread(t *testing.T) {
 	d := newStation().connect5(t)
 	d.Write([]byte{0x32, 0xff, 0xff, 0xff, 0x7f})

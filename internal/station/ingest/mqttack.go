@@ -66,6 +66,9 @@ func (c *mqttClient) sendAcks(messages <-chan *message) {
 // Before version 5 an acknowledgement has no room for a reason. So a message that was not saved gets one only if the
 // client has just been told the reason on RefusalsTopic, and sending it again would not help. Any other message stays
 // unacknowledged, which makes the client send it again when it has reconnected.
+//
+// A bridge is the exception. Its broker has long since acknowledged the message to the vehicle, and it cannot drop
+// one: it would offer a late message for ever, and hold back every other vehicle's behind it.
 func (c *mqttClient) acknowledge(m *message) bool {
 	r := refusal{PacketID: m.id, Topic: m.topic, result: result{Others: []unsavedReading{}}}
 	if m.pending != nil {
@@ -81,7 +84,7 @@ func (c *mqttClient) acknowledge(m *message) bool {
 	if m.qos == 0 {
 		return true
 	}
-	if c.version < mqtt5 && code != packets.PubackSuccess && (!m.subscribed || code == sendAgain) {
+	if c.version < mqtt5 && !c.bridge && code != packets.PubackSuccess && (!m.subscribed || code == sendAgain) {
 		return false
 	}
 	if !c.wantsReasons || !c.send(acknowledgement(m, code, reason)) {

@@ -15,6 +15,8 @@ import (
 const (
 	mqtt31 = 3
 	mqtt5  = 5
+	// bridgeFlag is set in the version by Mosquitto, and by brokers that follow it, when they connect as a bridge.
+	bridgeFlag = 0x80
 
 	unacceptableVersion = old.ErrRefusedBadProtocolVersion
 )

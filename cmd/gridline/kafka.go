@@ -1,0 +1,149 @@
+package main
+
+import (
+	"cmp"
+	"context"
+	"crypto/tls"
+	"crypto/x509"
+	"errors"
+	"fmt"
+	"maps"
+	"net"
+	"net/http"
+	"os"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/twmb/franz-go/pkg/kgo"
+	"github.com/twmb/franz-go/pkg/sasl"
+	"github.com/twmb/franz-go/pkg/sasl/plain"
+	"github.com/twmb/franz-go/pkg/sasl/scram"
+
+	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/kafka"
+	"github.com/gridline/gridline/internal/station/ingest"
+)
+
+type kafkaCommand struct {
+	Topics  []string      `arg:"" name:"topic" help:"The topics to consume."`
+	Brokers []string      `env:"GRIDLINE_KAFKA_BROKERS" default:"localhost:9092" placeholder:"HOST:PORT" help:"Some of Kafka's brokers. By default localhost:9092."`
+	Format  string        `enum:"json,ode" default:"json" help:"json: Gridline's own readings. ode: J2735 basic safety messages from the US DOT's Operational Data Environment."`
+	Group   string        `help:"The consumer group. By default gridline-TOPIC."`
+	Name    string        `help:"This source's name, unique in its group. By default the machine's."`
+	Every   time.Duration `default:"5s" help:"Time between reports."`
+	Metrics string        `placeholder:"HOST:PORT" help:"Serve the counts to Prometheus here, at /metrics."`
+
+	Broker        brokerFlags `embed:"" prefix:"kafka-" envprefix:"GRIDLINE_KAFKA_" group:"Signing in to Kafka"`
+	flags.Cluster `embed:""`
+	jsonFlag      `embed:""`
+}
+
+type brokerFlags struct {
+	TLS      bool   `help:"Use TLS. A certificate implies it."`
+	CA       []byte `name:"ca" type:"filecontent" placeholder:"FILE" help:"Certificate of the brokers' authority. By default the system's are trusted."`
+	Cert     []byte `type:"filecontent" placeholder:"FILE" help:"Your own certificate and its key, in one PEM file."`
+	User     string `env:"USER" help:"Your name for SASL."`
+	Password string `env:"PASSWORD" help:"Its password. Others on this machine can read a flag, so prefer the variable."`
+	SASL     string `enum:"plain,scram-sha-256,scram-sha-512" default:"plain" help:"The mechanism: plain, scram-sha-256 or scram-sha-512."`
+}
+
+func (*kafkaCommand) Help() string {
+	return `Examples:
+
+  gridline kafka readings --brokers kafka-1:9092,kafka-2:9092
+  gridline kafka topic.OdeBsmJson --format ode
+
+The token needs the rights to read and to send.`
+}
+
+func (c *kafkaCommand) Validate() error {
+	if c.Every < 100*time.Millisecond {
+		return errors.New("--every must be at least 100ms")
+	}
+	return nil
+}
+
+func (c *kafkaCommand) Run(ctx context.Context) error {
+	machine, _ := os.Hostname()
+	source := kafka.Source{
+		Brokers: c.Brokers, Topics: c.Topics, Group: cmp.Or(c.Group, "gridline-"+strings.Join(c.Topics, "-")), Name: cmp.Or(c.Name, machine),
+		Decode: map[string]kafka.Decoder{"json": ingest.Decode, "ode": kafka.DecodeODE}[c.Format], Tally: kafka.NewTally(),
+	}
+	options, err := c.Options()
+	if err != nil {
+		return err
+	}
+	if source.Connection, err = c.Broker.options(); err != nil {
+		return err
+	}
+	if source.Stations, err = kafka.Connect(ctx, options); err != nil {
+		return err
+	}
+	defer source.Stations.Close()
+	if c.Metrics != "" {
+		listener, err := net.Listen("tcp", c.Metrics)
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+		go http.Serve(listener, source.Tally.Metrics())
+	}
+	ended := make(chan error, 1)
+	go func() { ended <- source.Run(ctx) }()
+	for tick := time.Tick(c.Every); ; {
+		select {
+		case <-tick:
+			if err := c.report(source.Tally.Take()); err != nil {
+				return err
+			}
+		case err := <-ended:
+			if last := source.Tally.Take(); len(last.Outcomes) > 0 {
+				return errors.Join(err, c.report(last))
+			}
+			return err
+		}
+	}
+}
+
+func (c *kafkaCommand) report(r kafka.Report) error {
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(r.Outcomes)) {
+		parts = append(parts, fmt.Sprintf("%d %s", r.Outcomes[name], strings.ReplaceAll(name, "_", " ")))
+	}
+	line := cmp.Or(strings.Join(parts, ", "), "nothing new")
+	if r.Outcomes["late"]+r.Outcomes[kafka.TooOld] > r.Outcomes["saved"] {
+		line += " (if this lasts, the feed needs a longer grace_ms)"
+	}
+	if r.FirstBad != "" {
+		line += "; the first bad one is in " + r.FirstBad
+	}
+	return c.say(r, "%s  %s", time.Now().Format(time.TimeOnly), line)
+}
+
+func (f *brokerFlags) options() (options []kgo.Opt, err error) {
+	security := new(tls.Config)
+	if len(f.CA) > 0 {
+		if security.RootCAs = x509.NewCertPool(); !security.RootCAs.AppendCertsFromPEM(f.CA) {
+			return nil, errors.New("--kafka-ca: there is no certificate in PEM form")
+		}
+	}
+	if len(f.Cert) > 0 {
+		own, err := tls.X509KeyPair(f.Cert, f.Cert)
+		if err != nil {
+			return nil, fmt.Errorf("--kafka-cert: %w", err)
+		}
+		security.Certificates = []tls.Certificate{own}
+	}
+	if f.TLS || len(f.CA)+len(f.Cert) > 0 {
+		options = append(options, kgo.DialTLSConfig(security))
+	}
+	if f.User != "" {
+		options = append(options, kgo.SASL(map[string]sasl.Mechanism{
+			"plain":         plain.Auth{User: f.User, Pass: f.Password}.AsMechanism(),
+			"scram-sha-256": scram.Auth{User: f.User, Pass: f.Password}.AsSha256Mechanism(),
+			"scram-sha-512": scram.Auth{User: f.User, Pass: f.Password}.AsSha512Mechanism(),
+		}[f.SASL]))
+	}
+	return options, nil
+}

@@ -1,0 +1,84 @@
+package kafka
+
+import (
+	"context"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/load"
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+)
+
+// standIns is how many other stations are tried when the nearest one fails.
+const standIns = 4
+
+// Stations sends each reading to the home of its cell, so that no station has to forward a whole city's readings.
+type Stations struct {
+	city    *city.City
+	senders map[city.StationID]*client.Sender
+}
+
+// Connect asks a cluster where its stations are.
+func Connect(ctx context.Context, options client.Options) (*Stations, error) {
+	target, err := load.Discover(ctx, options)
+	if err != nil {
+		return nil, err
+	}
+	s := &Stations{city: target.City, senders: map[city.StationID]*client.Sender{}}
+	urlOf := map[city.StationID]string{}
+	for i, station := range s.city.Stations {
+		urlOf[station.ID] = target.URLs[i]
+	}
+	sending := client.SendOptions{Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
+	for _, station := range s.city.Stations {
+		urls := []string{urlOf[station.ID]}
+		for _, other := range s.city.Nearest(station.ID, standIns) {
+			urls = append(urls, urlOf[other])
+		}
+		if s.senders[station.ID], err = client.NewSender(slices.DeleteFunc(urls, func(url string) bool { return url == "" }), sending); err != nil {
+			return nil, err
+		}
+	}
+	return s, nil
+}
+
+// Close ends the connections.
+func (s *Stations) Close() {
+	for _, sender := range s.senders {
+		sender.Close()
+	}
+}
+
+func (s *Stations) grace() time.Duration { return time.Duration(s.city.GraceMS) * time.Millisecond }
+
+// send returns when the readings are settled or ctx ends. Its only error is that the token is refused.
+func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *Tally) error {
+	byHome := map[city.StationID][]reading.Reading{}
+	for _, r := range readings {
+		if !s.city.Grid.Box.Contains(r.Position) {
+			tally.add(Outside, 1)
+			continue
+		}
+		cell, _, _ := s.city.Grid.Locate(r.Position)
+		home := s.city.Home(cell)
+		byHome[home] = append(byHome[home], r)
+	}
+	var sending errgroup.Group
+	for home, readings := range byHome {
+		sending.Go(func() error {
+			statuses, err := s.senders[home].Send(ctx, readings)
+			tally.addStatuses(statuses)
+			if r, ok := errors.AsType[*client.StreamRefusal](err); ok && (r.Code == http.StatusUnauthorized || r.Code == http.StatusForbidden) {
+				return err
+			}
+			return nil
+		})
+	}
+	return sending.Wait()
+}
