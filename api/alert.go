@@ -15,9 +15,17 @@ type Rule struct {
 	BelowShare   *float64 `json:"below_share,omitempty" minimum:"0" maximum:"1" doc:"Fire when that share is surely below this. Give this or above_share."`
 	AboveShare   *float64 `json:"above_share,omitempty" minimum:"0" maximum:"1" doc:"Fire when that share is surely above this."`
 
-	Webhook string            `json:"webhook,omitempty" maxLength:"2000" doc:"URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it."`
-	Labels  map[string]string `json:"labels,omitempty" maxProperties:"32" doc:"Added to each alert, for routing."`
+	Webhook       string            `json:"webhook,omitempty" maxLength:"2000" doc:"URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it."`
+	WebhookFormat string            `json:"webhook_format,omitempty" enum:"plain,alertmanager,slack" doc:"By default alertmanager for a URL that ends in /api/v2/alerts, slack for hooks.slack.com, and otherwise plain."`
+	Labels        map[string]string `json:"labels,omitempty" maxProperties:"32" doc:"Added to each alert, for routing."`
 }
+
+// The formats of a webhook.
+const (
+	PlainFormat        = "plain"        // Alertmanager's JSON, once in normal running
+	AlertmanagerFormat = "alertmanager" // from every gateway, and again each minute while it fires
+	SlackFormat        = "slack"        // a message for Slack's incoming webhooks, once in normal running
+)
 
 // The states of a rule.
 const (

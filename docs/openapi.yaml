@@ -111,6 +111,15 @@ components:
           type:
             - string
             - "null"
+        webhook_format:
+          description: By default alertmanager for a URL that ends in /api/v2/alerts, slack for hooks.slack.com, and otherwise plain.
+          enum:
+            - plain
+            - alertmanager
+            - slack
+          type:
+            - string
+            - "null"
       required:
         - id
         - created_ms
@@ -2184,6 +2193,15 @@ components:
         webhook:
           description: URL to which alerts are posted, such as Alertmanager's /api/v2/alerts. The operator must have allowed it.
           maxLength: 2000
+          type:
+            - string
+            - "null"
+        webhook_format:
+          description: By default alertmanager for a URL that ends in /api/v2/alerts, slack for hooks.slack.com, and otherwise plain.
+          enum:
+            - plain
+            - alertmanager
+            - slack
           type:
             - string
             - "null"

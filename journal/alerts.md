@@ -45,6 +45,18 @@ A fresh gateway can go over only five minutes of answers, which is less than a l
 one, or with a longer hold time not fire at all. So a rule's state is saved with the coordinators when it starts or stops
 firing, and every two minutes of a hold. That is off the path of judging: with no coordinator, alerts go on unsaved.
 
+## Once, for a receiver that drops no repeats
+
+A chat channel got each alert from both gateways, and again every minute. This too was decided by argument.
+
+| | for | against |
+|---|---|---|
+| gateways wait in the order of their names, and the one that posts leaves a receipt | one write, after the post | while the first gateway is down every alert is late, by more than a post may take |
+| the first to claim a notification at the coordinators posts it, and leaves a receipt | no delay whichever gateway is down | two writes; with no coordinator a wait of 2 s, and then repeats |
+
+We chose claims. They only ever suppress a repeat: a gateway that cannot claim posts, and so does one that has waited 15 s for a receipt.
+A claim has no expiry time, so no clocks are compared. The repeat each minute stays, and the receipt stops it; a gateway that restarts thereby sends what nobody had delivered.
+
 ## Tried against Alertmanager
 
 Alertmanager 0.25.0, a four-station cluster, and a feed that could be made to crawl:

@@ -18,16 +18,17 @@ type alertCommand struct {
 }
 
 type alertAddCommand struct {
-	ID         string            `arg:"" help:"The rule's id."`
-	Query      string            `short:"q" required:"" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
-	Percentile percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
-	Mean       bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
-	ShareOver  *float64          `xor:"measure" placeholder:"SPEED" help:"Evaluate the share above one of the query's speeds in place of a percentile. --below and --above are then percentages."`
-	Below      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
-	Above      *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly above this."`
-	Hold       flags.Span        `default:"60s" help:"How long that, or a lack of data, must last."`
-	Webhook    string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
-	Label      map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
+	ID            string            `arg:"" help:"The rule's id."`
+	Query         string            `short:"q" required:"" placeholder:"ID" help:"The query whose answers the rule is evaluated on."`
+	Percentile    percentile        `short:"p" default:"50" help:"One of the query's percentiles."`
+	Mean          bool              `xor:"measure" help:"Evaluate the mean in place of a percentile."`
+	ShareOver     *float64          `xor:"measure" placeholder:"SPEED" help:"Evaluate the share above one of the query's speeds in place of a percentile. --below and --above are then percentages."`
+	Below         *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly below this."`
+	Above         *float64          `required:"" xor:"side" placeholder:"SPEED" help:"Fire when it is certainly above this."`
+	Hold          flags.Span        `default:"60s" help:"How long that, or a lack of data, must last."`
+	Webhook       string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
+	WebhookFormat string            `enum:",plain,alertmanager,slack" default:"" placeholder:"FORMAT" help:"plain, alertmanager or slack. By default the URL decides."`
+	Label         map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
 	unitFlag
 	jsonFlag
 	flags.Cluster
@@ -41,7 +42,7 @@ func (*alertAddCommand) Help() string {
 }
 
 func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	rule := api.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, Labels: c.Label}
+	rule := api.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
 	c.setCondition(&rule)
 	a, err := apiClient.PutRule(ctx, c.ID, rule)
 	if err != nil {

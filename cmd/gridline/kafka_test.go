@@ -137,6 +137,7 @@ func crash(source *harness.Program) {
 
 func TestKafka(t *testing.T) {
 	long.Only(t, "it starts a Kafka broker")
+	t.Parallel()
 	b := startBroker(t)
 	t.Run("every reading counts once through crashes of the source, the stations and the broker", b.tryCrashes)
 	t.Run("a backlog is skipped and counted", b.tryBacklog)
@@ -197,10 +198,11 @@ func (b *broker) tryBacklog(t *testing.T) {
 	crash(source)
 
 	// Were the whole backlog fetched, the garbage near its end would be counted as bad.
-	old := time.Now().Add(-time.Minute)
-	f.produce(backlog, old)
-	f.publish([]byte("garbage"), old)
+	f.produce(backlog, time.Now())
+	f.publish([]byte("garbage"), time.Now())
 	f.Flush(t.Context())
+	f.awaitSealed()
+	time.Sleep(time.Second) // the source's margin for clocks
 	f.produce(1000, time.Now())
 	source = f.source("")
 	f.awaitCommitted(t, f.produced.Load()+1)
@@ -253,5 +255,5 @@ func TestTheRateOfTheKafkaSource(t *testing.T) {
 	outcomes := outcomesOf(t, source).Outcomes
 	used := source.ProcessState
 	t.Logf("%d a second, %d in all: %v, %d counted; the source took %.2f cores and %d MB", (f.produced.Load()-before)/60, f.produced.Load(), outcomes, f.count(t),
-		(used.UserTime()+used.SystemTime()).Minutes(), used.SysUsage().(*syscall.Rusage).Maxrss>>10)
+		(used.UserTime() + used.SystemTime()).Minutes(), used.SysUsage().(*syscall.Rusage).Maxrss>>10)
 }

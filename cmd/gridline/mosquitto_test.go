@@ -18,7 +18,11 @@ import (
 
 func TestAMosquittoBridgeDeliversPastBadAndLateMessages(t *testing.T) {
 	long.Only(t, "it starts Mosquitto")
-	t.Setenv("PATH", os.Getenv("PATH")+":/usr/sbin")
+	t.Parallel()
+	mosquitto, err := exec.LookPath("mosquitto")
+	if err != nil {
+		mosquitto = "/usr/sbin/mosquitto"
+	}
 	file := harness.SmallCity()
 	file.GraceMS = 15_000
 	cluster := &harness.Launcher{Dir: t.TempDir(), CityFile: harness.WriteCity(t, file), Flags: "--mqtt"}
@@ -41,7 +45,7 @@ func TestAMosquittoBridgeDeliversPastBadAndLateMessages(t *testing.T) {
 		host, port, _ := net.SplitHostPort(address)
 		settings := filepath.Join(t.TempDir(), "mosquitto.conf")
 		check(t, os.WriteFile(settings, fmt.Appendf(nil, "listener %s %s\nallow_anonymous true\n%s", port, host, bridge), 0o600))
-		startServer(t, address, exec.Command("mosquitto", "-c", settings))
+		startServer(t, address, exec.Command(mosquitto, "-c", settings))
 		harness.Await(t, "the bridge connects", func() bool {
 			state, _ := exec.Command("mosquitto_sub", "-h", host, "-p", port, "-t", "$SYS/broker/connection/#", "-C", "1", "-W", "1").Output()
 			return string(state) == "1\n"

@@ -9,9 +9,9 @@
 // of it was observed.
 //
 // A rule's state is a function of its query's answers, which are the same at every gateway unless data is missing. So no gateway
-// is elected: each evaluates every rule and delivers every alert, with an id derived from the rule and the window in which the
-// episode began. Alerts then flow with one gateway left and no coordinator, and a receiver drops the duplicates, as Alertmanager
-// does.
+// is elected: each evaluates every rule, and gives an alert an id derived from the rule and the window in which the episode
+// began. Alerts then flow with one gateway left and no coordinator. Every gateway posts to Alertmanager, which drops the
+// duplicates. For other receivers, the gateways share [Receipts].
 package alert
 
 import (

@@ -1,6 +1,7 @@
 package alert
 
 import (
+	"context"
 	"encoding/json"
 	"fmt"
 	"net/http"
@@ -8,6 +9,8 @@ import (
 	"strings"
 	"sync/atomic"
 	"testing"
+	"testing/synctest"
+	"time"
 	"unicode"
 
 	"github.com/gridline/gridline/api"
@@ -146,7 +149,7 @@ func TestANotifierRetriesInOrderAndFollowsNoRedirect(t *testing.T) {
 	}))
 	defer hook.Close()
 	allowed, _ := Allow([]string{hook.URL})
-	c := NewNotifier(hook.URL+"/alerts", allowed)
+	c := NewNotifier(api.Rule{Webhook: hook.URL + "/alerts"}, allowed, nil)
 	c.Send([]Notification{{ID: "1", Status: "firing"}, {ID: "1", Status: "firing"}, {ID: "1", Status: "resolved"}})
 	go c.Run(t.Context())
 	if first, second := <-taken, <-taken; first != "/alerts firing" || second != "/alerts resolved" {
@@ -179,4 +182,26 @@ func TestRulesOnTheMeanAndOnSharesGoByTheirBands(t *testing.T) {
 			t.Errorf("got %v and %q, want %v and %q", state.Last, summary, c.want, c.summary)
 		}
 	}
+}
+
+// claimedByADeadGateway never gets a receipt.
+type claimedByADeadGateway struct{}
+
+func (claimedByADeadGateway) Claim(context.Context, string) bool { return false }
+func (claimedByADeadGateway) Confirm(context.Context, string)    {}
+func (claimedByADeadGateway) Delivered(string) bool              { return false }
+
+func TestANotificationIsTakenOverFromAGatewayThatDies(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		// No URL is allowed, so a post shows as a failure and needs no network.
+		c := NewNotifier(api.Rule{Webhook: "http://ops/"}, nil, claimedByADeadGateway{})
+		c.Send([]Notification{{ID: "1", Status: "firing"}})
+		go c.Run(t.Context())
+		if time.Sleep(postTimeout); c.Failure() != nil {
+			t.Error("it was posted while the other gateway's post could be under way")
+		}
+		if time.Sleep(takeOverAfter); c.Failure() == nil {
+			t.Error("it was never posted")
+		}
+	})
 }

@@ -3,13 +3,14 @@ package alert
 import (
 	"bytes"
 	"context"
-	"encoding/json"
 	"fmt"
 	"io"
 	"net/http"
 	"slices"
 	"sync"
 	"time"
+
+	"github.com/gridline/gridline/api"
 )
 
 const (
@@ -20,25 +21,44 @@ const (
 	firstRetry   = 500 * time.Millisecond
 	longestRetry = 30 * time.Second
 	maxWaiting   = 64
+
+	// takeOverAfter is how long a gateway leaves a notification to the one that claimed it: time for one post and its receipt.
+	takeOverAfter = postTimeout + 5*time.Second
 )
 
 // webhooks follows no redirect, which could lead anywhere.
 var webhooks = &http.Client{Timeout: postTimeout, CheckRedirect: func(*http.Request, []*http.Request) error { return http.ErrUseLastResponse }}
 
+// Receipts is what the gateways share about one rule's notifications, so that only one of them posts each.
+// It only prevents repeats: when it fails, every gateway posts.
+type Receipts interface {
+	// Claim reports false if the notification is another gateway's to post, or has been posted.
+	Claim(ctx context.Context, notification string) bool
+	Confirm(ctx context.Context, notification string)
+	Delivered(notification string) bool
+}
+
 // A Notifier delivers one rule's notifications in order, and retries until the webhook accepts them.
 type Notifier struct {
-	url     string
-	allowed Allowlist
-	wake    chan struct{}
+	url      string
+	format   string
+	allowed  Allowlist
+	receipts Receipts // nil if every gateway posts
+	wake     chan struct{}
+	claimed  string // the newest notification that this gateway may post without waiting
 
 	mu      sync.Mutex
 	waiting []*Notification
 	failure error
 }
 
-// NewNotifier returns a notifier for a webhook. It delivers while Run runs.
-func NewNotifier(url string, allowed Allowlist) *Notifier {
-	return &Notifier{url: url, allowed: allowed, wake: make(chan struct{}, 1)}
+// NewNotifier returns a notifier for a rule's webhook. It delivers while Run runs.
+func NewNotifier(r api.Rule, allowed Allowlist, receipts Receipts) *Notifier {
+	c := &Notifier{url: r.Webhook, format: FormatOf(r), allowed: allowed, wake: make(chan struct{}, 1)}
+	if c.format != api.AlertmanagerFormat { // which drops repeats itself, and needs them
+		c.receipts = receipts
+	}
+	return c
 }
 
 // Send queues notifications without blocking. One that still waits is brought up to date, and when too many wait the oldest is dropped.
@@ -94,7 +114,7 @@ func (c *Notifier) deliver(ctx context.Context) error {
 		n := c.waiting[0]
 		c.mu.Unlock()
 
-		err := c.post(ctx, n)
+		err := c.postOnce(ctx, n)
 
 		c.mu.Lock()
 		if c.failure = err; err == nil {
@@ -107,12 +127,33 @@ func (c *Notifier) deliver(ctx context.Context) error {
 	}
 }
 
+// postOnce posts a notification unless another gateway does.
+func (c *Notifier) postOnce(ctx context.Context, n *Notification) error {
+	if c.receipts == nil {
+		return c.post(ctx, n)
+	}
+	key := n.ID + " " + n.Status
+	if c.claimed != key && !c.receipts.Delivered(key) && !c.receipts.Claim(ctx, key) {
+		for began := time.Now(); time.Since(began) < takeOverAfter && !c.receipts.Delivered(key) && ctx.Err() == nil; {
+			time.Sleep(200 * time.Millisecond)
+		}
+	}
+	if c.claimed = key; c.receipts.Delivered(key) {
+		return nil
+	}
+	err := c.post(ctx, n)
+	if err == nil {
+		c.receipts.Confirm(ctx, key)
+	}
+	return err
+}
+
 func (c *Notifier) post(ctx context.Context, n *Notification) error {
 	// The rule was checked when it was made, but perhaps by another gateway, or under an older list.
 	if err := c.allowed.Check(c.url); err != nil {
 		return err
 	}
-	body, err := json.Marshal([]*Notification{n})
+	body, err := n.encode(c.format)
 	if err != nil {
 		return err
 	}

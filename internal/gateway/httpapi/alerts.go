@@ -29,6 +29,7 @@ const (
 // alertHandlers save, show and delete alert rules, and run a monitor for each, which evaluates it on its query's answers.
 type alertHandlers struct {
 	backend  *backend
+	name     string          // the gateway's
 	ctx      context.Context // stops the monitors
 	log      *slog.Logger
 	webhooks alert.Allowlist

@@ -22,7 +22,7 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 	defer hook.Close()
 	r := newHarness(t, 1, hook.URL)
 	r.add("q")
-	_, err := r.client(0).PutRule(t.Context(), "jam", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), HoldS: 3, Webhook: hook.URL + "/alerts"})
+	_, err := r.client(0).PutRule(t.Context(), "jam", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), HoldS: 3, Webhook: hook.URL + "/api/v2/alerts"})
 	r.must(err)
 	for end := 1; end <= 4; end++ {
 		r.send(r.ok("q", end, 300))
@@ -57,6 +57,29 @@ func TestAGatewayThatStartsLaterResolvesAnAlertUnderTheSameID(t *testing.T) {
 	}
 	r.must(r.client(0).DeleteRule(t.Context(), "jam"))
 	await(records(0))
+}
+
+func TestThreeGatewaysPostEachMessageToSlackOnce(t *testing.T) {
+	t.Parallel()
+	texts := make(chan string, 100)
+	hook := httptest.NewServer(http.HandlerFunc(func(_ http.ResponseWriter, r *http.Request) {
+		var message struct{ Text string }
+		json.NewDecoder(r.Body).Decode(&message)
+		texts <- message.Text
+	}))
+	defer hook.Close()
+	r := newHarness(t, 3, hook.URL)
+	r.add("q")
+	_, err := r.client(0).PutRule(t.Context(), "<jam>", api.Rule{Query: "q", Quantile: 0.5, BelowMPS: new(5.0), Webhook: hook.URL, WebhookFormat: api.SlackFormat})
+	r.must(err)
+	for end := 1; end <= 8; end += 2 {
+		r.send(r.ok("q", end, 300), r.ok("q", end+1, 900))
+		for _, want := range []string{"*&lt;jam&gt;* is firing: p50 of q is 10.8 km/h", "is resolved after 1s"} {
+			if text := <-texts; !strings.Contains(text, want) {
+				t.Fatalf("got %q, want %q", text, want)
+			}
+		}
+	}
 }
 
 func TestABadRuleIsRefusedByField(t *testing.T) {

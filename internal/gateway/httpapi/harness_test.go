@@ -2,6 +2,7 @@ package httpapi
 
 import (
 	"bytes"
+	"crypto/rand"
 	"io"
 	"log/slog"
 	"net/http"
@@ -84,7 +85,7 @@ func newHarness(t testing.TB, gateways int, webhooks ...string) *harness {
 func (r *harness) start() *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	ctx := r.t.Context()
-	h.Server = New(ctx, h, Options{Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks})
+	h.Server = New(ctx, h, Options{Name: rand.Text(), Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {

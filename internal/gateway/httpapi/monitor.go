@@ -3,6 +3,7 @@ package httpapi
 import (
 	"context"
 	"encoding/json"
+	"fmt"
 	"strings"
 	"sync"
 	"time"
@@ -17,8 +18,9 @@ import (
 
 // The kinds of record. A rule's state is saved now and then, by whichever gateway is first.
 const (
-	ruleRecord  = "rule/"
-	stateRecord = "rule-state/"
+	ruleRecord     = "rule/"
+	stateRecord    = "rule-state/"
+	receiptsRecord = "rule-receipts/"
 )
 
 const (
@@ -34,6 +36,7 @@ type monitor struct {
 	record   string // the rule as it is saved
 	rule     alert.Rule
 	notifier *alert.Notifier
+	receipts receipts
 	deleted  chan struct{}
 
 	mu    sync.Mutex
@@ -61,7 +64,8 @@ func (h *alertHandlers) updateMonitors(v *view.View, u *view.Update) {
 			h.log.Error("cannot read an alert rule", "rule", id, "error", err)
 			continue
 		}
-		m.notifier = alert.NewNotifier(m.rule.Webhook, h.webhooks)
+		m.receipts = receipts{h.backend, fmt.Sprint(receiptsRecord, m.rule.CreatedMS, "-", id), h.name}
+		m.notifier = alert.NewNotifier(m.rule.Rule, h.webhooks, m.receipts)
 		m.state = m.saved(v.Records[stateRecord+id])
 		h.monitors[id] = m
 		go m.run(h.ctx)
@@ -104,6 +108,7 @@ func (m *monitor) run(ctx context.Context) {
 	saver.Wait()
 	select {
 	case <-time.After(resolveTimeout):
+		_ = m.backend.control.PutRecord(ctx, m.receipts.record, nil)
 	case <-ctx.Done():
 	}
 }

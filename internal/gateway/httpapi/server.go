@@ -57,7 +57,7 @@ func New(ctx context.Context, host Host, o Options) *Server {
 		backend: b,
 		Control: b.control,
 		routes:  newRoutes(),
-		alerts:  &alertHandlers{backend: b, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}},
+		alerts:  &alertHandlers{backend: b, name: o.Name, ctx: ctx, log: o.Log, webhooks: o.Webhooks, monitors: map[string]*monitor{}},
 		tokens:  &tokenHandlers{backend: b},
 	}
 	history := newHistoryHandlers(ctx, b, o)

@@ -1,0 +1,38 @@
+package alert
+
+import (
+	"encoding/json"
+	"fmt"
+	"net/url"
+	"strings"
+
+	"github.com/gridline/gridline/api"
+)
+
+// FormatOf returns the format in which a rule's webhook is called: the one that it names, or else the one that its URL suggests.
+func FormatOf(r api.Rule) string {
+	u, err := url.Parse(r.Webhook)
+	switch {
+	case r.WebhookFormat != "":
+		return r.WebhookFormat
+	case err == nil && strings.HasSuffix(u.Path, "/api/v2/alerts"):
+		return api.AlertmanagerFormat
+	case err == nil && u.Host == "hooks.slack.com":
+		return api.SlackFormat
+	}
+	return api.PlainFormat
+}
+
+// slackEscaper keeps a query's name from becoming a link, or a mention of everybody.
+var slackEscaper = strings.NewReplacer("&", "&amp;", "<", "&lt;", ">", "&gt;")
+
+func (n *Notification) encode(format string) ([]byte, error) {
+	if format != api.SlackFormat {
+		return json.Marshal([]*Notification{n})
+	}
+	text := fmt.Sprintf(":red_circle: *%s* is firing: %s", n.Labels["rule"], n.Annotations["summary"])
+	if !n.EndsAt.IsZero() {
+		text = fmt.Sprintf(":large_green_circle: *%s* is resolved after %v. It was: %s", n.Labels["rule"], n.EndsAt.Sub(n.StartsAt), n.Annotations["summary"])
+	}
+	return json.Marshal(map[string]string{"text": slackEscaper.Replace(text)})
+}
