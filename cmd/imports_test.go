@@ -18,8 +18,8 @@ var layers = [][]string{
 	{"client", "internal/quantile", "internal/platform", "internal/streets"},
 	{"internal/history"},
 	{"internal/station", "internal/merger", "internal/gateway", "internal/coordinator", "web"},
-	{"internal/cluster", "internal/load", "internal/importer", "internal/gtfs", "internal/kafka"},
-	{"internal/demo", "internal/backup"},
+	{"internal/cluster", "internal/load", "internal/importer", "internal/gtfs"},
+	{"internal/demo", "internal/backup", "internal/kafka"},
 	{"internal/lab", "cmd/internal"},
 	{"cmd/gridline", "cmd/gridline-station", "cmd/gridline-lab"},
 }

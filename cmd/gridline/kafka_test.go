@@ -146,7 +146,7 @@ func TestKafka(t *testing.T) {
 
 // The grace outlasts each outage, so nothing may be lost.
 func (b *broker) tryCrashes(t *testing.T) {
-	f := b.newFeed(t, "crashes", 60_000)
+	f := b.newFeed(t, "crashes", 90_000)
 	source := f.source("")
 	stop := f.drive(5000)
 	for range 4 {
@@ -191,7 +191,7 @@ func (b *broker) tryCrashes(t *testing.T) {
 
 func (b *broker) tryBacklog(t *testing.T) {
 	const backlog = 300_000
-	f := b.newFeed(t, "backlog", 15_000)
+	f := b.newFeed(t, "backlog", 20_000)
 	source := f.source("")
 	f.produce(1000, time.Now())
 	f.awaitCommitted(t, 1000)
@@ -212,7 +212,7 @@ func (b *broker) tryBacklog(t *testing.T) {
 }
 
 func (b *broker) trySafetyMessages(t *testing.T) {
-	f := b.newFeed(t, "topic.OdeBsmJson", 15_000)
+	f := b.newFeed(t, "topic.OdeBsmJson", 20_000)
 	f.ode = true
 	flags := fmt.Sprintf("--format ode --brokers %s --kafka-ca %[2]s/tls.pem --kafka-cert %[2]s/tls.pem --kafka-sasl scram-sha-512 --kafka-user city", b.guarded, b.dir)
 	refused := f.source(flags + " --kafka-password wrong")

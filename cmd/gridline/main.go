@@ -12,6 +12,8 @@ import (
 
 // commands has a field for each command. Each is in the file of its name.
 type commands struct {
+	Version kong.VersionFlag `help:"Print the version."`
+
 	// Running a cluster.
 	Demo    demoCommand    `cmd:"" group:"Running a cluster" help:"Start a small town with traffic, queries and a live map."`
 	Init    initCommand    `cmd:"" group:"Running a cluster" help:"Make a city file and its streets from an OpenStreetMap extract."`
@@ -52,6 +54,7 @@ type commands struct {
 func main() {
 	program.Run(&commands{}, os.Args[1:],
 		kong.Description("Standing percentile queries over live vehicle speeds, with guaranteed bounds."),
+		kong.Vars{"version": describeVersion()},
 		kong.ConfigureHelp(kong.HelpOptions{Compact: true, NoExpandSubcommands: true}),
 	)
 }

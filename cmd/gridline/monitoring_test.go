@@ -19,7 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 )
 
-const rulesFile, dashboardFile = "../../deploy/prometheus/rules.yml", "../../deploy/grafana/gridline.json"
+const rulesFile = "../../deploy/prometheus/rules.yml"
 
 func readText(t *testing.T, path string) string {
 	t.Helper()
@@ -81,6 +81,21 @@ func (p prometheus) finds(expression string) {
 	})
 }
 
+// fills waits until every panel of a dashboard has something to show.
+func (p prometheus) fills(file string) {
+	p.t.Helper()
+	var dashboard struct {
+		Panels []struct{ Targets []struct{ Expr string } }
+	}
+	check(p.t, json.Unmarshal([]byte(readText(p.t, "../../deploy/grafana/"+file)), &dashboard))
+	variables := strings.NewReplacer("$__rate_interval", "1m", "$query", ".+", "$percentile", "85", "$unit", "3.6")
+	for _, panel := range dashboard.Panels {
+		for _, target := range panel.Targets {
+			p.finds(variables.Replace(target.Expr))
+		}
+	}
+}
+
 func (p prometheus) fires(alerts ...string) {
 	p.t.Helper()
 	for _, name := range alerts {
@@ -98,15 +113,8 @@ func TestPrometheusFillsTheDashboardAndNoticesDeadNodes(t *testing.T) {
 	p := startPrometheus(t, demo)
 	p.finds(`count(up{job="gridline"} == 1) == ` + strconv.Itoa(len(demo.Nodes)))
 	p.finds(`gridline_answer_speed_meters_per_second{query="downtown", percentile="85"}`)
-	var dashboard struct {
-		Panels []struct{ Targets []struct{ Expr string } }
-	}
-	check(t, json.Unmarshal([]byte(readText(t, dashboardFile)), &dashboard))
-	for _, panel := range dashboard.Panels {
-		for _, target := range panel.Targets {
-			p.finds(strings.ReplaceAll(target.Expr, "$__rate_interval", "1m"))
-		}
-	}
+	p.fills("gridline.json")
+	p.fills("traffic.json")
 	for _, metric := range matches(`\b((?:gridline|process)_\w+)`, readText(t, rulesFile)) {
 		if metric != "gridline_certificate_expiry_seconds" { // the demo has no certificates
 			p.finds(metric)

@@ -1,12 +1,9 @@
-<!-- Names the Kafka broker that the long tests start. Maven only fetches it. -->
+<!-- Names the Kafka broker that trial-broker and the long tests start. Maven only fetches it. -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>gridline</groupId>
   <artifactId>test-broker</artifactId>
   <version>1</version>
-  <properties>
-    <markersDirectory>${project.basedir}/../bin</markersDirectory>
-  </properties>
   <dependencies>
     <dependency>
       <groupId>org.apache.kafka</groupId>

@@ -1,0 +1,113 @@
+"""Answers, and tables of them."""
+
+from collections.abc import Iterable, Mapping
+from dataclasses import dataclass
+from typing import Any, Literal, Self
+
+import pandas as pd
+
+from .times import timestamp
+
+Unit = Literal["kmh", "mph", "mps"]
+
+_PER_MPS = {"kmh": 3.6, "mph": 3600 / 1609.344, "mps": 1.0}
+
+
+@dataclass(frozen=True, slots=True)
+class Value:
+    """One percentile. The exact one always lies from `low_mps` to `high_mps`."""
+
+    quantile: float
+    speed_mps: float
+    low_mps: float
+    high_mps: float
+
+
+@dataclass(frozen=True, slots=True)
+class Share:
+    """The share of the traffic, from 0 to 1, that is faster than `speed_mps`. The exact one always lies from `low` to `high`."""
+
+    speed_mps: float
+    share: float
+    low: float
+    high: float
+
+
+@dataclass(frozen=True, slots=True)
+class Answer:
+    """One window of one query, from `start` up to `end`. Only an answer that is `ok` has speeds, and what an answer lacks is None or empty."""
+
+    query: str
+    status: Literal["ok", "empty", "withheld", "incomplete", "gap"]
+    start: pd.Timestamp
+    end: pd.Timestamp
+    bbox: tuple[float, ...]
+    generation: int
+    epsilon: float
+    error: float | None
+    """The rank error that is proved for this answer, at most `epsilon`."""
+    count: int | None
+    observed: float | None
+    """The share of the window in which readings could be saved. It is 1 in normal running."""
+    values: Mapping[float, Value]
+    """By quantile, as in `answer.values[0.85].speed_mps`."""
+    mean_mps: float | None
+    above: tuple[Share, ...]
+    covered: float | None
+    """When incomplete: the share of the data that is within reach."""
+    missing: tuple[int, ...]
+    """When incomplete: the stations whose data is not."""
+    first_end: pd.Timestamp | None
+    """When a gap: the end of the first window that has no answer. `end` is that of the last."""
+    reason: str | None
+    imported: float | None
+    """In history: the share of the bins that were imported from a file."""
+
+    @classmethod
+    def from_json(cls, a: Mapping[str, Any]) -> Self:
+        return cls(
+            query=a["query"], status=a["status"], start=timestamp(a["start_ms"]), end=timestamp(a["end_ms"]), bbox=tuple(a["area"]["bbox"]),
+            generation=a["generation"], epsilon=a["epsilon"], error=a.get("error"), count=a.get("count"), observed=a.get("observed"),
+            values={v["quantile"]: Value(v["quantile"], v["speed_mps"], v["low_mps"], v["high_mps"]) for v in a.get("values", ())},
+            mean_mps=a.get("mean_mps"), above=tuple(Share(s["speed_mps"], s["share"], s["low"], s["high"]) for s in a.get("above", ())),
+            covered=a.get("covered"), missing=tuple(a.get("missing", ())), reason=a.get("reason"), imported=a.get("imported"),
+            first_end=timestamp(a["first_end_ms"]) if "first_end_ms" in a else None,
+        )
+
+
+def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", quantiles: Iterable[float] = ()) -> pd.DataFrame:
+    """Makes a table with a row for each answer. What an answer lacks is missing there, never zero.
+
+    The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_kmh_low` and `p85_kmh_high`;
+    `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
+    `imported` and `reason`. Any `quantiles` get their columns even if no answer has a speed.
+    """
+    if unit not in _PER_MPS:
+        raise ValueError(f"unit must be kmh, mph or mps, not {unit!r}")
+    scale = _PER_MPS[unit]
+    rows = list(answers)
+
+    def with_band(name: str) -> tuple[str, ...]:
+        return f"{name}_{unit}", f"{name}_{unit}_low", f"{name}_{unit}_high"
+
+    def numbers(a: Answer) -> dict[str, float]:
+        found: dict[str, float] = {}
+        for v in a.values.values():
+            found.update(zip(with_band(f"p{100 * v.quantile:.10g}"), (v.speed_mps * scale, v.low_mps * scale, v.high_mps * scale)))
+        if a.mean_mps is not None:
+            found[f"mean_{unit}"] = a.mean_mps * scale
+        for s in a.above:  # thresholds are rounded to 0.01 m/s, which would turn 50 km/h into 50.004
+            found.update(zip(with_band(f"above_{round(s.speed_mps * scale, 2 if unit == 'mps' else 1):g}"), (s.share, s.low, s.high)))
+        return found
+
+    def column(name: str, dtype: str) -> "pd.Series[Any]":
+        return pd.Series([getattr(a, name) for a in rows], dtype=dtype, name=name)
+
+    speeds = pd.DataFrame([numbers(a) for a in rows], index=range(len(rows)), dtype=float)
+    wanted = [name for q in quantiles for name in with_band(f"p{100 * q:.10g}")]
+    times = [column(name, "datetime64[ms, UTC]").dt.tz_convert(tz) for name in ("start", "end")]
+    return pd.concat([
+        column("query", "str"), column("status", "str"), *times, column("count", "Int64"),
+        speeds.reindex(columns=list(dict.fromkeys([*wanted, *speeds.columns, f"mean_{unit}"]))),
+        *(column(name, "float") for name in ("error", "observed", "covered", "imported")), column("reason", "string"),
+    ], axis="columns")

@@ -1,0 +1,234 @@
+"""Queries, answers and history."""
+
+import json
+import os
+import time
+from collections.abc import Mapping, Sequence
+from dataclasses import dataclass, field
+from datetime import timedelta
+from pathlib import Path
+from typing import Any, Literal, Self, TypedDict, Unpack
+from urllib.parse import quote
+
+import pandas as pd
+
+from .answers import Answer, Unit, to_frame
+from .areas import Area, features_of, geometry_of
+from .errors import Unavailable
+from .gateways import Gateways
+from .sender import Sender, VehicleClass
+from .subscription import Subscription
+from .times import Time, millis, timestamp
+
+
+class Question(TypedDict, total=False):
+    """What to measure in an area. These are the API's own fields."""
+
+    quantiles: Sequence[float]
+    """0.85 is the 85th percentile. By default 0.5 and 0.85."""
+    window_s: int
+    """By default 60."""
+    epsilon: float
+    """The rank error allowed, where 0 is exact. By default 0.01."""
+    width_m: float
+    """The whole width of the corridor along a line."""
+    heading_deg: Sequence[int]
+    """Only vehicles that head from the first bearing clockwise to the second: (315, 45) is northbound."""
+    direction: Literal["along", "against"]
+    """Only vehicles that go the way in which a line is drawn, or the other way."""
+    classes: Sequence[VehicleClass]
+    weight: Literal["time", "distance"]
+    """By distance, the speeds are comparable with a roadside survey's."""
+    thresholds_mps: Sequence[float]
+    """Answers give the share of the traffic above each."""
+    min_speed_mps: float
+    min_count: int
+    patience_s: float
+
+
+class Settings(Question, total=False):
+    """The settings of a standing query."""
+
+    refresh_s: int
+    """By default 1."""
+    history: bool
+    """Whether it keeps history, as it does by default."""
+
+
+class Changes(TypedDict, total=False):
+    """The settings that can change without the loss of a query's history."""
+
+    quantiles: Sequence[float]
+    window_s: int
+    refresh_s: int
+    patience_s: float
+    thresholds_mps: Sequence[float]
+
+
+_DEFAULTS = {"quantiles": [0.5, 0.85], "window_s": 60, "epsilon": 0.01}
+
+
+@dataclass(frozen=True)
+class Query:
+    """A standing query. `shapely.geometry.shape(query)` gives its area."""
+
+    id: str
+    first_end: pd.Timestamp
+    """The end of its first window."""
+    fields: Mapping[str, Any] = field(repr=False)
+    """All that the API says of it."""
+
+    @property
+    def __geo_interface__(self) -> Mapping[str, Any]:
+        return dict(self.fields["area"])
+
+    @classmethod
+    def from_json(cls, q: Mapping[str, Any]) -> Self:
+        return cls(q["id"], timestamp(q["first_end_ms"]), q)
+
+
+class Client:
+    """Talks to a cluster's gateways, and moves on to the next when one fails. `connect` makes one. Threads can share it."""
+
+    def __init__(self, api: Sequence[str], *, token: str | None = None, ca: str | None = None, timeout_s: float = 15) -> None:
+        self._gateways = Gateways(api, token, ca, timeout_s)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._gateways.http.close()
+
+    def request(self, method: str, path: str, body: Any = None, *, timeout_s: float | None = None) -> Any:
+        """Makes any call of the API, such as `request("GET", "/v1/status")`, and returns its JSON."""
+        _, response = self._gateways.open(method, path, body, timeout=timeout_s)
+        return response.json() if response.content else None
+
+    def add_query(self, id: str, area: Area, **settings: Unpack[Settings]) -> Query:
+        """Registers a standing query. The same again is harmless, and another under the same id raises `Conflict`."""
+        return Query.from_json(self.request("PUT", _path(id), {**_DEFAULTS, "refresh_s": 1, **settings, "area": geometry_of(area)}))
+
+    def add_queries(
+        self, areas: pd.DataFrame | str | os.PathLike[str], *, id_column: str | None = None, id_prefix: str = "", **settings: Unpack[Settings]
+    ) -> list[Query]:
+        """Registers a query for each row of a GeoDataFrame, or of a shapefile or any other file that GeoPandas reads, in any coordinate system.
+
+        Each is named by `id_prefix` and its `id_column`, by default the index. A column `width_m` gives lines their own widths.
+        """
+        collection = {"type": "FeatureCollection", "features": features_of(areas, id_column)}
+        body = {**_DEFAULTS, "refresh_s": 1, **settings, "areas": collection, "id_prefix": id_prefix}
+        return [Query.from_json(q) for q in self.request("POST", "/v1/queries", body, timeout_s=60)["queries"]]
+
+    def query(self, id: str) -> Query:
+        return Query.from_json(self.request("GET", _path(id)))
+
+    def queries(self) -> list[Query]:
+        return [Query.from_json(q) for q in self.request("GET", "/v1/queries")["queries"]]
+
+    def change_query(self, id: str, **changes: Unpack[Changes]) -> Query:
+        """Changes a query, and keeps its history."""
+        return Query.from_json(self.request("PATCH", _path(id), changes))
+
+    def delete_query(self, id: str) -> None:
+        self.request("DELETE", _path(id))
+
+    def latest(self, id: str) -> Answer:
+        """Returns a query's newest answer."""
+        return Answer.from_json(self.request("GET", _path(id) + "/latest"))
+
+    def ask(self, area: Area, *, end: Time | None = None, **question: Unpack[Question]) -> Answer:
+        """Asks once about a window that ends now, or at a whole second within the cluster's retention, by default an hour."""
+        body = {**_DEFAULTS, **question, "area": geometry_of(area), "end_ms": 0 if end is None else millis(end)}
+        return Answer.from_json(self.request("POST", "/v1/ask", body, timeout_s=question.get("patience_s", 30) + self._gateways.timeout))
+
+    def watch(self, *queries: str | Query, after: Time | None = None, count: int | None = None, silence_s: float = 2) -> Subscription:
+        """Follows the answers of some queries, or of all, and stops after `count` of them if that is given.
+
+        It starts with the next answers, or with the windows that end `after` a time within the last five minutes.
+        A gateway that says nothing for `silence_s` is left for another, and no window is missed or repeated.
+        """
+        return Subscription(self._gateways, _ids(queries), None if after is None else millis(after), count, silence_s)
+
+    def history(
+        self,
+        queries: str | Query | Sequence[str | Query],
+        start: Time,
+        end: Time | None = None,
+        *,
+        step: timedelta | str | None = None,
+        days: str | None = None,
+        hours: str | None = None,
+        tz: str = "UTC",
+        unit: Unit = "kmh",
+        quantiles: Sequence[float] | None = None,
+        thresholds_mps: Sequence[float] | None = None,
+        partial: bool = False,
+    ) -> pd.DataFrame:
+        """Returns a row for each `step` (such as "15min") of each query, or without a step one for the whole span. `to_frame` lists the columns.
+
+        The times and the step must be multiples of the city's bin, by default five minutes. `end` is by default that of the last whole step.
+        `days` ("mon-fri") and `hours` ("7-10") select a part of each step. They, and times without a zone, are in the zone `tz`.
+        Any `quantiles` may be asked, by default each query's own. A step that lacks a bin is `incomplete`, unless `partial` asks for what there is.
+        """
+        ids = _ids([queries] if isinstance(queries, str | Query) else queries)
+        if not ids:
+            raise ValueError("no query was given")
+        step_s = None if step is None else int(pd.Timedelta(step).total_seconds())
+        from_ms = millis(start, tz)
+        if end is None:
+            whole_ms = 1000 * (step_s or self.request("GET", "/v1/city")["history_bin_s"])
+            to_ms = from_ms + (int(time.time() * 1000) - from_ms) // whole_ms * whole_ms
+        else:
+            to_ms = millis(end, tz)
+        body = {
+            "queries": ids, "from_ms": from_ms, "to_ms": to_ms, "step_s": step_s, "days": days, "hours": hours, "tz": tz,
+            "quantiles": quantiles, "thresholds_mps": thresholds_mps, "partial": partial,
+        }
+        reply = self.request("POST", "/v1/history", {name: value for name, value in body.items() if value is not None}, timeout_s=120)
+        return to_frame(map(Answer.from_json, reply["answers"]), unit=unit, tz=tz, quantiles=() if quantiles is None else quantiles)
+
+    def sender(self, near: tuple[float, float] | None = None) -> Sender:
+        """Returns a sender of readings. It prefers the stations that are `near` a longitude and latitude."""
+        city = self.request("GET", "/v1/city")
+        stations = [s for s in city["stations"] if s.get("url")]
+        if near:
+            stations.sort(key=lambda s: (s["lon"] - near[0]) ** 2 + (s["lat"] - near[1]) ** 2)
+        return Sender(
+            [s["url"] for s in stations], token=self._gateways.token, ca=self._gateways.ca,
+            grace_s=city["grace_ms"] / 1000, silence_s=city["commit_ms"] / 1000 + 0.15, give_up_s=city["resend_horizon_s"],
+        )
+
+
+def connect(
+    api: str | Sequence[str] | None = None, *, token: str | None = None, ca: str | None = None, dir: str | os.PathLike[str] | None = None
+) -> Client:
+    """Finds a cluster as the `gridline` program does.
+
+    `api` is the gateways' URLs, and `ca` the file of the cluster's certificate authority. Without `api`, all three come from the
+    `cluster.json` in `dir`, by default `gridline-data`. GRIDLINE_API, GRIDLINE_TOKEN (or GRIDLINE_TOKEN_FILE), GRIDLINE_CA and GRIDLINE_DIR
+    stand in for arguments that are not given.
+    """
+    env = os.environ.get
+    api = api or (None if dir else env("GRIDLINE_API"))
+    found: dict[str, Any] = {"api": api.split(",") if isinstance(api, str) else api}
+    if not api:
+        folder = Path(dir or env("GRIDLINE_DIR") or "gridline-data").absolute()
+        try:
+            found = json.loads((folder / "cluster.json").read_text())
+        except FileNotFoundError:
+            raise Unavailable(f'no cluster runs in {folder}: start one with "gridline demo" or "gridline up", or give api= or dir=') from None
+    token = token or env("GRIDLINE_TOKEN")
+    if not token and (file := env("GRIDLINE_TOKEN_FILE")):
+        token = Path(file).read_text().strip()
+    return Client(found["api"], token=token or found.get("token"), ca=ca or env("GRIDLINE_CA") or found.get("ca"))
+
+
+def _path(id: str) -> str:
+    return "/v1/queries/" + quote(id, safe="").replace(".", "%2E")  # an id may be ".."
+
+
+def _ids(queries: Sequence[str | Query]) -> list[str]:
+    return [q.id if isinstance(q, Query) else q for q in queries]

@@ -1,0 +1,61 @@
+"""The errors that this package raises. Those that come from a server carry its explanation."""
+
+import httpx
+
+
+class GridlineError(Exception):
+    """The base of all the others."""
+
+
+class Unavailable(GridlineError):
+    """No gateway could serve. The message says what happened at each. Any call is safe to repeat."""
+
+
+class Refused(GridlineError):
+    """A server refused a request.
+
+    `status` is the HTTP status, `detail` the explanation, and `fields` says what is wrong with each field at fault.
+    """
+
+    def __init__(self, status: int, detail: str, fields: dict[str, str]) -> None:
+        super().__init__(status, detail, fields)
+        self.status = status
+        self.detail = detail
+        self.fields = fields
+
+    def __str__(self) -> str:
+        return self.detail
+
+
+class Invalid(Refused):
+    """Something in the request is wrong."""
+
+
+class NotAllowed(Refused):
+    """The token is missing or revoked, or lacks a right."""
+
+
+class NotFound(Refused):
+    """There is no such query."""
+
+
+class Conflict(Refused):
+    """Another query has that id."""
+
+
+class NoRoom(Refused):
+    """The token has reached a limit, or the cluster has no room for the query."""
+
+
+_KINDS = {400: Invalid, 401: NotAllowed, 403: NotAllowed, 404: NotFound, 409: Conflict, 413: Invalid, 422: Invalid, 429: NoRoom}
+
+
+def refusal_in(response: httpx.Response) -> Refused:
+    """Reads the RFC 9457 problem in a response. A proxy's response may have none."""
+    try:
+        problem = dict(response.json())
+    except (ValueError, TypeError):
+        problem = {}
+    fields = {error.get("location", "").removeprefix("body."): error.get("message", "") for error in problem.get("errors") or []}
+    detail = problem.get("detail") or f"{response.status_code} {response.reason_phrase}"
+    return _KINDS.get(response.status_code, Refused)(response.status_code, detail, fields)

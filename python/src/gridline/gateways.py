@@ -1,0 +1,65 @@
+"""Makes a request of whichever gateway can serve it."""
+
+import json
+import ssl
+from collections.abc import Sequence
+from typing import Any
+
+import httpx
+
+from .errors import Unavailable, refusal_in
+
+
+def encode(body: Any) -> bytes:
+    """Writes JSON, with NumPy's numbers and arrays as plain ones."""
+
+    def plain(value: Any) -> Any:
+        if hasattr(value, "tolist"):
+            return value.tolist()
+        raise TypeError(f"{value!r} cannot be sent")
+
+    return json.dumps(body, default=plain, allow_nan=False).encode()
+
+
+def connection_settings(urls: Sequence[str], token: str | None, ca: str | None) -> dict[str, Any]:
+    """Checks the URLs of some nodes, and returns what an httpx client needs to talk to them."""
+    if not urls or not all(url.startswith(("http://", "https://")) for url in urls):
+        raise ValueError(f"want a list of URLs such as http://127.0.0.1:8410, not {urls!r}")
+    headers = {"Content-Type": "application/json"} | ({"Authorization": f"Bearer {token}"} if token else {})
+    return {"headers": headers, "verify": ssl.create_default_context(cafile=ca)}
+
+
+class Gateways:
+    """A cluster's gateways. They are interchangeable, and every request is safe to repeat."""
+
+    def __init__(self, urls: Sequence[str], token: str | None, ca: str | None, timeout: float) -> None:
+        self.http = httpx.Client(**connection_settings(urls, token, ca))
+        self.urls = list(dict.fromkeys(url.rstrip("/") for url in urls))
+        self.token, self.ca, self.timeout = token, ca, timeout
+
+    def after(self, url: str) -> list[str]:
+        """Lists the other gateways, beginning with the next."""
+        urls = self.urls
+        return urls[urls.index(url) + 1:] + urls[:urls.index(url)]
+
+    def open(
+        self, method: str, path: str, body: Any = None, *, timeout: float | None = None, stream: bool = False, urls: Sequence[str] | None = None
+    ) -> tuple[str, httpx.Response]:
+        """Tries each gateway once, beginning with the one that served last. Returns the one that served, and its response."""
+        content = None if body is None else encode(body)
+        failures = []
+        for url in self.urls if urls is None else urls:
+            request = self.http.build_request(method, url + path, content=content, timeout=httpx.Timeout(timeout or self.timeout, connect=2))
+            try:
+                response = self.http.send(request, stream=stream)
+                if response.is_success:
+                    self.urls = [url, *self.after(url)]
+                    return url, response
+                response.read()
+            except httpx.TransportError as error:
+                failures.append(f"{url}: {str(error) or type(error).__name__}")
+                continue
+            if not response.is_server_error:
+                raise refusal_in(response)
+            failures.append(f"{url}: {refusal_in(response)}")
+        raise Unavailable("no gateway could serve: " + "; ".join(failures))

@@ -1,0 +1,263 @@
+"""Sends readings until it knows what became of each, without adding to an overload. The rules are those of the Go client, in docs/ingest.md."""
+
+import asyncio
+import concurrent.futures
+import contextlib
+import itertools
+import logging
+import math
+import random
+import threading
+import time
+from collections import Counter
+from collections.abc import Iterable, Mapping, Sequence
+from dataclasses import dataclass, field
+from typing import Any, Literal, NotRequired, Self, TypedDict
+
+import httpx
+import pandas as pd
+
+from .errors import refusal_in
+from .gateways import connection_settings, encode
+
+log = logging.getLogger("gridline")
+
+Status = Literal["saved", "late", "early", "invalid", "unknown", "expired", "shed"]
+VehicleClass = Literal["other", "car", "truck", "bus", "tram", "motorcycle", "bicycle"]
+
+Reading = TypedDict("Reading", {
+    "vehicle": str | int, "time_ms": int, "lon": float, "lat": float, "speed_mps": float,
+    "heading_deg": NotRequired[float | None], "class": NotRequired[VehicleClass | None],
+})
+
+_BATCH = 4096
+_ACK_TIMEOUT_S = 10
+_AVOID_S = 10  # how long a station that failed is passed over
+_FIRST_PAUSE_S, _LONGEST_PAUSE_S = 0.25, 8
+_HASTY_TRIES = 3  # live readings get so many without a pause
+_OLD_BATCHES = 4  # of readings that can no longer be saved, under way at once
+
+# "shed" and "early" speak only of one request, so they do not undo an "unknown" from another. Every other status is final.
+_CERTAINTY = {"shed": 0, "early": 1, "unknown": 2}
+_FINAL = 3
+
+
+@dataclass
+class Outcome:
+    """What became of some readings, in their order. Only "saved" ones surely count. `details` explains some of the others, by index."""
+
+    statuses: list[Status]
+    details: dict[int, str] = field(default_factory=dict)
+
+    @property
+    def counts(self) -> Counter[Status]:
+        return Counter(self.statuses)
+
+    def __repr__(self) -> str:
+        return f"<Outcome: {', '.join([f'{n} {status}' for status, n in self.counts.items()] + list(self.details.values())[:1])}>"
+
+    def _note(self, index: int, reply: Mapping[str, Any]) -> bool:
+        """Takes what a station said of a reading, and returns whether that settled it."""
+        was, now = _CERTAINTY.get(self.statuses[index], _FINAL), _CERTAINTY.get(reply["status"], _FINAL)
+        if was != _FINAL and now >= was:
+            self.statuses[index] = reply["status"]
+            self.details.pop(index, None)
+            if "detail" in reply:
+                self.details[index] = reply["detail"]
+        return was < now == _FINAL
+
+
+class _RetryBudget:
+    """How many readings may be resent: a tenth of those that were settled in the last ten seconds or so, and one batch a second."""
+
+    def __init__(self) -> None:
+        self._readings = 0.0
+        self._at = self._free_at = time.monotonic()
+
+    def add(self, readings: float) -> None:
+        now = time.monotonic()
+        self._readings = self._readings * math.exp((self._at - now) / 10) + readings
+        self._at = now
+
+    def spend(self, readings: int) -> bool:
+        self.add(0)
+        if self._readings >= readings:
+            self._readings -= readings
+        elif self._at >= self._free_at:
+            self._free_at = self._at + 1
+        else:
+            return False
+        return True
+
+
+@dataclass(eq=False)
+class _Station:
+    url: str
+    heard: float = -math.inf
+    failed: float = -math.inf
+
+
+@dataclass
+class _Batch:
+    readings: list[dict[str, Any]]  # the whole submission's
+    outcome: Outcome
+    indexes: list[int]  # of those that this batch has still to settle
+
+    def having(self, status: Status) -> list[int]:
+        return [i for i in self.indexes if self.outcome.statuses[i] == status]
+
+
+class Sender:
+    """Sends readings to the first of some stations that works, and resends those whose fate is unknown. A reading counts once however often it is sent.
+
+    `Client.sender` makes one with the cluster's own settings. Make one directly if your token may only send.
+    `grace_s` is the city's grace, and `silence_s` a little over its time between commits. Threads can share a sender.
+    """
+
+    def __init__(
+        self, stations: Sequence[str], *, token: str | None = None, ca: str | None = None, grace_s: float = 0.5, silence_s: float = 0.65, give_up_s: float = 60
+    ) -> None:
+        self._http = httpx.AsyncClient(**connection_settings(stations, token, ca), timeout=_ACK_TIMEOUT_S, limits=httpx.Limits(max_connections=None))
+        self._stations = [_Station(url.rstrip("/") + "/v1/readings") for url in stations]
+        self._grace_s, self._silence_s, self._give_up_s = grace_s, silence_s, give_up_s
+        self._budget = _RetryBudget()
+        self._old_batches = asyncio.Semaphore(_OLD_BATCHES)
+        self._loop = asyncio.new_event_loop()
+        self._thread = threading.Thread(target=self._loop.run_forever, name="gridline sender", daemon=True)
+        self._thread.start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def send(self, readings: Iterable[Reading] | pd.DataFrame) -> Outcome:
+        """Sends readings, and waits until they are settled or `give_up_s` has passed. Those that no station took are then "shed" or "unknown"."""
+        return self.submit(readings).result()
+
+    def submit(self, readings: Iterable[Reading] | pd.DataFrame) -> concurrent.futures.Future[Outcome]:
+        """Sends without waiting. A live feed should use this, so that trouble with one batch does not make the next one late."""
+        rows: Iterable[Mapping[Any, Any]] = readings.to_dict("records") if isinstance(readings, pd.DataFrame) else readings
+        return asyncio.run_coroutine_threadsafe(self._submit([_plain(row) for row in rows]), self._loop)
+
+    def close(self) -> None:
+        """Waits for what was submitted, and ends the connections."""
+
+        async def finish() -> None:
+            await asyncio.gather(*asyncio.all_tasks() - {asyncio.current_task()}, return_exceptions=True)
+            await self._http.aclose()
+
+        if not self._loop.is_closed():
+            asyncio.run_coroutine_threadsafe(finish(), self._loop).result()
+            self._loop.call_soon_threadsafe(self._loop.stop)
+            self._thread.join()
+            self._loop.close()
+
+    async def _submit(self, readings: list[dict[str, Any]]) -> Outcome:
+        outcome = Outcome(["shed"] * len(readings))
+        live: list[int] = []
+        old: list[int] = []
+        for i, reading in enumerate(readings):
+            (live if self._is_live(reading) else old).append(i)
+        batches = [_Batch(readings, outcome, part[first:first + _BATCH]) for part in (live, old) for first in range(0, len(part), _BATCH)]
+        tasks = [asyncio.create_task(self._settle(batch)) for batch in batches]
+        try:
+            with contextlib.suppress(TimeoutError):
+                await asyncio.wait_for(asyncio.gather(*tasks), self._give_up_s)
+        finally:
+            await _cancel(tasks)
+        return outcome
+
+    def _is_live(self, reading: Mapping[str, Any]) -> bool:
+        """A reading is live while its second is not sealed. One without a proper time is too, so that the station soon says what is wrong."""
+        ms = reading.get("time_ms")
+        return not isinstance(ms, int | float) or ms // 1000 + 1 + self._grace_s > time.time()
+
+    def _pick(self, but: _Station | None = None) -> _Station:
+        """Returns the first station that has not failed lately, or else the one that failed longest ago."""
+        horizon = time.monotonic() - _AVOID_S
+        return min(self._stations, key=lambda s: (s is but, max(s.failed, horizon)))
+
+    async def _settle(self, batch: _Batch) -> None:
+        station = None
+        resend = False
+        for failures in itertools.count(1):
+            live = any(self._is_live(batch.readings[i]) for i in batch.indexes)
+            station = self._pick(but=station)
+            async with contextlib.nullcontext() if live else self._old_batches:
+                taken = await self._attempt(batch, station, resend=resend, hedge=live)
+            # What no station took is sent elsewhere free of charge, since that adds no load.
+            if taken:
+                # One station may be overloaded by itself, so live readings that it shed get one more chance.
+                again = {"unknown", "shed"} if live and not resend and len(self._stations) > 1 else {"unknown"}
+                batch.indexes = [i for i in batch.indexes if batch.outcome.statuses[i] in again]
+                resend = True
+            if not batch.indexes:
+                return
+            if not live or failures >= _HASTY_TRIES:
+                await asyncio.sleep(min(_FIRST_PAUSE_S * 2 ** min(failures - 1, 8), _LONGEST_PAUSE_S) * random.uniform(0.5, 1))
+            while taken and not self._budget.spend(len(batch.indexes)):
+                batch.indexes = batch.having("unknown")  # that chance was now or never
+                if not batch.indexes:
+                    return
+                await asyncio.sleep(0.05)
+
+    async def _attempt(self, batch: _Batch, station: _Station, *, resend: bool, hedge: bool) -> bool:
+        """Sends a batch, and to a second station too if the first falls silent. Returns whether any may have taken it."""
+        posts = [asyncio.create_task(self._post(batch, station, resend))]
+        try:
+            while hedge and len(posts) == 1 and not (await asyncio.wait(posts, timeout=self._silence_s))[0]:
+                if time.monotonic() - station.heard >= self._silence_s:
+                    station.failed = time.monotonic()
+                    if (other := self._pick(but=station)) is not station and self._budget.spend(len(batch.indexes)):
+                        posts.append(asyncio.create_task(self._post(batch, other, True)))
+            taken = False
+            for post in asyncio.as_completed(posts):
+                taken |= await post
+                if not any(batch.outcome.statuses[i] in _CERTAINTY for i in batch.indexes):
+                    break
+            return taken
+        finally:
+            await _cancel(posts)
+
+    async def _post(self, batch: _Batch, station: _Station, resend: bool) -> bool:
+        """Makes one request, and notes the statuses. Returns False if the station could not be reached."""
+        others: dict[int, dict[str, Any]] = dict.fromkeys(range(len(batch.indexes)), {"status": "unknown"})
+        try:
+            response = await self._http.post(station.url, content=encode({"readings": [batch.readings[i] for i in batch.indexes]}))
+            if response.is_success:
+                others = {other["index"]: other for other in response.json()["others"]}
+                station.heard = time.monotonic()
+            elif not response.is_server_error and response.status_code != 429:
+                raise refusal_in(response)
+        except (httpx.ConnectError, httpx.ConnectTimeout) as error:
+            log.info("cannot reach %s: %r", station.url, error)
+            others = dict.fromkeys(others, {"status": "shed", "detail": f"cannot reach {station.url}: {error!r}"})
+            return False
+        except httpx.TransportError as error:
+            log.info("no reply from %s: %r", station.url, error)
+        finally:  # also when the wait is given up, for the station may have the readings even so
+            saved = {"status": "saved"}
+            settled = sum(batch.outcome._note(i, others.get(j, saved)) for j, i in enumerate(batch.indexes))
+            station.failed = time.monotonic() if any(other["status"] in ("unknown", "shed") for other in others.values()) else -math.inf
+        # A resend that settles a reading is refunded, so only resends in vain are limited.
+        self._budget.add(settled * (1.1 if resend else 0.1))
+        return True
+
+
+async def _cancel(tasks: Sequence[asyncio.Task[Any]]) -> None:
+    for task in tasks:
+        task.cancel()
+    await asyncio.gather(*tasks, return_exceptions=True)
+
+
+def _plain(reading: Mapping[str, Any]) -> dict[str, Any]:
+    """Keeps a reading's own fields, as plain values. What is missing or not a finite number is left out, and the station names it if it is needed."""
+    plain = {}
+    for name in Reading.__annotations__:
+        value = reading.get(name)
+        value = value.item() if value is not None and hasattr(value, "item") else value
+        if value is not None and value is not pd.NA and not (isinstance(value, float) and not math.isfinite(value)):
+            plain[name] = str(value) if name == "vehicle" else value
+    return plain

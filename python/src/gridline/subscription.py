@@ -1,0 +1,122 @@
+"""Live answers, which go on at another gateway when one fails."""
+
+import json
+import logging
+import time
+from collections.abc import Generator, Sequence
+from typing import Any, Self
+
+import httpx
+
+from .answers import Answer
+from .errors import NotFound, Unavailable
+from .gateways import Gateways
+
+log = logging.getLogger("gridline")
+
+_RETRY_S = 0.25  # the pause after every gateway has been tried
+_PROBE_S = 1.0  # how often a subscription at an isolated gateway tries the others
+
+
+class Subscription:
+    """An iterator over every window of some queries, once and in order. `Client.watch` makes one.
+
+    While no gateway serves, it waits and logs a warning. It ends when all its queries have been deleted.
+    """
+
+    def __init__(self, gateways: Gateways, queries: Sequence[str], after_ms: int | None, count: int | None, silence_s: float) -> None:
+        self._gateways = gateways
+        self._left = count
+        self._silence_s = silence_s
+        self._request: dict[str, Any] = {"queries": list(queries), "keep_alive_ms": min(max(int(silence_s * 250), 20), 60_000)}
+        if after_ms is not None:
+            self._request["after_ms"] = after_ms
+        self._positions: dict[str, tuple[int, int]] = {}  # the generation and the end of each query's last answer
+        self._connect(gateways.urls)
+        self._answers = self._follow()
+
+    def __iter__(self) -> Self:
+        return self
+
+    def __next__(self) -> Answer:
+        if self._left is not None:
+            if self._left <= 0:
+                self.close()
+            self._left -= 1
+        return next(self._answers)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Ends the subscription, and frees its connection."""
+        self._answers.close()
+        self._response.close()
+
+    def _connect(self, urls: Sequence[str], **more: bool) -> None:
+        request = self._request | more | {
+            "generation_of": {query: generation for query, (generation, _) in self._positions.items()},
+            "after_ms_of": {query: end for query, (_, end) in self._positions.items()},
+        }
+        self._url, self._response = self._gateways.open("POST", "/v1/answers", request, timeout=self._silence_s, stream=True, urls=urls)
+        self._request["last_event_id"] = self._response.headers["Gridline-Start"]
+
+    def _follow(self) -> Generator[Answer, None, None]:
+        while True:
+            response = self._response
+            try:
+                yield from self._read(response)
+            except httpx.TransportError as error:
+                log.info("leaving the gateway %s: %r", self._url, error)
+            finally:
+                response.close()
+            if self._response is response and not self._reconnect():
+                return
+
+    def _read(self, response: httpx.Response) -> Generator[Answer, None, None]:
+        """Reads one connection until it ends, or a better one has been made."""
+        event_id = self._request["last_event_id"]
+        probed = -_PROBE_S
+        for line in _lines(response):
+            if line.startswith(b"id: "):
+                event_id = line[4:].decode()
+            elif line.startswith(b"data: "):
+                answer = json.loads(line[6:])
+                self._request["last_event_id"] = event_id
+                # A query that was made again has a greater generation, and starts afresh.
+                position = answer["generation"], answer["end_ms"]
+                if position > self._positions.get(answer["query"], (-1, 0)):
+                    self._positions[answer["query"]] = position
+                    yield Answer.from_json(answer)
+            elif line == b": isolated" and time.monotonic() - probed > _PROBE_S:
+                try:
+                    self._connect(self._gateways.after(self._url), unless_isolated=True)
+                    return
+                except (Unavailable, NotFound):  # no other can do better
+                    probed = time.monotonic()
+
+    def _reconnect(self) -> bool:
+        """Returns False if the queries are gone."""
+        warned = False
+        while True:
+            time.sleep(_RETRY_S)
+            try:
+                self._connect([*self._gateways.after(self._url), self._url])
+                return True
+            except NotFound:
+                return False
+            except Unavailable as error:
+                if not warned:
+                    log.warning("waiting for answers: %s", error)
+                warned = True
+
+
+def _lines(response: httpx.Response) -> Generator[bytes, None, None]:
+    """Unlike httpx's own lines, these end only at a newline, and one that a failure cut short is dropped."""
+    rest = b""
+    for chunk in response.iter_bytes():
+        *lines, rest = (rest + chunk).split(b"\n")
+        yield from lines

@@ -1,0 +1,121 @@
+"""The package against a real cluster."""
+
+import signal
+import time
+
+import geopandas
+import pandas as pd
+import pytest
+import shapely
+from conftest import BOX, wait_until
+
+import gridline
+
+
+def vehicles(count, **fields):
+    now = int(time.time() * 1000)
+    return [{"vehicle": n, "time_ms": now, "lon": 5.06 + n % 100 / 1000, "lat": 52.09, "speed_mps": n % 100 / 4, **fields} for n in range(count)]
+
+
+def count_all(city):
+    end = pd.Timestamp.now("UTC").ceil("s")
+    time.sleep(9)
+    answer = city.ask(BOX, end=end, window_s=600, patience_s=120)
+    assert answer.status == "ok"
+    return answer.count
+
+
+def test_a_shapefile_in_metres_becomes_queries_whose_answers_make_a_table(city, tmp_path):
+    shapes = [shapely.box(5.05, 52.05, 5.1095, 52.13), shapely.box(5.1095, 52.05, 5.17, 52.07)]
+    geopandas.GeoDataFrame({"name": ["west", "quiet/.."]}, geometry=shapes, crs="EPSG:4326").to_crs("EPSG:28992").to_file(tmp_path / "districts.shp")
+    settings = {"quantiles": [0.5], "epsilon": 0, "window_s": 600, "patience_s": 120}
+    districts = city.add_queries(tmp_path / "districts.shp", id_column="name", **settings)
+    road = city.add_query("road", shapely.LineString([(5.055, 52.09, 3), (5.165, 52.09, 4)]), width_m=30, **settings)
+    assert city.query("quiet/..").first_end == districts[1].first_end
+    assert shapely.geometry.shape(city.query("west")).symmetric_difference(shapes[0]).area < 1e-7
+
+    table = pd.DataFrame(vehicles(102))
+    table.loc[100, "speed_mps"] = float("nan")
+    table.loc[101, "lon"] = 0
+    with city.sender() as sender:
+        outcome = sender.send(table)
+    assert outcome.counts == {"saved": 100, "invalid": 2}
+    assert outcome.details[100].startswith("speed_mps") and "outside" in outcome.details[101]
+
+    sent = pd.Timestamp(table.time_ms[0], unit="ms", tz="UTC")
+    newest = {}
+    with city.watch(*districts, road) as answers:
+        while len(newest) < 3:
+            if (answer := next(answers)).end > sent:
+                newest[answer.query] = answer
+    frame = gridline.to_frame(newest.values(), tz="Europe/Amsterdam").set_index("query")
+    assert frame["count"].to_dict() == {"west": 50, "quiet/..": 0, "road": 100}
+    assert frame.p50_kmh["west"] == pytest.approx(6 * 3.6) and pd.isna(frame.p50_kmh["quiet/.."])
+    assert frame.end["west"] == newest["west"].end and str(frame.end.dt.tz) == "Europe/Amsterdam"
+    assert city.latest("road").values[0.5].speed_mps == 12.25
+
+
+def test_errors_carry_the_explanation(city, cluster):
+    city.add_query("a", BOX)
+    with pytest.raises(gridline.Conflict):
+        city.add_query("a", BOX, window_s=5)
+    with pytest.raises(gridline.Invalid, match="quantiles") as refusal:
+        city.add_query("b", BOX, quantiles=[85])
+    assert refusal.value.status == 422 and any(name.startswith("quantiles") for name in refusal.value.fields)
+    with pytest.raises(gridline.Invalid, match="windows_s"):
+        city.add_query("b", BOX, windows_s=5)
+    with pytest.raises(gridline.NotFound, match="typo"):
+        city.watch("typo")
+    with pytest.raises(gridline.NotAllowed):
+        gridline.connect(dir=cluster.dir, token="wrong").queries()
+    with pytest.raises(gridline.NotAllowed), gridline.connect(dir=cluster.dir).sender() as sender:
+        sender._http.headers["Authorization"] = "Bearer wrong"
+        sender.send(vehicles(1))
+    with pytest.raises(gridline.Unavailable, match="CERTIFICATE_VERIFY_FAILED"):
+        gridline.connect(cluster.manifest["api"]).queries()
+
+
+def test_a_subscription_misses_and_repeats_nothing_when_gateways_hang_and_die(city, cluster):
+    queries = [city.add_query(name, BOX, window_s=1, patience_s=120) for name in "ab"]
+    first, second = cluster.manifest["api"]
+    ends = {query.id: [] for query in queries}
+    answers = city.watch(*queries, after=min(query.first_end for query in queries) - pd.Timedelta("1s"))
+
+    def take(count):
+        for _, answer in zip(range(count), answers):
+            assert answer.status == "empty"
+            ends[answer.query].append(answer.end)
+
+    take(3)
+    cluster.signal(first, signal.SIGSTOP)
+    try:
+        take(10)
+    finally:
+        cluster.signal(first, signal.SIGCONT)
+    cluster.signal(second, signal.SIGKILL)
+    take(10)
+    for query in queries:
+        assert ends[query.id] == list(pd.date_range(query.first_end, periods=len(ends[query.id]), freq="s"))
+        city.delete_query(query.id)
+    assert len(list(answers)) < 1000  # it ends
+
+
+@pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL])
+def test_what_a_sender_calls_saved_is_counted_once_when_its_station_fails(city, cluster, fault):
+    station = city.request("GET", "/v1/city")["stations"][0]["url"]
+    with city.sender() as sender:
+        sent = []
+        try:
+            for n in range(40):
+                sent.append(sender.submit(vehicles(200)))
+                if n == 10:
+                    cluster.signal(station, fault)
+                time.sleep(0.1)
+            wait_until(lambda: all(outcome.done() for outcome in sent))
+        finally:
+            if fault == signal.SIGSTOP:
+                cluster.signal(station, signal.SIGCONT)
+    statuses = [status for outcome in sent for status in outcome.result().statuses]
+    assert set(statuses) <= {"saved", "late", "shed"}
+    assert "saved" in statuses[4000:]
+    assert count_all(city) == statuses.count("saved")

@@ -1,0 +1,103 @@
+"""The sender's manners, against stations whose replies the tests choose."""
+
+import json
+import threading
+import time
+from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+
+import pytest
+
+import gridline
+
+
+@pytest.fixture
+def station():
+    """Starts a station that gives each reading the status that a function returns. Its `got` lists the batches."""
+    servers = []
+
+    def start(status_of):
+        class Handler(BaseHTTPRequestHandler):
+            def do_POST(self):
+                readings = json.loads(self.rfile.read(int(self.headers["Content-Length"])))["readings"]
+                server.got.append(readings)
+                others = [{"index": i, "status": status} for i, r in enumerate(readings) if (status := status_of(r)) != "saved"]
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(json.dumps({"saved": len(readings) - len(others), "others": others}).encode())
+
+            def log_message(self, *_):
+                pass
+
+        server = ThreadingHTTPServer(("127.0.0.1", 0), Handler, bind_and_activate=False)
+        server.request_queue_size = 1024
+        server.server_bind()
+        server.server_activate()
+        server.got, server.url = [], f"http://127.0.0.1:{server.server_port}"
+        threading.Thread(target=server.serve_forever, args=[0.05], daemon=True).start()
+        servers.append(server)
+        return server
+
+    yield start
+    for server in servers:
+        server.shutdown()
+
+
+def reading(vehicle="v", age_s=0):
+    return {"vehicle": vehicle, "time_ms": int((time.time() - age_s) * 1000), "lon": 5.1, "lat": 52.1, "speed_mps": 9}
+
+
+def sender(*stations, **options):
+    return gridline.Sender([s.url for s in stations], **{"grace_s": 100, "silence_s": 100} | options)
+
+
+def test_only_unknown_readings_are_resent_and_to_another_station(station):
+    first, second = station(lambda r: r["vehicle"]), station(lambda r: "saved")
+    with sender(first, second) as s:
+        assert s.send([reading("late"), reading("unknown"), reading("early"), reading("saved")]).statuses == ["late", "saved", "early", "saved"]
+    assert [[r["vehicle"] for r in batch] for batch in second.got] == [["unknown"]]
+
+
+def test_a_shed_reading_gets_one_more_chance_only_while_it_is_live(station):
+    first, second = station(lambda r: "shed"), station(lambda r: "shed")
+    with sender(first, second) as s:
+        assert s.send([reading("old", age_s=200), reading("live")]).statuses == ["shed", "shed"]
+    assert sorted(batch[0]["vehicle"] for batch in first.got + second.got) == ["live", "live", "old"]
+
+
+def test_shed_does_not_undo_unknown(station):
+    with sender(station(lambda r: "unknown"), station(lambda r: "shed"), give_up_s=3) as s:
+        assert s.send([reading()]).statuses == ["unknown"]
+
+
+def test_a_silent_station_is_passed_over_but_its_reply_still_counts(station):
+    hedged = threading.Event()
+    slow, other = station(lambda r: hedged.wait(60) and "saved"), station(lambda r: hedged.set() or "unknown")
+    with sender(slow, other, silence_s=0.1) as s:
+        assert s.send([reading()]).statuses == ["saved"]
+    assert len(slow.got) == len(other.got) == 1
+
+
+def test_an_overloaded_cluster_gets_one_resend_a_second(station):
+    stations = [station(lambda r: "unknown") for _ in range(3)]
+    began = time.monotonic()
+    with sender(*stations, give_up_s=3) as s:
+        for _ in range(50):
+            s.submit([reading()] * 20)
+    assert sum(len(s.got) for s in stations) <= 50 + 1 + time.monotonic() - began
+
+
+def test_a_backlog_that_hangs_does_not_hold_up_live_readings(station):
+    released = threading.Event()
+    only = station(lambda r: "saved" if r["vehicle"] == "live" else released.wait(60) and "late")
+    with sender(only) as s:
+        backlog = [s.submit([reading("old", age_s=200)]) for _ in range(20)]
+        assert s.send([reading("live")]).statuses == ["saved"]
+        assert len(only.got) <= 5
+        released.set()
+    assert all(outcome.result().statuses == ["late"] for outcome in backlog)
+
+
+def test_what_no_station_could_be_sent_is_shed_and_says_why():
+    with gridline.Sender(["http://127.0.0.1:1"], give_up_s=3) as s:
+        outcome = s.send([reading()])
+    assert outcome.statuses == ["shed"] and "cannot reach" in outcome.details[0]
