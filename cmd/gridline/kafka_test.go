@@ -98,10 +98,11 @@ func (f *feed) awaitCommitted(t *testing.T, messages int64) {
 }
 
 // count waits until all that was produced is sealed, and asks how many readings the last ten minutes have.
-func (f *feed) count(t *testing.T) int64 {
+func (f *feed) count(t *testing.T, of api.Measures) int64 {
 	t.Helper()
 	answer, err := f.cluster.Gateways.Ask(t.Context(), api.Question{
 		Area: api.Box(f.box[0], f.box[1], f.box[2], f.box[3]), Quantiles: []float64{0.5}, WindowS: 600, EndMS: f.awaitSealed(), PatienceS: new(harness.Timeout.Seconds()),
+		Measures: of,
 	})
 	check(t, err)
 	f.cluster.MustBeComplete(answer)
@@ -178,7 +179,7 @@ func (b *broker) tryCrashes(t *testing.T) {
 	b.start()
 	stop()
 	f.awaitCommitted(t, f.produced.Load())
-	if count := f.count(t); count != f.produced.Load() {
+	if count := f.count(t, api.Measures{}); count != f.produced.Load() {
 		t.Errorf("%d readings were produced, and %d counted; the last source says %v", f.produced.Load(), count, outcomesOf(t, second))
 	}
 	t.Logf("%d readings", f.produced.Load())
@@ -227,8 +228,11 @@ func (b *broker) trySafetyMessages(t *testing.T) {
 	if _, text := request(t, http.DefaultClient, "GET", "http://"+metrics+"/metrics", "", ""); !strings.Contains(string(text), `readings_total{outcome="saved"} 1000`) {
 		t.Errorf("%s", text)
 	}
-	if r := outcomesOf(t, source); !maps.Equal(r.Outcomes, map[string]int64{"saved": 1000, kafka.Bad: 1}) || !strings.Contains(r.FirstBad, "offset") || f.count(t) != 1000 {
+	if r := outcomesOf(t, source); !maps.Equal(r.Outcomes, map[string]int64{"saved": 1000, kafka.Bad: 1}) || !strings.Contains(r.FirstBad, "offset") {
 		t.Errorf("got %+v", r)
+	}
+	if count := f.count(t, api.Measures{HeadingDeg: []int{90, 90}, Classes: []string{"bus"}}); count != 500 {
+		t.Errorf("%d of 500 eastbound buses were counted", count)
 	}
 }
 
@@ -254,6 +258,6 @@ func TestTheRateOfTheKafkaSource(t *testing.T) {
 	f.awaitCommitted(t, f.produced.Load())
 	outcomes := outcomesOf(t, source).Outcomes
 	used := source.ProcessState
-	t.Logf("%d a second, %d in all: %v, %d counted; the source took %.2f cores and %d MB", (f.produced.Load()-before)/60, f.produced.Load(), outcomes, f.count(t),
+	t.Logf("%d a second, %d in all: %v, %d counted; the source took %.2f cores and %d MB", (f.produced.Load()-before)/60, f.produced.Load(), outcomes, f.count(t, api.Measures{}),
 		(used.UserTime() + used.SystemTime()).Minutes(), used.SysUsage().(*syscall.Rusage).Maxrss>>10)
 }

@@ -25,11 +25,12 @@ const (
 	// RefusalsTopic is the one topic that can be subscribed to. It carries a connection's own refusals.
 	RefusalsTopic = "gridline/refusals"
 
-	maxMQTTClients  = 1 << 14
-	maxPacketBytes  = 256 << 10
-	maxConnectBytes = 8 << 10
-	maxUnacked      = 256 // messages on one connection; it is not read beyond that
-	connectTimeout  = 10 * time.Second
+	maxMQTTClients   = 1 << 14
+	maxPacketBytes   = 256 << 10
+	maxConnectBytes  = 8 << 10
+	maxUnacked       = 256  // messages on one connection; it is not read beyond that
+	maxBridgeUnacked = 8192 // a bridge carries a whole fleet
+	connectTimeout   = 10 * time.Second
 )
 
 // ServeMQTT takes readings from MQTT clients until ctx ends. It closes the listener.
@@ -84,7 +85,11 @@ type mqttClient struct {
 }
 
 func (c *mqttClient) run() {
-	messages := make(chan *message, maxUnacked)
+	limit := maxUnacked
+	if c.bridge {
+		limit = maxBridgeUnacked
+	}
+	messages := make(chan *message, limit)
 	var acking sync.WaitGroup
 	acking.Go(func() { c.sendAcks(messages) })
 	var err error
