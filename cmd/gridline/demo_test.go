@@ -5,6 +5,7 @@ import (
 	"net/http"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"syscall"
 	"testing"
@@ -62,6 +63,28 @@ func TestDemosDoNotGetInEachOthersWayAndLeaveNothing(t *testing.T) {
 	}
 	if left, _ := os.ReadDir(filepath.Dir(dir)); len(left) > 0 {
 		t.Errorf("%v is left behind", left)
+	}
+}
+
+func TestTheDemoHasBusesAndAMadeUpPastWithAChangeInIt(t *testing.T) {
+	dir := filepath.Join(t.TempDir(), "data")
+	demo := startDemo(t, dir, dir)
+	apiClient := demo.Connect(t)
+	harness.Await(t, "buses are counted on their route", func() bool {
+		latest, _ := apiClient.FindLatest(t.Context(), client.Search{Text: "bus-1-"})
+		return slices.ContainsFunc(latest.Answers, func(a api.Answer) bool { return a.Status == api.OK })
+	})
+	harness.Await(t, "the history is there", func() bool { return demo.HasSaid("now have history") })
+	found, err := apiClient.FindQueries(t.Context(), client.Search{Text: "unioninkatu northbound rauhankatu yliopistonkatu"})
+	check(t, err)
+	const week = 7 * 24 * time.Hour
+	end := time.Now().Truncate(time.Hour).Add(-2 * time.Hour)
+	weeks, err := apiClient.History(t.Context(), api.HistoryRequest{
+		Queries: []string{found.Queries[0].ID}, FromMS: end.Add(-2*week + 6*time.Hour).UnixMilli(), ToMS: end.UnixMilli(), StepS: int64((week - 3*time.Hour).Seconds()),
+	})
+	check(t, err)
+	if before, after := weeks[0], weeks[1]; before.Status != api.OK || after.Status != api.OK || after.Imported != 1 || before.Values[1].LowMPS <= after.Values[1].HighMPS {
+		t.Errorf("the week before last was %+v, and last week %+v", before, after)
 	}
 }
 

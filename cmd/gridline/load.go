@@ -134,7 +134,9 @@ func (c *loadCommand) vehicles(ctx context.Context, place *city.City, seed uint6
 	}
 	stretches := streets.Stretches(roads.Features)
 	vehicles := driving.New(place, seed)
-	vehicles.AddCars(driving.NewRoads(stretches), rate)
+	network, buses := driving.NewRoads(stretches), rate/20
+	vehicles.AddCars(network, rate-buses)
+	vehicles.AddBuses(network, buses)
 	vehicles.AddCrowd(stretches, stretches[seed%uint64(len(stretches))].Line[0], traffic.SurgeFactor*rate/len(place.Stations), stadium)
 	return vehicles.Fill, rate, nil
 }

@@ -32,7 +32,9 @@ export function startStreets(map) {
     loaded = total === features.length ? bounds : undefined;
     // The control takes markup, and counts each credit that is added.
     if (credit) map.attributionControl.removeAttribution(h("p", credit).innerHTML).addAttribution(h("p", credit).innerHTML);
-    streets.set(features);
+    // Of the last kind that fitted there is only a part, which would look like roads that are missing.
+    const whole = features.filter(({ properties }) => loaded || properties.kind !== features.at(-1).properties.kind);
+    streets.set(whole.length > 0 ? whole : features);
   };
   map.on("moveend", load);
   load();

@@ -19,7 +19,7 @@ import (
 
 // findHandlers list what is in a box or has a name, so that a map need load only what it shows.
 //
-// They have no index: a scan of 100,000 boxes takes a few milliseconds, and is done without the node's lock.
+// They have no index: they scan every box, without the node's lock.
 type findHandlers struct {
 	backend *backend
 	streets *streets.Map
@@ -72,32 +72,31 @@ type querySearch struct {
 
 // find returns the queries that a search chooses, and how many match it.
 func (h *findHandlers) find(in *querySearch) (found []*gateway.Query, total int, err error) {
-	found, err = inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
+	all, err := inspect(h.backend, func(node.Now) []*gateway.Query { return h.backend.Queries() })
+	size := func(q *gateway.Query) float64 { return q.BBox[2] - q.BBox[0] + q.BBox[3] - q.BBox[1] }
+	compare := func(a, b *gateway.Query) int {
+		if in.Order == "size" && size(a) != size(b) {
+			return cmp.Compare(size(b), size(a))
+		}
+		return strings.Compare(a.ID, b.ID)
+	}
 	terms, box := search.Parse(in.Text), in.box.Degrees()
-	found = slices.DeleteFunc(found, func(q *gateway.Query) bool {
-		return q.BBox[0] > box[2] || q.BBox[2] < box[0] || q.BBox[1] > box[3] || q.BBox[3] < box[1] || !terms.Match(q.SearchText)
-	})
-
-	type sized struct {
-		size  float64
-		query *gateway.Query
-	}
-	sorted := make([]sized, len(found))
-	for i, q := range found {
-		if sorted[i].query = q; in.Order == "size" {
-			sorted[i].size = q.BBox[2] - q.BBox[0] + q.BBox[3] - q.BBox[1]
+	// Sorting all that match would take most of the time, so the list is cut back whenever it has grown to twice the limit.
+	var last *gateway.Query // of those that the last cut kept
+	for _, q := range all {
+		if q.BBox[0] > box[2] || q.BBox[2] < box[0] || q.BBox[1] > box[3] || q.BBox[3] < box[1] || !terms.Match(q.SearchText) {
+			continue
+		}
+		if total++; last == nil || compare(q, last) < 0 {
+			found = append(found, q)
+		}
+		if len(found)/2 >= in.Limit {
+			slices.SortFunc(found, compare)
+			found, last = found[:in.Limit], found[in.Limit-1]
 		}
 	}
-	slices.SortFunc(sorted, func(a, b sized) int {
-		if a.size != b.size {
-			return cmp.Compare(b.size, a.size)
-		}
-		return strings.Compare(a.query.ID, b.query.ID)
-	})
-	for i := range sorted {
-		found[i] = sorted[i].query
-	}
-	return found[:min(len(found), in.Limit)], len(found), err
+	slices.SortFunc(found, compare)
+	return found[:min(len(found), in.Limit)], total, err
 }
 
 func (h *findHandlers) listQueries(ctx context.Context, in *querySearch) (*reply[api.QueryList], error) {

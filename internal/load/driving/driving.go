@@ -70,7 +70,7 @@ func (t *Traffic) AddCars(roads *Roads, count int) {
 	}
 }
 
-// AddBuses puts buses on a route. They stop at the end of each of its stretches.
+// AddBuses puts buses on a route, or on any roads. They stop at the end of each stretch.
 func (t *Traffic) AddBuses(route *Roads, count int) { t.add(route, count, reading.Bus) }
 
 // AddCrowd makes the three stations nearest to a place each receive about so many more readings a second while the stadium empties.
