@@ -13,7 +13,7 @@ func (m *Merger) newRecorder(e *engine) *recorder.Recorder {
 		Env: loopback{m.env, m.config.Name, m.Receive}, Name: m.config.Name, Log: m.config.Log,
 		View: m.view, Layout: e.layout.ID, Territory: e.index, Queries: e.queries, Admit: e.admit,
 		Drop:    func(ids []string) { e.applyQueries(view.Changes[string, view.Query]{Drop: ids}) },
-		Workers: e.workers, MaxBytes: m.memory.unbuilt,
+		Workers: e.workers, MaxBytes: m.memory.unbuilt, SpareBytes: m.budget.Spare,
 	}
 	if m.config.Store != nil {
 		c.History = &history.History{Store: m.config.Store, Cluster: m.view.Cluster.ID, Log: m.config.Log}

@@ -216,8 +216,9 @@ func TestLongExactWindowsStayWithinTheMemoryAndHurtNobodyElse(t *testing.T) {
 // Each of these queries holds a few hundred bytes on a quiet road, and 30 kB as soon as one second has many different speeds.
 func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
 	w := newShortHarness(t, 0, func(c *Config) { c.MemoryLimit = 10 << 20 })
-	victim := w.addQuery(view.Query{Area: northEast, Epsilon: 0.01})
-	w.addQueries(250, view.Query{Area: w.intricate(1), Window: 1})
+	growing := w.addQuery(view.Query{Area: everywhere, Window: 2, Epsilon: 0.01})
+	w.addQueries(200, view.Query{Area: w.intricate(1), Window: 1})
+	steady := w.addQuery(view.Query{Area: northEast, Window: 600})
 	w.run(20)
 	m := w.hosts["a"].merger
 	w.aroundAdvance = func(advance func()) {
@@ -237,7 +238,8 @@ func TestQueriesThatAllGrowInOneSecondNeverExceedTheMemory(t *testing.T) {
 	if w.run(6); m.services[answer.Suspended] == 0 {
 		t.Fatal("they fit on a busy road")
 	}
-	w.wantComplete(victim, 2, 25, prompt)
+	w.wantComplete(growing, 2, 25, prompt)
+	w.wantComplete(steady, 2, 25, prompt)
 }
 
 func TestAQueryThatIsSuspendedReservesNothingForItsIndexes(t *testing.T) {

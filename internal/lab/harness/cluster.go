@@ -82,8 +82,11 @@ func (c *Cluster) ClientOptions() client.Options {
 }
 
 // SubscribeToAll records every answer until the test ends, and fails the test if one is not complete.
-func (c *Cluster) SubscribeToAll() {
-	answers, err := c.Gateways.Watch(c.t.Context(), client.WatchOptions{AfterMS: 1})
+func (c *Cluster) SubscribeToAll() { c.SubscribeTo() }
+
+// SubscribeTo is SubscribeToAll for only some of the queries.
+func (c *Cluster) SubscribeTo(ids ...string) {
+	answers, err := c.Gateways.Watch(c.t.Context(), client.WatchOptions{Queries: ids, AfterMS: 1})
 	Check(c.t, err)
 	var receiving sync.WaitGroup
 	c.t.Cleanup(receiving.Wait)

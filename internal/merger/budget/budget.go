@@ -7,7 +7,8 @@
 // Between two plans, package build stops a query that overruns, and one that grows beyond its reservation and the unreserved memory is suspended at once.
 //
 // Queries that are being served keep their place against newcomers. Otherwise anyone could evict them by
-// registering cheaper ones, and after the overload their windows would all have to be filled again.
+// registering cheaper ones, and after the overload their windows would all have to be filled again. They also keep it against
+// queries that have just grown, or anyone could register cheap ones on a quiet road and wait for the traffic.
 package budget
 
 import (
@@ -29,7 +30,7 @@ const (
 	allSpan    = 500 * time.Millisecond
 	promptSpan = 120 * time.Millisecond
 
-	// A query is a newcomer until it has been served for this many seconds.
+	// A query is a newcomer until it has been served for this many seconds. One that grows ranks lower for as long.
 	newcomerSeconds = 15
 )
 
@@ -74,6 +75,7 @@ func New(cores float64, bytes int) *Scheduler {
 	onAllCores := func(span time.Duration) time.Duration { return time.Duration(cores * float64(span)) }
 	s := &Scheduler{workers: int(cores), capacity: load{onAllCores(allSpan), less(bytes)}, promptWork: onAllCores(promptSpan), promptUpTo: limits.HeavyWork}
 	s.unreserved.Store(int64(bytes))
+	s.unreserved.Floor = int64(bytes-less(bytes)) / 2
 	return s
 }
 
@@ -99,7 +101,7 @@ func (s *Scheduler) Admit(queries []*query.State) (decisions []Decision) {
 func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisions []Decision) {
 	var fixed, served load
 	var unsure, kept []*query.State
-	accounts := parallel.Map(s.workers, queries, update)
+	accounts := parallel.Map(s.workers, queries, func(q *query.State) summary { return update(q, second) })
 	for i, a := range accounts {
 		switch fixed.bytes += a.fixed; {
 		case a.unsure:
@@ -139,7 +141,7 @@ type summary struct {
 
 // update brings a query's account up to date. A suspended query cannot be measured, and the traffic may
 // have fallen. So it is taken to need less and less, until it fits and is tried again.
-func update(q *query.State) summary {
+func update(q *query.State, second reading.Second) summary {
 	a := &q.Account
 	if q.Suspended() {
 		a.Assume(less(a.Work))
@@ -147,6 +149,8 @@ func update(q *query.State) summary {
 		a.Sample()
 	}
 	a.Reserved = max(a.Needed, less(a.Reserved))
+	a.NoteGrowth(second)
+	a.Newcomer = q.Suspended() || a.Since > second-newcomerSeconds
 	return summary{demand(q), a.Fixed, q.Done(), !q.Done() && (q.Suspended() || a.Work > limits.MaxWork)}
 }
 
@@ -155,6 +159,7 @@ type class int
 
 const (
 	established class = iota
+	grown
 	newcomer
 	redundant
 	suspended
@@ -166,7 +171,7 @@ type ranked struct {
 	share float64 // of the resource that it takes most of
 }
 
-// ranked orders queries by class, and then the cheapest first. Those that have been served since a second are established.
+// ranked orders queries by class, and then the cheapest first. Of those that have grown since a second, the oldest come first.
 func (s *Scheduler) ranked(queries []*query.State, since reading.Second) []ranked {
 	order := make([]ranked, len(queries))
 	for i, q := range queries {
@@ -177,8 +182,10 @@ func (s *Scheduler) ranked(queries []*query.State, since reading.Second) []ranke
 			r.class = suspended
 		case q.Account.Redundant:
 			r.class = redundant
-		case q.Account.Since > since:
+		case q.Account.Newcomer:
 			r.class = newcomer
+		case q.Account.Grew > since:
+			r.class, r.share = grown, float64(q.Key)
 		}
 		order[i] = r
 	}
@@ -240,6 +247,11 @@ func (s *Scheduler) serviceOf(q *query.State) answer.Service {
 // Room says what is left for new queries.
 func (s *Scheduler) Room() wire.MergerRoom {
 	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: s.used.work > less(s.capacity.work)}
+}
+
+// Spare returns the bytes that could be taken without leaving less room for small queries.
+func (s *Scheduler) Spare() int {
+	return less(limits.RoomFor(s.capacity.bytes, s.capacity.bytes)) - s.used.bytes
 }
 
 // Cores returns the measured work of the queries that are served, and the capacity for it.

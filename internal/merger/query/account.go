@@ -15,7 +15,9 @@ type Account struct {
 	Shortage  answer.Shortage // why it is suspended, or was until it has caught up
 	Redundant bool            // the merger also runs an older layout, which comes first
 	Doubtful  bool            // it has overrun, and has not been measured since
+	Newcomer  bool            // it has not been served for long
 	Since     reading.Second  // when it was last resumed
+	Grew      reading.Second  // when it last came to need twice its usual work or memory
 
 	// Work is the time of one core that a second of the query takes. It is the median of three
 	// samples, since a thread that loses its core makes any query seem slow.
@@ -32,6 +34,9 @@ type Account struct {
 	Reserved int // further bytes that no other query can take
 	indexes  int // of Needed
 	Room     *Room
+
+	usualWork  time.Duration
+	usualBytes int
 }
 
 // Heavy reports whether the query takes so long that no other should wait for it.
@@ -65,6 +70,19 @@ func (a *Account) record(sample time.Duration) {
 	x, y := a.samples[1], a.samples[2]
 	a.samples = [...]time.Duration{x, y, sample}
 	a.Work = max(min(x, y), min(max(x, y), sample))
+}
+
+// NoteGrowth brings Grew up to date. It is called once a second.
+func (a *Account) NoteGrowth(now reading.Second) {
+	const noise = 100 * time.Microsecond
+	bytes := a.Fixed + a.Needed
+	grew := a.Work > 2*a.usualWork+noise || bytes > 2*a.usualBytes
+	if grew {
+		a.Grew = now
+	}
+	if grew || 2*a.Work+noise < a.usualWork || 2*bytes < a.usualBytes {
+		a.usualWork, a.usualBytes = a.Work, bytes
+	}
 }
 
 // Assume replaces the measurements by a guess.

@@ -8,12 +8,18 @@ import (
 	"github.com/gridline/gridline/internal/quantile/area"
 )
 
+// EmptySize is about the memory of a query without its area and its panes. It includes its entries in the view and in the merger's tables.
+const EmptySize = 600 + int(unsafe.Sizeof(State{}))
+
 // openAccount returns the account of a query that is being admitted. It starts suspended.
 func (q *State) openAccount() Account {
-	const overhead = 600 // of its entries in the view and in the merger's tables
-	indexes := q.Compiled.Cover.IndexSize()
-	fixed := overhead + int(unsafe.Sizeof(*q)) + area.Size(q.Area) + q.Compiled.Size() + q.Footprint.Size()
-	return Account{Service: answer.Suspended, Fixed: fixed, Needed: indexes, Reserved: indexes, indexes: indexes}
+	a := Account{Service: answer.Suspended, Newcomer: true, Fixed: EmptySize}
+	if q.Remake == nil { // a remake shares these with its query
+		a.Fixed += area.Size(q.Area) + q.Compiled.Size() + q.Footprint.Size()
+		a.indexes = q.Compiled.Cover.IndexSize()
+	}
+	a.Needed, a.Reserved = a.indexes, a.indexes
+	return a
 }
 
 // Weigh brings the account's Held and Needed up to date. Mergers keep within their limit by these, so it must leave out nothing large.
@@ -34,7 +40,18 @@ func (q *State) Weigh() {
 }
 
 // Room is the bytes that no query has reserved. Queries take from it in parallel.
-type Room struct{ atomic.Int64 }
+type Room struct {
+	atomic.Int64
+	Floor int64 // what newcomers must leave
+}
+
+func (r *Room) take(bytes int64, newcomer bool) bool {
+	if left := r.Add(-bytes); left < 0 || newcomer && left < r.Floor {
+		r.Add(bytes)
+		return false
+	}
+	return true
+}
 
 // Reserve makes sure that the query has reserved what it held when it was last weighed, and some more.
 // If there is no room for that, the query has outgrown the memory, and is finished at once.
@@ -43,10 +60,9 @@ func (q *State) Reserve(more int) bool {
 	lacking := int64(a.Held + more - a.Reserved)
 	switch {
 	case lacking <= 0 || a.Room == nil:
-	case a.Room.Add(-lacking) >= 0:
+	case a.Room.take(lacking, a.Newcomer):
 		a.Reserved += int(lacking)
 	default:
-		a.Room.Add(lacking)
 		a.Needed = max(a.Needed, a.Held+more)
 		q.Outgrown = true
 		q.Finish()

@@ -129,7 +129,7 @@ func (t *Table) Admit(compiled []*State, clusterFirst, newest reading.Second, mi
 		t.subjects.add(q)
 		q.Admitted = millis
 		q.initial = !t.loaded
-		if q.Account = q.openAccount(); t.loaded { // Until it has been measured, it is taken to need what the coordinators allowed for.
+		if q.Account = q.openAccount(); t.loaded && q.Remake == nil { // Until it has been measured, it is taken to need what the coordinators allowed for.
 			q.Account.Reserved = max(q.Account.Reserved, q.Memory-q.Account.Fixed)
 		}
 	}

@@ -35,18 +35,19 @@ const (
 
 // Config is what a Recorder depends on.
 type Config struct {
-	Env       node.Env // it must be able to send to its own node
-	Name      string
-	Log       *slog.Logger
-	History   *history.History // nil if this merger has no store
-	View      *view.View
-	Layout    int64
-	Territory int
-	Queries   *query.Table
-	Admit     func(node.Now, []*query.State)
-	Drop      func(ids []string)
-	Workers   int
-	MaxBytes  int // of the bins that wait for the store
+	Env        node.Env // it must be able to send to its own node
+	Name       string
+	Log        *slog.Logger
+	History    *history.History // nil if this merger has no store
+	View       *view.View
+	Layout     int64
+	Territory  int
+	Queries    *query.Table
+	Admit      func(node.Now, []*query.State)
+	Drop       func(ids []string)
+	Workers    int
+	SpareBytes func() int // for remakes
+	MaxBytes   int        // of the bins that wait for the store
 }
 
 // A Recorder is the history of one territory of one layout.

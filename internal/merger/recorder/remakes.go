@@ -24,10 +24,13 @@ const (
 
 func (r *Recorder) span() reading.Second { return max(1, remakeSpan/r.bin) * r.bin }
 
-// open appends a new remake to a list, unless it is open already.
+// open appends a new remake to a list, unless it is open already or there is no room. Its bins are then remade later.
 func (r *Recorder) open(opened []*query.State, of *query.State, from, to reading.Second) []*query.State {
 	key := query.RemakeKey(of.Key, from, to)
 	if _, exists := r.remakes[key]; !exists {
+		if (len(opened)+1)*query.EmptySize > r.SpareBytes() {
+			return opened
+		}
 		opened = append(opened, r.Queries.NewRemake(of, from, to))
 	}
 	r.remakes[key] = r.newest
