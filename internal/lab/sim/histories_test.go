@@ -15,16 +15,19 @@ import (
 // In these scenarios the coordinators act on something that is not so: a store that has lost commits, a wrong clock, or an operator's word.
 
 func TestThePromisesHoldWhenTheCoordinatorsLoseCommits(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).lostCommits) }, []string{
 		"coordinator: starting a successor log", "coordinator: a node has a view that the store does not know",
 	})
 }
 
 func TestThePromisesHoldWhenTheCentresClockIsWrong(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) { c.runScenario((*cluster).wrongCentre) }, []string{"coordinator: starting a successor log"})
 }
 
 func TestThePromisesHoldWhenAGroupThatIsOnlyCutOffIsReplaced(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 24, func(c *cluster) { c.runScenario((*cluster).replacedWhileCutOff) }, []string{"coordinator: replacing a lost group"})
 }
 

@@ -83,6 +83,7 @@ func (c *cluster) reported(message string) bool {
 }
 
 func TestLosingAllOfAGroupsDisksGivesNoWrongAnswerOrAck(t *testing.T) {
+	t.Parallel()
 	for _, name := range slices.Sorted(maps.Keys(diskLosses)) {
 		for i := range seeds(1, 8) {
 			seed := *firstSeed + i
@@ -142,6 +143,7 @@ func (c *cluster) findLostDisk() {
 }
 
 func TestADiskThatIsFoundAfterAGroupsLossHasItsFramesServedAgain(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 12, func(c *cluster) {
 		f := c.city.File
 		f.RetentionS = 3600

@@ -12,6 +12,7 @@ import (
 // Frames that queue on their way to the mergers come later and later. The windows that need
 // them must still be settled when their patience ends, also by a gateway that starts meanwhile.
 func TestEveryWindowIsSettledInTimeBehindANarrowLink(t *testing.T) {
+	t.Parallel()
 	// A gateway that starts learns the time from the ends of windows, and waits out their patience again.
 	limit := func(q *query, grace int64) int64 { return 2*q.row.Wait(grace) + grace + 3000 }
 	for seed := range seeds(1, 2) {

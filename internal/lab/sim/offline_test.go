@@ -83,6 +83,7 @@ func (c *cluster) offlineWithOldDisks() {
 }
 
 func TestACityRestartsWithoutCoordinators(t *testing.T) {
+	t.Parallel()
 	for name, scenario := range map[string]func(*cluster){"one bad disk": (*cluster).offlineCity, "a group's old disks": (*cluster).offlineWithOldDisks} {
 		for i := range seeds(3, 12) {
 			seed := *firstSeed + i

@@ -23,6 +23,7 @@ func (c *cluster) usePartialViews() {
 }
 
 func TestThePromisesHoldWithPartialViews(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 30, func(c *cluster) {
 		c.usePartialViews()
 		c.runSeed()

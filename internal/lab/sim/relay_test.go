@@ -11,6 +11,7 @@ import (
 
 // A merger relays half of the groups' frames to its partner, so it can die with frames that the partner has not seen.
 func TestAMergerThatIsKilledAtAnyMomentOfASecondHardlyDelaysItsPartner(t *testing.T) {
+	t.Parallel()
 	// slowest returns the longest wait for a window in the seconds that follow the moment.
 	slowest := func(seed uint64, moment time.Duration, kill bool) (longest int64) {
 		c := newCluster(seed)

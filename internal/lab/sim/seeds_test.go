@@ -75,6 +75,7 @@ var mustHappen = []string{
 }
 
 func TestThePromisesHoldThroughAnyFaults(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 270, (*cluster).runSeed, mustHappen)
 }
 

@@ -118,6 +118,7 @@ func TestAStationWhoseMessagesAreSlowCostsNoReadings(t *testing.T) {
 }
 
 func TestTheStatusNamesTheStationThatHeldAnswersUp(t *testing.T) {
+	t.Parallel()
 	for want, slow := range map[string]func(*cluster, *machine){
 		"station-1 pause": frozenFor(300 * ms),
 		"station-1 delivery": func(c *cluster, m *machine) {
@@ -142,6 +143,7 @@ func stolenCPU(c *cluster, m *machine) {
 }
 
 func TestALeaderThatStaysSlowGivesUpTheLead(t *testing.T) {
+	t.Parallel()
 	seed := pairSeeds()[0]
 	usual := runSlow(seed, 0, func(*cluster, *machine) {})
 	for name, slow := range map[string]func(*cluster, *machine){
@@ -161,6 +163,7 @@ func TestALeaderThatStaysSlowGivesUpTheLead(t *testing.T) {
 }
 
 func TestLeadersThatAreAllSlowKeepTheLead(t *testing.T) {
+	t.Parallel()
 	run := runSlow(pairSeeds()[0], 0, func(c *cluster, _ *machine) {
 		for _, m := range c.all(view.Station) {
 			m.WorkTime = 400 * ms
@@ -182,6 +185,7 @@ func TestLeadersThatAreAllSlowKeepTheLead(t *testing.T) {
 
 // The followers are not slow enough to have late frames of their own, or to lag far behind each other.
 func TestASlowLeaderKeepsTheLeadIfItsFollowersAreShortOfCPU(t *testing.T) {
+	t.Parallel()
 	var starve func(*cluster, *machine)
 	starve = func(c *cluster, m *machine) {
 		m.Pause()

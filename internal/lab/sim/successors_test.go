@@ -17,6 +17,7 @@ import (
 const resumeLimit = 15 * s
 
 func TestThePromisesHoldWhileAMemberIsDead(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 60, func(c *cluster) {
 		c.runScenario(pick(c, (*cluster).deadMember, (*cluster).deadMember, (*cluster).deadMemberInTurmoil,
 			(*cluster).deadMemberInTurmoil, (*cluster).failingStation, (*cluster).splitMember))

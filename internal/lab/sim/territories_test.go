@@ -7,6 +7,7 @@ import (
 )
 
 func TestANewLayoutSurvivesAFaultWithoutAMissedWindow(t *testing.T) {
+	t.Parallel()
 	checkSeeds(t, 16, func(c *cluster) {
 		c.runScenario(func(c *cluster) {
 			c.steady()
