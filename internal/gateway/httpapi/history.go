@@ -171,13 +171,18 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	answers, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Answer, error) {
 		answers := make([]api.Answer, len(queries)*period.Steps())
 		return answers, kept.Answer(ctx, asked, period, func(a *history.Answer) {
-			shown := &answers[a.Query*period.Steps()+a.Step]
-			*shown = answerOf(&gateway.Event{Query: &queries[a.Query], Answer: a.Answer})
-			start, end := period.Span(a.Step)
-			shown.StartMS, shown.EndMS, shown.Imported = start.Millis(), end.Millis(), a.Imported
+			answers[a.Query*period.Steps()+a.Step] = HistoryAnswer(&queries[a.Query], period, a)
 		})
 	})
 	return &reply[api.History]{api.History{Answers: answers}}, err
+}
+
+// HistoryAnswer converts the answer for one step to the public type.
+func HistoryAnswer(q *gateway.Query, period *history.Period, a *history.Answer) api.Answer {
+	shown := answerOf(&gateway.Event{Query: q, Answer: a.Answer})
+	start, end := period.Span(a.Step)
+	shown.StartMS, shown.EndMS, shown.Imported = start.Millis(), end.Millis(), a.Imported
+	return shown
 }
 
 // askOf gives the queries the request's quantiles and thresholds, and checks that the reply will not be too large.

@@ -53,6 +53,7 @@ type cluster struct {
 	faultState
 	observer
 	eventLog
+	keptHistory
 }
 
 // A machine is a host with its role, and all that outlasts its processes.
@@ -201,7 +202,11 @@ func (c *cluster) role(m *machine, env node.Env, attached func() *node.Attached)
 		m.gateway = gateway.New(env)
 		return m.gateway
 	case view.Merger:
-		return merger.New(env, merger.Config{Name: m.Name, Run: run, Workers: 1, HistoryBytes: pick(c, 8<<10, 64<<20), Log: c.logOf(m)})
+		config := merger.Config{Name: m.Name, Run: run, Workers: 1, HistoryBytes: pick(c, 8<<10, 64<<20), Log: c.logOf(m)}
+		if c.files != nil {
+			config.Store = c.files
+		}
+		return merger.New(env, config)
 	}
 	var err error
 	before := m.Sending

@@ -19,6 +19,9 @@ const lossReport = "saved readings are lost, so the group begins a new log"
 
 // expectsError reports whether the scenario justifies an error in a coordinator's log.
 func (c *cluster) expectsError(message string) bool {
+	if strings.HasPrefix(message, "cannot write history") {
+		return c.tally["stores failed"] > 0
+	}
 	return c.disksLost && (message == lossReport || c.startedApart && message == "saved readings are lost with a stopped log")
 }
 

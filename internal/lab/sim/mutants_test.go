@@ -69,7 +69,7 @@ var (
 		bug("a-leader-needs-no-lease", "station", "func (m *member) leased(now node.Now) bool {", "return true"),
 		bug("a-new-log-awaits-no-lease", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
 	}
-	allBugs = slices.Concat(mutantBugs, measureBugs, successorBugs, lostCommitBugs, wrongCentreBugs, cutOffBugs)
+	allBugs = slices.Concat(mutantBugs, measureBugs, successorBugs, lostCommitBugs, wrongCentreBugs, cutOffBugs, historyBugs)
 )
 
 var firstViolation = regexp.MustCompile(`seed \d+: .*`)
@@ -87,6 +87,7 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 		t.Fatal(err)
 	}
 	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
+	catchAll(t, programs, "HistoryHoldsThroughAnyFaults", historyBugs)
 	catchAll(t, programs, "PromisesHoldWhileAMemberIsDead", successorBugs)
 	catchAll(t, programs, "WhenTheCoordinatorsLoseCommits", lostCommitBugs)
 	catchAll(t, programs, "WhenTheCentresClockIsWrong", wrongCentreBugs)

@@ -121,6 +121,8 @@ func (c *cluster) observe(from, to string, m wire.Message) {
 		c.tally["slot transfers"]++
 	case *wire.Panes:
 		c.tally["panes between territories"]++
+	case *wire.Remakes:
+		c.tally["remakes between territories"]++
 	case *wire.RepairReply:
 		c.tally["frames repaired"] += len(m.Frames)
 	}

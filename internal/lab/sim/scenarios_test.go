@@ -34,6 +34,7 @@ func (c *cluster) runScenario(scenario func(*cluster)) {
 	}
 	scenario(c)
 	c.awaitRecovery()
+	c.checkHistory()
 	c.rereadHistory()
 	c.audit()
 	for _, m := range c.machines {

@@ -1,0 +1,175 @@
+package sim_test
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
+	"github.com/gridline/gridline/internal/gateway/httpapi"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/memfiles"
+	"github.com/gridline/gridline/internal/lab/mutants"
+	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/quantile/area"
+)
+
+const (
+	binS = reading.Second(5)
+	// binLimit is how long after its end, or that of an outage, a bin may be missing.
+	binLimit = 30 * s
+)
+
+func TestHistoryHoldsThroughAnyFaults(t *testing.T) {
+	checkSeeds(t, 100, (*cluster).runWithHistory, []string{
+		"steps of history", "steps of history not fully observed", "remakes between territories", "queries changed", "stores failed", "stores lost", "compactions",
+	})
+}
+
+var historyBugs = []mutants.Bug{
+	bug("a-bin-lacks-a-second", "merger/query", "func (q *State) takePanes(end, giveUp reading.Second) {",
+		"if b := &q.bins; b.length > 0 && b.next < end && giveUp == LastSecond && !q.CompleteFrom(b.next, b.next+1) && (b.next+1)%b.length != 0 { b.next++ }"),
+	bug("a-remake-takes-an-incomplete-bin", "merger/query", "complete := q.Owned && end <= newest+1 && q.CompleteFrom(start, end)",
+		"complete = q.Owned && end <= newest+1 && !q.hasUnknown(start, end)"),
+	bug("a-bin-spends-its-bound-twice", "merger/query", "func (q *State) bin(start reading.Second, panes []sketch.Pane, unobserved float64) Bin {",
+		"defer func(was float64) { q.bound = was }(q.bound); q.bound += q.Epsilon"),
+	bug("a-bin-is-called-observed", "merger/query", "func (q *State) bin(start reading.Second, panes []sketch.Pane, unobserved float64) Bin {", "unobserved = 0"),
+	bug("a-missed-bin-is-not-remade", "merger/recorder", "func (r *Recorder) isLive(q *query.State) bool {", "return false"),
+	bug("a-lost-store-is-not-noticed", "merger/recorder", "verified := r.checkFrom", "verified = 0"),
+	bug("a-territory-takes-no-part-in-remakes", "merger/recorder", "func (r *Recorder) Receive(now node.Now, m *wire.Remakes) {", "return"),
+	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "if q.Remake == nil { q.Changed = nil }"),
+	{Name: "each-copy-of-a-bin-counts", Edits: []mutants.Edit{
+		{Package: "internal/history", After: "c := open[0]", Code: "last = key{}"},
+		{Package: "internal/history", After: "want, true, func(b *Bin) error {", Code: "done = key{}"},
+	}},
+	bug("a-compaction-ignores-a-failed-write", "history", "\t\terr = w.finish(ctx)", "err = nil"),
+}
+
+// keptHistory is the store of a cluster that has one.
+type keptHistory struct {
+	files      *memfiles.Store
+	failing    bool
+	storeQuiet bool // no more faults strike it
+}
+
+// runWithHistory is runSeed with short bins, in a store that has faults of its own, while queries are changed.
+func (c *cluster) runWithHistory() {
+	c.city.HistoryBinS = int(binS)
+	c.files = &memfiles.Store{Before: func(call, _ string) error {
+		if c.failing && (call == "write" || c.Chance(0.1)) {
+			return errors.New("the store fails")
+		}
+		return nil
+	}}
+	c.Every(3*s, c.disturbHistory)
+	c.runSeed()
+}
+
+func (c *cluster) history() *history.History {
+	return &history.History{Store: c.files, Cluster: c.view.Cluster.ID, Log: slog.New(slog.DiscardHandler)}
+}
+
+func (c *cluster) disturbHistory() {
+	switch {
+	case c.healed || c.storeQuiet:
+		c.failing = false
+	case c.Chance(0.15):
+		if c.failing = !c.failing; c.failing {
+			c.tally["stores failed"]++
+		}
+		c.logf("the store fails: %v", c.failing)
+	case c.Chance(0.01):
+		c.logf("the store loses every file")
+		c.tally["stores lost"]++
+		c.files.Lose()
+	case c.Chance(0.15) && c.mayBeIncomplete == nil && len(c.standing()) > 0:
+		c.change(pick(c, c.standing()...))
+	}
+	if c.Chance(0.1) {
+		c.tally["compactions"]++
+		_ = c.history().Compact(context.Background(), time.UnixMilli(c.Millis()).Add(time.Hour), time.Time{})
+	}
+}
+
+// change gives a query another window and refresh. For its subscribers that is a deletion and a new query.
+func (c *cluster) change(old *query) {
+	old.deleted = true
+	q := &query{asked: old.asked, row: old.row}
+	q.asked.WindowS, q.asked.RefreshS = pick(c, 1, 3, 12), pick(c, 1, 1, 5)
+	q.row.Window, q.row.Refresh, q.row.Request = q.asked.WindowS, q.asked.RefreshS, fmt.Append(nil, len(c.queries))
+	q.row.Changed = &view.Change{Replaces: old.row.Key, FirstKey: old.row.FirstKey(), FirstCreated: old.row.FirstCreated()}
+	c.queries = append(c.queries, q)
+	c.tally["queries changed"]++
+	askedAt := c.Millis()
+	c.call(control.Request{PutQueries: []view.Query{q.row}}, func(reply *control.Reply) { c.acknowledge(q, reply.Puts[0], askedAt) })
+}
+
+// historyOf answers as a gateway would.
+func (c *cluster) historyOf(q *query, r api.HistoryRequest) []api.Answer {
+	period, err := history.NewPeriod(&r, int(binS))
+	must(err)
+	answers := make([]api.Answer, period.Steps())
+	shown := &gateway.Query{Query: q.row, BBox: area.Bounds(q.row.Area).Degrees()}
+	must(c.history().Answer(context.Background(), []*view.Query{&q.row}, period, func(a *history.Answer) {
+		answers[a.Step] = httpapi.HistoryAnswer(shown, period, a)
+	}))
+	return answers
+}
+
+// checkHistory waits for every bin that the stations can still make, and has all that there are audited, one by one and added up.
+func (c *cluster) checkHistory() {
+	if c.files == nil || c.violated != "" {
+		return
+	}
+	c.storeQuiet, c.failing = true, false
+	to := c.newestSealed() / binS * binS
+	whole := func(from reading.Second) api.HistoryRequest {
+		return api.HistoryRequest{FromMS: from.Millis(), ToMS: to.Millis()}
+	}
+	due := (max(c.completeFrom, to+20-reading.Second(c.city.RetentionS)) + binS - 1) / binS * binS
+	var lacking *query
+	lacks := func(q *query) bool {
+		lacking = q
+		from := max(due, q.row.FirstBin(binS))
+		return from < to && c.historyOf(q, whole(from))[0].Status == api.Incomplete
+	}
+	for end := c.Elapsed() + binLimit; slices.ContainsFunc(c.standing(), lacks) && c.violated == ""; c.Run(2 * s) {
+		if c.Elapsed() > end {
+			c.violation("%s lacks bins between %.0f and %.0f", lacking.row.ID, at(max(due, lacking.row.FirstBin(binS)).Millis()), at(to.Millis()))
+		}
+	}
+	for _, q := range c.queries {
+		if first := q.row.FirstBin(binS); q.acked != nil && !q.row.Once && first < to {
+			c.auditHistory(q, whole(first))
+			each := whole(first - binS)
+			each.StepS = int64(binS)
+			if answers := c.auditHistory(q, each); answers[0].Status != api.Incomplete {
+				c.violation("%s has a bin that began before it did", q.row.ID)
+			}
+		}
+	}
+}
+
+func (c *cluster) auditHistory(q *query, r api.HistoryRequest) []api.Answer {
+	answers := c.historyOf(q, r)
+	c.record.History(q.acked, r, answers)
+	for _, a := range answers {
+		if a.Status == api.Incomplete {
+			continue
+		}
+		if c.tally["steps of history"]++; a.Observed < 1 {
+			c.tally["steps of history not fully observed"]++
+		}
+		if why := c.checkObserved(q, &a); why != "" {
+			c.violation("%.3f is observed of the history of %s that ends at %.0f, %s", a.Observed, a.Query, at(a.EndMS), why)
+		}
+	}
+	return answers
+}
