@@ -19,6 +19,12 @@ func (c *Client) Alert(ctx context.Context, id string) (a api.Alert, err error) 
 	return a, err
 }
 
+// ReplaceRule is PutRule, but changes a rule that exists with other settings.
+func (c *Client) ReplaceRule(ctx context.Context, id string, rule api.Rule) (a api.Alert, err error) {
+	err = c.call(ctx, http.MethodPut, "/v1/alerts/"+segment(id)+"?replace=true", rule, &a)
+	return a, err
+}
+
 // Alerts returns every rule and its state.
 func (c *Client) Alerts(ctx context.Context) ([]api.Alert, error) {
 	var list api.AlertList

@@ -2742,6 +2742,13 @@ paths:
             pattern: ^[^\x00-\x1f\x7f-\x9f]+$
             patternDescription: free of control characters
             type: string
+        - description: Change the rule if it exists with another body. Its alerts are resolved, and it starts afresh.
+          explode: false
+          in: query
+          name: replace
+          schema:
+            description: Change the rule if it exists with another body. Its alerts are resolved, and it starts afresh.
+            type: boolean
       requestBody:
         content:
           application/json:

@@ -30,12 +30,13 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile   string     `default:"town" enum:"town,city,stadium,crash,cellular,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, tight, streets, backhaul or region."`
-	Stations  int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
-	Seed      uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
-	CommitMS  int        `help:"Time between a station's commits."`
-	GraceMS   int        `help:"Time from a second's end to its seal."`
-	Retention flags.Span `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
+	Profile    string     `default:"town" enum:"town,city,stadium,crash,cellular,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, tight, streets, backhaul or region."`
+	Stations   int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
+	Seed       uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
+	CommitMS   int        `help:"Time between a station's commits."`
+	GraceMS    int        `help:"Time from a second's end to its seal."`
+	Retention  flags.Span `placeholder:"SPAN" help:"How long frames are kept. It must hold the longest window, which is 900 s unless --window is given."`
+	HistoryBin flags.Span `placeholder:"SPAN" help:"Length of a bin of history. The default, 300 s, is longer than a run."`
 }
 
 func (f *cityFlags) city() (*city.City, error) {
@@ -48,6 +49,7 @@ func (f *cityFlags) city() (*city.City, error) {
 	file.CommitMS = f.CommitMS
 	file.GraceMS = f.GraceMS
 	file.RetentionS = int(f.Retention)
+	file.HistoryBinS = int(f.HistoryBin)
 	return city.New(file)
 }
 
@@ -61,6 +63,7 @@ type loadFlags struct {
 	AreaCells float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
 	Window    flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
 	Epsilon   *float64   `group:"Changing the load" help:"Give every query this bound."`
+	NoHistory bool       `group:"Changing the load" help:"Register every query without history."`
 	Checks    *int       `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
 }
 
@@ -76,6 +79,7 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.Streets = cmp.Or(f.Streets, p.Streets)
 	p.Seconds = f.Seconds
 	p.Churn = f.Churn
+	p.NoHistory = f.NoHistory
 	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
 	if f.Checks != nil {
 		p.Checks = *f.Checks

@@ -32,6 +32,14 @@ func TestPromisesAreKeptThroughFaults(t *testing.T) {
 	}
 }
 
+func TestHistoryIsKeptThroughFaultsOfItsStore(t *testing.T) {
+	long.Only(t, "a cluster is broken for a minute")
+	report, succeeded := injectFaults(t, "--faults 5 --together 1 --only full-store,slow-store,lost-store,no-mergers,lose-two")
+	if !succeeded || report.Faults != 5 || report.Bins == 0 {
+		t.Errorf("%d faults, %d bins checked: %v", report.Faults, report.Bins, report.Err())
+	}
+}
+
 // Each bug that only faults expose, the faults that do, and the violations that it may cause.
 var bugsUnderFaults = []struct {
 	mutants.Bug
@@ -52,6 +60,12 @@ var bugsUnderFaults = []struct {
 		mutants.Bug{Name: "acknowledgement-after-the-seal", Edits: []mutants.Edit{
 			{Package: "internal/station/ledger", After: "} else if !saved.has(r) {", Code: "continue"}}},
 		"--faults 1 --only pause-station", []audit.Kind{audit.WrongCount},
+	},
+	{
+		mutants.Bug{Name: "a-remade-bin-lacks-a-second", Edits: []mutants.Edit{
+			{Package: "internal/merger/query", After: "func (q *State) appendPanes(panes []sketch.Pane, from, to reading.Second) []sketch.Pane {",
+				Code: "if q.Remake != nil && !q.SkipsSeconds() { from++ }"}}},
+		"--faults 2 --only lost-store", []audit.Kind{audit.WrongCount},
 	},
 	{
 		mutants.Bug{Name: "unfenced-leader", Edits: []mutants.Edit{

@@ -29,6 +29,7 @@ type alertAddCommand struct {
 	Webhook       string            `placeholder:"URL" help:"Where to post alerts. The gateways must allow it, with --webhook-allow."`
 	WebhookFormat string            `enum:",plain,alertmanager,slack" default:"" placeholder:"FORMAT" help:"plain, alertmanager or slack. By default the URL decides."`
 	Label         map[string]string `placeholder:"NAME=VALUE" help:"Labels for routing the alerts."`
+	Replace       bool              `help:"Change the rule, if it exists."`
 	unitFlag
 	jsonFlag
 	flags.Cluster
@@ -44,7 +45,11 @@ func (*alertAddCommand) Help() string {
 func (c *alertAddCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	rule := api.Rule{Query: c.Query, Quantile: c.Percentile.quantile(), HoldS: int(c.Hold), Webhook: c.Webhook, WebhookFormat: c.WebhookFormat, Labels: c.Label}
 	c.setCondition(&rule)
-	a, err := apiClient.PutRule(ctx, c.ID, rule)
+	put := apiClient.PutRule
+	if c.Replace {
+		put = apiClient.ReplaceRule
+	}
+	a, err := put(ctx, c.ID, rule)
 	if err != nil {
 		return err
 	}

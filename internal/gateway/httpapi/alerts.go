@@ -105,7 +105,8 @@ func redact(ctx context.Context, a api.Alert) api.Alert {
 
 func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	Named
-	Body api.Rule
+	Replace bool `query:"replace" doc:"Change the rule if it exists with another body. Its alerts are resolved, and it starts afresh."`
+	Body    api.Rule
 }) (*putReply[api.Alert], error) {
 	if len(in.Body.Labels) == 0 {
 		in.Body.Labels = nil
@@ -122,7 +123,7 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	err = h.backend.control.SwapRecord(ctx, ruleRecord+in.ID, nil, record)
 	fresh := err == nil
 	if errors.Is(err, control.ErrConflict) {
-		rule, err = h.sameRule(ctx, rule)
+		rule, err = h.sameRule(ctx, rule, in.Replace)
 	}
 	if err != nil {
 		return nil, err
@@ -134,16 +135,22 @@ func (h *alertHandlers) putRule(ctx context.Context, in *struct {
 	return &putReply[api.Alert]{putStatus(fresh), shown}, nil
 }
 
-// sameRule returns the rule that is saved under wanted's id, if the caller owns it and its settings are equal. Otherwise it reports a conflict.
-func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule) (saved alert.Rule, err error) {
+// sameRule returns the rule that is saved under wanted's id, if the caller owns it and its settings are equal. Otherwise it
+// replaces it if asked to, or reports a conflict.
+func (h *alertHandlers) sameRule(ctx context.Context, wanted alert.Rule, replace bool) (saved alert.Rule, err error) {
 	record, err := h.backend.control.GetRecord(ctx, ruleRecord+wanted.ID)
 	if err != nil {
 		return saved, err
 	}
-	if json.Unmarshal(record, &saved) != nil || !access.PrincipalOf(ctx).Owns(saved.Owner) || !reflect.DeepEqual(saved.Rule, wanted.Rule) {
-		return saved, refuse(http.StatusConflict, "path.id", "%q is another rule's; delete that first, or choose another id", wanted.ID)
+	switch owned := json.Unmarshal(record, &saved) == nil && access.PrincipalOf(ctx).Owns(saved.Owner); {
+	case owned && reflect.DeepEqual(saved.Rule, wanted.Rule):
+		return saved, nil
+	case owned && replace:
+		wanted.Owner, wanted.CreatedMS = saved.Owner, max(wanted.CreatedMS, saved.CreatedMS+1) // which tells their states apart
+		changed, _ := json.Marshal(wanted)
+		return wanted, h.backend.control.SwapRecord(ctx, ruleRecord+wanted.ID, record, changed)
 	}
-	return saved, nil
+	return saved, refuse(http.StatusConflict, "path.id", "%q is another rule's; replace or delete that, or choose another id", wanted.ID)
 }
 
 func (h *alertHandlers) monitor(id string) (*monitor, error) {

@@ -4,9 +4,9 @@ import (
 	"context"
 	"errors"
 	"net/http"
-	"slices"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/gateway"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
@@ -37,7 +37,7 @@ func (h *queryHandlers) changeQuery(ctx context.Context, in *struct {
 	}
 	q, err := compileWithinLimits(ctx, in.ID, changed(was.Query, &in.Body), "body.area", c)
 	if err == nil {
-		err = h.checkRules(ctx, was.Query, changed(was.Query, &in.Body), in.ID)
+		err = h.checkRules(ctx, old, &q)
 	}
 	if err == nil {
 		q.Owner, q.Changed = old.Owner, &view.Change{Replaces: old.Key, FirstKey: old.FirstKey(), FirstCreated: old.FirstCreated()}
@@ -73,14 +73,14 @@ func setIfGiven[T any](field, value *T) {
 }
 
 // checkRules refuses a change that would take away what an alert rule looks at.
-func (h *queryHandlers) checkRules(ctx context.Context, was, is api.Query, id string) error {
+func (h *queryHandlers) checkRules(ctx context.Context, was, is *view.Query) error {
 	if err := h.backend.catchUp(ctx); err != nil {
 		return err
 	}
 	rules, err := h.alerts.list()
 	for _, r := range rules {
-		if r.Query == id && slices.Contains(was.Quantiles, r.Quantile) && !slices.Contains(is.Quantiles, r.Quantile) {
-			return refuse(http.StatusConflict, "body.quantiles", "alert rule %q needs the quantile %v; change or delete the rule first", r.ID, r.Quantile)
+		if r.Query == is.ID && checkAnswered(&r.Rule, &gateway.Query{Query: *was}) == nil && checkAnswered(&r.Rule, &gateway.Query{Query: *is}) != nil {
+			return refuse(http.StatusConflict, "body", "alert rule %q needs a quantile or a threshold that this takes away; keep that until the rule is changed", r.ID)
 		}
 	}
 	return err

@@ -18,6 +18,7 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/gateway/alert"
+	"github.com/gridline/gridline/internal/lab/memfiles"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
@@ -37,6 +38,7 @@ type harness struct {
 	webhooks alert.Allowlist
 	root     access.Digest // for the gateways that start from now on; empty for open ones
 	leader   *httptest.Server
+	files    memfiles.Store
 
 	mu       sync.Mutex
 	view     view.View
@@ -70,7 +72,7 @@ func newHarness(t testing.TB, gateways int, webhooks ...string) *harness {
 	r.webhooks, _ = alert.Allow(webhooks)
 	r.leader = httptest.NewServer(http.HandlerFunc(r.serveLeader))
 	t.Cleanup(r.leader.Close)
-	u := &view.Update{Cluster: &view.Cluster{City: city.File{
+	u := &view.Update{Cluster: &view.Cluster{ID: "test", City: city.File{
 		BBox: []float64{0, 0, 0.1, 0.1}, Stations: []city.Station{{ID: 0}, {ID: 1}, {ID: 2}}, RetentionS: 600,
 	}}}
 	u.Nodes.Put = map[string]view.Node{"merger": {Role: view.Merger}, "leader": {Role: view.Coordinator, HTTP: r.leader.URL}}
@@ -85,7 +87,7 @@ func newHarness(t testing.TB, gateways int, webhooks ...string) *harness {
 func (r *harness) start() *host {
 	h := &host{updates: make(chan *view.Update, 1000)}
 	ctx := r.t.Context()
-	h.Server = New(ctx, h, Options{Name: rand.Text(), Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks})
+	h.Server = New(ctx, h, Options{Name: rand.Text(), Log: slog.New(slog.DiscardHandler), Webhooks: r.webhooks, History: &r.files})
 	mux := access.NewRouter(access.NewKeyring(r.root))
 	h.Mount(mux)
 	h.web = httptest.NewServer(http.HandlerFunc(func(w http.ResponseWriter, request *http.Request) {
@@ -183,7 +185,7 @@ func (r *harness) putQueries(queries []view.Query) (puts []control.PutResult) {
 	u := &view.Update{Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
 	for i, q := range queries {
 		old, exists := r.view.Queries[q.ID]
-		if exists && !bytes.Equal(old.Request, q.Request) {
+		if exists = exists && q.Changed == nil; exists && !bytes.Equal(old.Request, q.Request) {
 			puts = append(puts, control.PutResult{Failure: control.ErrConflict})
 			continue
 		}

@@ -104,7 +104,7 @@ func (h *queryHandlers) putQuery(ctx context.Context, in *struct {
 }
 
 func idTaken(field, id string) error {
-	return refuse(http.StatusConflict, field, "%q is another query's; delete that first, or choose another id", id)
+	return refuse(http.StatusConflict, field, "%q is another query's; change that with PATCH, delete it first, or choose another id", id)
 }
 
 func notOwner(id string) error {

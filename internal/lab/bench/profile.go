@@ -41,6 +41,8 @@ type Profile struct {
 	Churn int         `json:"churn"` // queries that come, and that go, each second
 	Mix   traffic.Mix `json:"mix,omitzero"`
 
+	NoHistory bool `json:"no_history,omitempty"`
+
 	// Checks is about how many answers are sampled to be checked exactly. With 0, all are.
 	Checks int `json:"checks"`
 	// Used says that the cluster has readings from before the run, so that windows which reach back to them cannot be checked.

@@ -105,6 +105,9 @@ func (a *queryLoad) awaitAnswers(ctx context.Context) error {
 func (a *queryLoad) ask(ctx context.Context, c *client.Client, f *trackedQuery) error {
 	q := a.profile.query(a.model, f.number)
 	asked := q.Request()
+	if a.profile.NoHistory {
+		asked.History = new(false)
+	}
 	began := time.Now()
 	var ack api.Registered
 	err := retry(ctx, func() (err error) {

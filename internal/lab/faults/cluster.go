@@ -38,14 +38,16 @@ type testCluster struct {
 // newTestCluster returns a cluster that must be closed, even with an error.
 func newTestCluster(ctx context.Context, o Options) (r *testCluster, err error) {
 	r = &testCluster{drives: map[string]*drive.Drive{}}
-	if r.city, err = city.New(traffic.NewCity(o.Stations, o.Seed)); err != nil {
+	file := traffic.NewCity(o.Stations, o.Seed)
+	file.HistoryBinS = binS
+	if r.city, err = city.New(file); err != nil {
 		return r, err
 	}
 	r.names = slices.Concat(numbered(view.Coordinator, 3), numbered(view.Gateway, 2), numbered(view.Merger, o.Mergers), numbered(view.Station, o.Stations))
 	if r.network, err = network.New(r.names); err != nil {
 		return r, err
 	}
-	for _, name := range r.names {
+	for _, name := range slices.Concat(r.names, []string{historyDrive}) {
 		d, err := drive.Mount(filepath.Join(o.Dir, name))
 		if err != nil {
 			return r, err

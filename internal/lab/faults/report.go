@@ -53,6 +53,7 @@ type Report struct {
 	Queries         int           `json:"queries"`
 	CoverageChecked int           `json:"coverage_checked"`
 	HistorySeconds  int           `json:"history_seconds"` // that were asked for again after the faults
+	Bins            int           `json:"bins"`            // of history, that were checked
 	MedianMS        int64         `json:"median_ms"`       // the median time from a window's end to its answer
 	Episodes        []Episode     `json:"episodes"`
 	Logs            string        `json:"logs,omitempty"`
@@ -79,8 +80,8 @@ func (r *Report) Print(w io.Writer) {
 	withTransfers := len(slices.DeleteFunc(slices.Clone(r.Episodes), func(e Episode) bool { return !e.Transfers }))
 	fmt.Fprintf(table, "\nSeed %d: %d faults in %d episodes and %d s, %d of the episodes with slot transfers.\n", r.Seed, r.Faults, len(r.Episodes), r.Seconds, withTransfers)
 	fmt.Fprintf(table, "%d readings: %d saved, %d late. %d queries. The median answer took %d ms.\n", r.Outcomes.Readings, r.Outcomes.Saved, r.Outcomes.Late, r.Queries, r.MedianMS)
-	fmt.Fprintf(table, "%d answers were checked exactly, %d only loosely, and %d for their coverage. %d s of history were read back.\n\n",
-		r.Checked, r.Undecided, r.CoverageChecked, r.HistorySeconds)
+	fmt.Fprintf(table, "%d answers were checked exactly, %d only loosely, and %d for their coverage. %d s of readings and %d bins of history were read back.\n\n",
+		r.Checked, r.Undecided, r.CoverageChecked, r.HistorySeconds, r.Bins)
 	for _, p := range r.Promises {
 		outcome := "kept"
 		if p.Broken > 0 {

@@ -77,6 +77,9 @@ var toTheCluster = []faultType{
 	{name: "no-mergers-for-long", execute: loseMergersForLong, copies: 1},
 	{name: "missed-deletion", execute: missDeletion, copies: 1},
 	{name: "deaf-gateway", execute: isolateGateway, copies: 2, latencyLimit: func(int64) int64 { return 5000 }},
+	{name: "full-store", execute: fillStore, copies: 1, latencyLimit: slightlyLater},
+	{name: "slow-store", execute: stallStore, copies: 1, latencyLimit: slightlyLater},
+	{name: "lost-store", execute: loseStore, copies: 1, latencyLimit: slightlyLater},
 	{name: "stalled-subscriber", execute: stallSubscribers, copies: 1, latencyLimit: slightlyLater},
 }
 

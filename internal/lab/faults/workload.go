@@ -22,10 +22,11 @@ type workload struct {
 	clients []*client.Client // each starts with another gateway
 	single  []*client.Client // each knows only one
 
-	vehicles  *vehicles
-	standing  []*standingQuery
-	steady    []*steadySubscriber
-	historyMS int64 // up to here, what the stations keep has been checked or given up
+	vehicles     *vehicles
+	standing     []*standingQuery
+	steady       []*steadySubscriber
+	historyMS    int64 // up to here, what the stations keep has been checked or given up
+	registeredMS int64 // by when the standing queries were acknowledged
 
 	clientContext context.Context // ends when the clients are to stop
 	stopClients   context.CancelFunc
@@ -70,6 +71,7 @@ func (t *workload) open(ctx context.Context) (err error) {
 	if err := t.addStandingQueries(); err != nil {
 		return err
 	}
+	t.registeredMS = time.Now().UnixMilli()
 	for _, c := range t.clients {
 		t.steady = append(t.steady, t.newSteadySubscriber(c))
 	}

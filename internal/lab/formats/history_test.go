@@ -1,0 +1,33 @@
+package formats
+
+import (
+	"log/slog"
+	"testing"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/history"
+	"github.com/gridline/gridline/internal/lab/memfiles"
+	"github.com/gridline/gridline/internal/model/view"
+)
+
+func TestAFileOfHistory(t *testing.T) {
+	const name = "cluster/day=2027-01-01/s00000-00600_g7-7_0123456789abcdef.parquet"
+	q := &view.Query{ID: "harbor", Key: 7, Epsilon: 0.01, Quantiles: []float64{0, 0.5, 1}}
+	written := &memfiles.Store{}
+	must(0, (&history.History{Store: written, Cluster: "cluster"}).Write(t.Context(), []history.Bin{
+		must(history.Imported(q, &api.ImportedBin{StartMS: second.Millis(), SpeedsCMPS: []uint16{0, 800, 1388}, Counts: []uint32{100, 200, 300}}, 300, 1)),
+		must(history.Imported(q, &api.ImportedBin{StartMS: (second + 300).Millis()}, 300, 0)),
+	}))
+	period := must(history.NewPeriod(&api.HistoryRequest{FromMS: second.Millis(), ToMS: (second + 600).Millis()}, 300))
+	for _, today := range written.Files() {
+		readsAlike(t, "history.1", today, func(file []byte) (read history.Answer, err error) {
+			h := &history.History{Store: &memfiles.Store{}, Cluster: "cluster", Log: slog.Default()}
+			must(0, h.Store.Write(t.Context(), name, file))
+			err = h.Answer(t.Context(), []*view.Query{q}, period, func(a *history.Answer) { read = *a })
+			if read.Count != 600 {
+				t.Errorf("it is read as %+v", read)
+			}
+			return read, err
+		})
+	}
+}
