@@ -24,6 +24,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Both mergers answer every query](sharing-a-pair.md) | Sharing the work would save 2% of the cores, and cost latency and failover time. |
 | [When a merger stops waiting](waiting.md) | Build what has come, and add the rest as an instalment. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
+| [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
 | [Isolation](isolation.md) | A query's cost is counted before its work is done, and the expensive are deferred or suspended alone. |
 | [Territories](territories.md) | A query has one home, and only its panes cross a border. The borders follow the counted work, slowly. |
 | [A query's first answer](first-answer.md) | It starts with the first window that is not sealed, even if that has ended. |

@@ -58,6 +58,14 @@ groups:
           summary: "No station receives any readings."
           runbook: docs/runbook.md#gridlinenoreadings
 
+      - alert: GridlineHistoryNotWritten
+        expr: gridline_merger_history_store_failing > 0 or gridline_merger_missing_bins > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} cannot write some bins of history."
+          runbook: docs/runbook.md#gridlinehistorynotwritten
+
       - alert: GridlineWebhookFailing
         expr: gridline_gateway_failing_webhooks > 0
         for: 5m

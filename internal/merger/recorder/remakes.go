@@ -79,8 +79,8 @@ func (r *Recorder) remakeMissing(now node.Now, c *check) {
 			case coming[binKey{e.firstKey, start}]:
 			case from == 0:
 				from, to = start, start+r.bin
-			case start == to && to-from < r.span():
-				to += r.bin
+			case start < from+r.span():
+				to = start + r.bin
 			}
 		}
 		if q := r.Queries.Find(e.key); from > 0 && q != nil && !busy[e.key] && r.isLive(q) {
