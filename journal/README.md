@@ -89,6 +89,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [The checker](checker.md) | Record only the exceptions, and count ranks exactly. |
 | [The simulation](simulation.md) | Whole clusters run from a seed, with a few kinds of fault in each. |
 | [Faults on real processes](faults.md) | Disks, networks and clocks are broken underneath the program that ships. |
+| [Quick tests](quick-tests.md) | One switch for the long tests, and ports that no outgoing connection can take. |
 | [An independent review](independent-review.md) | A second checker, which shares nothing with the program, and what it found. |
 | [An independent reading](code-reading.md) | Bugs that random faults seldom reach. |
 | [Scaling out](scaling-out.md) | What broke on the way to many machines. |

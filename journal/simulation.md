@@ -8,7 +8,7 @@
 `internal/lab/sim` stands in for processes, sockets and clocks. Its tests build a cluster of the real stations, mergers, gateways,
 coordinators and planner on it, harm it, let it heal, and check the clients' record with `internal/lab/audit`.
 
-    go test ./internal/lab/sim                                          # 270 seeds, replay, planted bugs
+    GRIDLINE_LONG=1 go test ./internal/lab/sim                          # 270 seeds, replay, planted bugs
     go test ./internal/lab/sim -run Promises -v -seeds 10000 -timeout 1h
     go test ./internal/lab/sim -run Promises -v -seeds 1 -seed 731      # one story; -logs and -messages tell more
 

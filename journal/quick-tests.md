@@ -1,0 +1,43 @@
+# A test command that is quick and sure
+
+## The problem
+
+On a fresh machine with two cores, `go test ./...` took 944 s and failed: a station's port was taken between its choice and its use.
+That machine gives ports from 16384 up to outgoing connections, and the launcher assumed that they begin at 32768.
+
+## Ports
+
+| option | |
+|---|---|
+| Nodes listen on port 0 and report their ports | Not built. A node's command line must bring it back at the same address. |
+| The launcher listens, and hands the socket to the node | Not built. A node that is restarted by hand gets no socket. |
+| Choose outside the kernel's range | Chosen. It costs nothing, but the range may leave too few ports, and `machine` must use the ports that firewalls expect. |
+| Hold each port with a socket that is bound but does not listen | Chosen for ports inside the range. Linux gives such a port to no outgoing connection, and the node can still listen on it. It costs the launcher a file descriptor for each port. |
+
+Each start is of 100 stations, in a network namespace in which another program opens up to 200 connections a second. It counts if all 107 nodes
+are healthy, and a station that is then killed comes back by its command line.
+
+| range of outgoing ports | before | after |
+|---|---|---|
+| 10000-32767 | 7 of 10 | 50 of 50 |
+| 16384-65535 | | 5 of 5 |
+| 1024-65535 | | 15 of 15 |
+
+The first version of this check passed the old program too. It waited only for `cluster.json`, which `up` writes even when a station has died.
+
+## Where the time went
+
+All the tests together used about 1,460 CPU-seconds, of which the simulation's seeds and mutants used 825. Tests on real processes use little CPU but wait long,
+and `go test` runs only two at a time on two cores. So the quick set has fewer seeds, leaves out the tests that wait longest, and runs four clusters at a time.
+
+Fewer test programs would have gained little. Linking them all takes 27 CPU-seconds, beside 272 for compiling and 45 for `vet` (one run, on busy cores).
+`GOGC=400` saved the simulation a tenth of its CPU for more than twice the memory, and was left out.
+
+At 93659d4, with an empty build cache, the quick set took 267, 265 and 266 s on two cores. The three runs were side by side, each on cores of its own:
+
+    GOCACHE=$(mktemp -d) taskset -c 0,1 go test ./...
+
+## What the split costs
+
+A change can now break a long test unnoticed. Within minutes, a renamed parameter left two mutants without their place in the code.
+So the quick set checks that every bug's place exists, which needs no build.
