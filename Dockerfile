@@ -1,8 +1,6 @@
 # UNTRIED: this file has never been built, for want of a Docker engine. docs/install.md says how it is meant to be used.
 FROM golang:1.26 AS build
 WORKDIR /src
-COPY go.mod go.sum ./
-RUN go mod download
 COPY . .
 RUN CGO_ENABLED=0 go build -ldflags '-s -w' -trimpath -o /out/ ./cmd/gridline ./cmd/gridline-station
 

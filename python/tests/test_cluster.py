@@ -27,10 +27,12 @@ def count_all(city):
 
 def test_a_shapefile_in_metres_becomes_queries_whose_answers_make_a_table(city, tmp_path):
     shapes = [shapely.box(5.05, 52.05, 5.1095, 52.13), shapely.box(5.1095, 52.05, 5.17, 52.07)]
-    geopandas.GeoDataFrame({"name": ["west", "quiet/.."]}, geometry=shapes, crs="EPSG:4326").to_crs("EPSG:28992").to_file(tmp_path / "districts.shp")
+    geopandas.GeoDataFrame({"code": ["west", "quiet/.."], "name": ["Westkwartier", None]}, geometry=shapes, crs="EPSG:4326").to_crs("EPSG:28992").to_file(tmp_path / "districts.shp")
     settings = {"quantiles": [0.5], "epsilon": 0, "window_s": 600, "patience_s": 120}
-    districts = city.add_queries(tmp_path / "districts.shp", id_column="name", **settings)
+    districts = city.add_queries(tmp_path / "districts.shp", id_column="code", name_column="name", **settings)
     road = city.add_query("road", shapely.LineString([(5.055, 52.09, 3), (5.165, 52.09, 4)]), width_m=30, **settings)
+    assert [q.id for q in city.queries("westkwartier")] == ["west"]
+    assert city.change_query("road", name="Ring").name == "Ring"
     assert city.query("quiet/..").first_end == districts[1].first_end
     assert shapely.geometry.shape(city.query("west")).symmetric_difference(shapes[0]).area < 1e-7
 

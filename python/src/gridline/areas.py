@@ -38,7 +38,7 @@ def geometry_of(area: Area) -> dict[str, Any]:
     return {"type": shape.get("type"), "coordinates": _without_heights(shape.get("coordinates", []))}
 
 
-def features_of(areas: pd.DataFrame | str | PathLike[str], id_column: str | None) -> list[dict[str, Any]]:
+def features_of(areas: pd.DataFrame | str | PathLike[str], id_column: str | None, name_column: str | None) -> list[dict[str, Any]]:
     """Makes a feature of each row of a GeoDataFrame, or of a file that GeoPandas can read."""
     if not isinstance(areas, pd.DataFrame):
         import geopandas
@@ -47,11 +47,12 @@ def features_of(areas: pd.DataFrame | str | PathLike[str], id_column: str | None
     table = _in_degrees(areas)
     ids = table.index if id_column is None else table[id_column]
     widths: Any = table["width_m"] if "width_m" in table else [None] * len(table)
+    names = table[name_column].fillna("") if name_column else [""] * len(table)
     features = []
-    for id, shape, width in zip(ids, table.geometry, widths):
+    for id, shape, width, name in zip(ids, table.geometry, widths, names):
         if shape is None:
             raise ValueError(f"the row {id!r} has no geometry")
-        properties = {"width_m": float(width)} if pd.notna(width) and "Line" in shape.geom_type else {}
+        properties = {"name": str(name)} | ({"width_m": float(width)} if pd.notna(width) and "Line" in shape.geom_type else {})
         features.append({"type": "Feature", "id": str(id), "geometry": geometry_of(shape), "properties": properties})
     return features
 

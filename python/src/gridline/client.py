@@ -53,6 +53,10 @@ class Settings(Question, total=False):
     """By default 1."""
     history: bool
     """Whether it keeps history, as it does by default."""
+    name: str
+    """What people call it."""
+    limit_mps: float
+    """The posted speed limit, for maps and charts."""
 
 
 class Changes(TypedDict, total=False):
@@ -63,6 +67,8 @@ class Changes(TypedDict, total=False):
     refresh_s: int
     patience_s: float
     thresholds_mps: Sequence[float]
+    name: str
+    limit_mps: float
 
 
 _DEFAULTS = {"quantiles": [0.5, 0.85], "window_s": 60, "epsilon": 0.01}
@@ -73,6 +79,8 @@ class Query:
     """A standing query. `shapely.geometry.shape(query)` gives its area."""
 
     id: str
+    name: str
+    """What people call it, or else its id."""
     first_end: pd.Timestamp
     """The end of its first window."""
     fields: Mapping[str, Any] = field(repr=False)
@@ -84,7 +92,7 @@ class Query:
 
     @classmethod
     def from_json(cls, q: Mapping[str, Any]) -> Self:
-        return cls(q["id"], timestamp(q["first_end_ms"]), q)
+        return cls(q["id"], q.get("name") or q["id"], timestamp(q["first_end_ms"]), q)
 
 
 class Client:
@@ -112,21 +120,28 @@ class Client:
         return Query.from_json(self.request("PUT", _path(id), {**_DEFAULTS, "refresh_s": 1, **settings, "area": geometry_of(area)}))
 
     def add_queries(
-        self, areas: pd.DataFrame | str | os.PathLike[str], *, id_column: str | None = None, id_prefix: str = "", **settings: Unpack[Settings]
+        self,
+        areas: pd.DataFrame | str | os.PathLike[str],
+        *,
+        id_column: str | None = None,
+        id_prefix: str = "",
+        name_column: str | None = None,
+        **settings: Unpack[Settings],
     ) -> list[Query]:
         """Registers a query for each row of a GeoDataFrame, or of a shapefile or any other file that GeoPandas reads, in any coordinate system.
 
-        Each is named by `id_prefix` and its `id_column`, by default the index. A column `width_m` gives lines their own widths.
+        Each one's id is `id_prefix` and its `id_column`, by default the index. A column `width_m` gives lines their own widths.
         """
-        collection = {"type": "FeatureCollection", "features": features_of(areas, id_column)}
-        body = {**_DEFAULTS, "refresh_s": 1, **settings, "areas": collection, "id_prefix": id_prefix}
+        collection = {"type": "FeatureCollection", "features": features_of(areas, id_column, name_column)}
+        body = {**_DEFAULTS, "refresh_s": 1, **settings, "areas": collection, "id_prefix": id_prefix, "name_property": "name" if name_column else ""}
         return [Query.from_json(q) for q in self.request("POST", "/v1/queries", body, timeout_s=60)["queries"]]
 
     def query(self, id: str) -> Query:
         return Query.from_json(self.request("GET", _path(id)))
 
-    def queries(self) -> list[Query]:
-        return [Query.from_json(q) for q in self.request("GET", "/v1/queries")["queries"]]
+    def queries(self, search: str = "") -> list[Query]:
+        """Lists the standing queries, or those whose id or name has all the words of `search`."""
+        return [Query.from_json(q) for q in self.request("GET", "/v1/queries" + (search and "?search=" + quote(search)), timeout_s=60)["queries"]]
 
     def change_query(self, id: str, **changes: Unpack[Changes]) -> Query:
         """Changes a query, and keeps its history."""
