@@ -52,6 +52,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |
 | [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
 | [Frames on disk](frames-on-disk.md) | One file for each station, written in bulk, and repaired by comparing digests. |
+| [Kafka and brokers' bridges](brokers.md) | A backlog is skipped, not replayed, and nothing that cannot count may hold up what can. |
 
 ## Delivering an answer
 
@@ -60,7 +61,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Ordered streams](ordered-streams.md) | Each window is settled by itself, and a subscriber is only a cursor. |
 | [Streams after an outage or a deletion](resumed-streams.md) | A merger answers every window that a gateway may still wait for, and a gateway that is behind repeats rather than skips. |
 | [Clocks behind a narrow link](narrow-link-clocks.md) | A seal that waited in a queue no longer sets the time back, unless the wall clock agrees. |
-| [Alerts](alerts.md) | An alert fires only on a sure breach and resolves only on a window that was observed, and every gateway judges. |
+| [Alerts](alerts.md) | An alert fires only on a sure breach and resolves only on a window that was observed. Every gateway judges, and one posts. |
 | [An export that outlives a kill](export.md) | Every answer goes at once to a log in CSV, from which the Parquet file is made. |
 | [The page and the demo](page.md) | The map draws a pixel for each cell. |
 | [Security](security.md) | Each node checks tokens by itself, and has a certificate of its own. |

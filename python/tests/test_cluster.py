@@ -27,7 +27,8 @@ def count_all(city):
 
 def test_a_shapefile_in_metres_becomes_queries_whose_answers_make_a_table(city, tmp_path):
     shapes = [shapely.box(5.05, 52.05, 5.1095, 52.13), shapely.box(5.1095, 52.05, 5.17, 52.07)]
-    geopandas.GeoDataFrame({"code": ["west", "quiet/.."], "name": ["Westkwartier", None]}, geometry=shapes, crs="EPSG:4326").to_crs("EPSG:28992").to_file(tmp_path / "districts.shp")
+    places = geopandas.GeoDataFrame({"code": ["west", "quiet/.."], "name": ["Westkwartier", None]}, geometry=shapes, crs="EPSG:4326")
+    places.to_crs("EPSG:28992").to_file(tmp_path / "districts.shp")
     settings = {"quantiles": [0.5], "epsilon": 0, "window_s": 600, "patience_s": 120}
     districts = city.add_queries(tmp_path / "districts.shp", id_column="code", name_column="name", **settings)
     road = city.add_query("road", shapely.LineString([(5.055, 52.09, 3), (5.165, 52.09, 4)]), width_m=30, **settings)
