@@ -42,7 +42,7 @@ var historyBugs = []mutants.Bug{
 		"defer func(was float64) { q.bound = was }(q.bound); q.bound += q.Epsilon"),
 	bug("a-bin-is-called-observed", "merger/query", "func (q *State) bin(start reading.Second, panes []sketch.Pane, unobserved float64) Bin {", "unobserved = 0"),
 	bug("a-missed-bin-is-not-remade", "merger/recorder", "func (r *Recorder) isLive(q *query.State) bool {", "return false"),
-	bug("a-lost-store-is-not-noticed", "merger/recorder", "verified := r.checkFrom", "verified = 0"),
+	bug("a-lost-store-is-not-noticed", "merger/recorder", "to: to, bin: r.bin}", "c.from = max(c.from, r.checkFrom)"),
 	bug("a-territory-takes-no-part-in-remakes", "merger/recorder", "func (r *Recorder) Receive(now node.Now, m *wire.Remakes) {", "return"),
 	bug("a-change-starts-a-new-history", "merger/query", "func (q *State) beginBins(length reading.Second) {", "if q.Remake == nil { q.Changed = nil }"),
 	{Name: "each-copy-of-a-bin-counts", Edits: []mutants.Edit{
