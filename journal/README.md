@@ -17,6 +17,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 |---|---|
 | [The sketch](sketch.md) | Counts by speed with a tally of error, because a bound must be certain and a window must subtract. |
 | [Exact areas](exact-areas.md) | Border cells are clipped in integers. Snapping to cells breaks the bound. |
+| [Filters, weights and the mean](filters.md) | A common filter gets tiles of its own; weighing by distance counts exactly and then rounds; the mean is a sum kept beside the sketch. |
 | [Inner cells](tiles.md) | A pyramid of sorted speeds, which can be sampled, beat prefix sums. |
 | [Border cells](clipping.md) | Query by query with vectors. Going cell by cell lost, and so did sub-cells. |
 | [Clips with many edges](many-edges.md) | A raster decides most points, and a segment tree the rest. |

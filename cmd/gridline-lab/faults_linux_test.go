@@ -88,8 +88,10 @@ var bugsUnderFaults = []struct {
 	{
 		mutants.Bug{Name: "mean-of-the-sample", Edits: []mutants.Edit{
 			{Package: "internal/quantile/sketch", After: "sampled.slack = b.sample(int(float64(budget)*samplingShare), roots)", Code: `
-				sampled.Sum = 0
-				for speed, n := range b.counts { sampled.Sum += uint64(speed) * uint64(n) }`}}},
+				if sampled.slack > 0 {
+					sampled.Sum, sum.Sum = 0, 0
+					for speed, n := range b.counts { sampled.Sum += uint64(speed) * uint64(n) }
+				}`}}},
 		"--faults 1 --only kill-merger", []audit.Kind{audit.WrongMean},
 	},
 	{

@@ -45,6 +45,9 @@ func memoryOf(q *view.Query, cover *area.Cover, g *grid.Grid) int {
 		readingsInCell, commonSpeeds = 100, 5000
 	)
 	speeds := min(1/q.Epsilon, commonSpeeds, float64(readingsInCell*cellsUnder(g, cover.Bounds())))
+	if q.Weight == reading.ByDistance {
+		speeds *= 3 // greater weights take longer entries
+	}
 	return fixed + area.Size(q.Area) + 2*cover.Size() + cover.IndexSize() + q.Window*(perPane+perSpeed*int(speeds))
 }
 
