@@ -35,6 +35,7 @@ func newBackhaul(t *testing.T) *backhaul {
 			break
 		}
 	}
+	b.noAttributes = true // they come in two seconds of three, and the traffic here is to be steady
 	stations := names(b.all(view.Station)...)
 	for _, m := range b.all(view.Station) {
 		m.capacity = 1e9

@@ -19,6 +19,7 @@ type senders struct {
 	record         audit.Record
 	surges         []*surge
 	sendingStopped bool // no more readings are made
+	noAttributes   bool // readings have no headings or classes
 	onSaved        func()
 }
 
@@ -52,7 +53,9 @@ func (c *cluster) emit(cell grid.Cell, n int) {
 			Vehicle: c.Random.Uint64N(5000), Time: c.Millis() - (age + c.Between(0, 50*ms)).Milliseconds(),
 			Position: c.pointIn(cell), Speed: reading.Speed(pick(c, 0, 1389, c.Random.IntN(3000), c.Random.IntN(3000))),
 		}
-		batch[i].Attributes = attributesOf(&batch[i])
+		if !c.noAttributes {
+			batch[i].Attributes = attributesOf(&batch[i])
+		}
 		c.record.Ack(batch[i], reading.Unknown)
 	}
 	stations := c.all(view.Station)
