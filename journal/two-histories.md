@@ -62,6 +62,8 @@ what they accepted, their own clocks, and the stations' median. The leader's tim
 
 Only the old side can prevent the wrong answer, by ceasing to acknowledge, and it cannot tell a cut from the death of everything else. With the lease no second has frames from two logs, so frames need no epoch.
 
+Attacking this fix found one more way in. If all three members are started elsewhere with empty folders, their log counts as lost while the old processes may still run it. Such a log is now given up in the same way.
+
 The price:
 
 - A leader that reaches neither a coordinator nor half of its group's grantors saves nothing after 10 s. Before, two members alone went on. Those seconds are marked as unobserved.
@@ -72,3 +74,7 @@ The price:
 
 The simulation has a scenario for each of the three (`internal/lab/sim/histories_test.go`). Before the change they failed in 16, 10 and 12 of 24 seeds.
 `gridline-lab faults --only replace-cut-off` does the third on real processes.
+In 340 seeds of each afterwards, no answer was wrong and no reading lost. Four seeds missed the 15 s for a successor, all while a surge filled a remaining member's uplink,
+as [earlier seeds had](independent-review.md#after-the-last-fixes). No lease had lapsed in them. Each of five deliberate bugs in these rules is caught within seven seeds.
+
+At first every heartbeat said how far each log had accepted readings. That made heartbeats 8% larger, which was enough to make answers late behind the simulation's narrowest link. Now only a log without a leader says it.

@@ -8,8 +8,11 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/control"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func TestLostCommitsAreUndoneInANodeThatReturnsWhenTheStoreHasOvertakenIt(t *testing.T) {
@@ -68,5 +71,22 @@ func TestAGroupIsNotReplacedWhileHalfOfItsGrantorsMayBeWithItsMembers(t *testing
 	w.expect(nil, replace)
 	if w.Run(3 * time.Second); w.view().Groups[0].Epoch == 0 {
 		t.Errorf("%+v", w.view().Groups[0])
+	}
+}
+
+func TestALostLogIsNotReplacedWhileItsMembersEarlierProcessesMayHaveALease(t *testing.T) {
+	w := bootstrappedCluster(t, 9)
+	for _, id := range w.view().Groups[0].Members {
+		w.kill(id.Name())
+		w.start(view.Node{Name: id.Name(), Role: view.Station, Station: id, Machine: "another"}, "").role.editLoad = func(load *wire.GroupLoad) {
+			if load.Group == 0 && load.Epoch == 0 {
+				*load = wire.GroupLoad{Lost: true}
+			}
+		}
+	}
+	leasedUntil := w.Millis() + limits.LogLease.Milliseconds()
+	w.Run(15 * time.Second)
+	if g := w.view().Groups[0]; g.Epoch == 0 || g.First.Millis() < leasedUntil || g.LostAt != g.First {
+		t.Errorf("%+v", g)
 	}
 }

@@ -83,22 +83,28 @@ func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 }
 
 // replaceLostLogs starts a new epoch for each group whose log most members report as lost. Those members stay in recovery
-// and do not vote, so the old epoch can commit nothing more.
+// and do not vote, so the old epoch can commit nothing more. But if they were started elsewhere, their earlier processes may
+// still be running it. It is then given up as if by an operator, so that the new log waits for their leases to end.
 func (gm *Manager) replaceLostLogs(now node.Now, b *state.Batch) {
 	if !gm.Registry.AnyLogInTrouble(now) {
 		return
 	}
 	for _, id := range slices.Sorted(maps.Keys(gm.View.Groups)) {
 		g := gm.row(b, id)
-		if !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
+		if g.GivenUp || !gm.Registry.MostReport(now, id, g, func(r *wire.GroupLoad) bool { return r.Lost }) {
 			continue
 		}
-		if _, reported := gm.Registry.GroupLeader(now, id); reported == nil {
-			next := gm.nextEpoch(id, g, g.Members, gm.firstUnusedSecond(now, id, g, g.Members))
-			next.LostAt = next.First
-			gm.Log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", next.Epoch, "first", next.First)
-			state.Put(&b.Groups, id, next)
+		if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
+			continue
 		}
+		gm.Log.Error("saved readings are lost, so the group begins a new log", "group", id, "members", g.Members, "epoch", g.Epoch)
+		if len(g.Unfenced) > 1 {
+			gm.markGivenUp(now, b, id, g)
+			continue
+		}
+		next := gm.nextEpoch(id, g, g.Members, gm.firstUnusedSecond(now, id, g, g.Members))
+		next.LostAt = next.First
+		state.Put(&b.Groups, id, next)
 	}
 }
 

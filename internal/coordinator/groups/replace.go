@@ -52,12 +52,17 @@ func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef) (*
 		return nil, control.ErrConflict.WithDetail("group %d may still be saving readings, unless more than half of the stations %v are up: "+
 			"start some of them, with empty folders if theirs are lost", ref.Group, gm.View.Grantors(ref.Group))
 	}
-	gm.Log.Warn("giving up a log", "group", ref.Group, "epoch", g.Epoch)
+	g = gm.markGivenUp(now, b, ref.Group, g)
+	return &g, nil
+}
+
+func (gm *Manager) markGivenUp(now node.Now, b *state.Batch, id city.StationID, g view.Group) view.Group {
+	gm.Log.Warn("giving up a log", "group", id, "epoch", g.Epoch)
 	g.GivenUp = true
 	g.Stopping = true
-	state.Put(&b.Groups, ref.Group, g)
+	state.Put(&b.Groups, id, g)
 	gm.NoteFence(now, b)
-	return &g, nil
+	return g
 }
 
 // holders returns the stations that may still have a group's log. A live station that has failed to catch up ever since it
