@@ -70,6 +70,8 @@ The price:
 - `replace-group` is refused unless more than half of the grantors are up. In a city of three or four stations the operator first starts an empty one in a lost one's name.
 - The leader confirms its term once a second. A lease rides on a reply that was sent anyway. Without coordinators, each group's leader asks its grantors every 7 s.
 
+With a very small `--neighbourhood` a group had only two grantors, and the simulation soon lost both. There are now at least five. A station is sent their addresses, and no longer their groups' rows, which it never used.
+
 ## Checks
 
 The simulation has a scenario for each of the three (`internal/lab/sim/histories_test.go`). Before the change they failed in 16, 10 and 12 of 24 seeds.

@@ -66,7 +66,12 @@ func (w *simCluster) expectPartialViewsInSync() {
 				needed = append(needed, id)
 			}
 			if own(id) {
-				needed = slices.Concat(needed, g.Destinations, all.SampleFor(id))
+				needed = append(needed, g.Destinations...)
+				for _, other := range all.SampleFor(id) {
+					if seen.Nodes[other.Name()] != all.Nodes[other.Name()] {
+						w.Fatalf("%s has %+v in a sample, and not %+v", h.Name, seen.Nodes[other.Name()], all.Nodes[other.Name()])
+					}
+				}
 			}
 			if !own(id) && !slices.ContainsFunc(g.Destinations, own) {
 				continue

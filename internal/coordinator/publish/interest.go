@@ -17,7 +17,7 @@ import (
 //   - its homes: its own groups, those that have transferred slots to them, and its nearest neighbours' groups;
 //   - the plan for its homes' cells, and their mergers;
 //   - the destinations of its own and its neighbours' groups;
-//   - the groups in its sample, and in the samples of its own groups (view.View.SampleFor);
+//   - the groups whose sample it is in, and the stations in the samples of its own groups (view.View.SampleFor);
 //   - the nodes that all those groups name, the coordinators, and the tokens.
 //
 // The set follows from the view alone, and no group or station ever leaves it. A row enters it only through a change of another

@@ -13,6 +13,7 @@ import (
 const (
 	homeScope = iota
 	groupScope
+	sampleScope // the stations that it may have to ask about its own groups
 	stationScope
 	scopeKinds
 )
@@ -53,24 +54,24 @@ func (x *interests) walk(self *vertex) {
 		x.scopes[kind] = scope{kind, old.walk + 1, old.vertices[:0]}
 	}
 	homes, groups, stations := &x.scopes[homeScope], &x.scopes[groupScope], &x.scopes[stationScope]
-	addSample := func(of *vertex, since int64) {
-		for _, other := range x.sampleFor(of) {
-			groups.add(other, since)
-		}
-	}
 	if self.near == nil {
 		self.near = append(x.verticesOf(v.City.Nearest(self.id, v.Cluster.Neighbourhood)), self)
 	}
 	for _, home := range self.near {
 		homes.add(home, 0)
 	}
-	addSample(self, 0)
+	for _, other := range x.sampleFor(self) {
+		groups.add(other, 0)
+	}
 	for _, e := range self.unmapped {
 		groups.add(e.to, e.since)
 	}
 	for _, own := range self.namedBy {
 		homes.add(own.to, own.since)
-		addSample(own.to, own.since)
+		for _, other := range x.sampleFor(own.to) {
+			x.scopes[sampleScope].add(other, own.since)
+			stations.add(other, own.since)
+		}
 	}
 	for home, since := range homes.all {
 		for _, e := range home.destinations {
@@ -93,9 +94,9 @@ func (x *interests) walk(self *vertex) {
 	}
 }
 
-// follow makes a station a follower of the groups in its scope, which only grows.
+// follow makes a station a follower of the groups and samples in its scope, which only grows.
 func (x *interests) follow(m *recipient) {
-	groups := x.scopes[groupScope].vertices
+	groups := slices.Concat(x.scopes[groupScope].vertices, x.scopes[sampleScope].vertices)
 	if len(groups) == m.follows {
 		return
 	}

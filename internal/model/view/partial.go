@@ -1,7 +1,6 @@
 package view
 
 import (
-	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
@@ -17,8 +16,11 @@ func (v *View) Partial() bool { return v.Cluster.Neighbourhood > 0 }
 // SampleFor returns the stations, spread over the city, that are sent a group's row although they may have nothing to do with
 // the group. A member that is without the coordinators asks them whether its own row is out of date.
 func (v *View) SampleFor(group city.StationID) []city.StationID {
-	const most = 8
-	return v.City.Sample(group, 1+min(most, cmp.Or(v.Cluster.Neighbourhood, most)))
+	const least, most = 5, 9 // Most of a sample must be left when two members are lost.
+	if !v.Partial() {
+		return v.City.Sample(group, most)
+	}
+	return v.City.Sample(group, min(max(1+v.Cluster.Neighbourhood, least), most))
 }
 
 // Grantors returns the stations that can give a lease on a group's log: those of its sample that are part of the cluster.
