@@ -55,7 +55,6 @@ type leader struct {
 	sealing     reading.Second // the newest second that it has proposed to seal
 	closed      reading.Second // the newest whose frame must not change; only speculation takes it beyond sealing
 
-	last        delivery
 	speculation speculation
 	unobserved  unobserved
 	stragglers  stragglers

@@ -42,6 +42,8 @@ type sealedFrame struct {
 const (
 	// A new leader cannot know which frames the last one delivered. It repeats this many seconds.
 	redelivered = 2
+	// After an outage or a slow slot transfer, frames of this many seconds are delivered. Mergers fetch older ones at their own pace.
+	deliveredBack = 10
 	// watchLease is how long a router's request for the leader is remembered.
 	watchLease = 10 * time.Second
 )

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/frame"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -43,9 +44,6 @@ type speculation struct {
 	pinned   reading.Second // the newest whose intent it has asked the members to pin
 	pinIndex uint64         // the index that it asked them to pin
 
-	sent   []byte              // the last speculative frame
-	copies map[string]sentCopy // what each subscriber was sent of it
-
 	delivered      reading.Second // the newest second whose frame was delivered before its seal
 	deliveredFrame []byte
 }
@@ -72,6 +70,18 @@ func (l *leader) proposeIntent(now node.Now) {
 	if l.propose(now, proposal{entry: ledger.SealIntentEntry(second), oldest: ownership.Forever, then: l.sendSpeculativeFrame}) {
 		sp.intended = second
 	}
+}
+
+func (l *leader) sendSpeculativeFrame(now node.Now) {
+	l.station.delivery.Speculate(now, l.log.ID, l.ledger.SpeculativeFrame())
+}
+
+// deliver sends a final frame to the group's subscribers.
+func (l *leader) deliver(now node.Now, plain []byte) {
+	_, second, _ := frame.Peek(plain)
+	holdup := l.holdup(now, second)
+	l.reportLateness(now, holdup)
+	l.station.delivery.Deliver(now, l.log.ID, plain, holdup)
 }
 
 // pinIntent pins a committed seal intent when its second is closing. That leaves time for a round trip to a follower.

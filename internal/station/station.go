@@ -3,8 +3,8 @@
 // A station has two jobs. Its router takes readings from senders, and forwards them in batches to the leaders
 // of the groups that own their slots (package router). And as a member of a few groups, it applies their
 // logs to ledgers and archives their frames (member.go, checkpoints.go). Where it leads a group, it also
-// commits batches and seals seconds (leader.go, acks.go), delivers frames to mergers (deliver.go,
-// speculative.go), and transfers slots as the coordinator's plan says (transfers.go). The leader of a log that
+// commits batches and seals seconds (leader.go, acks.go), delivers frames to mergers (speculative.go,
+// package delivery), and transfers slots as the coordinator's plan says (transfers.go). The leader of a log that
 // was stopped for a successor only settles its last seconds (predecessor.go).
 //
 // The router and the leaders exchange readings only in messages, even within one station.
@@ -27,9 +27,9 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/quantile/form"
 	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/archive"
+	"github.com/gridline/gridline/internal/station/delivery"
 	"github.com/gridline/gridline/internal/station/outbox"
 	"github.com/gridline/gridline/internal/station/replica"
 	"github.com/gridline/gridline/internal/station/rounds"
@@ -72,13 +72,12 @@ type Station struct {
 	router    *router.Router
 	admission admission.Controller
 
-	members     []*member     // in order of group
-	subscribers []*subscriber // in order of name
-	packer      *form.Packer
-	acks        outbox.Outbox[wire.Acks]
-	loopback    []wire.Message // sent by the station to itself
-	syncAt      time.Duration  // when the archive is next synced
-	load        load
+	members  []*member // in order of group
+	delivery *delivery.Sender
+	acks     outbox.Outbox[wire.Acks]
+	loopback []wire.Message // sent by the station to itself
+	syncAt   time.Duration  // when the archive is next synced
+	load     load
 
 	wakeAt time.Duration // when Advance should be called next
 }
@@ -134,8 +133,8 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		return err
 	}
 	s.view = v
-	s.packer = form.NewPacker(v.City)
-	s.packer.Clock, s.archive.CPUTime = s.CPUTime, s.CPUTime
+	s.archive.CPUTime = s.CPUTime
+	s.delivery = delivery.New(delivery.Config{Env: s.Env, City: v.City, Log: s.Log, CPUTime: s.CPUTime, Delivered: s.metrics.delivered, Undelivered: s.metrics.undelivered})
 	s.schedule = rounds.New(now, v, s.ID)
 	s.router = router.New(router.Config{
 		Self:         s.name,
@@ -173,17 +172,11 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		if l := s.leaderOfEpoch(m.Ack.To); l != nil {
 			l.receiveTransferAck(now, m.Ack)
 		}
-	case *wire.ProbeRequest:
-		s.sendProbe(now, from, m)
-	case *wire.Orders:
-		s.receiveOrders(from, m)
-	case *wire.SubscribeFrames:
-		s.subscribe(now, from, m)
 	default:
 		if _, fetch := m.(*wire.FetchRequest); fetch && s.admission.Level(now) >= admission.RefuseFetches {
 			return // another member will be asked
 		}
-		if !s.archive.Receive(now, from, m) {
+		if !s.delivery.Receive(now, from, m) && !s.archive.Receive(now, from, m) {
 			s.host.Receive(now, from, m)
 		}
 	}
@@ -196,7 +189,7 @@ func (s *Station) Lost(now node.Now, peer string) {
 	}
 	s.host.Lost(now, peer)
 	s.router.Lost(now, peer)
-	s.unsubscribe(now, peer)
+	s.delivery.Lost(now, peer)
 }
 
 // Advance implements node.Logic.

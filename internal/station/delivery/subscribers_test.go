@@ -1,4 +1,4 @@
-package station
+package delivery
 
 import (
 	"fmt"
@@ -10,7 +10,7 @@ import (
 )
 
 func TestExactlyOneOfTwoPartnersIsSentAGroupsFrames(t *testing.T) {
-	var s Station
+	var s Sender
 	var now node.Now
 	subscribe := func(from string, m wire.SubscribeFrames, claim bool) {
 		now.Mono += time.Second
@@ -42,6 +42,6 @@ func TestExactlyOneOfTwoPartnersIsSentAGroupsFrames(t *testing.T) {
 	subscribe("b", wire.SubscribeFrames{Partner: "a"}, true)
 	subscribe("b", wire.SubscribeFrames{Partner: "a"}, false)
 	want("a claim outlasts a renewal", "0:ba 1:ba ")
-	s.unsubscribe(now, "b")
+	s.Lost(now, "b")
 	want("its partner is lost", "0:a 1:a ")
 }

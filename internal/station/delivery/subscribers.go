@@ -1,4 +1,4 @@
-package station
+package delivery
 
 import (
 	"cmp"
@@ -31,7 +31,7 @@ type subscription struct {
 	claimedUntil time.Duration
 }
 
-func (s *Station) subscribe(now node.Now, from string, m *wire.SubscribeFrames) {
+func (s *Sender) subscribe(now node.Now, from string, m *wire.SubscribeFrames) {
 	sub := &subscriber{name: from, partner: m.Partner, standby: m.Standby, expiry: now.Mono + frameLease, groups: map[city.StationID]subscription{}}
 	old := cmp.Or(s.subscriber(from), &subscriber{})
 	for _, g := range m.Groups {
@@ -48,22 +48,11 @@ func (s *Station) subscribe(now node.Now, from string, m *wire.SubscribeFrames) 
 	}
 }
 
-func (s *Station) subscriber(name string) *subscriber {
+func (s *Sender) subscriber(name string) *subscriber {
 	if i := slices.IndexFunc(s.subscribers, func(sub *subscriber) bool { return sub.name == name }); i >= 0 {
 		return s.subscribers[i]
 	}
 	return nil
-}
-
-func (s *Station) unsubscribe(now node.Now, name string) {
-	lost := s.subscriber(name)
-	if lost == nil {
-		return
-	}
-	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub *subscriber) bool { return sub.name == name })
-	for l := range s.leaders {
-		l.loseSubscriber(now, lost)
-	}
 }
 
 func (sub *subscriber) wants(now node.Now, group city.StationID) bool {
@@ -78,7 +67,7 @@ type route struct {
 }
 
 // routes returns a route for each pair of partners that subscribes to a group, and for each other subscriber.
-func (s *Station) routes(now node.Now, group city.StationID) (routes []route) {
+func (s *Sender) routes(now node.Now, group city.StationID) (routes []route) {
 	for _, sub := range s.subscribers {
 		if !sub.wants(now, group) {
 			continue
