@@ -203,26 +203,27 @@ func TestARecordedBinBeatsImportsAndALaterImportAnEarlierOne(t *testing.T) {
 var hourly = api.HistoryRequest{StepS: 3600}
 
 func TestCompactionLosesNothingWhereverItIsCutShort(t *testing.T) {
-	f := newFixture(t)
-	want := f.ask(hourly)
-	for allowed, done := 0, false; !done; allowed++ {
-		calls := 0
-		f.files.Before = func(call, _ string) error {
-			if call == "write" || call == "remove" {
-				calls++
+	for _, failures := range []int{1, 1000} { // of one call, and a crash
+		f := newFixture(t)
+		want := f.ask(hourly)
+		for allowed, done := 0, false; !done; allowed++ {
+			changes := 0
+			f.files.Before = func(call, _ string) error {
+				if call != "write" && call != "remove" {
+					return nil
+				} else if changes++; changes > allowed && changes <= allowed+failures {
+					return errors.New("failed")
+				}
+				return nil
 			}
-			if calls > allowed {
-				return errors.New("crashed")
+			done = f.Compact(t.Context(), later, saturday) == nil
+			if f.files.Before = nil; !reflect.DeepEqual(f.ask(hourly), want) {
+				t.Fatalf("the answers differ after %d changes and %d failures", allowed, failures)
 			}
-			return nil
 		}
-		done = f.Compact(t.Context(), later, saturday) == nil
-		if f.files.Before = nil; !reflect.DeepEqual(f.ask(hourly), want) {
-			t.Fatalf("the answers differ after %d changes", allowed)
+		if files := f.files.Files(); len(files) != 3 {
+			t.Errorf("three days are in %v", slices.Sorted(maps.Keys(files)))
 		}
-	}
-	if files := f.files.Files(); len(files) != 3 {
-		t.Errorf("three days are in %v", slices.Sorted(maps.Keys(files)))
 	}
 }
 

@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/model/answer"
 )
 
 // hourAgo is a multiple of the default bin.
@@ -90,6 +91,7 @@ func TestOnlyItsOwnerChangesAQueryOrItsHistory(t *testing.T) {
 	r.refused(errorOf(owner.PutQuery(ctx, "a", someQuery())), http.StatusConflict, "PATCH")
 	r.must(owner.DeleteQuery(ctx, "a"))
 	r.refused(other.RemoveHistory(ctx, "a", changed.Generation), http.StatusForbidden, "another token")
+	r.send(answer.Answer{End: testStart + 10}) // time passes
 	r.must(owner.RemoveHistory(ctx, "a", changed.Generation))
 	if files := r.files.Files(); len(files) > 0 {
 		t.Errorf("%d files are left", len(files))

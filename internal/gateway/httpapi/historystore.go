@@ -164,6 +164,9 @@ func (h *historyHandlers) removeHistory(ctx context.Context, in *struct {
 	case !access.PrincipalOf(ctx).Owns(d.Owner):
 		return nil, notOwner(in.ID)
 	}
+	const lastWrite = 6 * time.Second // after a deletion, by when both mergers have written the query's last bin
+	millis, _ := inspect(h.backend, h.backend.Millis)
+	time.Sleep(lastWrite - time.Duration(max(millis-d.DeletedMS, 0))*time.Millisecond)
 	return useStore(ctx, h, func(ctx context.Context, kept *history.History) (*struct{}, error) { return nil, kept.Remove(ctx, d) })
 }
 

@@ -5,7 +5,9 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"maps"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,7 +51,6 @@ var historyBugs = []mutants.Bug{
 		{Package: "internal/history", After: "c := open[0]", Code: "last = key{}"},
 		{Package: "internal/history", After: "want, true, func(b *Bin) error {", Code: "done = key{}"},
 	}},
-	bug("a-compaction-ignores-a-failed-write", "history", "\t\terr = w.finish(ctx)", "err = nil"),
 }
 
 // keptHistory is the store of a cluster that has one.
@@ -91,6 +92,10 @@ func (c *cluster) disturbHistory() {
 		c.files.Lose()
 	case c.Chance(0.15) && c.mayBeIncomplete == nil && len(c.standing()) > 0:
 		c.change(pick(c, c.standing()...))
+	}
+	if files := c.files.Files(); len(files) > 0 && !c.failing && c.Chance(0.2) { // as when two mergers write at once
+		name := pick(c, slices.Sorted(maps.Keys(files))...)
+		must(c.files.Write(context.Background(), fmt.Sprintf("%s_%016x.parquet", name[:strings.LastIndex(name, "_")], c.Random.Uint64()), files[name]))
 	}
 	if c.Chance(0.1) {
 		c.tally["compactions"]++

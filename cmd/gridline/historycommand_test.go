@@ -1,0 +1,95 @@
+package main
+
+import (
+	"fmt"
+	"net/http/httptest"
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/johannesboyne/gofakes3"
+	"github.com/johannesboyne/gofakes3/backend/s3mem"
+
+	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/cmd/internal/flags"
+	"github.com/gridline/gridline/internal/lab/harness"
+	"github.com/gridline/gridline/internal/lab/long"
+)
+
+func TestAChangeIsReportedOnlyWhenTheBandsAreApart(t *testing.T) {
+	band := func(low, high float64) *step {
+		return &step{Answer: api.Answer{Status: api.OK, Values: []api.Value{{Quantile: 0.85, SpeedMPS: low, LowMPS: low, HighMPS: high}}}}
+	}
+	for verdict, periods := range map[string][2]*step{
+		"faster": {band(10, 11), band(11.01, 12)}, "slower": {band(10, 11), band(9, 9.99)},
+		tooClose: {band(10, 11), band(11, 12)}, "the same": {band(10, 10), band(10, 10)},
+		"no figure: ok before, incomplete after": {band(10, 11), {Answer: api.Answer{Status: api.Incomplete}}},
+	} {
+		if got := compare(periods[0], periods[1]); got[0].Verdict != verdict {
+			t.Errorf("%q, not %q", got[0].Verdict, verdict)
+		}
+	}
+}
+
+func TestAPeriodIsInTheChosenZoneAndHasWholeSteps(t *testing.T) {
+	var period flags.Period
+	check(t, period.UnmarshalText([]byte("2020-03-29..2020-03-29T03:40")))
+	f := binFlags{Step: 1800, Hours: "1-2", zoneFlag: zoneFlag{TZ: "Europe/London"}}
+	r, err := f.request(period.From, period.To, 300)
+	midnight := time.Date(2020, 3, 29, 0, 0, 0, 0, time.UTC) // the clocks go forward an hour later
+	if check(t, err); r.FromMS != midnight.UnixMilli() || r.ToMS != midnight.Add(150*time.Minute).UnixMilli() || r.TZ != f.TZ {
+		t.Errorf("%+v", r)
+	}
+}
+
+func TestTheHistoryCommandWorksOnABucket(t *testing.T) {
+	long.Waits(t, "it waits for a bin")
+	buckets := s3mem.New()
+	check(t, buckets.CreateBucket("traffic"))
+	server := httptest.NewServer(gofakes3.New(buckets).Server())
+	t.Cleanup(server.Close)
+	for name, value := range map[string]string{"ENDPOINT_URL_S3": server.URL, "REGION": "here", "ACCESS_KEY_ID": "id", "SECRET_ACCESS_KEY": "secret"} {
+		t.Setenv("AWS_"+name, value)
+	}
+	file := harness.SmallCity()
+	file.HistoryBinS = 5
+	up := &harness.Launcher{Dir: t.TempDir(), CityFile: harness.WriteCity(t, file), Flags: "--history-store s3://traffic/gridline"}
+	up.Up(t)
+	run := func(line, want string) {
+		t.Helper()
+		if got := string(harness.Launch(t, line+" --dir "+up.Dir).MustSucceed(t)); !strings.Contains(got, want) {
+			t.Errorf("gridline %s printed no %q:\n%s", line, want, got)
+		}
+	}
+	run("query add all --epsilon 0", "Registered")
+	gateways := up.Connect(t)
+	q, err := gateways.Query(t.Context(), "all")
+	check(t, err)
+	first := api.HistoryRequest{FromMS: (q.CreatedMS/5000 + 1) * 5000, ToMS: (q.CreatedMS/5000 + 2) * 5000}
+	harness.Await(t, "a recorded bin", func() bool {
+		answers, err := gateways.History(t.Context(), first)
+		return err == nil && answers[0].Status == api.Empty
+	})
+
+	at := time.Now().UTC().Truncate(time.Hour).Add(-5 * time.Hour)
+	readings, saved := filepath.Join(t.TempDir(), "old.csv"), filepath.Join(t.TempDir(), "saved.parquet")
+	lon, lat := (file.BBox[0]+file.BBox[2])/2, (file.BBox[1]+file.BBox[3])/2
+	check(t, os.WriteFile(readings, fmt.Appendf(nil, "vehicle,t_ms,lon,lat,speed_mps\na,%d,%f,%f,10\na,%d,%[2]f,%[3]f,20\nb,x,0,0,0\n",
+		at.UnixMilli(), lon, lat, at.Add(time.Hour).UnixMilli()), 0o600))
+	hour := func(n time.Duration) string { return at.Add(n * time.Hour).Format(time.RFC3339) }
+	run("history import "+readings+" --covers "+hour(0)+".."+hour(2), "Read 3 rows, and left out 1.")
+	run("query change all -p 99", "p99")
+	run("history all --unit mph --from "+hour(0)+" --to "+hour(2), "44.7")
+	run("history compare all --before "+hour(0)+".."+hour(1)+" --after "+hour(1)+".."+hour(2), "faster")
+	run("query rm all", "Deleted")
+	run("history list", "all")
+	generation := fmt.Sprint(" --generation ", q.Generation)
+	run("history all --step 1h --from "+hour(0)+" --to "+hour(3)+" -o "+saved+generation, "Wrote 3 rows")
+	run("history rm all"+generation, "Removed")
+	run("history list", "No history")
+	if left, err := buckets.ListBucket("traffic", nil, gofakes3.ListBucketPage{}); err != nil || len(left.Contents) > 0 {
+		t.Errorf("the bucket still has %+v, %v", left, err)
+	}
+}
