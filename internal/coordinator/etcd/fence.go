@@ -230,8 +230,7 @@ func (e *Embedded) watchPeers(member *running) {
 			case r.Running && holder != 0 && holder != member.run && r.Generation >= member.generation:
 				member.superseded.Store(true)
 				member.Server.HardStop()
-			case r.Generation > member.generation,
-				len(peers) == 1 && r.WaitingFor == e.config.Name && member.Server.Leader() == 0:
+			case r.makesLeave(e.config.Name, member.generation, len(peers), member.Server.Leader() != 0):
 				member.leave()
 			}
 		}
@@ -241,6 +240,11 @@ func (e *Embedded) watchPeers(member *running) {
 			e.setObstacle("")
 		}
 	}
+}
+
+// makesLeave reports whether a peer's reply, of so many, is a reason for a member to leave Raft.
+func (r registrations) makesLeave(self string, generation uint64, replies int, led bool) bool {
+	return r.Generation > generation || replies == 1 && r.WaitingFor == self && !led
 }
 
 // connKey finds a request's connection, under any TLS, in its context.

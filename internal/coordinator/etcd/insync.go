@@ -42,9 +42,33 @@ type inSyncSet struct {
 	member *running
 	term   uint64 // etcd's
 
-	mu        sync.Mutex
+	mu sync.Mutex
+	tally
+}
+
+// A tally decides when the writes of one term may be acknowledged.
+type tally struct {
+	saved     map[string]uint64 // the runs that have saved all that was committed when the round began
 	pair      map[string]uint64 // the runs of the set, while the witnesses know that it has only two
 	announced map[string]uint64 // the runs that the witnesses were last asked to record
+	asked     bool              // in this round
+}
+
+func (t *tally) begin() { t.saved, t.asked = map[string]uint64{}, false }
+
+// announce reports whether the witnesses are to record the members that have saved everything. All three are needed until they have.
+func (t *tally) announce(late bool) bool {
+	if len(t.saved) == 3 && !maps.Equal(t.saved, t.announced) || len(t.saved) == 2 && late && !t.asked {
+		t.pair, t.announced, t.asked = nil, maps.Clone(t.saved), true
+		return true
+	}
+	return false
+}
+
+func (t *tally) recorded() { t.pair = t.saved }
+
+func (t *tally) complete() bool {
+	return len(t.saved) == 3 || t.pair != nil && maps.Equal(t.saved, t.pair)
 }
 
 var errOutvoted = errors.New("the witnesses know of a later leader")
@@ -64,50 +88,38 @@ func (s *inSyncSet) collect(ctx context.Context) error {
 	for name := range s.e.config.Peers {
 		go s.poll(ctx, name, replies)
 	}
-	saved := map[string]uint64{}
+	s.begin()
 	var witnessed <-chan wire.WitnessReply
 	patience := time.NewTicker(s.e.lagLimit())
 	defer patience.Stop()
-	for {
+	for !s.complete() {
+		late := false
 		select {
 		case r := <-replies:
-			saved[r.Name] = r.Run
+			s.saved[r.Name] = r.Run
 		case <-patience.C:
+			late = true
 			if witnessed != nil {
-				s.e.setObstacle(fmt.Sprintf(awaitingWitnesses, s.e.missingFrom(saved)))
-			} else if len(saved) == 2 {
-				witnessed = s.announce(saved)
-			}
-			if witnessed != nil && s.e.forced.Load() {
-				s.pair = saved
+				s.e.setObstacle(fmt.Sprintf(awaitingWitnesses, s.e.missingFrom(s.saved)))
 			}
 		case reply := <-witnessed:
 			if !reply.Granted {
 				s.member.leave() // resume.go then begins a generation that the witnesses accept, if that is safe
 				return errOutvoted
 			}
-			s.pair = saved
+			s.recorded()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if len(saved) == len(s.e.config.Peers) {
-			if !maps.Equal(saved, s.announced) {
-				s.announce(saved)
-			}
-			return nil
+		if s.announce(late) {
+			set := wire.InSyncSet{Generation: s.member.generation, Term: s.term, Number: s.e.announcements.Add(1), Runs: s.announced}
+			witnessed = s.e.config.Witnesses.Ask(wire.WitnessRequest{InSync: &set})
 		}
-		if s.pair != nil && maps.Equal(saved, s.pair) {
-			return nil
+		if late && witnessed != nil && s.e.forced.Load() {
+			s.recorded()
 		}
 	}
-}
-
-// announce asks the witnesses to record a set whose members have saved everything. All three are needed until they have.
-func (s *inSyncSet) announce(runs map[string]uint64) <-chan wire.WitnessReply {
-	s.pair = nil
-	s.announced = maps.Clone(runs)
-	set := wire.InSyncSet{Generation: s.member.generation, Term: s.term, Number: s.e.announcements.Add(1), Runs: s.announced}
-	return s.e.config.Witnesses.Ask(wire.WitnessRequest{InSync: &set})
+	return nil
 }
 
 // readmit takes members back into the set as they catch up, until the term ends.

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"io"
-	"maps"
 	"net/http"
 	"os"
-	"slices"
 	"time"
 )
 
@@ -124,10 +122,7 @@ func (e *Embedded) tryToRecover(ctx context.Context, own logStatus, began time.T
 	// Of two members that wait for each other, the one that decides may hurry, unless it needs the third.
 	awaited := e.waitingFor.Load()
 	peers := e.survey(ctx, awaited == nil || *awaited > e.config.Name && e.Obstacle() == "")
-	overdue := time.Since(began) >= e.config.Election
-	for _, r := range peers {
-		overdue = overdue || r.WaitingFor == e.config.Name
-	}
+	peer, decides := partnerAmong(peers, e.config.Name, time.Since(began) >= e.config.Election)
 	e.attempt.Lock()
 	defer e.attempt.Unlock()
 	if ctx.Err() != nil {
@@ -141,12 +136,11 @@ func (e *Embedded) tryToRecover(ctx context.Context, own logStatus, began time.T
 		if err = e.register(ctx, peers); err == nil {
 			err = e.catchUp(ctx, own)
 		}
-	case len(peers) == 1 && overdue:
-		peer := slices.Collect(maps.Keys(peers))[0]
+	case peer != "":
 		if before := e.waitingFor.Swap(&peer); before == nil || *before != peer {
 			e.setObstacle("")
 		}
-		if peer < e.config.Name || peers[peer].WaitingFor != e.config.Name {
+		if !decides {
 			return fmt.Errorf("only %s answers", peer)
 		}
 		err = e.resumeWith(ctx, own, peer)
@@ -159,6 +153,16 @@ func (e *Embedded) tryToRecover(ctx context.Context, own logStatus, began time.T
 		e.finishRecovery()
 	}
 	return err
+}
+
+// partnerAmong returns the peer with which a member is to resume, if any, and whether the member is to take the steps now.
+func partnerAmong(peers map[string]registrations, self string, overdue bool) (peer string, decides bool) {
+	for name, r := range peers {
+		if len(peers) == 1 && (overdue || r.WaitingFor == self) {
+			return name, self < name && r.WaitingFor == self
+		}
+	}
+	return "", false
 }
 
 func (e *Embedded) catchUp(ctx context.Context, own logStatus) error {

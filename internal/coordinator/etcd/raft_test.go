@@ -1,0 +1,129 @@
+package etcd
+
+import (
+	"slices"
+	"time"
+)
+
+// A raftNode stands for etcd. It elects and replicates in whole steps, with pre-votes and a leader that needs a quorum.
+type raftNode struct {
+	run, generation uint64
+	leader          *raftNode
+	timeout         time.Duration // when it gives up its leader, or stands
+	heard           time.Duration
+	applied         []entry
+
+	// While it leads.
+	write   []entry // the log up to the write that waits to be acknowledged
+	since   time.Duration
+	writeAt time.Duration
+	writer
+}
+
+func (d *modelDisk) last() position {
+	if len(d.log) == 0 {
+		return position{}
+	}
+	return position{d.log[len(d.log)-1].term, uint64(len(d.log))}
+}
+
+func (p *process) appendEntry() {
+	p.disk.log = append(slices.Clip(p.disk.log), entry{p.disk.term, p.newID()})
+}
+
+func (p *process) startRaft(run uint64) {
+	p.raft = &raftNode{run: run, generation: p.disk.term >> generationShift, timeout: p.now + election + p.upTo(election)}
+	p.say("%s enters Raft in generation %d", p.name, p.raft.generation)
+}
+
+// talksTo reports whether Raft's messages pass both ways between two processes.
+func (p *process) talksTo(q *process) bool {
+	return q.name != p.name && q.working() && q.raft != nil && q.raft.generation == p.raft.generation &&
+		!p.cut[[2]string{p.name, q.name}] && !p.cut[[2]string{q.name, p.name}] &&
+		p.holder(q.name) == q.raft.run && q.holder(p.name) == p.raft.run
+}
+
+func (p *process) runRaft() {
+	r := p.raft
+	if p.now >= r.timeout {
+		r.leader, r.timeout = nil, p.now+election+p.upTo(election)
+		p.stand()
+	}
+	if r.leader == r {
+		p.replicate()
+	}
+	if r.leader == r {
+		p.serveWrites()
+	}
+}
+
+func (p *process) stand() {
+	for _, q := range p.processes {
+		if !p.talksTo(q) || q.raft.leader != nil && p.now-q.raft.heard < election || p.disk.last().before(q.disk.last()) {
+			continue
+		}
+		p.disk.term = max(p.disk.term, q.disk.term) + 1
+		q.disk.term, q.raft.leader = p.disk.term, nil
+		p.appendEntry()
+		p.raft.leader, p.raft.heard, p.raft.write, p.raft.writeAt = p.raft, p.now, nil, 0
+		p.beginTerm()
+		p.say("%s leads in term %x", p.name, p.disk.term)
+		return
+	}
+}
+
+func (p *process) replicate() {
+	for _, q := range p.processes {
+		switch {
+		case !p.talksTo(q) || p.random.IntN(3) == 0:
+		case q.disk.term > p.disk.term:
+			p.disk.term, p.raft.leader = q.disk.term, nil
+			return
+		case !extends(p.disk.log, q.raft.applied) && !p.forced:
+			p.fail("%s has applied an entry that its leader lacks", q.name)
+		default:
+			q.disk.log, q.disk.term, q.raft.leader = p.disk.log, p.disk.term, p.raft
+			for _, r := range []*raftNode{p.raft, q.raft} {
+				r.applied, r.heard, r.timeout = p.disk.log, p.now, p.now+election+p.upTo(election)
+			}
+		}
+	}
+}
+
+// commits reports whether the process could commit a write just now.
+func (p *process) commits() bool {
+	follows := func(q, leader *process) bool {
+		return q.talksTo(leader) && leader.raft.leader == leader.raft && q.raft.leader == leader.raft && extends(q.disk.log, leader.disk.log)
+	}
+	return p.working() && p.raft != nil && slices.ContainsFunc(p.processes, func(q *process) bool {
+		return p.talksTo(q) && (follows(p, q) || follows(q, p))
+	})
+}
+
+// serveWrites has a leader write again and again, and asks every member whether it has saved each write.
+func (p *process) serveWrites() {
+	r := p.raft
+	if r.write == nil {
+		if p.now < r.writeAt {
+			return
+		}
+		p.appendEntry()
+		r.write, r.since = p.disk.log, p.now
+		p.beginRound()
+	}
+	if !extends(r.applied, r.write) {
+		r.since = p.now
+		return
+	}
+	for _, name := range names {
+		if q := p.reach(name); name == p.name {
+			p.noteSaved(name, r.run)
+		} else if q != nil && p.talksTo(q) && q.raft.leader == r && extends(q.raft.applied, r.write) {
+			p.noteSaved(name, q.raft.run)
+		}
+	}
+	if p.mayAcknowledge(p.now-r.since >= election/2) {
+		p.acknowledge(r.write)
+		r.write, r.writeAt = nil, p.now+p.upTo(election)
+	}
+}
