@@ -14,8 +14,8 @@ be treated as suspect.
 | Remove the member and add it again, empty | The usual advice, and our first plan. It needs a live quorum, so a restart of all three needs a second mechanism (`--force-new-cluster`, which drops entries not known to be committed). Between the two steps the cluster has two members, and a crash there needs a third. Not built. |
 | **Take a peer's log before starting, and keep the identity** | One path for all cases, and the membership never changes. It costs a copy of the database at each start, and depends on etcd's file formats, through its own `wal` package. |
 
-The argument is at the top of `internal/coordinator/etcd/recover.go`. It needs **both** peers of a member that has restarted.
-[Another entry](two-coordinators.md) says how two resume when the third is lost. The argument counts to three, so an embedded etcd has one member or three.
+The argument is at the top of `internal/coordinator/etcd/quorum/status.go`. It needs **both** peers of a member that has restarted.
+[Another entry](two-coordinators.md) says how two resume when the third is lost, and [a third](coordinator-recovery.md) how the two cases became one. The argument counts to three, so an embedded etcd has one member or three.
 
 etcd's database has no checksums, so each of our transactions also writes a digest of all rows. Two guesses were wrong:
 

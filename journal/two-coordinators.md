@@ -24,7 +24,7 @@ They were judged by counter-example. Only the last was built.
 
 ## The rule
 
-The code is in `insync.go` and `resume.go` in `internal/coordinator/etcd`.
+The code is in `internal/coordinator/etcd/quorum`. Steps 3 and 4 have since become [a vote](coordinator-recovery.md), with the same conditions.
 
 1. A write is acknowledged, or shown to any node, only when every member of the set has it on disk. Each term begins with all three.
 2. A member that is 0.75 s late is left out, once more than half of the city file's stations have the smaller set on disk. It is taken back when it has caught up.
@@ -42,7 +42,7 @@ The assumption is the old one: at most one of the three disks is bad.
 | The third still leads, with an earlier process of one of the pair | Its set holds a process that has left Raft, and the promise denies it another set. It can commit, but acknowledge nothing. |
 | The third has applied entries that the pair lacks | They were never acknowledged. Generations exchange no Raft messages, so it leaves Raft and copies a peer's database. Plain etcd would diverge or crash here. |
 | The third's log is longer, and wins a later comparison | The new generation's entry outranks every earlier one. |
-| The pair dies after the promise | A leader of the old generation still acknowledges with all three. When it is refused a smaller set, it leaves Raft, and a pair begins a later generation. |
+| The pair dies after the promise | We thought that the old generation could go on with all three, and leave Raft when it was refused a smaller set. That was [wrong](coordinator-recovery.md). |
 
 etcd does not say which followers have saved an entry, and a follower may apply an entry before it has saved it. So the leader asks each member to make two linearizable reads.
 The first shows that the entry is applied. etcd sends the second only after it has finished saving.
@@ -75,4 +75,3 @@ In one run with 100 stations and no traffic, everything was killed, and one coor
 - An operator is still needed when a coordinator was out of sync, and then both others stopped, and only one of those returns. That includes a power cut
   that takes one coordinator more than 0.75 s before the others, if a write falls in between and a different one never returns. `gridline resume-coordinators` then goes on with the better log.
 - A new cluster needs all three once.
-- The simulation has no etcd, so none of this is simulated. It is tested with real etcd members, and by `faults`.

@@ -8,7 +8,6 @@ import (
 	"fmt"
 	"log/slog"
 	"maps"
-	"math/rand/v2"
 	"net"
 	"net/http"
 	"net/url"
@@ -29,6 +28,7 @@ import (
 	"go.uber.org/zap"
 	"go.uber.org/zap/zapcore"
 
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/trust"
@@ -72,37 +72,39 @@ type Embedded struct {
 	server    *http.Server
 	http      *http.Client
 	keepAlive *http.Client // for the calls that follow every write
+	began     time.Time
 
-	run        atomic.Uint64 // a random id that distinguishes this start from all others with the same name
-	generation atomic.Uint64 // of the log on the disk
-	fence      fence
+	mu     sync.Mutex
+	member *quorum.Member
+	conns  map[net.Conn]string // the connections with a Raft request in flight, and the member at the other end
 
-	disk        sync.RWMutex // held to replace the member's files, or to start or stop on them
-	running     atomic.Pointer[running]
-	earlierRuns []uint64 // guarded by disk
+	disk    sync.RWMutex // held to replace the member's files, or to start or stop on them
+	running atomic.Pointer[running]
 
-	attempt    sync.Mutex // held during an attempt to recover
-	recovered  func()     // nil unless the member is recovering; guarded by attempt
-	waitingFor atomic.Pointer[string]
+	life   context.Context // ends when the member has stopped for good, with the reason
+	end    context.CancelCauseFunc
+	tasks  sync.WaitGroup
+	warned time.Time // of a step that failed
 
-	obstacle      atomic.Pointer[string]
-	forced        atomic.Bool
-	announcements atomic.Uint64 // of in-sync sets
+	leftOut atomic.Pointer[string] // the member without which a write waits for the witnesses
+	orders  chan struct{}          // the operator's, for that write to go on without them
 }
 
+// running is etcd during one stay in Raft.
 type running struct {
 	*embed.Etcd
 	client          *clientv3.Client
 	raft            http.Handler
 	run, generation uint64
-
-	superseded, left atomic.Bool
 }
 
-// leave takes the member out of Raft. Campaign then starts it again.
-func (r *running) leave() {
-	r.left.Store(true)
-	r.Server.HardStop()
+func (r *running) stopped() bool {
+	select {
+	case <-r.Server.StoppingNotify():
+		return true
+	default:
+		return false
+	}
 }
 
 // Embed opens the member's port, where it tells its peers the status of its log. It takes no part in Raft before Start.
@@ -126,9 +128,12 @@ func Embed(c Config) (*Embedded, error) {
 		config:    c,
 		http:      &http.Client{Transport: &http.Transport{DisableKeepAlives: true, TLSClientConfig: security}},
 		keepAlive: &http.Client{Transport: &http.Transport{IdleConnTimeout: time.Minute, TLSClientConfig: security}},
-		fence:     fence{holders: map[string]incarnation{}, conns: map[net.Conn]string{}},
+		began:     time.Now(),
+		member:    quorum.NewMember(c.Name, slices.Collect(maps.Keys(c.Peers)), c.Election),
+		conns:     map[net.Conn]string{},
+		orders:    make(chan struct{}),
 	}
-	e.run.Store(rand.Uint64() | 1)
+	e.life, e.end = context.WithCancelCause(context.Background())
 	if c.Listen == "" {
 		c.Listen = urls[c.Name][0].Host
 	}
@@ -142,9 +147,8 @@ func Embed(c Config) (*Embedded, error) {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET "+statusPath, e.serveStatus)
 	mux.HandleFunc("GET "+imagePath, e.serveImage)
-	mux.HandleFunc("GET "+registerPath, e.serveRegister)
+	mux.HandleFunc("GET "+commitPath, e.serveCommit)
 	mux.HandleFunc("GET "+syncPath, e.serveSync)
-	mux.HandleFunc("GET "+resumePath, e.serveResume)
 	mux.HandleFunc("/", e.serveRaft)
 	e.server = &http.Server{Handler: mux, ConnContext: withConn, ReadHeaderTimeout: requestTimeout, ErrorLog: slog.NewLogLogger(c.Log.Handler(), slog.LevelDebug)}
 	go e.server.Serve(listener)
@@ -167,13 +171,43 @@ func (c *Config) security() (security *tls.Config, _ error) {
 	return security, nil
 }
 
-// Start recovers a log that is safe to use (recover.go), and then starts etcd.
+// Start returns when the member has a log that is safe to use (recover.go), and has entered Raft.
+// From then until Close, it leaves Raft and recovers again whenever it has to.
 func (e *Embedded) Start(ctx context.Context) error {
-	config, err := e.settings()
-	if err != nil {
+	if _, err := e.settings(); err != nil {
 		return err
 	}
-	if err := e.recover(ctx); err != nil {
+	if len(e.config.Peers) == 1 {
+		return e.startAlone(ctx)
+	}
+	for _, peer := range e.otherNames() {
+		e.tasks.Go(func() { e.watchPeer(e.life, peer) })
+	}
+	e.tasks.Go(func() {
+		e.end(e.takeSteps(e.life))
+		if member := e.running.Load(); member != nil && errors.Is(context.Cause(e.life), ErrSuperseded) {
+			member.Server.HardStop()
+		}
+	})
+	_, err := e.awaitRunning(ctx)
+	return err
+}
+
+func (e *Embedded) awaitRunning(ctx context.Context) (*running, error) {
+	for e.life.Err() == nil && ctx.Err() == nil {
+		if member := e.running.Load(); member != nil && !member.stopped() {
+			return member, nil
+		} else if len(e.config.Peers) == 1 {
+			return nil, ErrStopped
+		}
+		time.Sleep(e.stepInterval())
+	}
+	return nil, cmp.Or(context.Cause(e.life), ctx.Err())
+}
+
+func (e *Embedded) enterRaft(own quorum.Status) error {
+	config, err := e.settings()
+	if err != nil {
 		return err
 	}
 	e.disk.Lock()
@@ -183,10 +217,7 @@ func (e *Embedded) Start(ctx context.Context) error {
 		return err
 	}
 	if len(e.config.Peers) > 1 {
-		if err := e.bootstrap(folder); err != nil {
-			return fmt.Errorf("starting etcd: %w", err)
-		}
-		config.AdvertisePeerUrls[0].RawQuery = url.Values{runParameter: {fmt.Sprint(e.run.Load())}, generationParameter: {fmt.Sprint(e.generation.Load())}}.Encode()
+		config.AdvertisePeerUrls[0].RawQuery = url.Values{runParameter: {fmt.Sprint(own.Run)}, generationParameter: {fmt.Sprint(own.Generation)}}.Encode()
 	}
 	member, err := embed.StartEtcd(config)
 	if err != nil {
@@ -196,55 +227,43 @@ func (e *Embedded) Start(ctx context.Context) error {
 		member.Close()
 		return err
 	}
-	started := &running{
+	e.running.Store(&running{
 		Etcd: member, client: v3client.New(member.Server), raft: etcdhttp.NewPeerHandler(member.GetLogger(), member.Server),
-		run: e.run.Load(), generation: e.generation.Load(),
-	}
-	e.running.Store(started)
-	if len(e.config.Peers) > 1 {
-		go e.watchPeers(started)
-	}
+		run: own.Run, generation: own.Generation,
+	})
 	return nil
 }
 
-// restart makes a member that has left Raft recover as a new process would.
-func (e *Embedded) restart(ctx context.Context, member *running) error {
+func (e *Embedded) leaveRaft() {
 	e.config.Log.Warn("leaving etcd's Raft group, to compare logs again")
 	e.disk.Lock()
+	defer e.disk.Unlock()
+	member := e.running.Swap(nil)
+	member.Server.HardStop()
 	member.client.Close()
 	member.Close()
-	e.earlierRuns = append(e.earlierRuns, member.run)
-	e.run.Store(rand.Uint64() | 1)
-	e.running.Store(nil)
-	e.fence.reset()
-	e.disk.Unlock()
-	return e.Start(ctx)
 }
 
-// bootstrap makes etcd write the first entries of a new log, which list the members. This needs a separate short run:
-// without a log, etcd must advertise the member's URL with no run parameter, and the peers' fences reject such requests.
-func (e *Embedded) bootstrap(f folder) error {
-	if !f.empty() {
-		return nil
-	}
+// bootstrap makes etcd write the first entries of a new log, which list the members, and returns its end. This needs a separate short
+// run: without a log, etcd must advertise the member's URL with no run parameter, and the peers' fences reject such requests.
+func (e *Embedded) bootstrap() (last quorum.Position, err error) {
 	config, err := e.settings()
 	if err != nil {
-		return err
+		return last, err
 	}
 	config.ListenClientUrls = nil
+	e.disk.Lock()
+	defer e.disk.Unlock()
 	member, err := embed.StartEtcd(config)
 	if err != nil {
-		return err
+		return last, fmt.Errorf("starting etcd: %w", err)
 	}
-	defer member.Close()
-	for member.Server.AppliedIndex() < uint64(len(e.config.Peers)) {
-		select {
-		case <-member.Server.StoppingNotify():
-			return ErrStopped
-		case <-time.After(time.Millisecond):
-		}
+	for starting := (&running{Etcd: member}); member.Server.AppliedIndex() < uint64(len(e.config.Peers)) && !starting.stopped(); {
+		time.Sleep(time.Millisecond)
 	}
-	return nil
+	member.Close()
+	log, _ := e.inspect()
+	return log.Last, nil
 }
 
 func (e *Embedded) settings() (*embed.Config, error) {
@@ -291,6 +310,8 @@ func (e *Embedded) settings() (*embed.Config, error) {
 
 // Close implements Backend. A member that leads first transfers etcd's leadership to another.
 func (e *Embedded) Close() {
+	e.end(ErrStopped)
+	e.tasks.Wait()
 	if member := e.running.Load(); member != nil {
 		member.client.Close()
 		// When the others are stopping too, etcd would wait seven seconds for one to take over.
@@ -316,29 +337,9 @@ var ErrStopped = errors.New("the embedded etcd has stopped")
 
 // Campaign implements Backend. It must follow Start.
 func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*Term, error) {
-	member := e.running.Load()
-	for {
-		if member == nil {
-			return nil, ErrStopped
-		}
-		if member.superseded.Load() {
-			return nil, ErrSuperseded
-		}
-		if member.left.Load() {
-			follow("")
-			if err := e.restart(ctx, member); err != nil {
-				return nil, errors.Join(ErrStopped, err)
-			}
-			member = e.running.Load()
-		}
-		leader := member.Server.Leader()
-		if leader == member.Server.MemberID() {
-			break
-		}
-		follow(member.nameOf(leader))
-		if err := member.awaitOtherLeader(ctx, leader); err != nil && !member.superseded.Load() && !member.left.Load() {
-			return nil, err
-		}
+	member, err := e.awaitLead(ctx, follow)
+	if err != nil {
+		return nil, err
 	}
 	try, cancel := context.WithTimeout(ctx, requestTimeout)
 	defer cancel()
@@ -348,7 +349,7 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 	}
 	term := newTerm(ctx, member.client, Prefix, embeddedLimits, r.Header.Revision)
 	if len(e.config.Peers) > 1 {
-		set := &inSyncSet{e: e, member: member, term: r.Header.RaftTerm}
+		set := newInSyncSet(e, member, r.Header.RaftTerm, r.Header.Revision)
 		term.awaitInSync = set.await
 		go set.readmit(term.ctx)
 	}
@@ -357,6 +358,51 @@ func (e *Embedded) Campaign(ctx context.Context, follow func(leader string)) (*T
 		term.cancel(errors.New("this member no longer leads etcd"))
 	}()
 	return term, nil
+}
+
+// awaitLead returns when the member leads etcd.
+func (e *Embedded) awaitLead(ctx context.Context, follow func(leader string)) (*running, error) {
+	for {
+		member, err := e.awaitRunning(ctx)
+		if err != nil {
+			return nil, errors.Join(ErrStopped, err)
+		}
+		leader := member.Server.Leader()
+		if leader == member.Server.MemberID() {
+			return member, nil
+		}
+		follow(member.nameOf(leader))
+		if member.awaitOtherLeader(ctx, leader) != nil {
+			follow("")
+		}
+	}
+}
+
+// Obstacle implements Backend.
+func (e *Embedded) Obstacle() (sentence string) {
+	if name := e.leftOut.Load(); name != nil {
+		return quorum.AwaitingWitnesses(*name)
+	}
+	if len(e.config.Peers) > 1 {
+		e.decide(func(m *quorum.Member, _ time.Duration) { sentence = m.Obstacle() })
+	}
+	return sentence
+}
+
+// Force implements Backend.
+func (e *Embedded) Force() (applies bool) {
+	e.decide(func(m *quorum.Member, _ time.Duration) { applies = m.Force() })
+	if e.leftOut.Load() != nil {
+		select {
+		case e.orders <- struct{}{}:
+			applies = true
+		case <-time.After(e.lagLimit()):
+		}
+	}
+	if applies {
+		e.config.Log.Warn("an operator has ordered two coordinators to go on without the third")
+	}
+	return applies
 }
 
 func (r *running) nameOf(id types.ID) string {

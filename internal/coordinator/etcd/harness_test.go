@@ -33,20 +33,21 @@ type testCluster struct {
 	witness witness
 	saved   map[string]string // what has been acknowledged
 
-	copyDelay time.Duration // added to each copy of a database, by members that start from now on
+	copying func(*http.Request, *http.Response) // called as each copy of a database begins, by members that start from now on
 }
 
-// slowCopies delays the requests for a peer's database.
-type slowCopies struct {
+// watchedCopies shows a test the copies of a peer's database.
+type watchedCopies struct {
 	http.RoundTripper
-	delay time.Duration
+	copying func(*http.Request, *http.Response)
 }
 
-func (s slowCopies) RoundTrip(r *http.Request) (*http.Response, error) {
-	if r.URL.Path == imagePath {
-		time.Sleep(s.delay)
+func (w watchedCopies) RoundTrip(r *http.Request) (*http.Response, error) {
+	response, err := w.RoundTripper.RoundTrip(r)
+	if err == nil && r.URL.Path == imagePath && w.copying != nil {
+		w.copying(r, response)
 	}
-	return s.RoundTripper.RoundTrip(r)
+	return response, err
 }
 
 // A witness stands for a majority of them.
@@ -55,6 +56,8 @@ type witness struct {
 	record   wire.WitnessRecord
 	down     atomic.Bool
 	revision atomic.Int64
+
+	losePromises atomic.Bool // it records them, and its replies are lost
 }
 
 func (w *witness) Ask(request wire.WitnessRequest) <-chan wire.WitnessReply {
@@ -63,7 +66,9 @@ func (w *witness) Ask(request wire.WitnessRequest) <-chan wire.WitnessReply {
 	reply := make(chan wire.WitnessReply, 1)
 	if !w.down.Load() {
 		granted, _ := w.record.Grant(&request)
-		reply <- wire.WitnessReply{Granted: granted, Record: w.record}
+		if request.Promise == nil || !w.losePromises.Load() {
+			reply <- wire.WitnessReply{Granted: granted, Record: w.record}
+		}
 	}
 	return reply
 }
@@ -121,7 +126,7 @@ func (c *testCluster) start(members ...int) {
 		e, err := Embed(c.configs[i])
 		must(c.T, err)
 		ctx, cancel := context.WithCancel(context.Background())
-		e.http.Transport = slowCopies{e.http.Transport, c.copyDelay}
+		e.http.Transport = watchedCopies{e.http.Transport, c.copying}
 		c.members[i] = e
 		done := make(chan struct{})
 		c.stops[i] = func() {

@@ -17,6 +17,7 @@ import (
 	"google.golang.org/protobuf/encoding/protodelim"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/platform/disk"
 )
 
@@ -31,11 +32,11 @@ type raftLog struct {
 	entries  []*raftpb.Entry
 }
 
-func (l *raftLog) last() position {
+func (l *raftLog) last() quorum.Position {
 	if n := len(l.entries); n > 0 {
-		return position{l.entries[n-1].GetTerm(), l.entries[n-1].GetIndex()}
+		return quorum.Position{Term: l.entries[n-1].GetTerm(), Index: l.entries[n-1].GetIndex()}
 	}
-	return position{l.snapshot.GetTerm(), l.snapshot.GetIndex()}
+	return quorum.Position{Term: l.snapshot.GetTerm(), Index: l.snapshot.GetIndex()}
 }
 
 func writeImage(w io.Writer, log *raftLog, size int64, database io.WriterTo) error {
@@ -80,7 +81,8 @@ func readImage(r io.Reader, database io.Writer) (*raftLog, error) {
 }
 
 // stage checks an image and writes it to a temporary folder, which finishInstall then puts in place.
-func (e *Embedded) stage(image io.Reader, source logStatus) error {
+// The member is given a vote for itself in the log's term, so that it cannot vote twice in it.
+func (e *Embedded) stage(image io.Reader, step quorum.Step) error {
 	staged := folder(filepath.Join(e.config.Dir, "staged"))
 	if err := errors.Join(os.RemoveAll(string(staged)), os.MkdirAll(staged.path("snap"), 0o700)); err != nil {
 		return err
@@ -93,8 +95,8 @@ func (e *Embedded) stage(image io.Reader, source logStatus) error {
 	if err := errors.Join(err, database.Close()); err != nil {
 		return err
 	}
-	if log.last().before(source.Last) {
-		return errors.New("the log is shorter than the peer reported")
+	if len(e.config.Peers) > 1 && !step.Accepts(log.last(), log.state.GetTerm()) {
+		return errors.New("the log is no longer the one that its member described")
 	}
 	if err := checkDatabase(database.Name(), log, e.config.Peers); err != nil {
 		return err
@@ -106,16 +108,15 @@ func (e *Embedded) stage(image io.Reader, source logStatus) error {
 	if err != nil {
 		return err
 	}
-	if source.begins != 0 {
-		log.entries = append(log.entries, &raftpb.Entry{Term: new(source.begins << generationShift), Index: new(log.last().Index + 1)})
+	if step.Action == quorum.Begin {
+		log.entries = append(log.entries, &raftpb.Entry{Term: new(quorum.FirstTerm(step.Generation)), Index: new(log.last().Index + 1)})
 	}
 	log.owner.NodeID = new(uint64(id))
-	log.state.Term = new(max(log.state.GetTerm(), source.Term, log.last().Term))
+	log.state.Term = new(max(log.state.GetTerm(), log.last().Term))
 	log.state.Vote = new(uint64(id))
 	if err := errors.Join(staged.writeLog(log), staged.sync()); err != nil {
 		return err
 	}
-	e.generation.Store(log.state.GetTerm() >> generationShift)
 	return rename(string(staged), filepath.Join(e.config.Dir, "ready"))
 }
 

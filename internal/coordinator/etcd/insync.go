@@ -5,21 +5,14 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
-	"maps"
 	"net/http"
+	"slices"
 	"sync"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
-
-// Raft commits a write on two disks. If one of those is then lost and the other is suspect, nobody can tell what is missing.
-// So a write is acknowledged only when every member of the in-sync set has saved it, as in Kafka. Each term begins with all
-// three. A member that falls behind is left out, but only after most witnesses have recorded the smaller set: a record on
-// the coordinators' own disks could be rolled back together with the writes. resume.go reads the record.
-
-const syncPath = "/gridline/sync"
 
 // Witnesses are nodes other than coordinators, of a fixed set, that each keep a wire.WitnessRecord.
 type Witnesses interface {
@@ -36,103 +29,99 @@ type syncReply struct {
 	Run, Term uint64
 }
 
-// An inSyncSet holds back the acknowledgements of one term.
+// An inSyncSet holds back the acknowledgements of one term, for as long as quorum.InSync says.
 type inSyncSet struct {
 	e      *Embedded
 	member *running
 	term   uint64 // etcd's
 
-	mu sync.Mutex
-	tally
+	mu        sync.Mutex // held for a round
+	set       quorum.InSync
+	witnessed <-chan wire.WitnessReply // about the set that was last announced
 }
 
-// A tally decides when the writes of one term may be acknowledged.
-type tally struct {
-	saved     map[string]uint64 // the runs that have saved all that was committed when the round began
-	pair      map[string]uint64 // the runs of the set, while the witnesses know that it has only two
-	announced map[string]uint64 // the runs that the witnesses were last asked to record
-	asked     bool              // in this round
-}
-
-func (t *tally) begin() { t.saved, t.asked = map[string]uint64{}, false }
-
-// announce reports whether the witnesses are to record the members that have saved everything. All three are needed until they have.
-func (t *tally) announce(late bool) bool {
-	if len(t.saved) == 3 && !maps.Equal(t.saved, t.announced) || len(t.saved) == 2 && late && !t.asked {
-		t.pair, t.announced, t.asked = nil, maps.Clone(t.saved), true
-		return true
-	}
-	return false
-}
-
-func (t *tally) recorded() { t.pair = t.saved }
-
-func (t *tally) complete() bool {
-	return len(t.saved) == 3 || t.pair != nil && maps.Equal(t.saved, t.pair)
+// newInSyncSet is given the revision at which the Term began. One of etcd's terms can hold several, whose sets that orders.
+func newInSyncSet(e *Embedded, member *running, term uint64, revision int64) *inSyncSet {
+	first := wire.InSyncSet{Generation: member.generation, Term: term, Number: uint64(revision) << 24}
+	return &inSyncSet{e: e, member: member, term: term, set: quorum.InSync{Announced: first}}
 }
 
 var errOutvoted = errors.New("the witnesses know of a later leader")
 
 // await returns when the set has saved all that is committed.
-func (s *inSyncSet) await(ctx context.Context) error {
+func (s *inSyncSet) await(ctx context.Context) error { return s.round(ctx, false) }
+
+// round asks every member to confirm what is committed. If it is patient, it also waits a little for one that is not in the set.
+func (s *inSyncSet) round(ctx context.Context, patient bool) error {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	return s.collect(ctx)
-}
-
-func (s *inSyncSet) collect(ctx context.Context) error {
 	ctx, cancel := context.WithCancel(ctx)
 	defer cancel()
-	defer s.e.setObstacle("")
+	defer s.e.leftOut.Store(nil)
 	replies := make(chan syncReply, len(s.e.config.Peers))
 	for name := range s.e.config.Peers {
 		go s.poll(ctx, name, replies)
 	}
-	s.begin()
-	var witnessed <-chan wire.WitnessReply
-	patience := time.NewTicker(s.e.lagLimit())
-	defer patience.Stop()
-	for !s.complete() {
-		late := false
+	ticks := time.NewTicker(s.e.lagLimit())
+	defer ticks.Stop()
+	s.set.Begin()
+	for late := false; !s.set.All() && (!s.set.Complete() || patient && !late); {
 		select {
 		case r := <-replies:
-			s.saved[r.Name] = r.Run
-		case <-patience.C:
+			s.set.Saved(r.Name, r.Run)
+		case <-ticks.C:
 			late = true
-			if witnessed != nil {
-				s.e.setObstacle(fmt.Sprintf(awaitingWitnesses, s.e.missingFrom(s.saved)))
+			s.noteSilentWitnesses()
+		case reply := <-s.witnessed:
+			if err := s.hear(reply); err != nil {
+				return err
 			}
-		case reply := <-witnessed:
-			if !reply.Granted {
-				s.member.leave() // resume.go then begins a generation that the witnesses accept, if that is safe
-				return errOutvoted
-			}
-			s.recorded()
+		case <-s.e.orders:
+			s.set.Recorded()
 		case <-ctx.Done():
 			return context.Cause(ctx)
 		}
-		if s.announce(late) {
-			set := wire.InSyncSet{Generation: s.member.generation, Term: s.term, Number: s.e.announcements.Add(1), Runs: s.announced}
-			witnessed = s.e.config.Witnesses.Ask(wire.WitnessRequest{InSync: &set})
-		}
-		if late && witnessed != nil && s.e.forced.Load() {
-			s.recorded()
+		if set := s.set.Announce(late); set != nil {
+			s.witnessed = s.e.config.Witnesses.Ask(wire.WitnessRequest{InSync: set})
+			if s.e.status().Forced {
+				s.set.Recorded()
+			}
 		}
 	}
 	return nil
 }
 
-// readmit takes members back into the set as they catch up, until the term ends.
+func (s *inSyncSet) noteSilentWitnesses() {
+	for name := range s.e.config.Peers {
+		if runs := s.set.Announced.Runs; s.witnessed != nil && len(runs) == 2 && runs[name] == 0 {
+			s.e.leftOut.Store(&name)
+		}
+	}
+}
+
+func (s *inSyncSet) hear(reply wire.WitnessReply) error {
+	s.witnessed = nil
+	if !reply.Granted {
+		s.e.decide(func(m *quorum.Member, _ time.Duration) { m.Refused(s.member.run, reply.Record) })
+		return errOutvoted
+	}
+	s.set.Recorded()
+	return nil
+}
+
+// readmit takes members back into the set as they catch up, until the term ends. Between rounds, it hears the witnesses.
 func (s *inSyncSet) readmit(ctx context.Context) {
 	for ctx.Err() == nil {
 		s.mu.Lock()
-		announced := s.announced
+		select {
+		case reply := <-s.witnessed:
+			s.hear(reply)
+		default:
+		}
+		announced := s.set.Announced.Runs
 		s.mu.Unlock()
 		if s.canGrow(ctx, announced) {
-			s.mu.Lock()
-			s.pair = nil
-			s.collect(ctx)
-			s.mu.Unlock()
+			s.round(ctx, true)
 		}
 		select {
 		case <-time.After(s.e.lagLimit()):
@@ -141,22 +130,17 @@ func (s *inSyncSet) readmit(ctx context.Context) {
 	}
 }
 
-// canGrow reports whether both peers keep up, and one of them is not in the set with its present run.
+// canGrow reports whether one of the peers is not in the set with its present run, and both keep up.
 func (s *inSyncSet) canGrow(ctx context.Context, set map[string]uint64) bool {
-	holders := s.e.fence.list()
+	holders, peers := s.e.status().Holders, s.e.otherNames()
 	ctx, cancel := context.WithTimeout(ctx, s.e.lagLimit()/2)
 	defer cancel()
-	grows := false
-	for _, peer := range s.e.otherNames() {
-		grows = grows || set[peer] != holders[peer].Run
+	isNew := func(peer string) bool { return set[peer] != holders[peer].Run }
+	lags := func(peer string) bool {
+		_, err := s.ask(ctx, peer)
+		return err != nil
 	}
-	for _, peer := range s.e.otherNames() {
-		if grows {
-			_, err := s.ask(ctx, peer)
-			grows = err == nil
-		}
-	}
-	return grows
+	return slices.ContainsFunc(peers, isNew) && !slices.ContainsFunc(peers, lags)
 }
 
 func (s *inSyncSet) poll(ctx context.Context, name string, replies chan<- syncReply) {
@@ -175,11 +159,7 @@ func (s *inSyncSet) ask(ctx context.Context, name string) (r syncReply, err erro
 	if name == s.e.config.Name {
 		r, err = s.member.sync(ctx)
 	} else {
-		var body io.ReadCloser
-		if body, err = s.e.getWith(ctx, s.e.keepAlive, name, syncPath); err == nil {
-			defer body.Close()
-			err = json.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&r)
-		}
+		err = s.e.call(ctx, s.e.keepAlive, name, syncPath, &r)
 	}
 	if err == nil && (r.Name != name || r.Term != s.term) {
 		err = fmt.Errorf("%s follows another leader", name)
@@ -210,15 +190,4 @@ func (r *running) sync(ctx context.Context) (syncReply, error) {
 	return syncReply{Name: r.Config().Name, Run: r.run, Term: r.Server.Term()}, nil
 }
 
-// lagLimit is how long a write waits for the third member.
-func (e *Embedded) lagLimit() time.Duration { return e.config.Election / 2 }
-
-// missingFrom names the member that is not one of two.
-func (e *Embedded) missingFrom(pair map[string]uint64) string {
-	for name := range e.config.Peers {
-		if _, in := pair[name]; !in {
-			return name
-		}
-	}
-	return ""
-}
+func (e *Embedded) lagLimit() time.Duration { return quorum.LagLimit(e.config.Election) }

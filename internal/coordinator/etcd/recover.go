@@ -2,366 +2,253 @@ package etcd
 
 import (
 	"context"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
-	"net/http"
+	"math/rand/v2"
 	"os"
+	"strconv"
 	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
+	"github.com/gridline/gridline/internal/platform/disk"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A starting member cannot tell whether its disk was rolled back. It may have acknowledged entries and cast votes that it no
-// longer remembers, and Raft is unsafe if it forgets either. So it has its peers fence any earlier process with its name
-// (fence.go), and stays out of Raft until it has a log that covers its past. There are two ways to get one:
-//
-//   - A peer commits a write now, which takes both peers. That peer's log holds every committed
-//     entry, and all that this member ever acknowledged to the present leader. Neither peer has stood
-//     for a later term, so this member has voted in none.
-//   - Both peers report their last entries, and neither leads. A committed entry was on two disks,
-//     of which at most one is bad, so the most advanced of the three logs holds it. A candidate saves
-//     its term before it asks for votes, so this member has voted in no term beyond the highest.
-//
-// The member adopts that log, and records a vote for itself in the highest term, so that it cannot vote twice in it. It
-// keeps its identity, so etcd's membership never changes and an interrupted recovery cannot leave the cluster a member
-// short. When only one peer answers, resume.go takes over.
+// A member may enter Raft only with a log that covers its past. Package quorum decides how it gets one, and this file takes
+// the steps. The member keeps its identity, so etcd's membership never changes.
 
 const (
-	statusPath = "/gridline/log-status"
-	imagePath  = "/gridline/image"
-
-	statusTimeout = 15 * time.Second // a peer reads its whole database before it answers
-	probeTimeout  = 2 * time.Second
-	copyTimeout   = 5 * time.Minute
+	voteFile     = "generation" // holds the highest in which the member has voted
+	warnInterval = 30 * time.Second
 )
 
-// A logStatus is a member's description of the log on its disk.
-type logStatus struct {
-	Current bool     // it has just committed a write; nothing else is filled in
-	Damage  string   // why its files cannot be used
-	Last    position // zero for an empty or damaged disk
-	Term    uint64
+var (
+	// ErrSuperseded means that the peers have registered another process under this member's name.
+	ErrSuperseded = fmt.Errorf("%w: another process has been started as this coordinator; "+
+		"starting this one again would take the name from it", node.ErrSuperseded)
 
-	// From a member that is out of Raft.
-	Name        string
-	Run         uint64
-	EarlierRuns []uint64 // with which this process has taken part
-	Waiting     bool     // to resume with its one peer
-	Revision    int64    // the highest among its rows
+	errAllDamaged = errors.New("no coordinator has an undamaged copy of etcd's data")
+)
 
-	peer   string // empty for this member
-	begins uint64 // the generation that the adopted log is to begin, if any
-	err    error
+// startAlone starts a member that has no peers, on a checked copy of its own files.
+func (e *Embedded) startAlone(ctx context.Context) error {
+	if err := e.install(); err != nil {
+		return err
+	}
+	log, _ := e.inspect()
+	if log.Damage != "" {
+		return fmt.Errorf("%w: %s", errAllDamaged, log.Damage)
+	}
+	if log.Last != (quorum.Position{}) {
+		if err := e.takeLog(ctx, quorum.Step{From: e.config.Name}); err != nil {
+			return err
+		}
+		if err := e.install(); err != nil {
+			return err
+		}
+	}
+	return e.enterRaft(quorum.Status{})
 }
 
-// A position is the term and index of a log's last entry.
-type position struct{ Term, Index uint64 }
+// takeSteps does what the member decides, until it has to stop.
+func (e *Embedded) takeSteps(ctx context.Context) error {
+	if err := e.open(); err != nil {
+		return err
+	}
+	var witnessed <-chan wire.WitnessReply
+	for {
+		led := false
+		member := e.running.Load()
+		if member != nil {
+			if member.stopped() {
+				return ErrStopped
+			}
+			led = member.Server.Leader() != 0
+		}
+		seen := e.config.Witnesses.NewestRevision()
+		var step quorum.Step
+		e.decide(func(m *quorum.Member, now time.Duration) { step = m.Next(now, led, seen) })
 
-func (p position) before(q position) bool {
-	return p.Term < q.Term || p.Term == q.Term && p.Index < q.Index
+		var err error
+		switch step.Action {
+		case quorum.Wait:
+		case quorum.AskWitnesses:
+			witnessed = e.config.Witnesses.Ask(step.Request)
+		case quorum.Leave:
+			witnessed = nil
+			e.leaveRaft()
+			err = e.open()
+		case quorum.Start:
+			if err = e.enterRaft(e.status()); err == nil {
+				e.done(step, quorum.Log{}, nil)
+			}
+		case quorum.Superseded:
+			err = ErrSuperseded
+		case quorum.AllDamaged:
+			err = errAllDamaged
+		case quorum.SaveVote:
+			e.done(step, quorum.Log{}, e.saveVote(step.Generation))
+		default:
+			failure := e.takeLog(ctx, step)
+			err = e.install()
+			log, _ := e.inspect()
+			e.done(step, log, errors.Join(failure, err))
+		}
+		if err != nil {
+			return err
+		}
+
+		select {
+		case reply := <-witnessed:
+			e.decide(func(m *quorum.Member, _ time.Duration) { m.Witnessed(reply) })
+		case <-time.After(e.stepInterval()):
+		case <-ctx.Done():
+			return ctx.Err()
+		}
+	}
 }
 
-var errAllDamaged = errors.New("no coordinator has an undamaged copy of etcd's data")
+func (e *Embedded) stepInterval() time.Duration { return e.config.Election / 30 }
 
-// recover makes the member's folder safe to start from.
-func (e *Embedded) recover(ctx context.Context) error {
-	e.disk.Lock()
-	err := finishInstall(e.config.Dir)
-	e.disk.Unlock()
+func (e *Embedded) done(step quorum.Step, log quorum.Log, err error) {
+	e.decide(func(m *quorum.Member, now time.Duration) { m.Done(now, step, log, err) })
+	switch {
+	case err != nil && time.Since(e.warned) > warnInterval:
+		e.warned = time.Now()
+		e.config.Log.Warn("cannot recover etcd's log yet", "error", err)
+	case err == nil && step.Action == quorum.Begin:
+		e.config.Log.Info("beginning a generation of etcd's log", "generation", step.Generation, "members", len(step.Holders), "from", step.From)
+	}
+}
+
+// open tells the member what its disk holds, and gives it a new run.
+func (e *Embedded) open() error {
+	if err := e.install(); err != nil {
+		return err
+	}
+	log, generation := e.inspect()
+	if log.Damage != "" {
+		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", log.Damage)
+	}
+	dir, err := disk.OS(e.config.Dir)
 	if err != nil {
 		return err
 	}
-	own := e.inspect()
-	if len(e.config.Peers) == 1 {
-		return e.catchUp(ctx, own)
+	text, _ := disk.ReadFile(dir, voteFile) // one that is lost or unreadable is a bad disk like any other
+	if voted, err := strconv.ParseUint(string(text), 10, 32); err == nil {
+		generation = max(generation, voted)
 	}
-	if own.Damage != "" {
-		e.config.Log.Warn("etcd's data is damaged, and will be replaced", "damage", own.Damage)
-	}
-	e.generation.Store(own.Term >> generationShift)
-	ctx, recovered := context.WithCancelCause(ctx)
-	defer recovered(nil)
-	e.attempt.Lock()
-	e.recovered = func() { recovered(errRecovered) }
-	e.attempt.Unlock()
+	e.decide(func(m *quorum.Member, now time.Duration) { m.Opened(now, rand.Uint64()|1, log, generation) })
+	return nil
+}
 
-	began := time.Now()
-	nextWarning := began.Add(3 * time.Second)
-	for wait := 20 * time.Millisecond; ctx.Err() == nil; wait = min(2*wait, 250*time.Millisecond) {
-		err := e.tryToRecover(ctx, own, began)
-		if errors.Is(err, errAllDamaged) {
-			return err
-		}
-		if ctx.Err() == nil && time.Now().After(nextWarning) {
-			e.config.Log.Warn("waiting for other coordinators, to compare logs", "error", err)
-			nextWarning = time.Now().Add(30 * time.Second)
-		}
-		select {
-		case <-time.After(wait):
-		case <-ctx.Done():
-		}
+// inspect reads and checks the files of a member that is out of Raft. It also returns the generation of their term.
+func (e *Embedded) inspect() (_ quorum.Log, generation uint64) {
+	folder := memberFolder(e.config.Dir)
+	if folder.empty() {
+		return quorum.Log{}, 0
 	}
-	if !errors.Is(context.Cause(ctx), errRecovered) {
-		return ctx.Err()
+	var revision int64
+	log, err := folder.readLog()
+	if err == nil {
+		err = checkDatabase(folder.database(log), log, e.config.Peers)
+	}
+	if err == nil {
+		revision, err = newestRevision(folder.database(log), log, e.config.RevisionOf)
+	}
+	if err != nil {
+		return quorum.Log{Damage: err.Error()}, 0
+	}
+	return quorum.Log{Last: log.last(), Revision: revision}, quorum.GenerationOf(log.state.GetTerm())
+}
+
+func (e *Embedded) saveVote(generation uint64) error {
+	dir, err := disk.OS(e.config.Dir)
+	if err != nil {
+		return err
+	}
+	return disk.WriteFile(dir, voteFile, strconv.AppendUint(nil, generation, 10))
+}
+
+// takeLog stages a checked copy of a peer's files, or of the member's own. install then puts it in their place.
+func (e *Embedded) takeLog(ctx context.Context, step quorum.Step) (err error) {
+	switch {
+	case step.Action == quorum.Join:
+		step.From, err = e.register(ctx, step)
+	case step.Action == quorum.Begin && step.Last == quorum.Position{}:
+		step.Last, err = e.bootstrap()
+	}
+	if err != nil {
+		return err
+	}
+	image, err := e.openImage(ctx, step.From)
+	if err == nil {
+		defer image.Close()
+		err = e.stage(image, step)
+	}
+	if err != nil {
+		return fmt.Errorf("copying from %s: %w", step.From, err)
 	}
 	return nil
 }
 
-var errRecovered = errors.New("the member has a safe log")
-
-// finishRecovery makes recover return. The caller holds e.attempt.
-func (e *Embedded) finishRecovery() {
-	e.recovered()
-	e.recovered = nil
-	e.waitingFor.Store(nil)
-	e.setObstacle("")
+func (e *Embedded) openImage(ctx context.Context, member string) (io.ReadCloser, error) {
+	if member != e.config.Name {
+		return e.fetchImage(ctx, member)
+	}
+	r, w := io.Pipe()
+	go func() { w.CloseWithError(e.writeImage(w)) }()
+	return r, nil
 }
 
-// tryToRecover makes one attempt with the peers that answer. It settles for one peer only when the other is overdue.
-func (e *Embedded) tryToRecover(ctx context.Context, own logStatus, began time.Time) (err error) {
-	// Of two members that wait for each other, the one that decides may hurry, unless it needs the third.
-	awaited := e.waitingFor.Load()
-	peers := e.survey(ctx, awaited == nil || *awaited > e.config.Name && e.Obstacle() == "")
-	peer, decides := partnerAmong(peers, e.config.Name, time.Since(began) >= e.config.Election)
-	e.attempt.Lock()
-	defer e.attempt.Unlock()
-	if ctx.Err() != nil {
-		return ctx.Err()
-	}
-	switch {
-	case len(peers) == 2:
-		e.waitingFor.Store(nil)
-		e.forced.Store(false)
-		e.setObstacle("")
-		if err = e.register(ctx, peers); err == nil {
-			err = e.catchUp(ctx, own)
-		}
-	case peer != "":
-		if before := e.waitingFor.Swap(&peer); before == nil || *before != peer {
-			e.setObstacle("")
-		}
-		if !decides {
-			return fmt.Errorf("only %s answers", peer)
-		}
-		err = e.resumeWith(ctx, own, peer)
-	default:
-		e.waitingFor.Store(nil)
-		e.setObstacle(awaitingPeers)
-		return errors.New("not all of them answer")
-	}
-	if err == nil {
-		e.finishRecovery()
-	}
-	return err
-}
-
-// partnerAmong returns the peer with which a member is to resume, if any, and whether the member is to take the steps now.
-func partnerAmong(peers map[string]registrations, self string, overdue bool) (peer string, decides bool) {
-	for name, r := range peers {
-		if len(peers) == 1 && (overdue || r.WaitingFor == self) {
-			return name, self < name && r.WaitingFor == self
-		}
-	}
-	return "", false
-}
-
-func (e *Embedded) catchUp(ctx context.Context, own logStatus) error {
-	ctx, cancel := context.WithTimeout(ctx, copyTimeout)
-	defer cancel()
-	answers := make(chan logStatus, len(e.config.Peers))
-	for name := range e.config.Peers {
-		if name != e.config.Name {
-			go func() { answers <- e.fetchStatus(ctx, name) }()
-		}
-	}
-	all := []logStatus{own}
-	for len(all) < len(e.config.Peers) {
-		s := <-answers
-		if s.Current {
-			return e.adopt(ctx, s)
-		}
-		all = append(all, s)
-	}
-	best, err := mostAdvanced(all)
-	if err != nil || best.Last == (position{}) {
-		return err // with three empty disks, the cluster is new
-	}
-	return e.adopt(ctx, best)
-}
-
-// mostAdvanced returns the first of the most up-to-date logs, with Term set to the highest term of all.
-func mostAdvanced(all []logStatus) (logStatus, error) {
-	best := all[0]
-	term := uint64(0)
-	damage := ""
-	for _, s := range all {
-		if s.err != nil {
-			return s, s.err
-		}
-		if best.Last.before(s.Last) {
-			best = s
-		}
-		term = max(term, s.Term)
-		damage = max(damage, s.Damage)
-	}
-	if best.Last == (position{}) && damage != "" {
-		return best, fmt.Errorf("%w: %s", errAllDamaged, damage)
-	}
-	best.Term = term
-	return best, nil
-}
-
-// adopt makes the source's log this member's own.
-func (e *Embedded) adopt(ctx context.Context, source logStatus) error {
-	var stream io.ReadCloser
-	var err error
-	if source.peer == "" {
-		r, w := io.Pipe()
-		go func() { w.CloseWithError(e.writeImage(w)) }()
-		stream = r
-	} else if stream, err = e.get(ctx, source.peer, imagePath); err != nil {
-		return err
-	}
-	defer stream.Close()
-	if err := e.stage(stream, source); err != nil {
-		return fmt.Errorf("copying etcd's log from %q: %w", source.peer, err)
-	}
-	e.config.Log.Debug("caught up with etcd's log", "from", source.peer, "current", source.Current)
+func (e *Embedded) install() error {
 	e.disk.Lock()
 	defer e.disk.Unlock()
 	return finishInstall(e.config.Dir)
 }
 
-func (e *Embedded) fetchStatus(ctx context.Context, peer string) logStatus {
-	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
-	defer cancel()
-	s := logStatus{peer: peer}
-	body, err := e.get(ctx, peer, statusPath)
-	if err == nil {
-		defer body.Close()
-		err = json.NewDecoder(io.LimitReader(body, 1<<16)).Decode(&s)
-	}
-	s.err = err
-	return s
-}
-
-func (e *Embedded) get(ctx context.Context, peer, path string) (io.ReadCloser, error) {
-	return e.getWith(ctx, e.http, peer, path)
-}
-
-func (e *Embedded) getWith(ctx context.Context, client *http.Client, peer, path string) (io.ReadCloser, error) {
-	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.config.Peers[peer]+path, nil)
-	if err != nil {
-		return nil, err
-	}
-	response, err := client.Do(request)
-	if err != nil {
-		return nil, err
-	}
-	if response.StatusCode != http.StatusOK {
-		defer response.Body.Close()
-		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
-		return nil, fmt.Errorf("%s: %s", peer, text)
-	}
-	return response.Body, nil
-}
-
-func (e *Embedded) serveStatus(w http.ResponseWriter, r *http.Request) {
-	s, err := e.logStatus(r.Context())
-	if err != nil {
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-		return
-	}
-	json.NewEncoder(w).Encode(s)
-}
-
-func (e *Embedded) logStatus(ctx context.Context) (logStatus, error) {
-	member := e.running.Load()
-	if member == nil {
-		return e.inspect(), nil
-	}
-	if member.Server.Leader() == 0 {
-		s := e.inspect()
-		if s.Damage != "" {
-			return s, errors.New(s.Damage) // it may only be in the middle of a write
-		}
-		return s, nil
-	}
-	ctx, cancel := context.WithTimeout(ctx, probeTimeout)
-	defer cancel()
-	// A member may apply an entry while it is still saving it, but it has saved the first write when it applies the second.
-	for range 2 {
-		if _, err := member.client.Put(ctx, Prefix+probeKey, e.config.Name); err != nil {
-			return logStatus{}, fmt.Errorf("has a leader, but cannot commit: %w", err)
-		}
-	}
-	return logStatus{Current: true}, nil
-}
-
-// inspect reads and checks the member's own files.
-func (e *Embedded) inspect() logStatus {
-	e.disk.RLock()
-	defer e.disk.RUnlock()
-	s := logStatus{Name: e.config.Name, Run: e.run.Load(), EarlierRuns: e.earlierRuns, Waiting: e.waitingFor.Load() != nil}
-	folder := memberFolder(e.config.Dir)
-	if folder.empty() {
-		return s
-	}
-	log, err := folder.readLog()
-	if err == nil && e.running.Load() == nil {
-		if err = checkDatabase(folder.database(log), log, e.config.Peers); err == nil {
-			s.Revision, err = newestRevision(folder.database(log), log, e.config.RevisionOf)
-		}
-	}
-	if err != nil {
-		s.Damage = err.Error()
-		return s
-	}
-	s.Last = log.last()
-	s.Term = log.state.GetTerm()
-	return s
-}
-
-func (e *Embedded) serveImage(w http.ResponseWriter, _ *http.Request) {
-	http.NewResponseController(w).SetWriteDeadline(time.Now().Add(copyTimeout))
-	if e.writeImage(w) != nil {
-		panic(http.ErrAbortHandler)
-	}
-}
-
 // writeImage writes the member's database and then its log, so the log is at least as new as the database.
 func (e *Embedded) writeImage(w io.Writer) error {
-	if member := e.running.Load(); member != nil {
-		database := member.Server.Backend().Snapshot()
-		defer database.Close()
-		log, err := memberFolder(e.config.Dir).readLog()
-		if err != nil {
-			return err
-		}
-		return writeImage(w, log, database.Size(), database)
-	}
-	log, database, err := e.openFiles()
+	log, size, database, err := e.openFiles()
 	if err != nil {
 		return err
 	}
 	defer database.Close()
-	info, err := database.Stat()
-	if err != nil {
-		return err
-	}
-	return writeImage(w, log, info.Size(), database)
+	return writeImage(w, log, size, database)
 }
 
-// openFiles holds the lock only to open them, so that a stalled peer cannot keep this member from starting.
-// A start meanwhile is harmless: it is on a new copy, and the receiver checks what it gets.
-func (e *Embedded) openFiles() (*raftLog, *os.File, error) {
+type databaseReader interface {
+	io.WriterTo
+	io.Closer
+}
+
+// openFiles holds the lock only to open them, so that a slow peer cannot keep this member from starting.
+// A start meanwhile is harmless, since the receiver checks what it gets.
+func (e *Embedded) openFiles() (_ *raftLog, size int64, _ databaseReader, _ error) {
 	e.disk.RLock()
 	defer e.disk.RUnlock()
 	folder := memberFolder(e.config.Dir)
+	if member := e.running.Load(); member != nil {
+		if member.stopped() {
+			return nil, 0, nil, ErrStopped
+		}
+		database := member.Server.Backend().Snapshot()
+		log, err := folder.readLog()
+		if err != nil {
+			return nil, 0, nil, errors.Join(err, database.Close())
+		}
+		return log, database.Size(), database, nil
+	}
 	log, err := folder.readLog()
 	if err != nil {
-		return nil, nil, err
+		return nil, 0, nil, err
+	}
+	info, err := os.Stat(folder.database(log))
+	if err != nil {
+		return nil, 0, nil, err
 	}
 	database, err := os.Open(folder.database(log))
-	return log, database, err
+	return log, info.Size(), database, err
 }

@@ -1,6 +1,7 @@
 package etcd
 
 import (
+	"net/http"
 	"strings"
 	"testing"
 	"time"
@@ -23,7 +24,7 @@ func (c *testCluster) awaitAllInSync() {
 		c.witness.mu.Lock()
 		defer c.witness.mu.Unlock()
 		for _, e := range c.members {
-			if c.witness.record.InSync.Runs[e.config.Name] != e.run.Load() {
+			if c.witness.record.InSync.Runs[e.config.Name] != e.status().Run {
 				return false
 			}
 		}
@@ -73,7 +74,7 @@ func TestTwoMembersResumeAlthoughCopyingTakesLongerThanAnElection(t *testing.T) 
 	c.awaitAllInSync()
 	c.stop(0, 1, 2)
 
-	c.copyDelay = 5 * c.configs[0].Election
+	c.copying = func(*http.Request, *http.Response) { time.Sleep(5 * c.configs[0].Election) }
 	c.start(0, 1)
 	c.write(1)
 }

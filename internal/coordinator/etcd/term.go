@@ -6,9 +6,9 @@
 // costs one election. With an external one it follows a lease.
 //
 // Raft assumes that a disk never loses writes. An embedded member does not: before every start it obtains a log that is
-// known to hold everything it ever acknowledged (recover.go). Every transaction also writes a digest of all rows, so a
+// known to hold everything it ever acknowledged (package quorum). Every transaction also writes a digest of all rows, so a
 // damaged database is detected before it is used. A write waits for all three members, or for two that are on record as the
-// only ones in sync (insync.go), so that any two can usually resume by themselves (resume.go).
+// only ones in sync (insync.go), so that any two can usually resume by themselves.
 package etcd
 
 import (

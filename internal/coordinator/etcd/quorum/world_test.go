@@ -1,4 +1,4 @@
-package etcd
+package quorum
 
 import (
 	"fmt"
@@ -24,17 +24,19 @@ type world struct {
 	now    time.Duration
 	story  []string
 
-	hosts     map[string]*host
-	processes []*process
-	cut       map[[2]string]bool // the first cannot open a connection to the second
-	witnesses [3]witnessStation
-	events    []event
-	slowest   time.Duration // the longest that a message or a disk takes
-	ids       uint64
+	hosts       map[string]*host
+	processes   []*process
+	cut         map[[2]string]bool // the first cannot open a connection to the second
+	witnesses   [3]witnessStation
+	events      []event
+	slowest     time.Duration // the longest that a message or a disk takes
+	longestCopy time.Duration
+	ids         uint64
 
 	acknowledged []entry // the longest log that ends with an acknowledged write
 	lastWrite    time.Duration
 	forced       bool   // an operator has accepted the loss of writes
+	replaced     bool   // two processes have had one name
 	onChange     func() // called when a witness or a coordinator has saved a decision
 	failure      string
 }
@@ -67,20 +69,10 @@ type event struct {
 	do func() (done bool)
 }
 
-type process struct {
-	*world
-	name         string
-	disk         *modelDisk
-	dead, paused bool
-	request      uint64 // its latest to the witnesses
-
-	raft *raftNode // nil while it is out of Raft
-	recovery
-}
-
 func newWorld(seed uint64) *world {
 	w := &world{random: rand.New(rand.NewPCG(seed, 0)), hosts: map[string]*host{}, cut: map[[2]string]bool{}, onChange: func() {}}
 	w.slowest = time.Duration(1+w.random.IntN(5)) * tick
+	w.longestCopy = w.upTo(w.upTo(w.upTo(10 * time.Second)))
 	for _, name := range names {
 		w.hosts[name] = &host{disk: &modelDisk{}}
 		w.start(name)
@@ -120,7 +112,7 @@ func (w *world) runUntil(limit time.Duration, happened func() bool) bool {
 		}
 		for _, p := range w.processes {
 			if p.awake() {
-				p.recover()
+				p.takeStep()
 			}
 			if p.working() && p.raft != nil {
 				p.runRaft()
@@ -159,10 +151,18 @@ func (p *process) working() bool { return p.awake() && !p.disk.hung }
 
 // reach returns the process that answers at a peer's address, if any.
 func (p *process) reach(name string) *process {
-	if q := p.hosts[name].process; q.awake() && !p.cut[[2]string{p.name, name}] {
-		return q
+	q := p.hosts[name].process
+	if p.partner != nil && p.partner.name == name {
+		q = p.partner
 	}
-	return nil
+	if !q.awake() || !p.connects(q) {
+		return nil
+	}
+	return q
+}
+
+func (p *process) connects(q *process) bool {
+	return p.partner == q || p.partner == nil && q.partner == nil && !p.cut[[2]string{p.name, q.name}]
 }
 
 func (p *process) others() []string {

@@ -1,8 +1,10 @@
-package etcd
+package quorum
 
 import (
 	"slices"
 	"time"
+
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A raftNode stands for etcd. It elects and replicates in whole steps, with pre-votes and a leader that needs a quorum.
@@ -14,17 +16,18 @@ type raftNode struct {
 	applied         []entry
 
 	// While it leads.
-	write   []entry // the log up to the write that waits to be acknowledged
-	since   time.Duration
-	writeAt time.Duration
-	writer
+	write    []entry // the log up to the write that waits to be acknowledged
+	since    time.Duration
+	writeAt  time.Duration
+	set      InSync
+	obstacle string
 }
 
-func (d *modelDisk) last() position {
+func (d *modelDisk) last() Position {
 	if len(d.log) == 0 {
-		return position{}
+		return Position{}
 	}
-	return position{d.log[len(d.log)-1].term, uint64(len(d.log))}
+	return Position{d.log[len(d.log)-1].term, uint64(len(d.log))}
 }
 
 func (p *process) appendEntry() {
@@ -32,15 +35,15 @@ func (p *process) appendEntry() {
 }
 
 func (p *process) startRaft(run uint64) {
-	p.raft = &raftNode{run: run, generation: p.disk.term >> generationShift, timeout: p.now + election + p.upTo(election)}
+	p.raft = &raftNode{run: run, generation: GenerationOf(p.disk.term), timeout: p.now + election + p.upTo(election)}
 	p.say("%s enters Raft in generation %d", p.name, p.raft.generation)
 }
 
 // talksTo reports whether Raft's messages pass both ways between two processes.
 func (p *process) talksTo(q *process) bool {
 	return q.name != p.name && q.working() && q.raft != nil && q.raft.generation == p.raft.generation &&
-		!p.cut[[2]string{p.name, q.name}] && !p.cut[[2]string{q.name, p.name}] &&
-		p.holder(q.name) == q.raft.run && q.holder(p.name) == p.raft.run
+		p.connects(q) && q.connects(p) &&
+		p.member.own.Holders[q.name].Run == q.raft.run && q.member.own.Holders[p.name].Run == p.raft.run
 }
 
 func (p *process) runRaft() {
@@ -59,14 +62,14 @@ func (p *process) runRaft() {
 
 func (p *process) stand() {
 	for _, q := range p.processes {
-		if !p.talksTo(q) || q.raft.leader != nil && p.now-q.raft.heard < election || p.disk.last().before(q.disk.last()) {
+		if !p.talksTo(q) || q.raft.leader != nil && p.now-q.raft.heard < election || p.disk.last().Compare(q.disk.last()) < 0 {
 			continue
 		}
 		p.disk.term = max(p.disk.term, q.disk.term) + 1
 		q.disk.term, q.raft.leader = p.disk.term, nil
 		p.appendEntry()
 		p.raft.leader, p.raft.heard, p.raft.write, p.raft.writeAt = p.raft, p.now, nil, 0
-		p.beginTerm()
+		p.raft.set = InSync{Announced: wire.InSyncSet{Generation: p.raft.generation, Term: p.disk.term}}
 		p.say("%s leads in term %x", p.name, p.disk.term)
 		return
 	}
@@ -109,7 +112,7 @@ func (p *process) serveWrites() {
 		}
 		p.appendEntry()
 		r.write, r.since = p.disk.log, p.now
-		p.beginRound()
+		r.set.Begin()
 	}
 	if !extends(r.applied, r.write) {
 		r.since = p.now
@@ -117,13 +120,29 @@ func (p *process) serveWrites() {
 	}
 	for _, name := range names {
 		if q := p.reach(name); name == p.name {
-			p.noteSaved(name, r.run)
+			r.set.Saved(name, r.run)
 		} else if q != nil && p.talksTo(q) && q.raft.leader == r && extends(q.raft.applied, r.write) {
-			p.noteSaved(name, q.raft.run)
+			r.set.Saved(name, q.raft.run)
 		}
 	}
-	if p.mayAcknowledge(p.now-r.since >= election/2) {
+	late := p.now-r.since >= LagLimit(election)
+	if set := r.set.Announce(late); set != nil {
+		p.askWitnesses(wire.WitnessRequest{InSync: set}, func(reply wire.WitnessReply) {
+			if !reply.Granted {
+				p.say("the witnesses refuse the set of %s", p.name)
+				p.member.Refused(r.run, reply.Record)
+			} else if set.Compare(r.set.Announced) == 0 {
+				r.set.Recorded()
+			}
+		})
+		if p.status().Forced {
+			r.set.Recorded()
+		}
+	}
+	if r.obstacle = ""; r.set.Complete() {
 		p.acknowledge(r.write)
 		r.write, r.writeAt = nil, p.now+p.upTo(election)
+	} else if late && len(r.set.Announced.Runs) == 2 {
+		r.obstacle = AwaitingWitnesses("the third")
 	}
 }

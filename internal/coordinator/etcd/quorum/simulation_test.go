@@ -1,16 +1,20 @@
-package etcd
+package quorum
 
 import (
+	"cmp"
 	"flag"
 	"slices"
 	"strings"
 	"testing"
 	"time"
+
+	"github.com/gridline/gridline/internal/lab/long"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 var (
 	firstSeed = flag.Uint64("seed", 1, "the first seed of the simulation")
-	seeds     = flag.Uint64("seeds", 300, "how many seeds to simulate")
+	seeds     = flag.Uint64("seeds", 0, "how many seeds to simulate, if not the usual number")
 )
 
 // recoveryLimit is how long coordinators that are able to go on may take to acknowledge a write.
@@ -19,8 +23,8 @@ const recoveryLimit = time.Minute
 // simulate runs each seed's random faults, heals them, and then tells the rest of the story.
 func simulate(t *testing.T, story func(w *world)) {
 	t.Parallel()
-	failed := 0
-	for seed := *firstSeed; seed < *firstSeed+*seeds; seed++ {
+	count, failed := cmp.Or(*seeds, long.Choose[uint64](100, 3000)), 0
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		w := newWorld(seed)
 		w.expectWrites()
 		for range w.random.IntN(30) {
@@ -28,6 +32,11 @@ func simulate(t *testing.T, story func(w *world)) {
 			w.pass(w.upTo(w.upTo(8 * time.Second)))
 		}
 		w.heal()
+		if w.random.IntN(3) == 0 { // the coordinators are back before the stations
+			w.witnesses[0].down, w.witnesses[1].down = true, true
+			w.pass(w.upTo(15 * time.Second))
+			w.heal()
+		}
 		story(w)
 		if w.failure != "" {
 			if failed++; failed == 1 {
@@ -36,7 +45,7 @@ func simulate(t *testing.T, story func(w *world)) {
 		}
 	}
 	if failed > 0 {
-		t.Errorf("%d of %d seeds failed", failed, *seeds)
+		t.Errorf("%d of %d seeds failed", failed, count)
 	}
 }
 
@@ -60,6 +69,10 @@ func TestTwoResumeBesideOneThatIsHalfAlive(t *testing.T) {
 		}
 		w.pass(w.upTo(w.upTo(3 * time.Second)))
 		halfDeaths[w.random.IntN(len(halfDeaths))](w, victim)
+		w.pass(10 * time.Second)
+		if set := w.latestSet(); len(set) == 2 && set[victim] != 0 {
+			w.obeyAdvice(victim) // a write fell between two of the restarts, so one of the other two was left out
+		}
 		w.expectWrites()
 	})
 }
@@ -82,24 +95,61 @@ func TestTwoThatCannotResumeAskForTheOperatorAndThenDo(t *testing.T) {
 		if w.random.IntN(3) == 0 {
 			w.witnesses[0].down, w.witnesses[1].down = true, true
 		}
-		w.pass(recoveryLimit)
+		w.obeyAdvice(victim)
+		if !slices.ContainsFunc(names, func(name string) bool { return name != victim && len(w.hosts[name].disk.log) > 0 }) {
+			return
+		}
+		w.expectWrites()
+
+		// What they acknowledge from then on is safe, even from the third's log.
+		w.acknowledged, w.forced = nil, false
+		w.expectWrites()
 		for _, name := range names {
-			if p := w.hosts[name].process; name != victim && p.force() {
-				w.say("%s is forced", name)
-				w.forced = true
-			}
+			w.kill(name)
 		}
-		if !strings.Contains(w.obstacles(), "have no data") {
-			w.expectWrites()
-		}
+		w.heal()
+		w.expectWrites()
 	})
+}
+
+func TestThreeThatArePutBackFromOldCopiesOvertakeTheWitnesses(t *testing.T) {
+	simulate(t, func(w *world) {
+		w.forced = true
+		for _, name := range names {
+			w.kill(name)
+			*w.hosts[name].disk = w.hosts[name].backups[0]
+		}
+		w.heal()
+		w.settle()
+		w.kill(w.anyName())
+		w.expectWrites()
+	})
+}
+
+// obeyAdvice waits, and then gives the operator's order to any of the two other members that asks for it.
+func (w *world) obeyAdvice(victim string) {
+	w.pass(recoveryLimit)
+	for _, name := range names {
+		if p := w.hosts[name].process; name != victim && strings.Contains(p.reason(), "resume-coordinators") && p.force() {
+			w.say("%s is forced", name)
+			w.forced = true
+		}
+	}
+}
+
+func (w *world) latestSet() map[string]uint64 {
+	var merged wire.WitnessRecord
+	for _, witness := range w.witnesses {
+		merged.Merge(witness.record)
+	}
+	return merged.InSync.Runs
 }
 
 // halfDeaths leave a member able to answer some of what its peers ask.
 var halfDeaths = []func(*world, string){hangDisk, fillDisk, cutLink, deafen, pause}
 
 var faults = append([]func(*world, string){
-	(*world).kill, (*world).start, (*world).start, restart, spoilDisk, spoilDisk, interrupt, interrupt, replaceWhilePaused,
+	(*world).kill, (*world).start, (*world).start, restart, spoilDisk, spoilDisk, interrupt, interrupt, replaceWhilePaused, replaceWhileCutOff, loseBothCopies,
 	stopWitness, startWitnesses, wake, func(w *world, _ string) { w.heal() },
 }, halfDeaths...)
 
@@ -115,7 +165,7 @@ func interrupt(w *world, absent string) {
 	pair := w.hosts[absent].process.others()
 	restart(w, pair[0])
 	restart(w, pair[1])
-	steps := 1 + w.random.IntN(8)
+	steps := 1 + w.random.IntN(10)
 	w.onChange = func() {
 		if steps--; steps == 0 {
 			w.kill(pair[0])
@@ -147,9 +197,40 @@ func replaceWhilePaused(w *world, name string) {
 	if h := w.hosts[name]; w.trustworthy() {
 		pause(w, name)
 		w.say("%s is replaced", name)
+		w.replaced = true
 		h.process, h.disk = nil, &modelDisk{bad: true}
 		w.start(name)
 	}
+}
+
+// replaceWhileCutOff replaces a member that goes on running with a partner. Both they and the other two reach the witnesses.
+func replaceWhileCutOff(w *world, name string) {
+	if p := w.hosts[name].process; w.trustworthy() {
+		q := w.hosts[p.others()[w.random.IntN(2)]].process
+		w.say("%s and %s are cut off together", p.name, q.name)
+		p.partner, q.partner = q, p
+		stall := w.random.IntN(2) == 0
+		w.witnesses[0].down, w.witnesses[1].down = stall, stall
+		replaceWhilePaused(w, name)
+		p.paused = false
+		w.pass(w.upTo(8 * time.Second))
+		startWitnesses(w, "")
+		w.pass(w.upTo(8 * time.Second))
+	}
+}
+
+// loseBothCopies lets two members write without the third, and then brings that back beside one of them, whose disk is bad.
+func loseBothCopies(w *world, absent string) {
+	w.kill(absent)
+	stall := w.random.IntN(2) == 0
+	w.witnesses[0].down, w.witnesses[1].down = stall, stall
+	w.pass(w.upTo(6 * time.Second))
+	pair := w.hosts[absent].process.others()
+	i := w.random.IntN(2)
+	w.kill(pair[i])
+	spoilDisk(w, pair[1-i])
+	startWitnesses(w, "")
+	w.start(absent)
 }
 
 func hangDisk(w *world, name string) {
@@ -209,7 +290,7 @@ func (w *world) heal() {
 	clear(w.cut)
 	startWitnesses(w, "")
 	for _, p := range w.processes {
-		p.paused = false
+		p.paused, p.partner = false, nil
 		p.dead = p.dead || w.hosts[p.name].process != p
 	}
 	for _, name := range names {
@@ -226,7 +307,7 @@ func (w *world) settle() {
 		w.heal()
 	}
 	for _, name := range names {
-		if p := w.hosts[name].process; p.raft == nil || p.raft.leader == nil || p.reason() != "" {
+		if p := w.hosts[name].process; p.raft == nil || p.raft.leader == nil || p.member.Obstacle() != "" {
 			w.fail("%s has not rejoined", name)
 		}
 	}

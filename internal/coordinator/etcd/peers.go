@@ -1,0 +1,214 @@
+package etcd
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"net/http"
+	"net/url"
+	"slices"
+	"strconv"
+	"time"
+
+	"github.com/gridline/gridline/internal/coordinator/etcd/quorum"
+)
+
+// What members ask of each other, beside Raft.
+const (
+	statusPath = "/gridline/register"   // a member's status; with a number, the caller first registers
+	commitPath = "/gridline/log-status" // commit a write now
+	imagePath  = "/gridline/image"
+	syncPath   = "/gridline/sync"
+)
+
+const (
+	commitTimeout = 2 * time.Second
+	// stallLimit is how long either end of a copy waits for the other to move a byte. A whole copy may take any time.
+	stallLimit = 5 * time.Second
+)
+
+// decide lends the member's decisions to one caller at a time.
+func (e *Embedded) decide(use func(m *quorum.Member, now time.Duration)) {
+	e.mu.Lock()
+	defer e.mu.Unlock()
+	use(e.member, time.Since(e.began))
+}
+
+// status waits for no disk, so a member whose disk hangs still says that it is busy.
+func (e *Embedded) status() (s quorum.Status) {
+	e.decide(func(m *quorum.Member, now time.Duration) { s = m.Status(now) })
+	return s
+}
+
+func (e *Embedded) serveStatus(w http.ResponseWriter, r *http.Request) {
+	number, _ := strconv.ParseUint(r.FormValue("number"), 10, 64)
+	run, _ := strconv.ParseUint(r.FormValue(runParameter), 10, 64)
+	if name := r.FormValue("name"); name != e.config.Name && e.config.Peers[name] != "" {
+		e.admit(name, quorum.Incarnation{Number: number, Run: run})
+	}
+	json.NewEncoder(w).Encode(e.status())
+}
+
+func (e *Embedded) fetchStatus(ctx context.Context, peer string, registration url.Values) (s quorum.Status, err error) {
+	ctx, cancel := context.WithTimeout(ctx, max(e.config.Election, time.Second))
+	defer cancel()
+	err = e.call(ctx, e.http, peer, statusPath+"?"+registration.Encode(), &s)
+	s.Name = peer
+	return s, err
+}
+
+// watchPeer keeps the member's knowledge of a peer fresh, the more often while the member has no leader.
+func (e *Embedded) watchPeer(ctx context.Context, peer string) {
+	for ctx.Err() == nil {
+		status, err := e.fetchStatus(ctx, peer, nil)
+		e.decide(func(m *quorum.Member, _ time.Duration) {
+			if err == nil {
+				m.Hear(status)
+			} else {
+				m.Miss(peer)
+			}
+		})
+		wait := e.stepInterval()
+		if own := e.status(); own.Running && !own.Leaderless {
+			wait = e.config.Election / 3
+		}
+		select {
+		case <-time.After(wait):
+		case <-ctx.Done():
+		}
+	}
+}
+
+// register has both peers admit this member in place of any earlier process, and returns one that has since committed a write.
+func (e *Embedded) register(ctx context.Context, step quorum.Step) (source string, err error) {
+	self := step.Holders[e.config.Name]
+	registration := url.Values{"name": {e.config.Name}, "number": {fmt.Sprint(self.Number)}, runParameter: {fmt.Sprint(self.Run)}}
+	for _, peer := range e.otherNames() {
+		status, err := e.fetchStatus(ctx, peer, registration)
+		if err != nil {
+			return "", err
+		}
+		if !step.Registered(status) {
+			return "", fmt.Errorf("%s does not admit the same three processes as this one", peer)
+		}
+	}
+	ctx, cancel := context.WithTimeout(ctx, 2*commitTimeout)
+	defer cancel()
+	for _, peer := range e.otherNames() {
+		var reply commitReply
+		if err = e.call(ctx, e.http, peer, commitPath, &reply); reply.Current {
+			return peer, nil
+		}
+	}
+	return "", errors.Join(errors.New("the other two cannot commit a write"), err)
+}
+
+type commitReply struct{ Current bool }
+
+func (e *Embedded) serveCommit(w http.ResponseWriter, r *http.Request) {
+	member := e.running.Load()
+	if member == nil {
+		http.Error(w, ErrStopped.Error(), http.StatusServiceUnavailable)
+		return
+	}
+	ctx, cancel := context.WithTimeout(r.Context(), commitTimeout)
+	defer cancel()
+	// A member may apply an entry while it is still saving it, but it has saved the first write when it applies the second.
+	for range 2 {
+		if _, err := member.client.Put(ctx, Prefix+probeKey, e.config.Name); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
+	}
+	json.NewEncoder(w).Encode(commitReply{Current: true})
+}
+
+func (e *Embedded) serveImage(w http.ResponseWriter, _ *http.Request) {
+	if e.writeImage(impatientWriter{w}) != nil {
+		panic(http.ErrAbortHandler)
+	}
+}
+
+// An impatientWriter gives up on a receiver that has stalled. etcd can neither stop nor grow its database during a copy.
+type impatientWriter struct{ http.ResponseWriter }
+
+func (w impatientWriter) Write(b []byte) (n int, err error) {
+	for piece := range slices.Chunk(b, 64<<10) {
+		http.NewResponseController(w.ResponseWriter).SetWriteDeadline(time.Now().Add(stallLimit))
+		written, err := w.ResponseWriter.Write(piece)
+		if n += written; err != nil {
+			return n, err
+		}
+	}
+	return n, nil
+}
+
+// fetchImage allows the peer more time for its first byte, before which it reads its whole log.
+func (e *Embedded) fetchImage(ctx context.Context, peer string) (io.ReadCloser, error) {
+	ctx, cancel := context.WithCancelCause(ctx)
+	watchdog := time.AfterFunc(requestTimeout, func() { cancel(fmt.Errorf("%s has stalled", peer)) })
+	defer watchdog.Stop()
+	body, err := e.get(ctx, e.http, peer, imagePath)
+	if err != nil {
+		cancel(err)
+		return nil, err
+	}
+	return impatientReader{body, watchdog, cancel}, nil
+}
+
+// An impatientReader gives up on a source that has stalled.
+type impatientReader struct {
+	body     io.ReadCloser
+	watchdog *time.Timer
+	cancel   context.CancelCauseFunc
+}
+
+func (r impatientReader) Read(b []byte) (int, error) {
+	r.watchdog.Reset(stallLimit)
+	defer r.watchdog.Stop()
+	return r.body.Read(b)
+}
+
+func (r impatientReader) Close() error {
+	defer r.cancel(nil)
+	return r.body.Close()
+}
+
+// call decodes a peer's reply.
+func (e *Embedded) call(ctx context.Context, client *http.Client, peer, path string, reply any) error {
+	body, err := e.get(ctx, client, peer, path)
+	if err != nil {
+		return err
+	}
+	defer body.Close()
+	return json.NewDecoder(io.LimitReader(body, 1<<20)).Decode(reply)
+}
+
+func (e *Embedded) get(ctx context.Context, client *http.Client, peer, path string) (io.ReadCloser, error) {
+	request, err := http.NewRequestWithContext(ctx, http.MethodGet, e.config.Peers[peer]+path, nil)
+	if err != nil {
+		return nil, err
+	}
+	response, err := client.Do(request)
+	if err != nil {
+		return nil, err
+	}
+	if response.StatusCode != http.StatusOK {
+		defer response.Body.Close()
+		text, _ := io.ReadAll(io.LimitReader(response.Body, 200))
+		return nil, fmt.Errorf("%s: %s", peer, text)
+	}
+	return response.Body, nil
+}
+
+// otherNames are the names of the two peers, or of none for a member that is alone.
+func (e *Embedded) otherNames() (names []string) {
+	for name := range e.config.Peers {
+		if name != e.config.Name {
+			names = append(names, name)
+		}
+	}
+	return names
+}

@@ -1,0 +1,59 @@
+package quorum
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// An InSync decides when the leader of one term may acknowledge a write.
+//
+// Raft commits a write on two disks. If one of those is then lost and the other is suspect, nobody can tell what is missing.
+// So a write is acknowledged only when every member of the in-sync set has saved it, as in Kafka. Each term begins with all
+// three. A member that falls behind is left out, but only after most witnesses have recorded the smaller set: a record on
+// the coordinators' own disks could be rolled back together with the writes.
+type InSync struct {
+	// Announced is the set that the witnesses were last asked to record. The leader begins it with its generation and term.
+	Announced wire.InSyncSet
+
+	recorded bool
+	saved    map[string]uint64
+}
+
+// Begin starts a round, in which the members say that they have saved all that is committed by now.
+func (s *InSync) Begin() { s.saved = map[string]uint64{} }
+
+// Saved notes one member's reply.
+func (s *InSync) Saved(name string, run uint64) { s.saved[name] = run }
+
+// Announce returns a new set for the witnesses to record, if there is one. It leaves out a member only if that is late.
+func (s *InSync) Announce(late bool) *wire.InSyncSet {
+	if enough := len(s.saved) == 3 || len(s.saved) == 2 && late; !enough || maps.Equal(s.saved, s.Announced.Runs) {
+		return nil
+	}
+	s.Announced.Runs = maps.Clone(s.saved)
+	s.Announced.Number++
+	s.recorded = false
+	return new(s.Announced)
+}
+
+// Recorded notes that most witnesses have the announced set, or that an operator has said to do without them.
+func (s *InSync) Recorded() { s.recorded = true }
+
+// All reports whether all three members have replied in this round.
+func (s *InSync) All() bool { return len(s.saved) == 3 }
+
+// Complete reports whether the writes that preceded the round may be acknowledged.
+func (s *InSync) Complete() bool {
+	return s.All() || s.recorded && maps.Equal(s.saved, s.Announced.Runs)
+}
+
+// holdsEverything reports whether the better log of two members has every acknowledged write, given the witnesses' latest set.
+// It has if both are in the set, since at most one disk is bad. It also has if one of them was in the set as this very process,
+// whose disk cannot have been changed.
+func holdsEverything(set wire.InSyncSet, a, b Status) bool {
+	both := len(set.Runs) == 0 || set.Runs[a.Name] != 0 && set.Runs[b.Name] != 0
+	unchanged := func(s Status) bool { return s.Damage == "" && slices.Contains(s.EarlierRuns, set.Runs[s.Name]) }
+	return both || unchanged(a) || unchanged(b)
+}

@@ -1,0 +1,172 @@
+package quorum
+
+import (
+	"errors"
+	"slices"
+	"time"
+)
+
+// copyLimit is how long a copy waits for a source that has stalled.
+const copyLimit = 10 * time.Second
+
+var errStep = errors.New("the step failed")
+
+// A process takes a Member's steps, as package etcd does.
+type process struct {
+	*world
+	name         string
+	disk         *modelDisk
+	dead, paused bool
+
+	partner *process // one with which it is cut off from the other coordinators
+
+	member  *Member
+	polling map[string]bool
+	request uint64    // its latest to the witnesses
+	raft    *raftNode // nil while it is out of Raft
+}
+
+func (p *process) boot() {
+	p.member, p.polling = NewMember(p.name, names, election), map[string]bool{}
+	p.inspect()
+}
+
+func (p *process) inspect() {
+	p.onDisk(func() {
+		p.member.Opened(p.now, p.newID(), Log{Last: p.disk.last()}, max(p.disk.generation, GenerationOf(p.disk.term)))
+	})
+}
+
+func (p *process) status() Status { return p.member.Status(p.now) }
+
+func (p *process) reason() string {
+	if p.raft != nil && p.raft.obstacle != "" && p.raft.leader == p.raft {
+		return p.raft.obstacle
+	}
+	return p.member.Obstacle()
+}
+
+func (p *process) force() bool {
+	if p.raft != nil && p.raft.obstacle != "" && p.raft.leader == p.raft {
+		p.raft.set.Recorded()
+		return true
+	}
+	return p.member.Force()
+}
+
+// poll asks a peer for its status, which is out of date by the time that it arrives.
+func (p *process) poll(name string) {
+	p.polling[name] = true
+	q := p.reach(name)
+	if q == nil {
+		p.events = append(p.events, event{p.now + p.upTo(election), func() bool {
+			p.member.Miss(name)
+			p.polling[name] = false
+			return true
+		}})
+		return
+	}
+	status := q.status()
+	p.later(func() {
+		p.member.Hear(status)
+		p.polling[name] = false
+	})
+}
+
+func (p *process) takeStep() {
+	for _, name := range p.others() {
+		if !p.polling[name] {
+			p.poll(name)
+		}
+	}
+	step := p.member.Next(p.now, p.raft != nil && p.raft.leader != nil, 0)
+	switch step.Action {
+	case AskWitnesses:
+		p.askWitnesses(step.Request, p.member.Witnessed)
+	case SaveVote:
+		p.onDisk(func() {
+			p.say("%s votes in generation %d for run %d", p.name, step.Generation, step.vote)
+			p.disk.generation = step.Generation
+			p.done(step, nil)
+		})
+	case Begin, Copy:
+		p.adopt(step, step.From)
+	case Join:
+		p.join(step, p.others())
+	case Start:
+		p.onDisk(func() {
+			p.startRaft(p.status().Run)
+			p.done(step, nil)
+		})
+	case Leave:
+		p.say("%s leaves Raft", p.name)
+		p.raft = nil
+		p.inspect()
+	case Superseded:
+		p.say("%s is superseded", p.name)
+		if p.dead = true; p.hosts[p.name].process == p && !p.replaced {
+			p.fail("%s stopped, though no other process has its name", p.name)
+		}
+		if !slices.ContainsFunc(p.processes, func(q *process) bool { return q.name == p.name && !q.dead }) {
+			p.start(p.name) // the holder has been killed too, so the operator starts another
+		}
+	case AllDamaged:
+		p.fail("no disk was damaged")
+	}
+}
+
+func (p *process) done(step Step, err error) {
+	p.member.Done(p.now, step, Log{Last: p.disk.last()}, err)
+	p.onChange()
+}
+
+// join registers with the peers that are left, one after the other, and then copies from one that can commit.
+func (p *process) join(step Step, left []string) {
+	p.later(func() {
+		if len(left) == 0 {
+			peers := p.others()
+			if i := slices.IndexFunc(peers, func(name string) bool { return p.reach(name) != nil && p.reach(name).commits() }); i >= 0 {
+				p.adopt(step, peers[i])
+				return
+			}
+		} else if q := p.reach(left[0]); q != nil {
+			if q.member.Register(p.name, step.Holders[p.name]); step.Registered(q.status()) {
+				p.join(step, left[1:])
+				return
+			}
+		}
+		p.done(step, errStep)
+	})
+}
+
+// adopt reads a member's log, checks it as a real copy is checked, and some time later puts it in place.
+func (p *process) adopt(step Step, from string) {
+	deadline := p.now + copyLimit
+	p.soon(func() bool {
+		source := p
+		if from != p.name {
+			source = p.reach(from)
+		}
+		if p.dead || !p.working() || (source == nil || source.disk.hung) && p.now < deadline {
+			return p.dead
+		}
+		if source == nil || source.disk.hung || p.disk.full || !step.Accepts(source.disk.last(), source.disk.term) {
+			p.done(step, errStep)
+			return true
+		}
+		image := *source.disk
+		p.events = append(p.events, event{p.now + p.upTo(p.longestCopy), func() bool {
+			p.onDisk(func() {
+				p.disk.log, p.disk.term, p.disk.bad = image.log, image.term, false
+				if step.Action == Begin {
+					p.disk.term = FirstTerm(step.Generation)
+					p.appendEntry()
+				}
+				p.say("%s takes the log of %s, and has %x", p.name, from, p.disk.last())
+				p.done(step, nil)
+			})
+			return true
+		}})
+		return true
+	})
+}

@@ -1,0 +1,77 @@
+// Package quorum decides when one of three coordinators may take part in etcd's Raft group, and when a write may be
+// acknowledged. It does no I/O and reads no clock: package etcd takes the steps, and a simulation tests the same decisions.
+//
+// Raft is safe only if no disk forgets. Here one of the three may have been emptied or put back from a copy, and a member that
+// starts cannot tell. So it stays out of Raft until it has a log that covers its past. There are two ways to get one.
+//
+// It joins if both peers are in Raft. It registers with them, which fences any earlier process with its name, and has one of them
+// commit a write. That takes both peers, so that one's log holds every committed entry, and all that this member ever acknowledged
+// to the present leader. Neither peer has stood for a later term, so this member has voted in none. It copies that log.
+//
+// Otherwise the members that are out of Raft begin a new generation of the log (member.go):
+//
+//  1. One stands for a generation above all that it knows of, and the others vote for it. Each saves its vote first, and from then
+//     on takes no part in an earlier generation. A member that is still in Raft leaves when it sees that a peer has voted.
+//  2. With three votes, the most advanced of the three logs holds every committed entry, since that was on two disks.
+//     Two votes need the witnesses too (insync.go). Most of them must promise to refuse the in-sync sets of earlier generations,
+//     which can then acknowledge nothing more, and their latest set must show that the two have every acknowledged write.
+//  3. The candidate takes the most advanced log, and ends it with an entry of the new generation, so that it outranks all older
+//     logs. The voters copy it. They admit only each other to Raft, so a member that missed the vote has to join.
+//
+// The witnesses are asked for a promise only after two disks have saved that generation. So whichever members go on later begin
+// a still higher one, and an interrupted attempt leaves nothing that can hinder them.
+package quorum
+
+import "cmp"
+
+// generationShift places the generation in the upper half of Raft's term, and of an incarnation's number.
+const generationShift = 32
+
+// FirstTerm is the Raft term of the entry that begins a generation.
+func FirstTerm(generation uint64) uint64 { return generation << generationShift }
+
+// GenerationOf returns the generation to which a Raft term belongs.
+func GenerationOf(term uint64) uint64 { return term >> generationShift }
+
+// A Position is the term and index of a log's last entry. It is zero for an empty or damaged disk.
+type Position struct{ Term, Index uint64 }
+
+// Compare orders positions, the more advanced one last.
+func (p Position) Compare(q Position) int {
+	return cmp.Or(cmp.Compare(p.Term, q.Term), cmp.Compare(p.Index, q.Index))
+}
+
+// A Log describes what a member that is out of Raft has on its disk.
+type Log struct {
+	Last     Position
+	Revision int64  // the highest among its rows
+	Damage   string // why its files cannot be used
+}
+
+// An Incarnation is one stay of a member in Raft. Run is a random id. Of two with the same name, the higher Number holds it.
+type Incarnation struct{ Number, Run uint64 }
+
+// A Status is what a member tells its peers.
+type Status struct {
+	Name        string
+	Run         uint64   // of its present or next stay in Raft
+	EarlierRuns []uint64 // of this process
+
+	Generation uint64 // the highest that it has voted in, or has a log of
+	Vote       uint64 // the run that it has voted for in that generation, if any
+	Log
+
+	// Holders are the incarnations that it admits to Raft. It has none until its log is safe to start from.
+	Holders map[string]Incarnation
+
+	Running    bool // it is in Raft
+	Leaderless bool // and knows of no leader
+	Waiting    bool // it is out of Raft, and has nothing to do
+	Forced     bool // an operator has ordered it to go on without the third member
+}
+
+func (s Status) stands() bool { return s.Vote != 0 && s.Vote == s.Run }
+
+func (s Status) admits(peer Status) bool {
+	return s.Generation == peer.Generation && peer.Run != 0 && s.Holders[peer.Name].Run == peer.Run
+}

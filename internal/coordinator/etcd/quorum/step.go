@@ -1,0 +1,51 @@
+package quorum
+
+import (
+	"maps"
+
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// An Action is a kind of step.
+type Action int
+
+// The actions. Those from SaveVote to Start must be followed by Member.Done, and Leave by Member.Opened.
+const (
+	Wait         Action = iota
+	AskWitnesses        // send Request to the witnesses, and pass their reply to Member.Witnessed
+	SaveVote            // save Generation on the disk
+	Begin               // take the log of From, which ends at Last, and append the first entry of Generation
+	Copy                // take the log of From, which is of Generation
+	Join                // register with both peers, check their replies with Registered, and take the log of one that then commits a write
+	Start               // enter Raft
+	Leave               // leave Raft, and inspect the disk
+	Superseded          // stop, for another process has the member's name
+	AllDamaged          // stop, for no member has a log that can be used
+)
+
+// A Step is what a member is to do next.
+type Step struct {
+	Action
+	Generation uint64
+	From       string // a peer, or the member itself
+	Last       Position
+	Request    wire.WitnessRequest
+	Holders    map[string]Incarnation // whom it admits afterwards
+
+	vote   uint64
+	forced bool
+}
+
+// Registered reports whether a peer's reply to the registration of a Join shows that it admits the same three incarnations.
+func (s Step) Registered(peer Status) bool {
+	return peer.Running && peer.Generation == s.Generation && maps.Equal(peer.Holders, s.Holders)
+}
+
+// Accepts reports whether a copy of a log, with its last entry and its term, is the one that the step meant.
+// Its source may have moved on since it gave its status.
+func (s Step) Accepts(last Position, term uint64) bool {
+	if s.Action == Begin {
+		return last == s.Last && GenerationOf(term) < s.Generation
+	}
+	return GenerationOf(last.Term) == s.Generation && GenerationOf(term) == s.Generation
+}
