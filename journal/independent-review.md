@@ -301,6 +301,9 @@ At e854230 the stations ran as `gridline station`, and at cf16470 as `gridline-s
 | 8830128 | A query's first window ended 3.13 s before its acknowledgement, and 3 s are allowed. | A coordinator became the leader just after a cut, and took the cluster's time from heartbeats that had queued in it. |
 | 88104 | R2: six readings stayed `unknown`. | Three are in doubt for good, but had once been `early`, which the excuse does not allow for. Three near misses had two tries each. One was at the dead station, which the senders still use if the launcher was restarted earlier in the run. In the other a whole batch was `unknown`, as MQTT makes it if one reading is in doubt; the record does not name the protocol. |
 
+Seeds 8830128 and 710446 have since been mended. A new leader whose own clock is later than the heartbeats' waits for fresh ones, for up to 2.2 s.
+A process that ran from its saved view gives a holder that the leader never heard the same 7 s as one that fell silent. A holder that stays cut off for longer still loses its name.
+
 To see what follows, the three simulated seeds were also run without the check that stopped them. Each then passed all the others.
 
 | change | verdict |

@@ -7,11 +7,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/coordinator/state"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/access"
+	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
@@ -88,5 +90,25 @@ func TestALostLogIsNotReplacedWhileItsMembersEarlierProcessesMayHaveALease(t *te
 	w.Run(15 * time.Second)
 	if g := w.view().Groups[0]; g.Epoch == 0 || g.First.Millis() < leasedUntil || g.LostAt != g.First {
 		t.Errorf("%+v", g)
+	}
+}
+
+func TestALeaderThatIsElectedAsACutHealsTakesNoTimeFromTheHeartbeatsThatWaitedInIt(t *testing.T) {
+	w := bootstrappedCluster(t, 6)
+	w.elect("coordinator-1")
+	w.Run(2 * time.Second)
+	w.leader.Do(func(now node.Now) {
+		store, rows := w.store.Elect()
+		stored, _ := state.Load(rows)
+		w.leader.coordinator.Lead(now, store, stored)
+		for _, n := range stored.View.Nodes {
+			if n.Role == view.Station {
+				w.leader.coordinator.Receive(now, n.Name, &wire.Heartbeat{Run: n.Run, Incarnation: n.Incarnation, Clock: now.Wall - 3000})
+			}
+		}
+	})
+	asked := w.Millis()
+	if put := w.put(testQuery("a"))[0]; put.Created < asked-1000 {
+		t.Errorf("the query is dated %d ms before it was asked for", asked-put.Created)
 	}
 }

@@ -63,12 +63,18 @@ func (c *Leader) Update(samples Samples) {
 }
 
 // Known reports whether the estimate can be used. A new leader waits for a majority of clocks to agree, but not for ever.
+//
+// The first heartbeats may all have waited in a cut that has just healed, and then agree on a time that is past.
+// So if the leader's own clock is later, it also waits until every node has had time to send another.
 func (c *Leader) Known(now node.Now, samples Samples, elected time.Duration) bool {
-	if !c.agreed && now.Mono >= c.lastTry+20*time.Millisecond {
+	doubtful := func() bool {
+		return now.Mono-elected < 2*limits.MaxHeartbeatInterval && now.Wall > c.Millis(now) && !Agree(now.Wall, c.Millis(now))
+	}
+	if (!c.agreed || doubtful()) && now.Mono >= c.lastTry+20*time.Millisecond {
 		c.lastTry = now.Mono
 		c.Update(samples)
 	}
-	return c.agreed || now.Mono-max(elected, c.validFrom) > 2*limits.NodeTimeout
+	return c.agreed && !doubtful() || now.Mono-max(elected, c.validFrom) > 2*limits.NodeTimeout
 }
 
 // Skew returns how far a wall clock with the given offset is ahead of the cluster's time.

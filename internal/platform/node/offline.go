@@ -205,12 +205,11 @@ func (a *Attached) compareLogs(from string, reply *wire.LogsReply) {
 // yieldsTo reports whether a process that started from its disk must leave its name to a holder that may be the later one.
 // A holder is the earlier one if the saved view knows it, or if it has run for longer. A leader that was paused can take
 // a dead holder for alive, and a delayed message understates an uptime, so the process stops only if that lasts.
-// A leader that was cut off takes a live holder for dead, so one that is known to be later loses the name only if that lasts too.
+// A leader that was cut off takes a live holder for dead, so one that may be later loses the name only if that lasts too.
 func (a *Attached) yieldsTo(now Now, m *wire.ViewUpdate) bool {
 	o, self := &a.offline, &a.registration.Self
 	earlier := m.Holder.Incarnation <= a.view.Nodes[self.Name].Incarnation || m.HolderUptimeMS > now.Mono.Milliseconds()
-	neverHeard := !m.HolderAlive && m.HolderUptimeMS == 0
-	if !a.view.Offline || m.Holder.Run == self.Run || earlier || neverHeard {
+	if !a.view.Offline || m.Holder.Run == self.Run || earlier {
 		o.yieldingSince = 0
 		return false
 	}

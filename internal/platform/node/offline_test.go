@@ -196,13 +196,15 @@ func TestAProcessThatRanOfflineTakesTheNameOfALaterOneOnlyAfterALastingSilence(t
 	}
 }
 
-func TestAProcessThatRanOfflineTakesTheNameAtOnceIfTheLeaderNeverHeardItsHolder(t *testing.T) {
+func TestAProcessThatRanOfflineGivesAHolderThatTheLeaderNeverHeardAsLongToReturn(t *testing.T) {
 	n := restarted(view.Merger)
 	holder := &view.Node{Name: "merger-0", Run: 3, Incarnation: 7}
-	n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder})
-	n.pass(time.Second)
-	if n.failed != nil || n.registration.replaces != holder.Incarnation {
-		t.Errorf("it asks to replace incarnation %d: %v", n.registration.replaces, n.failed)
+	for second := range 10 {
+		n.Receive(n.now, "leader", &wire.ViewUpdate{Leading: true, Holder: holder})
+		n.pass(time.Second)
+		if asks := n.registration.replaces == holder.Incarnation; asks != (second > 7) || n.failed != nil {
+			t.Fatalf("after %d s, it asks for the name: %v, and stops: %v", second, asks, n.failed)
+		}
 	}
 }
 
