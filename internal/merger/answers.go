@@ -60,7 +60,7 @@ func (a *answerer) answerDue(now node.Now, queries []*query.State, newest readin
 // window enters the CPU cache only once. Each query is charged the time that this takes by the clock.
 func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest reading.Second, update func(i int), clock timebox.Clock) {
 	// The gateways can start on the answers of one slice while the next is computed.
-	const slice = 8192
+	const slice, prefetched = 8192, 16
 	millis := a.clock.Millis(now)
 	for first := 0; first < len(queries); first += slice {
 		n := min(slice, len(queries)-first)
@@ -73,6 +73,9 @@ func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest 
 			if update == nil {
 				a.answer(q, b, newest, millis)
 				return
+			}
+			if i%prefetched == 0 && n > prefetched {
+				query.Prefetch(queries[first+i:][:min(prefetched, n-i)])
 			}
 			began := b.time
 			if began == 0 {

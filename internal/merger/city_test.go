@@ -24,11 +24,13 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/process"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/area"
 )
 
 var (
 	cityRate    = flag.Int("city.rate", 2_000_000, "readings a second")
 	cityQueries = flag.Int("city.queries", 5000, "standing queries")
+	cityStreets = flag.Int("city.streets", 0, "further queries, for one direction of a stretch of street")
 	cityAge     = flag.Int("city.age", 100, "seconds to run before measuring")
 	cityWorkers = flag.Int("city.workers", 0, "the merger's workers")
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
@@ -131,11 +133,13 @@ func newBenchCity(b *testing.B) *benchCity {
 		b.Fatal(err)
 	}
 	c.model = traffic.New(c.view.City, *cityRate, 1)
+	c.model.Attributes = *cityStreets > 0
 	for s := range reading.Second(3) {
 		c.frames = append(c.frames, framesOf(c.view.City, c.model.Readings(nil, origin+s, 0)))
 	}
 	c.start()
 	c.replaceQueries(*cityQueries)
+	c.addStreets(*cityStreets)
 	return c
 }
 
@@ -146,6 +150,9 @@ func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
 		cell, x, y := c.Grid.Locate(r.Position)
 		s := &shares[cell]
 		s.Speeds, s.X, s.Y = append(s.Speeds, r.Speed), append(s.X, x), append(s.Y, y)
+		if *cityStreets > 0 {
+			s.Attributes = append(s.Attributes, r.Attributes)
+		}
 	}
 	frames := make([]frame.Frame, len(c.Stations))
 	for cell, s := range shares {
@@ -161,7 +168,7 @@ func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
 }
 
 func (c *benchCity) start() {
-	c.merger = New(c, Config{Name: "a", Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, FetchRate: *cityFetch << 20})
+	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, FetchRate: *cityFetch << 20})
 	c.merger.ApplyView(c.clock(), &c.view, c.view.Snapshot())
 }
 
@@ -181,6 +188,28 @@ func (c *benchCity) replaceQueries(n int) {
 		if c.waiting != nil && q.Refresh == 1 && slices.Contains(timedWindows, q.Window) {
 			c.waiting[uint64(c.asked)] = newQuery{q.Window, c.now}
 		}
+	}
+	if err := c.view.Apply(u); err != nil {
+		c.b.Fatal(err)
+	}
+	c.merger.ApplyView(c.clock(), &c.view, u)
+}
+
+func (c *benchCity) addStreets(n int) {
+	u := &view.Update{Since: 1, Revision: 1, Queries: view.Changes[string, view.Query]{Put: map[string]view.Query{}}}
+	for i := range n {
+		q, lines := c.model.StreetQuery(i, traffic.Mix{}), make(area.Lines, 1)
+		lines[0] = q.Line
+		c.asked++
+		refresh := reading.Second(q.Refresh)
+		row := view.Query{ID: q.ID, Key: uint64(c.asked), Quantiles: q.Quantiles, Window: q.Window,
+			Refresh: q.Refresh, Epsilon: q.Epsilon, Patience: 5000, FirstEnd: (c.next/refresh + 1) * refresh}
+		row.Area, _ = area.Around(lines, q.WidthM)
+		var straight bool
+		if row.Headings, straight = area.CommonHeadings(lines, i%2 == 1); !straight {
+			row.Headings, row.Course, row.Against = reading.Headings{}, lines, i%2 == 1
+		}
+		u.Queries.Put[q.ID] = row
 	}
 	if err := c.view.Apply(u); err != nil {
 		c.b.Fatal(err)

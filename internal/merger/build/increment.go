@@ -136,6 +136,10 @@ func (in *Increment) Counted(remaining []*query.State) (all []*query.State, last
 func (in *Increment) Apply(i int) {
 	q, r := in.Queries[i], &in.Results[i]
 	s := in.Pending.Second()
+	const ahead = 4
+	if i+ahead < len(in.Results) && in.live {
+		in.Results[i+ahead].Prebuilt.Prefetch()
+	}
 	if !q.Needs(s) {
 		return
 	}
@@ -220,7 +224,7 @@ func (in *Increment) buildTogether(panes func([]frame.Share) []pane.Result, scra
 	}
 	i := 0
 	for _, r := range panes(scratch) {
-		for i < len(in.Queries) && in.Queries[i].Key < r.Query.Key {
+		for i < len(in.Queries) && in.Queries[i].Compiled != r.Query && in.Queries[i].Key < r.Query.Key { // comparing pointers first avoids a cache miss
 			i++
 		}
 		if i < len(in.Queries) && in.Queries[i].Compiled == r.Query {

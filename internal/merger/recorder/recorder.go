@@ -50,6 +50,9 @@ type Config struct {
 	MaxBytes   int        // of the bins that wait for the store
 }
 
+// queriesPerWorker is how many queries are worth a goroutine, since some of them add up their panes in each second.
+const queriesPerWorker = 1000
+
 // A Recorder is the history of one territory of one layout.
 type Recorder struct {
 	Config
@@ -88,7 +91,9 @@ func (r *Recorder) Tick(now node.Now, newest reading.Second) {
 		return
 	}
 	r.newest = newest
-	taken := parallel.Map(r.Workers, r.Queries.All(), func(q *query.State) []query.Bin { return q.TakeBins(newest) })
+	all := r.Queries.All()
+	taken := make([][]query.Bin, parallel.Chunks(len(all)))
+	parallel.ForChunked(min(r.Workers, 1+len(all)/queriesPerWorker), len(all), func(chunk, i int) { taken[chunk] = append(taken[chunk], all[i].TakeBins(newest)...) })
 	r.tendRemakes()
 	if r.History == nil {
 		return

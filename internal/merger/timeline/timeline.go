@@ -9,9 +9,11 @@ import (
 	"iter"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
 // Missing is the part of an area whose data for one second has not arrived. The zero value means that the second is
@@ -139,6 +141,9 @@ func (t *Timeline) Seconds() (n int) {
 	}
 	return n
 }
+
+// Prefetch asks for the first run, which is usually the only one.
+func (t *Timeline) Prefetch() { prefetch.Line(unsafe.SliceData(t.runs)) }
 
 // find returns the index of the first run that ends after s.
 func (t *Timeline) find(s reading.Second) int {

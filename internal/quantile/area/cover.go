@@ -7,6 +7,7 @@ import (
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/timebox"
 )
 
@@ -110,6 +111,15 @@ func (c Clip) fractionOf(box grid.Box, corner grid.Point) float64 {
 	s := Selection{Box: &timebox.Box{Urgent: true}}
 	s.Add(c, stopped[:], x[:], y[:])
 	return max(float64(s.Select(func([]reading.Speed) {})), 0.5) / points
+}
+
+// Prefetch asks for the first clips, which are all that a small area has.
+func (c *Cover) Prefetch() {
+	const termsAtOnce, most = 16, 96
+	prefetch.Line(unsafe.SliceData(c.starts))
+	for i := 0; i < min(len(c.terms), most); i += termsAtOnce {
+		prefetch.Start(c.terms[i:])
+	}
 }
 
 // MostEdges returns the greatest number of edges that pass through one border cell.

@@ -5,7 +5,9 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
@@ -55,7 +57,37 @@ func (c *call) makeFiltered(subjects [][]*member) {
 
 func (c *call) makeAll(subjects [][]*member) {
 	const neighbours = 16
-	inParallel(c.workers, len(subjects), neighbours, func(w *worker, i int) { c.makePanes(w, subjects[i]) })
+	inParallel(c.workers, len(subjects), neighbours, func(w *worker, i int) {
+		if i%neighbours == 0 && len(subjects) > manySubjects {
+			prefetchQueries(subjects[i:min(i+neighbours, len(subjects))])
+		}
+		c.makePanes(w, subjects[i])
+	})
+}
+
+// manySubjects are more than the CPU cache holds.
+const manySubjects = 1000
+
+// prefetchQueries follows each step from a subject to its clips for all the subjects before the next step, so that their cache misses overlap.
+func prefetchQueries(subjects [][]*member) {
+	for _, members := range subjects {
+		prefetch.Line(members[0])
+	}
+	for _, members := range subjects {
+		prefetch.At(members[0].Query)
+	}
+	for _, members := range subjects {
+		q := members[0].Query
+		prefetch.At(q.Cover)
+		prefetch.Line(q.course)
+		prefetch.Line(unsafe.SliceData(q.border))
+	}
+	for _, members := range subjects {
+		q := members[0].Query
+		if q.Cover.Prefetch(); q.course != nil {
+			prefetch.Start(q.course.Bends())
+		}
+	}
 }
 
 // makePanes makes the panes of queries that have the same subject, and are in order of bound. Only the first reads
@@ -66,7 +98,7 @@ func (c *call) makePanes(w *worker, members []*member) {
 	if !q.extent.overlaps(c.extent) {
 		return
 	}
-	if !c.begin(w, &first.Meter) {
+	if !c.begin(w, first) {
 		giveUp(members, 0)
 		return
 	}
@@ -81,7 +113,7 @@ func (c *call) makePanes(w *worker, members []*member) {
 		switch before := members[i]; {
 		case m.Query.Epsilon == before.Query.Epsilon:
 			m.Pane = before.Pane
-		case c.begin(w, &m.Meter):
+		case c.begin(w, m):
 			m.Pane = sketch.Merge(m.Query.Epsilon, first.Pane)
 			if _, ok := c.end(w, &m.Meter, m.Pane); ok {
 				continue

@@ -11,7 +11,7 @@ import (
 // Limits keep some of a set's queries from holding up the others. The zero Limits never give up on a query.
 //
 // A query may take twice as long as it did in recent calls. Whatever it takes beyond that comes out of the call's slack. When
-// that is gone, such a query is given up, and new ones are not begun. So a call takes at most about twice as long as the last, plus its slack.
+// that is gone, such a query is given up, and large new ones are not begun. So a call takes at most about twice as long as the last, plus its slack.
 type Limits struct {
 	Clock  timebox.Clock
 	Each   time.Duration // that no query may exceed
@@ -29,16 +29,18 @@ const (
 // A Meter measures one query of a set.
 type Meter struct {
 	spent time.Duration
-	usual time.Duration // about the longest that it has recently taken in one call; 0 if it has never been timed
+	usual time.Duration // about the longest that it has recently taken in one call
+	takes uint8         // how often it has been read, up to 2
 }
 
 // Take returns the time that the query has taken since the last Take.
 func (m *Meter) Take() (spent time.Duration) {
-	spent, m.spent = m.spent, 0
+	spent, m.spent, m.takes = m.spent, 0, min(m.takes+1, 2)
 	return spent
 }
 
-func (m *Meter) isNew() bool { return m.usual == 0 }
+// isNew reports whether the query has had no chance to be timed. One that has seen no readings for a while has had one.
+func (m *Meter) isNew() bool { return m.usual == 0 && m.takes < 2 }
 
 func (m *Meter) allowed() time.Duration { return smallTime + 2*m.usual }
 
@@ -60,10 +62,10 @@ func (a *allowance) open(l Limits, workers int) {
 	a.slack.Store(int64(l.Slack) * int64(workers))
 }
 
-// begin starts the time of one query, or reports false if that should not be begun.
-func (a *allowance) begin(w *worker, m *Meter) bool {
+// begin starts the time of one query, or reports false if that should not be begun. Clipping can be stopped at any time, but the reading of tiles cannot.
+func (a *allowance) begin(w *worker, m *member) bool {
 	slack := time.Duration(a.slack.Load())
-	if slack < 0 && m.isNew() {
+	if slack < 0 && m.isNew() && len(m.Query.tiles) > 0 {
 		return false
 	}
 	if w.now == 0 {

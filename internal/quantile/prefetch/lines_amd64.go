@@ -6,3 +6,6 @@ import "unsafe"
 
 //go:noescape
 func lines(first unsafe.Pointer)
+
+//go:noescape
+func line(p unsafe.Pointer)

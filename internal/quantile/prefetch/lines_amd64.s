@@ -10,3 +10,9 @@ TEXT ·lines(SB), NOSPLIT, $0-8
 	PREFETCHT1 128(AX)
 	PREFETCHT1 192(AX)
 	RET
+
+// func line(p unsafe.Pointer)
+TEXT ·line(SB), NOSPLIT, $0-8
+	MOVQ       p+0(FP), AX
+	PREFETCHT1 (AX)
+	RET

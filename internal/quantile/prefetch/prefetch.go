@@ -5,3 +5,9 @@ import "unsafe"
 
 // Start prefetches the first four cache lines of a list. They need not all be part of it.
 func Start[T any](list []T) { lines(unsafe.Pointer(unsafe.SliceData(list))) }
+
+// At prefetches the four cache lines from a pointer on, which may be nil.
+func At[T any](p *T) { lines(unsafe.Pointer(p)) }
+
+// Line is At for one cache line.
+func Line[T any](p *T) { line(unsafe.Pointer(p)) }

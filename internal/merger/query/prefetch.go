@@ -1,0 +1,39 @@
+package query
+
+import (
+	"unsafe"
+
+	"github.com/gridline/gridline/internal/quantile/prefetch"
+)
+
+// Prefetch asks for the memory that it takes to count a new second of some queries, and to answer them. It
+// follows each pointer for all the queries before the next, so that their cache misses overlap.
+func Prefetch(queries []*State) {
+	for _, q := range queries {
+		prefetch.At(q)
+		prefetch.At(&q.Parts)
+		prefetch.At(&q.end)
+	}
+	for _, q := range queries {
+		prefetch.Start(q.Parts)
+		prefetch.Line(unsafe.SliceData(q.Quantiles))
+		q.sum.Prefetch()
+	}
+	for _, q := range queries {
+		p := q.Local()
+		p.Coverage.Prefetch()
+		if chunks := p.panes.chunks; len(chunks) > 0 {
+			prefetch.Line(&chunks[0])
+			prefetch.Line(&chunks[len(chunks)-1])
+		}
+	}
+	for _, q := range queries {
+		if chunks := q.Local().panes.chunks; len(chunks) > 0 {
+			chunks[0].bundle.Prefetch()
+			prefetch.At(chunks[len(chunks)-1].open)
+		}
+	}
+	for _, q := range queries {
+		q.Local().panes.at(q.kept).Prefetch()
+	}
+}
