@@ -145,10 +145,11 @@ func update(q *query.State, second reading.Second) summary {
 	a := &q.Account
 	if q.Suspended() {
 		a.Assume(less(a.Work))
+		a.Reserved = max(a.Needed, less(a.Reserved))
 	} else {
 		a.Sample()
+		a.Reserved = max(a.Needed, a.Reserved/2)
 	}
-	a.Reserved = max(a.Needed, less(a.Reserved))
 	a.NoteGrowth(second)
 	a.Newcomer = q.Suspended() || a.Since > second-newcomerSeconds
 	return summary{demand(q), a.Fixed, q.Done(), !q.Done() && (q.Suspended() || a.Work > limits.MaxWork)}

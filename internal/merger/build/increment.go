@@ -204,7 +204,7 @@ func (in *Increment) buildEach(clock timebox.Clock, limit time.Duration) {
 	for i, q := range in.Queries {
 		if r := &in.Results[i]; !r.Unusable {
 			began := clock.Now()
-			box := &timebox.Box{Clock: clock, Deadline: began + limit}
+			box := new(timebox.New(clock, began, limit, false))
 			r.Pane = q.Compiled.PaneWithin(box, in.Shares...)
 			if r.Took += clock.Now() - began; box.Expired() {
 				r.Unusable, r.GivenUp = true, r.Took

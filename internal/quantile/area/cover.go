@@ -108,7 +108,7 @@ func (c Clip) fractionOf(box grid.Box, corner grid.Point) float64 {
 		x[i] = uint16(box.Min.X-corner.X) + uint16((2*i+1)*width/(2*points))
 		y[i] = uint16(box.Min.Y-corner.Y) + uint16((2*(i*step%points)+1)*height/(2*points))
 	}
-	s := Selection{Box: &timebox.Box{Urgent: true}}
+	s := Selection{Box: new(timebox.Box)} // which builds no index
 	s.Add(c, stopped[:], x[:], y[:])
 	return max(float64(s.Select(func([]reading.Speed) {})), 0.5) / points
 }

@@ -66,6 +66,7 @@ func (c *Cover) IndexSize() int { return c.indexBytes }
 func (c *Cover) DropIndexes() {
 	for _, cell := range c.crowded {
 		cell.index.Store(nil)
+		cell.tested.Store(0)
 	}
 }
 
@@ -75,8 +76,8 @@ func (c Clip) indexFor(points int, box *timebox.Box) *index {
 	if cell == nil {
 		return nil
 	}
-	if cell.index.Load() == nil && cell.tested.Add(int64(points)) >= pointsBeforeIndex && (box == nil || !box.Urgent) && cell.building.TryLock() {
-		if in := new(index); box.Spend(timebox.Stride) && in.build(c, box) {
+	if cell.index.Load() == nil && cell.tested.Add(int64(points)) >= pointsBeforeIndex && box.MayInvest() && cell.building.TryLock() {
+		if in := new(index); in.build(c, box) {
 			cell.index.Store(in)
 		}
 		cell.building.Unlock()

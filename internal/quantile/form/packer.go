@@ -181,7 +181,7 @@ func (p *Packer) byHome(f *frame.Frame) (batches []batch) {
 	if p.forFetch {
 		limit = maxFetchClipping
 	}
-	box := &timebox.Box{Clock: p.Clock, Deadline: p.Clock.Now() + limit, Urgent: true}
+	box := new(timebox.New(p.Clock, p.Clock.Now(), limit, true))
 	slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(p.city.Home(a.Cell), p.city.Home(b.Cell)) })
 	for rest := f.Shares; len(rest) > 0; {
 		b := batch{id: p.city.Home(rest[0].Cell), second: f.Second, box: box}

@@ -17,7 +17,7 @@ type Limits struct {
 	Each   time.Duration // that no query may exceed
 	Slack  time.Duration // for each goroutine
 	Bytes  int           // of a call's large panes; 0 for no limit
-	Urgent bool          // see timebox.Box
+	Urgent bool          // answers wait for each call, so no index is built in one
 }
 
 const (
@@ -71,7 +71,7 @@ func (a *allowance) begin(w *worker, m *member) bool {
 	if w.now == 0 {
 		w.now = a.Clock.Now()
 	}
-	w.box = timebox.Box{Clock: a.Clock, Deadline: w.now + min(a.Each, m.allowed()+max(slack, 0)), Urgent: a.Urgent}
+	w.box = timebox.New(a.Clock, w.now, min(a.Each, m.allowed()+max(slack, 0)), a.Urgent)
 	return true
 }
 

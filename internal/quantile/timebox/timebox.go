@@ -24,11 +24,25 @@ const Stride = 1 << 18
 type Box struct {
 	Clock    Clock
 	Deadline time.Duration
-	// Urgent says that others wait for the work, so it should begin nothing long that only pays later, such as an index.
-	Urgent bool
+	// InvestUntil is the last moment at which to begin something long that only pays later, such as an index. It is 0 if others wait for the work.
+	InvestUntil time.Duration
 
 	steps   int
 	expired bool
+}
+
+// New returns a box that begins at a time. Unless others wait for the work, it may invest the first quarter.
+func New(clock Clock, began, length time.Duration, urgent bool) Box {
+	b := Box{Clock: clock, Deadline: began + length}
+	if !urgent {
+		b.InvestUntil = began + length/4
+	}
+	return b
+}
+
+// MayInvest reports whether something long that only pays later may be begun.
+func (b *Box) MayInvest() bool {
+	return b == nil || b.InvestUntil > 0 && b.Clock.Now() <= b.InvestUntil
 }
 
 // Spend counts some steps, and reports whether the work may go on. If not, its result is useless.
