@@ -180,7 +180,9 @@ func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
 		n, batch = g.unpack(batch)
 		chunk := g.chunk[:n]
 		for i := range chunk {
-			chunk[i].ring = g.byKey[chunk[i].Query]
+			if chunk[i].ring = g.byKey[chunk[i].Query]; chunk[i].ring != nil {
+				chunk[i].ring.prefetch()
+			}
 		}
 		for i := range chunk {
 			in := &chunk[i]
@@ -188,7 +190,7 @@ func (g *Gateway) applyBatch(now node.Now, from mergerID, batch []byte) {
 		}
 		for i := range chunk {
 			in := &chunk[i]
-			in.repeat = in.fits && in.ring.entry(in.End).state().complete() && in.End < in.ring.firstUnallocated()
+			in.repeat = in.fits && in.ring.isComplete(in.End)
 		}
 		for i := range chunk {
 			g.applyAnswer(now, from, &chunk[i])

@@ -3,6 +3,7 @@ package gateway
 import (
 	"math"
 	"slices"
+	"unsafe"
 
 	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/answer"
@@ -11,6 +12,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/quantile/area"
+	"github.com/gridline/gridline/internal/quantile/prefetch"
 )
 
 // A windowRing is a ring buffer of a query's recent windows, each identified by its end.
@@ -30,6 +32,7 @@ type windowRing struct {
 	firstUnsettled reading.Second // the first of them that is not settled
 	newest         reading.Second // the last that is settled
 	answered       reading.Second // the last that any merger has answered
+	lastComplete   reading.Second // the window whose first complete answer came last
 	last           reading.Second // the query's final window, if it is a one-off query
 
 	cursors []*cursor // the offsets of the query's subscribers
@@ -96,6 +99,20 @@ func (r *windowRing) settled(end reading.Second) bool {
 	return end < r.firstUnsettled || end <= r.newest && r.entry(end).state().settled()
 }
 
+// isComplete reports whether a window that fits has a complete answer. For the other merger's copy of the last one, it need not read the entry.
+func (r *windowRing) isComplete(end reading.Second) bool {
+	if end == r.lastComplete {
+		return true
+	}
+	prefetch.Line(unsafe.SliceData(r.cursors))
+	return r.entry(end).state().complete() && end < r.firstUnallocated()
+}
+
+func (r *windowRing) prefetch() {
+	prefetch.At(&r.Quantiles)
+	prefetch.At(&r.entries)
+}
+
 // fits reports whether a is about one of the windows that are still kept, and has the query's shape.
 func (r *windowRing) fits(a *answer.Answer) bool {
 	return r.oldest <= a.End && a.End <= r.last && (a.End-r.FirstEnd)%r.step() == 0 &&
@@ -126,6 +143,7 @@ func (r *windowRing) settle(a *answer.Answer) bool {
 		return false
 	}
 	w.putComplete(a)
+	r.lastComplete = a.End
 	r.answered = max(r.answered, a.End)
 	r.newest = max(r.newest, a.End)
 	r.skipSettled()

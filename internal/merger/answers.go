@@ -35,6 +35,9 @@ type answerer struct {
 	workers int
 	evict   func(*query.State) // suspends a query that has outgrown the memory
 
+	// The second merger of a pair takes the slices from the last to the first, so that between them they answer all in half the time.
+	backwards bool
+
 	resumed      node.Now        // when the merger last started or resumed after a pause
 	nextDeadline int64           // when to check the deadlines again
 	behind       []*query.State  // those that have further windows due
@@ -62,7 +65,11 @@ func (a *answerer) updateAndAnswer(now node.Now, queries []*query.State, newest 
 	// The gateways can start on the answers of one slice while the next is computed.
 	const slice, prefetched = 8192, 16
 	millis := a.clock.Millis(now)
-	for first := 0; first < len(queries); first += slice {
+	for i := 0; i < len(queries); i += slice {
+		first := i
+		if a.backwards {
+			first = (len(queries)-1)/slice*slice - i
+		}
 		n := min(slice, len(queries)-first)
 		chunks := parallel.Chunks(n)
 		for len(a.buffers) < chunks {

@@ -239,7 +239,7 @@ func (e *engine) build(now node.Now, p *pending.Second) bool {
 		p.Postpone(waiting)
 		return false
 	}
-	in := build.Take(p, e.workers)
+	in := e.live.Take(p)
 	if wasted := e.precompute.Consume(in); wasted {
 		e.metrics.wastedPrecomputes.Inc()
 	}

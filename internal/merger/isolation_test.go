@@ -109,7 +109,7 @@ func TestQueriesThatOverrunTogetherTakeOnlyTheSlackFromTheOthers(t *testing.T) {
 		longest = max(longest, m.config.Clock()-began)
 	}
 	// Together they take over 200 ms.
-	if w.run(7); longest > 120*time.Millisecond {
+	if w.run(7); longest > 100*time.Millisecond {
 		t.Errorf("the merger was busy for %v at once", longest)
 	}
 	w.wantComplete(victim, 2, 9, prompt)

@@ -188,6 +188,7 @@ func (m *Merger) applyLayouts() {
 				}
 				e = m.newEngine(l, index)
 			}
+			e.answers.backwards = t.Mergers[0] != m.config.Name
 			engines = append(engines, e)
 		}
 	}

@@ -73,7 +73,11 @@ type Result struct {
 
 // Peek returns the next increment of a pending second, but leaves the data in the pending second too.
 func Peek(p *pending.Second, workers int) *Increment {
-	in := &Increment{Pending: p, Data: p.Data, Queries: p.Queries, Results: make([]Result, len(p.Queries)), whole: &progress{uncounted: len(p.Queries)}}
+	return peek(p, workers, make([]Result, len(p.Queries)))
+}
+
+func peek(p *pending.Second, workers int, results []Result) *Increment {
+	in := &Increment{Pending: p, Data: p.Data, Queries: p.Queries, Results: results, whole: &progress{uncounted: len(p.Queries)}}
 	if !p.Coverage.Complete() {
 		parallel.ForChunked(workers, len(in.Queries), func(_, i int) { in.Results[i].Missing = p.Coverage.Missing(in.Queries[i].Footprint) })
 	}

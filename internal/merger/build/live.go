@@ -1,6 +1,7 @@
 package build
 
 import (
+	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/merger/parallel"
@@ -14,7 +15,7 @@ const (
 	// typicalReadings is about how many readings a cell has each second in a busy city.
 	typicalReadings = 100
 	// slack is by how much new queries, and those that have become slower, may delay a live build.
-	slack = 40 * time.Millisecond
+	slack = 25 * time.Millisecond
 )
 
 // Live builds live seconds. It holds the prompt queries that need new seconds.
@@ -22,6 +23,8 @@ type Live struct {
 	config  Config
 	set     *pane.Set
 	scratch []frame.Share
+
+	early, sealed []Result // reused, since with many queries they would be much of the garbage
 }
 
 // NewLive returns a builder without queries, for a territory with the given number of cells.
@@ -42,6 +45,19 @@ func (l *Live) Remove(q *query.State) {
 	}
 }
 
+// Take is like the function of that name, but the increment is valid only until the next call.
+func (l *Live) Take(p *pending.Second) *Increment {
+	in := peek(p, l.config.Workers, reuse(&l.sealed, len(p.Queries)))
+	p.Data = pending.Data{}
+	return in
+}
+
+func reuse(buffer *[]Result, n int) []Result {
+	clear(*buffer)
+	*buffer = slices.Grow((*buffer)[:0], n)[:n]
+	return *buffer
+}
+
 // Build builds an increment's panes as quickly as it can.
 func (l *Live) Build(in *Increment) {
 	in.Timed, in.live = true, true
@@ -52,24 +68,17 @@ func (l *Live) Build(in *Increment) {
 }
 
 // BuildEarly builds panes that no answer waits for yet, for those of the queries that were added.
-// The increment that it returns belongs to no pending second.
+// The increment that it returns belongs to no pending second, and is valid until the next call.
 func (l *Live) BuildEarly(shares []frame.Share, queries []*query.State) *Increment {
-	const absent = -1
-	works := parallel.Map(l.config.Workers, queries, func(q *query.State) time.Duration {
-		if q.Account.Live == nil {
-			return absent
-		}
-		return q.Account.Work
-	})
 	in := &Increment{Data: pending.Data{Shares: [][]frame.Share{shares}}, Queries: make([]*query.State, 0, len(queries))}
-	var total time.Duration
-	for i, work := range works {
-		if work != absent {
+	for i, added := range parallel.Map(l.config.Workers, queries, func(q *query.State) bool { return q.Account.Live != nil }) {
+		if added {
 			in.Queries = append(in.Queries, queries[i])
-			total += work
 		}
 	}
-	in.Results = make([]Result, len(in.Queries))
-	l.scratch = in.buildTogether(func(shares []frame.Share) []pane.Result { return l.set.PanesInBackground(shares, total) }, l.scratch)
+	in.Results = reuse(&l.early, len(in.Queries))
+	clear(l.sealed) // now, while nothing waits
+	l.sealed = l.sealed[:0]
+	l.scratch = in.buildTogether(l.set.PanesInBackground, l.scratch)
 	return in
 }

@@ -2,7 +2,9 @@ package process
 
 import (
 	"fmt"
+	"math"
 	"os"
+	"runtime"
 
 	"golang.org/x/sys/unix"
 )
@@ -13,18 +15,28 @@ func systemMemoryLimit() int {
 	if unix.Sysinfo(&machine) != nil {
 		return defaultMemoryLimit
 	}
-	least := uint64(machine.Totalram) * uint64(machine.Unit) / 2
+	return int(uint64(machine.Totalram) * uint64(machine.Unit) / 2)
+}
 
-	// Resource limits count mappings, and the Go runtime has mapped much that it will never use.
+// fitResourceLimits returns how many bytes the resource limits leave for the heap. They count mappings, among them
+// each thread's whole stack, so it also lowers GOMAXPROCS until the stacks take about a quarter.
+func fitResourceLimits() int {
 	var mapped, data, other uint64 // pages
 	statm, _ := os.ReadFile("/proc/self/statm")
 	fmt.Sscan(string(statm), &mapped, &other, &other, &other, &other, &data)
+	left := uint64(math.MaxInt)
 	for resource, pages := range map[int]uint64{unix.RLIMIT_AS: mapped, unix.RLIMIT_DATA: data} {
 		var limit unix.Rlimit
 		if unix.Getrlimit(resource, &limit) == nil {
-			left := limit.Cur - min(limit.Cur, pages*uint64(os.Getpagesize()))
-			least = min(least, left-left/8) // the heap is mapped in large pieces, and never unmapped
+			left = min(left, limit.Cur-min(limit.Cur, pages*uint64(os.Getpagesize())))
 		}
 	}
-	return int(least)
+	const stack, otherThreads = 8 << 20, 4
+	procs := runtime.GOMAXPROCS(0)
+	if fit := max(int(left/4/stack)-otherThreads, 2); fit < procs {
+		procs = fit
+		runtime.GOMAXPROCS(procs)
+	}
+	left -= min(left/2, uint64(procs+otherThreads)*stack)
+	return int(left - left/8) // the heap is mapped in large pieces, and never unmapped
 }

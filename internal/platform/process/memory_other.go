@@ -2,4 +2,8 @@
 
 package process
 
+import "math"
+
 func systemMemoryLimit() int { return defaultMemoryLimit }
+
+func fitResourceLimits() int { return math.MaxInt }

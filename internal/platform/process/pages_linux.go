@@ -9,7 +9,7 @@ import (
 // PreferHugePages asks the kernel to back about the given number of heap bytes with huge pages, on systems
 // where transparent huge pages need madvise. It uses no physical memory, and is best called before much is allocated.
 //
-// A merger makes scattered reads over hundreds of megabytes each second, and with small pages much of that time goes to
+// A merger or a gateway makes scattered reads over hundreds of megabytes each second, and with small pages much of that time goes to
 // TLB misses. Go has no setting for huge pages, so this allocates memory, calls madvise on it and frees it.
 // Go keeps freed memory mapped, with the advice, and reuses the lowest addresses first.
 func PreferHugePages(bytes int) {

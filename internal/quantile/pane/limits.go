@@ -83,8 +83,9 @@ func (a *allowance) end(w *worker, m *Meter, p sketch.Pane) (took time.Duration,
 	if beyond := took - m.allowed(); beyond > 0 {
 		a.slack.Add(-int64(beyond))
 	}
-	m.spent += took
-	m.usual = max(took, m.usual/8*7, 1)
+	if m.spent += took; !w.box.Expired() {
+		m.usual = max(took, m.usual/8*7, 1)
+	}
 	fits := a.Bytes == 0 || p.Size() <= smallBytes || a.bytes.Add(int64(p.Size())) <= int64(a.Bytes)
 	return took, fits && !w.box.Expired()
 }

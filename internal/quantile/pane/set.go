@@ -20,7 +20,9 @@ type Set struct {
 	pyramid  *pyramid
 	results  []Result
 
-	backgroundReadings int // in the last call of PanesInBackground
+	// In the last call of PanesInBackground.
+	backgroundReadings int
+	backgroundWork     time.Duration
 
 	// Thousands of queries may come or go at once, so this list is put in order only when it is used.
 	byKey       []*member // those without a query have been removed
@@ -111,18 +113,21 @@ func (s *Set) Panes(shares []frame.Share) []Result {
 
 // PanesInBackground is Panes on as few goroutines as will take some tens of milliseconds. That
 // costs less in all, because each core that takes part has to fetch most of the readings for itself.
-// The work is what the queries took in earlier seconds. It says nothing when traffic has surged, and all goroutines are used then.
-func (s *Set) PanesInBackground(shares []frame.Share, work time.Duration) []Result {
-	const perWorker = 60 * time.Millisecond
+// It goes by the time of its last call. That says nothing when traffic has surged, and all goroutines are used then.
+func (s *Set) PanesInBackground(shares []frame.Share) []Result {
+	const perWorker = 80 * time.Millisecond
 	readings := 0
 	for i := range shares {
 		readings += len(shares[i].Speeds)
 	}
-	surged := readings > 2*s.backgroundReadings
-	if s.backgroundReadings = readings; surged {
-		return s.Panes(shares)
+	workers := min(s.workers, 1+int(s.backgroundWork/perWorker))
+	if readings > 2*s.backgroundReadings {
+		workers = s.workers
 	}
-	return s.panes(shares, min(s.workers, 1+int(work/perWorker)))
+	began := s.Limits.Clock.Now()
+	results := s.panes(shares, workers)
+	s.backgroundReadings, s.backgroundWork = readings, (s.Limits.Clock.Now()-began)*time.Duration(workers)
+	return results
 }
 
 func (s *Set) panes(shares []frame.Share, workers int) []Result {
