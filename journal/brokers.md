@@ -10,7 +10,7 @@ So whatever can no longer count must never stand in front of what can. Unless fi
 | send the backlog | stations say which readings had been saved | every one is a look-up in a station's log, and live readings wait behind them |
 | read it, and drop what is too old | exact counts of readings | an hour at 500,000 a second is many minutes of decoding, in which all live readings are lost |
 | always start at the end | simple | a restart within the grace loses readings that could have counted; a pause or a broker's outage still leaves a backlog |
-| when a whole fetch is too old, ask the broker for the first offset that is recent enough | one rule for every kind of outage | skipped messages are counted as messages, not readings |
+| when nothing in a fetch can count, ask the broker for the first offset that is recent enough | one rule for every kind of outage | skipped messages are counted as messages, not readings |
 
 We chose the last. The trigger is the readings' own times, so a producer with a wrong clock cannot make a source skip while it keeps up.
 
@@ -24,6 +24,10 @@ a minute of readings while a cluster is down. It stops 10 s after the grace inst
 
 The test kills the source four times under load, then with all stations down, then beside a second member, and kills the broker. With a grace that outlasts all that, the count
 must equal what was produced. A source that commits as soon as it has polled fails it: 66,000 of 83,000 readings were counted.
+
+On two busy cores that test failed in 2 runs of 7, with 450 and 2,000 readings missing and none refused. In the run that we traced, all were from the first second. A new group started at a time, and the library finds such an offset
+with two requests: the first message after that time, and failing that the partition's end. What was produced between the two was passed over. A new group now starts at the
+beginning, and skips the past like any backlog. That skip falls back on an end that it knew *before* it asked. The same test then passed 12 runs of 12 on such cores.
 
 A killed member of an ordinary group keeps its partitions until its session times out, and its own successor waits for that. So sources are static members, named after their machine.
 The price is that one which is stopped on purpose does not hand over at once either. Two groups, which cost only repeats, avoid both waits.

@@ -73,7 +73,8 @@ func (s *Source) Run(ctx context.Context) (err error) {
 	s.consumer, err = kgo.NewClient(append(s.Connection,
 		kgo.SeedBrokers(s.Brokers...), kgo.ConsumeTopics(s.Topics...), kgo.ConsumerGroup(s.Group), kgo.InstanceID(s.Name),
 		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(time.Second), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
-		kgo.ConsumeResetOffset(kgo.NewOffset().AfterMilli(s.oldestUseful())), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
+		// A new group skips the past like any backlog. To start at a time would miss what is produced during that look-up.
+		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
 		kgo.FetchMinBytes(1<<20), kgo.FetchMaxWait(linger), kgo.WithLogger(warnings{}),
 	)...)
 	if err != nil {
@@ -158,11 +159,11 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) (readings []read
 			return
 		}
 		decoding.Go(func() {
-			live, tooOld := s.decode(p.Records)
+			live := s.decode(p.Records)
 			last := p.Records[len(p.Records)-1]
 			at := kgo.EpochOffset{Epoch: last.LeaderEpoch, Offset: last.Offset + 1}
 			skipTo := at
-			if len(live) == 0 && tooOld > 0 && at.Offset < p.HighWatermark {
+			if len(live) == 0 && at.Offset < p.HighWatermark {
 				skipTo = s.firstUseful(ctx, p)
 			}
 			mu.Lock()
@@ -182,8 +183,9 @@ func (s *Source) read(ctx context.Context, fetches kgo.Fetches) (readings []read
 	return readings, next
 }
 
-func (s *Source) decode(records []*kgo.Record) (live []reading.Reading, tooOld int64) {
-	live = make([]reading.Reading, 0, len(records))
+func (s *Source) decode(records []*kgo.Record) []reading.Reading {
+	live := make([]reading.Reading, 0, len(records))
+	var tooOld int64
 	oldest := s.oldestUseful()
 	for _, record := range records {
 		readings, problems := s.Decode(record.Value)
@@ -199,7 +201,7 @@ func (s *Source) decode(records []*kgo.Record) (live []reading.Reading, tooOld i
 		}
 	}
 	s.Tally.add(TooOld, tooOld)
-	return live, tooOld
+	return live
 }
 
 // firstUseful asks the broker where a partition's backlog ends. A message is made after the readings in it, so
