@@ -8,13 +8,20 @@ type Plan struct {
 	Link       Link       `json:"link"`
 }
 
-// A Link is what the mergers have measured of the link from the stations to the centre.
+// A Link is the link from the stations to the centre, and the sum by which the forms of delivery are chosen for it.
 type Link struct {
-	WidthMbit  float64 `json:"width_mbit"`  // as a probe found it; 0 if it is wide, or not known
-	DelayMS    int     `json:"delay_ms"`    // by which its queue delays the frames of three groups in four, at most
-	Mbit       float64 `json:"mbit"`        // that live frames take, without headers
-	PlainMbit  float64 `json:"plain_mbit"`  // about what they would take if all were plain
-	ShedGroups int     `json:"shed_groups"` // whose frames it has no room for; the queries that need them are incomplete
+	WidthMbit float64      `json:"width_mbit"`     // as the city file states it; 0 if it does not
+	Mbit      float64      `json:"mbit"`           // that live frames take now, without headers
+	Readings  int          `json:"readings_per_s"` // that the sum is for
+	Options   []LinkOption `json:"options"`        // from the largest form to the smallest that is allowed
+}
+
+// A LinkOption is what frames would take of the link in one form.
+type LinkOption struct {
+	Form        string  `json:"form"`
+	ErrorBudget float64 `json:"error_budget"`
+	Mbit        float64 `json:"mbit"`
+	Chosen      bool    `json:"chosen"` // it is the first to take at most half of a stated width, or else the last
 }
 
 // A Delivery says in what form one station's group sends its readings to the mergers, and why.

@@ -1463,16 +1463,16 @@ components:
     Link:
       additionalProperties: false
       properties:
-        delay_ms:
-          format: int64
-          type: integer
         mbit:
           format: double
           type: number
-        plain_mbit:
-          format: double
-          type: number
-        shed_groups:
+        options:
+          items:
+            $ref: "#/components/schemas/LinkOption"
+          type:
+            - array
+            - "null"
+        readings_per_s:
           format: int64
           type: integer
         width_mbit:
@@ -1480,10 +1480,28 @@ components:
           type: number
       required:
         - width_mbit
-        - delay_ms
         - mbit
-        - plain_mbit
-        - shed_groups
+        - readings_per_s
+        - options
+      type: object
+    LinkOption:
+      additionalProperties: false
+      properties:
+        chosen:
+          type: boolean
+        error_budget:
+          format: double
+          type: number
+        form:
+          type: string
+        mbit:
+          format: double
+          type: number
+      required:
+        - form
+        - error_budget
+        - mbit
+        - chosen
       type: object
     Load:
       additionalProperties: false

@@ -133,6 +133,8 @@ type benchRunCommand struct {
 	StationCores   []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are assigned to the stations in turn."`
 	StationMbit    []float64         `group:"Changing the cluster" placeholder:"MBIT" help:"Limit each station's uplink, likewise."`
 	CentreMbit     float64           `group:"Changing the cluster" placeholder:"MBIT" help:"Have all stations share one link to the centre, of this width and 20 ms each way. With backhaul the default is 40."`
+	Untold         bool              `group:"Changing the cluster" help:"Leave that link's width out of the city file."`
+	HalveAt        int               `group:"Changing the cluster" placeholder:"SECOND" help:"Halve that link so far into the run, and tell nobody."`
 	TLS            bool              `group:"Changing the cluster" help:"Use TLS on every connection."`
 	NoTokens       bool              `group:"Changing the cluster" help:"Ask for no tokens, which an older --node-binary may not know of."`
 	NodeFlags      map[string]string `group:"Changing the cluster" mapsep:"none" placeholder:"ROLE=FLAGS" help:"Further flags for the nodes of a role or for one node, such as station='--uplink-mbit 50'."`
@@ -158,6 +160,11 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 		if done, err := c.isolate(ctx); done {
 			return err
 		}
+		if profile.Untold, profile.HalveAt = c.Untold, c.HalveAt; !c.Untold {
+			place.CentreMbit = profile.CentreMbit
+		}
+	} else if c.Untold || c.HalveAt > 0 {
+		return errors.New("--untold and --halve-at need a link to the centre: use --profile backhaul, or --centre-mbit")
 	}
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),

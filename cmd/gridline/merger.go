@@ -18,7 +18,6 @@ type mergerCommand struct {
 
 	Name      string `required:"" help:"This merger's name, unique in the cluster."`
 	HistoryMB int    `default:"800" env:"GRIDLINE_HISTORY_MB" help:"Memory for recent frames, from which new queries are backfilled without asking the stations."`
-	FetchMB   int    `default:"128" env:"GRIDLINE_FETCH_MB" help:"Megabytes a second of older frames to fetch for new queries, and as much again for a rebuild. Those that stations thin first count a sixteenth."`
 	MemoryMB  int    `env:"GRIDLINE_MEMORY_MB" help:"The most memory to use. By default what the control group and the resource limits allow, and at most half of the machine's."`
 	Workers   int    `help:"Threads over which a second's work is spread. By default one a core, up to 16."`
 	storeFlag
@@ -42,7 +41,6 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		Name:         c.Name,
 		Run:          rand.Uint64(),
 		HistoryBytes: c.HistoryMB << 20,
-		FetchRate:    c.FetchMB << 20,
 		Workers:      c.Workers,
 		Log:          p.Log,
 		Metrics:      p.Metrics,

@@ -27,12 +27,12 @@ func (c *planCommand) Run(ctx context.Context, apiClient *client.Client) error {
 	if err != nil {
 		return err
 	}
-	if len(plan.Cells)+len(plan.Deliveries)+plan.Link.ShedGroups == 0 {
+	if len(plan.Cells)+len(plan.Deliveries) == 0 && plan.Link.WidthMbit == 0 {
 		return c.say(plan, "Every cell is processed exactly, by its nearest station. The planner's mode is %q.", plan.Mode)
 	}
 	return c.print(plan, func(w *tabwriter.Writer) {
 		printCells(w, plan.Cells)
-		if len(plan.Deliveries)+plan.Link.ShedGroups == 0 {
+		if len(plan.Deliveries) == 0 && plan.Link.WidthMbit == 0 {
 			return
 		}
 		if len(plan.Cells) > 0 {
@@ -62,12 +62,18 @@ func printCells(w io.Writer, cells []api.CellPlan) {
 }
 
 func printLink(w io.Writer, link api.Link) {
-	fmt.Fprintf(w, "Frames take %.1f Mbit/s of the link to the centre, and wait %d ms there. Plain ones would take about %.1f Mbit/s.\n", link.Mbit, link.DelayMS, link.PlainMbit)
-	if link.WidthMbit > 0 {
-		fmt.Fprintf(w, "A probe found the link to be about %.0f Mbit/s wide.\n", link.WidthMbit)
+	if link.WidthMbit == 0 {
+		fmt.Fprintf(w, "Frames take %.1f Mbit/s of the link to the centre. The city file does not state its width (centre_mbit).\n", link.Mbit)
+		return
 	}
-	if link.ShedGroups > 0 {
-		fmt.Fprintf(w, "It has no room for the frames of %d stations, so the queries that need them are incomplete.\n", link.ShedGroups)
+	fmt.Fprintf(w, "The link to the centre has %g Mbit/s, of which frames take %.1f. A second's frames should cross it in 500 ms.\n", link.WidthMbit, link.Mbit)
+	fmt.Fprintf(w, "For %d readings a second, they would take about:\n\nFORM\tERROR BUDGET\tMBIT/S\tTO CROSS\t\n", link.Readings)
+	for _, o := range link.Options {
+		chosen := ""
+		if o.Chosen {
+			chosen = "chosen"
+		}
+		fmt.Fprintf(w, "%s\t%.0f%%\t%.1f\t%.0f ms\t%s\n", o.Form, 100*o.ErrorBudget, o.Mbit, 1000*o.Mbit/link.WidthMbit, chosen)
 	}
 }
 

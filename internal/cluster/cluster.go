@@ -162,10 +162,13 @@ func (c *Cluster) saveCity(wanted *city.City) error {
 	if errors.Is(err, fs.ErrNotExist) {
 		return writeJSON(path, wanted.File)
 	}
-	if err == nil && !reflect.DeepEqual(kept.File, wanted.File) {
+	if err != nil || reflect.DeepEqual(kept.File, wanted.File) {
+		return err
+	}
+	if kept.CentreMbit = wanted.CentreMbit; !reflect.DeepEqual(kept.File, wanted.File) {
 		return fmt.Errorf("%s holds a cluster for another city, or with other settings: see %s", c.dir, path)
 	}
-	return err
+	return writeJSON(path, wanted.File)
 }
 
 // Health says why a node's /healthz does not say 200, or returns nil.

@@ -97,11 +97,7 @@ func (l *leader) groupStatus(now node.Now, id city.StationID) api.GroupStatus {
 
 func (l *leader) plan(now node.Now) *api.Plan {
 	v := &l.state.View
-	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}, Deliveries: []api.Delivery{}, Link: l.planner.Link(now.Mono)}
-	for _, id := range slices.Sorted(maps.Keys(v.Deliveries)) {
-		row := v.Deliveries[id]
-		p.Deliveries = append(p.Deliveries, api.Delivery{Station: int32(id), Form: row.Form.String(), ErrorBudget: row.ErrorBudget, Reason: row.Reason})
-	}
+	p := &api.Plan{Mode: string(l.config.Plan.Mode), Cells: []api.CellPlan{}, Deliveries: l.planner.Deliveries(now.Mono), Link: l.planner.Link(now.Mono)}
 	for _, cell := range slices.Sorted(maps.Keys(v.Plan)) {
 		row := v.Plan[cell]
 		c := api.CellPlan{

@@ -79,16 +79,6 @@ func RoomFor[T ~int | ~int64](size, capacity T) T {
 // can pack the frames for them. Larger orders are left out, and the station then sends every reading.
 const FetchOrdersBytes = 64 << 10
 
-// On the link from the stations to the mergers.
-const (
-	// ProbeBytes limits a probe: padding that a merger asks a station for, to measure the link's bandwidth.
-	ProbeBytes = 512 << 10
-	// CalmDelay is the queueing delay below which a link has spare bandwidth.
-	CalmDelay = 40 * time.Millisecond
-	// SlowDelay is the queueing delay from which the link is taken to be what makes answers late.
-	SlowDelay = 150 * time.Millisecond
-)
-
 // Access tokens.
 const (
 	// TokenRefreshInterval is how often a coordinator reads the tokens again.

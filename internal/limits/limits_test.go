@@ -32,7 +32,5 @@ func TestLimitsAgreeWithEachOther(t *testing.T) {
 
 	less(t, TokenRefreshInterval, UnknownTokenWait, "a coordinator accepts a token that has just been created")
 
-	less(t, 3*CalmDelay, SlowDelay, "a little more traffic does not make a calm link slow")
-
 	less(t, ForwardQueueBytes+ReplicationWindowBytes, PeerQueueBytes, "a slow peer causes backpressure before it causes dropped messages")
 }

@@ -34,7 +34,6 @@ var (
 	cityAge     = flag.Int("city.age", 100, "seconds to run before measuring")
 	cityWorkers = flag.Int("city.workers", 0, "the merger's workers")
 	cityHistory = flag.Int("city.history", 0, "the merger's memory for frames, in MB")
-	cityFetch   = flag.Int("city.fetch", 0, "the merger's rate of fetching, in MB a second")
 	cityHuge    = flag.Bool("city.huge", true, "ask for huge pages, as a merger does")
 	cityPlain   = flag.Bool("city.plain", false, "stations send neither speculative frames nor pushdowns")
 	cityCells   = flag.Float64("city.cells", 0, "give every query an area of this many cells")
@@ -168,7 +167,7 @@ func framesOf(c *city.City, readings []reading.Reading) (encoded [][]byte) {
 }
 
 func (c *benchCity) start() {
-	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, Workers: *cityWorkers, HistoryBytes: *cityHistory << 20, FetchRate: *cityFetch << 20})
+	c.merger = New(c, Config{Name: "a", Clock: process.Stopwatch, Workers: *cityWorkers, HistoryBytes: *cityHistory << 20})
 	c.merger.ApplyView(c.clock(), &c.view, c.view.Snapshot())
 }
 

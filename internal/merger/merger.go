@@ -17,7 +17,6 @@ import (
 	"github.com/gridline/gridline/internal/merger/fetch"
 	"github.com/gridline/gridline/internal/merger/framecache"
 	"github.com/gridline/gridline/internal/merger/layout"
-	"github.com/gridline/gridline/internal/merger/link"
 	"github.com/gridline/gridline/internal/merger/orders"
 	"github.com/gridline/gridline/internal/merger/outbox"
 	"github.com/gridline/gridline/internal/merger/speculative"
@@ -36,7 +35,6 @@ type Config struct {
 	Name         string
 	Run          uint64 // must differ from that of every earlier run under this name
 	HistoryBytes int    // memory for recent frames
-	FetchRate    int    // bytes a second of history to fetch for single queries, and as much again for shared scans
 	Workers      int    // how many goroutines one call may use; the number changes no result
 	Log          *slog.Logger
 	Metrics      prometheus.Registerer
@@ -59,9 +57,6 @@ func (c *Config) setDefaults() {
 	}
 	if c.Cores <= 0 {
 		c.Cores = MaxWorkers
-	}
-	if c.FetchRate <= 0 {
-		c.FetchRate = 128 << 20
 	}
 	if c.Workers <= 0 {
 		c.Workers = min(runtime.GOMAXPROCS(0), MaxWorkers)
@@ -90,7 +85,6 @@ type Merger struct {
 	rejections *rejections
 
 	clock       clustertime.Merger
-	link        *link.Link
 	fetcher     *fetch.Fetcher
 	cache       *framecache.Store
 	recent      framecache.Recent
@@ -121,7 +115,6 @@ func New(env node.Env, c Config) *Merger {
 		config:      c,
 		env:         env,
 		metrics:     metrics,
-		link:        link.New(env),
 		rejections:  &rejections{log: c.Log, counter: metrics.rejected},
 		cache:       framecache.NewStore(memory.frames),
 		speculative: speculative.Frames{},
@@ -152,7 +145,7 @@ func (m *Merger) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	if m.view == nil {
 		m.view = v
 		m.clock.Grace = int64(v.City.GraceMS)
-		m.fetcher = fetch.New(m.env, v, m.link, m.config.FetchRate)
+		m.fetcher = fetch.New(m.env, v)
 		m.orders = orders.NewSender(m.env, m.bookOf)
 		m.cellSpeeds = cellspeeds.NewServer(m.env, m.fetcher, m.cache)
 	}
@@ -244,11 +237,11 @@ func (m *Merger) Lost(now node.Now, peer string) {
 func (m *Merger) Advance(now node.Now) time.Duration {
 	ticked := now.Mono >= m.nextTick
 	if ticked {
-		m.link.Tick(now, now.Mono-m.nextTick, m.fetcher.Wanted(), m.fetcher.Stations)
+		m.noteWait()
 		m.nextTick = now.Mono + tick
 		m.plan(now)
 		m.recent.Expire(now.Mono)
-		m.partner.send(m.env, &wire.PartnerAlive{Delays: m.link.Measured()})
+		m.partner.send(m.env, &wire.PartnerAlive{})
 		m.fetcher.SetPartner(m.partner.alive(now))
 		m.fetcher.RenewSubscriptions(now)
 	}
@@ -291,8 +284,7 @@ func (m *Merger) FillHeartbeat(now node.Now, h *wire.Heartbeat) {
 			layouts = append(layouts, p)
 		}
 	}
-	m.fetcher.SetStandby(slices.ContainsFunc(layouts, func(p wire.LayoutProgress) bool { return p.Backfilling > 0 }))
-	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(), Link: m.link.Load()}
+	h.Merger = &wire.MergerLoad{Layouts: layouts, Room: m.room(), Link: m.linkLoad(now)}
 	h.Merger.History = m.reportHistory()
 	m.setGauges(now, layouts)
 }

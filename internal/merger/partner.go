@@ -12,8 +12,8 @@ import (
 // partnerTimeout is how long the other merger may be silent before this one has all frames sent to itself.
 const partnerTimeout = 5 * tick
 
-// A partner is the other merger of the pair. The link from the stations may be narrow, so
-// each frame crosses it once: a station sends it to one of the two, which relays it to the other.
+// A partner is the other merger of the pair. Where the link from the stations is
+// narrow, a frame crosses it once: a station sends it to one of the two, which relays it to the other.
 type partner struct {
 	name       string // empty if there is none
 	aliveUntil time.Duration

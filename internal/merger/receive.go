@@ -3,7 +3,6 @@ package merger
 import (
 	"github.com/gridline/gridline/internal/merger/coverage"
 	"github.com/gridline/gridline/internal/merger/framecache"
-	"github.com/gridline/gridline/internal/merger/link"
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/model/trace"
 	"github.com/gridline/gridline/internal/platform/node"
@@ -14,23 +13,22 @@ import (
 // Receive implements node.Logic.
 func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	switch message := message.(type) {
-	case *wire.Probe:
-		m.link.Probed(now, from, message)
 	case *wire.Delivery:
-		m.measure(now, from, link.Arrival{Group: message.Group, Sent: message.Sent, Bytes: len(message.Frame), Kind: link.Delivery})
+		m.acknowledge(now, from, message)
 		m.relay(&message.Relay, message)
 		m.enqueue(now, from, message, message.Frame)
 	case *wire.SpeculativeFrame:
-		m.measure(now, from, link.Arrival{Group: message.Group, Sent: message.Sent, Bytes: len(message.Frame), Kind: link.Speculative})
+		m.acknowledge(now, from, (*wire.Delivery)(message))
 		m.relay(&message.Relay, message)
 		m.enqueue(now, from, message, message.Frame)
 	case *wire.ConfirmFrame:
-		m.measure(now, from, link.Arrival{Group: message.Group, Sent: message.Sent, Bytes: len(message.More), Kind: link.Confirmation})
 		if m.relay(&message.Relay, message); len(message.More) > 0 {
 			m.enqueue(now, from, message, message.More)
 		} else {
 			m.enqueue(now, from, message)
 		}
+	case *wire.Blocked:
+		m.receiveBlocked(now, from, message)
 	case *wire.FetchReply:
 		if m.fetcher.WorthRelaying(message) {
 			m.partner.send(m.env, &wire.FetchReply{Frames: message.Frames})
@@ -38,7 +36,6 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 		m.enqueue(now, from, message, message.Frames...)
 	case *wire.PartnerAlive:
 		m.partner.heard(now, from)
-		m.link.PartnerMeasured(message.Delays)
 	case *wire.Panes:
 		if e := m.engine(message.Layout, message.To); e != nil {
 			if err := e.receivePanes(now, from, message); err != nil {
@@ -60,12 +57,6 @@ func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	case *wire.CellSpeedsRequest:
 		m.serveCellSpeeds(now, from, message.ID)
 	}
-}
-
-func (m *Merger) measure(now node.Now, from string, a link.Arrival) {
-	a.Station = from
-	a.Relayed = from == m.partner.name
-	m.link.Arrived(now, a)
 }
 
 // relay passes a message on to the partner if its flag asks for that.

@@ -102,7 +102,6 @@ func (w *harness) speculate(s reading.Second) {
 		w.speculativeFrames[f.Group] = f.Encode()
 		w.route(f.Group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
 			m := &wire.SpeculativeFrame{Frame: w.pack(leader, g, w.speculativeFrames[f.Group]), Relay: relay}
-			g.Claim = false
 			w.speculativeSums[g] = m.Sum()
 			return m
 		})
@@ -170,7 +169,6 @@ func (w *harness) deliver(group city.StationID, encoded []byte) {
 	w.route(group, func(leader city.StationID, g wire.GroupSubscription, relay bool) wire.Message {
 		w.deliveries++
 		_, second, _ := frame.Peek(encoded)
-		g.Claim = false
 		confirm := &wire.ConfirmFrame{Group: group, Second: second, Sum: w.speculativeSums[g], Relay: relay}
 		if bytes.Equal(encoded, w.speculativeFrames[group]) {
 			return confirm
@@ -210,7 +208,7 @@ func (w *harness) route(group city.StationID, message func(leader city.StationID
 	for _, merger := range slices.Sorted(maps.Keys(w.hosts)) {
 		l, i := subscription(merger)
 		other, j := subscription(l.partner)
-		paired := j >= 0 && other.partner == merger
+		paired := i >= 0 && j >= 0 && other.partner == merger && l.groups[i].Form != view.Plain
 		if i >= 0 && (!paired || (merger < l.partner) == (group%2 == 0)) {
 			w.send(leader.Name(), merger, message(leader, l.groups[i], paired))
 		}
@@ -270,7 +268,6 @@ func packReply(t testing.TB, c *city.City, m *wire.FetchRequest, reply *wire.Fet
 	}
 	for i, plain := range reply.Frames {
 		reply.Frames[i] = packer.Pack(plain, m.Form, m.ErrorBudget)
-		reply.Read += len(plain)
 	}
 }
 

@@ -85,9 +85,27 @@ func (listener) Receive(node.Now, string, wire.Message) {}
 func (listener) Lost(node.Now, string)                  {}
 func (listener) Advance(node.Now) time.Duration         { return time.Hour }
 
-func (w *testCluster) tap(_, to string, m wire.Message) {
+func (w *testCluster) tap(from, to string, m wire.Message) {
 	if w.sent[fmt.Sprintf("%T", m)]++; to == merger {
 		w.merge(m)
+		w.acknowledge(from, m)
+	}
+}
+
+func (w *testCluster) acknowledge(station string, m wire.Message) {
+	if speculative, ok := m.(*wire.SpeculativeFrame); ok {
+		m = (*wire.Delivery)(speculative)
+	}
+	if blocked, ok := m.(*wire.Blocked); ok {
+		m = &wire.Delivery{Group: blocked.Group, Number: blocked.Number}
+	}
+	d, ok := m.(*wire.Delivery)
+	for _, s := range w.nodes {
+		if ok && s.id.Name() == station {
+			w.After(0, func() {
+				s.Do(func(now node.Now) { s.station.Receive(now, merger, &wire.FrameAck{Group: d.Group, Number: d.Number}) })
+			})
+		}
 	}
 }
 

@@ -102,15 +102,14 @@ function showPlan(map) {
 // describeDelivery says which smaller forms the planner has chosen for the link to the centre, and what they save.
 function describeDelivery() {
   const { deliveries, link } = plan.value;
-  if (!deliveries?.length && !link?.shed_groups) return [];
+  if (!deliveries?.length) return [];
   const forms = Object.entries({ compact: "compact, exact frames", panes: "sketches within the queries' bounds" }).map(([name, words]) => {
     const chosen = deliveries.filter(({ form }) => form === name);
     return chosen.length > 0 && h("p.hint", h("b", `${counted(chosen.length, "station")}: `), `${words}, because ${chosen[0].reason}.`);
   });
   return [
     ...forms,
-    h("p.hint", `Frames take ${link.mbit.toFixed(1)} Mbit/s in place of about ${link.plain_mbit.toFixed(1)}, and wait ${formatInt(link.delay_ms)} ms on the link to the centre.`),
-    link.shed_groups > 0 && h("p.hint", `It has no room for ${counted(link.shed_groups, "station")}, so the queries that need them are incomplete.`),
+    h("p.hint", `Frames take ${link.mbit.toFixed(1)} Mbit/s of the link to the centre.`),
   ];
 }
 

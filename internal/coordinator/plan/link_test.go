@@ -8,73 +8,60 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// runWithLink has a merger report the same each second.
-func (f *simCluster) runWithLink(seconds int, load wire.LinkLoad) {
-	for range seconds {
-		f.RecordLink(f.now, "merger-0", load)
-		f.run(time.Second)
-	}
-}
-
-func (f *simCluster) groupsIn(form view.Form) (n int) {
+// newLinkCluster has 30 groups with 5,000 readings a second each. They take 10 Mbit/s
+// plain, 1.2 compact, and 0.12 as panes that spend half of the bounds.
+func newLinkCluster(t *testing.T, mode Mode, mbit float64) *simCluster {
+	f := newSimCluster(t, 30, mode, 1, 0)
+	f.Planner.city.CentreMbit = mbit
+	var entries []wire.HomeEntries
 	for _, id := range f.ids {
-		if f.view.Deliveries[id].Form == form {
-			n++
-		}
+		entries = append(entries, wire.HomeEntries{Home: id, Entries: 250})
 	}
-	return n
+	f.RecordLink(f.now, "merger-0", wire.LinkLoad{Entries: entries})
+	return f
 }
 
-var slowFrames = wire.Delays{SealedMS: 300, WorstMS: 300}
-
-func TestTheModeLimitsTheFormOnASlowLink(t *testing.T) {
-	for mode, want := range map[Mode]view.Form{Off: view.Plain, Fractions: view.Compact, Full: view.Panes} {
-		f := newSimCluster(t, 30, mode, 1, 0)
-		if f.runWithLink(15, wire.LinkLoad{Delays: slowFrames}); f.groupsIn(want) != 30 {
-			t.Errorf("%s: %v", mode, f.view.Deliveries)
+func TestAStatedWidthGetsTheLargestFormAndTheLeastErrorThatFit(t *testing.T) {
+	for _, c := range []struct {
+		mode   Mode
+		mbit   float64
+		form   view.Form
+		budget float64
+	}{
+		{Full, 0, view.Plain, 0}, {Full, 25, view.Plain, 0}, {Full, 15, view.Compact, 0},
+		{Full, 1.5, view.Panes, 0.125}, {Full, 0.7, view.Panes, 0.25}, {Full, 0.01, view.Panes, 0.5},
+		{Fractions, 0.01, view.Compact, 0}, {Off, 0.01, view.Plain, 0},
+	} {
+		f := newLinkCluster(t, c.mode, c.mbit)
+		f.run(5 * time.Second)
+		for _, id := range f.ids {
+			if d := f.view.DeliveryOf(id); d.Form != c.form || d.ErrorBudget != c.budget || d.Smallest != c.mode.smallestForm() {
+				t.Fatalf("%+v: group %d has %+v, by %+v", c, id, d, f.Link(f.now))
+			}
 		}
-	}
-}
-
-func TestAProbedWidthChoosesTheFormBeforeAnyFrameIsLate(t *testing.T) {
-	for width, want := range map[int]view.Form{wire.WideLink: view.Plain, 500_000: view.Compact, 100_000: view.Panes} {
-		f := newSimCluster(t, 30, Full, 1, 0)
-		if f.runWithLink(60, wire.LinkLoad{Width: width}); f.groupsIn(want) != 30 {
-			t.Errorf("%d bytes a second: %v", width, f.view.Deliveries)
-		}
-	}
-}
-
-func TestOneSlowSecondChangesNoForm(t *testing.T) {
-	f := newSimCluster(t, 30, Full, 1, 0)
-	f.runWithLink(1, wire.LinkLoad{Delays: wire.Delays{SealedMS: 2000}})
-	if f.runWithLink(5, wire.LinkLoad{}); len(f.view.Deliveries) > 0 {
-		t.Error(f.view.Deliveries)
 	}
 }
 
-func TestAGroupWhoseFramesAloneAreSlowAloneChangesItsForm(t *testing.T) {
-	f := newSimCluster(t, 30, Full, 1, 0)
-	f.runWithLink(4, wire.LinkLoad{Slow: []wire.GroupDelays{{Group: 7, Delays: slowFrames}}})
-	if len(f.view.Deliveries) != 1 || f.view.Deliveries[7].Form != view.Compact {
-		t.Error(f.view.Deliveries)
+func TestAFormShrinksAtOnceAndReturnsOnlyWhenThereHasLongBeenRoom(t *testing.T) {
+	f := newLinkCluster(t, Fractions, 25)
+	f.run(5 * time.Second)
+	f.heat(0, 2, 100_000)
+	if f.run(4 * time.Second); f.view.DeliveryOf(7).Form != view.Compact {
+		t.Fatalf("%+v", f.Link(f.now))
+	}
+	f.heat(0, 2, 0)
+	if f.run(formHold / 2); f.view.DeliveryOf(7).Form != view.Compact {
+		t.Error("it returned early")
+	}
+	if f.run(formHold); f.view.DeliveryOf(7).Form != view.Plain {
+		t.Error("it did not return")
 	}
 }
 
-func TestReturnsThatMustBeUndoneGrowRare(t *testing.T) {
-	f := newSimCluster(t, 30, Fractions, 1, 0)
-	returns := 0
-	for range 600 {
-		var load wire.LinkLoad
-		before := f.view.Deliveries[7].Form
-		if before == view.Plain {
-			load.Slow = []wire.GroupDelays{{Group: 7, Delays: slowFrames}}
-		}
-		if f.runWithLink(1, load); f.view.Deliveries[7].Form < before {
-			returns++
-		}
-	}
-	if returns < 2 || returns > 6 {
-		t.Errorf("%d returns in ten minutes", returns)
+func TestThePlanShowsWhatAMergerChoseByItself(t *testing.T) {
+	f := newLinkCluster(t, Full, 0)
+	f.RecordLink(f.now, "merger-1", wire.LinkLoad{Smaller: []wire.GroupForm{{Group: 7, Form: view.Compact}}})
+	if d := f.Deliveries(f.now); len(d) != 1 || d[0].Station != 7 || d[0].Form != "compact" {
+		t.Error(d)
 	}
 }

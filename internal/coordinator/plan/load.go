@@ -195,7 +195,8 @@ type group struct {
 	returnedAt time.Duration // when slots last came back to it
 	hold       time.Duration // how long it must have spare capacity before slots come back
 
-	form formState
+	formNeededAt time.Duration // when its form of delivery was last no smaller than needed
+	entries      float64       // as in wire.LinkLoad
 }
 
 func (g *group) record(now time.Duration, leader *station, load *wire.GroupLoad) {

@@ -65,7 +65,7 @@ type Planner struct {
 	last    time.Duration // re-plan
 
 	moving map[grid.Cell]*pendingMove
-	link   linkState
+	links  map[string]linkReport // by merger
 }
 
 // NewPlanner returns a planner that reads v. Call ApplyView with a snapshot of v, and then with every change.
@@ -73,7 +73,7 @@ func NewPlanner(settings Settings, c *city.City, topology *Topology, v *view.Vie
 	return &Planner{
 		settings: settings, city: c, topology: topology, view: v, started: never,
 		stations: map[city.StationID]*station{}, groups: map[city.StationID]*group{},
-		moving: map[grid.Cell]*pendingMove{}, link: linkState{reports: map[string]linkReport{}},
+		moving: map[grid.Cell]*pendingMove{}, links: map[string]linkReport{},
 	}
 }
 
@@ -132,7 +132,6 @@ func (p *Planner) group(id city.StationID) *group {
 	g := p.groups[id]
 	if g == nil {
 		g = &group{id: id, own: p.station(id), idleSince: never, returnedAt: -never, hold: minHold}
-		g.form = formState{shrunkAt: -never, returnedAt: -never, hold: minFormHold}
 		p.groups[id] = g
 	}
 	return g

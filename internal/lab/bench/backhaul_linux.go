@@ -13,11 +13,11 @@ import (
 // narrowCentre puts the mergers, gateways and coordinators behind one link, which all stations share. The
 // senders stay with the stations, and the subscribers reach the gateways without crossing the link.
 // The caller must be in namespaces of its own. Release is to be called once the nodes have stopped.
-func narrowCentre(c *cluster.Config, mbit float64) (release func(), err error) {
+func narrowCentre(c *cluster.Config, mbit float64) (setWidth func(mbit float64), release func(), err error) {
 	const centre = "centre"
 	n, err := network.New([]string{centre})
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	bypass := n.Narrow(centre, network.Bottleneck{Rate: mbit * 1e6 / 8, Delay: 20 * time.Millisecond, Queue: time.Second})
 	side := func(name string) string {
@@ -38,5 +38,5 @@ func narrowCentre(c *cluster.Config, mbit float64) (release func(), err error) {
 		}
 		return started(node)
 	}
-	return n.Close, nil
+	return func(mbit float64) { n.SetRate(centre, mbit*1e6/8) }, n.Close, nil
 }

@@ -40,7 +40,7 @@ type PlanResponse struct {
 
 // A LinkState is the link to the centre, and how many groups delivered in each smaller form.
 type LinkState struct {
-	api.Link
+	Mbit  float64        `json:"mbit"`
 	Forms map[string]int `json:"forms"`
 }
 
@@ -124,7 +124,7 @@ func (w *planWatcher) see(plan api.Plan, at float64) {
 }
 
 func (w *planWatcher) seeLink(plan api.Plan) {
-	state := LinkState{Link: plan.Link, Forms: map[string]int{}}
+	state := LinkState{Mbit: plan.Link.Mbit, Forms: map[string]int{}}
 	for _, d := range plan.Deliveries {
 		state.Forms[d.Form]++
 	}
@@ -139,6 +139,6 @@ func (r *PlanResponse) print(w io.Writer) {
 	fmt.Fprintln(w)
 	if n := len(r.Links); n > 0 {
 		last := r.Links[n-1]
-		fmt.Fprintf(w, "Link:      at the end, frames took %.1f Mbit/s and waited %d ms; groups by form: %v\n", last.Mbit, last.DelayMS, last.Forms)
+		fmt.Fprintf(w, "Link:      at the end, frames took %.1f Mbit/s; groups by form: %v\n", last.Mbit, last.Forms)
 	}
 }

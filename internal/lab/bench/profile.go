@@ -37,6 +37,8 @@ type Profile struct {
 	Streets int  `json:"streets,omitempty"` // further queries, about stretches of street; readings then have headings and classes
 
 	CentreMbit float64 `json:"centre_mbit,omitempty"` // the width of a link to the centre that all stations share; 0 for no such link
+	Untold     bool    `json:"untold,omitempty"`      // the city file does not state that width
+	HalveAt    int     `json:"halve_at_s,omitempty"`  // the second of the run in which it halves; 0 for never
 
 	Churn int         `json:"churn"` // queries that come, and that go, each second
 	Mix   traffic.Mix `json:"mix,omitzero"`

@@ -58,9 +58,10 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	defer release()
 	slow := &slowStations{how: o.SlowStations}
 	slow.prepare(&o.Cluster)
+	var setWidth func(mbit float64)
 	if p.CentreMbit > 0 {
-		release, err := narrowCentre(&o.Cluster, p.CentreMbit)
-		if err != nil {
+		var release func()
+		if setWidth, release, err = narrowCentre(&o.Cluster, p.CentreMbit); err != nil {
 			return nil, err
 		}
 		defer release()
@@ -92,6 +93,13 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	}
 	if o.CPUProfiles != "" {
 		beside.Go(func() { profileErr = takeProfiles(ctx, o.CPUProfiles, runner, start) })
+	}
+	if p.HalveAt > 0 {
+		beside.Go(func() {
+			if load.SleepUntil(ctx, time.UnixMilli((start + reading.Second(p.HalveAt)).Millis())) {
+				setWidth(p.CentreMbit / 2)
+			}
+		})
 	}
 	var rollErr error
 	if o.RollingRestart {

@@ -14,7 +14,10 @@ import (
 
 // retired are the fields that are no longer sent. A node ignores a field that it does not know, and an older
 // node reads a missing one as zero, which for these is harmless. Their names must not be used again.
-var retired = []string{"Costs", "Lacking", "SpareWork"}
+var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sent", "Delays", "Read", "SealedMS", "WorstMS", "Width", "Shed", "Slow"}
+
+// retiredKinds are the messages that only versions before 3 send, with which a node does not talk.
+var retiredKinds = []byte{65, 68, 69}
 
 // A message may gain fields, so its golden file need only lose none. The view's rows
 // are in a ViewUpdate in the form in which the coordinators store them.
@@ -32,6 +35,9 @@ func TestNoMessageLosesAField(t *testing.T) {
 		t.Fatal(err)
 	}
 	for _, b := range old {
+		if slices.Contains(retiredKinds, b[0]) {
+			continue
+		}
 		m, err := wire.Decode(b)
 		if err != nil {
 			t.Errorf("kind %d: %v", b[0], err)

@@ -6,29 +6,35 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
+	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/quantile/form"
 )
 
 // A backhaul is a cluster whose stations share one link to the centre. Each station has
-// steady traffic in one cell, and some exact queries there. The planner chooses the forms.
+// steady traffic in one cell, and some exact queries there. No form is forced.
 type backhaul struct {
 	*cluster
 	t          *testing.T
 	link       *sim.Bottleneck
 	toCentre   sim.Links
-	live       int // bytes of live frames that have crossed the link
-	fetched    int // likewise, of fetched ones
+	heal       func() // takes the link away
+	live       int    // bytes of live frames that have crossed the link, counting one of a plain frame's two copies
+	fetched    int    // likewise, of fetched ones
 	heartbeats int
+	fetches    int
+	subscribed map[string]map[city.StationID]view.Form // by merger
 }
 
 // wideLink is bytes a second.
 const wideLink = 1 << 30
 
 func newBackhaul(t *testing.T) *backhaul {
-	b := &backhaul{t: t, link: &sim.Bottleneck{Rate: wideLink}}
+	b := &backhaul{t: t, link: &sim.Bottleneck{Rate: wideLink}, subscribed: map[string]map[city.StationID]view.Form{}}
 	for seed := uint64(0); ; seed += 4 { // in these, no form is forced
 		b.cluster = newCluster(seed)
 		if f := b.city; f.GraceMS == 500 && f.CommitMS == 500 && f.RetentionS == 3600 && len(f.Stations) == 9 && len(b.all(view.Merger)) == 2 {
@@ -41,12 +47,13 @@ func newBackhaul(t *testing.T) *backhaul {
 		m.capacity = 1e9
 	}
 	b.toCentre = sim.From(stations...)
-	b.Impair(b.toCentre, sim.Conditions{Delay: 20 * ms, Shared: b.link})
+	b.heal = b.Impair(b.toCentre, sim.Conditions{Delay: 20 * ms, Shared: b.link})
 	b.Tap = func(from, to string, m wire.Message) {
 		b.observe(from, to, m)
 		if b.toCentre(from, to) {
 			b.count(m)
 		}
+		b.noteRequest(from, m)
 	}
 	b.subscribe()
 	homes := map[int]bool{}
@@ -76,13 +83,35 @@ func (b *backhaul) count(m wire.Message) {
 	case *wire.Heartbeat:
 		b.heartbeats += len(wire.EncodeOnce(m))
 	case *wire.Delivery:
-		b.live += len(m.Frame)
+		b.countLive(m.Frame)
 	case *wire.SpeculativeFrame:
-		b.live += len(m.Frame)
+		b.countLive(m.Frame)
 	case *wire.ConfirmFrame:
-		b.live += len(m.More)
+		b.countLive(m.More)
 	case *wire.FetchReply:
 		b.fetched += len(slices.Concat(m.Frames...))
+	}
+}
+
+func (b *backhaul) countLive(encoded []byte) {
+	if form.IsPacked(encoded) {
+		b.live += len(encoded)
+	} else {
+		b.live += len(encoded) / 2
+	}
+}
+
+func (b *backhaul) noteRequest(merger string, m wire.Message) {
+	switch m := m.(type) {
+	case *wire.FetchRequest:
+		b.fetches++
+	case *wire.SubscribeFrames:
+		if b.subscribed[merger] == nil {
+			b.subscribed[merger] = map[city.StationID]view.Form{}
+		}
+		for _, g := range m.Groups {
+			b.subscribed[merger][g.Group] = g.Form
+		}
 	}
 }
 
@@ -124,9 +153,12 @@ func (b *backhaul) watch(d time.Duration) (in interval) {
 	return in
 }
 
+// forms returns those in which the first merger subscribes to the groups, and then the second.
 func (b *backhaul) forms() (forms []view.Form) {
-	for _, station := range b.city.Stations {
-		forms = append(forms, b.view.Deliveries[station.ID].Form)
+	for _, merger := range names(b.all(view.Merger)...) {
+		for _, station := range b.city.Stations {
+			forms = append(forms, b.subscribed[merger][station.ID])
+		}
 	}
 	return forms
 }
@@ -135,7 +167,16 @@ func (b *backhaul) allPlain() bool { return slices.Max(b.forms()) == view.Plain 
 
 func TestFormsShrinkWhenTheLinkNarrowsAndReturnWhenItWidens(t *testing.T) {
 	t.Parallel()
-	b := newBackhaul(t)
+	t.Run("steady", func(t *testing.T) { shrinkAndReturn(t, newBackhaul(t)) })
+	t.Run("uneven", func(t *testing.T) {
+		long.Only(t, "it repeats the other with frames that are a third larger in two seconds of three")
+		b := newBackhaul(t)
+		b.noAttributes = false
+		shrinkAndReturn(t, b)
+	})
+}
+
+func shrinkAndReturn(t *testing.T, b *backhaul) {
 	wide := b.watch(10 * s)
 	if !b.allPlain() {
 		t.Fatal("frames are packed on a wide link")
@@ -146,22 +187,23 @@ func TestFormsShrinkWhenTheLinkNarrowsAndReturnWhenItWidens(t *testing.T) {
 		t.Errorf("on the narrow link: %+v", narrow)
 	}
 	b.link.Rate = wideLink
-	if again := b.watch(60 * s); again.prompt != len(b.standing()) || !b.allPlain() {
+	// Each step back to a larger form comes after five or ten minutes of calm.
+	if again := b.watch(long.Choose(10*s, 16*time.Minute)); again.prompt != len(b.standing()) || b.allPlain() != long.Enabled() {
 		t.Errorf("on the wide link again: %+v", again)
 	}
 	b.finish()
 }
 
-func TestOnALinkTooNarrowForAnyFormSomeQueriesStayOnTime(t *testing.T) {
+func TestALinkTooNarrowForAnyFormKeepsAShortQueueAndAnswersReturnWhenItWidens(t *testing.T) {
 	t.Parallel()
 	b := newBackhaul(t)
 	b.link.Rate = b.watch(5 * s).fit(0.9)
 	b.watch(20 * s)
 	b.link.Rate = b.watch(5 * s).fit(0.75)
-	b.watch(25 * s)
-	in := b.watch(30 * s)
-	if in.prompt < len(b.standing())/3 || in.prompt == len(b.standing()) || in.fetched > in.live/4 {
-		t.Errorf("%+v", in)
+	for range 11 {
+		if in := b.watch(5 * s); b.link.Queue(b.World) > 5*s || in.fetched > in.live/4 {
+			t.Errorf("a queue of %v after %+v", b.link.Queue(b.World), in)
+		}
 	}
 	b.link.Rate = wideLink
 	b.watch(15 * s)
@@ -171,12 +213,52 @@ func TestOnALinkTooNarrowForAnyFormSomeQueriesStayOnTime(t *testing.T) {
 	b.finish()
 }
 
+func TestAMergerBehindANarrowLinkOfItsOwnCostsItsPartnerNothing(t *testing.T) {
+	t.Parallel()
+	b := newBackhaul(t)
+	slow := b.all(view.Merger)[1].Name
+	own := &sim.Bottleneck{Rate: b.watch(5*s).live / 10}
+	b.heal()
+	heal := b.Impair(func(from, to string) bool { return b.toCentre(from, to) && to == slow }, sim.Conditions{Shared: own})
+	in := b.watch(45 * s)
+	if healthy := b.forms()[:len(b.city.Stations)]; in.prompt != len(b.standing()) || slices.Max(healthy) != view.Plain || b.allPlain() {
+		t.Errorf("%+v", in)
+	}
+	heal()
+	b.finish()
+}
+
+func TestAShortageOfCPUIsNotTakenForANarrowLink(t *testing.T) {
+	t.Parallel()
+	for role, longest := range map[view.Role]time.Duration{view.Station: s, view.Merger: 3 * s} {
+		b := newBackhaul(t)
+		starved := true
+		for _, m := range b.all(role) {
+			var starve func()
+			starve = func() {
+				if starved {
+					m.Pause()
+					b.After(b.Between(0, longest), func() { m.Resume(); b.After(b.Between(0, 100*ms), starve) })
+				}
+			}
+			starve()
+		}
+		b.fetches = 0
+		if in := b.watch(20 * s); in.changes > 0 {
+			t.Errorf("%ss: %+v", role, in)
+		}
+		t.Logf("%ss: %d fetches", role, b.fetches)
+		starved = false
+		b.finish()
+	}
+}
+
 func TestAfterACutLiveWindowsComeFirstAndTheBacklogFollows(t *testing.T) {
 	t.Parallel()
 	b := newBackhaul(t)
 	b.link.Rate = b.watch(5 * s).fit(0.9)
 	b.watch(20 * s)
-	long := b.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1, PatienceS: new(5.0)}, 0)
+	spanning := b.create(api.Query{Area: everywhere, Quantiles: []float64{0.5}, WindowS: 600, RefreshS: 1, PatienceS: new(5.0)}, 0)
 	b.watch(20 * s)
 	heal := b.Impair(sim.Around(names(b.all(view.Station)...)...), sim.Conditions{Cut: true})
 	b.Run(time.Minute)
@@ -188,7 +270,7 @@ func TestAfterACutLiveWindowsComeFirstAndTheBacklogFollows(t *testing.T) {
 	if in := b.watch(70 * s); in.prompt < len(b.standing())-1 {
 		t.Errorf("while the backlog is fetched: %+v", in)
 	}
-	if got := b.subscribers[0].got[long]; got[len(got)-1].Status != api.OK {
+	if got := b.subscribers[0].got[spanning]; got[len(got)-1].Status != api.OK {
 		t.Errorf("the window that spans the cut is still %s", got[len(got)-1].Status)
 	}
 	b.finish()

@@ -33,6 +33,9 @@ func (b *Bottleneck) pass(ready time.Duration, bytes int) time.Duration {
 	return b.busyUntil
 }
 
+// Queue is how long a message that is sent now would wait.
+func (b *Bottleneck) Queue(w *World) time.Duration { return max(b.busyUntil-w.now, 0) }
+
 // Links selects some of the one-way links between hosts.
 type Links func(from, to string) bool
 

@@ -194,7 +194,7 @@ func (b *Scheduler) shareScan(k kind) {
 
 func (b *Scheduler) openRange(now node.Now, k kind) bool {
 	tasks, priority := b.choose(k)
-	if len(tasks) == 0 || k != cached && b.config.Fetcher.Throttled(now, priority) {
+	if len(tasks) == 0 {
 		return false
 	}
 	var to reading.Second

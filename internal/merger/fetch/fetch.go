@@ -42,7 +42,6 @@ func (p Priority) String() string { return [...]string{"live", "new query", "bul
 
 const (
 	maxSeconds   = 64              // in one fetch
-	readsPerByte = 16              // bytes that a station reads to pack frames are charged as one byte fetched
 	demoteAfter  = 4 * time.Second // a request that still fails by then gets Bulk priority
 	maxBackoff   = time.Second     // of a queue that keeps failing
 	maxRetryWait = 8 * time.Second // between attempts at a request that no member can satisfy
@@ -52,19 +51,18 @@ const (
 type scheduler struct {
 	maxFlights int
 	timeout    time.Duration
-	rate       float64 // bytes a second, for history
 
-	busy           []*queue // those with requests, the least recently served first
-	flights        int
-	throttledUntil time.Duration // until when the bytes fetched so far use up the rate
-	dirty          bool          // something has changed since the queues were last served
+	busy          []*queue // those with requests, the least recently served first
+	flights       int
+	narrowFlights int  // those that cross a narrow link
+	dirty         bool // something has changed since the queues were last served
 }
 
-func newSchedulers(rate int) [priorityCount]scheduler {
+func newSchedulers() [priorityCount]scheduler {
 	return [...]scheduler{
 		Live:     {maxFlights: 512, timeout: 500 * time.Millisecond},
-		NewQuery: {maxFlights: 64, timeout: time.Second, rate: float64(rate)},
-		Bulk:     {maxFlights: 64, timeout: 2 * time.Second, rate: float64(rate)},
+		NewQuery: {maxFlights: 64, timeout: time.Second},
+		Bulk:     {maxFlights: 64, timeout: 2 * time.Second},
 	}
 }
 
@@ -91,25 +89,29 @@ type pending struct {
 	Request
 	since, due time.Duration
 	tries      int
-	member     int // the index of the one to try next, once one has been tried
+	answered   bool // by frames that left something missing
+	member     int  // the index of the one to try next, once one has been tried
 }
 
 // A packing is how a request wants its frames. Only requests with the same packing can share a fetch.
 type packing struct {
-	form view.Form
-	book Book
+	form        view.Form
+	errorBudget float64
+	book        Book
 }
 
 // pushdownBudget is the part of a query's bound that stations spend on its past. The rest rounds the sum of their panes.
 const pushdownBudget = 0.5
 
-// packingOf is never panes after the first try, since they are of no use if some of their slots have arrived already.
+// packingOf is never panes after a first reply, since they are of no use if some of their slots have arrived already.
 func (q *queue) packingOf(r *pending) packing {
 	switch book, pushdown := r.Book(); {
-	case pushdown && r.tries == 0:
-		return packing{view.Panes, book}
+	case pushdown && !r.answered:
+		return packing{view.Panes, pushdownBudget, book}
+	case q.group.narrow() && !r.answered:
+		return packing{q.group.wanted.Form, q.group.wanted.ErrorBudget, book}
 	case q.group.narrow():
-		return packing{view.Compact, book}
+		return packing{view.Compact, 0, book}
 	}
 	return packing{}
 }
@@ -120,10 +122,8 @@ type flight struct {
 	peer     string
 	member   int
 	requests []*pending
-	sent     time.Duration
 	deadline time.Duration
-	form     view.Form
-	charged  int // the bytes that its reply was expected to take of the link
+	narrow   bool
 }
 
 // Ask fetches from a group until r misses nothing from it.
@@ -153,18 +153,13 @@ func (f *Fetcher) enqueue(q *queue, r *pending) {
 	}
 }
 
-// Throttled reports whether a priority has used up its rate for now.
-func (f *Fetcher) Throttled(now node.Now, p Priority) bool {
-	return f.schedulers[p].throttledUntil > now.Mono
-}
-
 // Fetch sends the fetches that can be sent. Unless tick is set, it looks only at the priorities at which something has
 // changed. Unless room is set, it sends only Live fetches, because the caller has no room for more history.
 func (f *Fetcher) Fetch(now node.Now, tick, room bool) {
 	for p := range priorityCount {
 		if scheduler := &f.schedulers[p]; tick || scheduler.dirty {
 			scheduler.dirty = false
-			f.serve(now, scheduler, p == Live || room && !f.Throttled(now, p))
+			f.serve(now, scheduler, p == Live || room)
 		}
 	}
 }
@@ -176,7 +171,7 @@ func (f *Fetcher) serve(now node.Now, s *scheduler, open bool) {
 		if q.flight != nil && q.flight.deadline <= now.Mono {
 			f.abandon(now, q)
 		}
-		ready := open && q.flight == nil && s.flights < s.maxFlights && max(q.pausedUntil, q.idleUntil) <= now.Mono
+		ready := open && q.flight == nil && f.hasRoom(s, q.group) && max(q.pausedUntil, q.idleUntil) <= now.Mono
 		switch {
 		case ready && f.launch(now, q):
 			served = append(served, q)
@@ -192,21 +187,19 @@ func (f *Fetcher) serve(now node.Now, s *scheduler, open bool) {
 // launch sends one fetch to the next member in turn, for the most urgent request and for those of adjacent seconds.
 func (f *Fetcher) launch(now node.Now, q *queue) bool {
 	f.prune(now, q)
-	if q.group.shed {
-		return false
-	}
 	requests, next := q.choose(now)
-	if requests = f.fitLink(now, q, requests); len(requests) == 0 {
+	if requests = slices.DeleteFunc(requests, func(r *pending) bool { return f.mayStillCome(now, q.group, r.Second()) }); len(requests) == 0 {
 		return false
 	}
 	f.lastID++
 	m := &wire.FetchRequest{ID: f.lastID, Group: q.group.id, From: requests[0].Second(), To: requests[len(requests)-1].Second(), Cells: missingSpans(requests, q.group.id)}
+	m.MaxBytes = f.replyBytes(q.group)
 	if p := q.packingOf(requests[0]); p.form != view.Plain {
 		m.Form = p.form
-		m.ErrorBudget = pushdownBudget
+		m.ErrorBudget = p.errorBudget
 		if m.Orders = p.book.Orders(m.Cells); len(m.Orders) > limits.FetchOrdersBytes {
 			m.Orders = nil
-			m.Form = min(q.group.delivery.Form, view.Compact)
+			m.Form = min(q.group.wanted.Form, view.Compact)
 		}
 	}
 	members := slices.DeleteFunc(slices.Concat(q.group.members, q.group.formers), func(id city.StationID) bool {
@@ -217,14 +210,15 @@ func (f *Fetcher) launch(now node.Now, q *queue) bool {
 		member := (next + i) % len(members)
 		if peer := members[member].Name(); f.env.Send(peer, m) {
 			// A slow link looks like a dead one, so the wait for a current member grows with the failures.
-			wait := s.timeout + 2*f.link.Delay()
+			wait := s.timeout
 			if member < len(q.group.members) {
 				wait *= time.Duration(min(1+q.failures/len(members), 4))
 			}
-			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, sent: now.Mono, deadline: now.Mono + wait}
-			q.flight.form = q.packingOf(requests[0]).form
-			q.flight.charged = f.replyBytes(q, requests)
-			f.link.Spend(now, q.flight.charged)
+			if q.group.narrow() {
+				wait += narrowWait
+				s.narrowFlights++
+			}
+			q.flight = &flight{id: m.ID, peer: peer, member: member, requests: requests, deadline: now.Mono + wait, narrow: q.group.narrow()}
 			f.flights[m.ID] = q
 			s.flights++
 			return true
@@ -241,7 +235,7 @@ func (f *Fetcher) prune(now node.Now, q *queue) {
 		if len(r.MissingFrom(q.group.id)) == 0 {
 			return true
 		}
-		demoted := q.priority != Bulk && (r.tries > 0 || f.crowded(now, q.group)) && now.Mono-r.since > demoteAfter
+		demoted := q.priority != Bulk && r.tries > 0 && now.Mono-r.since > demoteAfter
 		if demoted {
 			f.enqueue(&q.group.queues[Bulk], r)
 		}
@@ -315,37 +309,20 @@ func (f *Fetcher) Fetched(now node.Now, m *wire.FetchReply) {
 	if q == nil {
 		return
 	}
-	if f.chargeReply(now, q, m); len(m.Frames) == 0 {
+	if len(m.Frames) == 0 {
 		f.fail(now, q)
 		return
 	}
 	flight := f.finishFlight(q)
 	unmet := slices.DeleteFunc(flight.requests, func(r *pending) bool { return r.Second() > m.Through || len(r.MissingFrom(q.group.id)) == 0 })
+	for _, r := range unmet {
+		r.answered = true
+	}
 	q.postpone(now, unmet, flight.member)
 	q.failures = 0
 	if len(unmet) == 0 {
 		q.preferred = flight.member
 	}
-	if q.priority != Live {
-		f.pace(now, q, now.Mono-flight.sent, m)
-	}
-}
-
-// pace charges a reply to its priority's rate. That bounds the total, but not the load on one station. A slow reply
-// means a narrow uplink or a busy machine, so the group is then left alone for twice as long as the reply took.
-func (f *Fetcher) pace(now node.Now, q *queue, took time.Duration, m *wire.FetchReply) {
-	const burst, quickReply = 250 * time.Millisecond, 40 * time.Millisecond
-	s := &f.schedulers[q.priority]
-	bytes := max(m.Read, 0)/readsPerByte + framesBytes(m)
-	s.throttledUntil = max(s.throttledUntil, now.Mono-burst) + time.Duration(float64(bytes)/s.rate*float64(time.Second))
-	q.pausedUntil = now.Mono + min(2*(took-quickReply-f.link.Delay()), maxBackoff)
-}
-
-func framesBytes(m *wire.FetchReply) (bytes int) {
-	for _, encoded := range m.Frames {
-		bytes += len(encoded)
-	}
-	return bytes
 }
 
 // finishFlight removes and returns a queue's fetch in flight.
@@ -355,6 +332,9 @@ func (f *Fetcher) finishFlight(q *queue) *flight {
 	delete(f.flights, flight.id)
 	q.flight = nil
 	s.flights--
+	if flight.narrow {
+		s.narrowFlights--
+	}
 	s.dirty = true
 	return flight
 }

@@ -3,18 +3,20 @@
 // It never looks inside a frame, and promises nothing about what arrives. It keeps asking the members of a group, in
 // turn, for as long as some Request says that something is missing from that group. It talks only to the groups that it
 // is told of, so a merger's connections grow with its territory and not with the cluster.
+//
+// It also keeps the merger's use of the link within what that carries. It subscribes to a smaller
+// form where frames keep running out of window (forms.go), and has few fetches under way there (room.go).
 package fetch
 
 import (
-	"maps"
 	"slices"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/link"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 const (
@@ -30,15 +32,14 @@ const (
 type Fetcher struct {
 	env    node.Env
 	view   *view.View
-	link   *link.Link
+	forms  forms
 	groups map[city.StationID]*group
 
 	subscriptions
 	partner string // the other merger of the pair, while it is alive
-	standby bool
 
-	newest       reading.Second // that any group has delivered
-	newestFrames int            // how many have
+	arrived   [8]arrivals // of the newest seconds, each at its remainder
+	liveBytes int         // of all groups' last frames
 
 	schedulers [priorityCount]scheduler
 	flights    map[uint64]*queue // by the id of the fetch
@@ -46,34 +47,42 @@ type Fetcher struct {
 	skipped    map[string]time.Duration // former members, and until when each is skipped
 }
 
+// arrivals counts the groups that have delivered a second.
+type arrivals struct {
+	second reading.Second
+	groups int
+}
+
+func (f *Fetcher) arrivalsOf(s reading.Second) *arrivals {
+	return &f.arrived[uint(s)%uint(len(f.arrived))]
+}
+
 type group struct {
 	id              city.StationID
 	members         []city.StationID
-	formers         []city.StationID    // the latest to leave first
-	lastDelivery    time.Duration       // when it last delivered, or was first subscribed to
-	size            int                 // of its last delivery
-	newest          reading.Second      // that it has delivered
-	fetchedBytes    [view.Panes + 1]int // of a frame in its last reply, by form
+	formers         []city.StationID // the latest to leave first
+	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
+	size            int              // of its last delivery
+	newest          reading.Second   // that it has delivered
 	subscribed      bool
-	shed            bool          // it is wanted, but the link has no room for it
-	needed          bool          // it is a home of the territory, or the plan transfers slots to it
-	transfereeUntil time.Duration // until when the subscription is kept because frames list transfers to it
-	delivery        view.Delivery
+	needed          bool                   // it is a home of the territory, or the plan transfers slots to it
+	transfereeUntil time.Duration          // until when the subscription is kept because frames list transfers to it
+	wanted          wire.GroupSubscription // the form that it is subscribed to in
+	form            step
 	relayed         bool // its last frame came through the partner
 	queues          [priorityCount]queue
 }
 
-// New returns a Fetcher that fetches at most about rate bytes a second at each priority other than Live.
-func New(env node.Env, v *view.View, l *link.Link, rate int) *Fetcher {
-	f := &Fetcher{env: env, view: v, link: l, groups: map[city.StationID]*group{}, flights: map[uint64]*queue{}, skipped: map[string]time.Duration{}}
-	f.schedulers = newSchedulers(rate)
-	return f
+// New returns a Fetcher that subscribes to nothing yet.
+func New(env node.Env, v *view.View) *Fetcher {
+	return &Fetcher{env: env, view: v, groups: map[city.StationID]*group{}, schedulers: newSchedulers(), flights: map[uint64]*queue{}, skipped: map[string]time.Duration{}}
 }
 
 func (f *Fetcher) group(id city.StationID) *group {
 	g := f.groups[id]
 	if g == nil {
-		g = &group{id: id, members: f.view.Groups[id].InitialMembers, delivery: f.view.Deliveries[id]}
+		g = &group{id: id, members: f.view.Groups[id].InitialMembers}
+		g.wanted = f.formOf(g)
 		for p := range g.queues {
 			g.queues[p] = newQueue(g, Priority(p))
 		}
@@ -83,7 +92,7 @@ func (f *Fetcher) group(id city.StationID) *group {
 	return g
 }
 
-// enrol changes the group's members, and remembers those that left.
+// setMembers changes the group's members, and remembers those that left.
 func (g *group) setMembers(members []city.StationID) {
 	formers := slices.DeleteFunc(slices.Concat(g.members, g.formers), func(id city.StationID) bool {
 		return slices.Contains(members, id)
@@ -92,19 +101,16 @@ func (g *group) setMembers(members []city.StationID) {
 	g.formers = formers[:min(len(formers), maxFormers)]
 }
 
-// narrow reports whether the plan finds the group's bytes worth saving.
-func (g *group) narrow() bool { return g.delivery.Form != view.Plain }
+// narrow reports whether the group's link has too little room for plain frames.
+func (g *group) narrow() bool { return g.wanted.Form != view.Plain }
 
 // after returns the index of the next current member.
 func (g *group) after(member int) int { return (member + 1) % max(1, len(g.members)) }
 
 // ApplyView takes note of changes to the groups' members, and to their forms of delivery.
 func (f *Fetcher) ApplyView(u *view.Update) {
-	for _, id := range slices.AppendSeq(slices.Clone(u.Deliveries.Drop), maps.Keys(u.Deliveries.Put)) {
-		if g := f.groups[id]; g != nil && g.delivery != f.view.Deliveries[id] {
-			g.delivery = f.view.Deliveries[id]
-			f.resubscribe(g)
-		}
+	if len(u.Deliveries.Put)+len(u.Deliveries.Drop) > 0 {
+		f.applyForms()
 	}
 	for id, row := range u.Groups.Put {
 		if g := f.groups[id]; g != nil && !slices.Equal(g.members, row.Members) {
@@ -127,22 +133,21 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Seco
 		}
 	}
 	g.lastDelivery = now.Mono
+	f.liveBytes += size - g.size
 	g.size = size
+	if a := f.arrivalsOf(second); a.second != second {
+		*a = arrivals{second, 1}
+	} else if g.newest != second {
+		a.groups++
+	}
 	g.newest = second
-	if second > f.newest || second < f.newest-1 && f.newestFrames == 1 { // one group with wrong clocks cannot keep it ahead
-		f.newest = second
-		f.newestFrames = 0
-	}
-	if second == f.newest {
-		f.newestFrames++
-	}
 	g.relayed = relayed
 }
 
 // Silent reports whether a group that should be delivering is not.
 func (f *Fetcher) Silent(now node.Now, id city.StationID) bool {
 	g := f.groups[id]
-	return g != nil && (g.shed || g.subscribed && now.Mono-g.lastDelivery > silence)
+	return g != nil && g.subscribed && now.Mono-g.lastDelivery > silence
 }
 
 // FrameBytes is the size of a group's last delivery, or a guess if there was none.

@@ -5,7 +5,6 @@ import (
 	"testing"
 	"time"
 
-	"github.com/gridline/gridline/internal/merger/link"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -24,7 +23,6 @@ type members struct {
 	dead     string
 	replies  []func()
 	asked    []string
-	bytes    int
 }
 
 type need struct {
@@ -43,12 +41,10 @@ func (n *need) MissingFrom(city.StationID) []grid.Cell {
 
 func (n *need) Book() (Book, bool) { return nil, false }
 
-const rate = 1 << 20
-
 func newMembers(seconds reading.Second, has func(string, reading.Second) bool) *members {
 	m := &members{has: has, requests: map[reading.Second]*need{}}
 	v := &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}, InitialMembers: []city.StationID{0, 1, 9}}}}
-	m.fetcher = New(m, v, link.New(m), rate)
+	m.fetcher = New(m, v)
 	for s := range seconds {
 		m.requests[s] = &need{second: s}
 		m.fetcher.Ask(m.now, 0, Bulk, m.requests[s])
@@ -65,7 +61,7 @@ func (m *members) Send(to string, message wire.Message) bool {
 		reply := &wire.FetchReply{ID: f.ID, Through: f.To}
 		for s := f.From; s <= f.To; s++ {
 			if m.has(to, s) {
-				m.requests[s].met, m.bytes = true, m.bytes+10_000
+				m.requests[s].met = true
 				reply.Frames = append(reply.Frames, make([]byte, 10_000))
 			}
 		}
@@ -119,10 +115,9 @@ func TestAFormerMemberThatIsDeadHoldsUpTheOthersOnlyOnce(t *testing.T) {
 	}
 }
 
-func TestHistoryComesNewestFirstAndNoFasterThanTheRate(t *testing.T) {
+func TestHistoryComesNewestFirst(t *testing.T) {
 	m := newMembers(3600, func(string, reading.Second) bool { return true })
-	unmet := m.run(10 * time.Second)
-	if m.bytes < 9*rate || m.bytes > 11*rate || int(unmet[len(unmet)-1]) != len(unmet)-1 {
-		t.Errorf("%d bytes in 10 s, and the newest of %d unmet seconds is %d", m.bytes, len(unmet), unmet[len(unmet)-1])
+	if unmet := m.run(100 * time.Millisecond); len(unmet) == 3600 || int(unmet[len(unmet)-1]) != len(unmet)-1 {
+		t.Errorf("the newest of %d unmet seconds is %d", len(unmet), unmet[len(unmet)-1])
 	}
 }

@@ -1,7 +1,6 @@
 package fetch
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,7 +12,7 @@ import (
 
 const (
 	renewAfter       = wire.FrameLeaseSeconds * time.Second / 3
-	remindAfter      = time.Second            // the members of a silent group may have missed the subscription
+	remindAfter      = time.Second            // the members of a group that stays silent may have missed the subscription
 	resubscribeAfter = 250 * time.Millisecond // after a broken connection
 	transfereeLease  = 30 * time.Second
 )
@@ -23,7 +22,6 @@ type subscriptions struct {
 	members []*member // in order of id
 	byName  map[string]*member
 	count   int  // of the groups subscribed to
-	wanted  int  // those, and the ones that are shed
 	stale   bool // members no longer reflects the groups
 }
 
@@ -56,25 +54,15 @@ func (f *Fetcher) SubscribeToTransferee(now node.Now, id city.StationID) {
 // Subscriptions is the number of groups that are subscribed to.
 func (f *Fetcher) Subscriptions() int { return f.count }
 
-// Wanted is the number of groups that would be subscribed to if the link had room for all.
-func (f *Fetcher) Wanted() int { return f.wanted }
-
-// Stations returns the names of the stations that are subscribed to.
-func (f *Fetcher) Stations() (names []string) {
-	for _, m := range f.members {
-		names = append(names, m.name)
-	}
-	return names
-}
-
 // RenewSubscriptions sends every subscription that is new, or due to be repeated. It looks at each member.
 func (f *Fetcher) RenewSubscriptions(now node.Now) {
-	if f.stale || f.count != f.link.Kept(f.wanted) {
+	f.reviewForms(now)
+	if f.stale {
 		f.regroup(now)
 	}
 	for _, m := range f.members {
 		for _, g := range m.groups {
-			if f.Silent(now, g.id) {
+			if now.Mono-g.lastDelivery > 2*silence {
 				m.due = min(m.due, m.sent+remindAfter)
 			}
 			f.stale = f.stale || !g.needed && g.transfereeUntil <= now.Mono
@@ -84,46 +72,30 @@ func (f *Fetcher) RenewSubscriptions(now node.Now) {
 		}
 		m.sent = now.Mono
 		m.due = now.Mono + renewAfter
-		if !f.env.Send(m.name, f.subscription(now, m)) {
+		if !f.env.Send(m.name, f.subscription(m)) {
 			m.due = now.Mono + resubscribeAfter
 		}
 	}
 }
 
-func (f *Fetcher) subscription(now node.Now, m *member) *wire.SubscribeFrames {
-	s := &wire.SubscribeFrames{Partner: f.partner, Standby: f.standby}
+func (f *Fetcher) subscription(m *member) *wire.SubscribeFrames {
+	s := &wire.SubscribeFrames{Partner: f.partner}
 	for _, g := range m.groups {
-		s.Groups = append(s.Groups, wire.GroupSubscription{Group: g.id, Form: g.delivery.Form, ErrorBudget: g.delivery.ErrorBudget, Claim: g.claims(now)})
+		s.Groups = append(s.Groups, g.wanted)
 	}
 	return s
 }
 
-// claims reports whether to ask for the group's frames directly, in case the partner is cut off from it. The merger
-// that had them directly waits longer, so that a group which is merely slow is not passed back and forth.
-func (g *group) claims(now node.Now) bool {
-	silent := now.Mono - g.lastDelivery
-	return g.relayed && silent > silence || silent > 2*silence
-}
-
-// SetPartner names the merger with which to share the subscriptions, or none.
+// SetPartner names the merger with which to share packed frames, or none.
 func (f *Fetcher) SetPartner(name string) {
-	if name != f.partner {
-		f.partner = name
-		f.resubscribeAll()
+	if name == f.partner {
+		return
 	}
-}
-
-// SetStandby says whether the partner had better receive all frames, because this merger is busy catching up.
-func (f *Fetcher) SetStandby(standby bool) {
-	if standby != f.standby {
-		f.standby = standby
-		f.resubscribeAll()
-	}
-}
-
-func (f *Fetcher) resubscribeAll() {
+	f.partner = name
 	for _, m := range f.members {
-		m.due = 0
+		if slices.ContainsFunc(m.groups, (*group).narrow) {
+			m.due = 0
+		}
 	}
 }
 
@@ -158,33 +130,14 @@ func (f *Fetcher) regroup(now node.Now) {
 
 func (g *group) isWanted(now node.Now) bool { return g.needed || g.transfereeUntil > now.Mono }
 
-// chooseShed sheds the easternmost groups. A query needs all of its groups,
-// so few are hurt if those that are shed lie together, and both mergers shed the same.
-func (f *Fetcher) chooseShed(now node.Now) {
-	var wanted []city.Station
-	for _, s := range f.view.City.Stations {
-		if g := f.groups[s.ID]; g != nil {
-			if g.shed = false; g.isWanted(now) {
-				wanted = append(wanted, s)
-			}
-		}
-	}
-	f.wanted = len(wanted)
-	slices.SortStableFunc(wanted, func(a, b city.Station) int { return cmp.Compare(a.Lon, b.Lon) })
-	for _, s := range wanted[f.link.Kept(f.wanted):] {
-		f.groups[s.ID].shed = true
-	}
-}
-
 func (f *Fetcher) groupsByMember(now node.Now) map[city.StationID][]*group {
 	wanted := map[city.StationID][]*group{}
-	f.chooseShed(now)
 	for _, id := range slices.Sorted(maps.Keys(f.groups)) {
 		g := f.groups[id]
 		if !g.subscribed {
 			g.lastDelivery = now.Mono
 		}
-		if g.subscribed = g.isWanted(now) && !g.shed; g.subscribed {
+		if g.subscribed = g.isWanted(now); g.subscribed {
 			f.count++
 			for _, member := range g.members {
 				wanted[member] = append(wanted[member], g)

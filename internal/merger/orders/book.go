@@ -101,6 +101,17 @@ func (n needs) strictest() float64 {
 	return strictest
 }
 
+// Entries returns about how many entries the panes of a home have in a second, if they spend all of their queries' bounds.
+func (b *Book) Entries(home city.StationID) int {
+	const most = 500 // a second's readings seldom have more distinct speeds
+	n := b.needsOf(home)
+	entries := min(1/(2*n.strictest()), most)
+	for _, q := range n.partial {
+		entries += min(1/(2*q.Epsilon), most)
+	}
+	return int(entries)
+}
+
 // Accepts reports whether every one of the queries can use a part.
 func (b *Book) Accepts(p *form.Part) bool {
 	n := b.needsOf(p.Home)

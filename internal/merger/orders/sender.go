@@ -77,7 +77,7 @@ func (s *Sender) Refresh(now node.Now) {
 
 func (s *Sender) update(now node.Now, at address, f *follower) {
 	book := s.bookOf(at.home)
-	if book == nil {
+	if book == nil || len(book.territory.CellsOf(at.home)) == 0 {
 		return
 	}
 	maps.DeleteFunc(f.defined, func(_ uint64, sent time.Duration) bool { return now.Mono-sent >= resendAfter })

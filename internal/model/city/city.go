@@ -36,6 +36,10 @@ type File struct {
 	ResendHorizonS int     `json:"resend_horizon_s,omitempty"` // how long a reading's status can be looked up
 	HistoryBinS    int     `json:"history_bin_s,omitempty"`    // the length of a bin of history
 	HistoryDays    int     `json:"history_days,omitempty"`     // how long bins are kept
+
+	// CentreMbit is the width of a link to the centre that all stations share, or 0 if it is wide or not known.
+	// Only the leading coordinator uses it, so it alone may be changed later.
+	CentreMbit float64 `json:"centre_mbit,omitempty"`
 }
 
 const (
@@ -119,6 +123,9 @@ func (f *File) applyDefaults(box grid.Box) error {
 	}
 	if !(f.CellM > 0) {
 		return fmt.Errorf("cell_m: %v is not a length", f.CellM)
+	}
+	if f.CentreMbit < 0 {
+		return fmt.Errorf("centre_mbit: %v is negative", f.CentreMbit)
 	}
 	// By default the grace holds two commits, which gives a reading that went to the wrong owner time to reach the right
 	// one.

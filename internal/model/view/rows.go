@@ -154,11 +154,26 @@ type Transfer struct {
 	Slots reading.Slots
 }
 
-// A Delivery is the planner's choice of how one group sends its frames to the mergers. The zero Delivery is plain.
+// A Delivery is the planner's choice of how one group sends its frames to the mergers.
 type Delivery struct {
 	Form        Form
 	ErrorBudget float64 `cbor:",omitempty"` // with Panes: the part (0 to 1) of each query's bound that the station may spend
 	Reason      string  `cbor:",omitempty"`
+
+	// How far a merger may go beyond that, if the group keeps running out of window.
+	Smallest       Form    `cbor:",omitempty"`
+	MaxErrorBudget float64 `cbor:",omitempty"`
+}
+
+// UsualDelivery is that of a group which has no row.
+var UsualDelivery = Delivery{Smallest: Panes, MaxErrorBudget: 0.5}
+
+// DeliveryOf returns the planner's choice for a group.
+func (v *View) DeliveryOf(id city.StationID) Delivery {
+	if d, listed := v.Deliveries[id]; listed {
+		return d
+	}
+	return UsualDelivery
 }
 
 // A Form is a way to send a frame. Each takes fewer bytes than the one before, and more CPU.

@@ -27,7 +27,7 @@ type View struct {
 	Layouts    map[int64]Layout
 	Queries    map[string]Query
 	Plan       map[grid.Cell]CellPlan
-	Deliveries map[city.StationID]Delivery // of the groups that do not deliver plain frames
+	Deliveries map[city.StationID]Delivery // those that differ from UsualDelivery
 	Records    map[string][]byte           // whatever else is durable, such as alert rules, by "kind/id"
 
 	Distant Directory // of the groups that a station has looked up

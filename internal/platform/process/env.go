@@ -77,7 +77,7 @@ func (p *Process) Send(to string, m wire.Message) bool {
 	before := p.mesh.QueuedBytes.Load()
 	queued := p.mesh.Send(to, address, m)
 	switch m.(type) {
-	case *wire.FetchReply, *wire.RepairReply, *wire.Probe:
+	case *wire.FetchReply, *wire.RepairReply:
 		p.meter.replyBytes += p.mesh.QueuedBytes.Load() - before
 	}
 	return queued

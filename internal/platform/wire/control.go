@@ -1,8 +1,6 @@
 package wire
 
 import (
-	"math"
-
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -156,34 +154,34 @@ type MergerLoad struct {
 	History string      `cbor:",omitempty"` // what is wrong with its store
 }
 
-// LinkLoad is what a merger has measured of its link from the stations in the last second.
+// A Stamp is when a node sent a message, in milliseconds by each of its clocks. The zero Stamp says nothing.
+type Stamp struct {
+	_          struct{} `cbor:",toarray"`
+	Mono, Wall int64
+}
+
+// LinkLoad is what a merger asks of its link from the stations.
 type LinkLoad struct {
-	Delays     // that three groups in four stayed within
-	Width  int `cbor:",omitempty"` // bytes a second, by the last probe; 0 if there has been none, or WideLink
-	Bytes  int `cbor:",omitempty"` // of the live frames that came straight from stations
-	Shed   int `cbor:",omitempty"` // groups to which it does not subscribe, because the link is too narrow for all
-
-	Slow []GroupDelays `cbor:",omitempty"` // the groups whose frames waited noticeably
+	Bytes int `cbor:",omitempty"` // of a second's live frames that come straight from stations
+	// Smaller is the groups, in order, to which it subscribes in a smaller form than the plan's, because they ran out of window.
+	Smaller []GroupForm `cbor:",omitempty"`
+	// Entries is how many entries the panes of a second would have at each home, if they spent all of
+	// their queries' bounds. It is sent only while the plan has the home's frames packed.
+	Entries []HomeEntries `cbor:",omitempty"`
 }
 
-// WideLink is the width of a link on which a probe does not wait.
-const WideLink = math.MaxInt32
-
-// Delays are how many milliseconds messages waited in queues on their way.
-type Delays struct {
-	SealedMS int `cbor:",omitempty"` // those that complete a frame; answers are later by as much
-	WorstMS  int `cbor:",omitempty"` // any, speculative frames included
-}
-
-// Max returns the longer of each delay.
-func (d Delays) Max(other Delays) Delays {
-	return Delays{max(d.SealedMS, other.SealedMS), max(d.WorstMS, other.WorstMS)}
-}
-
-// GroupDelays are the delays of one group's frames.
-type GroupDelays struct {
+// A GroupForm is the form in which a group delivers.
+type GroupForm struct {
+	_     struct{} `cbor:",toarray"`
 	Group city.StationID
-	Delays
+	Form  view.Form
+}
+
+// HomeEntries is a number of entries for one home.
+type HomeEntries struct {
+	_       struct{} `cbor:",toarray"`
+	Home    city.StationID
+	Entries int
 }
 
 // MergerRoom is what a merger has left for new queries.

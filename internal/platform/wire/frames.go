@@ -10,18 +10,18 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 )
 
-// Between a merger and a station: kinds 60 to 79.
+// Between a merger and a station: kinds 60 to 79, of which 65, 68 and 69 are retired.
 func init() {
 	register[SubscribeFrames](60)
 	register[Delivery](61)
 	register[FetchRequest](62)
 	register[FetchReply](63)
 	register[SpeculativeFrame](64)
-	register[ConfirmFrame](65)
 	register[Orders](66)
 	register[PartnerAlive](67)
-	register[ProbeRequest](68)
-	register[Probe](69)
+	register[ConfirmFrame](70)
+	register[FrameAck](71)
+	register[Blocked](72)
 }
 
 // FrameLeaseSeconds is how long a SubscribeFrames lasts unless it is renewed.
@@ -32,11 +32,10 @@ const FrameLeaseSeconds = 30
 // delivers its newest two seconds again. Whatever a merger still misses, it fetches.
 // A SubscribeFrames replaces the sender's last one, and ends early if the connection is lost.
 //
-// If two subscribers to a group name each other as partners, only one is sent its frames, and relays them to the other.
+// If two subscribers to a group's packed frames name each other as partners, only one is sent them, and relays them to the other.
 type SubscribeFrames struct {
 	Groups  []GroupSubscription
 	Partner string `cbor:",omitempty"`
-	Standby bool   `cbor:",omitempty"` // the sender is busy catching up, and would rather not be the one
 }
 
 // GroupSubscription is one group of a SubscribeFrames.
@@ -44,7 +43,6 @@ type GroupSubscription struct {
 	Group       city.StationID
 	Form        view.Form `cbor:",omitempty"`
 	ErrorBudget float64   `cbor:",omitempty"`
-	Claim       bool      `cbor:",omitempty"` // the sender hears nothing of the group, and wants to be the one
 }
 
 // Orders tell a station how to pack the live frames that it delivers. If they are lost, its frames will show it.
@@ -53,36 +51,30 @@ type Orders struct {
 }
 
 // PartnerAlive is what the mergers of a pair tell each other a few times a second.
-type PartnerAlive struct {
-	Delays Delays `cbor:",omitzero"` // on the link from the stations, which they share
-}
-
-// A ProbeRequest asks for a Probe with so many bytes of padding.
-type ProbeRequest struct {
-	Round uint64
-	Bytes int
-}
-
-// A Probe shows by its delay how wide the link to the merger is.
-type Probe struct {
-	Round   uint64
-	Sent    Stamp
-	Padding []byte
-}
-
-// A Stamp is when a station sent a message, in milliseconds by each of its clocks. The zero Stamp says nothing.
-type Stamp struct {
-	_          struct{} `cbor:",toarray"`
-	Mono, Wall int64
-}
+type PartnerAlive struct{}
 
 // A Delivery is one live frame, in any of the forms of package form.
 type Delivery struct {
 	Group  city.StationID
 	Frame  []byte
-	Sent   Stamp
+	Number uint64        `cbor:",omitempty"` // for its FrameAck; 0 if it was relayed
 	Relay  bool          `cbor:",omitempty"` // the receiver is to pass the message on to its partner
 	Holdup *trace.Holdup `cbor:",omitempty"`
+}
+
+// Blocked says that a group's window has run out. The merger acknowledges it like a frame.
+type Blocked struct {
+	_          struct{} `cbor:",toarray"`
+	Group      city.StationID
+	Number     uint64 // of the group's last frame
+	Persistent bool   // that keeps happening, although the station is on time
+}
+
+// A FrameAck says that a group's frames up to a number have been read, or lost. It makes room in the group's window.
+type FrameAck struct {
+	_      struct{} `cbor:",toarray"`
+	Group  city.StationID
+	Number uint64
 }
 
 // A SpeculativeFrame is what a frame will be, unless more is saved before its seal. No answer uses it until it is confirmed.
@@ -100,7 +92,6 @@ type ConfirmFrame struct {
 	More   []byte // the form.Difference between the two, if there is any
 	Relay  bool
 	Holdup *trace.Holdup
-	Sent   Stamp
 }
 
 // FetchRequest asks any member for a group's frames of the seconds From to To inclusive.
@@ -109,6 +100,7 @@ type FetchRequest struct {
 	Group    city.StationID
 	From, To reading.Second
 	Cells    []grid.Span `cbor:",omitempty"` // in order; only these cells' shares and slot transfers are wanted. None means all.
+	MaxBytes int         `cbor:",omitempty"` // at which the reply ends, though it has at least one second
 
 	// The member may pack the frames in this form, by these orders.
 	Form        view.Form `cbor:",omitempty"`
@@ -117,11 +109,10 @@ type FetchRequest struct {
 }
 
 // FetchReply answers a FetchRequest with the frames that the member has of the seconds From to Through, oldest
-// first. Through is less than To when the rest would exceed about a megabyte, or is not sealed yet.
+// first. Through is less than To when the reply is full, or the rest is not sealed yet.
 // Another member may have a frame that this one lacks. A reply that a merger relays to its partner has no ID.
 type FetchReply struct {
 	ID      uint64
 	Frames  [][]byte
 	Through reading.Second
-	Read    int `cbor:",omitempty"` // if they were packed, the bytes of the plain frames that were read for them
 }

@@ -33,10 +33,9 @@ type readJob struct {
 	workLimit time.Duration
 	checkOnly bool
 
-	frames     [][]byte // valid until release
-	work       time.Duration
-	frameBytes int // bytes of whole frames
-	through    reading.Second
+	frames  [][]byte // valid until release
+	work    time.Duration
+	through reading.Second
 
 	*buffers
 	file    disk.File // nil if it could not be opened
@@ -109,7 +108,7 @@ func (j *readJob) read(folder disk.Folder, items []item) []byte {
 func (j *readJob) take(b []byte) {
 	start := len(j.reply)
 	j.work += time.Duration(len(b)) * workPerKB / 1000
-	switch j.frameBytes += len(b); {
+	switch {
 	case j.checkOnly:
 	case j.packing != nil:
 		if len(j.cells) > 0 {

@@ -49,6 +49,7 @@ type request struct {
 	cells    []grid.Span // none means all
 	except   []uint64    // sorted checksums of the frames to leave out
 	packing  *packing    // nil for plain frames
+	maxBytes int         // 0 if the peer sets no limit
 	live     bool        // for the newest few seconds, and so not throttled
 	reply    func(*readJob) wire.Message
 	expires  time.Duration
@@ -62,7 +63,7 @@ type packing struct {
 }
 
 func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) {
-	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells}
+	r := request{peer: from, group: m.Group, from: m.From, to: m.To, cells: m.Cells, maxBytes: m.MaxBytes}
 	if idx := a.index(m.Group); idx != nil {
 		r.live = m.From > idx.newest-liveSeconds
 	}
@@ -73,11 +74,7 @@ func (a *Archive) receiveFetch(now node.Now, from string, m *wire.FetchRequest) 
 		}
 	}
 	r.reply = func(j *readJob) wire.Message {
-		reply := &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
-		if j.packing != nil {
-			reply.Read = j.frameBytes
-		}
-		return reply
+		return &wire.FetchReply{ID: m.ID, Frames: j.frames, Through: j.through}
 	}
 	a.request(now, r)
 }
@@ -146,6 +143,9 @@ func (a *Archive) start(now node.Now, r request) {
 // prepareRead copies from the index all that a read needs.
 func (a *Archive) prepareRead(r request) *readJob {
 	job := &readJob{cells: r.cells, packing: r.packing, limit: a.throttle.replyLimit(), workLimit: a.throttle.workLimit(), checkOnly: r.peer == "", through: r.from - 1}
+	if r.maxBytes > 0 {
+		job.limit = min(job.limit, r.maxBytes)
+	}
 	idx := a.index(r.group)
 	if idx == nil {
 		return job

@@ -1,7 +1,13 @@
 // Package delivery sends a station's frames to the mergers that subscribe to them.
 //
 // A group's leader hands it each frame twice: as a speculative frame, and when the frame is final. A merger that
-// has the first is sent only a confirmation of the second. A merger that misses a frame fetches it from the archive.
+// has the first is sent only a confirmation of the second.
+//
+// Mergers acknowledge frames, and a group has only a window of them on its way to each (window.go). While that is full,
+// speculative frames are skipped and final ones wait here, for a few seconds. A merger fetches those that it never gets.
+// A merger is told when a window keeps running out, and then subscribes to a smaller form.
+//
+// Plain frames go to each merger. Packed ones cross the link once, to one merger of a pair, which relays them (subscribers.go).
 package delivery
 
 import (
@@ -22,6 +28,15 @@ import (
 	"github.com/gridline/gridline/internal/quantile/form"
 )
 
+const (
+	// maxWait is how long a frame waits for room in a window. After that the merger must fetch it.
+	maxWait = 10 * time.Second
+	// relayedWithin is how long after it was sent a frame may still be on its way through a merger.
+	relayedWithin = 500 * time.Millisecond
+	// A station whose frames are this late is short of CPU. It reads acknowledgements late too, so its windows say nothing about the link.
+	busyAfter = 250 * time.Millisecond
+)
+
 // Config is what a Sender needs.
 type Config struct {
 	Env     node.Env
@@ -36,21 +51,40 @@ type Config struct {
 type Sender struct {
 	config      Config
 	packer      *form.Packer
-	subscribers []*subscriber // in order of name
+	subscribers []subscriber // in order of name
 	groups      map[city.StationID]*group
 }
 
-// A group is what was last sent of one group's frames.
+// A group is what has been sent of one group's frames, and what is still to be.
 type group struct {
-	id city.StationID
+	id      city.StationID
+	number  uint64             // of the last frame that was sent
+	windows map[string]*window // by merger
+	relay   string             // the partner that its packed frames go to, once it has proved the quicker
+	late    bool               // its last frame was, by busyAfter
 
 	speculative []byte
 	copies      map[string]sentCopy // what each subscriber was sent of it
 
-	final  []byte
-	at     time.Duration
-	routes []route
-	holdup *trace.Holdup
+	finals []*final // oldest first: those that a merger waits for, and the newest
+}
+
+// A final is a frame that can no longer change.
+type final struct {
+	plain   []byte
+	holdup  *trace.Holdup
+	readyAt time.Duration
+	owed    []string // the mergers that are still to get it
+
+	relayed   route // the last one on which it was to be relayed
+	relayedAt time.Duration
+}
+
+func (g *group) window(merger string) *window {
+	if g.windows[merger] == nil {
+		g.windows[merger] = &window{}
+	}
+	return g.windows[merger]
 }
 
 // A sentCopy is a speculative frame as it was sent to one subscriber.
@@ -77,6 +111,11 @@ func (s *Sender) Receive(now node.Now, from string, m wire.Message) bool {
 		}
 	case *wire.SubscribeFrames:
 		s.subscribe(now, from, m)
+	case *wire.FrameAck:
+		if g := s.groups[m.Group]; g != nil {
+			s.acknowledge(now, g, from, m.Number)
+			s.flush(now, g)
+		}
 	default:
 		return false
 	}
@@ -85,7 +124,7 @@ func (s *Sender) Receive(now node.Now, from string, m wire.Message) bool {
 
 func (s *Sender) group(id city.StationID) *group {
 	if s.groups[id] == nil {
-		s.groups[id] = &group{id: id}
+		s.groups[id] = &group{id: id, windows: map[string]*window{}}
 	}
 	return s.groups[id]
 }
@@ -96,18 +135,18 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 		return
 	}
 	g := s.group(id)
+	s.reportBlocked(now, g)
+	s.flush(now, g)
 	g.speculative = plain
 	g.copies = map[string]sentCopy{}
-	for _, r := range s.routes(now, id) {
-		m := &wire.SpeculativeFrame{Group: id, Frame: s.packer.Pack(plain, r.Form, r.ErrorBudget), Relay: r.relayTo != ""}
-		if !s.config.Env.Send(r.to, m) {
+	packed := packings{}
+	for _, r := range s.routes(now, g) {
+		if !g.window(r.to).hasRoom(now) {
 			continue
 		}
-		s.config.Delivered.Add(float64(len(m.Frame)))
-		g.copies[r.to] = sentCopy{m.Sum(), r.Form, len(m.Frame), m.Relay}
-		// If the partner claims the group before the seal, it probably has the frame. Only a narrow link is worth that bet.
-		if m.Relay && r.Form != view.Plain {
-			g.copies[r.relayTo] = sentCopy{m.Sum(), r.Form, len(m.Frame), false}
+		m := (*wire.SpeculativeFrame)(g.delivery(now, r, packed.of(s.packer, plain, r)))
+		if s.send(r, m, m.Frame) {
+			g.copies[r.to] = sentCopy{m.Sum(), r.Form, len(m.Frame), m.Relay}
 		}
 	}
 }
@@ -115,52 +154,109 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 // Deliver sends a group's final frame, with the reason why it is late, if it is.
 func (s *Sender) Deliver(now node.Now, id city.StationID, plain []byte, holdup *trace.Holdup) {
 	g := s.group(id)
-	g.final, g.at, g.routes, g.holdup = plain, now.Mono, s.routes(now, id), holdup
-	for _, r := range g.routes {
-		sent := s.send(g, r)
-		if !sent && r.relayTo != "" {
-			r.to, r.relayTo = r.relayTo, r.to
-			sent = s.send(g, r)
+	g.late = holdup != nil && holdup.LateMS > busyAfter.Milliseconds()
+	f := &final{plain: plain, holdup: holdup, readyAt: now.Mono}
+	for _, r := range s.wishes(now, id) {
+		f.owed = append(f.owed, r.to)
+	}
+	g.finals = append(g.finals, f)
+	s.reportBlocked(now, g)
+	s.flush(now, g)
+}
+
+// reportBlocked tells the mergers whose windows have run out. Their replies also make up for any acknowledgement that was lost.
+func (s *Sender) reportBlocked(now node.Now, g *group) {
+	for _, r := range s.routes(now, g) {
+		if !g.window(r.to).hasRunOut(now) {
+			continue
 		}
-		if !sent {
-			s.config.Undelivered.Inc()
+		for _, merger := range []string{r.to, r.relayTo} {
+			if merger != "" {
+				s.config.Env.Send(merger, &wire.Blocked{Group: g.id, Number: g.number, Persistent: !g.late && g.window(merger).noteShortage(now)})
+			}
 		}
 	}
 }
 
-// relayedWithin is how long after its delivery a frame may still be on its way through a merger.
-const relayedWithin = 500 * time.Millisecond
-
-// Lost ends a merger's subscription. It makes up for whatever that merger may not have relayed, so that its partner need not wait and fetch.
+// Lost ends a merger's subscription. Its partner is sent the frames that it may not have relayed, and so need not wait and fetch.
 func (s *Sender) Lost(now node.Now, peer string) {
-	lost := s.subscriber(peer)
-	if lost == nil {
-		return
-	}
-	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub *subscriber) bool { return sub == lost })
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub subscriber) bool { return sub.name == peer })
 	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
 		g := s.groups[id]
-		if g.copies[peer].relayed {
-			delete(g.copies, lost.partner)
+		if g.windows[peer] == nil {
+			continue
 		}
+		g.windows[peer].unacknowledged = nil
 		delete(g.copies, peer)
-		i := slices.IndexFunc(g.routes, func(r route) bool { return r.to == peer && r.relayTo != "" })
-		if i >= 0 && now.Mono-g.at < relayedWithin {
-			s.send(g, route{to: g.routes[i].relayTo, GroupSubscription: g.routes[i].GroupSubscription})
+		for _, f := range g.finals {
+			f.owed = slices.DeleteFunc(f.owed, func(merger string) bool { return merger == peer })
+			if f.relayed.to == peer && now.Mono-f.relayedAt < relayedWithin {
+				f.owed = append(f.owed, f.relayed.relayTo)
+			}
+		}
+		s.flush(now, g)
+	}
+}
+
+// flush sends the final frames that the windows have room for, in order, and drops those that have waited too long.
+func (s *Sender) flush(now node.Now, g *group) {
+	for _, f := range g.finals {
+		if now.Mono-f.readyAt > maxWait {
+			s.config.Undelivered.Add(float64(len(f.owed)))
+			f.owed = nil
+		}
+		if len(f.owed) > 0 {
+			s.sendFinal(now, g, f)
+		}
+	}
+	for len(g.finals) > 1 && len(g.finals[0].owed) == 0 {
+		g.finals = slices.Delete(g.finals, 0, 1)
+	}
+}
+
+func (s *Sender) sendFinal(now node.Now, g *group, f *final) {
+	packed := packings{}
+	for _, r := range s.routes(now, g) {
+		if !slices.ContainsFunc(f.owed, r.serves) {
+			continue
+		}
+		var sent bool
+		// A confirmation is small, and its frame has had its place in the window.
+		if m := s.confirmation(g, f, r); m != nil {
+			sent = s.send(r, m, m.More)
+		} else if g.window(r.to).hasRoom(now) {
+			m := g.delivery(now, r, packed.of(s.packer, f.plain, r))
+			m.Holdup = f.holdup
+			sent = s.send(r, m, m.Frame)
+		}
+		if !sent {
+			continue
+		}
+		if f.owed = slices.DeleteFunc(f.owed, r.serves); r.relayTo != "" {
+			f.relayed, f.relayedAt = r, now.Mono
 		}
 	}
 }
 
-func (s *Sender) send(g *group, r route) bool {
-	var m wire.Message
-	var readings []byte
-	if confirm := s.confirmation(g, r); confirm != nil {
-		m = confirm
-		readings = confirm.More
-	} else {
-		readings = s.packer.Pack(g.final, r.Form, r.ErrorBudget)
-		m = &wire.Delivery{Group: g.id, Frame: readings, Relay: r.relayTo != "", Holdup: g.holdup}
+// packings are the forms in which one frame has been packed, so that two mergers do not cost twice the work.
+type packings map[wire.GroupSubscription][]byte
+
+func (p packings) of(packer *form.Packer, plain []byte, r route) []byte {
+	if p[r.GroupSubscription] == nil {
+		p[r.GroupSubscription] = packer.Pack(plain, r.Form, r.ErrorBudget)
 	}
+	return p[r.GroupSubscription]
+}
+
+// delivery returns the message for a frame, and gives it a place in the route's window.
+func (g *group) delivery(now node.Now, r route, encoded []byte) *wire.Delivery {
+	w := g.window(r.to)
+	g.number++
+	w.unacknowledged = append(w.unacknowledged, sent{g.number, now.Mono})
+	return &wire.Delivery{Group: g.id, Frame: encoded, Number: g.number, Relay: r.relayTo != ""}
+}
+
+func (s *Sender) send(r route, m wire.Message, readings []byte) bool {
 	if !s.config.Env.Send(r.to, m) {
 		return false
 	}
@@ -169,17 +265,20 @@ func (s *Sender) send(g *group, r route) bool {
 }
 
 // confirmation returns the message that can replace a final frame on a route, or nil if the frame itself is needed.
-func (s *Sender) confirmation(g *group, r route) *wire.ConfirmFrame {
+func (s *Sender) confirmation(g *group, f *final, r route) *wire.ConfirmFrame {
 	sent, has := g.copies[r.to]
-	if !has {
+	if !has || r.relayTo != "" && !sent.relayed {
 		return nil
 	}
-	_, second, _ := frame.Peek(g.final)
-	m := &wire.ConfirmFrame{Group: g.id, Second: second, Sum: sent.sum, Relay: r.relayTo != "", Holdup: g.holdup}
-	if bytes.Equal(g.final, g.speculative) {
+	_, second, _ := frame.Peek(f.plain)
+	if _, speculated, _ := frame.Peek(g.speculative); second != speculated {
+		return nil
+	}
+	m := &wire.ConfirmFrame{Group: g.id, Second: second, Sum: sent.sum, Relay: r.relayTo != "", Holdup: f.holdup}
+	if bytes.Equal(f.plain, g.speculative) {
 		return m
 	}
-	more, ok := form.Difference(g.speculative, g.final)
+	more, ok := form.Difference(g.speculative, f.plain)
 	if !ok {
 		return nil
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 )
@@ -19,45 +20,17 @@ const (
 
 // A subscriber is a merger that wants some groups' frames.
 type subscriber struct {
-	name    string
-	partner string
-	standby bool
-	expiry  time.Duration
-	groups  map[city.StationID]subscription
-}
-
-type subscription struct {
-	wire.GroupSubscription
-	claimedUntil time.Duration
+	*wire.SubscribeFrames
+	name   string
+	expiry time.Duration
 }
 
 func (s *Sender) subscribe(now node.Now, from string, m *wire.SubscribeFrames) {
-	sub := &subscriber{name: from, partner: m.Partner, standby: m.Standby, expiry: now.Mono + frameLease, groups: map[city.StationID]subscription{}}
-	old := cmp.Or(s.subscriber(from), &subscriber{})
-	for _, g := range m.Groups {
-		claimedUntil := old.groups[g.Group].claimedUntil
-		if g.Claim {
-			claimedUntil = sub.expiry
-		}
-		sub.groups[g.Group] = subscription{g, claimedUntil}
-	}
-	s.subscribers = slices.DeleteFunc(s.subscribers, func(old *subscriber) bool { return old.name == from || old.expiry <= now.Mono })
+	s.subscribers = slices.DeleteFunc(s.subscribers, func(old subscriber) bool { return old.name == from || old.expiry <= now.Mono })
 	if len(s.subscribers) < maxSubscribers {
-		s.subscribers = append(s.subscribers, sub)
-		slices.SortFunc(s.subscribers, func(a, b *subscriber) int { return cmp.Compare(a.name, b.name) })
+		s.subscribers = append(s.subscribers, subscriber{m, from, now.Mono + frameLease})
+		slices.SortFunc(s.subscribers, func(a, b subscriber) int { return cmp.Compare(a.name, b.name) })
 	}
-}
-
-func (s *Sender) subscriber(name string) *subscriber {
-	if i := slices.IndexFunc(s.subscribers, func(sub *subscriber) bool { return sub.name == name }); i >= 0 {
-		return s.subscribers[i]
-	}
-	return nil
-}
-
-func (sub *subscriber) wants(now node.Now, group city.StationID) bool {
-	_, subscribed := sub.groups[group]
-	return subscribed && now.Mono < sub.expiry
 }
 
 // A route is one way by which a group's frames leave: to a merger, which may relay them to its partner.
@@ -66,33 +39,58 @@ type route struct {
 	wire.GroupSubscription
 }
 
-// routes returns a route for each pair of partners that subscribes to a group, and for each other subscriber.
-func (s *Sender) routes(now node.Now, group city.StationID) (routes []route) {
+func (r route) serves(merger string) bool { return merger == r.to || merger == r.relayTo }
+
+// wishes returns the route that each subscriber to a group asks for. Only packed frames are worth relaying.
+func (s *Sender) wishes(now node.Now, id city.StationID) (wishes []route) {
 	for _, sub := range s.subscribers {
-		if !sub.wants(now, group) {
+		i := slices.IndexFunc(sub.Groups, func(g wire.GroupSubscription) bool { return g.Group == id })
+		if i < 0 || now.Mono >= sub.expiry {
 			continue
 		}
-		r := route{to: sub.name, GroupSubscription: sub.groups[group].GroupSubscription}
-		if partner := s.subscriber(sub.partner); partner != nil && partner != sub && partner.partner == sub.name && partner.wants(now, group) {
-			if !sub.receivesFor(now, partner, group) {
-				continue
-			}
-			r.relayTo = partner.name
+		r := route{to: sub.name, GroupSubscription: sub.Groups[i]}
+		if r.Form != view.Plain {
+			r.relayTo = sub.Partner
 		}
-		routes = append(routes, r)
+		wishes = append(wishes, r)
+	}
+	return wishes
+}
+
+// routes returns one route for each two subscribers that offer to relay to each other, and one for each other subscriber.
+func (s *Sender) routes(now node.Now, g *group) (routes []route) {
+	wishes := s.wishes(now, g.id)
+	for i, r := range wishes {
+		j := slices.IndexFunc(wishes, func(other route) bool { return other.to == r.relayTo && other.relayTo == r.to })
+		switch {
+		case j < 0 || j == i:
+			r.relayTo = ""
+			routes = append(routes, r)
+		case j > i:
+			routes = append(routes, g.choose(r, wishes[j]))
+		}
 	}
 	return routes
 }
 
-// receivesFor is true for exactly one of two partners: the last to have claimed
-// the group, or else the one that is not on standby. Otherwise each gets half of the groups.
-func (sub *subscriber) receivesFor(now node.Now, partner *subscriber, group city.StationID) bool {
-	own, other := max(sub.groups[group].claimedUntil, now.Mono), max(partner.groups[group].claimedUntil, now.Mono)
-	switch {
-	case own != other:
-		return own > other
-	case sub.standby != partner.standby:
-		return partner.standby
+// choose returns the route through one of two partners, in the smaller of their forms. At first each has half of the groups.
+func (g *group) choose(a, b route) route {
+	if g.relay == b.to || g.relay != a.to && g.id%2 == 1 {
+		a, b = b, a
 	}
-	return (sub.name < partner.name) == (group%2 == 0)
+	if b.Form > a.Form || b.Form == a.Form && b.ErrorBudget > a.ErrorBudget {
+		a.GroupSubscription = b.GroupSubscription
+	}
+	return a
+}
+
+// acknowledge makes room in a window. If the acknowledgement has overtaken frames for which the other partner's window
+// has run out, then this partner has the better link, and the group's frames go through it from now on.
+func (s *Sender) acknowledge(now node.Now, g *group, merger string, number uint64) {
+	g.window(merger).acknowledge(number)
+	for _, r := range s.routes(now, g) {
+		if w := g.window(r.to); r.relayTo == merger && w.hasRunOut(now) && w.unacknowledged[0].number <= number {
+			g.relay = merger
+		}
+	}
 }

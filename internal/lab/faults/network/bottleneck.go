@@ -49,6 +49,16 @@ func (n *Network) Narrow(name string, b Bottleneck) (bypass func(port uint16)) {
 	return func(port uint16) { link.bypass.Store(port, true) }
 }
 
+// SetRate changes the rate of a host's bottleneck, for the packets that come from now on.
+func (n *Network) SetRate(name string, rate float64) {
+	link := n.host(name).bottleneck.Load()
+	for _, d := range []*direction{&link.in, &link.out} {
+		d.mu.Lock()
+		d.Rate = rate
+		d.mu.Unlock()
+	}
+}
+
 // crossing returns the direction of a bottleneck that an IPv4 packet must take, if any.
 func crossing(from, to *host, packet []byte) *direction {
 	ports := packet[min(4*int(packet[0]&0xf), len(packet)):]

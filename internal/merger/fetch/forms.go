@@ -1,0 +1,139 @@
+package fetch
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// A merger subscribes to each group in the form that the plan gives, unless the group keeps running out of window on its way
+// to this merger. It then takes the next smaller form. If many groups do, their link is shared, and all take that form:
+// those whose frames are first in its queue are as much the cause as those that wait.
+
+const (
+	// After a change of form, the frames that have queued up take this long to drain.
+	settleTime = 10 * time.Second
+	// A larger form is tried after this long without a full window. It costs some late answers if
+	// the link is still narrow, so the time doubles whenever a smaller form has to be taken.
+	minCalm, maxCalm = 5 * time.Minute, 24 * time.Hour
+	// One group in this many stands for a shared link.
+	sharedBy = 8
+	// A merger that keeps messages waiting for this long fills windows by itself, and smaller forms would only cost it more CPU.
+	busyWait = 500 * time.Millisecond
+)
+
+// forms is what a merger has chosen for all its groups.
+type forms struct {
+	shared    step
+	busyUntil time.Duration
+}
+
+// A step is a smaller form that was taken for lack of window.
+type step struct {
+	view.Form
+	settlesAt time.Duration
+	blockedAt time.Duration
+	calm      time.Duration
+}
+
+func (s *step) take(now node.Now, form view.Form) {
+	*s = step{form, now.Mono + settleTime, now.Mono, min(max(2*s.calm, minCalm), maxCalm)}
+}
+
+// relax goes back to the next larger form, if it is time to.
+func (s *step) relax(now node.Now) bool {
+	if s.Form == view.Plain || now.Mono < s.blockedAt+s.calm {
+		return false
+	}
+	s.Form--
+	s.blockedAt = now.Mono
+	return true
+}
+
+// Waited says how long the merger has just kept a message waiting.
+func (f *Fetcher) Waited(now node.Now, d time.Duration) {
+	if d > busyWait {
+		f.forms.busyUntil = now.Mono + settleTime
+	}
+}
+
+// Blocked says that a group keeps running out of window.
+func (f *Fetcher) Blocked(now node.Now, id city.StationID) {
+	g := f.groups[id]
+	if g == nil || now.Mono < f.forms.busyUntil {
+		return
+	}
+	g.form.blockedAt = now.Mono
+	if now.Mono < max(g.form.settlesAt, f.forms.shared.settlesAt) {
+		return
+	}
+	next := min(g.wanted.Form+1, view.Panes)
+	g.form.take(now, next)
+	alike := 0
+	for _, other := range f.groups {
+		if other.form.Form >= next && now.Mono < other.form.settlesAt {
+			alike++
+		}
+	}
+	if alike >= max(2, f.count/sharedBy) && next >= f.forms.shared.Form {
+		f.forms.shared.take(now, next)
+	}
+	f.applyForms()
+}
+
+// reviewForms goes back to larger forms where there has been calm.
+func (f *Fetcher) reviewForms(now node.Now) {
+	changed := f.forms.shared.relax(now)
+	for _, g := range f.groups {
+		changed = g.form.relax(now) || changed
+	}
+	if changed {
+		f.applyForms()
+	}
+}
+
+func (f *Fetcher) applyForms() {
+	for _, g := range f.groups {
+		if wanted := f.formOf(g); wanted != g.wanted {
+			g.wanted = wanted
+			f.resubscribe(g)
+		}
+	}
+}
+
+func (f *Fetcher) formOf(g *group) wire.GroupSubscription {
+	d := f.view.DeliveryOf(g.id)
+	switch own := min(max(g.form.Form, f.forms.shared.Form), d.Smallest); {
+	case own == view.Panes:
+		return wire.GroupSubscription{Group: g.id, Form: own, ErrorBudget: d.MaxErrorBudget}
+	case own > d.Form:
+		return wire.GroupSubscription{Group: g.id, Form: own}
+	}
+	return wire.GroupSubscription{Group: g.id, Form: d.Form, ErrorBudget: d.ErrorBudget}
+}
+
+// Narrow reports whether the merger subscribes to a group's packed frames.
+func (f *Fetcher) Narrow(id city.StationID) bool { return f.groups[id] != nil && f.groups[id].narrow() }
+
+// Load returns what the live frames take of the link, and the forms that the merger has chosen by itself.
+func (f *Fetcher) Load(now node.Now) wire.LinkLoad {
+	var load wire.LinkLoad
+	for _, id := range slices.Sorted(maps.Keys(f.groups)) {
+		g := f.groups[id]
+		if !g.subscribed {
+			continue
+		}
+		if d := f.view.DeliveryOf(id); g.wanted.Form != d.Form || g.wanted.ErrorBudget != d.ErrorBudget {
+			load.Smaller = append(load.Smaller, wire.GroupForm{Group: id, Form: g.wanted.Form})
+		}
+		if !g.relayed && !f.Silent(now, id) {
+			load.Bytes += g.size
+		}
+	}
+	return load
+}

@@ -1,0 +1,54 @@
+package delivery
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// A window is full while this many frames are unacknowledged. It is counted
+	// in frames, because one group's are a thousand times as large as another's.
+	windowFrames = 2
+	// It has run out while one of them has been unacknowledged for this long, since the link then carries under a frame a second.
+	windowTime = time.Second
+	// It keeps running out once so many frames, speculative or final, have found it so, with no pause of forgetAfter.
+	persistentAfter = 4
+	forgetAfter     = 2 * time.Second
+)
+
+// A window is what one group has on its way to one merger. It bounds the queue on any link between them.
+type window struct {
+	unacknowledged []sent // oldest first
+
+	shortages int
+	shortAt   time.Duration
+}
+
+type sent struct {
+	number uint64
+	at     time.Duration
+}
+
+func (w *window) hasRunOut(now node.Now) bool {
+	return len(w.unacknowledged) > 0 && now.Mono-w.unacknowledged[0].at > windowTime
+}
+
+func (w *window) hasRoom(now node.Now) bool {
+	return len(w.unacknowledged) < windowFrames && !w.hasRunOut(now)
+}
+
+func (w *window) acknowledge(number uint64) {
+	w.unacknowledged = slices.DeleteFunc(w.unacknowledged, func(s sent) bool { return s.number <= number })
+}
+
+// noteShortage counts a frame that found the window run out, and reports whether that keeps happening.
+func (w *window) noteShortage(now node.Now) bool {
+	if now.Mono-w.shortAt > forgetAfter {
+		w.shortages = 0
+	}
+	w.shortages++
+	w.shortAt = now.Mono
+	return w.shortages >= persistentAfter
+}
