@@ -36,13 +36,14 @@ type Report struct {
 	SendLag                  latency.Summary `json:"send_lag_ms"`
 	FirstAnswerOfEverySecond latency.Summary `json:"first_answer_1s_refresh_ms"`
 
-	Latency          latency.Summary `json:"latency_ms"`
-	FarLatency       latency.Summary `json:"far_latency_ms"`
-	Ack              latency.Summary `json:"ack_ms"`
-	FirstAnswer      latency.Summary `json:"first_answer_ms"`
-	SavedPerS        float64         `json:"saved_per_s"`
-	UnsavedFraction  float64         `json:"unsaved_fraction"`
-	CompleteFraction float64         `json:"complete_fraction"`
+	Latency          latency.Summary  `json:"latency_ms"`
+	FarLatency       latency.Summary  `json:"far_latency_ms"`
+	AdaptedLatency   *latency.Summary `json:"adapted_latency_ms,omitempty"` // from adaptSeconds after the link was other than stated
+	Ack              latency.Summary  `json:"ack_ms"`
+	FirstAnswer      latency.Summary  `json:"first_answer_ms"`
+	SavedPerS        float64          `json:"saved_per_s"`
+	UnsavedFraction  float64          `json:"unsaved_fraction"`
+	CompleteFraction float64          `json:"complete_fraction"`
 	audit.Result
 
 	Cores                  ByRole  `json:"cores"`
@@ -88,10 +89,20 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 	if r.Attack = combined.Attack; r.Attack != nil {
 		r.Attack.addOthers(r.Profile, seen.BySecond)
 	}
+	if p := r.Profile; p.Untold || p.HalveAt > 0 {
+		windows := latency.Histogram{}
+		for _, h := range seen.BySecond[min(p.HalveAt+adaptSeconds, p.Seconds):] {
+			windows.Merge(h)
+		}
+		r.AdaptedLatency = new(windows.Summary())
+	}
 	r.addCosts()
 	r.checkValidity()
 	return r
 }
+
+// adaptSeconds is how long a cluster is given to adapt to a link that is narrower than it was told.
+const adaptSeconds = 15
 
 func ratio(part, total uint64) float64 { return float64(part) / float64(max(1, total)) }
 
@@ -186,6 +197,9 @@ func (r *Report) Print(w io.Writer) {
 	}
 	if waits("window's end to answer", r.Latency); r.Profile.Surge {
 		waits("  far from the stadium", r.FarLatency)
+	}
+	if r.AdaptedLatency != nil {
+		waits(fmt.Sprintf("  from second %d", r.Profile.HalveAt+adaptSeconds), *r.AdaptedLatency)
 	}
 	waits("acknowledgement", r.Ack)
 	waits("first answer", r.FirstAnswer)
