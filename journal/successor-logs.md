@@ -82,6 +82,10 @@ The rules that need an old view or a member that never learns the end have scrip
 On real processes and a busy machine, a new reading was saved and counted 11.1 s after everything but one station was restarted, and 11.2 s after a peer of a dead station
 was restarted with an empty disk. Under load, queries with windows of up to 8 s were all complete again after 20.1 to 22.5 s, in five episodes.
 
+A successor sometimes took over 15 s when a surge had filled the narrow uplink of one of its two voters. A scenario that forces this missed in 9 of 100 seeds.
+The group that the dead station had led was stopped two seconds after the others, because its leader still counted as alive. Timing its wait from the first missed heartbeat left 2 of 100.
+The rest were resends that the leader passed to the other voter, ahead of Raft's messages. With a limit of 4 KB on that queue, none missed.
+
 ## Limits
 
 - It needs a leading coordinator, for a few seconds.

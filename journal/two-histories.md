@@ -77,6 +77,6 @@ With a very small `--neighbourhood` a group had only two grantors, and the simul
 The simulation has a scenario for each of the three (`internal/lab/sim/histories_test.go`). Before the change they failed in 16, 10 and 12 of 24 seeds.
 `gridline-lab faults --only replace-cut-off` does the third on real processes.
 In 340 seeds of each afterwards, no answer was wrong and no reading lost. Four seeds missed the 15 s for a successor, all while a surge filled a remaining member's uplink,
-as [earlier seeds had](independent-review.md#after-the-last-fixes). No lease had lapsed in them. Each of five deliberate bugs in these rules is caught within seven seeds.
+as [earlier seeds had](independent-review.md#after-the-last-fixes). No lease had lapsed in them, and [two causes](successor-logs.md#checks) have since been mended. Each of five deliberate bugs in these rules is caught within seven seeds.
 
 At first every heartbeat said how far each log had accepted readings. That made heartbeats 8% larger, which was enough to make answers late behind the simulation's narrowest link. Now only a log without a leader says it.

@@ -106,11 +106,18 @@ func (s *Station) receiveLookup(now node.Now, lookup *wire.Lookup) {
 	}
 	for i, id := range lookup.Untried {
 		next := wire.Lookup{Router: lookup.Router, Batch: lookup.Batch, Untried: lookup.Untried[i+1:]}
-		if s.Env.Send(id.Name(), &next) {
+		if s.hasRoomForLookup(now, id) && s.Env.Send(id.Name(), &next) {
 			return
 		}
 	}
 	s.refuse(from)
+}
+
+// hasRoomForLookup reports whether little enough waits to be sent to a peer. After an outage senders resend all
+// that they hold, and on a narrow uplink that would keep the successor's two voters from electing a leader.
+func (s *Station) hasRoomForLookup(now node.Now, peer city.StationID) bool {
+	const maxQueued = 4 << 10
+	return s.Env.Queued(peer.Name()) <= maxQueued || s.Usage == nil || s.Usage(now).UplinkLimit == 0
 }
 
 // withholdExpired keeps a sender from giving up on a reading of the seconds in which a successor waited for its

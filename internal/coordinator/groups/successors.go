@@ -62,7 +62,8 @@ func (gm *Manager) stopStalledLogs(now node.Now, b *state.Batch) {
 
 // awaitsOne returns the station that a log without a leader is waiting for, if some member names exactly one.
 func (gm *Manager) awaitsOne(now node.Now, id city.StationID, g view.Group) (absent city.StationID, ok bool) {
-	if _, leader := gm.Registry.GroupLeader(now, id); leader != nil {
+	// A leader that has missed a heartbeat may be the absent station, so the wait is timed from then.
+	if leader, report := gm.Registry.GroupLeader(now, id); report != nil && now.Mono-gm.Registry.ByID[leader].LastSeen <= nodes.TickInterval*3/2 {
 		return 0, false
 	}
 	// A station that is leaving may still be a voter, and the only one that has restarted.
