@@ -113,7 +113,7 @@ func scan[T *osm.Node | *osm.Way](ctx context.Context, file io.ReadSeeker, visit
 		}
 	}
 	if err := scanner.Err(); err != nil && ctx.Err() == nil {
-		return fmt.Errorf("the file is damaged or cut short, so download it again (%w)", err)
+		return fmt.Errorf("the file is damaged or cut short, so download it again (%.100q)", err.Error())
 	}
 	return ctx.Err()
 }
