@@ -1,0 +1,56 @@
+# Real streets
+
+A new user's city was a blank grey canvas, and watching a road meant drawing it by hand.
+
+## From ways to stretches
+
+OpenStreetMap's ways are no unit to measure by. Mappers split one wherever any tag changes, so the 21 km of central Helsinki are some 750 ways, of about 28 m each.
+
+| a stretch is | stretches | shortest fifth | median |
+|---|---|---|---|
+| a road joined while its name, kind, directions and limits stay the same, and cut at junctions 100 m or more apart | 178 | under 30 m | 111 m |
+| **the same, but a limit that holds for under 30 m goes with the road beside it** | 160 | under 59 m | 128 m |
+
+The first was the guess, and the list of queries showed its fault: a few metres of road with a limit of their own, between a junction and its signs.
+Such stretches also had no cross street at either end, and so the same name. Cross streets are now looked for within 60 m.
+
+An id is the name and a hash of the line. Numbers would read better, but a newer extract would give an old id, and its history, to another place.
+
+A direction is its own query, with the line reversed, and not `"direction": "against"`. So every line runs as its traffic does, and a map needs no special case.
+
+## Where the streets are kept
+
+They could have been in the coordinators' store, where every gateway would find them. But 54,000 stretches are 16 MB, which every snapshot and backup would carry, and no answer needs them.
+They are a GeoJSON file that a gateway reads when it starts. The cost is that each machine with a gateway needs a copy, as it does of the city file.
+
+## The libraries
+
+`paulmach/osm` reads the extract. Wherever a C compiler is installed it decompresses through a module that needs pkg-config and zlib's headers, so `go build` would fail on many machines.
+`go.mod` replaces that module with [one function](../third_party/czlib). An extract of 4.1 million nodes (26 MB) takes 1.5 s and 220 MB.
+Of 270 files that were cut or had a byte changed in or near a block's header, 269 got an error, one gave the same 160 stretches, and none a panic.
+
+The map stays with Leaflet. MapLibre places names well, but needs WebGL and files of glyphs for every script; it was not measured. A canvas has the browser's own fonts.
+The page loads at most 6,000 stretches, main roads first, and paints them when the map comes to rest. On a very busy machine with no graphics card, that paused the page for at most 121 ms.
+
+## Finding among 100,000 queries
+
+The routes that list by box and name scan every query, and have no index to keep right. With 108,240 queries and 30,000 readings a second, the median and the worst of nine requests, in one run:
+
+ROUTES
+
+The first version sorted all that matched, and took 130 to 530 ms for the 3,000 largest on a busy machine. Registering them all with `query add-streets` took 29 s there.
+
+## Stops on a route's shape
+
+A route can pass a place twice, so a stop's nearest segment may be on the wrong pass. The stops are given segments in order, with the least sum of distances.
+The first version kept only the segments in order, and a test with a dead end put two stops on one segment the wrong way round.
+A feed's `shape_dist_traveled` is not used, since it is optional, and one method is enough. Only made-up schedules have been tried.
+
+## The demo
+
+The benchmark's vehicles are a function of the second, and follow no road. The demo's are moved one by one, which is slower but gives true headings, queues and bus stops.
+Two weeks of their readings would be 4.4 billion. So history is made from eight trips along each stretch in each quarter hour, by the same rule for speeds, and imported as bins: about 350,000 of them, in 16 MB.
+
+The town has a quarter of the vehicles that the made-up one had, and its stations a quarter of the uplink, so the stadium still overloads three of them. On two cores:
+
+DEMO
