@@ -36,9 +36,15 @@ The page loads at most 6,000 stretches, main roads first, and paints them when t
 
 The routes that list by box and name scan every query, and have no index to keep right. With 108,240 queries and 30,000 readings a second, the median and the worst of nine requests, in one run:
 
-ROUTES
+| request | ms | kB, compressed |
+|---|---|---|
+| 50 queries by name | 20, 29 | 3 |
+| the 1,014 queries in a box; their newest answers | 23, 29; 13, 23 | 52; 45 |
+| the 3,000 largest queries; their newest answers | 59, 74; 45, 61 | 177; 207 |
+| 6,000 streets | 18, 26 | 209 |
+| all queries, as the page used to fetch them (three requests) | 1,485, 1,771 | 6,198 |
 
-The first version sorted all that matched, and took 130 to 530 ms for the 3,000 largest on a busy machine. Registering them all with `query add-streets` took 29 s there.
+The first version sorted all that matched, and took 130 to 530 ms for the 3,000 largest on a busy machine. Registering them all with `query add-streets` took 29 s there, and 15 s on quiet cores.
 
 ## Stops on a route's shape
 
@@ -53,4 +59,10 @@ Two weeks of their readings would be 4.4 billion. So history is made from eight 
 
 The town has a quarter of the vehicles that the made-up one had, and its stations a quarter of the uplink, so the stadium still overloads three of them. On two cores:
 
-DEMO
+| three starts | seconds |
+|---|---|
+| until it prints its address | 3.3, 4.1, 3.4 |
+| until the first answer with a figure | 5.1, 5.8, 5.2 |
+| until the history is there | 8.1, 9.4, 8.7 |
+
+It then takes 0.20 cores and 585 MB, and 0.27 cores and 664 MB in a surge. No answer was incomplete in either, or later than 0.52 s, also while the history was imported.
