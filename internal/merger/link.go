@@ -12,7 +12,7 @@ import (
 
 // acknowledge gives a station room for another frame, before any work is done on this one.
 func (m *Merger) acknowledge(now node.Now, station string, d *wire.Delivery) {
-	if d.Number == 0 {
+	if m.fetcher.Crossed(d.Group, len(d.Frame)); d.Number == 0 {
 		return
 	}
 	// The station is about to change to packed frames. If it has its order by then, even the first is small.

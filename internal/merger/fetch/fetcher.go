@@ -63,6 +63,7 @@ type group struct {
 	formers         []city.StationID // the latest to leave first
 	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
 	size            int              // of its last delivery
+	linkBytes       int              // that its last frame took of the link
 	newest          reading.Second   // that it has delivered
 	subscribed      bool
 	needed          bool                   // it is a home of the territory, or the plan transfers slots to it
@@ -133,7 +134,6 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Seco
 		}
 	}
 	g.lastDelivery = now.Mono
-	f.liveBytes += size - g.size
 	g.size = size
 	if a := f.arrivalsOf(second); a.second != second {
 		*a = arrivals{second, 1}
@@ -142,6 +142,14 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Seco
 	}
 	g.newest = second
 	g.relayed = relayed
+}
+
+// Crossed notes the bytes that a group's frame took on the link.
+func (f *Fetcher) Crossed(id city.StationID, bytes int) {
+	if g := f.groups[id]; g != nil {
+		f.liveBytes += bytes - g.linkBytes
+		g.linkBytes = bytes
+	}
 }
 
 // Silent reports whether a group that should be delivering is not.

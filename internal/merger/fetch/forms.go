@@ -132,7 +132,7 @@ func (f *Fetcher) Load(now node.Now) wire.LinkLoad {
 			load.Smaller = append(load.Smaller, wire.GroupForm{Group: id, Form: g.wanted.Form})
 		}
 		if !g.relayed && !f.Silent(now, id) {
-			load.Bytes += g.size
+			load.Bytes += g.linkBytes
 		}
 	}
 	return load
