@@ -11,23 +11,28 @@ import (
 )
 
 // acknowledge gives a station room for another frame, before any work is done on this one.
-func (m *Merger) acknowledge(now node.Now, station string, d *wire.Delivery) {
-	if m.fetcher.Crossed(d.Group, len(d.Frame)); d.Number == 0 {
+func (m *Merger) acknowledge(station string, d *wire.Delivery) {
+	if d.Number == 0 {
+		m.fetcher.Crossed(d.Group, "", len(d.Frame))
 		return
 	}
-	// The station is about to change to packed frames. If it has its order by then, even the first is small.
-	if m.fetcher.Narrow(d.Group) && !form.IsPacked(d.Frame) {
-		m.orders.Delivered(now, station, []form.Part{{Home: d.Group}})
-	}
+	m.fetcher.Crossed(d.Group, station, len(d.Frame))
 	m.env.Send(station, &wire.FrameAck{Group: d.Group, Number: d.Number})
 	d.Number = 0
 }
 
 func (m *Merger) receiveBlocked(now node.Now, station string, b *wire.Blocked) {
-	if b.Persistent {
-		m.fetcher.Blocked(now, b.Group)
-	}
+	m.fetcher.Blocked(now, b)
 	m.env.Send(station, &wire.FrameAck{Group: b.Group, Number: b.Number})
+}
+
+// renewSubscriptions first sends orders to the stations that are to begin packing, so that even their first frames are small.
+func (m *Merger) renewSubscriptions(now node.Now) {
+	for home, leader := range m.fetcher.Narrowed {
+		m.orders.Delivered(now, leader, []form.Part{{Home: home}})
+	}
+	m.fetcher.SetPartner(m.partner.alive(now))
+	m.fetcher.RenewSubscriptions(now)
 }
 
 // noteWait measures how long the tick that is due waits for this merger, in the queue in which its messages wait too.

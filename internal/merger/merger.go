@@ -242,8 +242,7 @@ func (m *Merger) Advance(now node.Now) time.Duration {
 		m.plan(now)
 		m.recent.Expire(now.Mono)
 		m.partner.send(m.env, &wire.PartnerAlive{})
-		m.fetcher.SetPartner(m.partner.alive(now))
-		m.fetcher.RenewSubscriptions(now)
+		m.renewSubscriptions(now)
 	}
 	wake := m.nextTick
 	unbuilt, additions := 0, 0

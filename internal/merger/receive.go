@@ -14,11 +14,11 @@ import (
 func (m *Merger) Receive(now node.Now, from string, message wire.Message) {
 	switch message := message.(type) {
 	case *wire.Delivery:
-		m.acknowledge(now, from, message)
+		m.acknowledge(from, message)
 		m.relay(&message.Relay, message)
 		m.enqueue(now, from, message, message.Frame)
 	case *wire.SpeculativeFrame:
-		m.acknowledge(now, from, (*wire.Delivery)(message))
+		m.acknowledge(from, (*wire.Delivery)(message))
 		m.relay(&message.Relay, message)
 		m.enqueue(now, from, message, message.Frame)
 	case *wire.ConfirmFrame:

@@ -9,6 +9,7 @@
 package fetch
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -39,7 +40,8 @@ type Fetcher struct {
 	partner string // the other merger of the pair, while it is alive
 
 	arrived   [8]arrivals // of the newest seconds, each at its remainder
-	liveBytes int         // of all groups' last frames
+	congested bool
+	liveBytes int // of all groups' last frames
 
 	schedulers [priorityCount]scheduler
 	flights    map[uint64]*queue // by the id of the fetch
@@ -63,6 +65,8 @@ type group struct {
 	formers         []city.StationID // the latest to leave first
 	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
 	size            int              // of its last delivery
+	waitsUntil      time.Duration    // its frames are taken to wait for room in its window
+	leader          string           // the station that last sent this merger one of its frames
 	linkBytes       int              // that its last frame took of the link
 	newest          reading.Second   // that it has delivered
 	subscribed      bool
@@ -144,11 +148,12 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Seco
 	g.relayed = relayed
 }
 
-// Crossed notes the bytes that a group's frame took on the link.
-func (f *Fetcher) Crossed(id city.StationID, bytes int) {
+// Crossed notes the bytes that a group's frame took on the link, and its station, unless it was relayed.
+func (f *Fetcher) Crossed(id city.StationID, station string, bytes int) {
 	if g := f.groups[id]; g != nil {
 		f.liveBytes += bytes - g.linkBytes
 		g.linkBytes = bytes
+		g.leader = cmp.Or(station, g.leader)
 	}
 }
 

@@ -24,13 +24,14 @@ const (
 	// One group in this many stands for a shared link.
 	sharedBy = 8
 	// A merger that keeps messages waiting for this long fills windows by itself, and smaller forms would only cost it more CPU.
-	busyWait = 500 * time.Millisecond
+	busyWait = 300 * time.Millisecond
 )
 
 // forms is what a merger has chosen for all its groups.
 type forms struct {
 	shared    step
 	busyUntil time.Duration
+	narrowed  []*group // those that have left the plain form since Narrowed was called
 }
 
 // A step is a smaller form that was taken for lack of window.
@@ -62,10 +63,13 @@ func (f *Fetcher) Waited(now node.Now, d time.Duration) {
 	}
 }
 
-// Blocked says that a group keeps running out of window.
-func (f *Fetcher) Blocked(now node.Now, id city.StationID) {
-	g := f.groups[id]
-	if g == nil || now.Mono < f.forms.busyUntil {
+// Blocked says that a group has run out of window.
+func (f *Fetcher) Blocked(now node.Now, b *wire.Blocked) {
+	g := f.groups[b.Group]
+	if g == nil {
+		return
+	}
+	if g.waitsUntil = now.Mono + narrowWait; !b.Persistent || now.Mono < f.forms.busyUntil {
 		return
 	}
 	g.form.blockedAt = now.Mono
@@ -98,8 +102,12 @@ func (f *Fetcher) reviewForms(now node.Now) {
 }
 
 func (f *Fetcher) applyForms() {
-	for _, g := range f.groups {
+	for _, id := range slices.Sorted(maps.Keys(f.groups)) {
+		g := f.groups[id]
 		if wanted := f.formOf(g); wanted != g.wanted {
+			if !g.narrow() && g.leader != "" {
+				f.forms.narrowed = append(f.forms.narrowed, g)
+			}
 			g.wanted = wanted
 			f.resubscribe(g)
 		}
@@ -117,8 +125,16 @@ func (f *Fetcher) formOf(g *group) wire.GroupSubscription {
 	return wire.GroupSubscription{Group: g.id, Form: d.Form, ErrorBudget: d.ErrorBudget}
 }
 
-// Narrow reports whether the merger subscribes to a group's packed frames.
-func (f *Fetcher) Narrow(id city.StationID) bool { return f.groups[id] != nil && f.groups[id].narrow() }
+// Narrowed yields each group that is about to leave the plain form, with its leader.
+func (f *Fetcher) Narrowed(yield func(city.StationID, string) bool) {
+	narrowed := f.forms.narrowed
+	f.forms.narrowed = nil
+	for _, g := range narrowed {
+		if !yield(g.id, g.leader) {
+			return
+		}
+	}
+}
 
 // Load returns what the live frames take of the link, and the forms that the merger has chosen by itself.
 func (f *Fetcher) Load(now node.Now) wire.LinkLoad {

@@ -19,13 +19,29 @@ const (
 	// narrowWait is how much longer such a reply may take, since it waits behind the live frames.
 	narrowWait = 2 * time.Second
 
-	// A missing frame is an exception if at most one group in this many lacks one.
+	// What happens to at most one group in this many is an exception, and says nothing about the link.
 	exceptions = 16
 	// A group that has delivered nothing for this long is fetched from, however many others are silent.
 	lostAfter = 5 * time.Second
 )
 
+func (f *Fetcher) few(groups int) bool { return groups <= 2+f.count/exceptions }
+
+// reviewRoom leaves each priority only one fetch while many groups' live frames wait at their stations, since those come first.
+func (f *Fetcher) reviewRoom(now node.Now) {
+	waiting := 0
+	for _, g := range f.groups {
+		if now.Mono < g.waitsUntil {
+			waiting++
+		}
+	}
+	f.congested = !f.few(waiting)
+}
+
 func (f *Fetcher) hasRoom(s *scheduler, g *group) bool {
+	if f.congested {
+		return s.flights == 0
+	}
 	return s.flights < s.maxFlights && (!g.narrow() || s.narrowFlights < 2+f.count/narrowGroups)
 }
 
@@ -45,6 +61,6 @@ func (f *Fetcher) mayStillCome(now node.Now, g *group, s reading.Second) bool {
 		return false
 	}
 	a := f.arrivalsOf(s)
-	exception := a.second == s && f.count-a.groups <= 2+f.count/exceptions
+	exception := a.second == s && f.few(f.count-a.groups)
 	return !exception || g.narrow() && !f.Silent(now, g.id)
 }

@@ -57,6 +57,7 @@ func (f *Fetcher) Subscriptions() int { return f.count }
 // RenewSubscriptions sends every subscription that is new, or due to be repeated. It looks at each member.
 func (f *Fetcher) RenewSubscriptions(now node.Now) {
 	f.reviewForms(now)
+	f.reviewRoom(now)
 	if f.stale {
 		f.regroup(now)
 	}

@@ -4,7 +4,7 @@
 // has the first is sent only a confirmation of the second.
 //
 // Mergers acknowledge frames, and a group has only a window of them on its way to each (window.go). While that is full,
-// speculative frames are skipped and final ones wait here, for a few seconds. A merger fetches those that it never gets.
+// speculative frames are skipped and final ones wait here, for a while. A merger fetches those that it never gets.
 // A merger is told when a window keeps running out, and then subscribes to a smaller form.
 //
 // Plain frames go to each merger. Packed ones cross the link once, to one merger of a pair, which relays them (subscribers.go).
@@ -30,7 +30,7 @@ import (
 
 const (
 	// maxWait is how long a frame waits for room in a window. After that the merger must fetch it.
-	maxWait = 10 * time.Second
+	maxWait = 20 * time.Second
 	// relayedWithin is how long after it was sent a frame may still be on its way through a merger.
 	relayedWithin = 500 * time.Millisecond
 	// A station whose frames are this late is short of CPU. It reads acknowledgements late too, so its windows say nothing about the link.
@@ -66,7 +66,7 @@ type group struct {
 	speculative []byte
 	copies      map[string]sentCopy // what each subscriber was sent of it
 
-	finals []*final // oldest first: those that a merger waits for, and the newest
+	finals []*final // oldest first: those that may yet have to be sent, and the newest
 }
 
 // A final is a frame that can no longer change.
@@ -75,9 +75,19 @@ type final struct {
 	holdup  *trace.Holdup
 	readyAt time.Duration
 	owed    []string // the mergers that are still to get it
+	sent    []sending
+}
 
-	relayed   route // the last one on which it was to be relayed
-	relayedAt time.Duration
+// A sending is one time that a final frame was sent.
+type sending struct {
+	route
+	number uint64 // whose acknowledgement shows that it has arrived
+	at     time.Duration
+}
+
+// unacknowledged reports whether a frame may not have reached the merger that it was sent to.
+func (g *group) unacknowledged(s sending) bool {
+	return slices.ContainsFunc(g.window(s.to).unacknowledged, func(u sent) bool { return u.number == s.number })
 }
 
 func (g *group) window(merger string) *window {
@@ -89,6 +99,7 @@ func (g *group) window(merger string) *window {
 
 // A sentCopy is a speculative frame as it was sent to one subscriber.
 type sentCopy struct {
+	number  uint64
 	sum     uint64
 	form    view.Form
 	size    int
@@ -146,7 +157,7 @@ func (s *Sender) Speculate(now node.Now, id city.StationID, plain []byte) {
 		}
 		m := (*wire.SpeculativeFrame)(g.delivery(now, r, packed.of(s.packer, plain, r)))
 		if s.send(r, m, m.Frame) {
-			g.copies[r.to] = sentCopy{m.Sum(), r.Form, len(m.Frame), m.Relay}
+			g.copies[r.to] = sentCopy{m.Number, m.Sum(), r.Form, len(m.Frame), m.Relay}
 		}
 	}
 }
@@ -178,7 +189,8 @@ func (s *Sender) reportBlocked(now node.Now, g *group) {
 	}
 }
 
-// Lost ends a merger's subscription. Its partner is sent the frames that it may not have relayed, and so need not wait and fetch.
+// Lost ends a merger's subscription. It will be sent what it has not acknowledged, if it soon subscribes
+// again. Its partner is sent the frames that it may not have relayed, and so need not wait and fetch.
 func (s *Sender) Lost(now node.Now, peer string) {
 	s.subscribers = slices.DeleteFunc(s.subscribers, func(sub subscriber) bool { return sub.name == peer })
 	for _, id := range slices.Sorted(maps.Keys(s.groups)) {
@@ -186,14 +198,19 @@ func (s *Sender) Lost(now node.Now, peer string) {
 		if g.windows[peer] == nil {
 			continue
 		}
-		g.windows[peer].unacknowledged = nil
-		delete(g.copies, peer)
 		for _, f := range g.finals {
-			f.owed = slices.DeleteFunc(f.owed, func(merger string) bool { return merger == peer })
-			if f.relayed.to == peer && now.Mono-f.relayedAt < relayedWithin {
-				f.owed = append(f.owed, f.relayed.relayTo)
+			for _, sent := range f.sent {
+				lost := sent.to == peer && g.unacknowledged(sent)
+				if lost {
+					f.owed = append(f.owed, peer)
+				}
+				if sent.to == peer && sent.relayTo != "" && (lost || now.Mono-sent.at < relayedWithin) {
+					f.owed = append(f.owed, sent.relayTo)
+				}
 			}
 		}
+		g.windows[peer].unacknowledged = nil
+		delete(g.copies, peer)
 		s.flush(now, g)
 	}
 }
@@ -203,13 +220,13 @@ func (s *Sender) flush(now node.Now, g *group) {
 	for _, f := range g.finals {
 		if now.Mono-f.readyAt > maxWait {
 			s.config.Undelivered.Add(float64(len(f.owed)))
-			f.owed = nil
+			f.owed, f.sent = nil, nil
 		}
 		if len(f.owed) > 0 {
 			s.sendFinal(now, g, f)
 		}
 	}
-	for len(g.finals) > 1 && len(g.finals[0].owed) == 0 {
+	for len(g.finals) > 1 && len(g.finals[0].owed) == 0 && !slices.ContainsFunc(g.finals[0].sent, g.unacknowledged) {
 		g.finals = slices.Delete(g.finals, 0, 1)
 	}
 }
@@ -220,20 +237,18 @@ func (s *Sender) sendFinal(now node.Now, g *group, f *final) {
 		if !slices.ContainsFunc(f.owed, r.serves) {
 			continue
 		}
-		var sent bool
+		sent, number := false, g.copies[r.to].number
 		// A confirmation is small, and its frame has had its place in the window.
 		if m := s.confirmation(g, f, r); m != nil {
 			sent = s.send(r, m, m.More)
 		} else if g.window(r.to).hasRoom(now) {
 			m := g.delivery(now, r, packed.of(s.packer, f.plain, r))
 			m.Holdup = f.holdup
-			sent = s.send(r, m, m.Frame)
+			sent, number = s.send(r, m, m.Frame), m.Number
 		}
-		if !sent {
-			continue
-		}
-		if f.owed = slices.DeleteFunc(f.owed, r.serves); r.relayTo != "" {
-			f.relayed, f.relayedAt = r, now.Mono
+		if sent {
+			f.owed = slices.DeleteFunc(f.owed, r.serves)
+			f.sent = append(f.sent, sending{r, number, now.Mono})
 		}
 	}
 }
