@@ -3,7 +3,9 @@ package sim_test
 import (
 	"slices"
 	"testing"
+	"time"
 
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
@@ -13,6 +15,13 @@ import (
 // them must still be settled when their patience ends, also by a gateway that starts meanwhile.
 func TestEveryWindowIsSettledInTimeBehindANarrowLink(t *testing.T) {
 	t.Parallel()
+	if long.Enabled() {
+		settleBehind(t, 10*ms, false) // in some seeds, packed frames fit this link
+	}
+	settleBehind(t, 20*ms, true)
+}
+
+func settleBehind(t *testing.T, perByte time.Duration, tooNarrow bool) {
 	// A gateway that starts learns the time from the ends of windows, and waits out their patience again.
 	limit := func(q *query, grace int64) int64 { return 2*q.row.Wait(grace) + grace + 3000 }
 	for seed := range seeds(1, 2) {
@@ -28,7 +37,7 @@ func TestEveryWindowIsSettledInTimeBehindANarrowLink(t *testing.T) {
 		mergers := names(c.all(view.Merger)...)
 		c.Impair(func(from, to string) bool {
 			return slices.Contains(stations, from) && slices.Contains(mergers, to)
-		}, sim.Conditions{PerByte: 10 * ms})
+		}, sim.Conditions{PerByte: perByte})
 		c.After(100*s, func() {
 			for _, m := range c.all(view.Gateway) {
 				c.inject(crash, m, 0)
@@ -46,7 +55,7 @@ func TestEveryWindowIsSettledInTimeBehindANarrowLink(t *testing.T) {
 		}
 		if c.violated != "" {
 			t.Errorf("seed %d: %s", seed, c.violated)
-		} else if c.tally["answers: incomplete"] == 0 {
+		} else if tooNarrow && c.tally["answers: incomplete"] == 0 {
 			t.Errorf("seed %d: the link was wide enough", seed)
 		}
 	}
