@@ -147,6 +147,22 @@ func TestANewQueryIsBackfilledFromMemory(t *testing.T) {
 	}
 }
 
+func TestAQueryOutsideTheCityIsNeverIncomplete(t *testing.T) {
+	w := newHarness(t, options{})
+	w.speculating = true
+	w.addQuery(view.Query{Area: everywhere})
+	w.run(10)
+	var records []*record
+	for range 20 { // at every phase of a second, so that some come after its panes have been built ahead
+		records = append(records, w.addQuery(view.Query{Area: rectangle(20, 20, 21, 21), Window: 1, FirstEnd: w.second()}))
+		w.run(0.05)
+	}
+	w.run(8)
+	for _, r := range records {
+		w.wantComplete(r, 0, 17, 2*time.Second)
+	}
+}
+
 func TestHistoryBeyondMemoryIsFetchedFromAnyMember(t *testing.T) {
 	w := newHarness(t, options{history: 100_000})
 	w.run(200.2)

@@ -144,7 +144,7 @@ func (in *Increment) Apply(i int) {
 	if i+ahead < len(in.Results) && in.live {
 		in.Results[i+ahead].Prebuilt.Prefetch()
 	}
-	if !q.Needs(s) {
+	if !q.Needs(s) || q.Footprint.Empty() { // an area outside the city is complete from the start, and is never filled again
 		return
 	}
 	local := q.Local()
