@@ -25,7 +25,8 @@ const (
 	// Standing queries are spread over subscriptions, and those over the gateways, as they would be among users.
 	queriesPerSubscription = 320
 
-	// answerTimeout is how long after a window's end its answer is waited for. It is far beyond a query's patience.
+	// answerTimeout is how long after the run's end its windows are waited for. It is far beyond a query's patience.
+	// An overloaded cluster can be later than that during the run, which is latency and not a missing window.
 	answerTimeout = 30 * time.Second
 
 	// retryTimeout is how long an API call is retried while no gateway or coordinator can serve it.
@@ -196,7 +197,7 @@ func (a *queryLoad) runQuery(ctx context.Context, c *client.Client, f *trackedQu
 	}
 	select {
 	case <-f.finished:
-	case <-time.After(time.Until(at(f.goes).Add(answerTimeout))):
+	case <-time.After(time.Until(at(a.profile.Seconds).Add(answerTimeout))):
 	case <-ctx.Done():
 		return
 	}
