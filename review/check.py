@@ -99,7 +99,9 @@ class Check:
         unlucky = self.sent_old_during_faults()
         for reading, verdicts in self.truth.verdicts.items():
             self.hold("R1", not {"saved", "late"} <= verdicts, reading)
-            is_excused = verdicts == {"unknown"} and (reading in unlucky or self.is_in_doubt(reading[1], reading[1]))
+            # Being early settles nothing: the same reading may come again in time, and then fall in a second that is in doubt.
+            in_doubt = verdicts - {"early"} == {"unknown"} and self.is_in_doubt(reading[1], reading[1])
+            is_excused = in_doubt or verdicts == {"unknown"} and reading in unlucky
             self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"} or is_excused, reading, verdicts)
             self.notes["readings " + next((v for v in VERDICTS if v in verdicts), "other")] += 1
         for batch in self.of["readings"]:

@@ -35,7 +35,7 @@ class Local:
         self.folder.mkdir(parents=True, exist_ok=True)
         self.city_path, self.manifest_path = self.folder / "city.json", self.folder / "cluster" / "cluster.json"
         self.city_path.write_text(json.dumps(city))
-        self.launcher, self.nodes = None, {}
+        self.launcher, self.cluster, self.nodes = None, None, {}
 
     def __enter__(self):
         try:
@@ -63,7 +63,9 @@ class Local:
             raise RuntimeError("up failed: " + (self.folder / "up.log").read_text()[-500:])
         self.manifest = json.loads(self.manifest_text())
         self.nodes = {node["name"]: node for node in self.manifest["nodes"]}
-        self.cluster = Cluster.from_manifest(self.manifest)
+        cluster = Cluster.from_manifest(self.manifest)
+        self.cluster = self.cluster or cluster
+        vars(self.cluster).update(vars(cluster))  # clients keep the one object through a restart of the launcher
 
     def manifest_text(self):
         try:

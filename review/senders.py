@@ -92,7 +92,11 @@ class Senders:
     def deliver(self, way, station, readings, timeout):
         sent = now_ms()
         verdicts = way(station, readings, timeout)
-        self.record.write("readings", sent=sent, station=station, readings=readings, verdicts=verdicts)
+        self.record.write("readings", sent=sent, station=station, way=getattr(way, "func", way).__name__, readings=readings, verdicts=verdicts)
+        if isinstance(way, partial) and "unknown" in verdicts:
+            # Over MQTT one reading in doubt ends the connection, and leaves all the others unknown. HTTP answers for each.
+            self.deliver(self.cluster.post_readings, station, [r for r, verdict in zip(readings, verdicts) if verdict == "unknown"], timeout)
+            readings, verdicts = [r for r, verdict in zip(readings, verdicts) if verdict != "unknown"], [v for v in verdicts if v != "unknown"]
         now = now_ms()
         with self.lock:
             for reading, verdict in zip(readings, verdicts):
