@@ -17,7 +17,7 @@ The [in-sync set and its witnesses](two-coordinators.md) are a consensus protoco
 The decisions were moved into functions, and put in a seeded simulation with a model of etcd, disks, links and three witnesses. After up to 30 random faults it heals everything,
 applies one lasting fault, and demands a write within a minute. It always checks that the acknowledged writes lie in one history.
 
-At FIRST each of its four tests failed in 137 to 235 seeds of 300. Seed 2 of the first is the interrupted promise, seed 3 of the third the cut link, and seed 1 of the fourth the hung disk.
+At c32675f each of its four tests failed in 137 to 235 seeds of 300. Seed 2 of the first is the interrupted promise, seed 3 of the third the cut link, and seed 1 of the fourth the hung disk.
 The order of the old steps had to be written again for the simulation, so those counts may include faults of that copy. The new code has no such copy: the simulation calls the same `Next`.
 
 ## The options
@@ -73,7 +73,7 @@ Real processes on a busy machine, one run each: seconds until a query could be c
 
 ## The price
 
-- The code grew by about 300 lines, since decisions and steps are now apart.
+- The code grew by 375 lines, since decisions and steps are now apart.
 - Two followers that restart at once beside the leader begin a new generation, and a member reads its database once more at each start.
 - The model of etcd elects and replicates in whole steps. Real etcd is tested only by the package's other tests and by `faults`.
 

@@ -275,14 +275,14 @@ The senders now leave such a station out, as they did in 5109.
 **Seed 3 of the simulation** failed at b2be719 with "have a majority of their members, and no leader". It is really fixed, by 8a55cb4 and not by 2b90150: on b2be719 it still fails with the latter,
 and passes with the former. The two runs are the same until the log is stopped. Only a member that was leaving waited for the dead one, and the coordinator did not read its report. That fix had no test, and now has one.
 
-**Not fixed.** At a0044a5, 900 new seeds of the usual simulation and 500 with a dead member had one failure besides the above, seed 710446. A gateway that had run from its saved view, and never joined,
+**Mended later.** At a0044a5, 900 new seeds of the usual simulation and 500 with a dead member had one failure besides the above, seed 710446. A gateway that had run from its saved view, and never joined,
 took the name from its replacement while that was cut off from the coordinators. One process survives, and the guarantees list this limit, but the simulation demands that it is the later one.
 Other changes have since moved that seed, and 8766897 does not cover a silent holder, so some seed will fail again. Yielding to a silent holder could leave no process at all, which is worse. The check is unchanged.
 
 ## After the last fixes
 
 Another reader who wrote none of the code repeated the check with new seeds. **No saved reading was lost or counted twice, and no answer was wrong.**
-Five runs failed, and none was repeated until it passed. None of the five is fixed. The load average was over 200 when the first runs began, and about 10 for those at cf16470.
+Five runs failed, and none was repeated until it passed. [A later section](#what-became-of-those-failures) says what became of them. The load average was over 200 when the first runs began, and about 10 for those at cf16470.
 
 | run | commit | seeds | failed |
 |---|---|---|---|
@@ -315,3 +315,30 @@ To see what follows, the three simulated seeds were also run without the check t
 | `TestAChangeOfLeaderBeforeThePinLosesNoSlowReading` | As strict. Only the name changed, and it fails if an intent binds without a pin. Slow readings no longer prevent a pin, so the documented loss in the last 50 ms now applies to them too. |
 | `TestAProcessThatRanOffline...` | **Weaker, and restored.** Since 8766897 the holder that the saved view knows was also the older by uptime, so the tests passed without the comparison of incarnations. They also passed without the rule for a holder that was never heard. Each now has a case that fails without it. |
 | `TestALostFolderThatIsPutBack...` and `expectsError` | As strict. The test waits for the very frame that it later asks for, with the same assertion. The further error is allowed only in the new scenario, which does lose a stopped log. |
+
+## What became of those failures
+
+The changes to checks in this section were made by one person, and have not yet been judged by another.
+
+| | at fault | what was done |
+|---|---|---|
+| 8830128, 710446 | The system | Mended, as said above. 710446 passes at a0044a5 once the process waits 7 s for a silent holder. |
+| 8840037, 8840134 | Both | See below. Both pass at e854230 with the new check. |
+| 88104 | The recorder and the checker | The senders kept an old list of stations after a restart of the launcher, and so still used the dead one. Over MQTT one reading in doubt leaves its whole message `unknown`, so those are now asked again over HTTP, and the record names the protocol. A reading in doubt is excused even if it was once `early`. |
+| 88101 | The system | The log of a dead leader is now stopped sooner ([successor logs](successor-logs.md)). It was not run again. |
+
+**A full uplink beside a dead member.** The successor is started on time, but it has two voters, and Raft's messages wait for 1 to 4 s behind whatever a surge has queued on the link between them.
+In 8840037 that was a new member's catch-up. A scenario that forces the case missed the 15 s in 30 of 300 seeds, and in 15 since lookups no longer fill the link. Appends of 8 KB in place of 48 changed nothing:
+8 misses in 100 for 9. Priorities within a connection were [rejected before](#history-on-a-thin-uplink). So the limit is now stated for links with room. If a group misses it while a member's uplink is narrow,
+the simulation widens that link, and demands progress within 3 s, which is too little to start a successor. For all other groups the check is the same.
+
+That scenario fails in another way in about one seed of 300, which is **not mended**. After the dead station returns, the planner goes on moving slots for 20 s and more, since it takes stations to be
+"heading for 650% of their CPU" with 15 readings a second. One window is then up to 1.1 s late.
+
+**Seed 88104** was run twice more, on a machine with a load average of about 100. With the old recorder it broke R2 for 13 near misses, in the same pattern, and F1 by 12 ms. It also found a new bug: the first window of a query
+whose area lies outside the city could be `incomplete`, with nothing missing. That is mended (`TestAQueryOutsideTheCityIsNeverIncomplete`). With the new recorder all promises were kept, for 444,413 saved readings.
+
+**Windows that "never came".** In a badly overloaded `region` the benchmark reported that for 17 queries. It waited 30 s for the last window of a query that was due to leave, and then deleted the query itself.
+So of all the queries, only those that left during the overload could fail, and the others' late windows counted as latency. That run's record is gone, but `town` gives the same report if the mergers are paused for 42 s
+and the gateways run for only 1.5 s in 3. A gateway gives no gap for 2 s after it has stalled, since the answers may be in its sockets. In that run every window of the other queries came, late and complete.
+With only the mergers paused, the gaps came on time. So the checker was at fault: it now waits for every query until 30 s after the run's end. The guarantees say that a starved gateway delays its gaps.

@@ -273,7 +273,7 @@ func overload(c *cluster, _ *machine) func() {
 	hot := &surge{grid.Cell(c.Random.IntN(c.city.Grid.Cells())), pick(c, 60, 120)}
 	home := c.all(view.Station)[c.city.Home(hot.cell)]
 	if c.Chance(0.6) {
-		home.SetUplink(110 * hot.perTick * int(s/trafficTick))
+		home.SetUplink(hot.narrowUplink())
 	}
 	c.announce("cell %d of %s surges, with an uplink of %d", hot.cell, home.Name, home.Uplink())
 	c.surges = append(c.surges, hot)
@@ -282,3 +282,6 @@ func overload(c *cluster, _ *machine) func() {
 		home.SetUplink(0)
 	}
 }
+
+// narrowUplink is a limit, in bytes a second, that the surge fills.
+func (hot *surge) narrowUplink() int { return 110 * hot.perTick * int(s/trafficTick) }
