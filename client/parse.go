@@ -87,8 +87,8 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 		return nil
 	}
 	*a = api.Answer{Query: q.id, Status: api.OK, Area: q.area, Generation: q.generation, Epsilon: q.epsilon}
-	var empty bool
-	if s.rest, empty = bytes.CutPrefix(s.rest, []byte(`","status":"empty`)); empty {
+	empty := s.has(`","status":"empty`)
+	if empty {
 		a.Status = api.Empty
 	} else {
 		s.skip(`","status":"ok`)
@@ -101,31 +101,44 @@ func (p *parser) parseFast(data []byte, a *api.Answer) *seenQuery {
 	}
 	a.Observed = s.skip(`,"observed":`).number()
 	if empty {
-		if s.bad || string(s.rest) != `,"count":0}` {
+		if a.Count = s.skip(`,"count":`).integer(); s.bad || string(s.rest) != "}" {
 			return nil
 		}
 		return q
 	}
 	a.Error = s.skip(`,"error":`).number()
 	a.Count = s.skip(`,"count":`).integer()
+	a.Values = p.readValues(s.skip(`,"values":[`))
+	a.MeanMPS = s.skip(`,"mean_mps":`).number()
+	for more := s.has(`,"above":[`); more; more = s.next() {
+		a.Above = append(a.Above, api.Share{
+			SpeedMPS: s.skip(`{"speed_mps":`).number(),
+			Share:    s.skip(`,"share":`).number(),
+			Low:      s.skip(`,"low":`).number(),
+			High:     s.skip(`,"high":`).number(),
+		})
+	}
+	if s.bad || string(s.rest) != "}" {
+		return nil
+	}
+	return q
+}
+
+func (p *parser) readValues(s *scanner) []api.Value {
 	if cap(p.values) < 16 {
 		p.values = make([]api.Value, 0, 512)
 	}
 	values := p.values
-	for s.skip(`,"values":[`); !s.bad; s.skip(",") {
+	for more := true; more; more = s.next() {
 		values = append(values, api.Value{
 			Quantile: s.skip(`{"quantile":`).number(),
 			SpeedMPS: s.skip(`,"speed_mps":`).number(),
 			LowMPS:   s.skip(`,"low_mps":`).number(),
 			HighMPS:  s.skip(`,"high_mps":`).number(),
 		})
-		if s.skip("}"); !s.bad && string(s.rest) == "]}" {
-			a.Values = slices.Clip(values)
-			p.values = values[len(values):]
-			return q
-		}
 	}
-	return nil
+	p.values = values[len(values):]
+	return slices.Clip(values)
 }
 
 // A scanner reads text of a known form. It sets bad, for good, at the first mismatch.
@@ -134,13 +147,27 @@ type scanner struct {
 	bad  bool
 }
 
-func (s *scanner) skip(text string) *scanner {
-	if len(s.rest) >= len(text) && string(s.rest[:len(text)]) == text {
-		s.rest = s.rest[len(text):]
-	} else {
-		s.bad = true
+// has reads some text if it comes next.
+func (s *scanner) has(text string) bool {
+	if len(s.rest) < len(text) || string(s.rest[:len(text)]) != text {
+		return false
 	}
+	s.rest = s.rest[len(text):]
+	return true
+}
+
+func (s *scanner) skip(text string) *scanner {
+	s.bad = s.bad || !s.has(text)
 	return s
+}
+
+// next reads the end of an object in a list, and reports whether another follows.
+func (s *scanner) next() bool {
+	if s.has("},") {
+		return !s.bad
+	}
+	s.skip("}]")
+	return false
 }
 
 // name reads up to the end of a string that has no escapes.

@@ -11,7 +11,11 @@ import (
 
 const typicalAnswer = `{"query":"harbor","status":"ok","start_ms":1798761541000,"end_ms":1798761601000,` +
 	`"area":{"digest":"271ac6150cfdbe80","bbox":[-3.1234567,53.3123456,-3.0123456,53.3612345]},"epsilon":0.01,"observed":1,"error":0.004217391304347826,"count":5120344,` +
-	`"values":[{"quantile":0.5,"speed_mps":13.88,"low_mps":13.80,"high_mps":14.01},{"quantile":0.99,"speed_mps":31.20,"low_mps":30.10,"high_mps":33.04}]}`
+	`"values":[{"quantile":0.5,"speed_mps":13.88,"low_mps":13.80,"high_mps":14.01},{"quantile":0.99,"speed_mps":31.20,"low_mps":30.10,"high_mps":33.04}],` +
+	`"mean_mps":9.412}`
+
+var answerWithShares = strings.TrimSuffix(typicalAnswer, "}") +
+	`,"above":[{"speed_mps":13.89,"share":0.172,"low":0.168,"high":0.177},{"speed_mps":50.00,"share":0,"low":0,"high":0}]}`
 
 var emptyAnswer = strings.Replace(typicalAnswer[:strings.Index(typicalAnswer, `"error"`)], `"ok"`, `"empty"`, 1) + `"count":0}`
 
@@ -24,7 +28,7 @@ func primed(t testing.TB) *parser {
 }
 
 func TestAQuerysSecondAnswerTakesTheFastPath(t *testing.T) {
-	for _, answer := range []string{typicalAnswer, emptyAnswer} {
+	for _, answer := range []string{typicalAnswer, answerWithShares, emptyAnswer} {
 		if primed(t).parseFast([]byte(answer), new(api.Answer)) == nil {
 			t.Errorf("%s did not", answer)
 		}
@@ -46,11 +50,12 @@ func TestAnswersKeepTheirValuesWhenMoreAreRead(t *testing.T) {
 func FuzzTheFastPathAgreesWithEncodingJSON(f *testing.F) {
 	for _, change := range [][2]string{
 		{"", ""}, {`"observed":1`, `"observed":0.833333`}, {"0.004217391304347826", "1e-07"}, {"0.004217391304347826", "0"}, {"0.01", "0.05"}, {"13.88", "-0.1"},
-		{"5120344", "12345678901234567890"}, {`"ok"`, `"gap"`}, {"harbor", `har\"bor`}, {"]}", `],"new":1}`}, {"0.99", "0.123456789"},
+		{"5120344", "12345678901234567890"}, {`"ok"`, `"gap"`}, {"harbor", `har\"bor`}, {"9.412}", `9.412,"new":1}`}, {"0.99", "0.123456789"},
 	} {
 		f.Add([]byte(strings.Replace(typicalAnswer, change[0], change[1], 1)))
 	}
 	f.Add([]byte(emptyAnswer))
+	f.Add([]byte(answerWithShares))
 	f.Fuzz(func(t *testing.T, data []byte) {
 		var got, want api.Answer
 		_, err := primed(t).parse(data, &got)

@@ -78,6 +78,7 @@ func (e *Event) Start() reading.Second { return e.Answer.End - reading.Second(e.
 
 // AppendJSON adds the event in the form of the public API. Every query's answer is written within
 // the same few milliseconds of each second, and the last waits for all the others, so it is done by hand.
+// The Go client reads ok and empty answers many times faster in just this layout, so change client/parse.go with it.
 func (e *Event) AppendJSON(b []byte) []byte {
 	a := &e.Answer
 	b, fragments := nextFragment(b, e.Query.text)
