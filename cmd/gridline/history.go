@@ -25,7 +25,8 @@ type historyCommand struct {
 
 // binFlags choose queries and bins within a period, and what to ask of them.
 type binFlags struct {
-	IDs         []string     `arg:"" name:"id" help:"The queries' ids. One that ends in * stands for all that begin so."`
+	IDs         []string     `arg:"" optional:"" name:"id" help:"The queries' ids. A * stands for any text."`
+	Search      string       `placeholder:"NAME" help:"The queries whose name or id contains these words."`
 	Generation  uint64       `help:"For a deleted query: its generation, as \"gridline history list\" shows it."`
 	Step        flags.Span   `placeholder:"15m" help:"Give a row for each step of this length. By default one for the whole period."`
 	By          string       `enum:",hour,weekday-hour" default:"" placeholder:"hour|weekday-hour" help:"Give a row for each hour of the day, or of the week."`
@@ -48,7 +49,7 @@ type step struct {
 }
 
 // fetch returns the steps of a period that have any selected bin, query by query. It divides a request that is too large.
-func (f *binFlags) fetch(ctx context.Context, c *client.Client, from, to flags.LocalTime) (steps []step, _ error) {
+func (f *binFlags) fetch(ctx context.Context, c *client.Client, queries []api.Registered, from, to flags.LocalTime) (steps []step, _ error) {
 	city, err := c.City(ctx)
 	if err != nil {
 		return nil, err
@@ -57,9 +58,9 @@ func (f *binFlags) fetch(ctx context.Context, c *client.Client, from, to flags.L
 	if err != nil {
 		return nil, err
 	}
-	ids, err := expandIDs(ctx, c, f.IDs)
-	if err != nil {
-		return nil, err
+	var ids []string
+	for _, q := range queries {
+		ids = append(ids, q.ID)
 	}
 	defer showWaiting("Reading history")()
 	const mostAnswers = 100_000
@@ -121,37 +122,6 @@ func (f *binFlags) request(from, to flags.LocalTime, binS int64) (r api.HistoryR
 	return r, err
 }
 
-// expandIDs replaces each id that ends in * by those of the queries that begin so, and keep history.
-func expandIDs(ctx context.Context, c *client.Client, patterns []string) (ids []string, _ error) {
-	if !slices.ContainsFunc(patterns, func(id string) bool { return strings.HasSuffix(id, "*") }) {
-		return patterns, nil
-	}
-	queries, err := matchingQueries(ctx, c, patterns)
-	for _, q := range queries {
-		ids = append(ids, q.ID)
-	}
-	return ids, err
-}
-
-func matchingQueries(ctx context.Context, c *client.Client, patterns []string) ([]api.Registered, error) {
-	queries, err := c.Queries(ctx)
-	if err != nil {
-		return nil, err
-	}
-	matches := func(pattern string, q *api.Registered) bool {
-		prefix, wild := strings.CutSuffix(pattern, "*")
-		return q.History == nil && (q.ID == pattern || wild && strings.HasPrefix(q.ID, prefix))
-	}
-	for _, pattern := range patterns {
-		if !slices.ContainsFunc(queries, func(q api.Registered) bool { return matches(pattern, &q) }) {
-			return nil, fmt.Errorf("there is no query %q that keeps history", pattern)
-		}
-	}
-	return slices.DeleteFunc(queries, func(q api.Registered) bool {
-		return !slices.ContainsFunc(patterns, func(pattern string) bool { return matches(pattern, &q) })
-	}), nil
-}
-
 type historyShowCommand struct {
 	binFlags
 	From flags.LocalTime `default:"24h" placeholder:"TIME" help:"Start of the period: 2027-03-01, 2027-03-01T07:30, 07:30 today, 2h ago, or 7d for the midnight seven days ago."`
@@ -162,16 +132,21 @@ func (*historyShowCommand) Help() string {
 	return `The true percentile is always within the brackets. Examples:
 
   gridline history harbor --from 7d --to 0d --step 15m -p 85 -o last-week.csv
-  gridline history 'route-7/*' --from 2027-03-01 --to 2027-04-01 --days mon-fri --hours 7-10 --unit mph`
+  gridline history 'route-7/*' --from 2027-03-01 --to 2027-04-01 --days mon-fri --hours 7-10 --unit mph
+  gridline history --search "high street northbound" --from 28d --to 0d --step 1d`
 }
 
 func (c *historyShowCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	steps, err := c.fetch(ctx, apiClient, c.From, c.To)
+	queries, err := c.chooseQueries(ctx, apiClient)
+	if err != nil {
+		return err
+	}
+	steps, err := c.fetch(ctx, apiClient, queries, c.From, c.To)
 	if err != nil {
 		return err
 	}
 	var all api.History
-	t := c.newTable()
+	t := c.newTable(queries)
 	for _, s := range steps {
 		all.Answers = append(all.Answers, s.Answer)
 		t.addStep(&s)

@@ -2,6 +2,7 @@ package main
 
 import (
 	"fmt"
+	"maps"
 	"net/http/httptest"
 	"os"
 	"path/filepath"
@@ -30,6 +31,14 @@ func TestAChangeIsReportedOnlyWhenTheBandsAreApart(t *testing.T) {
 		if got := compare(periods[0], periods[1]); got[0].Verdict != verdict {
 			t.Errorf("%q, not %q", got[0].Verdict, verdict)
 		}
+	}
+}
+
+func TestAQueryGoesByItsNameUnlessThatIsNotEnough(t *testing.T) {
+	named := func(id, name string) api.Registered { return api.Registered{ID: id, Query: api.Query{Name: name}} }
+	got := labelsOf([]api.Registered{named("a", "High"), named("b", "Low"), named("c", "Low"), named("d", ""), named("e", "")})
+	if !maps.Equal(got, map[string]string{"a": "High", "b": "Low (b)", "c": "Low (c)", "d": "d", "e": "e"}) {
+		t.Error(got)
 	}
 }
 

@@ -37,11 +37,15 @@ type comparison struct {
 const tooClose = "cannot tell"
 
 func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Client) error {
-	before, err := c.fetch(ctx, apiClient, c.Before.From, c.Before.To)
+	queries, err := c.chooseQueries(ctx, apiClient)
+	if err != nil {
+		return err
+	}
+	before, err := c.fetch(ctx, apiClient, queries, c.Before.From, c.Before.To)
 	if err != nil {
 		return fmt.Errorf("--before: %w", err)
 	}
-	after, err := c.fetch(ctx, apiClient, c.After.From, c.After.To)
+	after, err := c.fetch(ctx, apiClient, queries, c.After.From, c.After.To)
 	if err != nil {
 		return fmt.Errorf("--after: %w", err)
 	}
@@ -49,7 +53,7 @@ func (c *historyCompareCommand) Run(ctx context.Context, apiClient *client.Clien
 		return errors.New("the periods have different numbers of steps, so they cannot be set side by side")
 	}
 	var all []comparison
-	t := c.newTable()
+	t := c.newTable(queries)
 	for i := range before {
 		for _, row := range compare(&before[i], &after[i]) {
 			all = append(all, row)
@@ -103,6 +107,8 @@ func (t *historyTable) addComparison(before, after *step, c *comparison) {
 		t.set("readings_after", int64(after.Count))
 	}
 	t.set("verdict", c.Verdict)
+	t.noteMissing(before)
+	t.noteMissing(after)
 	if least := min(before.Observed, after.Observed); least < 1 && c.Change != nil {
 		t.setShare("observed", least)
 	}

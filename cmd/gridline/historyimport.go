@@ -19,7 +19,7 @@ import (
 
 type historyImportCommand struct {
 	Files  []string      `arg:"" name:"file" type:"existingfile" help:"CSV or Parquet, with the columns vehicle, t_ms, lon, lat and speed_mps, and perhaps heading_deg and class."`
-	Query  []string      `short:"q" default:"*" sep:"none" placeholder:"ID" help:"A query to make history for. An id that ends in * stands for all that begin so. By default all."`
+	Query  []string      `short:"q" default:"*" sep:"none" placeholder:"ID" help:"A query to make history for. A * stands for any text. By default all."`
 	Covers *flags.Period `placeholder:"FROM..TO" help:"The period of which the files have all the readings. By default from the first to the last, without pauses of a day or more."`
 	zoneFlag
 	jsonFlag
@@ -95,7 +95,7 @@ func (c *historyImportCommand) newImporter(ctx context.Context, apiClient *clien
 	if err != nil {
 		return nil, err
 	}
-	queries, err := matchingQueries(ctx, apiClient, c.Query)
+	queries, err := matchingQueries(ctx, apiClient, c.Query, "")
 	if err != nil {
 		return nil, err
 	}

@@ -54,20 +54,25 @@ func (f zoneFlag) zoneName() (string, error) {
 type historyTable struct {
 	*binFlags
 	zone    *time.Location
+	labels  map[string]string // by id
 	columns []string
 	rows    []map[string]any // of strings, int64s, float64s and times
 	notes   []string
 }
 
-func (f *binFlags) newTable() *historyTable {
+func (f *binFlags) newTable(queries []api.Registered) *historyTable {
 	zone, _ := f.zone() // it has been checked
-	return &historyTable{binFlags: f, zone: zone}
+	return &historyTable{binFlags: f, zone: zone, labels: labelsOf(queries)}
 }
 
 // addRow begins a row that says which query and step it is about.
 func (t *historyTable) addRow(s *step) {
 	t.rows = append(t.rows, map[string]any{})
-	t.set("query", s.Query)
+	if t.Out == "" {
+		t.set("query", t.labels[s.Query])
+	} else if t.set("query", s.Query); t.labels[s.Query] != s.Query {
+		t.set("name", t.labels[s.Query])
+	}
 	if t.By == "weekday-hour" {
 		t.set("day", time.Weekday((s.number/24 + 1) % 7).String()[:3])
 	}
@@ -89,7 +94,7 @@ func (t *historyTable) addStep(s *step) {
 	t.set("status", s.Status)
 	if s.Status == api.Incomplete {
 		t.setShare("covered", s.Covered)
-		t.notes = []string{"Some bins are missing. With --partial, those that are there are used."}
+		t.noteMissing(s)
 		return
 	}
 	if s.Status != api.Withheld {
@@ -110,6 +115,17 @@ func (t *historyTable) addStep(s *step) {
 	}
 	if s.Imported > 0 {
 		t.setShare("imported", s.Imported)
+	}
+}
+
+// noteMissing says what to do about a step that is incomplete.
+func (t *historyTable) noteMissing(s *step) {
+	note := "Part of the period has no history. With --partial, the figures are of the part that has."
+	if s.Covered == 0 {
+		note = `A query's history begins with the first whole bin after it was registered. For earlier times there is "gridline history import".`
+	}
+	if s.Status == api.Incomplete && !slices.Contains(t.notes, note) {
+		t.notes = append(t.notes, note)
 	}
 }
 

@@ -3,6 +3,7 @@ package main
 import (
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 	"testing"
 
@@ -37,6 +38,17 @@ func TestAnExtractBecomesACityWhoseStreetsHaveAnswers(t *testing.T) {
 		t.Errorf("registered %+v, then %+v, then %+v", one, rest, buses)
 	}
 	mustRefuse(t, "query add-routes "+r.CityFile+" --dir "+r.Dir, "no zip file")
+
+	history := func(choice string) string {
+		return string(harness.Launch(t, "history "+choice+" --from 2d --to 1d --step 1d --tz UTC --dir "+r.Dir).MustSucceed(t))
+	}
+	if got := history("bus-2-*"); !slices.Equal(matches(`Bus 2, stop (\d+)`, got), strings.Fields("1 2 3 4 1 2 3 4")) || !strings.Contains(got, "history import") {
+		t.Errorf("want the stops in order, and why they have no history:\n%s", got)
+	}
+	if got := history("unioninkatu-*-northbound --search rauhankatu"); len(matches(`(Unioninkatu northbound), `, got)) != 2 || strings.Count(got, "incomplete") != 2 {
+		t.Errorf("want the two stretches that meet Rauhankatu:\n%s", got)
+	}
+	mustRefuse(t, "history Unioninkatu --dir "+r.Dir, "query list --search")
 
 	harness.Launch(t, "load --rate 500 --dir "+r.Dir)
 	apiClient, road := r.Connect(t), client.Search{Text: "unioninkatu northbound rauhankatu yliopistonkatu", Limit: 1}

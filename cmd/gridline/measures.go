@@ -52,10 +52,10 @@ func describeMeasures(m api.Measures) string {
 		parts = append(parts, fmt.Sprintf("heading %d to %d", m.HeadingDeg[0], m.HeadingDeg[1]))
 	}
 	if m.Direction != "" {
-		parts = append(parts, m.Direction)
+		parts = append(parts, m.Direction+" the line")
 	}
 	if m.Weight == api.ByDistance {
-		parts = append(parts, "by distance")
+		parts = append(parts, "weighted by distance")
 	}
-	return strings.Join(parts, " ")
+	return strings.Join(parts, ", ")
 }

@@ -70,6 +70,14 @@ func (f unitFlag) speed(mps float64) string {
 	return fmt.Sprintf("%.1f %s", f.fromMPS(mps), speedUnits[f.Unit].name)
 }
 
+// counted puts a number before the noun that suits it.
+func counted(n int, one, many string) string {
+	if n == 1 {
+		return "1 " + one
+	}
+	return fmt.Sprint(n, " ", many)
+}
+
 func timeOfDay(ms int64) string { return time.UnixMilli(ms).Format(time.TimeOnly) }
 
 func percentileName(quantile float64) string { return fmt.Sprintf("p%.10g", 100*quantile) }

@@ -8,6 +8,7 @@ import (
 	"fmt"
 	"io"
 	"os"
+	"slices"
 	"strings"
 	"text/tabwriter"
 
@@ -161,7 +162,14 @@ func (c *queryAddCommand) addCollection(ctx context.Context, apiClient *client.C
 
 func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 	return func(w *tabwriter.Writer) {
-		fmt.Fprintln(w, "ID\tAREA\tVEHICLES\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE\tNAME")
+		named := slices.ContainsFunc(queries, func(q api.Registered) bool { return q.Name != "" })
+		identity := func(id, name string) string {
+			if named {
+				return id + "\t" + name
+			}
+			return id
+		}
+		fmt.Fprintln(w, identity("ID", "NAME")+"\tAREA\tVEHICLES\tPERCENTILES\tWINDOW\tREFRESH\tEPSILON\tCORES\tMEMORY\tSERVICE")
 		for _, q := range queries {
 			var names []string
 			for _, quantile := range q.Quantiles {
@@ -171,8 +179,8 @@ func queryTable(queries ...api.Registered) func(*tabwriter.Writer) {
 			if q.WidthM > 0 {
 				shape = fmt.Sprintf("corridor of %g m", q.WidthM)
 			}
-			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d s\t%d s\t%g\t%s\t%s\n", q.ID, shape, describeMeasures(q.Measures),
-				strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage), q.Name)
+			fmt.Fprintf(w, "%s\t%s\t%s\t%s\t%d s\t%d s\t%g\t%s\n", identity(q.ID, q.Name), shape, describeMeasures(q.Measures),
+				strings.Join(names, " "), q.WindowS, q.RefreshS, q.Epsilon, usageColumns(q.Usage))
 		}
 	}
 }

@@ -30,6 +30,7 @@ tar -xzf gridline-*.tar.gz
 dpkg-deb --extract gridline_*.deb root
 cmp gridline-*/gridline root/usr/bin/gridline
 grep ExecStart=/usr/bin/gridline root/lib/systemd/system/gridline-machine.service
+root/usr/bin/gridline init root/usr/share/doc/gridline/internal/demo/helsinki/helsinki.osm.pbf
 python3 -m zipfile --extract gridline-*.whl wheel
 test -e wheel/gridline/py.typed
 

@@ -51,7 +51,7 @@ func summarise(w io.Writer, s *api.Status) {
 	for _, g := range s.Groups {
 		readings += g.Readings
 	}
-	fmt.Fprintf(w, "%d readings/s, %d queries. The leader is %s.\n\n", readings, s.Queries, s.Leader)
+	fmt.Fprintf(w, "%d readings/s, %s. The leader is %s.\n\n", readings, counted(s.Queries, "query", "queries"), s.Leader)
 	for _, role := range []view.Role{view.Station, view.Merger, view.Gateway, view.Coordinator} {
 		var all, up int
 		var notes []string

@@ -92,6 +92,9 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, s
 			told.Registered += len(part)
 		}
 	}
+	if told.Registered+told.Existing == 0 && told.Outside > 0 {
+		return fmt.Errorf("all %d stretches are outside the city, whose box is %v", told.Outside, place.BBox)
+	}
 	words := fmt.Sprintf("Registered %d queries, one for each stretch in each direction.", told.Registered)
 	if told.Existing > 0 {
 		words += fmt.Sprintf(" %d more were there already, and are unchanged.", told.Existing)

@@ -83,9 +83,9 @@ func follow(t *testing.T, document, dir string) {
 	}
 }
 
-// shapeOf keeps a lone 0 apart from other numbers, so that "0 saved" is not taken for success.
+// shapeOf keeps a lone 0 apart from other numbers, so that "0 saved" is not taken for success. A day of the week counts as a number.
 func shapeOf(text string) string {
-	return regexp.MustCompile(`[0-9][0-9.:]*`).ReplaceAllStringFunc(strings.Join(strings.Fields(text), " "), func(number string) string {
+	return regexp.MustCompile(`[0-9][0-9.:]*|\b(Mon|Tue|Wed|Thu|Fri|Sat|Sun)\b`).ReplaceAllStringFunc(strings.Join(strings.Fields(text), " "), func(number string) string {
 		if number == "0" {
 			return number
 		}

@@ -25,7 +25,7 @@ type upCommand struct {
 	Coordinators int    `default:"3" help:"Number of coordinators."`
 	Mergers      int    `default:"2" help:"Number of mergers. Each pair has a territory."`
 	Gateways     int    `default:"2" help:"Number of gateways."`
-	MQTT         bool   `help:"Give each station an MQTT port too. They are listed in cluster.json."`
+	MQTT         bool   `help:"Give each station an MQTT port too. The first few are printed, and all are in cluster.json."`
 	TLS          bool   `help:"Use TLS on every connection, with a certificate authority of the cluster's own. The folder then always uses TLS."`
 
 	WebhookAllow []string `placeholder:"URL" help:"Prefixes of the URLs to which alerts may be posted. By default none."`
@@ -54,7 +54,11 @@ func (c *upCommand) Run(ctx context.Context) error {
 	}
 	defer running.Stop()
 	s := describeServing(running)
-	if err := c.say(s, "  Page:  %s\n  API:   %s\n  Nodes: %s, which also has the root token\nPress Ctrl-C to stop.", s.Page, strings.Join(s.API, "  "), s.Manifest); err != nil {
+	addresses := fmt.Sprintf("  Page:  %s\n  API:   %s\n", s.Page, strings.Join(s.API, "  "))
+	if len(s.MQTT) > 0 {
+		addresses += fmt.Sprintf("  MQTT:  %s\n", strings.Join(s.MQTT[:min(3, len(s.MQTT))], "  "))
+	}
+	if err := c.say(s, "%s  Nodes: %s, which also has the root token\nPress Ctrl-C to stop.", addresses, s.Manifest); err != nil {
 		return err
 	}
 	return reportTrouble(ctx, running, os.Stderr)
@@ -96,6 +100,7 @@ func startCluster(ctx context.Context, config cluster.Config) (*cluster.Cluster,
 type serving struct {
 	Page     string   `json:"page,omitempty"`
 	API      []string `json:"api"`
+	MQTT     []string `json:"mqtt,omitempty"`
 	Dir      string   `json:"dir"`
 	Manifest string   `json:"manifest"`
 }
@@ -103,6 +108,11 @@ type serving struct {
 func describeServing(running *cluster.Cluster) serving {
 	m := running.Manifest()
 	s := serving{API: m.API, Dir: running.Dir(), Manifest: filepath.Join(running.Dir(), cluster.ManifestFile)}
+	for _, n := range m.Nodes {
+		if n.MQTT != "" {
+			s.MQTT = append(s.MQTT, n.MQTT)
+		}
+	}
 	if len(m.API) > 0 {
 		s.Page = m.API[0] + "/"
 	}

@@ -111,7 +111,7 @@ func (f unitFlag) describe(a *api.Answer) string {
 		}
 		text.WriteString(" ")
 	}
-	return fmt.Sprintf("%s%d readings%s", &text, a.Count, observedNote(a))
+	return fmt.Sprintf("%s%s%s", &text, counted(int(a.Count), "reading", "readings"), observedNote(a))
 }
 
 // observedNote tells an outage apart from a quiet road. It rounds down, so it never says 100%.

@@ -31,7 +31,7 @@ const (
 
 	startTimeout     = 5 * time.Minute
 	stopTimeout      = 10 * time.Second
-	progressInterval = 3 * time.Second
+	progressInterval = 5 * time.Second
 )
 
 // A Cluster is the processes that were started from one folder. It is safe for concurrent use.

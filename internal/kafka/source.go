@@ -32,6 +32,7 @@ const (
 	sessionTimeout = 6 * time.Second
 	commitEvery    = 500 * time.Millisecond
 	brokerTimeout  = 5 * time.Second
+	warnEvery      = 15 * time.Second
 	maxBatches     = 1 << 16 // under way at once
 )
 
@@ -75,7 +76,7 @@ func (s *Source) Run(ctx context.Context) (err error) {
 		kgo.SessionTimeout(sessionTimeout), kgo.HeartbeatInterval(time.Second), kgo.DisableAutoCommit(), kgo.BlockRebalanceOnPoll(),
 		// A new group skips the past like any backlog. To start at a time would miss what is produced during that look-up.
 		kgo.ConsumeResetOffset(kgo.NewOffset().AtStart()), kgo.FetchIsolationLevel(kgo.ReadCommitted()),
-		kgo.FetchMinBytes(1<<20), kgo.FetchMaxWait(linger), kgo.WithLogger(warnings{}),
+		kgo.FetchMinBytes(1<<20), kgo.FetchMaxWait(linger), kgo.WithLogger(&warnings{}),
 	)...)
 	if err != nil {
 		return err
@@ -262,9 +263,16 @@ func (s *Source) commit(running context.Context, batches <-chan batch) {
 	}
 }
 
-// warnings logs what the Kafka library has to say about brokers that fail.
-type warnings struct{}
+// warnings logs what the Kafka library has to say about brokers that fail. It tries them several times a second, so repeats are left out.
+type warnings struct {
+	logged sync.Map // when each message last was
+}
 
-func (warnings) Level() kgo.LogLevel { return kgo.LogLevelWarn }
+func (*warnings) Level() kgo.LogLevel { return kgo.LogLevelWarn }
 
-func (warnings) Log(_ kgo.LogLevel, message string, pairs ...any) { slog.Warn(message, pairs...) }
+func (w *warnings) Log(_ kgo.LogLevel, message string, pairs ...any) {
+	if at, ok := w.logged.Load(message); !ok || time.Since(at.(time.Time)) > warnEvery {
+		w.logged.Store(message, time.Now())
+		slog.Warn(message, pairs...)
+	}
+}

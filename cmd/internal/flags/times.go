@@ -2,20 +2,26 @@ package flags
 
 import (
 	"fmt"
+	"strconv"
+	"strings"
 	"time"
 )
 
-// A Span is a whole number of seconds, typed as 90, 90s or 1m30s.
+// A Span is a whole number of seconds, typed as 90, 90s, 1m30s or 7d.
 type Span int
 
 // UnmarshalText parses a Span from the command line.
 func (s *Span) UnmarshalText(text []byte) error {
 	d, err := time.ParseDuration(string(text))
-	if err != nil {
+	if days, ok := strings.CutSuffix(string(text), "d"); ok {
+		var n uint64
+		n, err = strconv.ParseUint(days, 10, 16)
+		d = time.Duration(n) * 24 * time.Hour
+	} else if err != nil {
 		d, err = time.ParseDuration(string(text) + "s")
 	}
 	if err != nil || d < 0 || d%time.Second != 0 {
-		return fmt.Errorf("%q is not a whole number of seconds, such as 90s or 15m", text)
+		return fmt.Errorf("%q is not a whole number of seconds, such as 90s, 15m or 1d", text)
 	}
 	*s = Span(d / time.Second)
 	return nil

@@ -58,6 +58,10 @@ func TestWaysBecomeStretchesInEachDirection(t *testing.T) {
 			[]string{"highway=motorway,ref=M,maxspeed=none: 9/0 0/0"},
 			[]string{"M westbound 450 0", "M westbound 450 0"},
 		},
+		"a road without a name goes by its numbers": {
+			[]string{"highway=motorway,ref=7;15: 0/0 1/0"},
+			[]string{"Road 7/15 eastbound 100 0"},
+		},
 		"a ring is halved": {
 			[]string{"highway=secondary,name=O,junction=roundabout: 0/0 0.4/0 0.4/0.2 0/0.2 0/0"},
 			[]string{"O eastbound 60 0", "O westbound 60 0"},

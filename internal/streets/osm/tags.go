@@ -34,7 +34,7 @@ func (r road) withoutLimits() road {
 // roadOf reports false for what is not a public road: paths, driveways, car parks and private roads.
 func roadOf(tags osm.Tags) (road, bool) {
 	is := func(key string, values ...string) bool { return slices.Contains(values, tags.Find(key)) }
-	r := road{name: cmp.Or(tags.Find("name"), tags.Find("ref")), kind: strings.TrimSuffix(tags.Find("highway"), "_link")}
+	r := road{name: cmp.Or(tags.Find("name"), numberedRoad(tags.Find("ref"))), kind: strings.TrimSuffix(tags.Find("highway"), "_link")}
 	if is("highway", "unclassified", "residential", "living_street", "busway", "road") {
 		r.kind = "minor"
 	}
@@ -50,6 +50,14 @@ func roadOf(tags osm.Tags) (road, bool) {
 		r.limitBack = limitOf(cmp.Or(tags.Find("maxspeed:backward"), tags.Find("maxspeed")))
 	}
 	return r, true
+}
+
+// numberedRoad names a road by its numbers: "7;15" is "Road 7/15", and "A1" is as it is.
+func numberedRoad(ref string) string {
+	if ref != "" && '0' <= ref[0] && ref[0] <= '9' {
+		ref = "Road " + ref
+	}
+	return strings.ReplaceAll(ref, ";", "/")
 }
 
 var maxspeed = regexp.MustCompile(`^(?:[A-Z]{2}:zone:?)?(\d+(?:\.\d+)?) ?(mph|km/h)?$`)

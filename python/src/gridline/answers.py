@@ -78,7 +78,7 @@ class Answer:
 def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", quantiles: Iterable[float] = ()) -> pd.DataFrame:
     """Makes a table with a row for each answer. What an answer lacks is missing there, never zero.
 
-    The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_kmh_low` and `p85_kmh_high`;
+    The columns are `query`, `status`, `start`, `end` and `count`; for each percentile such as `p85_kmh`, `p85_low_kmh` and `p85_high_kmh`;
     `mean_kmh`; for each threshold such as `above_50_kmh`, `above_50_kmh_low` and `above_50_kmh_high`; and `error`, `observed`, `covered`,
     `imported` and `reason`. Any `quantiles` get their columns even if no answer has a speed.
     """
@@ -87,8 +87,8 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
     scale = _PER_MPS[unit]
     rows = list(answers)
 
-    def with_band(name: str) -> tuple[str, ...]:
-        return f"{name}_{unit}", f"{name}_{unit}_low", f"{name}_{unit}_high"
+    def with_band(name: str, suffix: str = f"_{unit}") -> tuple[str, ...]:
+        return name + suffix, f"{name}_low{suffix}", f"{name}_high{suffix}"
 
     def numbers(a: Answer) -> dict[str, float]:
         found: dict[str, float] = {}
@@ -97,7 +97,7 @@ def to_frame(answers: Iterable[Answer], *, unit: Unit = "kmh", tz: str = "UTC", 
         if a.mean_mps is not None:
             found[f"mean_{unit}"] = a.mean_mps * scale
         for s in a.above:  # thresholds are rounded to 0.01 m/s, which would turn 50 km/h into 50.004
-            found.update(zip(with_band(f"above_{round(s.speed_mps * scale, 2 if unit == 'mps' else 1):g}"), (s.share, s.low, s.high)))
+            found.update(zip(with_band(f"above_{round(s.speed_mps * scale, 2 if unit == 'mps' else 1):g}_{unit}", ""), (s.share, s.low, s.high)))
         return found
 
     def column(name: str, dtype: str) -> "pd.Series[Any]":
