@@ -14,6 +14,8 @@ type Link struct {
 	Mbit      float64      `json:"mbit"`           // that live frames take now, without headers
 	Readings  int          `json:"readings_per_s"` // that the sum is for
 	Options   []LinkOption `json:"options"`        // from the largest form to the smallest that is allowed
+
+	ShedGroups int `json:"shed_groups"` // always 0; earlier releases did without some groups, and their clients expect it
 }
 
 // A LinkOption is what frames would take of the link in one form.

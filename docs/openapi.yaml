@@ -1475,6 +1475,9 @@ components:
         readings_per_s:
           format: int64
           type: integer
+        shed_groups:
+          format: int64
+          type: integer
         width_mbit:
           format: double
           type: number
@@ -1483,6 +1486,7 @@ components:
         - mbit
         - readings_per_s
         - options
+        - shed_groups
       type: object
     LinkOption:
       additionalProperties: false
