@@ -81,7 +81,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Hand-overs](hand-overs.md) | Slots move as loans: only a cell's home lends, and a borrower only gives back. |
 | [Thinning](thinning.md) | It saves uplink from about 1,000 readings a cell, and never CPU. It has been replaced. |
 | [Forms of delivery](delivery-forms.md) | A frame crosses the link once, with each position cut down to which queries contain it, or as panes. |
-| [A narrow link](narrow-link.md) | Mergers probe the link and measure its queue. The planner chooses forms by that, and a merger sheds groups when no form is enough. |
+| [A narrow link](narrow-link.md) | Mergers probed the link and measured its queue. It has been replaced. |
+| [Send windows](send-windows.md) | The city file states the link's width, and a sum chooses the form. A window of unacknowledged frames covers what nobody stated. |
 | [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |
 | [What was observed](observed.md) | A leader logs the seconds that its group missed, and their frames are marked. |
 | [Overload](overload.md) | A station refuses early what it cannot sustain. Lending on its own word lost. |

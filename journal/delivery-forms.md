@@ -40,6 +40,8 @@ On the same data, without headers (`go test ./internal/quantile/form -run - -ben
 
 ## Once across the link
 
+This now holds only for packed frames, and [send windows](send-windows.md) have replaced the claims.
+
 A station sends a group's frames to one merger of a pair, which relays them. Each receives half of the groups.
 
 | who chooses the receiver | |

@@ -143,7 +143,7 @@ func (p *Planner) Deliveries(now time.Duration) []api.Delivery {
 			r := p.links[merger]
 			i, chose := slices.BinarySearchFunc(r.Smaller, g.id, func(f wire.GroupForm, id city.StationID) int { return cmp.Compare(f.Group, id) })
 			if chose && r.Smaller[i].Form >= d.Form && now-r.at <= limits.LoadStaleAfter {
-				d.Form, d.Reason = r.Smaller[i].Form, "frames kept running out of window on their way to "+merger
+				d.Form, d.Reason = r.Smaller[i].Form, "the send window kept running out on the way to "+merger
 				if d.Form == view.Panes {
 					d.ErrorBudget = d.MaxErrorBudget
 				}

@@ -76,7 +76,7 @@ func TestAFetchGetsOnlyItsGroupSecondsAndCells(t *testing.T) {
 func TestAPeerThatIsBackedUpWaitsAndHoldsUpNoOther(t *testing.T) {
 	c, s := singleStation(t, 1)
 	c.seal(5, 5)
-	s.backedUp["slow"] = backedUpBytes
+	s.backedUp["slow"] = 1
 	s.Receive(c.now, "slow", &wire.FetchRequest{From: first, To: first})
 	if s.mustHold(c.made); c.sent["slow"] > 0 {
 		t.Error("history went ahead of live traffic")

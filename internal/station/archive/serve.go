@@ -23,8 +23,7 @@ const (
 	replyBytes = 512 << 10
 	readBytes  = 4 << 20
 
-	// A reply waits while this much is queued for its peer, so a newly sealed frame waits behind at most one reply.
-	backedUpBytes = 64 << 10
+	// A reply waits while anything is queued for its peer, so a newly sealed frame waits behind at most one reply.
 	backedUpRetry = 10 * time.Millisecond
 
 	// Every scrubSeconds, that many seconds of frames are checked, from the newest to the oldest.
@@ -174,7 +173,7 @@ func (a *Archive) finish(now node.Now, r request, job *readJob) {
 	defer job.release()
 	if r.peer != "" {
 		a.env.Send(r.peer, r.reply(job))
-		a.throttle.charge(now.Mono, len(job.reply), job.work)
+		a.throttle.charge(now.Mono, job.work)
 	} else if len(job.items) > 0 && job.through < r.to && len(a.reads.requests) < maxRequests {
 		r.from = job.through + 1
 		a.reads.requests = append(a.reads.requests, r)

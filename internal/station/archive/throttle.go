@@ -3,8 +3,8 @@ package archive
 import "time"
 
 // Nothing overtakes a reply once it is queued, and while it is sent it shares the uplink with all other traffic. On
-// a slow uplink a full reply would take seconds, and would delay frames, heartbeats and readings. So replies are
-// made small, and are spaced to fit in the bandwidth that live traffic leaves unused. The same goes for the CPU that makes them.
+// a slow uplink a full reply would take seconds, and would delay frames, heartbeats and readings. So replies are made
+// small, and one is sent only when nothing is queued for its peer. They are also spaced to fit in the CPU that live traffic leaves unused.
 
 const (
 	// replySlice is how long one reply may take at the spare rate. A reply holds at least one second's frames.
@@ -17,7 +17,7 @@ const (
 type throttle struct {
 	spare       float64       // bytes a second; 0 for no limit
 	spareCores  float64       // 0 for no limit
-	nextReplyAt time.Duration // when all that was sent will have been made, and have left, at those rates
+	nextReplyAt time.Duration // when the spare cores will have made up for the replies so far
 }
 
 // Spare says how many bytes a second the uplink has left for replies. Zero, as at first, is no limit.
@@ -42,18 +42,13 @@ func (p *throttle) replyLimit() int {
 	return int(min(1+p.spare*replySlice.Seconds(), replyBytes))
 }
 
-func (p *throttle) charge(now time.Duration, bytes int, work time.Duration) {
-	var pause time.Duration
-	if p.spare > 0 {
-		pause = time.Duration(float64(bytes) / p.spare * float64(time.Second))
-	}
+func (p *throttle) charge(now, work time.Duration) {
 	if p.spareCores > 0 {
-		pause = max(pause, time.Duration(float64(work)/p.spareCores))
+		p.nextReplyAt = max(p.nextReplyAt, now) + time.Duration(float64(work)/p.spareCores)
 	}
-	p.nextReplyAt = max(p.nextReplyAt, now) + pause
 }
 
 // hasRoom reports whether a request's reply could be sent now.
 func (a *Archive) hasRoom(now time.Duration, r request) bool {
-	return r.peer == "" || (r.live || now >= a.throttle.nextReplyAt) && a.env.Queued(r.peer) < backedUpBytes
+	return r.peer == "" || (r.live || now >= a.throttle.nextReplyAt) && a.env.Queued(r.peer) == 0
 }

@@ -3,7 +3,7 @@
 // A group's leader hands it each frame twice: as a speculative frame, and when the frame is final. A merger that
 // has the first is sent only a confirmation of the second.
 //
-// Mergers acknowledge frames, and a group has only a window of them on its way to each (window.go). While that is full,
+// Mergers acknowledge frames, and a group has only a send window of them on its way to each (window.go). While that is full,
 // speculative frames are skipped and final ones wait here, for a while. A merger fetches those that it never gets.
 // A merger is told when a window keeps running out, and then subscribes to a smaller form.
 //

@@ -1,0 +1,115 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+const townGroups = 64
+
+// A town is groups that a fetcher subscribes to. They reply to nothing.
+type town struct {
+	node.Env
+	*Fetcher
+	now                    node.Now
+	fetches, subscriptions int
+}
+
+func newTown() *town {
+	w := &town{}
+	v := &view.View{City: &city.City{}, Groups: map[city.StationID]view.Group{}}
+	var ids []city.StationID
+	for id := range city.StationID(townGroups) {
+		v.Groups[id] = view.Group{Members: []city.StationID{id}}
+		ids = append(ids, id)
+	}
+	w.Fetcher = New(w, v)
+	w.Need(ids)
+	w.run(time.Second)
+	return w
+}
+
+func (w *town) Send(_ string, m wire.Message) bool {
+	if _, fetch := m.(*wire.FetchRequest); fetch {
+		w.fetches++
+	} else {
+		w.subscriptions++
+	}
+	return true
+}
+
+func (w *town) run(d time.Duration) {
+	w.now.Mono += d
+	w.RenewSubscriptions(w.now)
+	w.Fetch(w.now, true, true)
+}
+
+func (w *town) block(groups city.StationID) {
+	for id := range groups {
+		w.Blocked(w.now, &wire.Blocked{Group: id, Persistent: true})
+	}
+}
+
+func (w *town) want(t *testing.T, why string, form view.Form, groups int) {
+	t.Helper()
+	smaller := w.Load(w.now).Smaller
+	if len(smaller) != groups || groups > 0 && smaller[0].Form != form {
+		t.Errorf("%s: want %d groups in the form %s, got %v", why, groups, form, smaller)
+	}
+}
+
+func TestAGroupThatKeepsRunningOutOfWindowTakesTheNextFormAndManyTakeAllWithThem(t *testing.T) {
+	w := newTown()
+	w.block(1)
+	w.block(1)
+	w.want(t, "one group, whose queue has yet to drain", view.Compact, 1)
+	w.block(townGroups / sharedBy)
+	w.want(t, "many groups", view.Compact, townGroups)
+	w.run(settleTime)
+	w.block(townGroups / sharedBy)
+	w.want(t, "that was not enough", view.Panes, townGroups)
+}
+
+func TestALargerFormIsTriedAfterMinutesOfCalmAndThenEverMoreRarely(t *testing.T) {
+	w := newTown()
+	for _, calm := range []time.Duration{minCalm, 2 * minCalm, 4 * minCalm} {
+		w.block(townGroups)
+		w.run(calm - time.Second)
+		w.want(t, "too soon", view.Compact, townGroups)
+		w.run(time.Second)
+		w.want(t, "after the calm", view.Plain, 0)
+	}
+}
+
+func TestAMergerThatIsShortOfCPUDoesNotBlameTheLink(t *testing.T) {
+	w := newTown()
+	w.Waited(w.now, time.Second)
+	w.block(townGroups)
+	w.want(t, "it read the frames late", view.Plain, 0)
+}
+
+func TestLateFramesAreFetchedOnlyWhenTheyAreFew(t *testing.T) {
+	for late, fetches := range map[city.StationID]int{2: 2, townGroups / 2: 0} {
+		w := newTown()
+		for id := range city.StationID(townGroups) {
+			w.Delivered(w.now, id, 9, 1, false)
+		}
+		w.subscriptions = 0
+		w.run(time.Second)
+		for id := range city.StationID(townGroups) {
+			if id < late {
+				w.Ask(w.now, id, Live, &need{second: 10})
+			} else {
+				w.Delivered(w.now, id, 10, 1, false)
+			}
+		}
+		if w.run(time.Second); w.fetches != fetches || w.subscriptions > 0 {
+			t.Errorf("%d late frames caused %d fetches and %d subscriptions", late, w.fetches, w.subscriptions)
+		}
+	}
+}
