@@ -322,18 +322,20 @@ The changes to checks in this section were made by one person, and have not yet 
 
 | | at fault | what was done |
 |---|---|---|
-| 8830128, 710446 | The system | Mended, as said above. 710446 passes at a0044a5 once the process waits 7 s for a silent holder. |
-| 8840037, 8840134 | Both | See below. Both pass at e854230 with the new check. |
+| 8830128, 710446 | The system | Mended, as said above. Each passes at its own commit with that mend applied. |
+| 8840134 | The system | Mended, as below. It passes at e854230 with that mend applied. |
+| 8840037 | The system | **Not mended:** see below. |
 | 88104 | The recorder and the checker | The senders kept an old list of stations after a restart of the launcher, and so still used the dead one. Over MQTT one reading in doubt leaves its whole message `unknown`, so those are now asked again over HTTP, and the record names the protocol. A reading in doubt is excused even if it was once `early`. |
 | 88101 | The system | The log of a dead leader is now stopped sooner ([successor logs](successor-logs.md)). It was not run again. |
 
-**A full uplink beside a dead member.** The successor is started on time, but it has two voters, and Raft's messages wait for 1 to 4 s behind whatever a surge has queued on the link between them.
-In 8840037 that was a new member's catch-up. A scenario that forces the case missed the 15 s in 30 of 300 seeds, and in 15 since lookups no longer fill the link. Appends of 8 KB in place of 48 changed nothing:
-8 misses in 100 for 9. Priorities within a connection were [rejected before](#history-on-a-thin-uplink). So the limit is now stated for links with room. If a group misses it while a member's uplink is narrow,
-the simulation widens that link, and demands progress within 3 s, which is too little to start a successor. For all other groups the check is the same.
+**A full uplink beside a dead member.** The successor has two voters, and Raft's messages wait for 1 to 4 s behind whatever is queued on the link between them.
+A scenario that forces the case missed the 15 s in 30 of 300 seeds. With [two mends](successor-logs.md) it misses in none of 1,000. We first took the limit to be wrong for a full link, and had written a looser check. That is withdrawn.
 
-That scenario fails in another way in about one seed of 300, which is **not mended**. After the dead station returns, the planner goes on moving slots for 20 s and more, since it takes stations to be
-"heading for 650% of their CPU" with 15 readings a second. One window is then up to 1.1 s late.
+In 8840037 the link was held by a new member's catch-up instead: an append of 48 KB, sent twice, at 46 KB/s. With appends of 8 KB the seed passes at e854230.
+That change made no difference to the forced scenario, and its cost to a busy group has not been measured, so it is not made.
+
+Before those mends the scenario also failed in another way, in about one seed of 300. After the dead station returned, the planner went on moving slots for 20 s and more, since it took stations to be
+"heading for 650% of their CPU" with 15 readings a second, and one window was up to 1.1 s late. It did not happen in the last 1,000 seeds, but nothing was done about it.
 
 **Seed 88104** was run twice more, on a machine with a load average of about 100. With the old recorder it broke R2 for 13 near misses, in the same pattern, and F1 by 12 ms. It also found a new bug: the first window of a query
 whose area lies outside the city could be `incomplete`, with nothing missing. That is mended (`TestAQueryOutsideTheCityIsNeverIncomplete`). With the new recorder all promises were kept, for 444,413 saved readings.

@@ -17,10 +17,6 @@ import (
 // resumeLimit is how soon a group must save readings again, once two of its members and the coordinators run.
 const resumeLimit = 15 * s
 
-// afterFullUplink is how soon it must do so after a surge has stopped filling the uplink of one of the two, if that is later.
-// It is time for an election, and too little to start a successor.
-const afterFullUplink = 3 * s
-
 func TestThePromisesHoldWhileAMemberIsDead(t *testing.T) {
 	t.Parallel()
 	checkSeeds(t, 60, func(c *cluster) {
@@ -33,7 +29,7 @@ func TestThePromisesHoldWhileAMemberIsDead(t *testing.T) {
 }
 
 func TestThePromisesHoldWhileAMemberIsDeadAndAnothersUplinkIsFull(t *testing.T) {
-	checkSeeds(t, 10, func(c *cluster) { c.runScenario((*cluster).deadMemberBesideFullUplink) }, nil)
+	checkSeeds(t, 30, func(c *cluster) { c.runScenario((*cluster).deadMemberBesideFullUplink) }, nil)
 }
 
 // deadMemberBesideFullUplink kills one peer of a station whose uplink is too narrow for a surge, and restarts the other.
@@ -128,41 +124,10 @@ func (c *cluster) demandProgress(away *machine) {
 		}
 		return groups
 	}
-	grace := time.Duration(c.city.GraceMS) * ms
-	narrowAt := map[*machine]time.Duration{}
-	resumed := func() bool {
-		for _, m := range c.all(view.Station) {
-			if m != away && m.Uplink() > 0 {
-				narrowAt[m] = c.Elapsed()
-			}
-		}
-		return len(stalled()) == 0
-	}
-	if !c.await(resumeLimit+grace, resumed) {
-		cleared := c.widenUplinks(stalled(), narrowAt)
-		if !c.await(max(0, cleared+afterFullUplink+grace-c.Elapsed()), resumed) {
-			c.violation("groups %v save nothing while only %s is away", stalled(), away.Name)
-		}
+	if !c.await(resumeLimit+time.Duration(c.city.GraceMS)*ms, func() bool { return len(stalled()) == 0 }) {
+		c.violation("groups %v save nothing while only %s is away", stalled(), away.Name)
 	}
 	c.tally["groups go on within "+((c.Elapsed()-since)/s*s+s).String()]++
-}
-
-// widenUplinks lifts the limits on the uplinks of some groups' members. It returns until when every one of the groups had a member
-// with such a limit. A group of two needs both, and Raft's messages wait behind whatever else a surge has queued on a link.
-func (c *cluster) widenUplinks(groups []city.StationID, narrowAt map[*machine]time.Duration) time.Duration {
-	cleared := c.Elapsed()
-	for _, id := range groups {
-		var last time.Duration
-		for _, member := range c.view.Groups[id].Members {
-			m := c.machine(member.Name())
-			last = max(last, narrowAt[m])
-			m.SetUplink(0)
-		}
-		cleared = min(cleared, last)
-	}
-	c.logf("groups %v have had no narrow uplink since %v", groups, cleared)
-	c.tally["groups that waited for a full uplink"] += len(groups)
-	return cleared
 }
 
 // mustProgress reports whether at most one of the stations that a group may need is away, and no process may be hidden with it.
