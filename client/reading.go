@@ -32,6 +32,7 @@ const (
 	Invalid = reading.Invalid // out of range, or outside the city; never counted
 	Unknown = reading.Unknown // perhaps counted: send it again, to any station
 	Expired = reading.Expired // perhaps counted, and too old to be looked up
+	Shed    = reading.Shed    // there was no room for it; not counted by this request
 )
 
 // NewReading rounds a reading just as a station rounds one that is sent as JSON.

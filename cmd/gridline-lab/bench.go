@@ -30,7 +30,7 @@ type benchCommand struct {
 
 // cityFlags choose a made-up city.
 type cityFlags struct {
-	Profile    string     `default:"town" enum:"town,city,stadium,crash,cellular,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, tight, streets, backhaul or region."`
+	Profile    string     `default:"town" enum:"town,city,stadium,crash,cellular,field,overload,tight,streets,backhaul,region" help:"The load: town, city, stadium, crash, cellular, field, overload, tight, streets, backhaul or region."`
 	Stations   int        `help:"Number of stations, in place of the profile's. Each has about 50 cells."`
 	Seed       uint64     `help:"Seed of the city, the traffic and the queries. By default a new one."`
 	CommitMS   int        `help:"Time between a station's commits."`
@@ -58,7 +58,8 @@ type loadFlags struct {
 	Rate      int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
 	Queries   int        `group:"Changing the load" help:"Number of standing queries."`
 	Streets   int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
-	Seconds   int        `group:"Changing the load" default:"120" help:"Length of the run."`
+	Seconds   int        `group:"Changing the load" help:"Length of the run. By default 120, and 90 with overload."`
+	PeakRate  int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
 	Churn     int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
 	AreaCells float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
 	Window    flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
@@ -77,7 +78,8 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.Stations = stations
 	p.Queries = cmp.Or(f.Queries, p.Queries)
 	p.Streets = cmp.Or(f.Streets, p.Streets)
-	p.Seconds = f.Seconds
+	p.Seconds = cmp.Or(f.Seconds, p.Seconds)
+	p.PeakRate = cmp.Or(f.PeakRate, p.PeakRate)
 	p.Churn = f.Churn
 	p.NoHistory = f.NoHistory
 	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
@@ -122,6 +124,7 @@ type benchRunCommand struct {
 
 	Attack        string `group:"Changing the load" enum:",combs,hours,questions,overload" default:"" help:"Add a hostile load for the middle third of the run: combs, hours, questions or overload."`
 	AttackQueries int    `group:"Changing the load" help:"The attack's number of queries, in place of its usual one."`
+	Backlogs      int    `group:"Changing the load" placeholder:"FEEDS" help:"Half way through the run, have this many feeds of 10,000 readings a second each replay a minute."`
 
 	Dir            string            `group:"Changing the cluster" type:"existingdir" help:"Where to make the run's folder. By default among temporary files, which must be on a real disk."`
 	Keep           bool              `group:"Changing the cluster" help:"Keep the run's folder, with the nodes' data and logs."`
@@ -130,6 +133,7 @@ type benchRunCommand struct {
 	Plan           string            `group:"Changing the cluster" enum:",off,fractions,full" default:"" help:"What the planner may do for a hot station: off, fractions or full."`
 	RollingRestart bool              `group:"Changing the cluster" help:"Stop and start every node in turn during the run."`
 	SlowStations   string            `group:"Changing the cluster" enum:",frozen,disk,both" default:"" help:"Every 3 s, draw 2% of the stations, never two in a group. Each is frozen for 300 ms (frozen), has its disk stalled for 1 s (disk), or gets either (both)."`
+	NodeCores      int               `group:"Changing the cluster" placeholder:"N" help:"Keep all nodes to N cores, and the senders to the others. With overload the default is 6."`
 	StationCores   []float64         `group:"Changing the cluster" placeholder:"CORES" help:"Limit each station's CPU by a control group, which needs root. Several limits are assigned to the stations in turn."`
 	StationMbit    []float64         `group:"Changing the cluster" placeholder:"MBIT" help:"Limit each station's uplink, likewise."`
 	CentreMbit     float64           `group:"Changing the cluster" placeholder:"MBIT" help:"Have all stations share one link to the centre, of this width and 20 ms each way. With backhaul the default is 40."`
@@ -151,6 +155,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	profile.NodeCores = cmp.Or(c.NodeCores, profile.NodeCores)
 	cleanUp, err := c.findNodeBinary(ctx)
 	if err != nil {
 		return err
@@ -169,7 +174,7 @@ func (c *benchRunCommand) Run(ctx context.Context) error {
 	report, err := bench.Run(ctx, bench.Options{
 		Profile: profile, Keep: c.Keep, CPUProfiles: c.CPUProfiles, Progress: c.progress(),
 		StationLimits: bench.StationLimits{Cores: c.StationCores, Mbit: c.StationMbit}, RollingRestart: c.RollingRestart,
-		Attack: bench.Attack{Name: c.Attack, Queries: c.AttackQueries}, SlowStations: bench.Slowness(c.SlowStations),
+		Attack: bench.Attack{Name: c.Attack, Queries: c.AttackQueries}, SlowStations: bench.Slowness(c.SlowStations), Backlogs: c.Backlogs,
 		Cluster: cluster.Config{
 			City: place, Dir: c.Dir, Mergers: c.Mergers, Gateways: c.Gateways, Binary: c.NodeBinary, Args: c.nodeArgs,
 			Security: cluster.Security{TLS: c.TLS, NoTokens: c.NoTokens},
@@ -200,7 +205,7 @@ func (c *benchCityFileCommand) Run() error {
 }
 
 type benchPartCommand struct {
-	Profile string `default:"city" enum:"town,city,stadium,crash,cellular,tight,streets,region" help:"The load. With crash, the faults are yours to inject."`
+	Profile string `default:"city" enum:"town,city,stadium,crash,cellular,field,overload,tight,streets,region" help:"The load. With crash, the faults are yours to inject."`
 	Seed    uint64 `required:"" help:"Seed of the traffic and the queries, the same for all parts and new for each run."`
 	Part    string `placeholder:"I/N" help:"Send for part I (from 0) of N of the stations, as \"gridline machine\" divides them, and subscribe to that part of the queries. Without it, only watch the nodes in --dir."`
 	Out     string `required:"" type:"path" placeholder:"FILE" help:"Where to write the record."`

@@ -40,7 +40,7 @@ type Load struct {
 	Stations   []int          // whose traffic to send, by index in the city file; nil for all
 	First, End reading.Second // the seconds [First, End)
 
-	// Done, if set, is given each StationSecond once no more acks will come for it. Calls come one at a time, and must not
+	// Done, if set, is given each StationSecond once no more acks will come for it. Calls may be concurrent, and must not
 	// keep their argument.
 	Done func(*StationSecond)
 }

@@ -93,11 +93,12 @@ func (ss *StationSecond) unref() {
 	ss.refs--
 	last := ss.refs == 0
 	ss.mu.Unlock()
-	if last {
-		s := ss.sender
-		s.addToTotals(ss)
-		secondPool.Put(ss)
-		s.pending.Done()
+	if s := ss.sender; last {
+		go func() { // the caller has other readings to send or acks to read
+			s.addToTotals(ss)
+			secondPool.Put(ss)
+			s.pending.Done()
+		}()
 	}
 }
 

@@ -109,6 +109,9 @@ func (s *Sender) addToTotals(ss *StationSecond) {
 			contradictions = append(contradictions, acks.Contradiction{Reading: ss.Readings[i], Statuses: statuses})
 		}
 	}
+	if s.done != nil {
+		s.done(ss)
+	}
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	for statuses, n := range counts {
@@ -117,7 +120,4 @@ func (s *Sender) addToTotals(ss *StationSecond) {
 		}
 	}
 	s.totals.Contradictions = append(s.totals.Contradictions, contradictions...)
-	if s.done != nil {
-		s.done(ss)
-	}
 }

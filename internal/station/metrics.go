@@ -13,7 +13,7 @@ import (
 )
 
 type metrics struct {
-	readings                  [reading.Expired + 1]prometheus.Counter
+	readings                  [reading.Shed + 1]prometheus.Counter
 	noRoom, notAdmitted, shed prometheus.Counter
 	redirected, replicated    prometheus.Counter
 	delivered, undelivered    prometheus.Counter

@@ -3,6 +3,7 @@ package bench
 import (
 	"bytes"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -94,7 +95,7 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 		t.Fatal(err)
 	}
 	p := Profile{Stations: 4, Rate: 200, Queries: 1, Seconds: 4, Surge: true}
-	r = &Record{Profile: p, Start: start, Part: Part{0, 1}, Sent: Sent{Saved: make([]uint64, p.Seconds)}}
+	r = &Record{Profile: p, Start: start, Part: Part{0, 1}, Sent: newSent(p.Seconds)}
 	m = traffic.New(c, p.Rate, 1)
 	for n := range 4 * p.Seconds {
 		batch := &load.StationSecond{Station: n % 4, Second: start + reading.Second(n/4)}
@@ -112,7 +113,7 @@ func sentWithLosses(t testing.TB) (r *Record, m *traffic.Model, saved, doubtful 
 			}
 			batch.Statuses = append(batch.Statuses, acks.Set(0).With(ack))
 		}
-		r.Sent.note(c, batch, start)
+		r.Sent.note(new(sync.Mutex), c, batch, start)
 	}
 	return r, m, saved, doubtful
 }
@@ -167,7 +168,7 @@ func TestRefusingWorkOrCheckingTooLittleMakesARunVoid(t *testing.T) {
 		{"city", 0, 1999, true}, {"town", 0, 19_999, true}} {
 		r := Report{UnsavedFraction: c.unsaved, Result: audit.Result{Checked: c.checked}, Latency: latency.Summary{Count: 20_000}}
 		r.Profile, _ = Named(c.profile)
-		if r.checkValidity(); r.Void != c.void {
+		if r.checkValidity(r.UnsavedFraction); r.Void != c.void {
 			t.Errorf("%+v: %v", c, r.Err())
 		}
 	}

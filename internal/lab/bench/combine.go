@@ -12,8 +12,6 @@ import (
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/lab/audit"
-	"github.com/gridline/gridline/internal/load"
-	"github.com/gridline/gridline/internal/load/latency"
 	"github.com/gridline/gridline/internal/load/traffic"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -59,9 +57,7 @@ func addUp(records []*Record) (*Record, error) {
 	}
 	p := records[first].Profile
 	combined := &Record{Profile: p, Start: records[first].Start, Part: Part{Count: records[first].Part.Count}, Answers: newAnswers(p.Seconds)}
-	combined.Sent.Saved = make([]uint64, p.Seconds)
-	combined.Sent.Acks = latency.Histogram{}
-	combined.Sent.Lag = latency.Histogram{}
+	combined.Sent = newSent(p.Seconds)
 	present := map[int]bool{}
 	for _, r := range records {
 		if r.Start != combined.Start || r.Profile.Seconds != p.Seconds {
@@ -101,6 +97,7 @@ func (s *Sent) merge(other *Sent) {
 	s.Contradictions = append(s.Contradictions, other.Contradictions...)
 	for second, n := range other.Saved {
 		s.Saved[second] += n
+		s.Offered[second] += other.Offered[second]
 	}
 	s.Exceptions = append(s.Exceptions, other.Exceptions...)
 }
@@ -132,12 +129,12 @@ func (r *Record) truth(m *traffic.Model) audit.Truth {
 	for _, part := range r.Missing {
 		missing[part] = true
 	}
-	source := load.Synthetic(m, func() traffic.Surge { return r.Profile.surge(r.Start) })
+	source := r.Profile.source(m, r.Start)
 	sorters := sync.Pool{New: func() any { return new(readingSorter) }}
 	box := m.City.Grid.Box
 	return audit.Truth{
 		First: int64(r.Start), End: int64(r.Start) + int64(r.Profile.Seconds),
-		SouthWest: box.Min, NorthEast: box.Max, Rate: r.Profile.Rate,
+		SouthWest: box.Min, NorthEast: box.Max, Rate: max(r.Profile.Rate, r.Profile.PeakRate),
 		Second: func(unix int64, take func([]client.Reading, bool)) {
 			s := sorters.Get().(*readingSorter)
 			second := reading.Second(unix)

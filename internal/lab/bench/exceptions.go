@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"iter"
 	"slices"
+	"sync"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load"
@@ -94,7 +95,8 @@ func (p placeList) below(limit int) iter.Seq[int] {
 	}
 }
 
-func (s *Sent) note(c *city.City, batch *load.StationSecond, start reading.Second) {
+// note records what became of one station's second. The sort takes long, so it holds the lock only afterwards.
+func (s *Sent) note(lock *sync.Mutex, c *city.City, batch *load.StationSecond, start reading.Second) {
 	second := int(batch.Second - start)
 	saved := 0
 	for _, replies := range batch.Statuses {
@@ -102,15 +104,20 @@ func (s *Sent) note(c *city.City, batch *load.StationSecond, start reading.Secon
 			saved++
 		}
 	}
-	s.Saved[second] += uint64(saved)
+	var exceptions []Exception
 	if saved < len(batch.Statuses) {
 		order := sendingOrder(c, batch)
-		s.Exceptions = append(s.Exceptions, Exception{
+		exceptions = append(exceptions, Exception{
 			Station: batch.Station, Second: second,
 			Unsaved:  placesOf(order, batch.Statuses, func(f acks.Set) bool { return !f.Saved() }),
 			Doubtful: placesOf(order, batch.Statuses, acks.Set.Doubtful),
 		})
 	}
+	lock.Lock()
+	defer lock.Unlock()
+	s.Offered[second] += uint64(len(batch.Statuses))
+	s.Saved[second] += uint64(saved)
+	s.Exceptions = append(s.Exceptions, exceptions...)
 }
 
 // shrink drops the longest lists until the rest fit in a number of bytes, and returns how many it dropped.

@@ -90,14 +90,14 @@ func (p *Runner) Run(ctx context.Context, start reading.Second) (*Record, error)
 }
 
 func (p *Runner) send(ctx context.Context, r *Record) {
-	surge := p.Profile.surge(r.Start)
-	r.Sent.Saved = make([]uint64, p.Profile.Seconds)
+	var noting sync.Mutex
+	r.Sent = newSent(p.Profile.Seconds)
 	p.sender.Run(ctx, load.Load{
-		Source:   load.Synthetic(p.model, func() traffic.Surge { return surge }),
+		Source:   p.Profile.source(p.model, r.Start),
 		Stations: p.stations,
 		First:    r.Start,
 		End:      r.Start + reading.Second(p.Profile.Seconds),
-		Done:     func(batch *load.StationSecond) { r.Sent.note(p.Target.City, batch, r.Start) },
+		Done:     func(batch *load.StationSecond) { r.Sent.note(&noting, p.Target.City, batch, r.Start) },
 	})
 	r.Sent.Totals = p.sender.Totals()
 }

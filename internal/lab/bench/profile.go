@@ -32,6 +32,10 @@ type Profile struct {
 	StadiumQueries int  `json:"stadium_queries"`
 	Crash          bool `json:"crash"`
 	Cellular       bool `json:"cellular,omitempty"` // some readings are delayed further: see traffic.Model
+	Untidy         bool `json:"untidy,omitempty"`   // ids change, and readings jitter and come in any order
+
+	PeakRate  int `json:"peak_rate,omitempty"`  // readings a second in the middle third of the run; 0 for no peak
+	NodeCores int `json:"node_cores,omitempty"` // that the nodes share, while the senders have others; 0 for no division
 
 	Tight   bool `json:"tight,omitempty"`   // one cell has a fifth of the traffic, and half of the bounds are tight
 	Streets int  `json:"streets,omitempty"` // further queries, about stretches of street; readings then have headings and classes
@@ -67,6 +71,13 @@ func Named(name string) (Profile, error) {
 		p.Crash = name == "crash"
 	case "cellular":
 		p.Cellular = true
+	case "field":
+		p.Cellular = true
+		p.Untidy = true
+	case "overload":
+		p.Seconds = 90
+		p.PeakRate = 6_000_000
+		p.NodeCores = 6
 	case "tight":
 		p.Tight = true
 	case "streets":
@@ -78,7 +89,7 @@ func Named(name string) (Profile, error) {
 		p.Rate = 20_000_000
 		p.Queries = 100_000
 	default:
-		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, tight, streets, backhaul or region", name)
+		return p, fmt.Errorf("no profile %q: want town, city, stadium, crash, cellular, field, overload, tight, streets, backhaul or region", name)
 	}
 	return p, nil
 }
@@ -109,6 +120,7 @@ func (p Profile) model(c *city.City) *traffic.Model {
 	m := traffic.New(c, p.Rate, p.Seed)
 	m.Cellular = p.Cellular
 	m.Attributes = p.Streets > 0
+	m.Untidy = p.Untidy
 	return m
 }
 

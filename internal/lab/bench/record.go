@@ -40,8 +40,12 @@ type Part struct{ Index, Count int }
 // Sent is the senders' record.
 type Sent struct {
 	load.Totals
-	Saved      []uint64 // in each second of the run
-	Exceptions []Exception
+	Offered, Saved []uint64 // in each second of the run
+	Exceptions     []Exception
+}
+
+func newSent(seconds int) Sent {
+	return Sent{Totals: load.Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}, Offered: make([]uint64, seconds), Saved: make([]uint64, seconds)}
 }
 
 // Answers is the subscribers' record.
@@ -136,7 +140,7 @@ func decodeRecord(in io.Reader) (*Record, error) {
 	if err := mode.NewDecoder(plain).Decode(&r); err != nil {
 		return nil, err
 	}
-	if r.Part.Count > 0 && (r.Part.Index < 0 || r.Part.Index >= r.Part.Count || len(r.Sent.Saved) != r.Profile.Seconds) {
+	if r.Part.Count > 0 && (r.Part.Index < 0 || r.Part.Index >= r.Part.Count || len(r.Sent.Saved) != r.Profile.Seconds || len(r.Sent.Offered) != r.Profile.Seconds) {
 		return nil, errors.New("it does not match its own profile")
 	}
 	return &r, r.Profile.Validate()

@@ -44,6 +44,7 @@ type Report struct {
 	SavedPerS        float64          `json:"saved_per_s"`
 	UnsavedFraction  float64          `json:"unsaved_fraction"`
 	CompleteFraction float64          `json:"complete_fraction"`
+	Phases           []Phase          `json:"phases,omitempty"`
 	audit.Result
 
 	Cores                  ByRole  `json:"cores"`
@@ -97,7 +98,8 @@ func newReport(combined *Record, c *city.City, machines []Machine, checked audit
 		r.AdaptedLatency = new(windows.Summary())
 	}
 	r.addCosts()
-	r.checkValidity()
+	r.Phases = phasesOf(combined)
+	r.checkValidity(unsavedWithRoom(combined))
 	return r
 }
 
@@ -162,15 +164,15 @@ func (r *Report) addCosts() {
 }
 
 // checkValidity decides whether the run is void, that is, whether its figures must not be used.
-func (r *Report) checkValidity() {
+func (r *Report) checkValidity(unsaved float64) {
 	voidIf := func(broken bool, format string, args ...any) {
 		if broken {
 			r.VoidBecause = append(r.VoidBecause, fmt.Sprintf(format, args...))
 		}
 	}
 	voidIf(r.Wrong > 0, "%d checks failed", r.Wrong)
-	voidIf(r.UnsavedFraction > r.Profile.unsavedLimit(), "%.3g%% of the readings were not saved, and the limit is %g%%",
-		100*r.UnsavedFraction, 100*r.Profile.unsavedLimit())
+	voidIf(unsaved > r.Profile.unsavedLimit(), "%.3g%% of the readings were not saved, and the limit is %g%%",
+		100*unsaved, 100*r.Profile.unsavedLimit())
 	complete := int(r.Latency.Count - r.Latency.Endless)
 	needed := complete
 	if r.Profile.Checks > 0 || r.Profile.Used {
@@ -219,6 +221,9 @@ func (r *Report) Print(w io.Writer) {
 		r.DiskBytesPerReading, r.StoredBytesPerReading, r.NetworkBytesPerReading)
 	fmt.Fprintf(w, "Windows:   %.6g%% complete, %d incomplete, %d in gaps\n", 100*r.CompleteFraction, r.IncompleteWindows, r.GapWindows)
 	fmt.Fprintf(w, "Checked:   %d answers exactly, %d wrong; the worst rank error was %.3f of its bound\n", r.Checked, r.Wrong, r.WorstErrorOverBound)
+	for _, phase := range r.Phases {
+		phase.print(w)
+	}
 	if r.PlanResponse != nil {
 		r.PlanResponse.print(w)
 	}

@@ -26,6 +26,7 @@ type Options struct {
 	RollingRestart bool // restart every node in turn during the run
 	Attack         Attack
 	SlowStations   Slowness
+	Backlogs       int // feeds that replay a minute of old readings
 
 	Keep        bool   // the run's folder, with the nodes' data and logs
 	CPUProfiles string // a folder for profiles of the nodes
@@ -58,6 +59,13 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	defer release()
 	slow := &slowStations{how: o.SlowStations}
 	slow.prepare(&o.Cluster)
+	if p.NodeCores > 0 {
+		release, err := divideCores(&o.Cluster, p.NodeCores)
+		if err != nil {
+			return nil, err
+		}
+		defer release()
+	}
 	var setWidth func(mbit float64)
 	if p.CentreMbit > 0 {
 		var release func()
@@ -121,8 +129,18 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 	if o.SlowStations != "" {
 		beside.Go(func() { slowNote, slowErr = slow.run(ctx, running, runner, start) })
 	}
+	var backlogNote string
+	var backlogErr error
+	if o.Backlogs > 0 {
+		beside.Go(func() { backlogNote, backlogErr = replayBacklogs(ctx, runner, start, o.Backlogs) })
+	}
 	record, err := runner.Run(ctx, start)
 	beside.Wait()
+	if backlogErr != nil {
+		record.Void = append(record.Void, "the backlogs were not replayed: "+backlogErr.Error())
+	} else if backlogNote != "" {
+		record.Notes = append(record.Notes, backlogNote)
+	}
 	if slowErr != nil {
 		record.Void = append(record.Void, "the stations were not slowed as planned: "+slowErr.Error())
 	} else if slowNote != "" {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"math/rand/v2"
+	"sync"
 	"testing"
 	"time"
 
@@ -32,7 +33,7 @@ func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 		"1% at random":     func(int, uint16) bool { return random.IntN(100) == 0 },
 		"30% in stretches": func(second int, sentMS uint16) bool { return (int(sentMS)+second*70)%1000 < 300 },
 	} {
-		r := &Record{Profile: p, Start: start, Answers: newAnswers(p.Seconds), Sent: Sent{Saved: make([]uint64, p.Seconds)}}
+		r := &Record{Profile: p, Start: start, Answers: newAnswers(p.Seconds), Sent: newSent(p.Seconds)}
 		r.Sent.Acks = latency.Histogram{}
 		for second := range p.Seconds {
 			for _, station := range average {
@@ -44,7 +45,7 @@ func TestAThousandthOfARegionsRecordStaysUnder60KB(t *testing.T) {
 						batch.Statuses[i] = batch.Statuses[i].With(client.Saved)
 					}
 				}
-				r.Sent.note(c, batch, start)
+				r.Sent.note(new(sync.Mutex), c, batch, start)
 			}
 			for range p.Queries / 1000 { // waits are all over the place
 				wait := time.Duration(500+random.IntN(1000)) * time.Millisecond

@@ -42,6 +42,16 @@ func (h Histogram) Merge(other Histogram) {
 	}
 }
 
+// Within counts the waits that took no longer than a limit.
+func (h Histogram) Within(limit time.Duration) (count uint64) {
+	for ms, n := range h {
+		if int64(ms) <= limit.Milliseconds() {
+			count += n
+		}
+	}
+	return count
+}
+
 // A Summary is the nearest-rank percentiles of some waits. With no waits they are 0.
 type Summary struct {
 	P50     Millis `json:"p50"`

@@ -33,6 +33,8 @@ type Model struct {
 	Cellular bool
 	// Attributes, if set before the model is used, gives the same readings headings and classes.
 	Attributes bool
+	// Untidy, likewise, changes vehicles' ids, jitters their readings and shuffles them.
+	Untidy bool
 
 	seed     uint64
 	plane    plane
@@ -84,6 +86,9 @@ func (m *Model) Received(receptions []Reception, station int, second reading.Sec
 	}
 	if m.Cellular {
 		delayFurther(receptions[start:], salt)
+	}
+	if m.Untidy {
+		m.untidy(receptions[start:], int64(second), salt)
 	}
 	return receptions
 }

@@ -141,7 +141,7 @@ func (m Message) Statuses(buffer []reading.Status, n int) ([]reading.Status, err
 	done := 0
 	for row := range slices.Chunk(m.rows, runSize) {
 		first, length, status := int(le.Uint16(row)), int(le.Uint16(row[2:])), reading.Status(row[4])
-		if first < done || first+length > n || status > reading.Expired {
+		if first < done || first+length > n || status > reading.Shed {
 			return nil, fmt.Errorf("ack %d does not fit its batch of %d readings", m.Number, n)
 		}
 		for done = first; done < first+length; done++ {

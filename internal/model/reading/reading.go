@@ -89,9 +89,10 @@ const (
 	Invalid               // a field is out of range, or it is outside the city
 	Unknown               // no outcome yet: send it again, to any station
 	Expired               // older than the resend horizon
+	Shed                  // there was no room for it, and nothing was done with it
 )
 
-var statusNames = [...]string{"saved", "late", "early", "invalid", "unknown", "expired"}
+var statusNames = [...]string{"saved", "late", "early", "invalid", "unknown", "expired", "shed"}
 
 func (s Status) String() string {
 	if int(s) < len(statusNames) {
