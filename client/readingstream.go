@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"net/http"
+	"os"
 	"slices"
 	"strings"
 	"sync"
@@ -32,49 +33,62 @@ type SendOptions struct {
 	// Timeout is how long a batch may wait for its ack before the connection counts as broken. The default of 10 s allows for a
 	// station holding a reading that is stamped 5 s ahead.
 	Timeout time.Duration
-	// Silence is how long a station may acknowledge nothing while batches wait, before their readings are reported as Unknown so that
-	// they can still be saved through another station. It should be a little over the time between a station's commits, 500 ms by default.
-	// For a Sender with several
-	// stations the default is 650 ms. A Stream by default, or with a negative value, waits for the Timeout.
-	Silence time.Duration
 	// Backlog is how many readings may wait for an ack on one connection. The default is 2^20.
 	Backlog int
+
+	// The rest are for a Sender only.
+
+	// Silence is how long a station may acknowledge nothing while batches wait, before their readings go to another station as well.
+	// It should be a little over the city's commit_ms. The default is 650 ms.
+	Silence time.Duration
+	// Grace is the city's grace_ms, by which the sender knows which readings can still be saved. The default is 500 ms.
+	Grace time.Duration
+	// GiveUpAfter, if set, is how long readings may stay unsettled before they are sent no more.
+	GiveUpAfter time.Duration
+	// NoRetryBudget makes the sender resend at least every second, however loaded the cluster is. It is for testing clusters.
+	NoRetryBudget bool
 }
 
 // A Stream is one connection on which batches go to a station without waiting for one another.
 // A batch is settled when the statuses of its readings are reported to the caller.
 // A Stream never resends and never reconnects; a Sender does both. It is safe for concurrent use.
 type Stream struct {
-	conn    net.Conn
-	timeout time.Duration
-	backlog int
-	wake    chan struct{} // there is something in unsent
-	ended   chan struct{} // closed when the stream has ended and every batch's settled function has been called
+	conn      net.Conn
+	timeout   time.Duration
+	backlog   int
+	silence   time.Duration
+	onSilence func()        // if set, is called when batches have waited that long without any ack
+	wake      chan struct{} // there is something in unsent
+	ended     chan struct{} // closed when the stream has ended and every batch's settled function has been called
 
 	mu       sync.Mutex
 	unsent   []byte
 	number   uint32
 	pending  map[uint32]pendingBatch
 	readings int // how many are in pending, plus one for each batch so that empty batches count towards the backlog
-	silence  silence
 	err      error
 }
 
 type pendingBatch struct {
 	size    int
 	sent    time.Time
-	settled func([]ReadingStatus) // nil once it has been called
+	settled func([]ReadingStatus)
 }
 
 // DialStream connects to the station at a URL such as http://127.0.0.1:8500. The context governs the connecting only.
 func DialStream(ctx context.Context, station string, o SendOptions) (*Stream, error) {
+	return dialStream(ctx, station, o, nil)
+}
+
+func dialStream(ctx context.Context, station string, o SendOptions, onSilence func()) (*Stream, error) {
 	s := &Stream{
-		timeout: cmp.Or(o.Timeout, 10*time.Second),
-		backlog: cmp.Or(o.Backlog, 1<<20),
-		wake:    make(chan struct{}, 1),
-		ended:   make(chan struct{}),
-		pending: map[uint32]pendingBatch{},
-		silence: silence{usual: max(o.Silence, 0), limit: max(o.Silence, 0)},
+		timeout:   cmp.Or(o.Timeout, 10*time.Second),
+		backlog:   cmp.Or(o.Backlog, 1<<20),
+		wake:      make(chan struct{}, 1),
+		ended:     make(chan struct{}),
+		pending:   map[uint32]pendingBatch{},
+		silence:   o.Silence,
+		onSilence: onSilence,
 	}
 	ctx, cancel := context.WithTimeout(ctx, s.timeout)
 	defer cancel()
@@ -91,7 +105,7 @@ func DialStream(ctx context.Context, station string, o SendOptions) (*Stream, er
 // Send queues a batch. It never blocks, and the caller may reuse the slice at once.
 //
 // If it returns nil, settled is called exactly once, with a status for each reading; they are all Unknown if the connection breaks
-// first, or the station falls silent.
+// first.
 // The calls come one at a time from the stream's own goroutine, and must not keep the slice. If Send returns an error,
 // nothing was sent and settled is not called.
 func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
@@ -109,7 +123,7 @@ func (s *Stream) Send(readings []Reading, settled func([]ReadingStatus)) error {
 	s.number++
 	s.pending[s.number] = pendingBatch{len(readings), time.Now(), settled}
 	if len(s.pending) == 1 {
-		s.expectAck(s.silence.limit)
+		s.expectAck()
 	}
 	s.readings += len(readings) + 1
 	s.unsent = batch.Append(s.unsent, s.number, readings)
@@ -199,9 +213,7 @@ func (s *Stream) read() {
 	s.pending = nil
 	s.mu.Unlock()
 	for _, p := range unacked {
-		if p.settled != nil {
-			p.settled(slices.Repeat([]ReadingStatus{Unknown}, p.size))
-		}
+		p.settled(slices.Repeat([]ReadingStatus{Unknown}, p.size))
 	}
 }
 
@@ -229,7 +241,39 @@ func (s *Stream) readAcks() error {
 			rest = rest[m.Size():]
 		}
 		in = append(in[:0], rest...)
-		s.heard()
+		s.mu.Lock()
+		s.expectAck()
+		s.mu.Unlock()
+	}
+}
+
+// expectAck starts the wait for the next ack, if one is due. The caller holds the lock.
+func (s *Stream) expectAck() {
+	if s.onSilence == nil || s.silence < 0 {
+		return
+	}
+	var deadline time.Time
+	if len(s.pending) > 0 {
+		deadline = time.Now().Add(s.silence)
+	}
+	_ = s.conn.SetReadDeadline(deadline) // a connection that refuses is broken, and the next read says so
+}
+
+// readPastSilence reads from the connection, and calls onSilence if that takes too long.
+func (s *Stream) readPastSilence(into []byte) (int, error) {
+	// A sender that was not running itself finds its deadline passed, with acks in the socket. So it reads for this much longer.
+	const lastLook = 5 * time.Millisecond
+	for looked := false; ; looked = !looked {
+		n, err := s.conn.Read(into)
+		if !errors.Is(err, os.ErrDeadlineExceeded) {
+			return n, err
+		}
+		wait := lastLook
+		if looked {
+			s.onSilence()
+			wait = s.silence
+		}
+		_ = s.conn.SetReadDeadline(time.Now().Add(wait))
 	}
 }
 
@@ -248,9 +292,7 @@ func (s *Stream) settle(m batch.Message, buffer []ReadingStatus) ([]ReadingStatu
 	delete(s.pending, m.Number)
 	s.readings -= p.size + 1
 	s.mu.Unlock()
-	if p.settled != nil {
-		p.settled(statuses)
-	}
+	p.settled(statuses)
 	return statuses, nil
 }
 

@@ -6,34 +6,42 @@ import (
 	"errors"
 	"fmt"
 	"net"
-	"net/http"
 	"net/url"
 	"slices"
 	"sync"
 	"time"
 )
 
-// A Sender sends readings until each has a status other than Unknown. It keeps to one station while that works, and resends what
-// comes back Unknown, or meets with silence, to the next.
-// That is safe, because a reading counts once however often and wherever it is sent. It is safe
-// for concurrent use.
+// A Sender sends readings, and resends them until it knows what became of each. That is safe, because a reading counts once
+// however often and wherever it is sent. A Sender is safe for concurrent use.
+//
+// It uses the first of its stations that works. It is also careful not to add to an overload: all resends draw on one
+// retry budget, and only readings that can still be saved are sent in haste. docs/ingest.md has the rules.
 type Sender struct {
-	options  SendOptions
-	stations []*stationLink
+	options SendOptions
+	ctx     context.Context // of the dials; it ends with Close
+	cancel  context.CancelFunc
 
-	mu      sync.Mutex
-	current int
+	mu       sync.Mutex
+	links    []*stationLink
+	budget   retryBudget
+	waiting  []*attempt // for a station, for their pause to end, or for the budget
+	timerSet bool
+	oldSent  int // readings that are too old to be saved, and wait for an ack
+	resent   uint64
+	cause    error    // of the last failure to reach a station
+	fatal    error    // why nothing more can be sent
+	after    []func() // to be called once the lock is released
 }
 
-// A stationLink is the stream to one station, made when it is needed.
-type stationLink struct {
-	url    string
-	lock   chan struct{} // a mutex for the fields below, as a channel so that waiting for it can be cancelled
-	stream *Stream
-	closed bool
-
-	failure  error // of the last dial
-	failedAt time.Time
+// A submission is the readings of one call of Submit.
+type submission struct {
+	readings []Reading
+	statuses []ReadingStatus
+	settled  func([]ReadingStatus) // nil once it has been called
+	began    time.Time
+	attempts int // that are waiting or under way
+	unacked  []*attempt
 }
 
 // NewSender returns a sender for stations at URLs such as http://127.0.0.1:8500, the nearest first.
@@ -41,151 +49,171 @@ func NewSender(stations []string, o SendOptions) (*Sender, error) {
 	if len(stations) == 0 {
 		return nil, errors.New("a sender needs at least one station")
 	}
-	if len(stations) > 1 {
-		o.Silence = cmp.Or(o.Silence, 650*time.Millisecond)
-	}
+	o.Silence = cmp.Or(o.Silence, 650*time.Millisecond)
+	o.Grace = cmp.Or(o.Grace, 500*time.Millisecond)
 	s := &Sender{options: o}
 	for _, station := range stations {
 		if u, err := url.Parse(station); err != nil || u.Host == "" || u.Scheme != "http" && u.Scheme != "https" {
 			return nil, fmt.Errorf("station %q: want a URL such as http://127.0.0.1:8500", station)
 		}
-		s.stations = append(s.stations, &stationLink{url: station, lock: make(chan struct{}, 1)})
+		s.links = append(s.links, &stationLink{url: station, unacked: map[*attempt]bool{}})
 	}
+	s.ctx, s.cancel = context.WithCancel(context.Background())
 	return s, nil
 }
 
-// Send returns a status for each of any number of readings. None is Unknown unless there is an error: ctx has ended, the sender is
-// closed, or a station has refused the token. The other statuses hold even then.
+// Send returns a status for each of any number of readings. Shed means that the cluster had no room for a reading, which is
+// then not counted. None is Unknown unless there is an error: ctx or GiveUpAfter has ended, the sender is closed, or a station
+// has refused the token. The statuses hold even then, with Shed for a reading that no station was sent.
 func (s *Sender) Send(ctx context.Context, readings []Reading) ([]ReadingStatus, error) {
-	const firstPause, longestPause = 20 * time.Millisecond, time.Second
-	statuses := slices.Repeat([]ReadingStatus{Unknown}, len(readings))
-	unsettled := make([]int, len(readings))
-	for i := range unsettled {
-		unsettled[i] = i
+	result := make(chan []ReadingStatus, 1)
+	sub := s.submit(readings, func(statuses []ReadingStatus) { result <- statuses })
+	defer context.AfterFunc(ctx, func() {
+		s.lock()
+		defer s.unlock()
+		s.abandon(sub)
+	})()
+	statuses := <-result
+	s.lock()
+	defer s.unlock()
+	if sub.attempts == 0 {
+		return statuses, nil
 	}
-	var cause error
-	for attempt, pause := 1, firstPause; len(unsettled) > 0; attempt++ {
-		station := s.pick()
-		err := s.attempt(ctx, s.stations[station], readings, unsettled, statuses)
-		if unsettled = slices.DeleteFunc(unsettled, func(i int) bool { return statuses[i] != Unknown }); len(unsettled) == 0 {
-			break
-		}
-		if permanent(err) {
-			return statuses, err
-		}
-		if ctx.Err() != nil {
-			return statuses, fmt.Errorf("%d readings are not settled: %w", len(unsettled), errors.Join(ctx.Err(), cause))
-		}
-		cause = cmp.Or(err, cause)
-		s.leave(station)
-		// The first few stations are tried without a pause, since a resend must arrive before its second is sealed.
-		if attempt >= min(len(s.stations), 3) {
-			select {
-			case <-time.After(pause):
-			case <-ctx.Done():
+	return statuses, fmt.Errorf("some readings are not settled: %w", cmp.Or(s.fatal, errors.Join(ctx.Err(), s.cause), context.DeadlineExceeded))
+}
+
+// Submit is Send for a caller that must not wait. It calls settled exactly once, perhaps before it returns, and
+// until then the readings must not change. Settled must return quickly, and must not call Close.
+func (s *Sender) Submit(readings []Reading, settled func([]ReadingStatus)) {
+	s.submit(readings, settled)
+}
+
+func (s *Sender) submit(readings []Reading, settled func([]ReadingStatus)) *submission {
+	now := time.Now()
+	sub := &submission{readings: readings, statuses: slices.Repeat([]ReadingStatus{Shed}, len(readings)), settled: settled, began: now, attempts: 1}
+	var live, old []int32
+	if from := s.liveFrom(now); len(readings) > MaxBatch || slices.ContainsFunc(readings, func(r Reading) bool { return r.Time < from }) {
+		for i := range readings {
+			if readings[i].Time >= from {
+				live = append(live, int32(i))
+			} else {
+				old = append(old, int32(i))
 			}
-			pause = min(2*pause, longestPause)
+		}
+	} else {
+		live = firstIndexes[:len(readings)]
+	}
+	s.lock()
+	defer s.unlock()
+	for _, indexes := range [][]int32{live, old} {
+		for batch := range slices.Chunk(indexes, MaxBatch) {
+			s.start(now, newAttempt(sub, batch))
 		}
 	}
-	return statuses, nil
+	s.finish(sub)
+	return sub
 }
 
-var errSenderClosed = fmt.Errorf("sender: %w", net.ErrClosed)
-
-func permanent(err error) bool {
-	if refusal, ok := errors.AsType[*StreamRefusal](err); ok {
-		return refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden
+// firstIndexes is 0, 1, 2 and so on, which the usual submission would otherwise allocate.
+var firstIndexes = func() (indexes [MaxBatch]int32) {
+	for i := range indexes {
+		indexes[i] = int32(i)
 	}
-	return errors.Is(err, errSenderClosed)
+	return indexes
+}()
+
+// liveFrom returns the start of the oldest second that is not yet sealed. Readings from then on are live: they can still be saved.
+func (s *Sender) liveFrom(now time.Time) int64 {
+	return now.Add(-s.options.Grace).Unix() * 1000
 }
 
-func (s *Sender) pick() int {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	return s.current
-}
-
-// leave moves on from a station, unless another call already has.
-func (s *Sender) leave(station int) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if s.current == station {
-		s.current = (station + 1) % len(s.stations)
+// finish ends one of a submission's attempts, and settles it after the last.
+func (s *Sender) finish(sub *submission) {
+	if sub.attempts--; sub.attempts == 0 {
+		s.settle(sub)
 	}
 }
 
-// attempt sends the readings whose indexes are in unsettled to one station, and records their statuses.
-func (s *Sender) attempt(ctx context.Context, link *stationLink, readings []Reading, unsettled []int, statuses []ReadingStatus) error {
-	stream, err := link.connect(ctx, s.options)
-	if err != nil {
-		return err
+func (s *Sender) settle(sub *submission) {
+	if settled := sub.settled; settled != nil {
+		sub.settled = nil
+		s.after = append(s.after, func() { settled(sub.statuses) })
 	}
-	type result struct {
-		indexes  []int
-		statuses []ReadingStatus
+}
+
+// abandon settles a submission as it stands.
+func (s *Sender) abandon(sub *submission) {
+	if sub.settled == nil {
+		return
 	}
-	results := make(chan result, len(unsettled)/MaxBatch+1)
-	sent := 0
-	part := make([]Reading, 0, min(len(unsettled), MaxBatch))
-	for indexes := range slices.Chunk(unsettled, MaxBatch) {
-		part = part[:0]
-		for _, i := range indexes {
-			part = append(part, readings[i])
+	for _, a := range sub.unacked {
+		a.record(slices.Repeat([]ReadingStatus{Unknown}, len(a.indexes)))
+	}
+	s.settle(sub)
+}
+
+// Connect dials now, so that the first readings need not wait for it. It fails if no station can be reached.
+func (s *Sender) Connect(ctx context.Context) error {
+	for {
+		s.lock()
+		connected := s.pick(time.Now(), nil) != nil
+		dialling := slices.ContainsFunc(s.links, func(l *stationLink) bool { return l.dialling })
+		failed := s.fatal != nil || !slices.ContainsFunc(s.links, func(l *stationLink) bool { return l.failure == nil })
+		err := cmp.Or(s.fatal, s.cause)
+		s.unlock()
+		switch {
+		case failed:
+			return err
+		case connected && !dialling:
+			return nil
 		}
-		if err = stream.Send(part, func(v []ReadingStatus) { results <- result{indexes, slices.Clone(v)} }); err != nil {
-			break
-		}
-		sent++
-	}
-	for range sent {
 		select {
-		case r := <-results:
-			for j, i := range r.indexes {
-				statuses[i] = r.statuses[j]
-			}
+		case <-time.After(5 * time.Millisecond):
 		case <-ctx.Done():
 			return ctx.Err()
 		}
 	}
-	return cmp.Or(err, stream.Err())
 }
 
-func (l *stationLink) connect(ctx context.Context, o SendOptions) (*Stream, error) {
-	if err := ctx.Err(); err != nil {
-		return nil, err
-	}
-	select {
-	case l.lock <- struct{}{}:
-		defer func() { <-l.lock }()
-	case <-ctx.Done():
-		return nil, ctx.Err()
-	}
-	if l.closed {
-		return nil, errSenderClosed
-	}
-	if l.stream != nil && l.stream.Err() == nil {
-		return l.stream, nil
-	}
-	// Calls that waited for a dial share its failure, or each would wait out a timeout of its own.
-	if time.Since(l.failedAt) < 10*time.Millisecond {
-		return nil, l.failure
-	}
-	var err error
-	if l.stream, err = DialStream(ctx, l.url, o); err != nil && ctx.Err() == nil {
-		l.failure = err
-		l.failedAt = time.Now()
-	}
-	return l.stream, err
+// Resent returns how many times so far a reading was sent again.
+func (s *Sender) Resent() uint64 {
+	s.lock()
+	defer s.unlock()
+	return s.resent
 }
 
 // Close ends the connections. Calls of Send that are under way return with an error.
 func (s *Sender) Close() error {
-	for _, l := range s.stations {
-		l.lock <- struct{}{}
-		if l.closed = true; l.stream != nil {
-			l.stream.Close()
+	s.lock()
+	s.fail(fmt.Errorf("sender: %w", net.ErrClosed))
+	var streams []*Stream
+	for _, l := range s.links {
+		if l.stream != nil {
+			streams = append(streams, l.stream)
 		}
-		<-l.lock
+	}
+	s.unlock()
+	for _, stream := range streams {
+		stream.Close()
 	}
 	return nil
+}
+
+// fail stops all sending for good.
+func (s *Sender) fail(err error) {
+	s.fatal = cmp.Or(s.fatal, err)
+	s.cancel()
+	s.sendWaiting()
+}
+
+func (s *Sender) lock() { s.mu.Lock() }
+
+// unlock releases the lock, and then tells callers of the submissions that were settled under it.
+func (s *Sender) unlock() {
+	after := s.after
+	s.after = nil
+	s.mu.Unlock()
+	for _, call := range after {
+		call()
+	}
 }

@@ -112,39 +112,102 @@ func TestAStreamBoundsItsBacklogAndSettlesItWhenClosed(t *testing.T) {
 	}
 }
 
+// liveReadings can be saved for the next hour, however slow the test is.
+func liveReadings(n int) []client.Reading {
+	return slices.Repeat([]client.Reading{{Time: time.Now().Add(time.Hour).UnixMilli()}}, n)
+}
+
+func always(status client.ReadingStatus) func(client.Reading) client.ReadingStatus {
+	return func(client.Reading) client.ReadingStatus { return status }
+}
+
+func (s *scriptedStation) count() int {
+	s.mu.Lock()
+	defer s.mu.Unlock()
+	return s.received
+}
+
+func connectedSender(t *testing.T, o client.SendOptions, stations ...*scriptedStation) *client.Sender {
+	var urls []string
+	for _, s := range stations {
+		urls = append(urls, s.url)
+	}
+	o.Token = stationToken
+	o.Timeout = time.Hour
+	sender := startSender(t, o, urls...)
+	if err := sender.Connect(t.Context()); err != nil {
+		t.Fatal(err)
+	}
+	return sender
+}
+
 func TestASenderLeavesASilentStationLongBeforeTheTimeout(t *testing.T) {
-	live := startStation(t, func(client.Reading) client.ReadingStatus { return client.Saved })
-	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
-	defer cancel()
-	sender := startSender(t, client.SendOptions{Token: stationToken, Timeout: time.Hour}, startStation(t, nil).url, live.url)
-	if statuses, err := sender.Send(ctx, make([]client.Reading, 1)); err != nil || statuses[0] != client.Saved {
+	silent := startStation(t, nil)
+	sender := connectedSender(t, client.SendOptions{}, silent, startStation(t, always(client.Saved)))
+	for range 2 {
+		if statuses, err := sender.Send(t.Context(), liveReadings(1)); err != nil || statuses[0] != client.Saved || silent.count() != 1 {
+			t.Errorf("got %v, %v, and the silent station was sent %d", statuses, err, silent.count())
+		}
+	}
+}
+
+func TestTheAckOfASlowStationCountsAfterItsReadingsWentElsewhereToo(t *testing.T) {
+	slow, other := startStation(t, always(client.Saved)), startStation(t, nil)
+	sender := connectedSender(t, client.SendOptions{Silence: time.Millisecond}, slow, other)
+	settled := make(chan client.ReadingStatus, 2)
+	slow.mu.Lock()
+	sender.Submit(liveReadings(1), func(statuses []client.ReadingStatus) { settled <- statuses[0] })
+	for other.count() == 0 {
+		time.Sleep(time.Millisecond)
+	}
+	slow.mu.Unlock()
+	status := <-settled
+	if sender.Close(); status != client.Saved || len(settled) > 0 {
+		t.Errorf("got %v, and then %d more", status, len(settled))
+	}
+}
+
+func TestResendsInVainStayWithinTheBudget(t *testing.T) {
+	const batches, size = 200, 100
+	halfShed := func(r client.Reading) client.ReadingStatus {
+		return []client.ReadingStatus{client.Saved, client.Shed}[r.Vehicle%2]
+	}
+	sender := connectedSender(t, client.SendOptions{Silence: time.Hour}, startStation(t, halfShed), startStation(t, halfShed))
+	readings := liveReadings(size)
+	for i := range readings {
+		readings[i].Vehicle = uint64(i)
+	}
+	began := time.Now()
+	for range batches {
+		if statuses, err := sender.Send(t.Context(), readings); err != nil || statuses[0] != client.Saved || statuses[1] != client.Shed {
+			t.Fatalf("got %v, %v", statuses[:2], err)
+		}
+	}
+	free := (1 + uint64(time.Since(began)/time.Second)) * size / 2
+	if resent := sender.Resent(); resent == 0 || resent > batches*size/2/10+free {
+		t.Errorf("%d were resent, for %d saved", resent, batches*size/2)
+	}
+}
+
+func TestAnUnknownStandsWhenTheResendIsShed(t *testing.T) {
+	replies := []client.ReadingStatus{client.Unknown, client.Shed, client.Late}
+	station := startStation(t, func(client.Reading) (status client.ReadingStatus) {
+		status, replies = replies[0], replies[1:]
+		return status
+	})
+	if statuses, err := connectedSender(t, client.SendOptions{}, station).Send(t.Context(), liveReadings(1)); err != nil || statuses[0] != client.Late {
 		t.Errorf("got %v, %v", statuses, err)
 	}
 }
 
-func TestAStreamGoesOnWhenASilentStationSpeaksAgain(t *testing.T) {
-	station := startStation(t, func(client.Reading) client.ReadingStatus { return client.Saved })
-	stream, err := client.DialStream(t.Context(), station.url, client.SendOptions{Token: stationToken, Timeout: time.Hour, Silence: time.Millisecond})
-	if err != nil {
-		t.Fatal(err)
-	}
-	defer stream.Close()
-	settled := make(chan client.ReadingStatus, 3)
-	send := func() {
-		if err := stream.Send(make([]client.Reading, 1), func(v []client.ReadingStatus) { settled <- v[0] }); err != nil {
-			t.Error(err)
-		}
-	}
-	station.mu.Lock()
-	send()
-	if status := <-settled; status != client.Unknown || !stream.Silent() {
-		t.Errorf("got %v, and silent is %v", status, stream.Silent())
-	}
-	station.mu.Unlock()
-	for stream.Silent() {
-		time.Sleep(time.Millisecond)
-	}
-	if len(settled) > 0 || stream.Err() != nil {
-		t.Errorf("the batch was settled twice, or the stream ended: %v", stream.Err())
+func TestABacklogDoesNotHoldUpLiveReadings(t *testing.T) {
+	var order []bool
+	station := startStation(t, func(r client.Reading) client.ReadingStatus {
+		order = append(order, r.Time > 0)
+		return client.Late
+	})
+	readings := append(make([]client.Reading, 10*client.MaxBatch), liveReadings(1)...)
+	if _, err := connectedSender(t, client.SendOptions{}, station).Send(t.Context(), readings); err != nil || station.count() != len(readings) || !order[0] {
+		t.Errorf("the live reading came at %d of %d; error %v", slices.Index(order, true), len(order), err)
 	}
 }

@@ -55,17 +55,18 @@ func (f *cityFlags) city() (*city.City, error) {
 
 // loadFlags change a profile's load.
 type loadFlags struct {
-	Rate      int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
-	Queries   int        `group:"Changing the load" help:"Number of standing queries."`
-	Streets   int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
-	Seconds   int        `group:"Changing the load" help:"Length of the run. By default 120, and 90 with overload."`
-	PeakRate  int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
-	Churn     int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
-	AreaCells float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
-	Window    flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
-	Epsilon   *float64   `group:"Changing the load" help:"Give every query this bound."`
-	NoHistory bool       `group:"Changing the load" help:"Register every query without history."`
-	Checks    *int       `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
+	Rate          int        `group:"Changing the load" help:"Readings a second. By default 5,000 for each station."`
+	Queries       int        `group:"Changing the load" help:"Number of standing queries."`
+	Streets       int        `group:"Changing the load" help:"Number of further queries about stretches of street."`
+	Seconds       int        `group:"Changing the load" help:"Length of the run. By default 120, and 90 with overload."`
+	PeakRate      int        `group:"Changing the load" help:"Readings a second in the middle third of the run. With overload the default is 6,000,000."`
+	Churn         int        `group:"Changing the load" default:"2" help:"Queries that are added, and deleted, each second."`
+	AreaCells     float64    `group:"Changing the load" help:"Give every query an area of this many cells."`
+	Window        flags.Span `group:"Changing the load" placeholder:"SPAN" help:"Give every query this window."`
+	Epsilon       *float64   `group:"Changing the load" help:"Give every query this bound."`
+	NoHistory     bool       `group:"Changing the load" help:"Register every query without history."`
+	Checks        *int       `group:"Changing the load" help:"About how many answers to check exactly; 0 for all. By default all in a town, and otherwise 4,000."`
+	NoRetryBudget bool       `group:"Changing the load" help:"Have the senders resend without limit, as ill-mannered ones would."`
 }
 
 func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profile, error) {
@@ -82,6 +83,7 @@ func (f *loadFlags) profile(name string, stations int, seed uint64) (bench.Profi
 	p.PeakRate = cmp.Or(f.PeakRate, p.PeakRate)
 	p.Churn = f.Churn
 	p.NoHistory = f.NoHistory
+	p.NoRetryBudget = f.NoRetryBudget
 	p.Mix = traffic.Mix{Cells: f.AreaCells, Window: int(f.Window), Epsilon: f.Epsilon}
 	if f.Checks != nil {
 		p.Checks = *f.Checks

@@ -78,8 +78,8 @@ func (c *loadCommand) Run(ctx context.Context) error {
 	summary.Ack = totals.Acks.Summary()
 	summary.SendLag = totals.Lag.Summary()
 	return errors.Join(finish(), totals.Err(), c.say(summary,
-		"%d readings: %d saved, %d late, %d early, %d invalid, %d unknown, %d expired, %d never sent.\nAcknowledged in %v (median) and %v (p99). Times count from %d.",
-		summary.Readings, summary.Saved, summary.Late, summary.Early, summary.Invalid, summary.Unknown, summary.Expired, summary.Unsent,
+		"%d readings: %d saved, %d late, %d early, %d invalid, %d unknown, %d expired, %d shed, %d never sent.\nAcknowledged in %v (median) and %v (p99). Times count from %d.",
+		summary.Readings, summary.Saved, summary.Late, summary.Early, summary.Invalid, summary.Unknown, summary.Expired, summary.Shed, summary.Unsent,
 		summary.Ack.P50, summary.Ack.P99, summary.OriginMS))
 }
 

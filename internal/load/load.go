@@ -2,16 +2,16 @@
 //
 // The load is open-loop: readings go out when they are due, whether or not earlier ones have been acknowledged, and
 // latency is counted from when they were due. A slow cluster therefore gets no relief. Every 50 ms each station is sent
-// one batch of the readings that have reached it since the last. A reading whose station is down or silent, or answers unknown,
-// goes to a neighbour at once, and then to each neighbour in turn until it has a final status or is too old to be
-// looked up.
+// one batch of the readings that have reached it since the last, by a client.Sender of its own, which does the resending.
 package load
 
 import (
+	"cmp"
 	"context"
+	"errors"
 	"math"
-	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/gridline/gridline/client"
@@ -50,34 +50,25 @@ type Source func(*StationSecond)
 
 // A Sender sends loads to one cluster.
 type Sender struct {
-	// NoBackoff, if set before Run, resends every second at least, however often stations refuse.
-	NoBackoff bool
-
-	target      *Target
-	connections []*connection
-	done        func(*StationSecond)
-
-	stopped  context.Context // when it ends, nothing more is dialled or resent
-	stop     context.CancelFunc
-	pending  sync.WaitGroup // counts the StationSeconds that are not done
-	dialling sync.WaitGroup
+	target  *Target
+	feeds   []*feed // in the order of the city's stations
+	done    func(*StationSecond)
+	pending sync.WaitGroup // counts the StationSeconds that are not done
 
 	mu     sync.Mutex
 	totals Totals
 }
 
-// NewSender makes no connection yet.
+// NewSender makes no connection yet. The options that depend on the city's settings are filled in.
 func NewSender(target *Target, options client.SendOptions) *Sender {
-	if options.Timeout == 0 {
-		options.Timeout = 5 * time.Second
-	}
-	if options.Silence == 0 {
-		options.Silence = time.Duration(target.City.CommitMS)*time.Millisecond + silenceMargin
-	}
+	options.Timeout = cmp.Or(options.Timeout, 5*time.Second)
+	options.Silence = cmp.Or(options.Silence, time.Duration(target.City.CommitMS)*time.Millisecond+silenceMargin)
+	options.Grace = time.Duration(target.City.GraceMS) * time.Millisecond
+	options.GiveUpAfter = time.Duration(target.City.ResendHorizonS) * time.Second
 	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}}
-	s.stopped, s.stop = context.WithCancel(context.Background())
-	for i, url := range target.URLs {
-		s.connections = append(s.connections, &connection{sender: s, station: i, url: url, options: options})
+	for i := range target.URLs {
+		sender, _ := client.NewSender(target.urlsFor(i), options) // it fails only if none of those has joined
+		s.feeds = append(s.feeds, &feed{sender: sender})
 	}
 	return s
 }
@@ -99,29 +90,33 @@ func Dial(ctx context.Context, options client.Options) (*Sender, error) {
 // City is the city of the cluster that s sends to.
 func (s *Sender) City() *city.City { return s.target.City }
 
-// Connect dials some stations (nil for all) and their nearest neighbours, so that the first readings
-// do not wait for that. It fails only if none of them can be reached.
+// Connect dials for some stations (nil for all), so that the first readings do not wait for that.
+// It fails only if none of them has a station to send to.
 func (s *Sender) Connect(stations []int) error {
-	var needed []*connection
+	var reached atomic.Bool
+	var failure atomic.Pointer[error]
+	var dialling sync.WaitGroup
+	failure.Store(new(errors.New("no station has joined the cluster")))
 	for _, i := range s.orAll(stations) {
-		for _, near := range s.target.route(i)[:immediateTries] {
-			s.connections[near].connected()
-			needed = append(needed, s.connections[near])
+		if sender := s.feeds[i].sender; sender != nil {
+			dialling.Go(func() {
+				if err := sender.Connect(context.Background()); err != nil {
+					failure.Store(&err)
+				} else {
+					reached.Store(true)
+				}
+			})
 		}
 	}
-	s.dialling.Wait()
-	var err error
-	for _, c := range needed {
-		if err = c.failure(); err == nil {
-			break
-		}
+	if dialling.Wait(); reached.Load() {
+		return nil
 	}
-	return err
+	return *failure.Load()
 }
 
 func (s *Sender) orAll(stations []int) []int {
 	if stations == nil {
-		for i := range s.connections {
+		for i := range s.feeds {
 			stations = append(stations, i)
 		}
 	}
@@ -136,8 +131,8 @@ func (s *Sender) Run(ctx context.Context, load Load) {
 	pacers := make([]pacer, min(len(stations), maxPacers))
 	for i, station := range stations {
 		p := &pacers[i%len(pacers)]
-		p.feeds = append(p.feeds, feed{connection: s.connections[station]})
-		s.connections[station].paced.Store(true)
+		p.stations = append(p.stations, station)
+		s.feeds[station].paced.Store(true)
 	}
 	const lastWait = 3 * time.Second
 	defer context.AfterFunc(ctx, func() { time.AfterFunc(lastWait, s.Close) })()
@@ -154,24 +149,19 @@ func (s *Sender) Run(ctx context.Context, load Load) {
 
 // Close drops the connections.
 func (s *Sender) Close() {
-	s.stop()
-	for _, c := range s.connections {
-		c.close()
+	for _, f := range s.feeds {
+		if f.sender != nil {
+			f.sender.Close()
+		}
 	}
 }
 
 // A pacer sends the traffic of some stations, on the ticks of one phase.
 type pacer struct {
-	sender *Sender
-	load   Load
-	phase  time.Duration
-	feeds  []feed
-}
-
-// A feed is the seconds of traffic that one station is being sent, oldest first.
-type feed struct {
-	connection *connection
-	seconds    []*StationSecond
+	sender   *Sender
+	load     Load
+	phase    time.Duration
+	stations []int
 }
 
 func (p *pacer) run(ctx context.Context) {
@@ -183,8 +173,8 @@ func (p *pacer) run(ctx context.Context) {
 			return
 		}
 		busy := false
-		for i := range p.feeds {
-			busy = p.feeds[i].send(due) || busy
+		for _, station := range p.stations {
+			busy = p.sender.feeds[station].send(due) || busy
 		}
 		if n > 0 {
 			p.sender.noteLag(time.Since(due))
@@ -194,27 +184,23 @@ func (p *pacer) run(ctx context.Context) {
 		if next >= p.load.End && !busy {
 			return
 		}
-		for i := (n + ticksPerSecond) % ticksPerSecond; i < len(p.feeds) && next < p.load.End; i += ticksPerSecond {
-			p.feeds[i].seconds = append(p.feeds[i].seconds, p.sender.newSecond(p.load.Source, p.feeds[i].connection.station, next, p.phase))
+		for i := (n + ticksPerSecond) % ticksPerSecond; i < len(p.stations) && next < p.load.End; i += ticksPerSecond {
+			f := p.sender.feeds[p.stations[i]]
+			f.seconds = append(f.seconds, p.sender.newSecond(p.load.Source, p.stations[i], next, p.phase))
 		}
 	}
 }
 
-// send sends the readings that are due at a tick, and reports whether there will be more.
-func (f *feed) send(due time.Time) bool {
-	f.seconds = slices.DeleteFunc(f.seconds, func(s *StationSecond) bool { return !s.enqueueDue(f.connection, due) })
-	f.connection.flush()
-	return len(f.seconds) > 0
-}
-
 // finish releases what will now never be sent, and sends what other pacers left in the stations' queues.
 func (p *pacer) finish() {
-	for _, f := range p.feeds {
+	for _, station := range p.stations {
+		f := p.sender.feeds[station]
 		for _, s := range f.seconds {
 			s.unref()
 		}
-		f.connection.paced.Store(false)
-		f.connection.flush()
+		f.seconds = nil
+		f.paced.Store(false)
+		f.flush()
 	}
 }
 

@@ -59,14 +59,14 @@ func (s *Sender) newSecond(source Source, station int, second reading.Second, ph
 }
 
 // enqueueDue queues the readings that are due at a tick, and reports whether any are left.
-func (ss *StationSecond) enqueueDue(to *connection, due time.Time) bool {
+func (ss *StationSecond) enqueueDue(to *feed, due time.Time) bool {
 	if due.Before(ss.first) {
 		return true
 	}
 	n := int(due.Sub(ss.first) / tick)
 	ss.enqueue(to, request{indexes: ss.own.at(n), due: due})
-	neighbour := ss.sender.connections[ss.sender.target.route(ss.Station)[1]]
-	ss.enqueue(neighbour, request{indexes: ss.duplicates.at(n), due: due, duplicate: true, tries: 1})
+	neighbour := ss.sender.feeds[ss.sender.target.route(ss.Station)[1]]
+	ss.enqueue(neighbour, request{indexes: ss.duplicates.at(n), due: due, duplicate: true})
 	if !neighbour.paced.Load() {
 		neighbour.flush()
 	}
@@ -77,8 +77,8 @@ func (ss *StationSecond) enqueueDue(to *connection, due time.Time) bool {
 	return false
 }
 
-func (ss *StationSecond) enqueue(to *connection, r request) {
-	for r.indexes = range slices.Chunk(r.indexes, client.MaxBatch) {
+func (ss *StationSecond) enqueue(to *feed, r request) {
+	if len(r.indexes) > 0 {
 		ss.mu.Lock()
 		ss.refs++
 		ss.mu.Unlock()

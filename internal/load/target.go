@@ -3,7 +3,6 @@ package load
 import (
 	"context"
 	"fmt"
-	"time"
 
 	"github.com/gridline/gridline/client"
 	"github.com/gridline/gridline/internal/load/traffic"
@@ -55,4 +54,12 @@ func NewTarget(c *city.City, urls []string) *Target {
 // route is a station and then its neighbours: the order in which its readings are offered.
 func (t *Target) route(station int) []int { return t.routes[station] }
 
-func (t *Target) horizon() time.Duration { return time.Duration(t.City.ResendHorizonS) * time.Second }
+// urlsFor returns the URLs of the stations on a route that have joined.
+func (t *Target) urlsFor(station int) (urls []string) {
+	for _, i := range t.route(station) {
+		if t.URLs[i] != "" {
+			urls = append(urls, t.URLs[i])
+		}
+	}
+	return urls
+}

@@ -20,18 +20,19 @@ type Outcomes struct {
 	Invalid  uint64 `json:"invalid"`
 	Unknown  uint64 `json:"unknown"` // still, when the sender gave up
 	Expired  uint64 `json:"expired"`
-	Unsent   uint64 `json:"unsent"` // no station could be reached, or the load was stopped first
+	Shed     uint64 `json:"shed"`   // the cluster had no room, or no station could be reached
+	Unsent   uint64 `json:"unsent"` // the load was stopped first
 }
 
 // Merge adds other counts.
 func (f *Outcomes) Merge(o Outcomes) {
 	*f = Outcomes{f.Readings + o.Readings, f.Saved + o.Saved, f.Late + o.Late, f.Early + o.Early,
-		f.Invalid + o.Invalid, f.Unknown + o.Unknown, f.Expired + o.Expired, f.Unsent + o.Unsent}
+		f.Invalid + o.Invalid, f.Unknown + o.Unknown, f.Expired + o.Expired, f.Shed + o.Shed, f.Unsent + o.Unsent}
 }
 
 // Outcome returns the most informative of the statuses that a reading got, or false if it was never sent.
 func Outcome(f acks.Set) (client.ReadingStatus, bool) {
-	for _, v := range [...]client.ReadingStatus{client.Saved, client.Late, client.Invalid, client.Expired, client.Unknown, client.Early} {
+	for _, v := range [...]client.ReadingStatus{client.Saved, client.Late, client.Invalid, client.Expired, client.Unknown, client.Early, client.Shed} {
 		if f.Has(v) {
 			return v, true
 		}
@@ -43,7 +44,7 @@ func (f *Outcomes) add(statuses acks.Set, n uint64) {
 	f.Readings += n
 	if v, sent := Outcome(statuses); sent {
 		*[...]*uint64{client.Saved: &f.Saved, client.Late: &f.Late, client.Early: &f.Early,
-			client.Invalid: &f.Invalid, client.Unknown: &f.Unknown, client.Expired: &f.Expired}[v] += n
+			client.Invalid: &f.Invalid, client.Unknown: &f.Unknown, client.Expired: &f.Expired, client.Shed: &f.Shed}[v] += n
 	} else {
 		f.Unsent += n
 	}
@@ -52,7 +53,7 @@ func (f *Outcomes) add(statuses acks.Set, n uint64) {
 // Totals is what a sender has seen so far.
 type Totals struct {
 	Outcomes Outcomes
-	Resent   uint64            // times that a reading was sent again after an unknown
+	Resent   uint64            // times that a reading was sent again
 	Acks     latency.Histogram // from when each reading was due to be sent, until its last ack
 	Lag      latency.Histogram // by how much the sender itself was behind at each tick
 
@@ -72,6 +73,11 @@ func (s *Sender) Totals() Totals {
 	s.mu.Lock()
 	defer s.mu.Unlock()
 	t := s.totals
+	for _, f := range s.feeds {
+		if f.sender != nil {
+			t.Resent += f.sender.Resent()
+		}
+	}
 	t.Acks = maps.Clone(t.Acks)
 	t.Lag = maps.Clone(t.Lag)
 	t.Contradictions = slices.Clone(t.Contradictions)
@@ -87,18 +93,8 @@ func (s *Sender) noteLag(lag time.Duration) {
 func (s *Sender) noteAck(r request, unknown int) {
 	s.mu.Lock()
 	defer s.mu.Unlock()
-	s.totals.Resent += uint64(unknown)
-	if !r.duplicate {
-		s.totals.Acks.Add(time.Since(r.due), len(r.indexes)-unknown)
-	}
-}
-
-func (s *Sender) noteGivenUp(r request) {
-	s.mu.Lock()
-	defer s.mu.Unlock()
-	if !r.duplicate {
-		s.totals.Acks.AddEndless(len(r.indexes))
-	}
+	s.totals.Acks.Add(time.Since(r.due), len(r.indexes)-unknown)
+	s.totals.Acks.AddEndless(unknown)
 }
 
 func (s *Sender) addToTotals(ss *StationSecond) {

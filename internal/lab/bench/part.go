@@ -45,7 +45,7 @@ func (p *Runner) Prepare(ctx context.Context) (err error) {
 	for i := p.Part.Index; i < len(p.Target.URLs); i += p.Part.Count { // as city.Part assigns them
 		p.stations = append(p.stations, i)
 	}
-	p.sender = load.NewSender(p.Target, client.SendOptions{Token: p.Cluster.Token, TLS: p.Cluster.TLS})
+	p.sender = load.NewSender(p.Target, client.SendOptions{Token: p.Cluster.Token, TLS: p.Cluster.TLS, NoRetryBudget: p.Profile.NoRetryBudget})
 	if err := p.sender.Connect(p.stations); err != nil {
 		return err
 	}

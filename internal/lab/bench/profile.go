@@ -34,6 +34,8 @@ type Profile struct {
 	Cellular       bool `json:"cellular,omitempty"` // some readings are delayed further: see traffic.Model
 	Untidy         bool `json:"untidy,omitempty"`   // ids change, and readings jitter and come in any order
 
+	NoRetryBudget bool `json:"no_retry_budget,omitempty"` // the senders resend without limit
+
 	PeakRate  int `json:"peak_rate,omitempty"`  // readings a second in the middle third of the run; 0 for no peak
 	NodeCores int `json:"node_cores,omitempty"` // that the nodes share, while the senders have others; 0 for no division
 

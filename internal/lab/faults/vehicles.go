@@ -44,8 +44,8 @@ func newVehicles(t *workload) (v *vehicles, err error) {
 		urls = append(urls, t.run.cluster.Node(s.ID.Name()).HTTP)
 	}
 	options := client.SendOptions{Token: t.run.options.Token, TLS: t.run.options.TLS}
+	options.NoRetryBudget = true // the promises must not depend on senders that hold back
 	v = &vehicles{workload: t, sender: load.NewSender(load.NewTarget(t.run.city, urls), options), first: reading.SecondOf(time.Now().UnixMilli()) + 2}
-	v.sender.NoBackoff = true // the promises must not depend on senders that back off
 	if v.resender, err = client.NewSender(urls, options); err != nil {
 		return nil, err
 	}

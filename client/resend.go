@@ -1,0 +1,263 @@
+package client
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"time"
+)
+
+const (
+	// A reading that can no longer be saved is sent again only to learn its status. The pause before that doubles each time.
+	firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
+	// maxOldSent is how many such readings may wait for an ack, so that a backlog never fills the connection ahead of live ones.
+	maxOldSent = 4 * MaxBatch
+	// pollInterval is how often the attempts that wait are looked at.
+	pollInterval = 50 * time.Millisecond
+)
+
+// An attempt is one batch of a submission's readings. It is sent once, and to a second station if the first falls silent.
+type attempt struct {
+	*submission
+	indexes []int32
+	newest  int64 // of its readings' times
+
+	tries     int          // how many attempts came before it
+	charged   bool         // to the retry budget
+	notAt     *stationLink // where the last one failed
+	notBefore time.Time
+
+	copies int // that wait for an ack
+	hedged bool
+	ended  bool
+}
+
+func newAttempt(sub *submission, indexes []int32) *attempt {
+	a := &attempt{submission: sub, indexes: indexes}
+	for _, i := range indexes {
+		a.newest = max(a.newest, sub.readings[i].Time)
+	}
+	return a
+}
+
+// certainty ranks the statuses. Shed and Early speak only of one request, so they do not undo an Unknown from another.
+var certainty = [...]uint8{Shed: 0, Early: 1, Unknown: 2, Expired: certain, Invalid: certain, Late: certain, Saved: certain}
+
+const certain = 3 // a final status
+
+// record takes the statuses of one ack, and returns how many readings they gave a final status, and how many are without one.
+func (a *attempt) record(statuses []ReadingStatus) (learnt, open int) {
+	for j, i := range a.indexes {
+		was, is := certainty[a.statuses[i]], certainty[statuses[j]]
+		if is > was {
+			a.statuses[i] = statuses[j]
+		}
+		switch {
+		case was == certain:
+		case is == certain:
+			learnt++
+		default:
+			open++
+		}
+	}
+	return learnt, open
+}
+
+// start sends an attempt, or has it wait.
+func (s *Sender) start(now time.Time, a *attempt) {
+	if a.attempts++; !s.trySend(now, a) {
+		s.waiting = append(s.waiting, a)
+		s.setTimer()
+	}
+}
+
+func (s *Sender) setTimer() {
+	if !s.timerSet && len(s.waiting) > 0 {
+		s.timerSet = true
+		time.AfterFunc(pollInterval, func() {
+			s.lock()
+			defer s.unlock()
+			s.timerSet = false
+			s.sendWaiting()
+		})
+	}
+}
+
+// sendWaiting sends what it can of the attempts that wait, the live ones first.
+func (s *Sender) sendWaiting() {
+	now := time.Now()
+	from := s.liveFrom(now)
+	for _, live := range []bool{true, false} {
+		s.waiting = slices.DeleteFunc(s.waiting, func(a *attempt) bool { return a.newest >= from == live && s.trySend(now, a) })
+	}
+	s.setTimer()
+}
+
+// trySend reports false if the attempt must wait.
+func (s *Sender) trySend(now time.Time, a *attempt) bool {
+	if limit := s.options.GiveUpAfter; s.fatal != nil || limit > 0 && now.Sub(a.began) > limit {
+		s.abandon(a.submission)
+	}
+	if a.settled == nil {
+		return true
+	}
+	if now.Before(a.notBefore) || a.newest < s.liveFrom(now) && s.oldSent >= maxOldSent {
+		return false
+	}
+	link := s.pick(now, a.notAt)
+	return link != nil && (!a.charged || s.afford(now, len(a.indexes))) && s.write(now, a, link)
+}
+
+var batchPool = sync.Pool{New: func() any { return new([]Reading) }}
+
+// write sends one copy of an attempt, and reports whether the stream took it.
+func (s *Sender) write(now time.Time, a *attempt, link *stationLink) bool {
+	batch := a.readings
+	if len(a.indexes) < len(batch) {
+		buffer := batchPool.Get().(*[]Reading)
+		defer batchPool.Put(buffer)
+		batch = (*buffer)[:0]
+		for _, i := range a.indexes {
+			batch = append(batch, a.readings[i])
+		}
+		*buffer = batch
+	}
+	old := 0
+	if a.newest < s.liveFrom(now) {
+		old = len(batch)
+	}
+	stream, charged := link.stream, a.charged || a.hedged
+	err := stream.Send(batch, func(statuses []ReadingStatus) {
+		s.lock()
+		defer s.unlock()
+		s.oldSent -= old
+		s.acknowledged(a, link, statuses, charged, stream.Err() != nil)
+		if old > 0 {
+			s.sendWaiting()
+		}
+	})
+	if err != nil {
+		return false
+	}
+	if a.tries > 0 || a.hedged {
+		s.resent += uint64(len(batch))
+	}
+	if a.copies++; a.copies == 1 {
+		a.unacked = append(a.unacked, a)
+	}
+	s.oldSent += old
+	link.unacked[a] = true
+	return true
+}
+
+// acknowledged takes the ack of one copy of an attempt. If the connection broke first, the statuses are all Unknown.
+func (s *Sender) acknowledged(a *attempt, link *stationLink, statuses []ReadingStatus, charged, broken bool) {
+	now := time.Now()
+	delete(link.unacked, a)
+	a.copies--
+	link.noteAck(now, statuses)
+	if a.ended || a.settled == nil {
+		return
+	}
+	learnt, open := a.record(statuses)
+	s.budget.earn(now, learnt, charged)
+	if open > 0 && a.copies > 0 {
+		return
+	}
+	a.ended = true
+	a.unacked = slices.DeleteFunc(a.unacked, func(other *attempt) bool { return other == a })
+	if open > 0 {
+		s.retry(now, a, link, broken)
+	}
+	s.finish(a.submission)
+}
+
+// retry starts the next attempt for the readings that need one.
+func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool) {
+	with := func(status ReadingStatus) *attempt {
+		next := newAttempt(a.submission, slices.DeleteFunc(slices.Clone(a.indexes), func(i int32) bool { return a.statuses[i] != status }))
+		next.tries = a.tries + 1
+		next.notAt = link
+		// What a broken connection had is lost, so sending it elsewhere adds no load.
+		next.charged = !broken || a.tries > 0
+		return next
+	}
+	hasty := a.newest >= s.liveFrom(now) && a.tries < 2
+	if next := with(Unknown); len(next.indexes) > 0 {
+		if !hasty {
+			pause := min(firstPause<<min(a.tries, 8), longestPause)
+			if s.options.NoRetryBudget {
+				pause = min(pause, time.Second)
+			}
+			next.notBefore = now.Add(pause/2 + rand.N(pause/2))
+		}
+		s.start(now, next)
+	}
+	// One station may be overloaded by itself, so shed readings get one more chance, now or never.
+	if other := s.pick(now, link); hasty && a.tries == 0 && other != nil && other != link {
+		if next := with(Shed); len(next.indexes) > 0 && s.afford(now, len(next.indexes)) && s.write(now, next, other) {
+			a.attempts++
+		}
+	}
+}
+
+// hedge sends to another station the live readings that a silent one has. Whichever ack comes first counts.
+func (s *Sender) hedge(silent *stationLink) {
+	s.lock()
+	defer s.unlock()
+	now := time.Now()
+	silent.avoidUntil = now.Add(avoidSpan)
+	other := s.pick(now, silent)
+	if other == nil || other == silent {
+		return
+	}
+	for a := range silent.unacked {
+		if !a.hedged && !a.ended && a.settled != nil && a.newest >= s.liveFrom(now) && s.afford(now, len(a.indexes)) {
+			a.hedged = true
+			s.write(now, a, other)
+		}
+	}
+}
+
+func (s *Sender) afford(now time.Time, readings int) bool {
+	return s.options.NoRetryBudget || s.budget.spend(now, readings)
+}
+
+// A retryBudget is how many readings may be resent. Each reading that gets a final status adds retryRatio. A resend that
+// brings a final status is refunded, so only resends in vain are limited, to about that ratio of the traffic.
+type retryBudget struct {
+	readings float64
+	at       time.Time
+	freeAt   time.Time // one batch a second is free, so that a sender with no successes goes on trying
+}
+
+const (
+	retryRatio = 0.1
+	// What is not spent fades over about this long.
+	budgetSpan = 10 * time.Second
+)
+
+func (b *retryBudget) fade(now time.Time) {
+	b.readings *= math.Exp(-float64(now.Sub(b.at)) / float64(budgetSpan))
+	b.at = now
+}
+
+func (b *retryBudget) earn(now time.Time, readings int, refund bool) {
+	b.fade(now)
+	if b.readings += retryRatio * float64(readings); refund {
+		b.readings += float64(readings)
+	}
+}
+
+func (b *retryBudget) spend(now time.Time, readings int) bool {
+	switch b.fade(now); {
+	case b.readings >= float64(readings):
+		b.readings -= float64(readings)
+	case now.After(b.freeAt):
+		b.freeAt = now.Add(time.Second)
+	default:
+		return false
+	}
+	return true
+}

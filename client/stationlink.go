@@ -1,0 +1,93 @@
+package client
+
+import (
+	"cmp"
+	"errors"
+	"net/http"
+	"slices"
+	"time"
+)
+
+const (
+	// redialPause is the least time between attempts to reach a station.
+	redialPause = 250 * time.Millisecond
+	// A station that takes longer than this to accept a connection does not keep the next one from being dialled.
+	dialPatience = time.Second
+	// A station that falls silent or answers Unknown is avoided for this long, or until it gives a better answer.
+	avoidSpan = 10 * time.Second
+	// If this many are avoided, the trouble is one that they share, and a station further off would do no better.
+	mostAvoided = 3
+)
+
+// A stationLink is a Sender's stream to one station. The sender's lock guards it.
+type stationLink struct {
+	url        string
+	stream     *Stream
+	unacked    map[*attempt]bool
+	avoidUntil time.Time
+
+	dialling  bool
+	dialledAt time.Time
+	failure   error // of the last dial
+}
+
+func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus) {
+	if l.avoidUntil = (time.Time{}); slices.Contains(statuses, Unknown) {
+		l.avoidUntil = now.Add(avoidSpan)
+	}
+}
+
+// pick returns the first station that works, or failing that the first that is connected, or nil. It returns notAt only if
+// there is no other. It keeps one more station connected than it needs, so that no dial delays a change of station.
+func (s *Sender) pick(now time.Time, notAt *stationLink) *stationLink {
+	var working, avoided, last *stationLink
+	candidates, avoidedCount := 0, 0
+	for _, l := range s.links {
+		switch {
+		case l.stream == nil || l.stream.Err() != nil:
+			if s.dial(now, l); l.dialling && l.failure == nil && now.Sub(l.dialledAt) < dialPatience {
+				candidates++
+			}
+		case l == notAt:
+			last = l
+			candidates++
+		case now.Before(l.avoidUntil):
+			avoided = cmp.Or(avoided, l)
+			avoidedCount++
+		default:
+			working = cmp.Or(working, l)
+			candidates++
+		}
+		if candidates == 2 || avoidedCount == mostAvoided {
+			break
+		}
+	}
+	return cmp.Or(working, avoided, last)
+}
+
+// dial starts to connect, unless that was just tried.
+func (s *Sender) dial(now time.Time, l *stationLink) {
+	if l.dialling || now.Sub(l.dialledAt) < redialPause || s.fatal != nil {
+		return
+	}
+	l.dialling = true
+	l.dialledAt = now
+	go func() {
+		stream, err := dialStream(s.ctx, l.url, s.options, func() { s.hedge(l) })
+		s.lock()
+		defer s.unlock()
+		l.dialling = false
+		l.stream, l.failure = stream, err
+		l.avoidUntil = time.Time{}
+		s.cause = cmp.Or(err, s.cause)
+		refusal, _ := errors.AsType[*StreamRefusal](err)
+		switch {
+		case refusal != nil && (refusal.Code == http.StatusUnauthorized || refusal.Code == http.StatusForbidden):
+			s.fail(err)
+		case stream != nil && s.fatal != nil:
+			stream.fail(s.fatal)
+		default:
+			s.sendWaiting()
+		}
+	}()
+}

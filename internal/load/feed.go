@@ -1,0 +1,90 @@
+package load
+
+import (
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/gridline/gridline/client"
+)
+
+// A feed sends what one station hears by radio, as a program beside that station would.
+type feed struct {
+	sender *client.Sender // to the station, and then its neighbours; nil if none of them has joined the cluster
+	paced  atomic.Bool    // a pacer flushes it at every tick
+
+	seconds []*StationSecond // that are being sent, oldest first; only the pacer uses them
+
+	mu    sync.Mutex
+	queue []request
+}
+
+// A request is the readings of a StationSecond that are due at one tick.
+type request struct {
+	second    *StationSecond
+	indexes   []int32
+	due       time.Time
+	duplicate bool // it holds the neighbour's copies, whose latency is not counted
+}
+
+// send sends the readings that are due at a tick, and reports whether there will be more.
+func (f *feed) send(due time.Time) bool {
+	f.seconds = slices.DeleteFunc(f.seconds, func(s *StationSecond) bool { return !s.enqueueDue(f, due) })
+	f.flush()
+	return len(f.seconds) > 0
+}
+
+func (f *feed) enqueue(r request) {
+	f.mu.Lock()
+	defer f.mu.Unlock()
+	f.queue = append(f.queue, r)
+}
+
+var batches = sync.Pool{New: func() any { return new([]client.Reading) }}
+
+// flush sends the queue as one batch.
+func (f *feed) flush() {
+	f.mu.Lock()
+	requests := f.queue
+	f.queue = nil
+	f.mu.Unlock()
+	if len(requests) == 0 {
+		return
+	}
+	batch := batches.Get().(*[]client.Reading)
+	readings := (*batch)[:0]
+	for _, r := range requests {
+		for _, i := range r.indexes {
+			readings = append(readings, r.second.Readings[i])
+		}
+	}
+	*batch = readings
+	settled := func(statuses []client.ReadingStatus) {
+		batches.Put(batch)
+		for _, r := range requests {
+			r.settle(statuses[:len(r.indexes)])
+			statuses = statuses[len(r.indexes):]
+		}
+	}
+	if f.sender == nil {
+		settled(slices.Repeat([]client.ReadingStatus{client.Shed}, len(readings)))
+		return
+	}
+	f.sender.Submit(readings, settled)
+}
+
+func (r request) settle(statuses []client.ReadingStatus) {
+	unknown := 0
+	r.second.mu.Lock()
+	for i, index := range r.indexes {
+		if r.second.Statuses[index] = r.second.Statuses[index].With(statuses[i]); statuses[i] == client.Unknown {
+			unknown++
+		}
+	}
+	r.second.mu.Unlock()
+	if !r.duplicate {
+		r.second.sender.noteAck(r, unknown)
+	}
+	r.second.unref()
+}
