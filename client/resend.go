@@ -3,6 +3,7 @@ package client
 import (
 	"math"
 	"math/rand/v2"
+	"os"
 	"slices"
 	"sync"
 	"time"
@@ -106,7 +107,7 @@ func (s *Sender) trySend(now time.Time, a *attempt) bool {
 		return false
 	}
 	link := s.pick(now, a.notAt)
-	return link != nil && (!a.charged || s.afford(now, len(a.indexes))) && s.write(now, a, link)
+	return link != nil && (!a.charged || s.afford(now, len(a.indexes), true)) && s.write(now, a, link)
 }
 
 var batchPool = sync.Pool{New: func() any { return new([]Reading) }}
@@ -195,33 +196,46 @@ func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool
 		s.start(now, next)
 	}
 	// One station may be overloaded by itself, so shed readings get one more chance, now or never.
-	if other := s.pick(now, link); hasty && a.tries == 0 && other != nil && other != link {
-		if next := with(Shed); len(next.indexes) > 0 && s.afford(now, len(next.indexes)) && s.write(now, next, other) {
+	if other := s.pick(now, link); xShedRetry && hasty && a.tries == 0 && other != nil && other != link {
+		if next := with(Shed); len(next.indexes) > 0 && s.afford(now, len(next.indexes), false) && s.write(now, next, other) {
 			a.attempts++
 		}
 	}
 }
 
-// hedge sends to another station the live readings that a silent one has. Whichever ack comes first counts.
+// hedge is called for each period of silence. If the budget allows, it sends another station the live readings that the silent
+// one has, and new ones too. Whichever ack comes first counts. Even without the budget it leaves a station that stays silent.
 func (s *Sender) hedge(silent *stationLink) {
 	s.lock()
 	defer s.unlock()
 	now := time.Now()
-	silent.avoidUntil = now.Add(avoidSpan)
-	other := s.pick(now, silent)
-	if other == nil || other == silent {
-		return
-	}
+	var live []*attempt
+	readings := 0
 	for a := range silent.unacked {
-		if !a.hedged && !a.ended && a.settled != nil && a.newest >= s.liveFrom(now) && s.afford(now, len(a.indexes)) {
+		if !a.hedged && !a.ended && a.settled != nil && a.newest >= s.liveFrom(now) {
+			live = append(live, a)
+			readings += len(a.indexes)
+		}
+	}
+	other := s.pick(now, silent)
+	hedging := xHedge && other != nil && other != silent && readings > 0 && s.afford(now, readings, readings <= smallHedge)
+	if silent.silences++; hedging || silent.silences >= mostSilences {
+		silent.avoidUntil = now.Add(avoidSpan)
+	}
+	for _, a := range live {
+		if hedging {
 			a.hedged = true
 			s.write(now, a, other)
 		}
 	}
 }
 
-func (s *Sender) afford(now time.Time, readings int) bool {
-	return s.options.NoRetryBudget || s.budget.spend(now, readings)
+var xHedge, xShedRetry = os.Getenv("X_HEDGE") != "0", os.Getenv("X_SHEDRETRY") == "1"
+
+const smallHedge, mostSilences = 256, 3
+
+func (s *Sender) afford(now time.Time, readings int, free bool) bool {
+	return s.options.NoRetryBudget || s.budget.spend(now, readings, free)
 }
 
 // A retryBudget is how many readings may be resent. Each reading that gets a final status adds retryRatio. A resend that
@@ -250,14 +264,19 @@ func (b *retryBudget) earn(now time.Time, readings int, refund bool) {
 	}
 }
 
-func (b *retryBudget) spend(now time.Time, readings int) bool {
+func (b *retryBudget) spend(now time.Time, readings int, free bool) bool {
 	switch b.fade(now); {
 	case b.readings >= float64(readings):
 		b.readings -= float64(readings)
-	case now.After(b.freeAt):
-		b.freeAt = now.Add(time.Second)
+	case free && b.freeAt.Sub(now) < time.Second:
+		if b.freeAt.Before(now) {
+			b.freeAt = now
+		}
+		b.freeAt = b.freeAt.Add(min(time.Duration(readings)*time.Second/freeRate, time.Second))
 	default:
 		return false
 	}
 	return true
 }
+
+const freeRate = 2000

@@ -183,8 +183,8 @@ func TestResendsInVainStayWithinTheBudget(t *testing.T) {
 			t.Fatalf("got %v, %v", statuses[:2], err)
 		}
 	}
-	free := (1 + uint64(time.Since(began)/time.Second)) * size / 2
-	if resent := sender.Resent(); resent == 0 || resent > batches*size/2/10+free {
+	free := (1 + uint64(time.Since(began)/time.Second)) * 2000
+	if resent := sender.Resent(); resent > batches*size/2/10+free {
 		t.Errorf("%d were resent, for %d saved", resent, batches*size/2)
 	}
 }

@@ -25,6 +25,7 @@ type stationLink struct {
 	stream     *Stream
 	unacked    map[*attempt]bool
 	avoidUntil time.Time
+	silences   int // periods of silence since the last ack
 
 	dialling  bool
 	dialledAt time.Time
@@ -32,7 +33,8 @@ type stationLink struct {
 }
 
 func (l *stationLink) noteAck(now time.Time, statuses []ReadingStatus) {
-	if l.avoidUntil = (time.Time{}); slices.Contains(statuses, Unknown) {
+	l.silences = 0
+	if l.avoidUntil = (time.Time{}); !slices.ContainsFunc(statuses, func(s ReadingStatus) bool { return s != Unknown }) {
 		l.avoidUntil = now.Add(avoidSpan)
 	}
 }

@@ -8,6 +8,7 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
+	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -58,6 +59,12 @@ func spawn(n Node, enter func(name string) error) (*child, error) {
 		var err error
 		if enter != nil {
 			err = enter(n.Name)
+		}
+		if nice, _ := strconv.Atoi(os.Getenv("X_NICE")); nice != 0 && n.Station != nil {
+			syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice)
+		}
+		if nice, _ := strconv.Atoi(os.Getenv("X_CNICE")); nice != 0 && n.Station == nil {
+			syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice)
 		}
 		if err == nil {
 			err = command.Start()

@@ -35,7 +35,7 @@ func Connect(ctx context.Context, options client.Options) (*Stations, error) {
 	for i, station := range s.city.Stations {
 		urlOf[station.ID] = target.URLs[i]
 	}
-	sending := client.SendOptions{Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
+	sending := client.SendOptions{Grace: s.grace(), Token: options.Token, TLS: options.TLS, Silence: time.Duration(s.city.CommitMS+150) * time.Millisecond}
 	for _, station := range s.city.Stations {
 		urls := []string{urlOf[station.ID]}
 		for _, other := range s.city.Nearest(station.ID, standIns) {

@@ -27,15 +27,16 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 		switch l := s.leaderOf(b.Group); {
 		case l == nil:
 			s.returnBatch(from)
-		case sender != s.name && b.Batch.Check() == nil && b.Batch.Second() < s.admitsFrom(now):
-			l.shed(now, from, b.Batch)
 		default:
 			l.admit(now, from, b.Batch)
 		}
 	}
-	for _, r := range f.Refused {
-		if l := s.leaderOf(r.Group); l != nil {
-			l.noteRefusal(now, r.Second)
+	for _, count := range f.ShedCounts {
+		if l := s.leaderOf(count.Group); l != nil {
+			l.noteShed(now, count.Second, int(count.Readings))
+			if sender != s.name && count.Second >= l.closed {
+				s.admission.NoteOffered(int(count.Readings), 0)
+			}
 		}
 	}
 	for _, group := range f.Seeking {
@@ -48,7 +49,17 @@ func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
 func (s *Station) sendAcks(now node.Now) {
 	acks := s.acks
 	s.acks = nil
+	if len(acks) == 0 {
+		return
+	}
+	shedding := s.shedding(now)
+	for _, m := range s.members {
+		shedding.Old = shedding.Old || m.lookups.behind(now)
+	}
 	for _, item := range acks {
+		if shedding != (wire.Shedding{}) {
+			item.Message.Shedding = &shedding
+		}
 		if item.To == s.name {
 			s.router.ReceiveAcks(now, s.name, item.Message)
 		} else {

@@ -21,7 +21,7 @@ func TestHistoryAndRepairTakeOnlyWhatLiveTrafficLeavesOfANarrowUplink(t *testing
 			hot := w.nodes[0]
 			history := time.Duration(0)
 			hot.SetUplink(uplink)
-			hot.station.admission.Usage = func(node.Now) node.Usage { return node.Usage{Uplink: hot.Sending - history, UplinkLimit: uplink} }
+			hot.station.meter.Usage = func(node.Now) node.Usage { return node.Usage{Uplink: hot.Sending - history, UplinkLimit: uplink} }
 			w.Every(100*ms, func() {
 				readings := make([]reading.Reading, 50)
 				for i := range readings {

@@ -51,7 +51,7 @@ func (l *leader) holdup(now node.Now, second reading.Second) *trace.Holdup {
 // reportLateness tells the log of a late frame that another leader might have sent on time. A station that
 // is busy with its own load keeps the lead, since the planner is measuring that load in order to move it.
 func (l *leader) reportLateness(now node.Now, h *trace.Holdup) {
-	if h != nil && h.LateMS > slowAfter.Milliseconds() && (h.Stage == trace.Pause || h.Stage == trace.Commit) {
-		l.log.NoteLate(now, !l.station.admission.Busy(now))
+	if xResign && h != nil && h.LateMS > slowAfter.Milliseconds() && (h.Stage == trace.Pause || h.Stage == trace.Commit) {
+		l.log.NoteLate(now, !l.station.meter.Busy(now))
 	}
 }

@@ -1,6 +1,10 @@
 package station
 
-import "time"
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/station/admission"
+)
 
 // inflight limits the bytes that a leader has proposed and not yet seen committed, as a congestion window does.
 //
@@ -23,7 +27,14 @@ const (
 
 func newInflight() inflight { return inflight{limit: maxInflight / 8} }
 
-func (f *inflight) hasRoom() bool { return f.bytes < f.limit }
+func (f *inflight) hasRoom() bool {
+	if xWindow {
+		return f.bytes < f.limit
+	}
+	return f.bytes < xPlain
+}
+
+var xPlain = int(admission.X("PLAIN", 1024)) << 10
 
 func (f *inflight) add(bytes int) inflightEntry {
 	f.bytes += bytes

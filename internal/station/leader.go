@@ -73,8 +73,9 @@ type proposal struct {
 	oldest       reading.Second // it changes no frame of an earlier second
 	then         func(node.Now)
 
-	at   time.Duration // when it was begun, and later when it was proposed
-	size inflightEntry
+	at        time.Duration // when it was begun, and later when it was proposed
+	blockedAt time.Duration // when it first found the window full
+	size      inflightEntry
 }
 
 // batches yields the batches of an entry that has not been proposed.
@@ -116,6 +117,11 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 		return
 	}
 	l.count(b)
+	if from.router != l.station.name && b.Second() >= l.closed {
+		l.station.admission.NoteOffered(b.Len(), 0)
+	} else if from.router != l.station.name {
+		l.station.admission.NoteOffered(0, b.Len())
+	}
 	l.noteRouter(now, from.router, b)
 	switch {
 	case b.Second() > l.ledger.Sealed() && l.backlogBytes+len(b) > maxBacklog:
@@ -124,6 +130,7 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 	case b.Second() <= l.closed:
 		l.lookUp(now, from, b)
 	default:
+		l.unobserved.onTime += b.Len()
 		l.enqueue(now.Mono, from, b)
 		l.extraCommitAt = min(l.extraCommitAt, l.extraCommitFor(now, b.Second()))
 		l.wake = min(l.wake, l.extraCommitAt)
@@ -134,7 +141,7 @@ func (l *leader) admit(now node.Now, from origin, b packed.Batch) {
 func (l *leader) extraCommitFor(now node.Now, second reading.Second) time.Duration {
 	soon := now.Mono + extraCommitWait
 	switch {
-	case l.schedule.JustCommitted(now):
+	case xExtra && l.schedule.JustCommitted(now):
 		return soon
 	case second != l.speculation.intended:
 		return rounds.Never
@@ -147,7 +154,7 @@ func (l *leader) extraCommitFor(now node.Now, second reading.Second) time.Durati
 // shed refuses a batch for lack of capacity.
 func (l *leader) shed(now node.Now, from origin, b packed.Batch) {
 	l.station.load.shed += b.Len()
-	l.noteRefusal(now, b.Second())
+	l.noteShed(now, b.Second(), b.Len())
 	l.station.refuse(from)
 }
 
@@ -161,7 +168,7 @@ func (l *leader) enqueue(at time.Duration, from origin, b packed.Batch) {
 	last.origins = append(last.origins, from)
 	last.oldest = min(last.oldest, b.Second())
 	l.backlogBytes += len(b)
-	if len(last.uncompressed) >= min(entrySize, l.inflight.limit) {
+	if len(last.uncompressed) >= entrySize {
 		l.due = len(l.backlog)
 		l.wake = at
 	}
@@ -202,7 +209,7 @@ func (l *leader) advance(now node.Now) {
 		return
 	}
 	l.drain(now)
-	l.proposeUnobserved(now)
+	l.proposeUnobserved(now, l.schedule.Second(now)-1)
 	if now.Mono >= l.sealAt {
 		l.seal(now)
 	}
@@ -220,15 +227,18 @@ func (l *leader) advance(now node.Now) {
 func (l *leader) drain(now node.Now) {
 	for ; l.due > 0; l.due-- {
 		p := l.backlog[0]
+		if p.blockedAt != 0 {
+			l.station.admission.NoteWait(now.Mono - p.blockedAt)
+		} else if !l.inflight.hasRoom() {
+			l.backlog[0].blockedAt = now.Mono
+		}
 		// Some room in the log is left for the seal.
 		if !l.inflight.hasRoom() || l.log.Room() <= len(p.uncompressed) || !l.proposeBatches(now, p) {
 			if now.Mono-p.at < l.schedule.Interval()+maxBacklogWait {
 				return
 			}
-			l.station.load.shed += len(p.uncompressed) / packed.RecordSize
 			for from, b := range p.batches {
-				l.noteRefusal(now, b.Second())
-				l.station.refuse(from)
+				l.shed(now, from, b)
 			}
 		}
 		l.backlog = slices.Delete(l.backlog, 0, 1)
@@ -253,6 +263,9 @@ func (l *leader) committed(now node.Now) proposal {
 	p := l.proposed[0]
 	l.proposed = slices.Delete(l.proposed, 0, 1)
 	l.inflight.remove(p.size, now.Mono-p.at)
+	if p.size.all > minInflight {
+		l.station.admission.NoteWait(now.Mono - p.at - l.schedule.Interval())
+	}
 	if l.due > 0 {
 		l.wake = now.Mono
 	}
@@ -296,11 +309,11 @@ func (l *leader) proposeSeal(now node.Now, through reading.Second) bool {
 	for _, p := range l.backlog {
 		for _, b := range p.batches {
 			if b.Second() <= through { // it came in time, but the seal overtakes it
-				l.noteRefusal(now, b.Second())
+				l.noteShed(now, b.Second(), b.Len())
 			}
 		}
 	}
-	if !l.proposeUnobserved(now) || !l.endDictionary(now, through) ||
+	if !l.proposeUnobserved(now, through) || !l.endDictionary(now, through) ||
 		!l.propose(now, proposal{entry: ledger.SealEntry(through), oldest: ownership.Forever, then: l.sealed}) {
 		return false
 	}

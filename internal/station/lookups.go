@@ -15,56 +15,71 @@ import (
 const (
 	// maxLookupBytes bounds the batches that wait for a lookup. It is apart from maxBacklog, so resends never crowd out live readings.
 	maxLookupBytes = 16 << 20
-	// A read that takes longer than slowLoad is followed by a pause of the same length, up to maxLoadPause.
-	// A flood of resends then leaves a slow disk, or a busy core, to the commits for half of the time.
-	slowLoad     = 10 * time.Millisecond
-	maxLoadPause = 200 * time.Millisecond
+	// After a search a group pauses for searchPause for each entry that it read, which keeps searches to a fraction of what
+	// writing the log costs. Entries that are small cost little, so it need not read less than minSearchRate bytes a second.
+	searchPause   = 100 * time.Millisecond
+	minSearchRate = 256 << 10
+	// searchEntries is about one dictionary's.
+	searchEntries = 20
+	// minSearchGap lets lookups gather, so that they share a search.
+	minSearchGap = 100 * time.Millisecond
+	// A leader keeps this many older seconds in memory, which covers the resends that follow a routing timeout.
+	olderInMemory = 4
 )
 
 // lookups are the batches that came too late for their second's seal. Logging them would change nothing, so their statuses
-// are looked up in the ledger. They wait here until the seal is applied, or until their second has been read from the log.
+// are looked up in the ledger. They wait here until the seal is applied, or until the log has been searched for them.
 type lookups struct {
-	waiting []pendingLookup // oldest first
+	waiting []*pendingLookup // oldest first
 	bytes   int
 
-	loading  bool          // one second is read at a time
-	resumeAt time.Duration // no read starts before this
+	searching bool
+	resumeAt  time.Duration // no search starts before this
 }
 
 type pendingLookup struct {
-	from  origin
-	batch packed.Batch
-	since time.Duration
+	from   origin
+	batch  packed.Batch
+	since  time.Duration
+	search *ledger.Search // that has been run for it
+}
+
+// behind reports whether a further lookup would probably time out.
+func (ls *lookups) behind(now node.Now) bool {
+	return len(ls.waiting) > 0 && max(ls.resumeAt, now.Mono)-ls.waiting[0].since > limits.RoutingTimeout/2
 }
 
 // lookUp answers a batch of a closed second, at once if it can.
 func (m *member) lookUp(now node.Now, from origin, b packed.Batch) {
 	switch {
-	case m.answer(from, b):
+	case m.answer(from, b, nil):
 	case m.lookups.bytes+len(b) > maxLookupBytes:
 		m.station.refuse(from)
 	default:
-		m.lookups.waiting = append(m.lookups.waiting, pendingLookup{from, slices.Clone(b), now.Mono})
+		m.lookups.waiting = append(m.lookups.waiting, &pendingLookup{from: from, batch: slices.Clone(b), since: now.Mono})
 		m.lookups.bytes += len(b)
 	}
 }
 
 // answer reports false if the ledger cannot tell yet.
-func (m *member) answer(from origin, b packed.Batch) bool {
+func (m *member) answer(from origin, b packed.Batch, search *ledger.Search) bool {
 	if b.Second() > m.ledger.Sealed() {
 		return false
 	}
-	statuses, ok := m.ledger.Lookup(b)
+	statuses, ok := m.ledger.Lookup(b, search)
 	if ok {
 		m.ack(from, b, statuses)
+		if m.leader != nil {
+			m.leader.noteLate(statuses)
+		}
 	}
 	return ok
 }
 
 // retryLookups answers those that it can, and drops those that their routers have given up on.
 func (m *member) retryLookups(now node.Now) {
-	m.lookups.waiting = slices.DeleteFunc(m.lookups.waiting, func(p pendingLookup) bool {
-		if !m.answer(p.from, p.batch) {
+	m.lookups.waiting = slices.DeleteFunc(m.lookups.waiting, func(p *pendingLookup) bool {
+		if !m.answer(p.from, p.batch, p.search) {
 			if now.Mono-p.since < limits.RoutingTimeout {
 				return false
 			}
@@ -75,48 +90,50 @@ func (m *member) retryLookups(now node.Now) {
 	})
 }
 
-// loadForLookups starts to read the evicted second that has been awaited longest.
-func (m *member) loadForLookups(now node.Now) {
-	if m.lookups.loading || now.Mono < m.lookups.resumeAt {
+// searchForLookups starts to search the log for the lookups that have waited longest.
+func (m *member) searchForLookups(now node.Now) {
+	ls := &m.lookups
+	if len(ls.waiting) == 0 || ls.searching || now.Mono < ls.resumeAt || !m.station.admission.HasRoomForThePast() {
 		return
 	}
-	i := slices.IndexFunc(m.lookups.waiting, func(p pendingLookup) bool { return m.ledger.Evicted(p.batch.Second()) != nil })
-	if i < 0 {
+	searched := m.ledger
+	search := searched.NewSearch()
+	var included []*pendingLookup
+	for _, p := range ls.waiting {
+		if searched.Evicted(p.batch.Second()) && searched.Include(search, p.batch, searchEntries) {
+			included = append(included, p)
+		}
+	}
+	if len(included) == 0 {
 		return
 	}
-	second := m.lookups.waiting[i].batch.Second()
-	started := now.Mono
-	m.lookups.loading = true
-	indexes := m.ledger.Evicted(second)
-	g := &m.ledger.City.Grid
-	m.log.Read(indexes, func(now node.Now, entries [][]byte) {
+	ls.searching = true
+	m.log.Read(search.Indexes(), func(now node.Now, entries [][]byte) {
+		bytes := 0
+		for _, entry := range entries {
+			bytes += len(entry)
+		}
+		ls.resumeAt = now.Mono + max(minSearchGap, min(time.Duration(len(entries))*searchPause, time.Duration(bytes)*time.Second/minSearchRate))
 		if entries == nil {
-			m.lookups.loading = false
-			m.lookups.resumeAt = now.Mono + maxLoadPause
+			ls.searching = false
 			return
 		}
-		var x *ledger.Excerpt
 		var err error
-		m.station.Env.Background(func() { x, err = ledger.ReadExcerpt(g, second, indexes, entries) }, func(now node.Now) {
-			switch m.lookups.loading = false; {
+		m.station.Env.Background(func() { err = search.Run(entries) }, func(now node.Now) {
+			switch ls.searching = false; {
 			case err != nil:
-				m.station.Env.Fail(fmt.Errorf("group %d, second %d: %w", m.log.ID, second, err))
-			case slices.Equal(m.ledger.Evicted(second), indexes): // unless a snapshot has replaced the ledger
-				m.loaded(now, x, now.Mono-started)
+				m.station.Env.Fail(fmt.Errorf("searching the log of group %d: %w", m.log.ID, err))
+			case m.ledger == searched: // unless a snapshot has replaced it
+				for _, p := range included {
+					p.search = search
+				}
+				m.retryLookups(now)
 			}
 		})
 	})
 }
 
-func (m *member) loaded(now node.Now, x *ledger.Excerpt, took time.Duration) {
-	if took > slowLoad {
-		m.lookups.resumeAt = now.Mono + min(took, maxLoadPause)
-	}
-	m.ledger.Load(x)
-	m.retryLookups(now)
-}
-
-// lookupsDue returns when a pause between reads ends, if any lookup waits for that.
+// lookupsDue returns when a pause between searches ends, if any lookup waits for that.
 func (m *member) lookupsDue(now node.Now) time.Duration {
 	if len(m.lookups.waiting) > 0 && m.lookups.resumeAt > now.Mono {
 		return m.lookups.resumeAt

@@ -22,7 +22,7 @@ func TestOldResendsAreLookedUpOnDiskByAnyLeaderWhileLiveWorkGoesOn(t *testing.T)
 	}
 	w.Run(2 * time.Second)
 	for leader := range 2 {
-		if l := w.nodes[leader].station.leaderOf(0); l == nil || l.ledger.Evicted(resends[0].Second()) == nil {
+		if l := w.nodes[leader].station.leaderOf(0); l == nil || !l.ledger.Evicted(resends[0].Second()) {
 			t.Fatalf("station %d does not lead, or has an old second in memory", leader)
 		}
 		got := w.nodes[3].offer(resends...)

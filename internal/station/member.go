@@ -171,6 +171,9 @@ func (m *member) Lead(now node.Now, leading bool) {
 		m.leader.stepDown()
 		m.leader = nil
 	}
+	if m.ledger.OlderInMemory = 0; leading {
+		m.ledger.OlderInMemory = olderInMemory
+	}
 	if leading && m.log.Stopped() {
 		m.leader = newLeader(now, m)
 	} else if leading && !m.awaitsBootstrap() {

@@ -73,13 +73,14 @@ func newMetrics(r prometheus.Registerer) *metrics {
 }
 
 func (m *metrics) answered(statuses []reading.Status, delay time.Duration) {
-	for len(statuses) > 0 {
-		run := 1
-		for run < len(statuses) && statuses[run] == statuses[0] {
-			run++
+	var counts [len(m.readings)]int
+	for _, status := range statuses {
+		counts[status]++
+	}
+	for status, n := range counts {
+		if n > 0 {
+			m.readings[status].Add(float64(n))
 		}
-		m.readings[statuses[0]].Add(float64(run))
-		statuses = statuses[run:]
 	}
 	m.ackDelay.Observe(delay.Seconds())
 }
@@ -101,11 +102,19 @@ func (s *Station) publishGauges(now node.Now) {
 		}
 		groups++
 		lag = max(lag, -s.schedule.UntilSeal(m.ledger.Sealed()+1, s.schedule.Clock(now)))
+		if l := m.leader; s.admission.Trace != nil && s.schedule.Second(now)-m.ledger.Sealed() > 4 {
+			if l == nil {
+				s.Log.Info("STUCK follower", "g", m.log.ID, "lag", s.schedule.Second(now)-m.ledger.Sealed(), "raft", m.log.Debug(now))
+			} else {
+				s.Log.Info("STUCK leader", "g", m.log.ID, "lag", s.schedule.Second(now)-m.ledger.Sealed(), "sealing", s.schedule.Second(now)-l.sealing, "proposed", len(l.proposed), "kb", l.inflight.bytes>>10, "leased", l.leased(now), "raft", m.log.Debug(now))
+			}
+		}
 		if m.leader != nil {
 			backlog += m.leader.backlogBytes + m.leader.inflight.bytes
 			leading++
 		}
 	}
+	s.lag = lag
 	held, _ := s.router.Held()
 	s.metrics.held.Set(float64(held))
 	s.metrics.backlog.Set(float64(backlog))

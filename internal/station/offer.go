@@ -2,11 +2,10 @@ package station
 
 import (
 	"slices"
-	"time"
 
-	"github.com/gridline/gridline/internal/limits"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/admission"
 )
 
@@ -16,21 +15,18 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, done func([]re
 		done(slices.Repeat([]reading.Status{reading.Unknown}, len(readings)))
 		return
 	}
-	s.router.Offer(now, readings, s.admitsFrom(now), done)
+	old := s.router.Counts.Old
+	s.router.Offer(now, readings, s.shedding(now), done)
+	old = s.router.Counts.Old - old
+	s.admission.NoteOffered(len(readings)-old, old)
 }
 
-// Backpressure returns how long senders' sockets should now be left unread.
-func (s *Station) Backpressure(now node.Now) time.Duration { return s.admission.Backpressure(now) }
-
-// admitsFrom returns the oldest second for whose readings the station has capacity.
-func (s *Station) admitsFrom(now node.Now) reading.Second {
-	switch level := s.admission.Level(now); {
-	case level >= admission.RefuseReadings:
-		return s.schedule.Second(now) + 2*limits.MaxReadingAheadMS/1000 // later than any reading that a router holds
-	case level >= admission.RefuseSealed:
-		return s.schedule.Sealable(s.schedule.Clock(now)) + 1
+// shedding returns which readings the station has no room for.
+func (s *Station) shedding(now node.Now) wire.Shedding {
+	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait {
+		return wire.Shedding{Vehicles: reading.Whole, Old: true}
 	}
-	return 0
+	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: !s.admission.HasRoomForThePast()}
 }
 
 // unsent returns about how many bytes the next round will send. A leader sends its backlog to two followers.

@@ -128,7 +128,7 @@ func (w *testCluster) merge(m wire.Message) {
 	for _, encoded := range frames {
 		f := w.unpack(encoded)
 		for _, share := range f.Shares {
-			w.mergeShare(cellSecond{share.Cell, f.Second}, share, f.Unobserved)
+			w.mergeShare(cellSecond{share.Cell, f.Second}, share, f.Missed() > 0)
 		}
 	}
 }

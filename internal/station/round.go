@@ -17,6 +17,9 @@ func (s *Station) knowsTime(now node.Now) bool {
 // advanceRound takes the steps of the schedule that are due.
 func (s *Station) advanceRound(now node.Now) {
 	if now.Mono >= s.schedule.ForwardAt {
+		s.admission.NoteWait(s.meter.UplinkWait(now, func() int { return 0 }))
+		s.admission.NoteWait(now.Mono - s.schedule.ForwardAt)
+		s.admission.EndRound(now)
 		s.collect(now)
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
@@ -60,8 +63,8 @@ func (s *Station) commitRound(now node.Now) {
 		l.startCommit(now)
 	}
 	s.syncArchive(now)
-	s.archive.Spare(s.admission.SpareUplink(now))
-	s.archive.SpareCores(s.admission.SpareCores(now))
+	s.archive.Spare(s.meter.SpareUplink(now))
+	s.archive.SpareCores(s.meter.SpareCores(now, s.admission.HasRoomForThePast()))
 	s.router.PruneTransfers(now)
 	s.publishGauges(now)
 
@@ -69,7 +72,7 @@ func (s *Station) commitRound(now node.Now) {
 	if median := s.host.Clock(now); max(median-clock, clock-median) > clockTolerance {
 		clock = median
 	}
-	s.schedule.Next(now, clock, s.admission.Busy(now))
+	s.schedule.Next(now, clock, xBusy && s.meter.Busy(now))
 	for group := range s.router.RecentGroups(now) {
 		s.schedule.ForwardInTimeFor(group)
 	}

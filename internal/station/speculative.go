@@ -108,7 +108,7 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	}
 	l.station.router.FlushThrough(now, second)
 	l.noteOutage(now, quorumTime)
-	if !l.proposeUnobserved(now) || mayChange(l.backlog, second) {
+	if !l.proposeUnobserved(now, second) || mayChange(l.backlog, second) {
 		return 0
 	}
 	// A pin, or a commit that is well under way, ends sooner than a further commit for the seal would.

@@ -71,6 +71,8 @@ type Station struct {
 	schedule  *rounds.Schedule
 	router    *router.Router
 	admission admission.Controller
+	lag       time.Duration
+	meter     admission.Meter
 
 	members  []*member // in order of group
 	delivery *delivery.Sender
@@ -86,7 +88,12 @@ type Station struct {
 func Open(c Config) (*Station, error) {
 	s := &Station{Config: c, name: c.ID.Name(), metrics: newMetrics(c.Metrics)}
 	s.Log = cmp.Or(s.Log, slog.New(slog.DiscardHandler))
-	s.admission = admission.Controller{Usage: c.Usage, Unsent: s.unsent}
+	s.meter.Usage = c.Usage
+	if admission.X("TRACE", 0) > 0 {
+		s.admission.Trace = func(w time.Duration, demand, limit float64) {
+			s.Log.Info("TRACE", "w", w.Milliseconds(), "d", int(demand), "l", int(limit), "sum", int(s.lag.Milliseconds()), "min", 0)
+		}
+	}
 	logs, err := c.Disk.Sub("logs")
 	if err != nil {
 		return nil, fmt.Errorf("folder for logs: %w", err)
@@ -173,9 +180,6 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 			l.receiveTransferAck(now, m.Ack)
 		}
 	default:
-		if _, fetch := m.(*wire.FetchRequest); fetch && s.admission.Level(now) >= admission.RefuseFetches {
-			return // another member will be asked
-		}
 		if !s.delivery.Receive(now, from, m) && !s.archive.Receive(now, from, m) {
 			s.host.Receive(now, from, m)
 		}
@@ -199,12 +203,16 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	}
 	if s.wakeAt != 0 {
 		s.host.NoteWake(now, s.wakeAt)
+		s.admission.NoteDelay(now.Mono - s.wakeAt)
+		if xPatient && s.admission.Limited() {
+			s.host.BackOff(now)
+		}
 	}
 	s.receiveLoopback(now)
 	s.advanceRound(now)
 	s.router.Advance(now)
 	for _, m := range s.members {
-		m.loadForLookups(now)
+		m.searchForLookups(now)
 	}
 	for l := range s.leaders {
 		l.advance(now)

@@ -157,7 +157,7 @@ func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
 	for range batches {
 		receiver.Do(func(now node.Now) {
 			receiver.station.Offer(now, flood, func(statuses []reading.Status) {
-				if !slices.ContainsFunc(statuses, func(s reading.Status) bool { return s != reading.Unknown }) {
+				if !slices.ContainsFunc(statuses, func(s reading.Status) bool { return s != reading.Unknown && s != reading.Shed }) {
 					unknown++
 				}
 			})
@@ -171,7 +171,7 @@ func TestAGroupInTroubleTakesBoundedRoomAndDelaysNoOther(t *testing.T) {
 	expect(t, got, reading.Saved)
 	w.Run(limits.RoutingTimeout)
 	if held, _ := receiver.station.router.Held(); unknown != batches || held > 0 {
-		t.Errorf("%d of %d batches are unknown, and %d readings are held", unknown, batches, held)
+		t.Errorf("%d of %d batches are unknown or shed, and %d readings are held", unknown, batches, held)
 	}
 }
 

@@ -87,7 +87,7 @@ func (st *stragglers) missing(second reading.Second) string {
 func (l *leader) awaitStragglers(now node.Now) {
 	st := &l.stragglers
 	second := l.closed + 1
-	if now.Mono < l.sealAt || l.schedule.UntilSeal(second, l.schedule.Clock(now)) > maxClockWait {
+	if !xStragglers || now.Mono < l.sealAt || l.schedule.UntilSeal(second, l.schedule.Clock(now)) > maxClockWait {
 		return
 	}
 	router := st.missing(second)

@@ -16,6 +16,8 @@ const (
 	maxHarmlessOutage = limits.RoutingTimeout - 400*time.Millisecond
 	// A leader that misses its rounds for this long will seal seconds whose readings are still in its sockets.
 	maxHarmlessStall = time.Second
+	// A feed is taken to be late if, for lateSeconds in a row, at least minLate readings came too late, and more than came in time.
+	lateSeconds, minLate = 3, 10
 )
 
 // unobserved is how a leader finds the seconds in which a reading that came on time may not have been
@@ -27,11 +29,16 @@ type unobserved struct {
 	checked   bool // whether it has looked for an outage that ended at resumed
 
 	waiting []ledger.Unobserved // to be proposed
-	noted   []ledger.Unobserved // waiting or proposed, and not closed
+	shed    []ledger.Shed       // likewise
+
+	late       [lateSeconds + 1]int // readings that came too late in each second, the present one first
+	lateSecond reading.Second       // the present one
+	onTime     int                  // readings in it
 }
 
 // noteRound detects when the leader itself has been held up, or without a lease.
 func (l *leader) noteRound(now node.Now) {
+	l.expectLate(now)
 	u := &l.unobserved
 	if now.Mono-u.lastRound > l.schedule.Interval()+maxHarmlessStall {
 		u.resumed = now.Mono
@@ -58,32 +65,62 @@ func (l *leader) noteOutage(now node.Now, quorumTime int64) {
 	u.checked = true
 }
 
-// noteRefusal is called when readings of a second were refused for lack of room.
+// noteShed is called when readings of a second were turned away for lack of room.
 // Those of a second that has not begun can still be sent again in time.
-func (l *leader) noteRefusal(now node.Now, second reading.Second) {
-	if second <= l.schedule.Second(now) {
-		l.markUnobserved(second, second)
+func (l *leader) noteShed(now node.Now, second reading.Second, readings int) {
+	u := &l.unobserved
+	switch i := slices.IndexFunc(u.shed, func(s ledger.Shed) bool { return s.Second == second }); {
+	case second <= l.closed:
+		u.late[0] += readings
+	case second > l.schedule.Second(now):
+	case i >= 0:
+		u.shed[i].Readings += uint32(readings)
+	default:
+		u.shed = append(u.shed, ledger.Shed{Second: second, Readings: uint32(readings)})
 	}
+}
+
+func (l *leader) noteLate(statuses []reading.Status) {
+	for _, status := range statuses {
+		if status == reading.Late {
+			l.unobserved.late[0]++
+		}
+	}
+}
+
+// expectLate keeps a feed that is wholly late from looking like empty roads. Its readings come after their frames are made,
+// so each second is charged with as many as have lately been coming.
+func (l *leader) expectLate(now node.Now) {
+	u := &l.unobserved
+	second := l.schedule.Second(now)
+	if second == u.lateSecond {
+		return
+	}
+	copy(u.late[1:], u.late[:])
+	if expected := slices.Min(u.late[1:]); expected >= minLate && expected > u.onTime {
+		l.noteShed(now, second-1, expected)
+	}
+	u.lateSecond = second
+	u.late[0], u.onTime = 0, 0
 }
 
 // markUnobserved leaves out the seconds that are closed, whose frames may have been delivered.
 func (l *leader) markUnobserved(from, through reading.Second) {
-	u := &l.unobserved
-	run := ledger.Unobserved{From: max(from, l.closed+1), Through: through}
-	u.noted = slices.DeleteFunc(u.noted, func(old ledger.Unobserved) bool { return old.Through <= l.closed })
-	known := slices.ContainsFunc(u.noted, func(old ledger.Unobserved) bool { return old.Has(run.From) && old.Has(run.Through) })
-	if run.From <= run.Through && !known {
-		u.noted = append(u.noted, run)
-		u.waiting = append(u.waiting, run)
+	if run := (ledger.Unobserved{From: max(from, l.closed+1), Through: through}); run.From <= run.Through {
+		l.unobserved.waiting = append(l.unobserved.waiting, run)
 	}
 }
 
-// proposeUnobserved reports whether nothing is left waiting. No second may be closed until then.
-func (l *leader) proposeUnobserved(now node.Now) bool {
-	for u := &l.unobserved; len(u.waiting) > 0; u.waiting = u.waiting[1:] {
+// proposeUnobserved reports whether nothing is left waiting for the seconds up to through. None of them may be closed until then.
+func (l *leader) proposeUnobserved(now node.Now, through reading.Second) bool {
+	u := &l.unobserved
+	for ; len(u.waiting) > 0; u.waiting = u.waiting[1:] {
 		if !l.propose(now, proposal{entry: u.waiting[0].Entry(), oldest: u.waiting[0].From}) {
 			return false
 		}
 	}
-	return true
+	u.shed = slices.DeleteFunc(u.shed, func(s ledger.Shed) bool {
+		return s.Second <= l.closed || s.Second <= through && l.propose(now, proposal{entry: s.Entry(), oldest: s.Second})
+	})
+	return !slices.ContainsFunc(u.shed, func(s ledger.Shed) bool { return s.Second <= through })
 }

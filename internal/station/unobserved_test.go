@@ -10,6 +10,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/admission"
 )
 
 // unobservedOf returns the seconds in which some of a home's cells were not observed.
@@ -135,22 +136,50 @@ func TestASlotTransferOfAQuietCellJustBeforeASealLeavesAllObserved(t *testing.T)
 	}
 }
 
-func TestReadingsRefusedForLackOfRoomMakeTheirSecondUnobserved(t *testing.T) {
-	for name, receiver := range map[string]int{"by the leader that receives them": 0, "by the leader that is sent them": 4, "by another router": 3} {
+func TestAReadingThatIsShedMakesItsSecondUnobserved(t *testing.T) {
+	for name, c := range map[string]struct{ overloaded, receiver int }{
+		"by the leader that receives it": {0, 0}, "for the leader that would be sent it": {0, 4}, "by another router": {3, 3},
+	} {
 		w := newTestCluster(t, 1)
-		overloaded := w.nodes[0]
-		if receiver == 3 {
-			overloaded = w.nodes[3]
-		}
 		w.Run(2 * time.Second)
+		w.runTo(600 * ms)
+		offer := func() *[]reading.Status {
+			return w.nodes[c.receiver].offer(w.reading(w.view.City.CellsOf(0)[0], w.Millis()))
+		}
+		offer() // its ack tells the router of the leader's overload
+		w.nodes[c.overloaded].station.meter = admission.Meter{Usage: func(now node.Now) node.Usage { return node.Usage{Uplink: 2 * now.Mono, UplinkLimit: 1} }}
 		w.runTo(100 * ms)
-		overloaded.station.admission.Usage = func(now node.Now) node.Usage { return node.Usage{Uplink: 2 * now.Mono} }
 		second := w.Second()
-		told := w.nodes[receiver].offer(w.reading(w.view.City.CellsOf(0)[0], w.Millis()))
+		told := offer()
 		w.Run(4 * time.Second)
 		w.fetch()
-		if !slices.Equal(*told, []reading.Status{reading.Unknown}) || !slices.Equal(w.unobservedOf(0), []reading.Second{second}) || w.unobservedOf(3) != nil {
+		if !slices.Equal(*told, []reading.Status{reading.Shed}) || !slices.Equal(w.unobservedOf(0), []reading.Second{second}) || w.unobservedOf(3) != nil {
 			t.Errorf("%s: told %v of second %d, and unobserved in %v", name, *told, second, w.unobserved)
+		}
+	}
+}
+
+func TestAFeedThatIsWhollyLateDoesNotLookLikeEmptyRoads(t *testing.T) {
+	for _, c := range []struct {
+		late, onTime, seconds int
+		unobserved            bool
+	}{{50, 0, 8, true}, {50, 0, 1, false}, {2, 0, 8, false}, {50, 100, 8, false}} {
+		w := newTestCluster(t, 1)
+		w.Run(5 * time.Second)
+		for range c.seconds {
+			var readings []reading.Reading
+			for i := range c.late + c.onTime {
+				readings = append(readings, w.reading(w.view.City.CellsOf(0)[0], w.Millis()))
+				if i < c.late {
+					readings[i].Time -= 3000
+				}
+			}
+			w.nodes[3].offer(readings...)
+			w.Run(time.Second)
+		}
+		w.Run(4 * time.Second)
+		if got := w.unobservedOf(0); c.unobserved && len(got) < c.seconds-lateSeconds || !c.unobserved && got != nil {
+			t.Errorf("%+v: unobserved in %v", c, got)
 		}
 	}
 }

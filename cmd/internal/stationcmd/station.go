@@ -40,7 +40,6 @@ func (c *Command) Run(ctx context.Context) error {
 	senders := ingest.New(p.Do, logic)
 	senders.Mount(p.Mux)
 	logic.Collect = senders.Collect
-	senders.Backpressure = logic.Backpressure
 	if c.MQTT != "" {
 		listener, err := p.ListenForClients("--mqtt", c.MQTT)
 		if err != nil {

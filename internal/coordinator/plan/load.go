@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"os"
 	"slices"
 	"time"
 
@@ -164,7 +165,7 @@ func (s *station) estimateDemand(now time.Duration, refused float64) {
 	}
 	s.use[uplink] = max(s.use[uplink], s.work.cost(uplink)) // measured sending lags demand by at least a round
 	// It refuses readings within its limits, so it has one that it does not know of, such as a slow disk or a shared core.
-	if !full && refused > 0.01 && s.use[cpu] > 0 && now-s.relievedAt > limits.LoadStaleAfter {
+	if os.Getenv("X_INFER") == "1" && !full && refused > 0.01 && s.use[cpu] > 0 && now-s.relievedAt > limits.LoadStaleAfter {
 		s.inferredLimit = s.use[cpu] / (1 + refused)
 		s.inferredAt = now
 	}

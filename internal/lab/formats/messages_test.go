@@ -14,7 +14,7 @@ import (
 
 // retired are the fields that are no longer sent. A node ignores a field that it does not know, and an older
 // node reads a missing one as zero, which for these is harmless. Their names must not be used again.
-var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sent", "Delays", "Read", "SealedMS", "WorstMS", "Width", "Shed", "Slow"}
+var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sent", "Delays", "Read", "SealedMS", "WorstMS", "Width", "Shed", "Slow", "Refused"}
 
 // retiredKinds are the messages that only versions before 3 send, with which a node does not talk.
 var retiredKinds = []byte{65, 68, 69}

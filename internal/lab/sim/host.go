@@ -19,6 +19,7 @@ type Host struct {
 	Name     string
 	Skew     time.Duration // of its wall clock
 	WorkTime time.Duration // that background work, such as a sync, takes
+	CPU      *CPU          // nil for unlimited
 	Sent     int           // bytes, by all its processes
 	Sending  time.Duration // that those took of its uplink
 
@@ -57,6 +58,8 @@ type process struct {
 	paused    bool
 	suspended time.Duration // since when, or never
 	backlog   []func()      // what came up during the pause
+
+	ready []func(node.Now) // what waits for the CPU
 
 	sockets     []*socket
 	unreachable map[string]time.Duration // until when
@@ -189,6 +192,14 @@ func (p *process) run(do func()) {
 }
 
 func (p *process) call(f func(node.Now)) {
+	if cpu := p.host.CPU; cpu != nil {
+		cpu.await(p, f)
+	} else {
+		p.callNow(f)
+	}
+}
+
+func (p *process) callNow(f func(node.Now)) {
 	if p.paused {
 		p.run(func() { p.call(f) })
 		return

@@ -73,9 +73,7 @@ func takeSketched(p *Second, f *framecache.Frame, shares []frame.Share) bool {
 	}
 	hasReadings := false
 	for i := range shares {
-		if f.Unobserved {
-			p.Coverage.MarkUnobserved(shares[i].Cell, shares[i].Slots)
-		}
+		p.Coverage.MarkUnobserved(shares[i].Cell, shares[i].Slots, f.Missed())
 		p.Data.Bytes += shares[i].Size()
 		hasReadings = hasReadings || len(shares[i].Speeds) > 0
 	}
@@ -128,8 +126,8 @@ func (t *Table) take(now node.Now, p *Second, f *framecache.Frame, cell grid.Cel
 	if result == coverage.Overlaps {
 		t.config.Overlap(now, f, cell)
 	}
-	if result == coverage.Taken && f.Unobserved {
-		p.Coverage.MarkUnobserved(cell, slots)
+	if result == coverage.Taken {
+		p.Coverage.MarkUnobserved(cell, slots, f.Missed())
 	}
 	return result == coverage.Taken
 }

@@ -24,8 +24,18 @@ type Frame struct {
 	Transfers []Transfer // in order of cell
 
 	// Unobserved says that a reading which came on time may not have been saved: the
-	// group was down, was overloaded, or did not own the slots yet. What was saved is all here.
+	// group was down, or did not own the slots yet. What was saved is all here.
 	Unobserved bool
+	// Shed is the share of the group's readings that were turned away for lack of room.
+	Shed reading.Share
+}
+
+// Missed returns the part of the traffic, from 0 to 1, that the frame may not show.
+func (f *Frame) Missed() float64 {
+	if f.Unobserved {
+		return 1
+	}
+	return f.Shed.Fraction()
 }
 
 // A Transfer says that another group owns some slots of one of this group's own cells.
@@ -41,7 +51,7 @@ const (
 	headerSize = 24
 	rowSize    = 16
 
-	unobservedFlag = 1 // in the 16 bits after the version
+	unobservedFlag = 1 // in the byte after the version, which is followed by Shed
 )
 
 var le = binary.LittleEndian
@@ -53,9 +63,9 @@ func (f *Frame) Encode() []byte {
 		size += f.Shares[i].Size()
 	}
 	b := make([]byte, 0, size)
-	var flags uint16
+	flags := uint16(f.Shed) << 8
 	if f.Unobserved {
-		flags = unobservedFlag
+		flags |= unobservedFlag
 	}
 	b = le.AppendUint32(le.AppendUint16(le.AppendUint16(b, version), flags), uint32(f.Group))
 	b = le.AppendUint64(b, uint64(f.Second))
@@ -103,11 +113,12 @@ func open(b []byte) (Frame, error) {
 		return Frame{}, fmt.Errorf("frame has format %d, and this program reads %d", v, version)
 	}
 	f := Frame{Group: city.StationID(le.Uint32(b[4:])), Second: reading.Second(le.Uint64(b[8:]))}
-	flags := le.Uint16(b[2:])
+	flags := b[2]
 	if flags&^unobservedFlag != 0 {
 		return Frame{}, errors.New("frame has unknown flags")
 	}
 	f.Unobserved = flags == unobservedFlag
+	f.Shed = reading.Share(b[3])
 	shares, transfers := int(le.Uint32(b[16:])), int(le.Uint32(b[20:]))
 	rows := b[headerSize:]
 	if len(rows)/rowSize < shares+transfers {

@@ -79,7 +79,7 @@ func (d *dictionary) Len() int { return len(d.vehicles) }
 
 // empty removes all vehicles. It keeps their memory for reuse, unless most of it was unused.
 func (d *dictionary) empty() {
-	if len(d.vehicles) < cap(d.vehicles)/4 {
+	if used := len(d.vehicles); used > 0 && used < cap(d.vehicles)/4 {
 		d.vehicles, d.attributes = nil, nil
 	}
 	d.vehicles, d.attributes = d.vehicles[:0], d.attributes[:0]

@@ -2,9 +2,12 @@ package wire
 
 import (
 	"bytes"
+	"iter"
 	"math"
+	"slices"
 
 	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // A station receives some fifty messages a second, of three kinds, and each finds the processor's caches cold. Decoding
@@ -29,18 +32,38 @@ func decodeQuickly(b []byte) (m Message) {
 }
 
 func (r *reader) forward() *Forward {
-	r.onlyField("Batches")
-	return &Forward{Batches: list(r, func(b *ForwardedBatch) {
-		r.expect(majorArray, 3)
-		b.ID = r.uint(math.MaxUint64)
-		b.Group = r.station()
-		b.Batch = r.bytes()
-	})}
+	m := new(Forward)
+	for name := range r.names("Batches", "ShedCounts") {
+		if name == "Batches" {
+			m.Batches = list(r, func(b *ForwardedBatch) {
+				r.expect(majorArray, 3)
+				b.ID = r.uint(math.MaxUint64)
+				b.Group = r.station()
+				b.Batch = r.bytes()
+			})
+			continue
+		}
+		m.ShedCounts = list(r, func(c *ShedCount) {
+			r.expect(majorArray, 3)
+			c.Group = r.station()
+			c.Second = reading.Second(r.uint(math.MaxInt64))
+			c.Readings = uint32(r.uint(math.MaxUint32))
+		})
+	}
+	return m
 }
 
 func (r *reader) acks() *Acks {
-	r.onlyField("Saved")
-	return &Acks{Saved: list(r, func(id *uint64) { *id = r.uint(math.MaxUint64) })}
+	m := new(Acks)
+	for name := range r.names("Saved", "Shedding") {
+		if name == "Saved" {
+			m.Saved = list(r, func(id *uint64) { *id = r.uint(math.MaxUint64) })
+			continue
+		}
+		r.expect(majorArray, 2)
+		m.Shedding = &Shedding{Vehicles: reading.Share(r.uint(math.MaxUint8)), Old: r.bool()}
+	}
+	return m
 }
 
 func (r *reader) raft() *Raft {
@@ -93,7 +116,9 @@ func (r *reader) raftMessage(m *RaftMessage) {
 			m.Entries = list(r, func(e *Entry) {
 				r.expect(majorArray, 3)
 				e.Term = r.uint(math.MaxUint64)
-				r.expectFalse()
+				if r.bool() {
+					r.fail()
+				}
 				e.Data = r.bytes()
 			})
 		case 20:
@@ -155,10 +180,12 @@ func (r *reader) expect(major byte, argument uint64) {
 	}
 }
 
-func (r *reader) expectFalse() {
-	if string(r.take(1)) != "\xf4" {
+func (r *reader) bool() bool {
+	value := string(r.take(1))
+	if value != "\xf4" && value != "\xf5" {
 		r.fail()
 	}
+	return value == "\xf5"
 }
 
 func (r *reader) uint(limit uint64) uint64 {
@@ -173,10 +200,21 @@ func (r *reader) station() city.StationID { return city.StationID(r.uint(math.Ma
 
 func (r *reader) bytes() []byte { return bytes.Clone(r.take(r.head(majorBytes))) }
 
-// onlyField reads up to the value of a struct that has one field.
-func (r *reader) onlyField(name string) {
-	if r.expect(majorMap, 1); string(r.take(r.head(majorText))) != name {
-		r.fail()
+// names yields the names of a struct's fields, which must be some of those given, in that order. The caller reads each value.
+func (r *reader) names(known ...string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for n := r.head(majorMap); n > 0 && !r.failed; n-- {
+			name := r.take(r.head(majorText))
+			i := slices.IndexFunc(known, func(k string) bool { return k == string(name) })
+			if i < 0 {
+				r.fail()
+				return
+			}
+			if !yield(known[i]) {
+				return
+			}
+			known = known[i+1:]
+		}
 	}
 }
 

@@ -25,15 +25,23 @@ const (
 type Forward struct {
 	Batches []ForwardedBatch `cbor:",omitempty"`
 	// Seeking asks a member to reply if it leads one of these groups, now or in the next few seconds.
-	Seeking []city.StationID `cbor:",omitempty"`
-	Refused []Refusal        `cbor:",omitempty"`
+	Seeking    []city.StationID `cbor:",omitempty"`
+	ShedCounts []ShedCount      `cbor:",omitempty"`
 }
 
-// A Refusal tells a group's leader that the sender had no room for some of the group's readings of a second.
-type Refusal struct {
-	_      struct{} `cbor:",toarray"`
-	Group  city.StationID
-	Second reading.Second
+// A ShedCount tells a group's leader how many more of the group's readings of a second the sender has shed.
+type ShedCount struct {
+	_        struct{} `cbor:",toarray"`
+	Group    city.StationID
+	Second   reading.Second
+	Readings uint32
+}
+
+// Shedding says which readings a station has no room for.
+type Shedding struct {
+	_        struct{} `cbor:",toarray"`
+	Vehicles reading.Share
+	Old      bool // all those that are too old to be saved
 }
 
 // ForwardedBatch is a batch for the leader of a group.
@@ -46,10 +54,11 @@ type ForwardedBatch struct {
 
 // Acks answers any number of Forwards.
 type Acks struct {
-	Saved    []uint64 `cbor:",omitempty"` // the batches in which every reading was saved
-	Others   []Ack    `cbor:",omitempty"`
-	Returned []uint64 `cbor:",omitempty"` // the batches whose group this station does not lead, or no longer does
-	Leaders  []Leader `cbor:",omitempty"` // the sender, or a leader that its view does not list as a member
+	Saved    []uint64  `cbor:",omitempty"` // the batches in which every reading was saved
+	Others   []Ack     `cbor:",omitempty"`
+	Returned []uint64  `cbor:",omitempty"` // the batches whose group this station does not lead, or no longer does
+	Leaders  []Leader  `cbor:",omitempty"` // the sender, or a leader that its view does not list as a member
+	Shedding *Shedding `cbor:",omitempty"` // what routers are to shed for the groups that the sender leads
 }
 
 // An Ack answers a batch in which not every reading was saved.

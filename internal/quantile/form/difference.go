@@ -14,7 +14,7 @@ func Difference(earlier, later []byte) ([]byte, bool) {
 	if len(f.Shares) == 0 || old.Second != f.Second || !slices.EqualFunc(old.Shares, f.Shares, sameRow) || !slices.Equal(old.Transfers, f.Transfers) {
 		return nil, false
 	}
-	more := frame.Frame{Group: f.Group, Second: f.Second, Unobserved: f.Unobserved}
+	more := frame.Frame{Group: f.Group, Second: f.Second, Unobserved: f.Unobserved, Shed: f.Shed}
 	for i := range f.Shares {
 		added, ok := f.Shares[i].Without(&old.Shares[i])
 		if !ok {
@@ -38,6 +38,7 @@ func (f *Frame) With(more *Frame) *Frame {
 	sum := &Frame{Frame: f.Frame, Parts: slices.Clone(f.Parts)}
 	sum.Shares = slices.Clone(f.Shares)
 	sum.Unobserved = more.Unobserved
+	sum.Shed = more.Shed
 	for _, added := range more.Shares {
 		i := slices.IndexFunc(sum.Shares, func(s frame.Share) bool { return sameRow(s, added) })
 		if i < 0 {

@@ -83,7 +83,7 @@ func (p *Packer) Pack(plain []byte, form view.Form, errorBudget float64) []byte 
 	batches := p.byHome(&f)
 
 	e := &encoder{Encoder: rangecode.NewEncoder([]byte{packedMark})}
-	e.Number(&e.header, uint64(f.Group))
+	e.Number(&e.header, uint64(f.Shed)<<32|uint64(f.Group))
 	e.Number(&e.header, uint64(f.Second))
 	e.Bit(&e.flag, f.Unobserved)
 	e.Number(&e.header, uint64(len(f.Transfers)))

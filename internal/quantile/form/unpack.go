@@ -35,7 +35,8 @@ func Unpack(c *city.City, b []byte) (*Frame, error) {
 	}
 	d := &decoder{Decoder: rangecode.NewDecoder(b[1:]), city: c, budget: 2 * maxReadings}
 	f := &Frame{}
-	f.Group = city.StationID(d.Number(&d.header))
+	first := d.Number(&d.header)
+	f.Group, f.Shed = city.StationID(first), reading.Share(first>>32)
 	f.Second = reading.Second(d.Number(&d.header))
 	f.Unobserved = d.Bit(&d.flag)
 	var last grid.Cell

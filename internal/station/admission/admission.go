@@ -1,157 +1,158 @@
-// Package admission keeps a station within its CPU and its uplink, by refusing work before it has cost much.
+// Package admission decides how much of its work a station sheds, so that the rest is done on time.
 //
-// Without it, readings that a station cannot keep up with wait in its sockets until they are late. It then
-// spends all its time on saying so, and its seals are delayed too.
+// It reads one signal: how long work has waited, whether for a core, for room in a log or for the uplink. That notices a
+// shortage whatever its cause, also on a machine that many stations share. As in CoDel, only a wait that lasts counts,
+// so one stall sheds nothing. A disk or a link that is merely slow makes no queue, and sheds nothing either.
 //
-// Each resource has a leaky bucket. The time for which the resource was used fills the bucket, which drains at
-// the rate that can be sustained. The fuller a bucket is, the more kinds of work are refused. So the cost of a
-// reading need not be known, and a station that is only kept waiting, by other programs or its disk, refuses nothing.
+// Readings that are too old to be saved give way first. If work waits longer still, the station limits the readings that it
+// takes each second, at first to about what it last took without trouble. After each round it moves that limit towards the
+// rate at which work waits targetWait.
 package admission
 
 import (
+	"os"
+	"strconv"
 	"time"
 
+	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-// A Level says which work is refused. Each level also refuses what the lower ones do.
-type Level uint8
-
-// The levels, from the least loaded to the most.
-const (
-	AdmitAll       Level = iota
-	RefuseSealed         // readings of sealed seconds: their senders can ask again later
-	RefuseFetches        // requests for frames, which other members have too
-	RefuseReadings       // even those that could still be saved
-)
-
-// How full a bucket must be for each measure to be taken, in bursts.
-const (
-	sealedLimit       = 0.2
-	fetchLimit        = 0.6
-	readingsLimit     = 1
-	backpressureLimit = 1.5 // even to refuse readings costs too much, so senders' sockets are left unread
-	capacity          = 4   // more is not counted, or a long replay at the start would cause refusals long after it
-)
-
-const (
-	// sampleEvery limits how often the usage is read.
-	sampleEvery = 5 * time.Millisecond
-	// History and repair may fill the uplink up to this fraction, which leaves room for a round that is larger than the last.
-	historyCeiling = 0.8
-	// They get this fraction however busy the uplink is, or a peer that is missing frames could wait for ever.
-	historyFloor = 0.1
-	// A station is busy when it uses this fraction of its CPU or its uplink.
-	busyFraction = 0.1
-)
-
-// A budget is how much of a resource may be used.
-type budget struct {
-	sustained float64       // as a fraction of the limit
-	burst     time.Duration // of use at the limit; a round's work comes all at once
+func X(name string, usual float64) float64 {
+	if v, err := strconv.ParseFloat(os.Getenv("X_"+name), 64); err == nil {
+		return v
+	}
+	return usual
 }
 
 var (
-	// A CPU cannot be used beyond its limit, so its bucket fills only by the fraction that is kept in reserve.
-	cpuBudget    = budget{0.85, 100 * time.Millisecond}
-	uplinkBudget = budget{0.95, 250 * time.Millisecond}
+	// Once work has waited pastWait in two rounds running, old readings are shed for pastSpan.
+	pastWait = time.Duration(X("PAST", 30)) * time.Millisecond
+	pastSpan = 2 * time.Second
+	// Once it has waited overloadWait in two rounds running, live ones are limited too. From then on the limit aims at targetWait.
+	overloadWait = time.Duration(X("ENTER", 150)) * time.Millisecond
+	targetWait   = time.Duration(X("TARGET", 60)) * time.Millisecond
+	// A surge, in which the demand has doubled, is limited as soon as any step is this late.
+	surgeDelay = time.Duration(X("DELAY", 200)) * time.Millisecond
+
+	// The limit is multiplied by one of these in each round. A change takes a few rounds to show, so it rises slowly.
+	cut, deepCut, rise, recovery = X("CUT", 0.9), X("DEEP", 0.7), X("RISE", 1.04), 1.5
+	// It is lifted when the demand has fallen to this part of its peak.
+	ebb = 0.65
+	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
+	leastLimit = X("LEAST", 1000)
+	off        = X("NOADMIT", 0) > 0
 )
 
-// A bucket measures how far the use of a resource has exceeded its budget.
-type bucket struct {
-	used   time.Duration // in all, at the last sample
-	excess time.Duration
+// A round is what happened between two calls of EndRound.
+type round struct {
+	span      time.Duration
+	wait      time.Duration // the longest
+	delay     time.Duration
+	live, old int // readings that were offered
 }
 
-func (b *bucket) update(limit budget, used, elapsed time.Duration) {
-	b.excess += used - b.used - time.Duration(limit.sustained*float64(elapsed))
-	b.excess = min(max(b.excess, 0), capacity*limit.burst)
-	b.used = used
-}
-
-// bursts returns the excess as a multiple of the budget's burst.
-func (b *bucket) bursts(limit budget) float64 { return float64(b.excess) / float64(limit.burst) }
-
-// A Controller decides which work one station admits.
+// A Controller is one station's admission control. Its zero value admits everything.
 type Controller struct {
-	// Usage measures the station. If it is nil, everything is admitted.
-	Usage func(node.Now) node.Usage
-	// Unsent estimates the bytes that the next round will send. It is needed only if the uplink has a limit.
-	Unsent func() int
+	began         time.Duration // the present round
+	present, last round
 
-	cpu, uplink bucket
-	sampledAt   time.Duration
-	uplinkLimit float64 // bytes a second; 0 for none
-	cores       float64
-	period      period
+	// These are in readings a second.
+	demand, lastDemand, smoothDemand, peakDemand float64
+	untroubled                                   float64 // the last demand after which work did not wait long
+	limit                                        float64 // 0 for none
+
+	cutting     bool
+	rounds      int
+	noPastUntil time.Duration
+	noPast      bool
+	Trace       func(wait time.Duration, demand, limit float64)
 }
 
-// A period is the last span of a second or more, and the fraction of each resource that was used in it.
-type period struct {
-	end                 time.Duration
-	cpuUsed, uplinkUsed time.Duration // in all, at its end
-	cpu, uplink         float64
+// NoteWait says that some work has waited for so long.
+func (c *Controller) NoteWait(d time.Duration) { c.present.wait = max(c.present.wait, d) }
+
+func (c *Controller) NoteDelay(d time.Duration) { c.present.delay = max(c.present.delay, d) }
+
+// NoteOffered counts readings that the station was asked to forward or to save, whether it took them or not.
+func (c *Controller) NoteOffered(live, old int) {
+	c.present.live += live
+	c.present.old += old
 }
 
-func (c *Controller) sample(now node.Now) {
-	if elapsed := now.Mono - c.sampledAt; c.Usage != nil && elapsed >= sampleEvery {
-		used := c.Usage(now)
-		c.cpu.update(cpuBudget, used.CPU, elapsed)
-		c.uplink.update(uplinkBudget, used.Uplink, elapsed)
-		c.sampledAt = now.Mono
-		c.uplinkLimit = used.UplinkLimit
-		c.cores = used.CPULimit
+// EndRound adjusts what is shed.
+func (c *Controller) EndRound(now node.Now) {
+	c.present.span = now.Mono - c.began
+	seconds := max(c.present.span+c.last.span, overloadWait).Seconds()
+	c.lastDemand, c.demand = c.demand, float64(c.present.live+c.last.live)/seconds
+	c.smoothDemand += (c.demand - c.smoothDemand) / 3
+	c.peakDemand = max(c.peakDemand, c.smoothDemand)
+	if c.rounds++; c.demand == 0 {
+		c.rounds = 0
 	}
-	if last, span := c.period, c.sampledAt-c.period.end; span >= time.Second {
-		c.period = period{
-			end: c.sampledAt, cpuUsed: c.cpu.used, uplinkUsed: c.uplink.used,
-			cpu:    float64(c.cpu.used-last.cpuUsed) / float64(span),
-			uplink: float64(c.uplink.used-last.uplinkUsed) / float64(span),
-		}
-	}
-}
+	lasting := min(c.present.wait, c.last.wait)
 
-// Level returns which work should now be refused.
-func (c *Controller) Level(now node.Now) Level {
-	c.sample(now)
-	fullest := max(c.cpu.bursts(cpuBudget), c.uplink.bursts(uplinkBudget))
-	if c.uplinkLimit > 0 {
-		// What waits for the next round has not used the uplink yet, and is allowed a burst of its own.
-		expected := c.uplink.excess + time.Duration(float64(c.Unsent())/c.uplinkLimit*float64(time.Second))
-		fullest = max(fullest, float64(expected)/float64(2*uplinkBudget.burst))
-	}
 	switch {
-	case fullest > readingsLimit:
-		return RefuseReadings
-	case fullest > fetchLimit:
-		return RefuseFetches
-	case fullest > sealedLimit:
-		return RefuseSealed
+	case off:
+	case c.limit == 0 && lasting > overloadWait:
+		if c.rounds <= 6 || c.untroubled > c.demand {
+			c.untroubled = c.demand
+		}
+		c.beginLimit(cut)
+	case c.limit == 0:
+		if max(c.present.delay, c.last.delay) < surgeDelay || c.demand < 1.2*c.untroubled {
+			c.untroubled = c.lastDemand
+		}
+	case lasting > targetWait:
+		c.limit = min(c.limit, c.demand)
+		if !c.cutting {
+			c.untroubled = c.limit * cut
+		}
+		if c.cutting = true; lasting > 2*overloadWait {
+			c.limit *= deepCut
+		} else {
+			c.limit *= cut
+		}
+		c.limit = max(c.limit, leastLimit)
+	case c.smoothDemand < ebb*c.peakDemand || c.limit > 1.2*c.smoothDemand:
+		c.limit = 0
+		c.untroubled = min(c.untroubled, c.demand)
+	default:
+		c.cutting = false
+		c.limit = max(min(c.limit*recovery, c.untroubled), c.limit*rise)
 	}
-	return AdmitAll
+
+	if lasting > pastWait {
+		c.noPastUntil = now.Mono + pastSpan
+	}
+	c.noPast = !off && now.Mono < c.noPastUntil && c.demand+float64(c.present.old+c.last.old)/seconds > leastLimit
+	if c.Trace != nil {
+		c.Trace(c.present.wait, c.demand, c.limit)
+	}
+	c.began, c.last, c.present = now.Mono, c.present, round{}
 }
 
-// Backpressure returns how long senders' sockets should now be left unread.
-func (c *Controller) Backpressure(now node.Now) time.Duration {
-	c.sample(now)
-	return time.Duration(max(0, c.cpu.bursts(cpuBudget)-backpressureLimit) * float64(cpuBudget.burst))
+func (c *Controller) beginLimit(factor float64) {
+	c.limit = max(c.untroubled*factor, leastLimit)
+	c.peakDemand = c.smoothDemand
+	c.cutting = true
 }
 
-// SpareUplink returns the bytes a second that live traffic leaves for history and repair, or 0 if the uplink has no limit.
-func (c *Controller) SpareUplink(now node.Now) float64 {
-	c.sample(now)
-	return c.uplinkLimit * max(historyCeiling-c.period.uplink, historyFloor)
+// Shedding returns the share of the vehicles whose readings are now shed.
+func (c *Controller) Shedding(now node.Now) reading.Share {
+	demand := max(c.demand, float64(c.present.live)/max(now.Mono-c.began, c.last.span, 500*time.Millisecond).Seconds()/1.2)
+	if c.limit == 0 && !off && c.rounds > 6 && max(c.present.delay, c.last.delay) > surgeDelay && demand > 2*c.untroubled {
+		c.beginLimit(deepCut)
+	}
+	if c.limit == 0 || c.limit >= demand {
+		return 0
+	}
+	return reading.Share((1 - c.limit/demand) * float64(reading.Whole))
 }
 
-// Busy reports whether the station uses so much of a resource that a round's work, coming all at once, could fill a bucket.
-func (c *Controller) Busy(now node.Now) bool {
-	return c.Level(now) > AdmitAll || max(c.period.cpu, c.period.uplink) > busyFraction
-}
+func (c *Controller) Limited() bool { return c.limit > 0 || c.present.delay > 200*time.Millisecond }
 
-// SpareCores returns the cores that are left for history and repair, or 0 if they are not known.
-// They stay well below the use at which anything is refused, since the work of a reply is only estimated.
-func (c *Controller) SpareCores(now node.Now) float64 {
-	const ceiling, floor = 0.6, 0.03
-	c.sample(now)
-	return c.cores * max(ceiling-c.period.cpu, floor)
+// HasRoomForThePast reports whether work that no live answer needs may be done.
+func (c *Controller) HasRoomForThePast() bool {
+	return !c.noPast && (c.limit == 0 || c.limit >= c.demand)
 }

@@ -49,7 +49,6 @@ func (st *stream) readSocket() {
 	}
 	for !ended && st.awaitWindow(streamWindow) {
 		st.principal.ThrottleInput(0)
-		st.server.awaitBackpressure()
 		err := st.socket.onReadable(func() (stop bool) {
 			ended = true // woken overwrites this, unless the logic has stopped
 			st.server.do(woken)
@@ -70,12 +69,12 @@ func (st *stream) noteWake(now node.Now) {
 }
 
 func (st *stream) mayRead() bool {
-	return !st.windowIsFull() && !st.principal.InputExhausted() && st.server.pauseLeft() <= 0
+	return !st.windowIsFull() && !st.principal.InputExhausted()
 }
 
 // drain offers what is in the socket, without waiting, and returns how many bytes that was.
 func (st *stream) drain(now node.Now) (total int) {
-	for st.unread = true; st.unread && !st.ended && total < maxReadBytes && st.mayRead(); {
+	for st.unread = true; st.unread && !st.ended && total < maxDrainBytes && st.mayRead(); {
 		n, err := st.readNow(st.freeSpace())
 		total += n
 		st.principal.ChargeInput(n)

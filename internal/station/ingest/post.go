@@ -28,7 +28,6 @@ func (s *Server) post(w http.ResponseWriter, r *http.Request) {
 		refuseSize(w, MaxBodyBytes)
 		return
 	}
-	s.awaitBackpressure()
 	memory := &reservation{bodies: s.bodies, principal: access.PrincipalOf(r.Context())}
 	defer memory.release()
 	control := http.NewResponseController(w)

@@ -13,8 +13,6 @@ package ingest
 
 import (
 	"net/http"
-	"sync/atomic"
-	"time"
 
 	"golang.org/x/sync/semaphore"
 
@@ -28,17 +26,12 @@ import (
 type Station interface {
 	// Offer hands over a batch, which may hold any values at all. The station calls done exactly
 	// once, as part of its logic and perhaps before Offer returns, with a status for each reading.
-	// The readings are the station's to read until then, and the statuses are not kept afterwards.
+	// The station does not keep the readings, and done does not keep the statuses.
 	Offer(now node.Now, readings []reading.Reading, done func([]reading.Status))
 }
 
 // A Server takes readings from senders and offers them to a station.
 type Server struct {
-	// Backpressure, if set, is asked after each offer how long the station needs before it reads any more.
-	Backpressure func(node.Now) time.Duration
-	pausedUntil  atomic.Int64 // since startedAt
-	startedAt    time.Time
-
 	do      func(func(node.Now))
 	station Station
 
@@ -46,39 +39,19 @@ type Server struct {
 	streams *semaphore.Weighted
 
 	// Only the station's logic uses these.
-	collecting bool      // the station calls Collect
-	collected  []*stream // the streams that Collect reads
-	waiting    int       // readings from streams that wait for an ack
+	collecting bool              // the station calls Collect
+	collected  []*stream         // the streams that Collect reads
+	decoded    []reading.Reading // the memory of the last batch, for reuse
+	waiting    int               // readings from streams that wait for an ack
 }
 
 // New returns a server that reaches the station's logic through do.
 func New(do func(func(node.Now)), station Station) *Server {
 	return &Server{
-		startedAt: time.Now(),
-		do:        do,
-		station:   station,
-		bodies:    semaphore.NewWeighted(maxBodiesBytes),
-		streams:   semaphore.NewWeighted(maxStreams),
-	}
-}
-
-func (s *Server) offer(now node.Now, readings []reading.Reading, done func([]reading.Status)) {
-	if s.station.Offer(now, readings, done); s.Backpressure == nil {
-		return
-	}
-	if pause := s.Backpressure(now); pause > 0 {
-		s.pausedUntil.Store(int64(time.Since(s.startedAt) + pause))
-	}
-}
-
-// pauseLeft is how long senders' bytes must still be left in their sockets.
-func (s *Server) pauseLeft() time.Duration {
-	return time.Duration(s.pausedUntil.Load()) - time.Since(s.startedAt)
-}
-
-func (s *Server) awaitBackpressure() {
-	for left := s.pauseLeft(); left > 0; left = s.pauseLeft() {
-		time.Sleep(left)
+		do:      do,
+		station: station,
+		bodies:  semaphore.NewWeighted(maxBodiesBytes),
+		streams: semaphore.NewWeighted(maxStreams),
 	}
 }
 

@@ -24,14 +24,16 @@ const (
 	// written, each batch counting as batchWeight more. TCP then holds its sender back.
 	streamWindow = 1 << 19
 	batchWeight  = 16
-	// Batches from all streams are answered unknown while this many readings wait for an ack.
+	// Batches from all streams are shed while this many readings wait for an ack.
 	maxWaiting = 1 << 21
 
 	// A batch or an MQTT packet counts against its token's rate as this many bytes more than it has.
 	batchBytes = 256
 
-	minReadBytes = 4 << 10
-	maxReadBytes = 1 << 20
+	// One read takes from minReadBytes to maxReadBytes, which fit in the processor's cache. One turn takes at most maxDrainBytes.
+	minReadBytes  = 4 << 10
+	maxReadBytes  = 64 << 10
+	maxDrainBytes = 1 << 20
 )
 
 // A stream is one sender's connection. Its HTTP handler reads batches, the station's logic decides their statuses,
@@ -116,7 +118,6 @@ func (st *stream) run() {
 // readConn offers batches as they arrive.
 func (st *stream) readConn() {
 	for more := true; more && st.awaitWindow(streamWindow); {
-		st.server.awaitBackpressure()
 		n, err := st.conn.Read(st.freeSpace())
 		st.filled(n)
 		st.principal.ThrottleInput(n)
@@ -135,7 +136,7 @@ func (st *stream) freeSpace() []byte {
 }
 
 // filled records that n bytes were read into freeSpace. The buffer grows until one read is enough to empty the
-// socket.
+// socket, or it has maxReadBytes.
 func (st *stream) filled(n int) (full bool) {
 	st.in = st.in[:len(st.in)+n]
 	full = len(st.in) == cap(st.in)
@@ -168,10 +169,10 @@ func (st *stream) offerBatches(now node.Now) {
 
 // An offer is a batch that waits for its ack. Offers are reused, so that a stream makes no garbage.
 type offer struct {
-	stream   *stream
-	number   uint32
-	readings []reading.Reading
-	done     func([]reading.Status) // the method complete, bound once
+	stream *stream
+	number uint32
+	size   int
+	done   func([]reading.Status) // the method complete, bound once
 }
 
 var offerPool sync.Pool
@@ -184,19 +185,21 @@ func (st *stream) offer(now node.Now, m batch.Message) {
 	}
 	o.stream = st
 	o.number = m.Number
-	o.readings = m.Readings(o.readings)
+	readings := m.Readings(st.server.decoded)
+	st.server.decoded = readings
+	o.size = len(readings)
 	st.principal.ChargeInput(batchBytes)
 	st.mu.Lock()
 	st.window += o.weight()
 	st.mu.Unlock()
-	if st.server.waiting += o.weight(); st.server.waiting > maxWaiting || len(o.readings) == 0 {
-		o.complete(slices.Repeat([]reading.Status{reading.Unknown}, len(o.readings)))
+	if st.server.waiting += o.weight(); st.server.waiting > maxWaiting || o.size == 0 {
+		o.complete(slices.Repeat([]reading.Status{reading.Shed}, o.size))
 		return
 	}
-	st.server.offer(now, o.readings, o.done)
+	st.server.station.Offer(now, readings, o.done)
 }
 
-func (o *offer) weight() int { return len(o.readings) + batchWeight }
+func (o *offer) weight() int { return o.size + batchWeight }
 
 // complete queues the ack for the writer. The writer runs when the logic has finished, and so sends all the acks of
 // a round together.

@@ -112,10 +112,11 @@ func TestABusyStreamWaitsToBeCollectedAndAnIdleOneDoesNot(t *testing.T) {
 func collectUntilIdle(t *testing.T, s *fakeStation, stream *client.Stream) {
 	var done sync.WaitGroup
 	s.do(s.Collect)
-	for range 2 {
-		sendChecked(t, stream, &done, 1)
-		done.Wait()
-	}
+	sendChecked(t, stream, &done, 1)
+	done.Wait()
+	s.do(func(node.Now) {}) // or one wake-up could read both batches
+	sendChecked(t, stream, &done, 1)
+	done.Wait()
 	s.await(t, "the stream was collected", func() bool { return len(s.collected) == 1 })
 
 	sendChecked(t, stream, &done, 1)
@@ -148,14 +149,14 @@ func TestAStreamIsHeldBackWhileItsAcksAreOutstanding(t *testing.T) {
 	done.Wait()
 }
 
-func TestAnOverloadedStationAnswersUnknownWithoutOffering(t *testing.T) {
+func TestAnOverloadedStationShedsWithoutOffering(t *testing.T) {
 	s := newStation()
 	s.waiting = maxWaiting
 	ack := make(chan reading.Status)
 	if err := dial(t, s.listen(t), client.SendOptions{}).Send([]reading.Reading{good}, func(v []reading.Status) { ack <- v[0] }); err != nil {
 		t.Fatal(err)
 	}
-	if got := <-ack; got != reading.Unknown || len(s.offered) > 0 {
+	if got := <-ack; got != reading.Shed || len(s.offered) > 0 {
 		t.Errorf("got %v, with %d offered", got, len(s.offered))
 	}
 }

@@ -24,6 +24,7 @@ const (
 	kindSealIntent // then a second
 	kindUnobserved // then CBOR
 	kindClose      // then CBOR
+	kindShed       // then CBOR
 )
 
 // BatchesEntry makes an entry in buf of any number of checked batches that lie end to end. The log must have all of an
@@ -82,6 +83,8 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 		return applyCBOR(l.begin, body, o)
 	case kindUnobserved:
 		return applyCBOR(l.markUnobserved, body, o)
+	case kindShed:
+		return applyCBOR(l.countShed, body, o)
 	case kindClose:
 		return applyCBOR(l.close, body, o)
 	default:
@@ -90,7 +93,7 @@ func (l *Ledger) Apply(index uint64, entry []byte, o Observer) error {
 }
 
 func (l *Ledger) applyBatches(index uint64, body []byte, o Observer) error {
-	batches, err := l.decoder.Append(nil, body)
+	batches, err := l.decoder.Append(l.spareBuffer(), body)
 	if err != nil {
 		return err
 	}
@@ -98,7 +101,10 @@ func (l *Ledger) applyBatches(index uint64, body []byte, o Observer) error {
 		l.dictionaryEntries = l.dictionaryEntries[:0]
 	}
 	l.dictionaryEntries = append(l.dictionaryEntries, index)
+	l.buffers = append(l.buffers, buffer{bytes: batches})
+	newest := &l.buffers[len(l.buffers)-1].newest
 	return eachBatch(index, batches, func(id batchID, b packed.Batch) {
+		*newest = max(*newest, b.Second())
 		if b.Second() <= l.sealed {
 			o.Missed(b)
 		} else {

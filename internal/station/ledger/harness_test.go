@@ -102,16 +102,22 @@ func (g *group) Accepted(b packed.Batch, statuses []reading.Status) {
 }
 
 func (g *group) Missed(b packed.Batch) {
+	search := g.NewSearch()
+	if g.Evicted(b.Second()) {
+		g.Include(search, b, 0)
+	}
+	g.run(search)
+	g.statuses, _ = g.Lookup(b, search)
+}
+
+func (g *group) run(search *Search) {
 	var entries [][]byte
-	for _, index := range g.Evicted(b.Second()) {
+	for _, index := range search.Indexes() {
 		entries = append(entries, g.log[index])
 	}
-	x, err := ReadExcerpt(&g.City.Grid, b.Second(), g.Evicted(b.Second()), entries)
-	if err != nil {
+	if err := search.Run(entries); err != nil {
 		panic(err)
 	}
-	g.Load(x)
-	g.statuses, _ = g.Lookup(b)
 }
 
 func (g *group) Framed(_ reading.Second, b []byte) { g.frames = append(g.frames, b) }

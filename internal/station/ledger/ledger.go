@@ -20,8 +20,8 @@
 //
 // # Unobserved seconds
 //
-// A leader logs the seconds in which its group was down or refused readings. That changes no
-// status. Their frames are marked, so that an outage is not mistaken for empty roads.
+// A leader logs the seconds in which its group was down, and how many readings of each second were shed. That changes no
+// status. The frames say so, so that neither an outage nor an overload is mistaken for empty roads.
 //
 // # Slot transfers
 //
@@ -56,7 +56,7 @@ type Config struct {
 
 // An Observer is told what an entry does, while it is applied.
 type Observer interface {
-	// Accepted is called for each batch of an open second. Statuses is nil if all were saved.
+	// Accepted is called for each batch of an open second, which it must not keep. Statuses is nil if all were saved.
 	Accepted(b packed.Batch, statuses []reading.Status)
 	// Missed is called for each batch of a sealed second. Lookup knows what became of its readings.
 	Missed(b packed.Batch)
@@ -69,6 +69,8 @@ type Observer interface {
 // A Ledger is not safe for concurrent use.
 type Ledger struct {
 	Config
+	// OlderInMemory is how many seconds before the newest sealed one can be looked up without a Search. It changes no result.
+	OlderInMemory reading.Second
 
 	sealed   reading.Second // the newest sealed second
 	accepted reading.Second // the newest second in which a reading was saved
@@ -82,13 +84,16 @@ type Ledger struct {
 	closed bool
 
 	unobserved []Unobserved // those that end after the newest sealed second
+	shed       []Shed       // one for each open second that has any
 
 	// known is the oldest second whose readings were all applied here. It alone
 	// differs between members, since each may have begun from another snapshot.
-	known reading.Second
-	saved map[reading.Second]*savedSecond
+	known         reading.Second
+	saved         map[reading.Second]*savedSecond
+	evictedBefore reading.Second
 
 	decoder           *packed.Decoder
+	buffers           []buffer // that hold the decoded batches, oldest first
 	dictionaryEntries []uint64 // the log indexes of the entries from which the decoder has its dictionary
 
 	speculative []byte // the frame of the intent's second, until an entry may have changed it

@@ -46,14 +46,13 @@ func TestASealedSecondLeavesMemoryAndIsLookedUpInTheLog(t *testing.T) {
 	w.deliverOffer(home.Offers()[0])
 	expect(t, "one that comes after", g.offer(saved), reading.Saved)
 	g.seal(second + 1)
-	if _, ok := g.Lookup(batchOf(&w.city.Grid, saved)); ok || g.saved[second].blocks != nil {
+	if _, ok := g.Lookup(batchOf(&w.city.Grid, saved), nil); ok || g.saved[second].blocks != nil {
 		t.Fatal("the second is still in memory")
 	}
 	expect(t, "the resend of the saved one", g.offer(saved), reading.Saved)
 	expect(t, "the resend of the refused one, which is in the log too", g.offer(refused), reading.Late)
-	g.seal(second + 2 + lookupIdle)
-	if g.Evicted(second) == nil {
-		t.Error("the second stays in memory without lookups")
+	if !g.Evicted(second) {
+		t.Error("the second is back in memory")
 	}
 }
 
@@ -63,8 +62,8 @@ func TestASecondWithNothingSavedNeedsNoEntriesThatMayBeCompacted(t *testing.T) {
 	refused := w.reading(1, 0, firstSecond+1, 10)
 	expect(t, "a reading of another group", g.offer(refused), ownership.NotOwner)
 	g.seal(firstSecond + 3)
-	if _, ok := g.Lookup(batchOf(&w.city.Grid, refused)); !ok {
-		t.Errorf("the lookup needs entries %v", g.Evicted(firstSecond+1))
+	if _, ok := g.Lookup(batchOf(&w.city.Grid, refused), nil); !ok {
+		t.Error("the lookup needs a search")
 	}
 }
 
@@ -273,18 +272,29 @@ func BenchmarkSecond(b *testing.B) {
 	}
 }
 
-func TestASenderThatStaysBehindSoonNeedsNoReadsOfTheLog(t *testing.T) {
-	const lag = 4
+func TestOneSearchServesManySecondsAndIgnoresCopiesThatCameAfterTheirSeal(t *testing.T) {
 	w := newHarness(t)
 	g := w.groups[0]
+	w.city.ResendHorizonS = 60
+	var batches []packed.Batch
 	for second := firstSecond; second < firstSecond+20; second++ {
-		g.offer(w.reading(1, 0, second, 10))
+		saved, late := w.reading(1, 0, second, 10), w.reading(2, 0, second, 10)
+		g.offer(saved)
 		g.seal(second)
-		if old := second - lag; old >= firstSecond {
-			if g.Evicted(old) != nil && old >= firstSecond+lag {
-				t.Errorf("second %d must be read", old-firstSecond)
-			}
-			expect(t, "a resend", g.offer(w.reading(1, 0, old, 10)), reading.Saved)
+		g.offer(late)
+		batches = append(batches, batchOf(&w.city.Grid, saved, late))
+	}
+	g.seal(firstSecond + 21)
+	search := g.NewSearch()
+	for _, b := range batches {
+		if !g.Include(search, b, len(g.log)) {
+			t.Fatalf("second %d is left out", b.Second()-firstSecond)
 		}
+	}
+	g.run(search)
+	for _, b := range batches {
+		statuses, _ := g.Lookup(b, search)
+		expect(t, "the saved reading", statuses[0], reading.Saved)
+		expect(t, "the late one", statuses[1], reading.Late)
 	}
 }

@@ -1,32 +1,22 @@
 package ledger
 
 import (
-	"maps"
 	"slices"
 
-	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/ownership"
 	"github.com/gridline/gridline/internal/model/packed"
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
 // Few readings are sent again after their seal, and the log has all of them on disk until the resend horizon.
-// So a second is evicted from memory at the next seal, and loaded from the log if a lookup needs it.
-
-const (
-	// A second that has been looked up stays until this many seals pass without a lookup.
-	// A steady trickle of late readings therefore costs few reads.
-	lookupIdle = 3
-	// maxCached bounds the readings of sealed seconds in memory, unless one second alone has more.
-	maxCached = 1 << 21
-)
+// So a second is soon evicted from memory, and a lookup then searches the log (search.go).
 
 // Lookup returns the status of each reading in a batch whose second is sealed.
-// It reports false if that second must first be given to Load.
+// It reports false if that second is evicted, unless it is given a search that has included the batch and has run.
 //
 // Late is final: the group owned the slot when it sealed the second, and a
 // slot is only ever transferred from a second that is not yet sealed.
-func (l *Ledger) Lookup(b packed.Batch) ([]reading.Status, bool) {
+func (l *Ledger) Lookup(b packed.Batch, search *Search) ([]reading.Status, bool) {
 	second := b.Second()
 	switch {
 	case second < l.ClusterStart:
@@ -37,11 +27,11 @@ func (l *Ledger) Lookup(b packed.Batch) ([]reading.Status, bool) {
 		return slices.Repeat([]reading.Status{reading.Expired}, b.Len()), true
 	}
 	s := l.saved[second]
-	if s != nil {
-		if s.evicted {
+	if l.Evicted(second) {
+		if search == nil {
 			return nil, false
 		}
-		s.lastUsed = l.sealed
+		s = &search.seconds[second].found
 	}
 	statuses := make([]reading.Status, b.Len())
 	places := l.holdings.in(b.Block())
@@ -69,95 +59,15 @@ func (l *Ledger) indexOf(s *savedBlock) *recordSet {
 	return s.index
 }
 
-// Evicted returns the log indexes of the entries that ReadExcerpt needs for a second, or nil if it needs none.
-func (l *Ledger) Evicted(second reading.Second) []uint64 {
-	if s := l.saved[second]; s != nil && s.evicted {
-		return s.entries
-	}
-	return nil
-}
-
-// An Excerpt is the batches of one second, as they were read back from the log.
-type Excerpt struct {
-	second  reading.Second
-	ids     []batchID
-	batches []packed.Batch
-}
-
-// ReadExcerpt decodes the entries at the indexes that Evicted has named. An error means that they are not those.
-// They can span several seconds of a busy group, so this is apart from Load, and can be done in the background.
-func ReadExcerpt(g *grid.Grid, second reading.Second, indexes []uint64, entries [][]byte) (*Excerpt, error) {
-	x := &Excerpt{second: second}
-	decoder := packed.NewDecoder(g)
-	var batches []byte
-	for i, entry := range entries {
-		var err error
-		if batches, err = decoder.Append(batches[:0], entry[1:]); err != nil {
-			return nil, err
-		}
-		err = eachBatch(indexes[i], batches, func(id batchID, b packed.Batch) {
-			if b.Second() == second {
-				x.ids = append(x.ids, id)
-				x.batches = append(x.batches, slices.Clone(b))
-			}
-		})
-		if err != nil {
-			return nil, err
-		}
-	}
-	return x, nil
-}
-
-// Load brings an evicted second back into memory.
-func (l *Ledger) Load(x *Excerpt) {
-	s := l.saved[x.second]
-	if s == nil || !s.evicted {
-		return
-	}
-	l.makeRoom(s.count)
-	for i, b := range x.batches {
-		s.keep(b, s.refusals[x.ids[i]])
-	}
-	s.evicted = false
-	s.lastUsed = l.sealed
-}
-
-// evictIdle is called after a seal. The newest sealed second stays, since most late readings are of that one. So do all that
-// follow one that is being looked up: senders that have fallen behind will ask for those next, just when CPU is short.
-func (l *Ledger) evictIdle() {
-	horizon := l.Horizon()
-	maps.DeleteFunc(l.saved, func(second reading.Second, _ *savedSecond) bool { return second < horizon })
-	keepFrom := l.sealed
+// evictOld is called after a seal. The newest sealed second stays, since most late readings are of that one.
+func (l *Ledger) evictOld() {
+	l.evictedBefore = l.sealed - l.OlderInMemory
 	for second, s := range l.saved {
-		if s.lastUsed >= l.sealed-lookupIdle {
-			keepFrom = min(keepFrom, second)
+		if second < l.Horizon() {
+			delete(l.saved, second)
+		} else if second < l.evictedBefore {
+			s.blocks = nil
+			s.evicted = len(s.entries) > 0
 		}
 	}
-	for second, s := range l.saved {
-		if second < keepFrom {
-			s.evict()
-		}
-	}
-	l.makeRoom(0)
-}
-
-// makeRoom evicts the oldest seconds, until so many more readings fit.
-func (l *Ledger) makeRoom(readings int) {
-	var cached []reading.Second
-	for second, s := range l.saved {
-		if second < l.sealed && s.blocks != nil {
-			cached = append(cached, second)
-			readings += s.count
-		}
-	}
-	slices.Sort(cached)
-	for ; readings > maxCached && len(cached) > 0; cached = cached[1:] {
-		readings -= l.saved[cached[0]].count
-		l.saved[cached[0]].evict()
-	}
-}
-
-func (s *savedSecond) evict() {
-	s.blocks = nil
-	s.evicted = len(s.entries) > 0
 }

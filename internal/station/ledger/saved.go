@@ -12,11 +12,9 @@ import (
 type savedSecond struct {
 	entries  []uint64                     // the log indexes of the entries that are needed to decode its saved readings, in order
 	refusals map[batchID][]reading.Status // of the batches that were not saved in full
-	count    int                          // of its readings, duplicates included
 
-	blocks   []*savedBlock // nil once it is evicted: see lookup.go
-	evicted  bool
-	lastUsed reading.Second // the ledger's sealed second at the last lookup, or 0
+	blocks  []*savedBlock // nil once it is evicted: see lookup.go
+	evicted bool
 }
 
 // A batchID is the log index of a batch's entry, and the batch's number within that entry.
@@ -73,7 +71,6 @@ func (l *Ledger) accept(id batchID, b packed.Batch) []reading.Status {
 	if saved > 0 {
 		s.needs(l.dictionaryEntries)
 	}
-	s.count += saved
 	s.keep(b, statuses)
 	return statuses
 }
@@ -143,4 +140,29 @@ func (l *Ledger) refusal(h *holding, second reading.Second, r packed.Record) rea
 		return reading.Expired // it belonged to an earlier epoch, or to a group that had slots from it
 	}
 	return ownership.NotOwner
+}
+
+// A buffer is one entry's batches, decoded. Those are most of what a station would allocate, so buffers are used again.
+type buffer struct {
+	bytes  []byte
+	newest reading.Second // of its batches
+}
+
+// spareBuffer returns a buffer whose seconds have all been evicted, or nil. It frees the spares beyond a second's needs.
+func (l *Ledger) spareBuffer() []byte {
+	const maxSpares, maxBuffers = 4, 64
+	if len(l.buffers) >= maxBuffers { // the oldest may be of a second that is far ahead
+		l.buffers = slices.Delete(l.buffers, 0, 1)
+	}
+	spares := 0
+	for spares < len(l.buffers) && l.buffers[spares].newest < l.evictedBefore {
+		spares++
+	}
+	if spares == 0 {
+		return nil
+	}
+	taken := max(0, spares-maxSpares)
+	b := l.buffers[taken].bytes
+	l.buffers = slices.Delete(l.buffers, 0, taken+1)
+	return b[:0]
 }

@@ -24,7 +24,7 @@ func (l *Ledger) sealThrough(through reading.Second, o Observer) {
 	}
 	l.speculative = nil
 	l.forgetUnobserved()
-	l.evictIdle()
+	l.evictOld()
 	l.holdings.forget(l.Horizon())
 }
 
@@ -75,6 +75,7 @@ func (l *Ledger) frame(second reading.Second) []byte {
 			fb.addAttributes(f.Shares, places)
 		}
 	}
+	f.Shed = l.shedShare(second, len(fb.speeds))
 	return f.Encode()
 }
 

@@ -125,3 +125,10 @@ func (s *stallDetector) check(now time.Duration) {
 		s.graceUntil = now + stallGrace
 	}
 }
+
+// BackOff says that this station is short of CPU. Its peers probably are too, so their silence is borne for longer.
+func (h *Host) BackOff(now node.Now) {
+	for _, g := range h.groups {
+		g.election.backoffUntil = max(g.election.backoffUntil, now.Mono+2*time.Second)
+	}
+}

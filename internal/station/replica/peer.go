@@ -1,6 +1,7 @@
 package replica
 
 import (
+	"os"
 	"slices"
 	"time"
 
@@ -14,6 +15,8 @@ const (
 	maxMessage = 1 << 20 // bytes of entries after which a message is sent without waiting for more
 	peerMemory = 10 * time.Minute
 )
+
+var xResign = os.Getenv("X_RESIGN") != "0"
 
 // A peer is another station that shares, or asks about, a group.
 type peer struct {
@@ -170,7 +173,7 @@ func (h *Host) sendTo(now node.Now, p *peer) {
 	p.out.Number = h.sent
 	p.out.Wall = now.Wall
 	p.out.Slow = now.Mono < h.slowUntil
-	p.out.Starved = now.Mono < h.starvedUntil
+	p.out.Starved = xResign && now.Mono < h.starvedUntil
 	p.out.Fenced = len(p.out.Statuses) > 0 && p.savedRun == p.run
 	p.out.Runs = h.appendRuns(p.out.Runs, p.id)
 	h.Env.Send(p.name, &p.out)

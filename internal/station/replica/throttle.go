@@ -40,7 +40,9 @@ func (h *Host) sendHeld(now node.Now, f *follower) time.Duration {
 			return now.Mono + throttleRetry
 		}
 		f.sentAt = now.Mono
-		h.enqueue(now, f.id, f.held[0])
+		if h.enqueue(now, f.id, f.held[0]); p.outSize >= shortQueue {
+			h.sendTo(now, p)
+		}
 	}
 	return never
 }

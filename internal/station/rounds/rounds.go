@@ -25,6 +25,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/admission"
 )
 
 const (
@@ -46,6 +47,8 @@ const (
 	// the first commit, and mergers the time after the last.
 	crossedAtMiddle = 0.3
 )
+
+var xSlow = admission.X("SLOW", 1) > 0
 
 // slowSpan is for how many seconds after a slow reading a station expects more.
 const slowSpan = 5
@@ -144,7 +147,7 @@ func (s *Schedule) NextSeal(now node.Now) {
 		s.CloseAt = s.SealAt - s.closeMargin()
 	}
 	s.ForwardSlowAt = s.CommitSlowAt() - s.slowMargin()
-	if s.sealing > s.slow+slowSpan || s.ForwardSlowAt <= now.Mono {
+	if !xSlow || s.sealing > s.slow+slowSpan || s.ForwardSlowAt <= now.Mono {
 		s.ForwardSlowAt = Never
 	}
 }

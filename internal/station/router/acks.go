@@ -1,6 +1,7 @@
 package router
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/gridline/gridline/internal/model/ownership"
@@ -12,6 +13,7 @@ import (
 
 // ReceiveAcks takes a station's reply to any number of this router's messages.
 func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
+	r.noteShedding(now, from, *cmp.Or(acks.Shedding, &wire.Shedding{}))
 	for _, id := range acks.Saved {
 		if b := r.batches[id]; b != nil && b.stage != filling {
 			b.queue.noteAck(now, from)

@@ -14,10 +14,8 @@ import (
 const (
 	// A batch of this many readings does not wait for a round.
 	fullBatch = 1 << 12
-	// maxPooled bounds the bytes of the batches that are kept for reuse.
-	maxPooled = 8 << 20
-	// poolUses is some seconds of a typical station's batches.
-	poolUses = 512
+	// maxSpares is how many batches each group keeps for reuse.
+	maxSpares = 8
 )
 
 // A batchKey is what the readings of one batch have in common.
@@ -41,6 +39,7 @@ type batch struct {
 	positions []int32 // of each reading in its request
 	runs      []run
 
+	old      bool // it was begun too late for its readings to be saved
 	stage    stage
 	sentAt   time.Duration
 	ackDue   time.Duration
@@ -63,17 +62,15 @@ const (
 	done
 )
 
-// add puts a reading in the batch for its key, or calls it unknown if there is no room.
-func (r *Router) add(now node.Now, key batchKey, record packed.Record, req *request, position int32) {
+// add puts a reading in the batch for its key, or reports false if there is no room.
+func (r *Router) add(now node.Now, key batchKey, record packed.Record, req *request, position int32) bool {
 	b := r.cache[key.hash()]
 	if b == nil || b.batchKey != key {
 		b = r.batchFor(now, key)
 	}
 	if b == nil || b.queue.held >= MaxHeldPerGroup || r.held >= maxHeld {
-		req.statuses[position] = reading.Unknown
 		r.Counts.NoRoom++
-		r.noteRefusal(now, key.group, key.second)
-		return
+		return false
 	}
 	if len(b.runs) == 0 || b.runs[len(b.runs)-1].request != req {
 		b.runs = append(b.runs, run{req, len(b.positions)})
@@ -84,10 +81,14 @@ func (r *Router) add(now node.Now, key batchKey, record packed.Record, req *requ
 	b.queue.held++
 	b.queue.added++
 	r.held++
+	if b.old {
+		r.heldOld++
+	}
 	if len(b.positions) == fullBatch {
 		r.close(b)
 		r.wake = now.Mono
 	}
+	return true
 }
 
 // batchFor returns the batch that is being filled for a key, or nil if there is no room for one.
@@ -101,9 +102,9 @@ func (r *Router) batchFor(now node.Now, key batchKey) *batch {
 			return nil
 		}
 		r.lastID++
-		b = r.pool.get()
+		b = q.spare()
 		*b = batch{
-			batchKey: key, id: r.lastID, queue: q, deadline: now.Mono + untilBegun + limits.RoutingTimeout,
+			batchKey: key, id: r.lastID, queue: q, old: key.second < r.oldBefore(now), deadline: now.Mono + untilBegun + limits.RoutingTimeout,
 			contents: packed.NewBatch(b.contents, key.second, key.block), positions: b.positions[:0], runs: b.runs[:0],
 		}
 		r.batches[b.id] = b
@@ -133,6 +134,9 @@ func (r *Router) finish(now node.Now, b *batch, all reading.Status, statuses []r
 	delete(r.batches, b.id)
 	b.queue.held -= len(b.positions)
 	r.held -= len(b.positions)
+	if b.old {
+		r.heldOld -= len(b.positions)
+	}
 
 	for i, run := range b.runs {
 		req := run.request
@@ -164,37 +168,25 @@ func (r *Router) redirect(now node.Now, b *batch, i int, req *request) {
 	r.Counts.Redirected++
 	record := b.contents.At(i)
 	owner := r.routes.owner(record.Cell(&r.View.City.Grid, b.block), record.Vehicle, b.second)
-	r.add(now, batchKey{b.second, owner, b.block}, record, req, b.positions[i])
-}
-
-// A pool keeps batches that are done, so that their memory is used again. It is emptied now and then, because
-// each batch would come to be as large as the largest, and there would be as many as were ever needed at once.
-type pool struct {
-	free  []*batch
-	bytes int
-	uses  int // since it was last emptied
-}
-
-func (p *pool) get() *batch {
-	if p.uses++; p.uses == poolUses {
-		*p = pool{}
+	if !r.add(now, batchKey{b.second, owner, b.block}, record, req, b.positions[i]) {
+		req.statuses[b.positions[i]] = reading.Unknown
+		r.countShed(owner, b.second, 1)
 	}
-	if len(p.free) == 0 {
+}
+
+// reuse keeps a batch to which nothing refers any more. A group's batches are of about one size, so each has its own spares.
+func (q *sendQueue) reuse(b *batch) {
+	clear(b.runs)
+	if len(q.spares) < maxSpares && cap(b.contents) < 8*len(b.contents)+4<<10 {
+		q.spares = append(q.spares, b)
+	}
+}
+
+func (q *sendQueue) spare() *batch {
+	if len(q.spares) == 0 {
 		return new(batch)
 	}
-	b := p.free[len(p.free)-1]
-	p.free = p.free[:len(p.free)-1]
-	p.bytes -= b.memory()
+	b := q.spares[len(q.spares)-1]
+	q.spares = q.spares[:len(q.spares)-1]
 	return b
 }
-
-// put takes a batch to which nothing refers any more.
-func (p *pool) put(b *batch) {
-	clear(b.runs)
-	if p.bytes+b.memory() <= maxPooled {
-		p.free = append(p.free, b)
-		p.bytes += b.memory()
-	}
-}
-
-func (b *batch) memory() int { return 1024 + cap(b.contents) }

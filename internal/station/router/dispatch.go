@@ -32,12 +32,15 @@ const (
 // A sendQueue is the batches for one group, and what is known of its leader.
 type sendQueue struct {
 	group   city.StationID
-	batches []*batch      // oldest first
+	batches []*batch // oldest first
+	spares  []*batch
 	held    int           // readings
 	added   int           // readings since the last flush
 	usedAt  time.Duration // when its newest batch was begun
 
-	refused []reading.Second // in which readings were refused, and of which the leader is yet to be told
+	shed          []wire.ShedCount // of which the leader is yet to be told
+	shedding      wire.Shedding    // what the leader has asked for
+	sheddingUntil time.Duration
 
 	leader     string // empty if unknown
 	leaderHint string // a leader that some member has named, who may not be in the view yet
@@ -49,6 +52,14 @@ type sendQueue struct {
 }
 
 func (r *Router) queueFor(group city.StationID) *sendQueue {
+	recent := &r.recent[uint8(group)]
+	if *recent == nil || (*recent).group != group {
+		*recent = r.findQueue(group)
+	}
+	return *recent
+}
+
+func (r *Router) findQueue(group city.StationID) *sendQueue {
 	at, found := slices.BinarySearchFunc(r.queues, group, func(q *sendQueue, g city.StationID) int { return cmp.Compare(q.group, g) })
 	if !found {
 		q := &sendQueue{group: group}
@@ -100,9 +111,10 @@ type Flush uint8
 
 // A round flushes remote groups in its first step, and local ones in its second.
 const (
-	flushNone   Flush = iota
-	FlushRemote       // the groups that other stations lead
-	FlushLocal        // those that this station leads
+	flushNone    Flush = iota
+	flushClosing       // none, since the batches of the closing second are already closed
+	FlushRemote        // the groups that other stations lead
+	FlushLocal         // those that this station leads
 )
 
 // Wake returns when Advance next has something to do.
@@ -128,7 +140,7 @@ func (r *Router) FlushThrough(now node.Now, second reading.Second) {
 			}
 		}
 	}
-	r.Dispatch(now, flushNone)
+	r.Dispatch(now, flushClosing)
 }
 
 // Dispatch sends all that is due, in one message to each peer, and gives up on the batches that have timed out.
@@ -144,7 +156,10 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		if flush {
 			q.added = 0
 		}
-		r.sendRefusals(now, q, &out)
+		closing := func(c wire.ShedCount) bool { return c.Second == r.Schedule.Sealing() }
+		if flush || which == flushClosing && slices.ContainsFunc(q.shed, closing) {
+			r.sendShedCounts(now, q, &out)
+		}
 		if len(q.batches) == 0 {
 			continue
 		}
@@ -174,7 +189,7 @@ func (r *Router) expire(now node.Now, q *sendQueue) {
 	}
 	q.batches = slices.DeleteFunc(q.batches, func(b *batch) bool {
 		if b.stage == done {
-			r.pool.put(b)
+			q.reuse(b)
 		}
 		return b.stage == done
 	})
@@ -198,7 +213,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 		}
 		if b.stage == sent {
 			overdue = overdue || b.resent || now.Mono >= b.ackDue
-			if now.Mono-b.sentAt > r.Schedule.Interval()+resendAfter && queued == 0 {
+			if now.Mono-b.sentAt > r.Schedule.Interval()+resendAfter && queued == 0 && xAgain {
 				b.stage = ready
 				b.resent = true
 			}

@@ -7,6 +7,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/outbox"
 )
 
@@ -19,8 +20,11 @@ const (
 	slowSpan       = 5 * time.Second
 )
 
+var xAgain = admission.X("AGAIN", 1) > 0
+var xAsk = admission.X("ASK", 1)
+
 func (q *sendQueue) ackTimeout(now node.Now) time.Duration {
-	if now.Mono < q.slowUntil {
+	if xAsk == 0 || xAsk == 1 && now.Mono < q.slowUntil {
 		return slowAckTimeout
 	}
 	return ackTimeout

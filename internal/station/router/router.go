@@ -7,6 +7,8 @@
 package router
 
 import (
+	"math"
+	"math/bits"
 	"time"
 
 	"github.com/gridline/gridline/internal/limits"
@@ -46,8 +48,9 @@ type Config struct {
 // Counts are numbers of readings.
 type Counts struct {
 	Received    int // from senders
-	NoRoom      int // of those, refused because the router was full
-	NotAdmitted int // of those, refused by admission control
+	NoRoom      int // of those, shed because the router was full
+	NotAdmitted int // of those, shed by admission control
+	Old         int // of those, too old to be saved
 	Redirected  int // forwarded again, to another group
 }
 
@@ -57,7 +60,8 @@ type Router struct {
 	Counts Counts // the caller may reset them
 
 	routes    routes
-	queues    []*sendQueue // in order of group
+	queues    []*sendQueue    // in order of group
+	recent    [256]*sendQueue // of those, the last to be found under the low byte of its group
 	wake      time.Duration
 	overdueAt time.Duration // when an ack is next overdue
 
@@ -66,7 +70,9 @@ type Router struct {
 	cache   [256]*batch         // of those, the last to be found under each hash
 	lastID  uint64
 	held    int // readings
-	pool    pool
+	heldOld int // of those, in batches that were too old to be saved
+
+	sheddingUntil time.Duration // the latest of any queue whose leader has asked for something to be shed
 }
 
 // A request is the readings of one call of Offer, while some of their statuses are pending.
@@ -91,13 +97,18 @@ func New(c Config) *Router {
 }
 
 // Offer takes a sender's readings, and calls done exactly once with the status of each. It does not
-// keep the slice. Readings of seconds before admitFrom are refused, and their status is unknown.
-func (r *Router) Offer(now node.Now, readings []reading.Reading, admitFrom reading.Second, done func([]reading.Status)) {
+// keep the slice. It sheds what it is told to, and what the groups' leaders have asked for.
+func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) {
 	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, done: done}
 	g := &r.View.City.Grid
 	clock := r.Schedule.Clock(now)
 	oldest, newest := max(0, clock-1000*int64(r.View.City.ResendHorizonS)), clock+limits.MaxReadingAheadMS
-	admitted := admitFrom.Millis()
+	oldBefore := r.oldBefore(now)
+	liveFrom := oldBefore.Millis()
+	if shedding.Vehicles == 0 {
+		liveFrom = math.MaxInt64
+	}
+	sample := 1 << bits.Len(uint(min(len(readings), 2047)/128))
 	for i := range readings {
 		switch in := &readings[i]; {
 		case !g.Box.Contains(in.Position) || in.Speed > reading.MaxSpeed || !in.Attributes.Valid():
@@ -111,14 +122,28 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, admitFrom readi
 			req.statuses[i] = reading.Early
 		case in.Time < oldest:
 			req.statuses[i] = reading.Expired
-		case in.Time < admitted:
-			req.statuses[i] = reading.Unknown
-			r.Counts.NotAdmitted++
-			r.noteNotAdmitted(now, in)
+		case in.Time >= liveFrom && shedding.Vehicles.Includes(in.Vehicle):
+			// This must cost very little, so the groups' counts of a large request are estimated from a sample.
+			req.statuses[i] = reading.Shed
+			if r.Counts.NotAdmitted++; r.Counts.NotAdmitted&(sample-1) == 0 {
+				cell, _, _ := g.Locate(in.Position)
+				r.countShed(r.routes.owner(cell, in.Vehicle, in.Second()), in.Second(), sample)
+			}
 		default:
 			second := in.Second()
 			cell, block, record := packed.Pack(g, in, second)
-			r.add(now, batchKey{second, r.routes.owner(cell, in.Vehicle, second), block}, record, req, int32(i))
+			group := r.routes.owner(cell, in.Vehicle, second)
+			old := second < oldBefore
+			if old {
+				r.Counts.Old++
+			}
+			if r.sheds(now, shedding, group, in.Vehicle, old) {
+				r.Counts.NotAdmitted++
+			} else if r.add(now, batchKey{second, group, block}, record, req, int32(i)) {
+				continue
+			}
+			req.statuses[i] = reading.Shed
+			r.countShed(group, max(second, oldBefore-1), 1)
 		}
 	}
 	r.Counts.Received += len(readings)
@@ -126,6 +151,11 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, admitFrom readi
 		r.wake = now.Mono
 	}
 	r.answerIfDone(now, req)
+}
+
+// oldBefore returns the newest second whose grace is over. A leader that is behind may still save readings of that one.
+func (r *Router) oldBefore(now node.Now) reading.Second {
+	return r.Schedule.Sealable(r.Schedule.Clock(now))
 }
 
 func (r *Router) answerIfDone(now node.Now, req *request) {

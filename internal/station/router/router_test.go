@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
 
@@ -38,7 +39,7 @@ func TestAReadingIsEarlyOnlyIfTheStationsOwnClockAgrees(t *testing.T) {
 	now := node.Now{Wall: 1_800_000_000_000}
 	r, _ := newSpareRouter(t, node.Now{Wall: now.Wall - 8000}) // as if its peers' messages took 8 s
 	var got []reading.Status
-	r.Offer(now, []reading.Reading{{Time: now.Wall}, {Time: now.Wall + 5001}}, 0, func(s []reading.Status) { got = s })
+	r.Offer(now, []reading.Reading{{Time: now.Wall}, {Time: now.Wall + 5001}}, wire.Shedding{}, func(s []reading.Status) { got = s })
 	if want := []reading.Status{reading.Unknown, reading.Early}; !slices.Equal(got, want) {
 		t.Errorf("got %v, want %v", got, want)
 	}
@@ -56,7 +57,7 @@ func BenchmarkForwarding(b *testing.B) {
 	b.ReportAllocs()
 	for b.Loop() {
 		for range 10 {
-			r.Offer(now, readings, 0, func([]reading.Status) {})
+			r.Offer(now, readings, wire.Shedding{}, func([]reading.Status) {})
 		}
 		for _, q := range r.queues {
 			for _, batch := range q.batches {

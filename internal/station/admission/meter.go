@@ -1,0 +1,85 @@
+package admission
+
+import (
+	"time"
+
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+const (
+	// sampleEvery limits how often the usage is read.
+	sampleEvery = 5 * time.Millisecond
+	// This much of a stated uplink is counted on.
+	uplinkEfficiency = 0.95
+	// MaxUplinkWait is the wait for the uplink at which all readings are shed, since they would only delay the seals.
+	MaxUplinkWait = 500 * time.Millisecond
+	// Old frames may fill the uplink and the CPU up to these fractions, which leave room for a round that is larger than the last.
+	uplinkCeiling, cpuCeiling = 0.8, 0.6
+	// They get these fractions however busy the station is, or a peer that is missing frames could wait for ever.
+	uplinkFloor, cpuFloor = 0.1, 0.03
+)
+
+// A Meter follows a station's use of its stated uplink and of its CPU.
+type Meter struct {
+	// Usage measures the station. If it is nil, nothing has a limit.
+	Usage func(node.Now) node.Usage
+
+	used      node.Usage
+	sampledAt time.Duration
+	queued    time.Duration // how long the uplink needs for what it has been given
+
+	periodBegan time.Duration
+	before      node.Usage // the period
+	cpu, uplink float64    // the fractions that were used in the last period, of a second or more
+}
+
+func (m *Meter) sample(now node.Now) {
+	elapsed := now.Mono - m.sampledAt
+	if m.Usage == nil || elapsed < sampleEvery {
+		return
+	}
+	used := m.Usage(now)
+	m.queued += used.Uplink - m.used.Uplink - time.Duration(uplinkEfficiency*float64(elapsed))
+	m.queued = min(max(m.queued, 0), 2*MaxUplinkWait) // or a long catching up would cause shedding long after it
+	m.used = used
+	m.sampledAt = now.Mono
+	if span := now.Mono - m.periodBegan; span >= time.Second {
+		m.cpu = float64(used.CPU-m.before.CPU) / float64(span)
+		m.uplink = float64(used.Uplink-m.before.Uplink) / float64(span)
+		m.periodBegan = now.Mono
+		m.before = used
+	}
+}
+
+// UplinkWait returns how long the uplink will need for what it has been given, and for the bytes that the next round will send.
+// It is 0 if the uplink has no stated limit.
+func (m *Meter) UplinkWait(now node.Now, unsent func() int) time.Duration {
+	if m.sampledAt > 0 && m.used.UplinkLimit == 0 {
+		return 0
+	}
+	if m.sample(now); m.used.UplinkLimit == 0 {
+		return 0
+	}
+	return m.queued + time.Duration(float64(unsent())/m.used.UplinkLimit*float64(time.Second))
+}
+
+// SpareUplink returns the bytes a second that live traffic leaves for old frames, or 0 if the uplink has no limit.
+func (m *Meter) SpareUplink(now node.Now) float64 {
+	m.sample(now)
+	return m.used.UplinkLimit * max(uplinkCeiling-m.uplink, uplinkFloor)
+}
+
+// SpareCores returns the cores that are left for old frames, or 0 if they are not known.
+func (m *Meter) SpareCores(now node.Now, hasRoom bool) float64 {
+	if m.sample(now); !hasRoom {
+		return m.used.CPULimit * cpuFloor
+	}
+	return m.used.CPULimit * max(cpuCeiling-m.cpu, cpuFloor)
+}
+
+// Busy reports whether the station uses so much of a resource that a round's work, coming all at once, would take long.
+func (m *Meter) Busy(now node.Now) bool {
+	const busyFraction = 0.1
+	m.sample(now)
+	return max(m.cpu, m.uplink) > busyFraction
+}

@@ -1,0 +1,72 @@
+package router
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/outbox"
+)
+
+// Readings are shed by the router that receives them, and nowhere else. That is where they have cost least, and only there is it
+// certain that nothing was done with them. A leader that is short of capacity says so in its acks, and its routers shed for it.
+
+const (
+	// maxHeldOld bounds the readings that wait for a lookup, so that a backlog never fills a sender's stream.
+	maxHeldOld = 1 << 17
+	// What a leader has asked for lapses after this long, since a router that sheds everything gets no more acks.
+	sheddingLease = 1500 * time.Millisecond
+)
+
+// sheds reports whether a reading is to be shed, for the sake of this station or of its group's leader.
+func (r *Router) sheds(now node.Now, own wire.Shedding, group city.StationID, vehicle uint64, old bool) bool {
+	var leader wire.Shedding
+	if now.Mono < r.sheddingUntil {
+		if q := r.queueFor(group); now.Mono < q.sheddingUntil {
+			leader = q.shedding
+		}
+	}
+	if old {
+		return own.Old || leader.Old || r.heldOld >= maxHeldOld
+	}
+	return leader.Vehicles > 0 && leader.Vehicles.Includes(vehicle)
+}
+
+// noteShedding takes what a station has asked for in its acks.
+func (r *Router) noteShedding(now node.Now, from string, asked wire.Shedding) {
+	if asked != (wire.Shedding{}) {
+		r.sheddingUntil = now.Mono + sheddingLease
+	}
+	for _, q := range r.queues {
+		if q.leader == from {
+			q.shedding = asked
+			q.sheddingUntil = now.Mono + sheddingLease
+		}
+	}
+}
+
+// countShed remembers to tell a group's leader of a reading that was shed, so that its second is not mistaken for one with little traffic.
+func (r *Router) countShed(group city.StationID, second reading.Second, readings int) {
+	q := r.queueFor(group)
+	for i := range slices.Backward(q.shed) {
+		if q.shed[i].Second == second {
+			q.shed[i].Readings += uint32(readings)
+			return
+		}
+	}
+	q.shed = append(q.shed, wire.ShedCount{Group: group, Second: second, Readings: uint32(readings)})
+}
+
+// sendShedCounts puts the counts in the leader's message. While there is no leader, each is kept until its second's grace ends.
+func (r *Router) sendShedCounts(now node.Now, q *sendQueue, out *outbox.Outbox[wire.Forward]) {
+	if q.leader == "" {
+		q.shed = slices.DeleteFunc(q.shed, func(c wire.ShedCount) bool { return !r.Schedule.IsOpen(now, c.Second) })
+	} else if len(q.shed) > 0 {
+		f := out.For(q.leader)
+		f.ShedCounts = append(f.ShedCounts, q.shed...)
+		q.shed = q.shed[:0]
+	}
+}
