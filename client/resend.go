@@ -3,7 +3,6 @@ package client
 import (
 	"math"
 	"math/rand/v2"
-	"os"
 	"slices"
 	"sync"
 	"time"
@@ -16,6 +15,10 @@ const (
 	maxOldSent = 4 * MaxBatch
 	// pollInterval is how often the attempts that wait are looked at.
 	pollInterval = 50 * time.Millisecond
+	// A hedge of at most smallHedge readings may use the budget's free allowance.
+	smallHedge = 256
+	// After mostSilences periods of silence a station is left, even if the budget allows no hedge.
+	mostSilences = 3
 )
 
 // An attempt is one batch of a submission's readings. It is sent once, and to a second station if the first falls silent.
@@ -195,9 +198,9 @@ func (s *Sender) retry(now time.Time, a *attempt, link *stationLink, broken bool
 		}
 		s.start(now, next)
 	}
-	// One station may be overloaded by itself, so shed readings get one more chance, now or never.
-	if other := s.pick(now, link); xShedRetry && hasty && a.tries == 0 && other != nil && other != link {
-		if next := with(Shed); len(next.indexes) > 0 && s.afford(now, len(next.indexes), false) && s.write(now, next, other) {
+	// A station that sheds a whole batch has a trouble of its own, such as a full uplink, so the batch gets one more chance, now or never.
+	if other := s.pick(now, link); hasty && a.tries == 0 && other != nil && other != link {
+		if next := with(Shed); len(next.indexes) == len(a.indexes) && s.afford(now, len(next.indexes), false) && s.write(now, next, other) {
 			a.attempts++
 		}
 	}
@@ -218,7 +221,7 @@ func (s *Sender) hedge(silent *stationLink) {
 		}
 	}
 	other := s.pick(now, silent)
-	hedging := xHedge && other != nil && other != silent && readings > 0 && s.afford(now, readings, readings <= smallHedge)
+	hedging := other != nil && other != silent && readings > 0 && s.afford(now, readings, readings <= smallHedge)
 	if silent.silences++; hedging || silent.silences >= mostSilences {
 		silent.avoidUntil = now.Add(avoidSpan)
 	}
@@ -230,10 +233,6 @@ func (s *Sender) hedge(silent *stationLink) {
 	}
 }
 
-var xHedge, xShedRetry = os.Getenv("X_HEDGE") != "0", os.Getenv("X_SHEDRETRY") == "1"
-
-const smallHedge, mostSilences = 256, 3
-
 func (s *Sender) afford(now time.Time, readings int, free bool) bool {
 	return s.options.NoRetryBudget || s.budget.spend(now, readings, free)
 }
@@ -243,13 +242,15 @@ func (s *Sender) afford(now time.Time, readings int, free bool) bool {
 type retryBudget struct {
 	readings float64
 	at       time.Time
-	freeAt   time.Time // one batch a second is free, so that a sender with no successes goes on trying
+	freeAt   time.Time // when the free allowance will have paid for what was sent on it
 }
 
 const (
 	retryRatio = 0.1
 	// What is not spent fades over about this long.
 	budgetSpan = 10 * time.Second
+	// So that a sender with no successes goes on trying, freeRate readings a second, or one larger batch, cost nothing.
+	freeRate = 2000
 )
 
 func (b *retryBudget) fade(now time.Time) {
@@ -278,5 +279,3 @@ func (b *retryBudget) spend(now time.Time, readings int, free bool) bool {
 	}
 	return true
 }
-
-const freeRate = 2000

@@ -8,7 +8,6 @@ import (
 	"os/exec"
 	"runtime"
 	"slices"
-	"strconv"
 	"strings"
 	"syscall"
 	"time"
@@ -40,6 +39,8 @@ func (c *Cluster) Restart(name string) error {
 	return c.started(c.Node(name))
 }
 
+const centralNice = -10
+
 func spawn(n Node, enter func(name string) error) (*child, error) {
 	log, err := os.OpenFile(n.Log, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o600)
 	if err != nil {
@@ -60,11 +61,10 @@ func spawn(n Node, enter func(name string) error) (*child, error) {
 		if enter != nil {
 			err = enter(n.Name)
 		}
-		if nice, _ := strconv.Atoi(os.Getenv("X_NICE")); nice != 0 && n.Station != nil {
-			syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice)
-		}
-		if nice, _ := strconv.Atoi(os.Getenv("X_CNICE")); nice != 0 && n.Station == nil {
-			syscall.Setpriority(syscall.PRIO_PROCESS, 0, nice)
+		if n.Station == nil {
+			// One of these serves many stations, so it must not get only one station's share of busy cores. This takes a
+			// privilege, and is left out without it. The child inherits the priority of this thread.
+			_ = syscall.Setpriority(syscall.PRIO_PROCESS, 0, centralNice)
 		}
 		if err == nil {
 			err = command.Start()

@@ -10,7 +10,6 @@ import (
 	"context"
 	"errors"
 	"math"
-	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -66,9 +65,6 @@ func NewSender(target *Target, options client.SendOptions) *Sender {
 	options.Silence = cmp.Or(options.Silence, time.Duration(target.City.CommitMS)*time.Millisecond+silenceMargin)
 	options.Grace = time.Duration(target.City.GraceMS) * time.Millisecond
 	options.GiveUpAfter = time.Duration(target.City.ResendHorizonS) * time.Second
-	if os.Getenv("X_TRACE") != "" {
-		options.GiveUpAfter = 15 * time.Second
-	}
 	s := &Sender{target: target, totals: Totals{Acks: latency.Histogram{}, Lag: latency.Histogram{}}}
 	for i := range target.URLs {
 		sender, _ := client.NewSender(target.urlsFor(i), options) // it fails only if none of those has joined

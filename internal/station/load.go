@@ -27,7 +27,7 @@ const (
 
 // load counts readings since the rates were last computed. The router has its own counts.
 type load struct {
-	shed       int // refused by a leader, for lack of capacity
+	refused    int // refused by a leader, for lack of capacity
 	replicated int // logged for groups that other stations lead
 
 	since time.Duration
@@ -88,7 +88,7 @@ func (s *Station) computeRates(now node.Now, rate func(int) int) {
 	s.metrics.count(routed, s.load)
 	s.load = load{since: now.Mono, rates: wire.StationLoad{
 		Received:      rate(routed.Received),
-		Refused:       rate(routed.NoRoom + routed.NotAdmitted + s.load.shed),
+		Refused:       rate(routed.NoRoom + routed.NotAdmitted + s.load.refused),
 		RefusedUnread: rate(routed.NotAdmitted),
 		Replicated:    rate(s.load.replicated),
 	}}
@@ -99,7 +99,7 @@ func (s *Station) computeRates(now node.Now, rate func(int) int) {
 
 // count adds a batch to the group's load, unless its second was sealed long ago: no slot transfer could move that load.
 func (l *leader) count(b packed.Batch) {
-	if b.Second() >= l.sealing {
+	if b.Second() >= l.seals.proposed {
 		l.offered.Add(b)
 	}
 }

@@ -17,7 +17,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
 	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/lookups"
+	"github.com/gridline/gridline/internal/station/proposer"
 	"github.com/gridline/gridline/internal/station/replica"
+	"github.com/gridline/gridline/internal/station/transfers"
 )
 
 // A member is the station's part in one group: the replica.StateMachine that applies its log to a ledger.
@@ -29,7 +32,7 @@ type member struct {
 
 	intentIndex uint64 // of the entry with the newest seal intent; 0 if that came in a snapshot
 	checkpoints checkpoints
-	lookups     lookups                  // of the leader, or of any member of a predecessor
+	lookups     *lookups.Queue           // of the leader, or of any member of a predecessor
 	recent      []sealedFrame            // those that a new leader delivers again
 	watchers    map[string]time.Duration // the routers that want to be told of a new leader, and until when
 }
@@ -52,23 +55,15 @@ func (s *Station) join(_ node.Now, g *replica.Group) replica.StateMachine {
 	m := &member{station: s, log: g, watchers: map[string]time.Duration{}, ledger: ledger.New(ledger.Config{
 		City:         s.view.City,
 		ClusterStart: s.view.Cluster.First,
-		Self:         s.epochNumbered(g.ID, g.Epoch),
+		Self:         transfers.EpochOf(s.view, g.ID, g.Epoch),
 		Salt:         xxhash.Sum64String(s.view.Cluster.ID) ^ s.Run,
 	})}
+	m.lookups = lookups.New(lookups.Config{
+		Env: s.Env, Replies: &s.replies, Ledger: func() *ledger.Ledger { return m.ledger }, Read: g.Read, Answer: m.ackLookup,
+	})
 	s.members = append(s.members, m)
 	slices.SortStableFunc(s.members, func(a, b *member) int { return cmp.Compare(a.log.ID, b.log.ID) })
 	return m
-}
-
-// epochOf returns the current epoch of a group that is in the view.
-func (s *Station) epochOf(id city.StationID) ownership.GroupEpoch {
-	return s.epochNumbered(id, s.view.Groups[id].Epoch)
-}
-
-// epochNumbered returns an epoch that is in the view.
-func (s *Station) epochNumbered(id city.StationID, epoch uint32) ownership.GroupEpoch {
-	g, _ := s.view.Groups[id].Log(epoch)
-	return ownership.GroupEpoch{Group: id, Epoch: g.Epoch, First: max(g.First, s.view.Cluster.First)}
 }
 
 // memberOf returns nil unless the station is in the log that takes the group's readings.
@@ -119,8 +114,7 @@ func (m *member) askedForLeader(now node.Now, router string) {
 }
 
 func (m *member) announce(router string, leader city.StationID) {
-	reply := m.station.acks.For(router)
-	reply.Leaders = append(reply.Leaders, wire.Leader{Group: m.log.ID, Station: leader})
+	m.station.replies.Announce(router, wire.Leader{Group: m.log.ID, Station: leader})
 }
 
 // Restore implements replica.StateMachine.
@@ -140,7 +134,7 @@ func (m *member) Restore(_ node.Now, index uint64, snapshot []byte) {
 func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	o := entryObserver{member: m, now: now}
 	if m.leader != nil {
-		o.proposal = m.leader.committed(now)
+		o.Proposal = m.leader.committed(now)
 	}
 	if end := m.log.End(); end != 0 {
 		m.ledger.EndAt(end)
@@ -155,8 +149,8 @@ func (m *member) Apply(now node.Now, index uint64, entry []byte) {
 	if m.ledger.SealIntent() > intent {
 		m.intentIndex = index
 	}
-	if o.then != nil {
-		o.then(now)
+	if o.Then != nil {
+		o.Then(now)
 	}
 	if m.ledger.Sealed() > sealed {
 		m.recent = slices.DeleteFunc(m.recent, func(f sealedFrame) bool { return f.second <= m.ledger.Sealed()-redelivered })
@@ -172,7 +166,7 @@ func (m *member) Lead(now node.Now, leading bool) {
 		m.leader = nil
 	}
 	if m.ledger.OlderInMemory = 0; leading {
-		m.ledger.OlderInMemory = olderInMemory
+		m.ledger.OlderInMemory = lookups.OlderInMemory
 	}
 	if leading && m.log.Stopped() {
 		m.leader = newLeader(now, m)
@@ -214,22 +208,22 @@ func (m *member) Close(now node.Now) {
 type entryObserver struct {
 	member *member
 	now    node.Now
-	proposal
+	proposer.Proposal
 }
 
 func (o *entryObserver) Accepted(b packed.Batch, statuses []reading.Status) {
-	if len(o.origins) == 0 {
+	if len(o.Origins) == 0 {
 		o.member.station.load.replicated += b.Len()
 		return
 	}
-	o.member.leader.ack(o.origins[0], b, statuses)
-	o.origins = o.origins[1:]
+	o.member.ack(o.Origins[0], b, statuses)
+	o.Origins = o.Origins[1:]
 }
 
 func (o *entryObserver) Missed(b packed.Batch) {
-	if len(o.origins) > 0 {
-		o.member.leader.lookUp(o.now, o.origins[0], b)
-		o.origins = o.origins[1:]
+	if len(o.Origins) > 0 {
+		o.member.lookups.Add(o.now, o.Origins[0], b)
+		o.Origins = o.Origins[1:]
 	}
 }
 
@@ -253,6 +247,6 @@ func (o *entryObserver) Moved(cell grid.Cell) {
 		s.router.LearnTransfers(cell, m.ledger.Transfers(cell))
 	}
 	if m.leader != nil {
-		m.leader.transfers.dirty = true
+		m.leader.transfers.MarkDirty()
 	}
 }

@@ -89,7 +89,7 @@ func (m *metrics) count(routed router.Counts, l load) {
 	m.noRoom.Add(float64(routed.NoRoom))
 	m.notAdmitted.Add(float64(routed.NotAdmitted))
 	m.redirected.Add(float64(routed.Redirected))
-	m.shed.Add(float64(l.shed))
+	m.shed.Add(float64(l.refused))
 	m.replicated.Add(float64(l.replicated))
 }
 
@@ -102,19 +102,12 @@ func (s *Station) publishGauges(now node.Now) {
 		}
 		groups++
 		lag = max(lag, -s.schedule.UntilSeal(m.ledger.Sealed()+1, s.schedule.Clock(now)))
-		if l := m.leader; s.admission.Trace != nil && s.schedule.Second(now)-m.ledger.Sealed() > 4 {
-			if l == nil {
-				s.Log.Info("STUCK follower", "g", m.log.ID, "lag", s.schedule.Second(now)-m.ledger.Sealed(), "raft", m.log.Debug(now))
-			} else {
-				s.Log.Info("STUCK leader", "g", m.log.ID, "lag", s.schedule.Second(now)-m.ledger.Sealed(), "sealing", s.schedule.Second(now)-l.sealing, "proposed", len(l.proposed), "kb", l.inflight.bytes>>10, "leased", l.leased(now), "raft", m.log.Debug(now))
-			}
-		}
 		if m.leader != nil {
-			backlog += m.leader.backlogBytes + m.leader.inflight.bytes
+			waiting, inflight := m.leader.proposer.Bytes()
+			backlog += waiting + inflight
 			leading++
 		}
 	}
-	s.lag = lag
 	held, _ := s.router.Held()
 	s.metrics.held.Set(float64(held))
 	s.metrics.backlog.Set(float64(backlog))

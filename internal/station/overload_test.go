@@ -85,10 +85,10 @@ func TestAnOverloadShedsWhatDoesNotFitAndEndsWhenItsCauseDoes(t *testing.T) {
 		last := l.stop()
 
 		usual := l.offered[began-1]
-		for second := began; second < last; second++ {
+		for second := began + settling; second < last; second++ {
 			saved, offered := l.saved[second], l.offered[second]
 			t.Logf("seed %d, second %d: %d of %d", seed, second-began, saved, offered)
-			if second >= began+settling && second < ended && (saved < usual || !l.unobserved[cellSecond{0, second}]) || second >= ended+settling && saved < offered {
+			if second < ended && (saved < usual || !l.unobserved[cellSecond{0, second}]) || second >= ended+settling && saved < offered {
 				t.Errorf("seed %d: in second %d of an overload of %d, %d of %d readings were saved", seed, second-began, peakSeconds, saved, offered)
 			}
 		}

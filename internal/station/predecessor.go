@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/ledger"
 	"github.com/gridline/gridline/internal/station/rounds"
 )
@@ -29,18 +30,18 @@ func (l *leader) settle(now node.Now) {
 	if l.log.End() == 0 {
 		return // It has only just stopped, and is about to be told that it no longer leads.
 	}
-	until := max(l.log.End(), l.handover())
+	until := max(l.log.End(), l.member.handover())
 	quorumTime, ok := l.log.QuorumTime(now)
-	if ok && len(l.proposed) == 0 && (!l.ledger.Closed() || l.ledger.Sealed() < until-1) && l.schedule.Sealable(quorumTime) >= until-1 {
+	if ok && l.proposer.Idle() && (!l.ledger.Closed() || l.ledger.Sealed() < until-1) && l.schedule.Sealable(quorumTime) >= until-1 {
 		neverTransferred := len(l.station.view.Groups[l.log.ID].Destinations) == 0
-		entry := ledger.Close{Unobserved: l.closed + 1, Until: until, Begin: neverTransferred}.Entry()
-		if l.propose(now, proposal{entry: entry}) {
-			l.sealing = until - 1
-			l.closed = until - 1
+		entry := ledger.Close{Unobserved: l.seals.closed + 1, Until: until, Begin: neverTransferred}.Entry()
+		if l.proposer.Propose(now, entry, 0, nil) {
+			l.seals.proposed = until - 1
+			l.seals.closed = until - 1
 		}
 	}
 	if l.ledger.Closed() {
-		l.reconcile(now)
+		l.transfers.Reconcile(now)
 	}
 }
 
@@ -64,7 +65,7 @@ func (m *member) reportSuccession(g *wire.GroupLoad) {
 }
 
 // askPredecessor answers a batch whose second belongs to a predecessor, and reports false if it does not.
-func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool {
+func (l *leader) askPredecessor(now node.Now, from acks.Origin, b packed.Batch) bool {
 	s := l.station
 	group := s.view.Groups[l.log.ID]
 	predecessor, found := predecessorOf(group, b.Second())
@@ -75,7 +76,7 @@ func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool 
 	others := slices.DeleteFunc(slices.Clone(predecessor.Members), func(id city.StationID) bool {
 		return id == s.ID || slices.Contains(successor.Absent, id)
 	})
-	s.receiveLookup(now, &wire.Lookup{Router: from.router, Batch: wire.ForwardedBatch{ID: from.id, Group: l.log.ID, Batch: b}, Untried: others})
+	s.receiveLookup(now, &wire.Lookup{Router: from.Router, Batch: wire.ForwardedBatch{ID: from.ID, Group: l.log.ID, Batch: b}, Untried: others})
 	return true
 }
 
@@ -96,11 +97,11 @@ func (s *Station) receiveLookup(now node.Now, lookup *wire.Lookup) {
 	if b.Check() != nil {
 		return
 	}
-	from := origin{router: lookup.Router, id: lookup.Batch.ID, size: len(b)}
+	from := acks.Origin{Router: lookup.Router, ID: lookup.Batch.ID}
 	predecessor, found := predecessorOf(s.view.Groups[lookup.Batch.Group], b.Second())
 	for _, m := range s.members {
 		if found && m.log.ID == lookup.Batch.Group && m.log.Epoch == predecessor.Epoch && b.Second() <= m.ledger.Sealed() {
-			m.lookUp(now, from, b)
+			m.lookups.Add(now, from, b)
 			return
 		}
 	}
@@ -110,7 +111,7 @@ func (s *Station) receiveLookup(now node.Now, lookup *wire.Lookup) {
 			return
 		}
 	}
-	s.refuse(from)
+	s.replies.Unknown(from)
 }
 
 // hasRoomForLookup reports whether little enough waits to be sent to a peer. After an outage senders resend all

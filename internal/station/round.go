@@ -24,11 +24,6 @@ func (s *Station) advanceRound(now node.Now) {
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)
 	}
-	if now.Mono >= s.schedule.ForwardSlowAt {
-		s.collect(now)
-		s.schedule.ForwardedSlow()
-		s.router.FlushThrough(now, s.schedule.Sealing())
-	}
 	if now.Mono >= s.schedule.CloseAt {
 		s.collect(now)
 		s.schedule.Closed()
@@ -36,7 +31,9 @@ func (s *Station) advanceRound(now node.Now) {
 	}
 	if now.Mono >= s.schedule.SealAt {
 		for l := range s.leaders {
-			l.holdups.noteWake(now, s.schedule.SealAt)
+			if now.Mono-s.schedule.SealAt > onTime {
+				l.seals.resumedAt = now.Mono
+			}
 			l.startSeal(now)
 		}
 		s.schedule.NextSeal(now)
@@ -72,7 +69,7 @@ func (s *Station) commitRound(now node.Now) {
 	if median := s.host.Clock(now); max(median-clock, clock-median) > clockTolerance {
 		clock = median
 	}
-	s.schedule.Next(now, clock, xBusy && s.meter.Busy(now))
+	s.schedule.Next(now, clock, s.meter.Busy(now))
 	for group := range s.router.RecentGroups(now) {
 		s.schedule.ForwardInTimeFor(group)
 	}

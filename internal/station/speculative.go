@@ -2,7 +2,6 @@ package station
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/frame"
@@ -54,20 +53,20 @@ func (sp *speculation) hasDelivered(second reading.Second, frame []byte) bool {
 
 // honourPin keeps a new leader from changing a frame that an earlier one may have delivered.
 func (l *leader) honourPin() {
-	if l.log.MayBePinned(l.intentIndex) {
-		l.closed = max(l.closed, l.ledger.SealIntent())
+	if l.log.MayBePinned(l.member.intentIndex) {
+		l.seals.closed = max(l.seals.closed, l.ledger.SealIntent())
 	}
 }
 
 // proposeIntent does so in the last round before a seal, after that round's batches.
 func (l *leader) proposeIntent(now node.Now) {
 	sp := &l.speculation
-	second := l.sealing + 1
-	if !l.schedule.HadLastRound(second) || second >= l.schedule.Second(now) || second <= max(sp.intended, l.closed) ||
-		l.due > 0 || now.Mono < l.firstSealAt {
+	second := l.seals.proposed + 1
+	if !l.schedule.HadLastRound(second) || second >= l.schedule.Second(now) || second <= max(sp.intended, l.seals.closed) ||
+		l.proposer.HasDue() || now.Mono < l.seals.firstAt {
 		return
 	}
-	if l.propose(now, proposal{entry: ledger.SealIntentEntry(second), oldest: ownership.Forever, then: l.sendSpeculativeFrame}) {
+	if l.proposer.Propose(now, ledger.SealIntentEntry(second), ownership.Forever, l.sendSpeculativeFrame) {
 		sp.intended = second
 	}
 }
@@ -79,15 +78,13 @@ func (l *leader) sendSpeculativeFrame(now node.Now) {
 // deliver sends a final frame to the group's subscribers.
 func (l *leader) deliver(now node.Now, plain []byte) {
 	_, second, _ := frame.Peek(plain)
-	holdup := l.holdup(now, second)
-	l.reportLateness(now, holdup)
-	l.station.delivery.Deliver(now, l.log.ID, plain, holdup)
+	l.station.delivery.Deliver(now, l.log.ID, plain, l.holdup(now, second))
 }
 
 // pinIntent pins a committed seal intent when its second is closing. That leaves time for a round trip to a follower.
 func (l *leader) pinIntent(now node.Now) {
 	sp := &l.speculation
-	if l.schedule.IsClosing(sp.intended) && sp.intended == l.ledger.SealIntent() && sp.intended > max(sp.pinned, l.sealing) {
+	if l.schedule.IsClosing(sp.intended) && sp.intended == l.ledger.SealIntent() && sp.intended > max(sp.pinned, l.seals.proposed) {
 		sp.pinned = sp.intended
 		sp.pinIndex = l.log.Pin(now)
 	}
@@ -98,7 +95,7 @@ func (l *leader) pinIntent(now node.Now) {
 func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	sp := &l.speculation
 	second := l.ledger.SealIntent()
-	if now.Mono < l.sealAt || second != sp.pinned || second <= max(l.sealing, sp.delivered) {
+	if now.Mono < l.seals.dueAt || second != sp.pinned || second <= max(l.seals.proposed, sp.delivered) {
 		return 0
 	}
 	quorumTime, ok := l.log.QuorumTime(now)
@@ -108,13 +105,13 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 	}
 	l.station.router.FlushThrough(now, second)
 	l.noteOutage(now, quorumTime)
-	if !l.proposeUnobserved(now, second) || mayChange(l.backlog, second) {
+	if !l.proposeUnobserved(now, second) || l.proposer.BacklogMayChange(second) {
 		return 0
 	}
 	// A pin, or a commit that is well under way, ends sooner than a further commit for the seal would.
 	patient := -left < rounds.CloseMargin
-	if mayChange(l.proposed, second) {
-		if newest := l.proposed[len(l.proposed)-1]; patient && now.Mono+left-newest.at >= wellUnderWay {
+	if newest, may := l.proposer.ProposalsMayChange(second); may {
+		if patient && now.Mono+left-newest >= wellUnderWay {
 			return max(left, poll)
 		}
 		return 0
@@ -131,22 +128,11 @@ func (l *leader) deliverBeforeSeal(now node.Now) time.Duration {
 		}
 		return 0
 	}
-	l.closed = second
+	l.seals.closed = second
 	sp.delivered = second
 	sp.deliveredFrame = l.ledger.SpeculativeFrame()
 	l.deliver(now, sp.deliveredFrame)
 	l.observeSealDelay(now, second)
-	l.sealAt = rounds.Never
+	l.seals.dueAt = rounds.Never
 	return 0
-}
-
-// mayChange reports whether any of some entries could change a second's frame.
-func mayChange(entries []proposal, second reading.Second) bool {
-	return slices.ContainsFunc(entries, func(p proposal) bool { return p.oldest <= second })
-}
-
-// mayMoveSlots reports whether a step of a slot transfer can be proposed. It could change the frame of a second
-// that is closed, so it must come after that second's seal, which is proposed here without waiting for a round.
-func (l *leader) mayMoveSlots(now node.Now) bool {
-	return l.closed == l.sealing || l.closed == l.speculation.delivered && l.proposeSeal(now, l.closed)
 }

@@ -3,14 +3,22 @@
 // A station has two jobs. Its router takes readings from senders, and forwards them in batches to the leaders
 // of the groups that own their slots (package router). And as a member of a few groups, it applies their
 // logs to ledgers and archives their frames (member.go, checkpoints.go). Where it leads a group, it also
-// commits batches and seals seconds (leader.go, acks.go), delivers frames to mergers (speculative.go,
-// package delivery), and transfers slots as the coordinator's plan says (transfers.go). The leader of a log that
+// commits batches, seals seconds and delivers frames (leader.go, seal.go, speculative.go). The leader of a log that
 // was stopped for a successor only settles its last seconds (predecessor.go).
 //
-// The router and the leaders exchange readings only in messages, even within one station.
+// A leader has parts that own their state, and reach the rest only through what they are configured with:
 //
-// All this work is done in rounds, a few each second (package rounds). A station that is beyond
-// its CPU or its uplink refuses work, so that its rounds stay on time (package admission).
+//	proposer     batches on their way into the log
+//	lookups      batches that came after their seal
+//	observed     what a frame will not show: outages, and readings that were shed
+//	stragglers   routers for which a seal waits
+//	transfers    slots that the coordinator's plan moves
+//	delivery     frames on their way to the mergers
+//
+// The router and the leaders exchange readings only in messages, even within one station (batches.go).
+//
+// All this work is done in rounds, a few each second (package rounds). A station
+// whose work waits too long sheds some, so that its rounds stay on time (package admission).
 package station
 
 import (
@@ -27,10 +35,10 @@ import (
 	"github.com/gridline/gridline/internal/platform/disk"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/acks"
 	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/archive"
 	"github.com/gridline/gridline/internal/station/delivery"
-	"github.com/gridline/gridline/internal/station/outbox"
 	"github.com/gridline/gridline/internal/station/replica"
 	"github.com/gridline/gridline/internal/station/rounds"
 	"github.com/gridline/gridline/internal/station/router"
@@ -71,12 +79,11 @@ type Station struct {
 	schedule  *rounds.Schedule
 	router    *router.Router
 	admission admission.Controller
-	lag       time.Duration
 	meter     admission.Meter
 
 	members  []*member // in order of group
 	delivery *delivery.Sender
-	acks     outbox.Outbox[wire.Acks]
+	replies  acks.Replies
 	loopback []wire.Message // sent by the station to itself
 	syncAt   time.Duration  // when the archive is next synced
 	load     load
@@ -89,11 +96,6 @@ func Open(c Config) (*Station, error) {
 	s := &Station{Config: c, name: c.ID.Name(), metrics: newMetrics(c.Metrics)}
 	s.Log = cmp.Or(s.Log, slog.New(slog.DiscardHandler))
 	s.meter.Usage = c.Usage
-	if admission.X("TRACE", 0) > 0 {
-		s.admission.Trace = func(w time.Duration, demand, limit float64) {
-			s.Log.Info("TRACE", "w", w.Milliseconds(), "d", int(demand), "l", int(limit), "sum", int(s.lag.Milliseconds()), "min", 0)
-		}
-	}
 	logs, err := c.Disk.Sub("logs")
 	if err != nil {
 		return nil, fmt.Errorf("folder for logs: %w", err)
@@ -150,6 +152,7 @@ func (s *Station) start(now node.Now, v *view.View) error {
 		View:         v,
 		Schedule:     s.schedule,
 		ForwardLocal: func(now node.Now, f *wire.Forward) { s.receiveForward(now, s.name, f) },
+		Strained:     func() bool { return !s.admission.HasRoomForThePast() },
 		KnowsTime:    s.knowsTime,
 		Answered:     s.metrics.answered,
 	})
@@ -173,11 +176,14 @@ func (s *Station) Receive(now node.Now, from string, m wire.Message) {
 		s.router.ReceiveDirectory(now, m)
 	case *wire.TransferRequest:
 		if l := s.leaderOfEpoch(m.Offer.To); l != nil {
-			l.receiveOffer(now, from, m)
+			if s.view.Partial() && l.transfers.IsBehind(m) && s.HeartbeatNow != nil {
+				s.HeartbeatNow() // the reply brings a partial view up to the newest revision
+			}
+			l.transfers.ReceiveOffer(now, from, m)
 		}
 	case *wire.TransferReply:
 		if l := s.leaderOfEpoch(m.Ack.To); l != nil {
-			l.receiveTransferAck(now, m.Ack)
+			l.transfers.ReceiveAck(now, m.Ack)
 		}
 	default:
 		if !s.delivery.Receive(now, from, m) && !s.archive.Receive(now, from, m) {
@@ -202,9 +208,8 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		return time.Second
 	}
 	if s.wakeAt != 0 {
-		s.host.NoteWake(now, s.wakeAt)
 		s.admission.NoteDelay(now.Mono - s.wakeAt)
-		if xPatient && s.admission.Limited() {
+		if s.admission.Overloaded() {
 			s.host.BackOff(now)
 		}
 	}
@@ -212,7 +217,9 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.advanceRound(now)
 	s.router.Advance(now)
 	for _, m := range s.members {
-		m.searchForLookups(now)
+		if s.admission.HasRoomForThePast() {
+			m.lookups.Search(now)
+		}
 	}
 	for l := range s.leaders {
 		l.advance(now)
@@ -221,12 +228,12 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.sendAcks(now)
 	sleep = min(sleep, s.archive.Advance(now))
 
-	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.ForwardSlowAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
+	wake := min(s.schedule.ForwardAt, s.schedule.CommitAt, s.schedule.CloseAt, s.schedule.SealAt, s.router.Wake())
 	for l := range s.leaders {
 		wake = min(wake, l.wake)
 	}
 	for _, m := range s.members {
-		wake = min(wake, m.lookupsDue(now))
+		wake = min(wake, m.lookups.Wake(now))
 	}
 	if len(s.loopback) > 0 {
 		sleep = 0
@@ -254,3 +261,21 @@ func (s *Station) Healthy(node.Now) error {
 
 // Close releases the logs' files. No background work may be running.
 func (s *Station) Close() error { return s.host.Close() }
+
+// send sends a message, which must not change, to a station that may be this one.
+func (s *Station) send(to string, m wire.Message) {
+	if to == s.name {
+		s.loopback = append(s.loopback, m)
+	} else {
+		s.Env.Send(to, m)
+	}
+}
+
+// receiveLoopback takes the messages that one of the station's groups has sent to another.
+func (s *Station) receiveLoopback(now node.Now) {
+	messages := s.loopback
+	s.loopback = nil
+	for _, m := range messages {
+		s.Receive(now, s.name, m)
+	}
+}

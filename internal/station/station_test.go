@@ -196,8 +196,10 @@ func TestAnOwnerThatIsOfferedTooMuchRefusesTheExcessAndStillSeals(t *testing.T) 
 	if saved := w.told[reading.Saved]; saved < 100_000 || w.told[reading.Unknown] == 0 {
 		t.Errorf("senders were told %v", w.told)
 	}
-	if l := hot.station.leaderOf(0); l == nil || l.backlogBytes != 0 || l.inflight.bytes != 0 {
-		t.Errorf("the leader is not idle: %+v", l)
+	if l := hot.station.leaderOf(0); l == nil {
+		t.Error("it has lost the lead")
+	} else if backlog, inflight := l.proposer.Bytes(); backlog+inflight != 0 {
+		t.Errorf("%d bytes wait, and %d are in flight", backlog, inflight)
 	}
 }
 

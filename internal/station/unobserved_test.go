@@ -6,11 +6,13 @@ import (
 	"testing"
 	"time"
 
+	"github.com/gridline/gridline/internal/lab/sim"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/station/admission"
+	"github.com/gridline/gridline/internal/station/observed"
 )
 
 // unobservedOf returns the seconds in which some of a home's cells were not observed.
@@ -178,7 +180,7 @@ func TestAFeedThatIsWhollyLateDoesNotLookLikeEmptyRoads(t *testing.T) {
 			w.Run(time.Second)
 		}
 		w.Run(4 * time.Second)
-		if got := w.unobservedOf(0); c.unobserved && len(got) < c.seconds-lateSeconds || !c.unobserved && got != nil {
+		if got := w.unobservedOf(0); c.unobserved && len(got) < c.seconds-observed.LateSeconds || !c.unobserved && got != nil {
 			t.Errorf("%+v: unobserved in %v", c, got)
 		}
 	}
@@ -189,13 +191,19 @@ func TestAReadingThatTheSealOvertakesIsUnknownThenLateAndItsSecondUnobserved(t *
 	w := newTestCluster(t, 1)
 	w.Run(2 * time.Second)
 	w.runTo(100 * ms)
-	leader := w.nodes[0].station.leaderOf(0)
-	leader.inflight.bytes += maxInflight
+	// The followers fall silent, and readings of the next second fill what may be in flight.
+	heal := w.Impair(sim.To(w.nodes[0].Name), sim.Conditions{Delay: 500 * ms})
+	filling := make([]reading.Reading, 60_000)
+	for i := range filling {
+		filling[i] = w.reading(w.view.City.CellsOf(0)[0], w.Millis())
+	}
+	w.nodes[0].offer(filling...)
+	w.Run(ms)
 	r := w.reading(w.view.City.CellsOf(0)[0], w.Millis()-1000)
 	told := w.nodes[0].offer(r)
 	w.runTo(600 * ms)
 	expect(t, told, reading.Unknown)
-	leader.inflight.bytes -= maxInflight
+	heal()
 	told = w.nodes[0].offer(r)
 	w.Run(4 * time.Second)
 	expect(t, told, reading.Late)

@@ -28,9 +28,7 @@ func (*Command) AfterApply() error {
 	if self, err := os.Executable(); err == nil {
 		process.Exec(chooseProgram(self), environment)
 	}
-	if os.Getenv("X_WARM") == "0" {
-		debug.SetGCPercent(steadyGCPercent)
-	} else if os.Getenv("GOGC") == "" {
+	if os.Getenv("GOGC") == "" {
 		warmHeapUp()
 	}
 	// The heap profiler keeps a record for every call stack that it has ever sampled, so it grows for hours.

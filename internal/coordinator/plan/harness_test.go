@@ -53,8 +53,8 @@ type simCluster struct {
 	hot         map[grid.Cell]float64
 	cpuLimit    []float64
 	uplinkLimit []float64
-	hidden      map[city.StationID]float64 // cores beyond which it refuses readings, whatever its limit
-	dead        map[city.StationID]bool
+
+	dead map[city.StationID]bool
 
 	plans   []map[grid.Cell]view.CellPlan // one for each tick
 	history []demand
@@ -71,7 +71,7 @@ func newSimCluster(t testing.TB, stations int, mode Mode, cores, uplink float64)
 	c, ids := testCity(t, stations)
 	f := &simCluster{
 		TB: t, view: &view.View{City: c, Plan: map[grid.Cell]view.CellPlan{}}, ids: ids, cells: make([][]grid.Cell, stations),
-		random: rand.New(rand.NewPCG(3, 3)), hot: map[grid.Cell]float64{}, hidden: map[city.StationID]float64{}, dead: map[city.StationID]bool{},
+		random: rand.New(rand.NewPCG(3, 3)), hot: map[grid.Cell]float64{}, dead: map[city.StationID]bool{},
 	}
 	for cell := range grid.Cell(c.Grid.Cells()) {
 		f.cells[c.Home(cell)] = append(f.cells[c.Home(cell)], cell)
@@ -188,10 +188,6 @@ func (f *simCluster) load(id city.StationID) *wire.StationLoad {
 	}
 	if load.UplinkLimit > 0 {
 		load.Uplink = min(load.Uplink, load.UplinkLimit)
-	}
-	if most := f.hidden[id]; most > 0 && load.CPU > most {
-		load.Refused = int(w.received * (1 - most/load.CPU))
-		load.CPU = most
 	}
 	return load
 }

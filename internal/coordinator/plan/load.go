@@ -2,7 +2,6 @@ package plan
 
 import (
 	"math"
-	"os"
 	"slices"
 	"time"
 
@@ -47,8 +46,6 @@ const (
 	lookAhead = 2.5 // seconds
 	// Above this fraction of a limit, measured use understates demand.
 	saturated = 0.9
-	// A limit that was inferred from refused readings is used for this long.
-	inferredLimitTTL = time.Minute // the cores it was using when it refused readings, if below its stated limit
 )
 
 // A station is what the planner knows of one.
@@ -56,23 +53,20 @@ type station struct {
 	*site
 	groups []*group // of which it is a member
 
-	at            time.Duration // of its last heartbeat
-	reported      bool
-	work          work
-	use           [resources]float64 // as measured, or as it would be with no limit
-	limit         [resources]float64
-	inferredLimit float64 // cores at which it refused readings, if below its limit
-	inferredAt    time.Duration
-	coresPerCost  float64 // converts work.cost to cores
+	at           time.Duration // of its last heartbeat
+	reported     bool
+	work         work
+	use          [resources]float64 // as measured, or as it would be with no limit
+	limit        [resources]float64
+	coresPerCost float64 // converts work.cost to cores
 
 	busy   int     // consecutive heartbeats in which it had received readings
 	growth float64 // the factor by which its cells' load is expected to grow
 
 	delta work // how its work will differ from its heartbeat once the plan takes effect
 
-	relievedAt time.Duration // when load was last moved off it
-	overloaded bool          // above the high mark although nothing more can be moved
-	queued     bool          // in Planner.queued
+	overloaded bool // above the high mark although nothing more can be moved
+	queued     bool // in Planner.queued
 }
 
 func (s *station) fresh(now time.Duration) bool {
@@ -134,7 +128,7 @@ func (s *station) record(now time.Duration, load *wire.StationLoad, best float64
 	if load.CPU < s.limit[cpu]/3 && best > 0 {
 		s.coresPerCost = min(s.coresPerCost, best)
 	}
-	s.estimateDemand(now, min(1, float64(load.Refused)/max(float64(load.Received), w.owned, 1)))
+	s.estimateDemand(min(1, float64(load.Refused)/max(float64(load.Received), w.owned, 1)))
 }
 
 // predictGrowth assumes that a steep rise will continue, because waiting for a second heartbeat to confirm it would make the
@@ -155,23 +149,13 @@ func (s *station) predictGrowth(now time.Duration, received float64) {
 }
 
 // estimateDemand corrects the measured use of a station that cannot keep up.
-func (s *station) estimateDemand(now time.Duration, refused float64) {
-	full := false
+func (s *station) estimateDemand(refused float64) {
 	for r := range resources {
 		if s.use[r] >= saturated*s.limit[r] || refused > 0.01 && s.use[r] >= targetMark*s.limit[r] {
-			full = true
 			s.use[r] = max(s.use[r], s.limit[r]) * (1.1 + refused)
 		}
 	}
 	s.use[uplink] = max(s.use[uplink], s.work.cost(uplink)) // measured sending lags demand by at least a round
-	// It refuses readings within its limits, so it has one that it does not know of, such as a slow disk or a shared core.
-	if os.Getenv("X_INFER") == "1" && !full && refused > 0.01 && s.use[cpu] > 0 && now-s.relievedAt > limits.LoadStaleAfter {
-		s.inferredLimit = s.use[cpu] / (1 + refused)
-		s.inferredAt = now
-	}
-	if s.inferredLimit > 0 && now-s.inferredAt < inferredLimitTTL {
-		s.limit[cpu] = min(s.limit[cpu], s.inferredLimit)
-	}
 }
 
 // A group is what the planner knows of one.

@@ -122,7 +122,7 @@ func (p *Planner) linkGroups() {
 func (p *Planner) station(id city.StationID) *station {
 	s := p.stations[id]
 	if s == nil {
-		s = &station{site: p.topology.site(id), at: -never, relievedAt: -never, growth: 1, limit: [...]float64{1, 1}}
+		s = &station{site: p.topology.site(id), at: -never, growth: 1, limit: [...]float64{1, 1}}
 		p.stations[id] = s
 	}
 	return s

@@ -94,15 +94,6 @@ func TestAWeakFollowerIsRelievedToo(t *testing.T) {
 	}
 }
 
-func TestRefusalsRevealALimitThatIsNotReported(t *testing.T) {
-	f := newSimCluster(t, 30, Fractions, 1, 0)
-	f.hidden[0] = 0.06
-	f.surge(0)
-	if f.run(10 * time.Second); f.load(0).Refused > 0 {
-		t.Fatalf("%+v", f.load(0))
-	}
-}
-
 func TestWithNoRoomAnywhereNothingIsPassedAround(t *testing.T) {
 	f := newSimCluster(t, 9, Fractions, 1, 1e6)
 	f.surge(0)

@@ -108,7 +108,6 @@ func (pr *proposal) recordTransferOut(g *group, s *station) {
 	} else if pr.now-g.returnedAt > 2*maxHold {
 		g.hold = minHold
 	}
-	s.relievedAt = pr.now
 	g.idleSince = never
 	g.returnedAt = min(g.returnedAt, pr.now-2*g.hold)
 }

@@ -101,6 +101,7 @@ func TestBatchesAndAcks(t *testing.T) {
 	for name, today := range map[string][]byte{
 		"batch.2":   batch.Append(nil, 7, sent),
 		"verdict.1": batch.AppendAck(nil, 7, []reading.Status{reading.Saved, reading.Saved, reading.Late, reading.Early, reading.Invalid, reading.Unknown, reading.Expired}),
+		"shed.1":    batch.AppendAck(nil, 7, []reading.Status{reading.Shed, reading.Shed}),
 	} {
 		if !bytes.Equal(golden(t, name, today), today) {
 			t.Errorf("%s has changed, and other people's senders have not", name)

@@ -16,6 +16,9 @@ import (
 // node reads a missing one as zero, which for these is harmless. Their names must not be used again.
 var retired = []string{"Costs", "Lacking", "SpareWork", "Standby", "Claim", "Sent", "Delays", "Read", "SealedMS", "WorstMS", "Width", "Shed", "Slow", "Refused"}
 
+// retiredKeys are the same for the Raft message, whose fields are numbered.
+var retiredKeys = []uint64{11, 12}
+
 // retiredKinds are the messages that only versions before 3 send, with which a node does not talk.
 var retiredKinds = []byte{65, 68, 69}
 
@@ -46,6 +49,11 @@ func TestNoMessageLosesAField(t *testing.T) {
 		var was, is any
 		if err := errors.Join(cbor.Unmarshal(b[1:], &was), cbor.Unmarshal(wire.EncodeOnce(m)[1:], &is)); err != nil {
 			t.Fatal(err)
+		}
+		if _, isRaft := m.(*wire.Raft); isRaft {
+			for _, key := range retiredKeys {
+				delete(was.(map[any]any), key)
+			}
 		}
 		if where, lost := lost(was, is); lost {
 			t.Errorf("%T has lost %s", m, where)

@@ -29,7 +29,7 @@ var mutantBugs = []mutants.Bug{
 	bug("a-successor-ignores-a-seal-intent", "station", "func (l *leader) honourPin() {", "return"),
 	bug("a-seal-intent-binds-without-a-pin", "station/replica", "func (g *Group) MayBePinned(index uint64) bool {", "return true"),
 	bug("an-outage-is-called-observed", "station", "func (l *leader) noteOutage(now node.Now, quorumTime int64) {", "return"),
-	bug("statuses-keep-the-order-of-the-log", "station", "func (o origin) inSentOrder(statuses []reading.Status) []reading.Status {", "return statuses"),
+	bug("statuses-keep-the-order-of-the-log", "station/acks", "func (o Origin) inSentOrder(statuses []reading.Status) []reading.Status {", "return statuses"),
 	bug("a-share-is-taken-twice", "merger/coverage", "func (c *Coverage) Take(cell grid.Cell, slots reading.Slots) Result {",
 		"if _, _, missing := c.find(cell); missing&slots == 0 && slots != reading.AllSlots { return Taken }"),
 	bug("a-packed-part-serves-any-query", "quantile/form", "needsAll bool) (_ sketch.Pane, ok bool) {", "if p.Kind == Compact { return sketch.Pane{}, true }"),
@@ -51,8 +51,8 @@ var successorBugs = []mutants.Bug{
 	bug("a-relocated-station-can-promise", "coordinator/groups", "func (gm *Manager) NoteRelocations(b *state.Batch) {", "return"),
 	bug("a-successor-begins-too-soon", "coordinator/groups", "next.Absent = absent", "next.First -= epochLead + 4"),
 	bug("a-successor-asks-no-destination", "coordinator/groups", "func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {", "return"),
-	bug("a-second-in-doubt-is-late", "station", "func (l *leader) askPredecessor(now node.Now, from origin, b packed.Batch) bool {",
-		"l.ack(from, b, slices.Repeat([]reading.Status{reading.Late}, b.Len())); return true"),
+	bug("a-second-in-doubt-is-late", "station", "func (l *leader) askPredecessor(now node.Now, from acks.Origin, b packed.Batch) bool {",
+		"l.member.ack(from, b, slices.Repeat([]reading.Status{reading.Late}, b.Len())); return true"),
 	bug("a-restart-resets-the-timer", "coordinator/nodes", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
 }
 

@@ -127,7 +127,7 @@ func (c *cluster) takeAcks(from *machine, batch []reading.Reading, statuses []re
 		r := batch[i]
 		c.record.Ack(r, v)
 		c.tally["acks: "+v.String()]++
-		if v == reading.Unknown || v == reading.Early || v == reading.Expired && from == c.wrongClock {
+		if v == reading.Unknown || v == reading.Shed || v == reading.Early || v == reading.Expired && from == c.wrongClock {
 			rest = append(rest, r)
 		}
 		within := c.Millis()-r.Time < 1000*int64(c.city.ResendHorizonS-1)
@@ -135,7 +135,7 @@ func (c *cluster) takeAcks(from *machine, batch []reading.Reading, statuses []re
 		case v == reading.Expired && within && c.wrongClock != from && !c.lostWithGroup(r):
 			c.violation("%s calls a reading of %.3f expired", from.Name, at(r.Time))
 		case v == reading.Unknown && !fresh && c.beforeSuccessor(r):
-		case v == reading.Unknown || fresh && v != reading.Saved:
+		case v == reading.Unknown || v == reading.Shed || fresh && v != reading.Saved:
 			c.symptom("%s calls a reading of %.3f %v", from.Name, at(r.Time), v)
 		}
 	}

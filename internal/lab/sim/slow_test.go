@@ -2,11 +2,8 @@ package sim_test
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/internal/lab/long"
@@ -15,7 +12,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 // A slowRun is what became of steady traffic while one station was slow.
@@ -23,7 +19,6 @@ type slowRun struct {
 	unsaved int
 	longest int64 // from a window's end to its answer, in milliseconds
 	slow    api.SlowAnswers
-	leads   bool // the slow station, at the end
 }
 
 // runSlow has every station receive readings for its own group and for the next one. At a moment of a second it slows one down.
@@ -68,11 +63,6 @@ func runSlow(seed uint64, moment time.Duration, slow func(*cluster, *machine)) (
 	}
 	gateway := c.all(view.Gateway)[0]
 	gateway.Do(func(now node.Now) { run.slow = gateway.gateway.SlowAnswers(now) })
-	stations[1].Do(func(now node.Now) {
-		var h wire.Heartbeat
-		stations[1].station.FillHeartbeat(now, &h)
-		run.leads = slices.ContainsFunc(h.Station.Groups, func(g wire.GroupLoad) bool { return g.Leading })
-	})
 	c.Run(s / 2)
 	return run
 }
@@ -142,7 +132,7 @@ func stolenCPU(c *cluster, m *machine) {
 	})
 }
 
-func TestALeaderThatStaysSlowGivesUpTheLead(t *testing.T) {
+func TestALeaderThatStaysSlowStillHasItsAnswersWithinTwoSeconds(t *testing.T) {
 	t.Parallel()
 	seed := pairSeeds()[0]
 	usual := runSlow(seed, 0, func(*cluster, *machine) {})
@@ -154,64 +144,9 @@ func TestALeaderThatStaysSlowGivesUpTheLead(t *testing.T) {
 			slow(c, m)
 			c.Run(20 * s)
 		})
-		// The other leaders still wait for the readings that the slow station forwards.
 		t.Logf("%s: %d unsaved, %d ms in place of %d; %+v", name, run.unsaved, run.longest, usual.longest, run.slow.ByStage)
-		if run.leads || run.longest > usual.longest+150 {
-			t.Errorf("%s: leading is %v", name, run.leads)
+		if run.longest > 2000 {
+			t.Fail()
 		}
-	}
-}
-
-func TestLeadersThatAreAllSlowKeepTheLead(t *testing.T) {
-	t.Parallel()
-	run := runSlow(pairSeeds()[0], 0, func(c *cluster, _ *machine) {
-		for _, m := range c.all(view.Station) {
-			m.WorkTime = 400 * ms
-		}
-		c.triggers = append(c.triggers, func(from, _ string, m wire.Message) bool {
-			r, is := m.(*wire.Raft)
-			transfers := is && slices.ContainsFunc(r.Messages, func(m wire.RaftMessage) bool { return m.Type == int32(raftpb.MsgTimeoutNow) })
-			if transfers {
-				t.Errorf("%s gives up the lead", from)
-			}
-			return transfers
-		})
-		c.Run(20 * s)
-	})
-	if run.slow.ByStage["commit"] == 0 {
-		t.Errorf("no commit was slow: %+v", run.slow)
-	}
-}
-
-// The followers are not slow enough to have late frames of their own, or to lag far behind each other.
-func TestASlowLeaderKeepsTheLeadIfItsFollowersAreShortOfCPU(t *testing.T) {
-	t.Parallel()
-	var starve func(*cluster, *machine)
-	starve = func(c *cluster, m *machine) {
-		m.Pause()
-		c.After(c.Between(40*ms, 60*ms), func() {
-			m.Resume()
-			c.After(c.Between(100*ms, 200*ms), func() { starve(c, m) })
-		})
-	}
-	run := runSlow(pairSeeds()[0], 0, func(c *cluster, leader *machine) {
-		for _, m := range c.all(view.Station) {
-			if m != leader {
-				starve(c, m)
-			}
-		}
-		stolenCPU(c, leader)
-		c.triggers = append(c.triggers, func(from, _ string, m wire.Message) bool {
-			r, is := m.(*wire.Raft)
-			transfers := is && slices.ContainsFunc(r.Messages, func(m wire.RaftMessage) bool { return m.Type == int32(raftpb.MsgTimeoutNow) })
-			if transfers {
-				t.Errorf("%s gives up the lead", from)
-			}
-			return transfers
-		})
-		c.Run(20 * s)
-	})
-	if run.slow.ByStage["pause"] == 0 {
-		t.Errorf("no leader was slow: %+v", run.slow)
 	}
 }

@@ -26,8 +26,6 @@ type Raft struct {
 	Chunks   []LogChunk     `cbor:"8,keyasint,omitempty"`
 	Fenced   bool           `cbor:"9,keyasint,omitempty"`  // the sender has synced ToRun, so it rejects the receiver's earlier runs even after a restart
 	Runs     []StationRun   `cbor:"10,keyasint,omitempty"` // the run numbers that the sender knows of other stations
-	Slow     bool           `cbor:"11,keyasint,omitempty"` // the sender has lately been late with frames, so it is no better a leader
-	Starved  bool           `cbor:"12,keyasint,omitempty"` // the sender has lately had to wait for a core
 }
 
 // A StationRun is a station's highest known run number. A process of that station with a lower number is fenced off.

@@ -10,68 +10,58 @@
 package admission
 
 import (
-	"os"
-	"strconv"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
-func X(name string, usual float64) float64 {
-	if v, err := strconv.ParseFloat(os.Getenv("X_"+name), 64); err == nil {
-		return v
-	}
-	return usual
-}
-
-var (
+const (
 	// Once work has waited pastWait in two rounds running, old readings are shed for pastSpan.
-	pastWait = time.Duration(X("PAST", 30)) * time.Millisecond
-	pastSpan = 2 * time.Second
+	pastWait, pastSpan = 30 * time.Millisecond, 2 * time.Second
 	// Once it has waited overloadWait in two rounds running, live ones are limited too. From then on the limit aims at targetWait.
-	overloadWait = time.Duration(X("ENTER", 150)) * time.Millisecond
-	targetWait   = time.Duration(X("TARGET", 60)) * time.Millisecond
-	// A surge, in which the demand has doubled, is limited as soon as any step is this late.
-	surgeDelay = time.Duration(X("DELAY", 200)) * time.Millisecond
+	overloadWait, targetWait = 150 * time.Millisecond, 60 * time.Millisecond
+	// A surge, in which the demand has doubled, does not get two rounds: it is limited as soon as any timer is this late.
+	surgeDelay = 200 * time.Millisecond
+	// The demand of the first rounds with traffic is still rising from nothing, and is not compared with.
+	firstRounds = 6
 
-	// The limit is multiplied by one of these in each round. A change takes a few rounds to show, so it rises slowly.
-	cut, deepCut, rise, recovery = X("CUT", 0.9), X("DEEP", 0.7), X("RISE", 1.04), 1.5
-	// It is lifted when the demand has fallen to this part of its peak.
-	ebb = 0.65
+	// The limit is multiplied by one of these in each round. A change takes a few rounds to show, so above the untroubled
+	// rate it rises slowly.
+	cut, deepCut, rise, recovery = 0.9, 0.7, 1.04, 1.5
+	// It is lifted when the demand has fallen to ebb times its peak, or when the limit is margin times the demand.
+	ebb, margin = 0.65, 1.2
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
-	leastLimit = X("LEAST", 1000)
-	off        = X("NOADMIT", 0) > 0
+	leastLimit = 1000
 )
 
 // A round is what happened between two calls of EndRound.
 type round struct {
-	span      time.Duration
-	wait      time.Duration // the longest
-	delay     time.Duration
-	live, old int // readings that were offered
+	span        time.Duration
+	wait, delay time.Duration // the longest
+	live, old   int           // readings that were offered
 }
 
 // A Controller is one station's admission control. Its zero value admits everything.
 type Controller struct {
 	began         time.Duration // the present round
 	present, last round
+	rounds        int // in a row, with traffic
 
-	// These are in readings a second.
-	demand, lastDemand, smoothDemand, peakDemand float64
-	untroubled                                   float64 // the last demand after which work did not wait long
-	limit                                        float64 // 0 for none
+	// These are in live readings a second.
+	demand, smoothDemand, peakDemand float64
+	untroubled                       float64 // the last rate after which work did not wait long
+	limit                            float64 // 0 for none
+	cutting                          bool    // the last change of the limit was a cut
 
-	cutting     bool
-	rounds      int
 	noPastUntil time.Duration
 	noPast      bool
-	Trace       func(wait time.Duration, demand, limit float64)
 }
 
 // NoteWait says that some work has waited for so long.
 func (c *Controller) NoteWait(d time.Duration) { c.present.wait = max(c.present.wait, d) }
 
+// NoteDelay says that a timer was so late. One long step does that too, so it counts only together with a surge in demand.
 func (c *Controller) NoteDelay(d time.Duration) { c.present.delay = max(c.present.delay, d) }
 
 // NoteOffered counts readings that the station was asked to forward or to save, whether it took them or not.
@@ -84,53 +74,34 @@ func (c *Controller) NoteOffered(live, old int) {
 func (c *Controller) EndRound(now node.Now) {
 	c.present.span = now.Mono - c.began
 	seconds := max(c.present.span+c.last.span, overloadWait).Seconds()
-	c.lastDemand, c.demand = c.demand, float64(c.present.live+c.last.live)/seconds
+	lastDemand := c.demand
+	c.demand = float64(c.present.live+c.last.live) / seconds
 	c.smoothDemand += (c.demand - c.smoothDemand) / 3
 	c.peakDemand = max(c.peakDemand, c.smoothDemand)
 	if c.rounds++; c.demand == 0 {
 		c.rounds = 0
 	}
-	lasting := min(c.present.wait, c.last.wait)
 
+	lasting := min(c.present.wait, c.last.wait)
 	switch {
-	case off:
-	case c.limit == 0 && lasting > overloadWait:
-		if c.rounds <= 6 || c.untroubled > c.demand {
+	case c.limit > 0:
+		c.moveLimit(lasting)
+	case lasting > overloadWait:
+		if c.rounds <= firstRounds || c.untroubled > c.demand {
 			c.untroubled = c.demand
 		}
 		c.beginLimit(cut)
-	case c.limit == 0:
-		if max(c.present.delay, c.last.delay) < surgeDelay || c.demand < 1.2*c.untroubled {
-			c.untroubled = c.lastDemand
-		}
-	case lasting > targetWait:
-		c.limit = min(c.limit, c.demand)
-		if !c.cutting {
-			c.untroubled = c.limit * cut
-		}
-		if c.cutting = true; lasting > 2*overloadWait {
-			c.limit *= deepCut
-		} else {
-			c.limit *= cut
-		}
-		c.limit = max(c.limit, leastLimit)
-	case c.smoothDemand < ebb*c.peakDemand || c.limit > 1.2*c.smoothDemand:
-		c.limit = 0
-		c.untroubled = min(c.untroubled, c.demand)
-	default:
-		c.cutting = false
-		c.limit = max(min(c.limit*recovery, c.untroubled), c.limit*rise)
+	case !c.delayed() || c.demand < margin*c.untroubled:
+		c.untroubled = lastDemand
 	}
-
 	if lasting > pastWait {
 		c.noPastUntil = now.Mono + pastSpan
 	}
-	c.noPast = !off && now.Mono < c.noPastUntil && c.demand+float64(c.present.old+c.last.old)/seconds > leastLimit
-	if c.Trace != nil {
-		c.Trace(c.present.wait, c.demand, c.limit)
-	}
+	c.noPast = now.Mono < c.noPastUntil && c.demand+float64(c.present.old+c.last.old)/seconds > leastLimit
 	c.began, c.last, c.present = now.Mono, c.present, round{}
 }
+
+func (c *Controller) delayed() bool { return max(c.present.delay, c.last.delay) > surgeDelay }
 
 func (c *Controller) beginLimit(factor float64) {
 	c.limit = max(c.untroubled*factor, leastLimit)
@@ -138,10 +109,30 @@ func (c *Controller) beginLimit(factor float64) {
 	c.cutting = true
 }
 
-// Shedding returns the share of the vehicles whose readings are now shed.
+func (c *Controller) moveLimit(wait time.Duration) {
+	switch {
+	case wait > targetWait:
+		c.limit = min(c.limit, c.demand)
+		if !c.cutting {
+			c.untroubled = c.limit * cut
+		}
+		factor := cut
+		if wait > 2*overloadWait {
+			factor = deepCut
+		}
+		c.limit, c.cutting = max(c.limit*factor, leastLimit), true
+	case c.smoothDemand < ebb*c.peakDemand || c.limit > margin*c.smoothDemand:
+		c.limit, c.untroubled = 0, min(c.untroubled, c.demand)
+	default:
+		c.limit, c.cutting = max(min(c.limit*recovery, c.untroubled), c.limit*rise), false
+	}
+}
+
+// Shedding returns the share of the vehicles whose readings are now shed. It sees a surge before the round ends.
 func (c *Controller) Shedding(now node.Now) reading.Share {
-	demand := max(c.demand, float64(c.present.live)/max(now.Mono-c.began, c.last.span, 500*time.Millisecond).Seconds()/1.2)
-	if c.limit == 0 && !off && c.rounds > 6 && max(c.present.delay, c.last.delay) > surgeDelay && demand > 2*c.untroubled {
+	soFar := float64(c.present.live) / max(now.Mono-c.began, c.last.span, 500*time.Millisecond).Seconds()
+	demand := max(c.demand, soFar/margin)
+	if c.limit == 0 && c.rounds > firstRounds && c.delayed() && demand > 2*c.untroubled {
 		c.beginLimit(deepCut)
 	}
 	if c.limit == 0 || c.limit >= demand {
@@ -150,7 +141,8 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 	return reading.Share((1 - c.limit/demand) * float64(reading.Whole))
 }
 
-func (c *Controller) Limited() bool { return c.limit > 0 || c.present.delay > 200*time.Millisecond }
+// Overloaded reports whether the station limits its readings, or has just been kept waiting long.
+func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > surgeDelay }
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.
 func (c *Controller) HasRoomForThePast() bool {

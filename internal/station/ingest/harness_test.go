@@ -52,13 +52,11 @@ func statusOf(r reading.Reading) reading.Status {
 
 func (s *fakeStation) Offer(_ node.Now, readings []reading.Reading, done func([]reading.Status)) {
 	s.offered = append(s.offered, readings...)
-	complete := func() {
-		statuses := make([]reading.Status, len(readings))
-		for i, r := range readings {
-			statuses[i] = statusOf(r)
-		}
-		done(statuses)
+	statuses := make([]reading.Status, len(readings))
+	for i, r := range readings {
+		statuses[i] = statusOf(r)
 	}
+	complete := func() { done(statuses) }
 	if s.holding {
 		s.held = append(s.held, complete)
 	} else {

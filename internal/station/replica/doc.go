@@ -35,6 +35,6 @@
 // # Leaders and members
 //
 // Members campaign in the view's order of preference. The leader transfers leadership back to a preferred member
-// that is in sync again (transfer.go), or away from itself if it is slow (slow.go). It changes the membership one step at a time until it is what the view
+// that is in sync again (transfer.go), or away from itself if its disk is stuck. It changes the membership one step at a time until it is what the view
 // asks for. The view is only a request: the log decides who the members are.
 package replica

@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"os"
 	"slices"
 	"strings"
 	"time"
@@ -18,9 +17,8 @@ import (
 )
 
 const (
-	maxUncommitted   = 16 << 20 // bytes that a leader has accepted and not yet applied
-	maxFollowerApply = 64 << 10 // the same for a follower, for which nobody waits
-	maxApply         = 2 << 20  // bytes applied in one turn, so that a long replay does not starve the other groups
+	maxUncommitted = 16 << 20 // bytes that a leader has accepted and not yet applied
+	maxApply       = 2 << 20  // bytes applied in one turn, so that a long replay does not starve the other groups
 )
 
 // A StateMachine is what one group's log drives. Its methods are called only from Host.ApplyView and
@@ -188,9 +186,7 @@ func (g *Group) healthy() error {
 
 func (g *Group) advance(now node.Now) {
 	g.processReady(now)
-	if g.leader != nil || g.Leading() || !xDefer {
-		g.apply(now, maxApply)
-	}
+	g.apply(now)
 	g.processReady(now)
 	g.dirty = false
 	g.due = g.pollStatuses(now)
@@ -203,13 +199,11 @@ func (g *Group) advance(now node.Now) {
 	g.processReady(now)
 	g.evict()
 	g.readAhead(now)
-	g.dirty = g.dirty || (g.leader != nil || !xDefer) && g.applied < g.log.commit || g.Leading() && !g.leads()
+	g.dirty = g.dirty || g.applied < g.log.commit || g.Leading() && !g.leads()
 }
 
-var xDefer = os.Getenv("X_DEFER") != "0"
-
-// apply gives the machine committed entries, up to about so many bytes of them.
-func (g *Group) apply(now node.Now, budget int) {
+// apply gives the machine committed entries, up to maxApply bytes of them.
+func (g *Group) apply(now node.Now) {
 	if !g.leads() {
 		g.notifyLead(now, 0)
 	}
@@ -217,7 +211,7 @@ func (g *Group) apply(now node.Now, budget int) {
 		g.restore = false
 		g.machine.Restore(now, g.applied, g.log.base.State)
 	}
-	for g.applied < g.log.commit && budget > 0 {
+	for budget := maxApply; g.applied < g.log.commit && budget > 0; {
 		e := g.log.after(g.applied)[0]
 		g.applied++
 		budget -= len(e.Data)
@@ -272,17 +266,4 @@ func (g *Group) close(now node.Now) {
 	g.soft = raft.SoftState{}
 	g.notifyLead(now, 0)
 	g.machine.Close(now)
-}
-
-func (g *Group) Debug(now node.Now) string {
-	s := fmt.Sprint("lead ", g.soft.Lead, " toapply ", g.log.commit-g.applied, " uncommitted ", g.log.last().Index-g.log.commit, " undurable ", g.log.last().Index-g.log.lastDurable())
-	if g.host.store.writing {
-		s += fmt.Sprint(" writing ", (now.Mono - g.host.store.startedAt).Milliseconds())
-	}
-	if g.leader != nil {
-		for _, f := range g.leader.followers {
-			s += fmt.Sprint(" [behind ", g.log.last().Index-f.match, " sync ", f.inSync, " held ", len(f.held), " q ", g.host.Env.Queued(f.id.Name())>>10, " heard ", (now.Mono - f.heardAt).Milliseconds(), "]")
-		}
-	}
-	return s
 }

@@ -45,9 +45,6 @@ type Host struct {
 	fence         fence
 	store         store
 	stalls        stallDetector
-	slowUntil     time.Duration // see slow.go
-	starvedUntil  time.Duration
-	appliedAt     time.Duration // when applyAsFollower last had its turn
 	stopped       bool
 }
 
@@ -164,30 +161,8 @@ func (h *Host) Advance(now node.Now) time.Duration {
 	}
 	h.flush(now)
 	due = max(min(due, h.store.save(now)), now.Mono)
-	if xDefer && h.applyAsFollower(now) {
-		due = now.Mono
-	}
 	h.stalls.expected = due
 	return due - now.Mono
-}
-
-// applyAsFollower applies some entries in the groups that others lead, and reports whether there is more to do.
-// That is most of a follower's work, and no commit needs it. So it waits while the disk has entries that a leader waits for.
-func (h *Host) applyAsFollower(now node.Now) (more bool) {
-	const longestWait = 500 * time.Millisecond
-	if (h.store.dirty || h.store.writing) && now.Mono-h.appliedAt < longestWait {
-		return false
-	}
-	h.appliedAt = now.Mono
-	for _, g := range h.groups {
-		if g.leader == nil && (g.restore || g.applied < g.log.commit) {
-			g.apply(now, maxFollowerApply)
-			g.processReady(now)
-			g.evict()
-			more = more || g.dirty || g.applied < g.log.commit
-		}
-	}
-	return more || h.groupsChanged
 }
 
 // stop ends the station's part in all its groups, and the station.

@@ -88,7 +88,6 @@ func (g *Group) receiveFromFollower(now node.Now, from city.StationID, m *raftpb
 			return
 		case m.GetType() == raftpb.MsgAppResp && !m.GetReject():
 			f.acknowledged(now, m.GetIndex(), g.log.last().Index)
-			g.leader.compareFollowers(now, f)
 		}
 	}
 	g.stepRaft(m)

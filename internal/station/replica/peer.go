@@ -1,7 +1,6 @@
 package replica
 
 import (
-	"os"
 	"slices"
 	"time"
 
@@ -16,8 +15,6 @@ const (
 	peerMemory = 10 * time.Minute
 )
 
-var xResign = os.Getenv("X_RESIGN") != "0"
-
 // A peer is another station that shares, or asks about, a group.
 type peer struct {
 	id       city.StationID
@@ -28,8 +25,6 @@ type peer struct {
 	number   uint64 // of its newest message
 	heardAt  time.Duration
 	clock    clustertime.Peer
-	slow     bool // by its own account
-	starved  bool // likewise
 
 	out      wire.Raft
 	outSize  int
@@ -122,8 +117,6 @@ func (h *Host) accept(now node.Now, p *peer, in *wire.Raft) bool {
 	p.number = in.Number
 	p.heardAt = now.Mono
 	p.indirect = false
-	p.slow = in.Slow
-	p.starved = in.Starved
 	p.clock.Sample(now.Mono, in.Wall)
 	return true
 }
@@ -172,8 +165,6 @@ func (h *Host) sendTo(now node.Now, p *peer) {
 	p.out.Run, p.out.ToRun = h.fence.run, p.run
 	p.out.Number = h.sent
 	p.out.Wall = now.Wall
-	p.out.Slow = now.Mono < h.slowUntil
-	p.out.Starved = xResign && now.Mono < h.starvedUntil
 	p.out.Fenced = len(p.out.Statuses) > 0 && p.savedRun == p.run
 	p.out.Runs = h.appendRuns(p.out.Runs, p.id)
 	h.Env.Send(p.name, &p.out)

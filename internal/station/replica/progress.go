@@ -26,7 +26,6 @@ type leader struct {
 	changing  bool        // a membership change is proposed and not yet applied
 	transfer  leadershipTransfer
 	pinning   pinning
-	slowness  slowness
 }
 
 // A follower is one member's progress, as its leader sees it.
@@ -42,8 +41,6 @@ type follower struct {
 	goalAt      time.Duration
 	inSync      bool
 	inSyncSince time.Duration
-
-	lag lag
 }
 
 // track makes the followers match a membership. The log ends at last.

@@ -85,15 +85,12 @@ func (g *Group) SuggestCheckpoint() {
 // successor returns the follower that should lead instead, if any, and from when.
 func (g *Group) successor(now node.Now) (*follower, time.Duration) {
 	candidates := g.election.preferred
-	stuck := g.host.store.stuck(now, maxSyncStall)
-	if stuck || g.leader.slowness.resigning(now) && !g.hasStarvedFollower() {
+	if g.host.store.stuck(now, maxSyncStall) {
 		candidates = g.wanted
 	}
-	mustGo := stuck || !slices.Contains(g.wanted, g.host.Self)
 	for _, s := range candidates {
-		f := g.leader.follower(s)
-		if f != nil && f.inSync && slices.Contains(g.membership.Voters, s) && (mustGo || g.isPrompt(now, f)) {
-			return f, max(f.inSyncSince+g.transfers.delay(), g.leader.slowness.resigningSince)
+		if f := g.leader.follower(s); f != nil && f.inSync && slices.Contains(g.membership.Voters, s) {
+			return f, f.inSyncSince + g.transfers.delay()
 		}
 	}
 	return nil, never

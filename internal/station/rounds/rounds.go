@@ -10,9 +10,6 @@
 //	ms after a second's end   215      250     450    500   715      750
 //	                          forward  commit  close  seal  forward  commit
 //
-// Where some radios are slow, those steps would be a whole further round, with every answer waiting for its syncs. So a
-// station that has lately had such readings forwards them at 380, for a commit at 415, and that leaves little for the close.
-//
 // Stations that share a machine would queue for its cores and its disk if they all committed at once. So each
 // round crosses the city from one end to the other, and neighbours, which forward to each other, are nearly in step.
 package rounds
@@ -25,7 +22,6 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 	"github.com/gridline/gridline/internal/model/view"
 	"github.com/gridline/gridline/internal/platform/node"
-	"github.com/gridline/gridline/internal/station/admission"
 )
 
 const (
@@ -48,14 +44,9 @@ const (
 	crossedAtMiddle = 0.3
 )
 
-var xSlow = admission.X("SLOW", 1) > 0
-
-// slowSpan is for how many seconds after a slow reading a station expects more.
-const slowSpan = 5
-
 // A Schedule knows the cluster's time, and when each step is next due.
 type Schedule struct {
-	ForwardAt, CommitAt, ForwardSlowAt, CloseAt, SealAt time.Duration // on the monotonic clock
+	ForwardAt, CommitAt, CloseAt, SealAt time.Duration // on the monotonic clock
 
 	self            city.StationID
 	view            *view.View
@@ -69,7 +60,6 @@ type Schedule struct {
 
 	sealing reading.Second // the second whose grace ends at SealAt
 	closed  reading.Second // the last for which Closed was called
-	slow    reading.Second // the last of which readings came after its last round
 }
 
 // New returns a station's schedule, which follows the wall clock until the first call of Next.
@@ -146,20 +136,7 @@ func (s *Schedule) NextSeal(now node.Now) {
 	if s.closed != s.sealing {
 		s.CloseAt = s.SealAt - s.closeMargin()
 	}
-	s.ForwardSlowAt = s.CommitSlowAt() - s.slowMargin()
-	if !xSlow || s.sealing > s.slow+slowSpan || s.ForwardSlowAt <= now.Mono {
-		s.ForwardSlowAt = Never
-	}
 }
-
-// CommitSlowAt returns when leaders commit the readings that came after their second's last round.
-// That leaves time for the syncs before the close.
-func (s *Schedule) CommitSlowAt() time.Duration { return s.SealAt - s.closeMargin() - s.slowMargin() }
-
-func (s *Schedule) slowMargin() time.Duration { return min(ForwardMargin, s.closeMargin()) }
-
-// ForwardedSlow records that the slow readings of the coming seal have been forwarded.
-func (s *Schedule) ForwardedSlow() { s.ForwardSlowAt = Never }
 
 func (s *Schedule) closeMargin() time.Duration {
 	return min(CloseMargin, time.Duration(s.grace)*time.Millisecond/4)
@@ -182,9 +159,6 @@ func (s *Schedule) IsClosing(second reading.Second) bool {
 // NoteBatch is called when a router begins a batch. It makes the close due again, if that
 // is done and a further reading of its second can still be saved.
 func (s *Schedule) NoteBatch(now node.Now, second reading.Second) {
-	if s.HadLastRound(second) || s.IsClosing(second) {
-		s.slow = second
-	}
 	if s.IsClosing(second) {
 		s.CloseAt = now.Mono
 	}

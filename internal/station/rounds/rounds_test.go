@@ -74,23 +74,3 @@ func TestAStationForwardsInTimeForAGroupThatCommitsEarlier(t *testing.T) {
 	}
 }
 
-func TestOnlyAStationThatHasLatelyHadSlowReadingsForwardsThemBeforeTheClose(t *testing.T) {
-	s := New(node.Now{Wall: someStart}, road(t), 0)
-	afterRound := func(second time.Duration) node.Now {
-		now := node.Now{Mono: second*time.Second + 211*ms}
-		s.Next(now, someStart+now.Mono.Milliseconds(), false)
-		return now
-	}
-	now := afterRound(0)
-	s.NoteBatch(now, s.Sealing()+1)
-	if now = afterRound(1); s.ForwardSlowAt != Never {
-		t.Errorf("without slow readings it forwards at %v", s.ForwardSlowAt)
-	}
-	s.NoteBatch(now, s.Sealing())
-	if afterRound(2); s.ForwardSlowAt != 2380*ms || s.CommitSlowAt() != 2415*ms {
-		t.Errorf("it forwards at %v, for a commit at %v", s.ForwardSlowAt, s.CommitSlowAt())
-	}
-	if afterRound(2 + slowSpan); s.ForwardSlowAt != Never {
-		t.Errorf("long afterwards it forwards at %v", s.ForwardSlowAt)
-	}
-}

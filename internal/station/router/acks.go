@@ -16,7 +16,6 @@ func (r *Router) ReceiveAcks(now node.Now, from string, acks *wire.Acks) {
 	r.noteShedding(now, from, *cmp.Or(acks.Shedding, &wire.Shedding{}))
 	for _, id := range acks.Saved {
 		if b := r.batches[id]; b != nil && b.stage != filling {
-			b.queue.noteAck(now, from)
 			r.finish(now, b, reading.Saved, nil)
 		}
 	}

@@ -20,9 +20,6 @@ const (
 	// This many readings for other stations do not wait for a round. A hot station's
 	// uplink could not carry a whole round's readings between the round's two steps.
 	burstSize = 1 << 13
-	// An ack is overdue this long after its commit, and the router then looks for a new leader.
-	// That leaves time to find one, and to send again, before the seal.
-	ackTimeout = 120 * time.Millisecond
 	// A batch goes to the same leader again after this much more than a round, in case it was lost.
 	resendAfter = 550 * time.Millisecond
 	// recentSpan is how long after its last batch a group is expected to get more.
@@ -45,7 +42,6 @@ type sendQueue struct {
 	leader     string // empty if unknown
 	leaderHint string // a leader that some member has named, who may not be in the view yet
 	askAt      time.Duration
-	slowUntil  time.Duration // until then the leader is taken to be slow, and not lost
 
 	lookUpAt  time.Duration // a distant group is not looked up again before then
 	lookingUp bool
@@ -213,7 +209,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 		}
 		if b.stage == sent {
 			overdue = overdue || b.resent || now.Mono >= b.ackDue
-			if now.Mono-b.sentAt > r.Schedule.Interval()+resendAfter && queued == 0 && xAgain {
+			if now.Mono-b.sentAt > r.Schedule.Interval()+resendAfter && queued == 0 && !r.Strained() {
 				b.stage = ready
 				b.resent = true
 			}
@@ -228,7 +224,7 @@ func (r *Router) sendBatches(now node.Now, q *sendQueue, out *outbox.Outbox[wire
 			room -= len(b.contents)
 			b.stage = sent
 			b.sentAt = now.Mono
-			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + q.ackTimeout(now)
+			b.ackDue = r.Schedule.NextCommit(now, q.group, b.second) + r.ackTimeout()
 		}
 		if b.stage == sent && b.ackDue > now.Mono {
 			r.overdueAt = min(r.overdueAt, b.ackDue)

@@ -7,34 +7,24 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/platform/node"
 	"github.com/gridline/gridline/internal/platform/wire"
-	"github.com/gridline/gridline/internal/station/admission"
 	"github.com/gridline/gridline/internal/station/outbox"
 )
 
 const (
 	// askEvery is how often a router asks for a group's leader, while it has none or its acks are overdue.
 	askEvery = 500 * time.Millisecond
-	// After a false alarm, acks may take slowAckTimeout for slowSpan. Asking in every round would add to an overload.
-	// A new leader is found just as soon, since the members remember for longer than that who has asked, and tell them.
-	slowAckTimeout = 500 * time.Millisecond
-	slowSpan       = 5 * time.Second
+	// An ack is overdue this long after its commit, and the router then looks for a new leader.
+	// That leaves time to find one, and to send again, before the seal.
+	ackTimeout = 120 * time.Millisecond
+	// While the station's own work waits, so probably does the leader's, and asking in every round would add to that.
+	strainedAckTimeout = 500 * time.Millisecond
 )
 
-var xAgain = admission.X("AGAIN", 1) > 0
-var xAsk = admission.X("ASK", 1)
-
-func (q *sendQueue) ackTimeout(now node.Now) time.Duration {
-	if xAsk == 0 || xAsk == 1 && now.Mono < q.slowUntil {
-		return slowAckTimeout
+func (r *Router) ackTimeout() time.Duration {
+	if r.Strained() {
+		return strainedAckTimeout
 	}
 	return ackTimeout
-}
-
-// noteAck detects a false alarm: the leader has answered, just after the other members were asked for a new one.
-func (q *sendQueue) noteAck(now node.Now, from string) {
-	if from == q.leader && now.Mono < q.askAt {
-		q.slowUntil = now.Mono + slowSpan
-	}
 }
 
 // askForLeader asks a group's other members to reply if they lead it, now or in the next few seconds.
@@ -63,7 +53,6 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 	}
 	q.leader = leader
 	q.askAt = 0
-	q.slowUntil = 0
 	r.wake = now.Mono
 	for _, b := range q.batches {
 		if b.stage == sent {

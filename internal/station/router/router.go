@@ -39,6 +39,8 @@ type Config struct {
 
 	// ForwardLocal is called in place of Env.Send for the groups that are led by this station.
 	ForwardLocal func(node.Now, *wire.Forward)
+	// Strained reports whether the station's work has lately had to wait.
+	Strained func() bool
 	// KnowsTime reports whether the clock is reliable enough to call a reading early or expired.
 	KnowsTime func(node.Now) bool
 	// Answered is told the statuses of each request, and how long they took.
@@ -50,7 +52,6 @@ type Counts struct {
 	Received    int // from senders
 	NoRoom      int // of those, shed because the router was full
 	NotAdmitted int // of those, shed by admission control
-	Old         int // of those, too old to be saved
 	Redirected  int // forwarded again, to another group
 }
 
@@ -98,7 +99,8 @@ func New(c Config) *Router {
 
 // Offer takes a sender's readings, and calls done exactly once with the status of each. It does not
 // keep the slice. It sheds what it is told to, and what the groups' leaders have asked for.
-func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) {
+// It returns how many of the readings were too old to be saved.
+func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.Shedding, done func([]reading.Status)) (oldReadings int) {
 	req := &request{statuses: make([]reading.Status, len(readings)), offered: now.Mono, done: done}
 	g := &r.View.City.Grid
 	clock := r.Schedule.Clock(now)
@@ -135,9 +137,9 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.S
 			group := r.routes.owner(cell, in.Vehicle, second)
 			old := second < oldBefore
 			if old {
-				r.Counts.Old++
+				oldReadings++
 			}
-			if r.sheds(now, shedding, group, in.Vehicle, old) {
+			if r.sheds(now, shedding.Old, group, in.Vehicle, old) {
 				r.Counts.NotAdmitted++
 			} else if r.add(now, batchKey{second, group, block}, record, req, int32(i)) {
 				continue
@@ -151,6 +153,7 @@ func (r *Router) Offer(now node.Now, readings []reading.Reading, shedding wire.S
 		r.wake = now.Mono
 	}
 	r.answerIfDone(now, req)
+	return oldReadings
 }
 
 // oldBefore returns the newest second whose grace is over. A leader that is behind may still save readings of that one.

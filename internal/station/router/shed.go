@@ -21,8 +21,8 @@ const (
 	sheddingLease = 1500 * time.Millisecond
 )
 
-// sheds reports whether a reading is to be shed, for the sake of this station or of its group's leader.
-func (r *Router) sheds(now node.Now, own wire.Shedding, group city.StationID, vehicle uint64, old bool) bool {
+// sheds reports whether a reading is to be shed for the sake of its group's leader, or because it is old.
+func (r *Router) sheds(now node.Now, shedsOld bool, group city.StationID, vehicle uint64, old bool) bool {
 	var leader wire.Shedding
 	if now.Mono < r.sheddingUntil {
 		if q := r.queueFor(group); now.Mono < q.sheddingUntil {
@@ -30,7 +30,7 @@ func (r *Router) sheds(now node.Now, own wire.Shedding, group city.StationID, ve
 		}
 	}
 	if old {
-		return own.Old || leader.Old || r.heldOld >= maxHeldOld
+		return shedsOld || leader.Old || r.heldOld >= maxHeldOld
 	}
 	return leader.Vehicles > 0 && leader.Vehicles.Includes(vehicle)
 }

@@ -1,0 +1,70 @@
+// Package acks gathers a station's replies to routers, so that each router gets one message for all its batches.
+package acks
+
+import (
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/outbox"
+)
+
+// An Origin says where a batch came from, and so where its ack goes.
+type Origin struct {
+	Router string
+	ID     uint64
+
+	// Order is set once the batch is in the log, which reorders it. It has the position that each record was sent at.
+	Order []uint32
+}
+
+// inSentOrder takes statuses in the order of a batch from the log, and returns them in the order in which its router sent it.
+func (o Origin) inSentOrder(statuses []reading.Status) []reading.Status {
+	if o.Order == nil {
+		return statuses
+	}
+	sent := make([]reading.Status, len(statuses))
+	for i, position := range o.Order {
+		sent[position] = statuses[i]
+	}
+	return sent
+}
+
+// Replies are the acks that have not been sent yet.
+type Replies struct{ out outbox.Outbox[wire.Acks] }
+
+// Saved says that all of a batch's readings were saved.
+func (r *Replies) Saved(to Origin) {
+	reply := r.out.For(to.Router)
+	reply.Saved = append(reply.Saved, to.ID)
+}
+
+// Statuses gives each reading's status, with the transfers that explain those which the group does not own.
+func (r *Replies) Statuses(to Origin, statuses []reading.Status, transfers []ownership.Transfer) {
+	reply := r.out.For(to.Router)
+	reply.Others = append(reply.Others, wire.Ack{ID: to.ID, Statuses: to.inSentOrder(statuses), Transfers: transfers})
+}
+
+// Unknown says that the status of a batch's readings is unknown.
+func (r *Replies) Unknown(to Origin) {
+	reply := r.out.For(to.Router)
+	reply.Others = append(reply.Others, wire.Ack{ID: to.ID})
+}
+
+// Return tells a router to find the group's leader, and to send the batch there.
+func (r *Replies) Return(to Origin) {
+	reply := r.out.For(to.Router)
+	reply.Returned = append(reply.Returned, to.ID)
+}
+
+// Announce tells a router who leads a group.
+func (r *Replies) Announce(router string, leader wire.Leader) {
+	reply := r.out.For(router)
+	reply.Leaders = append(reply.Leaders, leader)
+}
+
+// Take returns the messages, and forgets them.
+func (r *Replies) Take() outbox.Outbox[wire.Acks] {
+	out := r.out
+	r.out = nil
+	return out
+}

@@ -1,0 +1,69 @@
+package admission
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+)
+
+// A server does capacity readings a second, and queues the rest. Each of its rounds lasts half a second.
+type server struct {
+	Controller
+	now              node.Now
+	capacity, queued float64
+}
+
+// offer runs for some seconds, and returns the readings a second that were taken and the longest wait.
+func (s *server) offer(rate float64, seconds int) (taken float64, longest time.Duration) {
+	for range 2 * seconds {
+		admitted := rate / 2 * (1 - float64(s.Shedding(s.now))/float64(reading.Whole))
+		s.NoteOffered(int(rate/2), 0)
+		s.queued = max(0, s.queued+admitted-s.capacity/2)
+		wait := time.Duration(s.queued / s.capacity * float64(time.Second))
+		s.NoteWait(wait)
+		s.NoteDelay(wait)
+		s.now.Mono += 500 * time.Millisecond
+		s.EndRound(s.now)
+		taken, longest = taken+admitted/float64(seconds), max(longest, wait)
+	}
+	return taken, longest
+}
+
+func TestWhatIsTakenStaysNearTheCapacityHoweverMuchIsOffered(t *testing.T) {
+	t.Parallel()
+	for _, rate := range []float64{15_000, 30_000, 100_000} {
+		s := &server{capacity: 10_000}
+		s.offer(7000, 10)
+		s.offer(rate, 20)
+		if taken, wait := s.offer(rate, 60); taken < 0.85*s.capacity || wait > 500*time.Millisecond {
+			t.Errorf("of %v a second it took %.0f, and work waited %v", rate, taken, wait)
+		}
+		s.offer(7000, 5)
+		if taken, _ := s.offer(7000, 10); taken < 7000 || !s.HasRoomForThePast() {
+			t.Errorf("5 s after a peak of %v it takes only %.0f of 7000", rate, taken)
+		}
+	}
+}
+
+func TestOneStallShedsNothing(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 10_000}
+	s.offer(7000, 10)
+	s.NoteWait(3 * time.Second)
+	s.NoteDelay(3 * time.Second)
+	if taken, _ := s.offer(7000, 2); taken < 7000 || !s.HasRoomForThePast() {
+		t.Errorf("it took %.0f of 7000", taken)
+	}
+}
+
+func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 10_000}
+	s.offer(7000, 10)
+	s.queued = 500
+	if taken, _ := s.offer(10_000, 2); taken < 10_000 || s.HasRoomForThePast() {
+		t.Errorf("it took %.0f of 10000 live ones, and has room for old ones: %v", taken, s.HasRoomForThePast())
+	}
+}

@@ -1,0 +1,108 @@
+package station
+
+import (
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/admission"
+)
+
+// Offer takes a sender's readings, and calls done exactly once with the status of each. It does not keep the slice.
+func (s *Station) Offer(now node.Now, readings []reading.Reading, done func([]reading.Status)) {
+	if s.view == nil {
+		done(slices.Repeat([]reading.Status{reading.Unknown}, len(readings)))
+		return
+	}
+	old := s.router.Offer(now, readings, s.shedding(now), done)
+	s.admission.NoteOffered(len(readings)-old, old)
+}
+
+// shedding returns which readings the station has no room for.
+func (s *Station) shedding(now node.Now) wire.Shedding {
+	if s.meter.UplinkWait(now, s.unsent) > admission.MaxUplinkWait {
+		return wire.Shedding{Vehicles: reading.Whole, Old: true}
+	}
+	return wire.Shedding{Vehicles: s.admission.Shedding(now), Old: !s.admission.HasRoomForThePast()}
+}
+
+// unsent returns about how many bytes the next round will send. A leader sends its backlog to two followers.
+func (s *Station) unsent() int {
+	bytes := s.router.Unsent()
+	for l := range s.leaders {
+		backlog, _ := l.proposer.Bytes()
+		bytes += 2 * backlog
+	}
+	return bytes
+}
+
+// receiveForward gives each of a router's batches to its group, or sends it back if the station does not lead that group.
+func (s *Station) receiveForward(now node.Now, sender string, f *wire.Forward) {
+	for _, b := range f.Batches {
+		from := acks.Origin{Router: sender, ID: b.ID}
+		if l := s.leaderOf(b.Group); l != nil {
+			l.admit(now, from, b.Batch)
+		} else {
+			s.replies.Return(from)
+		}
+	}
+	for _, count := range f.ShedCounts {
+		if l := s.leaderOf(count.Group); l != nil {
+			l.observed.NoteShed(now, count.Second, int(count.Readings), l.seals.closed)
+			if sender != s.name {
+				l.noteForwarded(count.Second, int(count.Readings))
+			}
+		}
+	}
+	for _, group := range f.Seeking {
+		if m := s.memberOf(group); m != nil {
+			m.askedForLeader(now, sender)
+		}
+	}
+}
+
+// ack gives a router the statuses of a batch. Nil means that all its readings were saved.
+func (m *member) ack(to acks.Origin, b packed.Batch, statuses []reading.Status) {
+	if statuses == nil {
+		m.station.replies.Saved(to)
+		return
+	}
+	statuses = m.withholdExpired(b.Second(), statuses)
+	var transfers []ownership.Transfer
+	for _, cell := range b.CellsWith(&m.ledger.City.Grid, statuses, ownership.NotOwner) {
+		transfers = append(transfers, m.transfersOf(cell)...)
+	}
+	m.station.replies.Statuses(to, statuses, transfers)
+}
+
+func (m *member) ackLookup(to acks.Origin, b packed.Batch, statuses []reading.Status) {
+	if m.ack(to, b, statuses); m.leader != nil {
+		m.leader.observed.NoteLookup(statuses)
+	}
+}
+
+// sendAcks sends the replies that have gathered, and with them what the routers are to shed.
+func (s *Station) sendAcks(now node.Now) {
+	replies := s.replies.Take()
+	if len(replies) == 0 {
+		return
+	}
+	shedding := s.shedding(now)
+	for _, m := range s.members {
+		shedding.Old = shedding.Old || m.lookups.Behind(now)
+	}
+	for _, item := range replies {
+		if shedding != (wire.Shedding{}) {
+			item.Message.Shedding = &shedding
+		}
+		if item.To == s.name {
+			s.router.ReceiveAcks(now, s.name, item.Message)
+		} else {
+			s.Env.Send(item.To, item.Message)
+		}
+	}
+}

@@ -1,0 +1,167 @@
+// Package lookups answers the batches that came too late for their second's seal.
+//
+// Logging them would change nothing, so their statuses are looked up in the ledger. They wait until the seal is applied,
+// or until the log has been searched for them. Searches are paced, so that a backlog costs live readings little.
+package lookups
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/packed"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/acks"
+	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+const (
+	// maxBytes bounds the batches that wait.
+	maxBytes = 16 << 20
+	// A search reads about searchEntries, which is one dictionary's. A pause of entryPause for each follows, which keeps searches to a
+	// fraction of what writing the log costs. Small entries cost little, so the pause is no longer than reading minRate bytes a second needs.
+	searchEntries = 20
+	entryPause    = 100 * time.Millisecond
+	minRate       = 256 << 10
+
+	// OlderInMemory is how many older seconds a leader's ledger should keep in memory. That covers the resends that follow a routing timeout.
+	OlderInMemory = 4
+)
+
+// Config is what a Queue needs.
+type Config struct {
+	Env     node.Env
+	Replies *acks.Replies
+	Ledger  func() *ledger.Ledger
+	// Read reads entries of the log in the background. Done gets nil if it cannot.
+	Read func(indexes []uint64, done func(node.Now, [][]byte))
+	// Answer is given the statuses of each batch that has been looked up.
+	Answer func(acks.Origin, packed.Batch, []reading.Status)
+}
+
+// A Queue holds one group's lookups.
+type Queue struct {
+	config  Config
+	waiting []*lookup // oldest first
+	bytes   int
+
+	searching bool
+	resumeAt  time.Duration // no search starts before this
+}
+
+type lookup struct {
+	from   acks.Origin
+	batch  packed.Batch
+	since  time.Duration
+	search *ledger.Search // that has been run for it
+}
+
+// New returns an empty queue.
+func New(c Config) *Queue { return &Queue{config: c} }
+
+// Add answers a batch of a closed second, at once if it can.
+func (q *Queue) Add(now node.Now, from acks.Origin, b packed.Batch) {
+	switch {
+	case q.answer(from, b, nil):
+	case q.bytes+len(b) > maxBytes:
+		q.config.Replies.Unknown(from)
+	default:
+		q.waiting = append(q.waiting, &lookup{from: from, batch: slices.Clone(b), since: now.Mono})
+		q.bytes += len(b)
+	}
+}
+
+// answer reports false if the ledger cannot tell yet.
+func (q *Queue) answer(from acks.Origin, b packed.Batch, search *ledger.Search) bool {
+	l := q.config.Ledger()
+	if b.Second() > l.Sealed() {
+		return false
+	}
+	statuses, ok := l.Lookup(b, search)
+	if ok {
+		q.config.Answer(from, b, statuses)
+	}
+	return ok
+}
+
+// Retry answers those that it can, and drops those that their routers have given up on.
+func (q *Queue) Retry(now node.Now) {
+	q.waiting = slices.DeleteFunc(q.waiting, func(w *lookup) bool {
+		if !q.answer(w.from, w.batch, w.search) {
+			if now.Mono-w.since < limits.RoutingTimeout {
+				return false
+			}
+			q.config.Replies.Unknown(w.from)
+		}
+		q.bytes -= len(w.batch)
+		return true
+	})
+}
+
+// ReturnAll sends every batch back to its router.
+func (q *Queue) ReturnAll() {
+	for _, w := range q.waiting {
+		q.config.Replies.Return(w.from)
+	}
+	q.waiting, q.bytes = nil, 0
+}
+
+// Behind reports whether a further lookup would probably time out.
+func (q *Queue) Behind(now node.Now) bool {
+	return len(q.waiting) > 0 && max(q.resumeAt, now.Mono)-q.waiting[0].since > limits.RoutingTimeout/2
+}
+
+// Wake returns when a pause between searches ends, if any lookup waits for that.
+func (q *Queue) Wake(now node.Now) time.Duration {
+	if len(q.waiting) > 0 && q.resumeAt > now.Mono {
+		return q.resumeAt
+	}
+	return rounds.Never
+}
+
+// Search starts to search the log for the lookups that have waited longest, if a search is due.
+func (q *Queue) Search(now node.Now) {
+	if len(q.waiting) == 0 || q.searching || now.Mono < q.resumeAt {
+		return
+	}
+	searched := q.config.Ledger()
+	search := searched.NewSearch()
+	var included []*lookup
+	for _, w := range q.waiting {
+		if searched.Evicted(w.batch.Second()) && searched.Include(search, w.batch, searchEntries) {
+			included = append(included, w)
+		}
+	}
+	if q.searching = len(included) > 0; !q.searching {
+		return
+	}
+	q.config.Read(search.Indexes(), func(now node.Now, entries [][]byte) {
+		if q.resumeAt = now.Mono + pauseAfter(entries); entries == nil {
+			q.searching = false
+			return
+		}
+		var err error
+		q.config.Env.Background(func() { err = search.Run(entries) }, func(now node.Now) {
+			switch q.searching = false; {
+			case err != nil:
+				q.config.Env.Fail(fmt.Errorf("searching the log of group %d: %w", searched.Self.Group, err))
+			case q.config.Ledger() == searched: // unless a snapshot has replaced it
+				for _, w := range included {
+					w.search = search
+				}
+				q.Retry(now)
+			}
+		})
+	})
+}
+
+func pauseAfter(entries [][]byte) time.Duration {
+	bytes := 0
+	for _, entry := range entries {
+		bytes += len(entry)
+	}
+	return max(entryPause, min(time.Duration(len(entries))*entryPause, time.Duration(bytes)*time.Second/minRate))
+}

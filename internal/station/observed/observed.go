@@ -1,0 +1,131 @@
+// Package observed finds the seconds whose frames will not show all of the traffic, so that they are not mistaken for empty roads.
+//
+// There are three causes: the group was down, readings were shed, or a feed is wholly late. Only the leader can tell.
+// It logs what it knows of a second before it closes that second, and every member then marks the same frames.
+package observed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/gridline/gridline/internal/limits"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/station/ledger"
+	"github.com/gridline/gridline/internal/station/rounds"
+)
+
+const (
+	// A group can be without a leader for this long and lose nothing, since
+	// routers hold their readings and send them to the next leader.
+	maxHarmlessOutage = limits.RoutingTimeout - 400*time.Millisecond
+	// A leader that misses its rounds for this long will seal seconds whose readings are still in its sockets.
+	maxHarmlessStall = time.Second
+	// A feed is taken to be late if, for LateSeconds in a row, at least minLate readings came too late, and more than came in time.
+	LateSeconds, minLate = 3, 10
+)
+
+// A Tracker lasts for one leader's term. Its methods take the newest second that is closed, whose frame must not change.
+type Tracker struct {
+	schedule *rounds.Schedule
+
+	lastRound time.Duration
+	resumed   time.Duration // when the leader took the lead, or came out of a stall
+	stalled   bool
+	checked   bool // whether it has looked for an outage that ended at resumed
+
+	second reading.Second       // the present one
+	onTime int                  // readings that came in it
+	late   [LateSeconds + 1]int // readings that came too late, in it and in each before
+
+	// These are yet to be proposed.
+	outages []ledger.Unobserved
+	shed    []ledger.Shed
+}
+
+// New returns the tracker of a leader that has just taken the lead.
+func New(now node.Now, schedule *rounds.Schedule) *Tracker {
+	return &Tracker{schedule: schedule, lastRound: now.Mono, resumed: now.Mono}
+}
+
+// NoteRound detects when the leader itself has been held up, or without a lease.
+func (t *Tracker) NoteRound(now node.Now, leased bool, closed reading.Second) {
+	t.expectLate(now, closed)
+	if now.Mono-t.lastRound > t.schedule.Interval()+maxHarmlessStall {
+		t.resumed = now.Mono
+		t.stalled = true
+		t.checked = false
+	}
+	if leased {
+		t.lastRound = now.Mono
+	}
+}
+
+// NoteOutage is called before each seal. The last seal shows when the group last worked, unless that is before the log's first second.
+// It goes by the quorum time, so that one wrong clock cannot mark future seconds.
+func (t *Tracker) NoteOutage(now node.Now, quorumTime int64, first, lastSeal, closed reading.Second) {
+	if t.checked {
+		return
+	}
+	t.checked = true
+	resumed := quorumTime - (now.Mono - t.resumed).Milliseconds()
+	outage := ledger.Unobserved{From: max(lastSeal, closed) + 1, Through: reading.SecondOf(resumed - 1)}
+	if outage.From <= outage.Through && (t.stalled || lastSeal < first || -t.schedule.UntilSeal(lastSeal, resumed) > maxHarmlessOutage) {
+		t.outages = append(t.outages, outage)
+	}
+}
+
+// NoteShed is called when readings of a second were turned away for lack of room.
+// Those of a second that has not begun can still be sent again in time.
+func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings int, closed reading.Second) {
+	switch i := slices.IndexFunc(t.shed, func(s ledger.Shed) bool { return s.Second == second }); {
+	case second <= closed:
+		t.late[0] += readings
+	case second > t.schedule.Second(now):
+	case i >= 0:
+		t.shed[i].Readings += uint32(readings)
+	default:
+		t.shed = append(t.shed, ledger.Shed{Second: second, Readings: uint32(readings)})
+	}
+}
+
+// NoteOnTime counts readings that can be saved.
+func (t *Tracker) NoteOnTime(readings int) { t.onTime += readings }
+
+// NoteLookup counts the late readings among some that were looked up.
+func (t *Tracker) NoteLookup(statuses []reading.Status) {
+	for _, status := range statuses {
+		if status == reading.Late {
+			t.late[0]++
+		}
+	}
+}
+
+// expectLate charges the second that has just ended with as many late readings as have lately been coming.
+// They cannot be counted, since they will come after its frame is made.
+func (t *Tracker) expectLate(now node.Now, closed reading.Second) {
+	second := t.schedule.Second(now)
+	if second == t.second {
+		return
+	}
+	copy(t.late[1:], t.late[:])
+	if expected := slices.Min(t.late[1:]); expected >= minLate && expected > t.onTime {
+		t.NoteShed(now, second-1, expected, closed)
+	}
+	t.second = second
+	t.late[0], t.onTime = 0, 0
+}
+
+// Propose offers the entries for the seconds up to through, with the oldest second that each changes. It reports
+// whether all were taken. None of those seconds may be closed until then.
+func (t *Tracker) Propose(closed, through reading.Second, propose func(entry []byte, oldest reading.Second) bool) bool {
+	for ; len(t.outages) > 0; t.outages = t.outages[1:] {
+		if !propose(t.outages[0].Entry(), t.outages[0].From) {
+			return false
+		}
+	}
+	t.shed = slices.DeleteFunc(t.shed, func(s ledger.Shed) bool {
+		return s.Second <= closed || s.Second <= through && propose(s.Entry(), s.Second)
+	})
+	return !slices.ContainsFunc(t.shed, func(s ledger.Shed) bool { return s.Second <= through })
+}

@@ -1,0 +1,232 @@
+// Package transfers is a leader's work on slot transfers.
+//
+// The ledger makes each step safe. The leader only chooses the steps that lead towards the plan, and repeats them until they are done.
+// A transfer has three steps, each a log entry. The source releases the slots, and sends the destination an offer
+// of them. The destination adopts the offer, and sends an ack. The source confirms the ack, and stops offering.
+package transfers
+
+import (
+	"maps"
+	"slices"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/grid"
+	"github.com/gridline/gridline/internal/model/ownership"
+	"github.com/gridline/gridline/internal/model/reading"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+	"github.com/gridline/gridline/internal/station/ledger"
+)
+
+// Config is what a Manager needs.
+type Config struct {
+	View    *view.View
+	Ledger  *ledger.Ledger
+	Stopped func() bool // reports whether the log has been stopped for a successor
+	Send    func(to string, m wire.Message)
+	// Propose reports false if the entry cannot be proposed now. Otherwise then is called when it has been applied.
+	Propose func(now node.Now, entry []byte, then func(node.Now)) bool
+	// Begun is called when a new epoch has become the owner of its home cells.
+	Begun func(node.Now)
+}
+
+// A Manager lasts for one leader's term.
+type Manager struct {
+	config Config
+	view   *view.View
+	ledger *ledger.Ledger
+	dirty  bool // the ledger may differ from the plan
+
+	// revision is the highest revision of the view that came with another group's offer. While this leader's
+	// view is older it releases nothing, since its old plan could make it send back the slots that it just got.
+	revision int64
+
+	pending    map[transferStep]bool                    // proposed, and not yet applied
+	unanswered map[city.StationID]bool                  // the groups that have not replied to an offer
+	acks       map[city.StationID]ownership.TransferAck // from each group, while a new epoch waits to begin
+}
+
+// A transferStep identifies a proposal by its kind, and by the group and epoch at the transfer's other end.
+// At most one proposal is pending for each.
+type transferStep struct {
+	kind  int
+	group city.StationID
+	epoch uint32
+}
+
+const (
+	stepRelease = iota
+	stepAdopt
+	stepConfirm
+	stepBegin
+)
+
+// New returns a manager with no step under way.
+func New(c Config) *Manager {
+	return &Manager{
+		config: c, view: c.View, ledger: c.Ledger,
+		pending: map[transferStep]bool{}, unanswered: map[city.StationID]bool{}, acks: map[city.StationID]ownership.TransferAck{},
+	}
+}
+
+// MarkDirty says that the plan or the ledger's transfers have changed.
+func (t *Manager) MarkDirty() { t.dirty = true }
+
+// EpochOf returns one of a group's epochs that is in the view.
+func EpochOf(v *view.View, id city.StationID, epoch uint32) ownership.GroupEpoch {
+	g, _ := v.Groups[id].Log(epoch)
+	return ownership.GroupEpoch{Group: id, Epoch: g.Epoch, First: max(g.First, v.Cluster.First)}
+}
+
+func (t *Manager) currentEpoch(id city.StationID) ownership.GroupEpoch {
+	return EpochOf(t.view, id, t.view.Groups[id].Epoch)
+}
+
+// Reconcile releases the slots that the plan puts elsewhere, and repeats the offers that have no ack.
+func (t *Manager) Reconcile(now node.Now) {
+	if t.dirty && t.view.Revision >= t.revision {
+		slots := t.slotsToRelease()
+		t.dirty = len(slots) > 0
+		for _, group := range slices.Sorted(maps.Keys(slots)) {
+			out := ledger.TransferOut{To: t.currentEpoch(group), Parts: slots[group]}
+			t.proposeStep(now, transferStep{stepRelease, group, out.To.Epoch}, out.Entry(), func(node.Now) { t.sendOffersTo(group) })
+		}
+	}
+	for _, offer := range t.ledger.Offers() {
+		t.sendOffer(offer)
+	}
+	if !t.ledger.Begun() && !t.config.Stopped() {
+		t.beginEpoch(now)
+	}
+}
+
+// slotsToRelease returns what the group should transfer out or back, by destination.
+// A destination is listed with no slots if it has begun a new epoch that the ledger has not recorded yet.
+func (t *Manager) slotsToRelease() map[city.StationID][]ledger.CellSlots {
+	v := t.view
+	self := t.ledger.Self.Group
+	result := map[city.StationID][]ledger.CellSlots{}
+	release := func(to city.StationID, cell grid.Cell, slots reading.Slots) {
+		if _, exists := v.Groups[to]; exists && to != self && slots != 0 {
+			result[to] = append(result[to], ledger.CellSlots{Cell: cell, Slots: slots})
+		}
+	}
+	for _, peer := range t.ledger.Peers() {
+		if v.Groups[peer.Group].Epoch > peer.Epoch {
+			result[peer.Group] = nil
+		}
+	}
+	if t.config.Stopped() {
+		return result
+	}
+	for cell, home := range t.ledger.Cells() {
+		plan := v.Plan[cell]
+		owned := t.ledger.Owned(cell, ownership.Forever-1)
+		if !home {
+			release(v.City.Home(cell), cell, owned&^plan.SlotsFor(self))
+			continue
+		}
+		for _, planned := range plan.Transfers {
+			release(planned.To, cell, owned&planned.Slots)
+		}
+	}
+	return result
+}
+
+// proposeStep proposes an entry unless one for the same step is pending. If it does not, the step is tried again later.
+func (t *Manager) proposeStep(now node.Now, step transferStep, entry []byte, then func(node.Now)) {
+	if t.pending[step] {
+		return
+	}
+	t.pending[step] = t.config.Propose(now, entry, func(now node.Now) {
+		delete(t.pending, step)
+		if then != nil {
+			then(now)
+		}
+	})
+}
+
+func (t *Manager) sendOffersTo(group city.StationID) {
+	for _, offer := range t.ledger.Offers() {
+		if offer.To.Group == group {
+			t.sendOffer(offer)
+		}
+	}
+}
+
+// sendOffer sends an offer to the destination's first member, which usually leads it, or to all its members if the last offer got no reply.
+func (t *Manager) sendOffer(offer ownership.TransferOffer) {
+	group := offer.To.Group
+	log, _ := t.view.Groups[group].Log(offer.To.Epoch)
+	members := log.Members
+	if log.End != 0 {
+		for _, id := range members { // Predecessors seldom get offers, so no effort is spent on finding their leaders.
+			t.config.Send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: t.view.Revision})
+		}
+		return
+	}
+	if offer.To.Epoch > t.view.Groups[group].Epoch { // This view is behind.
+		members = t.view.Groups[group].Members
+	}
+	if !t.unanswered[group] {
+		members = members[:min(1, len(members))]
+	}
+	t.unanswered[group] = true
+	for _, id := range members {
+		t.config.Send(id.Name(), &wire.TransferRequest{Offer: offer, Revision: t.view.Revision})
+	}
+}
+
+// IsBehind reports whether an offer shows for the first time that the view is out of date.
+func (t *Manager) IsBehind(m *wire.TransferRequest) bool {
+	return m.Revision > max(t.revision, t.view.Revision)
+}
+
+// ReceiveOffer adopts the slots that another group has released.
+func (t *Manager) ReceiveOffer(now node.Now, from string, m *wire.TransferRequest) {
+	t.revision = max(t.revision, m.Revision)
+	reply := func(node.Now) {
+		if ack, _ := t.ledger.Consider(m.Offer); ack != nil {
+			t.config.Send(from, &wire.TransferReply{Ack: *ack})
+		}
+	}
+	if _, commit := t.ledger.Consider(m.Offer); commit {
+		t.proposeStep(now, transferStep{stepAdopt, m.Offer.From.Group, m.Offer.From.Epoch}, ledger.OfferEntry(m.Offer), reply)
+	} else {
+		reply(now)
+	}
+}
+
+// ReceiveAck confirms that another group has adopted some slots.
+func (t *Manager) ReceiveAck(now node.Now, ack ownership.TransferAck) {
+	delete(t.unanswered, ack.From.Group)
+	if t.ledger.Awaits(ack) {
+		t.proposeStep(now, transferStep{stepConfirm, ack.From.Group, ack.From.Epoch}, ledger.AckEntry(ack), nil)
+	}
+	if !t.ledger.Begun() && ack.To.Epoch == t.ledger.Self.Epoch && ack.From.Epoch >= t.acks[ack.From.Group].From.Epoch {
+		t.acks[ack.From.Group] = ack
+	}
+}
+
+// beginEpoch gives a new epoch the ownership of its home cells. Other groups may still own slots that the old epoch transferred
+// to them. So it sends each such destination an empty offer, whose ack names a second from which the destination owns none
+// of those slots. Ownership begins no earlier than the latest of these seconds.
+//
+// No other group owns any: the old epoch transferred slots only as the plan said, and the view lists every destination of every plan.
+func (t *Manager) beginEpoch(now node.Now) {
+	begin := ledger.Begin{From: t.ledger.Self.First}
+	allReplied := true
+	for _, group := range t.view.Groups[t.ledger.Self.Group].Destinations {
+		peer := t.currentEpoch(group)
+		if ack, ok := t.acks[group]; ok && ack.From.Epoch >= peer.Epoch {
+			begin.From = max(begin.From, ack.Clear)
+		} else if group != t.ledger.Self.Group {
+			allReplied = false
+			t.sendOffer(ownership.TransferOffer{From: t.ledger.Self, To: peer})
+		}
+	}
+	if allReplied {
+		t.proposeStep(now, transferStep{kind: stepBegin}, begin.Entry(), t.config.Begun)
+	}
+}
