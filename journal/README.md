@@ -86,6 +86,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |
 | [What was observed](observed.md) | A leader logs the seconds that its group missed, and their frames are marked. |
 | [Overload](overload.md) | A station refuses early what it cannot sustain. Lending on its own word lost. |
+| [Admission by waiting time](admission.md) | One controller sheds whole vehicles when work keeps waiting, senders have one retry budget, and the other remedies were switched off one at a time. |
 
 ## Finding out whether it is true
 

@@ -32,12 +32,12 @@ groups:
 
       - alert: GridlineReadingsRefused
         expr: |
-          sum by (instance) (rate(gridline_station_readings_total{status="unknown"}[1m]))
+          sum by (instance) (rate(gridline_station_readings_total{status=~"unknown|shed"}[1m]))
             / sum by (instance) (rate(gridline_station_readings_total[1m])) > 0.01
         for: 2m
         labels: {severity: critical}
         annotations:
-          summary: "{{ $labels.instance }} answers unknown to {{ $value | humanizePercentage }} of readings."
+          summary: "{{ $labels.instance }} answers unknown or shed to {{ $value | humanizePercentage }} of readings."
           runbook: docs/runbook.md#gridlinereadingsrefused
 
       - alert: GridlineReadingsNotCounted

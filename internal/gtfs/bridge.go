@@ -93,7 +93,7 @@ func (b *Bridge) send(ctx context.Context, readings []reading.Reading, poll *Pol
 	statuses, err := b.Send(ctx, readings)
 	for i, status := range statuses {
 		poll.Statuses[status.String()]++
-		if status == reading.Unknown {
+		if status == reading.Unknown || status == reading.Shed {
 			b.unacked = append(b.unacked, readings[i])
 		}
 	}

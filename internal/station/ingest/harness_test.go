@@ -44,7 +44,7 @@ func (s *fakeStation) listen(t testing.TB) string {
 }
 
 func statusOf(r reading.Reading) reading.Status {
-	if r.Vehicle <= uint64(reading.Expired) {
+	if r.Vehicle <= uint64(reading.Shed) {
 		return reading.Status(r.Vehicle)
 	}
 	return reading.Saved

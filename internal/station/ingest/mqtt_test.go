@@ -92,6 +92,7 @@ func TestMQTT5AcknowledgesInOrderWithTheReason(t *testing.T) {
 		{ReadingsTopic, with("90817", "1"), 0x83, "late"},
 		{ReadingsTopic, with("13.88", "200"), 0x99, "invalid: speed_mps"},
 		{ReadingsTopic, body(with("90817", "1"), with("90817", "4"), goodJSON), 0x97, "unknown (index 1; 1 of 3 saved)"},
+		{ReadingsTopic, body(with("90817", "1"), with("90817", "6"), goodJSON), 0x97, "shed (index 1; 1 of 3 saved)"},
 		{ReadingsTopic, "{", 0x99, "malformed JSON"},
 		{"gridline/readingsx", goodJSON, 0x90, "publish to"},
 	}

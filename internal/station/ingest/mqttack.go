@@ -101,11 +101,11 @@ func acknowledgement(m *message, code byte, reason string) packets.Packet {
 	return &packets.Pubrec{PacketID: m.id, ReasonCode: code, Properties: properties}
 }
 
-// sendAgain is the reason code for unknown.
+// sendAgain is the reason code for unknown and shed.
 const sendAgain = packets.PubackQuotaExceeded
 
-// reason gives one MQTT reason code for a whole message. An unknown reading takes precedence, because only it must
-// be sent again.
+// reason gives one MQTT reason code for a whole message. An unknown or shed reading takes precedence, because only
+// sending it again can help.
 func (r *refusal) reason(err error) (code byte, text string) {
 	switch {
 	case err == errTopic:
@@ -117,7 +117,7 @@ func (r *refusal) reason(err error) (code byte, text string) {
 	case len(r.Others) == 0:
 		return packets.PubackSuccess, ""
 	}
-	worst := r.Others[max(0, slices.IndexFunc(r.Others, func(o unsavedReading) bool { return o.Status == reading.Unknown.String() }))]
+	worst := r.Others[max(0, slices.IndexFunc(r.Others, unsavedReading.worthResending))]
 	text = worst.Status
 	if worst.Detail != "" {
 		text += ": " + worst.Detail
@@ -125,11 +125,15 @@ func (r *refusal) reason(err error) (code byte, text string) {
 	if all := r.Saved + len(r.Others); all > 1 {
 		text += fmt.Sprintf(" (index %d; %d of %d saved)", worst.Index, r.Saved, all)
 	}
-	switch worst.Status {
-	case reading.Unknown.String():
+	switch {
+	case worst.worthResending():
 		return sendAgain, text
-	case reading.Invalid.String():
+	case worst.Status == reading.Invalid.String():
 		return packets.PubackPayloadFormatInvalid, text
 	}
 	return packets.PubackImplementationSpecificError, text
+}
+
+func (r unsavedReading) worthResending() bool {
+	return r.Status == reading.Unknown.String() || r.Status == reading.Shed.String()
 }

@@ -73,4 +73,3 @@ func TestAStationForwardsInTimeForAGroupThatCommitsEarlier(t *testing.T) {
 		t.Errorf("it forwards at %v", s.ForwardAt)
 	}
 }
-
