@@ -26,7 +26,8 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [When a merger stops waiting](waiting.md) | Build what has come, and add the rest as an instalment. |
 | [Filling windows from history](history.md) | Old seconds take the way of live ones, and stations thin them for a lone query. |
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
-| [Isolation](isolation.md) | A query's cost is counted before its work is done, and the expensive are deferred or suspended alone. |
+| [Isolation](isolation.md) | Each query is timed, and one that overruns is stopped and put behind the others. Counting its cost beforehand was fooled in many ways. |
+| [Isolation by counted cost](counted-cost.md) | The design before that, with what it taught about cutting capacity and pacing backfill. |
 | [Territories](territories.md) | A query has one home, and only its panes cross a border. The borders follow the counted work, slowly. |
 | [A query's first answer](first-answer.md) | It starts with the first window that is not sealed, even if that has ended. |
 

@@ -53,4 +53,4 @@ Two things outside the merger were changed as well. The benchmark scored all sub
 with the corrected benchmark too. And the Go client read `empty` answers with the general JSON parser, which matters when most streets are quiet.
 
 **On a machine that is far too busy** (a load average of 60 to 200), `streets` was slow but complete before the scheduler came. With it, `streets` at first collapsed into gaps,
-and `tight` had 5 to 10% of its windows in gaps. [Isolation](isolation.md#when-to-cut-capacity) has the causes.
+and `tight` had 5 to 10% of its windows in gaps. [Isolation](counted-cost.md#when-to-cut-capacity) has the causes.

@@ -23,11 +23,15 @@ Nanoseconds for a point, on one core of a very busy shared Xeon:
 | slanting comb, 1,000 | 650 | 219 | 7.8 ms |
 | slanting comb, 10,000 | 36,989 | 647 | 65 ms |
 
-An index is built only after 2,048 points have come to its cell, so a quiet cell never pays for one. Its memory is counted from the start.
+An index is built only after 2,048 points have come to its cell, so a quiet cell never pays for one. It is never built while other queries' answers wait, and never at a station.
+Its greatest size is reserved while the query is served, and an index that would exceed that is not kept.
 
 **A wrong guess.** We first indexed every clip of over 48 edges. For a comb of 50 vertices that took 111 ns a point, against 15 ns without: its few long edges
-touch nearly every pixel, and vectors are very quick for few edges. A clip now gets an index only if an estimate from the length of its edges says that it pays.
-The same estimate is the work that the scheduler counts.
+touch nearly every pixel, and vectors are very quick for few edges. An estimate from the length of the edges then decided whether a clip got an index.
+That estimate was wrong for edges that cross, and has gone with the rest of the [counted cost](counted-cost.md). Now every clip of over 96 edges gets one.
 
 **What is not logarithmic.** A tree holds 64 parts, one bit of parity for each, so thousands of separate thin parts in one cell cost a search for every 64.
-Edges of different parts that cross each other need a list each. Such a query is counted as expensive, and delays only itself.
+Edges of different parts that cross each other need a list each. Such a query is measured to be slow, and delays only itself.
+
+We considered deleting the tree for a cap on the edges in a cell. But a cap that lets a detailed outline or a winding corridor lie in one cell must be in the thousands,
+and without the tree each point near an edge would then take microseconds. The cap is 20,000, and only bounds how long one step of building takes.

@@ -45,7 +45,7 @@ This was built, and then deleted: it [lost windows](#in-region) at the only size
 
 Territories had equal numbers of stations, but queries gather even more than traffic does. With 2,000 more queries in one corner of a town of 60 stations, one pair took 0.17 cores each and the other 0.05.
 
-Mergers already [count each query's work](isolation.md). Every 4 s they divide it among the homes that the query touches, by their readings, and add a little for each reading.
+Mergers already [count each query's work](counted-cost.md). Every 4 s they divide it among the homes that the query touches, by their readings, and add a little for each reading.
 The leader smooths that, and cuts across the longer side as before, at the middle of the cost. The pairs stay as they are, and the new layout runs beside the old one.
 
 | option | |

@@ -6,6 +6,9 @@ import (
 	"testing"
 	"time"
 
+	"github.com/prometheus/client_golang/prometheus/testutil"
+
+	"github.com/gridline/gridline/internal/lab/long"
 	"github.com/gridline/gridline/internal/model/answer"
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -128,6 +131,26 @@ func TestAQueryThatOneCoreCannotKeepUpWithIsSuspendedAndHoldsNoPanes(t *testing.
 	if q := w.hosts["a"].merger.engines[0].queries.Find(r.Key); !q.Suspended() || q.Account.Shortage != answer.ShortOfCPU || q.Account.Held > 0 {
 		t.Errorf("its account is %+v", q.Account)
 	}
+}
+
+func TestAPauseInTheMiddleOfAQueryDoesNotSuspendIt(t *testing.T) {
+	var pause time.Duration
+	w := newHarness(t, options{configure: func(w *harness) {
+		w.useClock(func() time.Duration { return pause })
+	}})
+	r := w.addQuery(view.Query{Area: w.intricate(32), Window: 3})
+	w.hot = 6000
+	w.run(5)
+	overruns := w.hosts["a"].merger.metrics.overruns
+	w.aroundAdvance = func(advance func()) {
+		pause = 3 * time.Second * time.Duration(1-min(testutil.ToFloat64(overruns), 1))
+		advance()
+		pause = 0
+	}
+	if w.run(8); testutil.ToFloat64(overruns) != 1 || r.usage.Service != answer.Prompt {
+		t.Errorf("it overran %v times, and its usage is %+v", testutil.ToFloat64(overruns), r.usage)
+	}
+	w.wantComplete(r, 2, 12, normal)
 }
 
 func TestATwofoldOverloadHurtsOnlyNewcomersOfWhichTheCheapestAreServed(t *testing.T) {
@@ -274,21 +297,30 @@ func TestChangesOfServiceUnderRandomFaultsCostTimeButNeverARightAnswer(t *testin
 	for seed := range max(*seeds/2, 1) {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			runRandomFaults(t, uint64(seed), seed%2 == 0, func(w *harness) {
-				w.useClock(func() time.Duration {
-					if w.now < time.Minute && w.rand.IntN(6) == 0 {
-						return w.upTo(oneOf(w, 10*time.Millisecond, 50*time.Millisecond, time.Second))
-					}
-					return time.Microsecond
-				})
-				for range 100 {
-					w.after(w.upTo(time.Minute), w.evictOne)
-				}
-				for range 6 {
-					w.after(w.upTo(time.Minute), func() { w.addQuery(view.Query{Area: w.intricate(300), Window: 13}) })
-				}
-			})
+			runRandomFaults(t, uint64(seed), seed%2 == 0, (*harness).keepChangingServices)
 		})
+	}
+}
+
+func TestASeedReplaysWithChangesOfService(t *testing.T) {
+	long.Only(t, "it runs the random faults twice")
+	if first, second := runRandomFaults(t, 2, true, (*harness).keepChangingServices), runRandomFaults(t, 2, true, (*harness).keepChangingServices); first != second {
+		t.Error("two runs of one seed sent different messages")
+	}
+}
+
+func (w *harness) keepChangingServices() {
+	w.useClock(func() time.Duration {
+		if w.now < time.Minute && w.rand.IntN(6) == 0 {
+			return w.upTo(oneOf(w, 10*time.Millisecond, 50*time.Millisecond, time.Second))
+		}
+		return time.Microsecond
+	})
+	for range 100 {
+		w.after(w.upTo(time.Minute), w.evictOne)
+	}
+	for range 6 {
+		w.after(w.upTo(time.Minute), func() { w.addQuery(view.Query{Area: w.intricate(300), Window: 13}) })
 	}
 }
 

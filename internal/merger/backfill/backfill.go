@@ -81,6 +81,12 @@ func (t *task) end() reading.Second {
 	return run.To
 }
 
+// isHeavy is also true of a query whose area is so large that describing it to each station would hold up the merger.
+func (t *task) isHeavy() bool {
+	const largeBytes = 256 << 10
+	return t.query.Account.Heavy() || t.query.Account.Fixed > largeBytes
+}
+
 // An openRange is some consecutive pending seconds. It ends when each has been built
 // once. Whatever is still missing then is slow to arrive, and must not hold up other ranges.
 type openRange struct {
@@ -165,7 +171,7 @@ func (b *Scheduler) prune(tasks []*task) []*task {
 
 // kindOf goes by how long a task's query takes, and by where its newest second is likely to be found.
 func (b *Scheduler) kindOf(t *task) kind {
-	if t.query.Account.Heavy() {
+	if t.isHeavy() {
 		return heavy
 	}
 	if oldest, ok := b.config.Cache.Oldest(); ok && t.end() > oldest {
@@ -254,7 +260,7 @@ func secondsWithinWork(tasks []*task, to reading.Second) reading.Second {
 func (b *Scheduler) choose(k kind) ([]*task, fetch.Priority) {
 	if k == shared {
 		b.scan = slices.DeleteFunc(b.prune(b.scan), func(t *task) bool {
-			leaves := t.query.Account.Heavy()
+			leaves := t.isHeavy()
 			if leaves {
 				b.single = append(b.single, t)
 			}

@@ -60,7 +60,7 @@ func (a *Account) Sample() {
 	sample := a.Spent / time.Duration(max(a.seconds, 1))
 	a.Spent, a.seconds = 0, 0
 	if a.Doubtful {
-		a.Assume(sample)
+		a.Assume(min(sample, limits.MaxWork/2))
 	}
 	a.record(sample)
 	a.Doubtful = false
@@ -92,12 +92,13 @@ func (a *Account) Assume(work time.Duration) {
 }
 
 // Overran notes that a build of one second was given up after some time.
+// The whole process may have been paused, so one such time is never enough to suspend a query.
 func (a *Account) Overran(after time.Duration) {
 	if a.Heavy() {
 		a.record(4 * after) // nobody knows how much more it would have taken
 		return
 	}
-	a.Assume(max(a.Work, after))
+	a.Assume(max(a.Work, min(after, 2*limits.HeavyWork)))
 	a.Spent, a.seconds = 0, 0
 	a.Doubtful = true
 }

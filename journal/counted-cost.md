@@ -1,4 +1,6 @@
-# Isolation
+# Isolation by counted cost
+
+This design was replaced by [measured time](isolation.md). Commit f75193c has its code.
 
 ## The problem
 
