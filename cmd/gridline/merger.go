@@ -48,6 +48,7 @@ func (c *mergerCommand) Run(ctx context.Context) error {
 		MemoryLimit:  limit,
 		Cores:        min(p.Cores(), float64(cmp.Or(c.Workers, merger.MaxWorkers))),
 		Clock:        process.Stopwatch,
+		Lull:         process.EarlyCollector(),
 		Wall:         func() int64 { return time.Now().UnixMilli() },
 	})
 	p.Ready(m.Ready)

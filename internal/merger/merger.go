@@ -44,6 +44,8 @@ type Config struct {
 	Cores       float64 // that it may use
 	// Clock times the queries. Without it they take no time, so none is deferred or suspended for lack of CPU.
 	Clock timebox.Clock
+	// Lull, if set, is called once a second, between one second's answers and the next second's work.
+	Lull func()
 	// Wall reads the wall clock in Unix milliseconds, so that traces can include the time that a build takes.
 	Wall func() int64
 }
@@ -68,7 +70,7 @@ func (c *Config) setDefaults() {
 
 // GCPercent suits a merger's process. Nearly all of its heap is frames and panes, which have no
 // pointers and cost little to collect: letting it double between collections would waste gigabytes.
-const GCPercent = 30
+const GCPercent = 45
 
 // MaxWorkers is how many goroutines a merger uses by default, if it has the cores.
 const MaxWorkers = 16

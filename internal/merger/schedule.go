@@ -46,6 +46,9 @@ func (m *Merger) plan(now node.Now) {
 		e.answers.answerDue(now, suspended, e.pending.Newest())
 		e.reportUsage(changed)
 	}
+	if m.config.Lull != nil {
+		m.config.Lull()
+	}
 }
 
 // carryOut applies those of the decisions that are about this engine's queries, and returns these.

@@ -2,7 +2,9 @@ package process
 
 import (
 	"cmp"
+	"runtime"
 	"runtime/debug"
+	"runtime/metrics"
 
 	"github.com/gridline/gridline/internal/platform/cgroup"
 )
@@ -18,4 +20,21 @@ func (p *Process) LimitMemory(megabytes int) int {
 	debug.SetMemoryLimit(min(debug.SetMemoryLimit(-1), int64(limit/100*85)))
 	p.Log.Info("memory is limited", "mb", limit>>20)
 	return limit
+}
+
+// EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.
+// It begins a garbage collection if the runtime might otherwise begin one before the next call.
+func EarlyCollector() func() {
+	// The runtime lets the heap grow by at least this part of what its goal allows.
+	const leastRunway = 0.7
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var allocated float64
+	return func() {
+		metrics.Read(samples)
+		value := func(i int) float64 { return float64(samples[i].Value.Uint64()) }
+		live, goal, used, perSecond := value(0), value(1), value(2), value(3)-allocated
+		if allocated += perSecond; used+perSecond > live+leastRunway*(goal-live) {
+			go runtime.GC()
+		}
+	}
 }
