@@ -1,0 +1,63 @@
+# Isolation
+
+## The problem
+
+No query may crash a node, cost a reading, cause a gap in an established query, or delay another by over 100 ms. The [first design](counted-cost.md) counted each query's work and memory by hand,
+from its shape and the last second's traffic. An independent review then broke that rule in nine ways, on small real clusters:
+
+| attack | what the count missed | before | now |
+|---|---|---|---|
+@ATTACKS@
+
+Each could have been patched. But the count had to be kept true by hand for every change to the arithmetic, and filters and corridors were about to add more cases.
+
+## Time
+
+| option | for | against |
+|---|---|---|
+| Mend the count | It is known before the work, and the simulation replays it. | The next case is found by an attacker. Three loops existed to correct it by real time, and two more to restrain those. |
+| Limits alone | Nothing to measure. | A limit that lets `tight` through allows a thousand edges in a cell of 400,000 readings. |
+| Time each query, and act at the next plan | True whatever the code does. | The first second does all the harm. |
+| **Time each query, and stop it when it overruns** | The harm is bounded, and the loops need only say that they are making steps. | A look at the clock for each query. A thread that loses its core makes a query seem slow. |
+
+We built the last. A query that is stopped loses that second, which backfill builds again. So stopping adds no new way to count.
+
+A query goes down a ladder. In a live build it may take twice its recent time, and beyond that it draws on 25 ms of slack that all share. If it is stopped there, it is built with the other deferred queries, within 20 ms.
+If it is stopped again it is built alone, within 500 ms. If that fails twice it is suspended. It cannot be measured then, so its time is taken to fall by an eighth each second, until it fits and is tried again.
+
+The scheduler goes by the median of three seconds. That removes nearly all the noise of a busy machine, so the capacity is now a fixed half of the cores. Nothing reads the kernel's run queue or the logic's busy time any more.
+Backfill has no pacing either: it comes last in one queue, and has a fixed number of goroutines.
+
+The clock is passed in. The whole-cluster simulation gives none, so nothing overruns there. The merger's own simulation gives one that jumps at random, and still replays from its seed.
+
+A station has one thread, so it goes by its CPU time. It stops clipping after 60 ms, and sends that home's exact readings for the next 10 s.
+
+Three things were long under the merger's lock whatever their cost was known to be. Indexes are now built only in the background. A window's sum moves a few seconds at a time, however far the window jumps.
+The results of background builds, and windows that have piled up behind a missing station, are handled 3 ms at a time.
+
+## Memory
+
+| option | |
+|---|---|
+| Reserve the worst case | Chosen for gateways, where it is exact, and for indexes. For panes it is 33 kB for each exact second, and 66 kB for each window's sum. By arithmetic, `streets` would reserve over 20 GB at a merger that uses 4. |
+| Reserve by the last seconds, and check once a second | As before. All queries can grow in the same second. |
+| **Reserve by the last seconds, and take any more from what is unreserved before it is allocated** | Chosen for mergers. A query that finds nothing left is emptied at once. |
+
+That made the correction by the live heap unnecessary, and it has gone.
+
+## The figures
+
+@FIGURES@
+
+## Size
+
+@SIZE@
+
+## Wrong guesses
+
+- **That it was enough to check a query's memory just after it had grown.** 30,000 tables were made and dropped within 100 ms, and the garbage killed a merger. A table is now reserved before it is made.
+- **That the memory limit was the heap's.** A resource limit also counts 8 MB for each thread's stack, and on 32 cores a merger died with half of its memory free. It now lowers its number of threads to fit.
+- **That established queries were safe if they were placed first.** Cheap queries on a quiet road are established too after 15 s. When they grew, the most expensive query was an innocent one. Those that have just doubled now rank lower.
+- **That a new query should not begin once the slack is gone.** When traffic started under `streets`, all its queries were new, tens of thousands were deferred, and answers took 4 s. That rule now applies only to large areas, in their first two seconds.
+- **That building an index was part of a query's work.** A comb over 168 cells built all its indexes in one second, was suspended for it, lost them, and began again. Indexes now get a quarter of a query's time.
+- **That the median would do for choosing how many goroutines build a second.** It lags by two seconds, and the second second of `streets` took 1,340 ms. The build now goes by its own last time.
