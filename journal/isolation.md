@@ -7,7 +7,17 @@ from its shape and the last second's traffic. An independent review then broke t
 
 | attack | what the count missed | before | now |
 |---|---|---|---|
-@ATTACKS@
+| Twelve areas whose parts cross | Crossing edges defeat the index. | Another query was 10 s late. | Its worst answer took 521 ms. |
+| The same, with compact frames | The station trusted the same count. | 13 to 40% of the readings were lost. | None was, and 527 ms. |
+| A comb over 168 cells | Its indexes were built under the lock. | 2,300 ms | 519 ms |
+| 300 combs in one cell | Likewise. | 960 ms | 583 ms |
+| A comb with 2 million crossings | It was charged for indexes while it was suspended. | All other queries were suspended. | Refused. |
+| 30,000 tiny queries, and then 300 readings | Every window's table grew at once. | Both mergers passed their limit. | The newest are refused or suspended. |
+| 1,500 exact windows that end together | Whole windows were summed under the lock. | Seconds of delay each minute. | 631 ms, with windows of 30 s. |
+| 270 queries with 128 quantiles and an hour's patience | Gateways had no limit. | A gateway died. | Refused when the gateways' share is full. |
+| A position with 1.9 million numbers | It was ignored, but stored. | 3.8 MB at a cost of 1. | Refused. |
+
+These are single runs. Without an attack the other query's answers take about 505 ms.
 
 Each could have been patched. But the count had to be kept true by hand for every change to the arithmetic, and filters and corridors were about to add more cases.
 
@@ -60,4 +70,5 @@ That made the correction by the live heap unnecessary, and it has gone.
 - **That established queries were safe if they were placed first.** Cheap queries on a quiet road are established too after 15 s. When they grew, the most expensive query was an innocent one. Those that have just doubled now rank lower.
 - **That a new query should not begin once the slack is gone.** When traffic started under `streets`, all its queries were new, tens of thousands were deferred, and answers took 4 s. That rule now applies only to large areas, in their first two seconds.
 - **That building an index was part of a query's work.** A comb over 168 cells built all its indexes in one second, was suspended for it, lost them, and began again. Indexes now get a quarter of a query's time.
+- **That the slowest queries should be deferred whenever the prompt ones take too long.** With 205,000 queries on 16 busy cores that deferred thousands of cheap ones, each of which then cost more, and 7% of the windows were incomplete. Queries under 0.1 ms are now always prompt.
 - **That the median would do for choosing how many goroutines build a second.** It lags by two seconds, and the second second of `streets` took 1,340 ms. The build now goes by its own last time.

@@ -29,6 +29,8 @@ const (
 	// The rest is for receiving frames, collecting garbage and work on the past.
 	allSpan    = 500 * time.Millisecond
 	promptSpan = 120 * time.Millisecond
+	// A query that takes less than this is always prompt, since deferring it would cost more than building it.
+	smallWork = 100 * time.Microsecond
 
 	// A query is a newcomer until it has been served for this many seconds. One that grows ranks lower for as long.
 	newcomerSeconds = 15
@@ -224,7 +226,7 @@ func (s *Scheduler) dearestPrompt(served []*query.State) time.Duration {
 	left := s.promptWork
 	for _, work := range works {
 		if left -= work; left < 0 {
-			return min(work-1, limits.HeavyWork)
+			return min(max(work-1, smallWork), limits.HeavyWork)
 		}
 	}
 	return limits.HeavyWork
