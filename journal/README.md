@@ -65,7 +65,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Clocks behind a narrow link](narrow-link-clocks.md) | A seal that waited in a queue no longer sets the time back, unless the wall clock agrees. |
 | [Alerts](alerts.md) | An alert fires only on a sure breach and resolves only on a window that was observed. Every gateway judges, and one posts. |
 | [An export that outlives a kill](export.md) | Every answer goes at once to a log in CSV, from which the Parquet file is made. |
-| [The page and the demo](page.md) | The map draws a pixel for each cell. |
+| [The page and the demo](page.md) | The map draws on canvases, loads only what is in view, and never overstates a difference. |
 | [Real streets](streets.md) | Ways are joined and cut again into stretches, kept in a file beside the gateways, and found by a scan. |
 | [Security](security.md) | Each node checks tokens by itself, and has a certificate of its own. |
 

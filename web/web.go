@@ -1,4 +1,4 @@
-// Package web is the page that every gateway serves: a live map, charts, alerts and the state of the cluster.
+// Package web is the page that every gateway serves: a live map, charts, history, alerts and the state of the cluster.
 //
 // The page is a client like any other. It uses the public API alone, with its user's token, so
 // these files hold no secret and are served to anybody. Nothing runs for it while no browser asks.
@@ -26,12 +26,13 @@ type Settings struct {
 	Demo bool `json:"demo" kong:"-"` // whether the gateway has a demo's controls
 }
 
-// policy lets the page run only its own scripts and talk only to its own gateway, and lets no other site frame it.
-// Images may come from anywhere, because a user may choose a base map.
-const policy = "default-src 'self'; img-src * data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
+// policy lets the page run only its own scripts, and lets no other site frame it. It may connect anywhere, because it
+// learns of the other gateways as it runs. Images may come from anywhere, because a user may choose a base map.
+const policy = "default-src 'self'; connect-src *; img-src * data:; base-uri 'none'; form-action 'none'; frame-ancestors 'none'"
 
-// Mount serves the page at / and its parts under /page/.
+// Mount serves the page at / and its parts under /page/. It opens the API to a page that another gateway served.
 func Mount(mux *access.Router, settings Settings) {
+	mux.CrossOrigin = "/v1/"
 	serve := func(pattern string, handler http.HandlerFunc) {
 		mux.HandleFunc(pattern, access.Public, func(w http.ResponseWriter, r *http.Request) {
 			w.Header().Set("Content-Security-Policy", policy)

@@ -2,9 +2,11 @@ package main
 
 import (
 	"context"
+	"encoding/csv"
 	"fmt"
 	"os"
 	"os/exec"
+	"strings"
 	"testing"
 
 	"github.com/chromedp/cdproto/runtime"
@@ -79,14 +81,25 @@ func (b browser) click(selector string) {
 
 func (b browser) fill(selector, value string) {
 	b.t.Helper()
-	b.run(`Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event("input"))`, selector, value)
+	b.run(`["input", "change"].map((type) => Object.assign(document.querySelector(%q), {value: %q}).dispatchEvent(new Event(type, {bubbles: true})))`, selector, value)
+}
+
+// download clicks a button, and returns the rows of the CSV file that it saves.
+func (b browser) download(selector string) [][]string {
+	b.t.Helper()
+	b.run(`(window.saved = null, URL.createObjectURL = (blob) => ((window.saved = blob), "data:,"))`)
+	b.click(selector)
+	harness.Await(b.t, "a file is saved", func() bool { return b.run("Boolean(saved)") == "true" })
+	rows, err := csv.NewReader(strings.NewReader(b.run("saved.text()"))).ReadAll()
+	check(b.t, err)
+	return rows
 }
 
 // paints waits until some canvas within an element has a pixel of a colour, or of any for "".
 func (b browser) paints(selector, colour string) {
 	b.t.Helper()
 	harness.Await(b.t, selector+" is painted "+colour, func() bool {
-		return b.run(`[...document.querySelectorAll(%q + " canvas")].some((c) =>
+		return b.run(`[...document.querySelectorAll(%q + " canvas")].some((c) => c.width * c.height > 0 &&
 			new Uint32Array(c.getContext("2d").getImageData(0, 0, c.width, c.height).data.buffer).some((abgr) =>
 				abgr && ("#" + abgr.toString(16).padStart(8, 0).match(/../g).reverse().join("")).startsWith(%q)))`, selector, colour) == "true"
 	})

@@ -7,12 +7,16 @@ import (
 	"path/filepath"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
+	"time"
 
 	"github.com/chromedp/chromedp"
+	"github.com/chromedp/chromedp/kb"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
+	"github.com/gridline/gridline/internal/cluster"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
@@ -29,21 +33,28 @@ func TestATrafficEngineerCanUseThePage(t *testing.T) {
 	v := pageTest{browser: b, demo: startDemo(t, dir, dir)}
 	v.apiClient = v.demo.Connect(t)
 	v.arrive()
+	v.clickAStreet()
+	v.studyAStreet()
+	v.studyABusRoute()
+	v.useAPhone()
 	v.drawAnArea()
 	v.drawARoadInMPH()
+	v.drawARoadForTrucksByKeyboard()
 	v.loadDistricts()
 	v.addAnAlertAndRemoveItsQuery()
 	v.lookBackBeforeTheClusterBegan()
+	v.followAQueryThatIsMadeAgain()
 	v.emptyTheStadium()
 	v.killTwoStations()
 	if outside := v.run(`performance.getEntriesByType("resource").map((r) => r.name).filter((url) => !url.startsWith(location.origin))`); outside != "" {
 		t.Errorf("the page fetched %s", outside)
 	}
+	v.loseTheGateway()
 }
 
 func (v pageTest) arrive() {
 	v.do(chromedp.Navigate(v.demo.API[0]))
-	v.sees("#token-dialog", "needs a token")
+	v.sees("#token-dialog", "needs an access token")
 	v.fill("#token-dialog input", "a guess")
 	v.click("#token-dialog .primary")
 	v.sees("#token-dialog", "not accepted")
@@ -53,7 +64,7 @@ func (v pageTest) arrive() {
 		v.t.Error("the token is still in the address")
 	}
 	v.sees("#readout", `85th percentile.*km/h.*Median.*readings`)
-	v.paints("#map", "")
+	v.paints(".leaflet-places-pane", "#3fae97")
 	v.paints(".leaflet-names-pane", "#33404d")
 	v.sees("#map", "OpenStreetMap contributors")
 	v.run("window.confirm = () => true")
@@ -98,9 +109,26 @@ func (v pageTest) drawARoadInMPH() {
 	v.fill("#query-form [name=least_speed]", "10")
 	v.fill("#query-form [name=least_count]", "100000000")
 	v.click("#query-form .primary")
-	v.sees("#chosen", "road-1.*over 10 mph.*Withheld")
+	v.sees("#chosen", "road-1.*over 10 mph.*Too few readings")
 	v.paints("#chart", "#7a5cc2")
 	if q := v.query("road-1"); q.Area.Type != "LineString" || q.WidthM != 40 || math.Abs(q.MinSpeedMPS-4.47) > 0.01 {
+		v.t.Errorf("registered %+v", q)
+	}
+}
+
+func (v pageTest) drawARoadForTrucksByKeyboard() {
+	v.click("#draw-road")
+	v.do(chromedp.KeyEvent(kb.Enter), chromedp.KeyEvent(kb.ArrowUp))
+	harness.Await(v.t, "the map has moved", func() bool {
+		return v.run(`document.querySelector(".vertex").getBoundingClientRect().y > 400 && !document.querySelector(".leaflet-pan-anim")`) == "true"
+	})
+	v.do(chromedp.KeyEvent(kb.Enter))
+	for name, value := range map[string]string{"name": "trucks", "limit": "20", "direction": "along", "classes": "truck", "weight": "distance"} {
+		v.fill("#query-form [name="+name+"]", value)
+	}
+	v.click("#query-form .primary")
+	v.sees("#chosen", "Trucks only · limit 20 mph.*like a roadside survey")
+	if q := v.query("trucks"); math.Abs(q.LimitMPS-8.94) > 0.01 || fmt.Sprint(q.Direction, " ", q.Classes, " ", q.Weight) != "along [truck] distance" {
 		v.t.Errorf("registered %+v", q)
 	}
 }
@@ -122,6 +150,7 @@ func (v pageTest) loadDistricts() {
 	load(`{"type": "FeatureCollection", "features": [` + ward("West End", 24.935, 60.164) + "," + ward("East End", 24.945, 60.164) + "]}")
 	v.sees("#query-form", "2 places")
 	v.fill("#query-form [name=least_count]", "")
+	v.fill("#query-form [name=classes]", "")
 	v.click("#query-form .primary")
 	v.sees("#query-list", `East End\s+[\d.]+ mph.*West End\s+[\d.]+ mph`)
 }
@@ -131,7 +160,7 @@ func (v pageTest) addAnAlertAndRemoveItsQuery() {
 	v.fill("#alert-dialog [name=speed]", "200")
 	v.fill("#alert-dialog [name=hold]", "0")
 	v.click("#alert-dialog .primary")
-	v.sees("#alert-list li", "West End-slow.*Firing.*below 200 mph")
+	v.sees("#alert-list li", "West End-slow.*Triggered.*below 200 mph")
 	v.click("#remove-query")
 	v.sees("#query-list", "^(?!.*West End)")
 	v.sees("#alert-list li", "West End-slow.*No data")
@@ -145,19 +174,73 @@ func (v pageTest) lookBackBeforeTheClusterBegan() {
 	long.MinSpeedMPS = 160
 	_, err = v.apiClient.PutQuery(v.t.Context(), "long-racing", long)
 	check(v.t, err)
-	v.sees("#query-list", `long\s+[\d.]+ mph.*\d+% observed.*long-racing\s+Not observed`)
+	v.sees("#query-list", `long\s+[\d.]+ mph.*\d+% recorded.*long-racing\s+Not recorded`)
 	v.run(`location.hash = "query=long-racing"`)
-	v.sees("#readout", `Not observed.*only \d+% observed`)
+	v.sees("#readout", `Not recorded.*only \d+% recorded`)
 	v.paints("#chart", "#8a6d3b")
 	for _, id := range []string{"long", "long-racing"} {
 		check(v.t, v.apiClient.DeleteQuery(v.t.Context(), id))
 	}
 }
 
+func (v pageTest) followAQueryThatIsMadeAgain() {
+	q := v.query("downtown").Query
+	put := func() {
+		_, err := v.apiClient.PutQuery(v.t.Context(), "again", q)
+		check(v.t, err)
+	}
+	put()
+	v.run(`location.hash = "query=again"`)
+	v.sees("#readout", "85th percentile.*readings")
+	check(v.t, v.apiClient.DeleteQuery(v.t.Context(), "again"))
+	q.Quantiles = []float64{0.25}
+	put()
+	v.sees("#readout", "^25th percentile.*readings")
+	check(v.t, v.apiClient.DeleteQuery(v.t.Context(), "again"))
+	v.sees("#detail", "again.* is not being watched")
+
+	// No gateway has an answer of this one, so its chart comes from history.
+	q.WindowS, q.RefreshS = 900, 3600
+	put()
+	end := time.Now().Add(-10 * time.Minute).Truncate(time.Hour).Add(-time.Hour)
+	bin := api.ImportedBin{StartMS: end.Add(-15 * time.Minute).UnixMilli(), SpeedsCMPS: []uint16{1000}, Counts: []uint32{77}}
+	check(v.t, v.apiClient.ImportHistory(v.t.Context(), api.Import{Queries: []api.ImportedQuery{{Query: "again", Bins: []api.ImportedBin{bin}}}}))
+	v.sees("#chosen-terms", "updated every 1 h")
+	v.do(chromedp.Reload())
+	v.paints("#chart", "#0f8f83")
+	v.run(`document.getElementById("chart").focus()`)
+	v.do(chromedp.KeyEvent(kb.ArrowRight))
+	v.sees("#readout", `22\.4 mph.*77 readings`)
+}
+
+// loseTheGateway freezes the gateway that served the page, and later kills the one to which the page went.
+func (v pageTest) loseTheGateway() {
+	signal := func(name string, s syscall.Signal) {
+		i := slices.IndexFunc(v.demo.Nodes, func(n cluster.Node) bool { return n.Name == name })
+		check(v.t, syscall.Kill(v.demo.Nodes[i].PID, s))
+	}
+	goesOn := func() {
+		v.sees("#readout", `readings to \d`)
+		for range 2 { // the first may have been on its way
+			v.sees("#readout", `readings to (?!`+v.run(`/readings to ([\d:]+)/.exec(document.getElementById("readout").innerText)?.[1]`)+`)`)
+		}
+	}
+	v.click("#show-traffic")
+	signal("gateway-1", syscall.SIGSTOP)
+	defer signal("gateway-1", syscall.SIGCONT)
+	goesOn()
+	v.fill("#search", "downtown")
+	v.sees("#query-list", `^(?!.*stadium).*Downtown\s+[\d.]+ mph`)
+	signal("gateway-1", syscall.SIGCONT)
+	signal("gateway-0", syscall.SIGKILL)
+	goesOn()
+	v.sees("#health", "readings a second")
+}
+
 func (v pageTest) emptyTheStadium() {
 	v.click("#surge")
-	v.sees("#demo", `moved \d+ cells`)
-	v.sees("#alert-list li", "stadium-jam.*Firing")
+	v.sees("#demo", `handed \d+ map squares`)
+	v.sees("#alert-list li", "stadium-jam.*Triggered")
 	v.click("#show-cluster")
 	v.sees("#plan-table", `of station \d+.*\d+%`)
 	v.click("#surge")

@@ -3,14 +3,15 @@
 import { pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit, show } from "./dom.js";
 import { alerts, chosen, chosenID, loadAlerts, reachable, unit, watch } from "./state.js";
-import { capital, percentile, span, threshold, timeOfDay, toMPS, formatInt } from "./format.js";
+import { capital, percentile, hundredths, nameOf, span, threshold, toMPS, formatInt } from "./format.js";
+import { timeOfDay } from "./time.js";
 
 const MAX_LISTED = 50;
 
 // In the order of urgency.
 const STATES = {
-  firing: { title: "Firing", tone: "bad" },
-  pending: { title: "About to fire", tone: "warn" },
+  firing: { title: "Triggered", tone: "bad" },
+  pending: { title: "About to trigger", tone: "warn" },
   no_data: { title: "No data", tone: "warn" },
   no_traffic: { title: "No traffic", tone: "" },
   normal: { title: "Normal", tone: "good" },
@@ -22,15 +23,21 @@ export function startAlerts() {
     show($("alert-list"),
       sorted.slice(0, MAX_LISTED).map(item),
       sorted.length > MAX_LISTED && h("li.hint", `… and ${formatInt(sorted.length - MAX_LISTED)} less urgent.`),
-      sorted.length === 0 && h("li.hint", "There are none. Choose a query, and then “Add alert”."));
+      sorted.length === 0 && h("li.hint", "There are none. Choose a street or area, and then “Add alert”."));
   });
   startDialog();
+}
+
+// condition says when a rule is breached.
+export function condition(rule) {
+  const side = "below_mps" in rule || "below_share" in rule ? "below" : "above";
+  if ("threshold_mps" in rule) return `share over ${threshold(rule.threshold_mps)} ${side} ${hundredths(rule[`${side}_share`])}%`;
+  return `${rule.mean ? "mean" : percentile(rule.quantile ?? 0)} ${side} ${threshold(rule[`${side}_mps`])}`;
 }
 
 function item(alert) {
   const { title, tone } = reachable.value ? STATES[alert.state] : { title: "Unknown", tone: "" };
   const since = alert.state === "firing" && reachable.value ? ` since ${timeOfDay(alert.since_ms)}` : "";
-  const side = "below_mps" in alert ? "below" : "above";
   const hold = alert.hold_s ? ` for ${span(alert.hold_s)}` : "";
   const remove = (event) => attempt(async () => {
     event.stopPropagation();
@@ -39,11 +46,11 @@ function item(alert) {
     await loadAlerts();
   });
   return h("li", { onclick: () => chosenID.set(alert.query) },
-    h("div.item", h("b.clipped", alert.id), h(`span.state.${tone}`, title + since)),
+    h("button.item", h("b.clipped", alert.id), h(`span.state.${tone}`, title + since)),
     h("div.item.continued",
-      h("small", `${capital(percentile(alert.quantile))} of ${alert.query} ${side} ${threshold(alert[`${side}_mps`])}${hold}`),
+      h("small", `${capital(condition(alert))}${hold}, at ${alert.query}`),
       h("button.quiet", { onclick: remove }, "Remove"),
-      alert.delivery_error && h("small.bad", `Its webhook fails: ${alert.delivery_error}`)));
+      alert.delivery_error && h("small.bad", `Its messages do not arrive: ${alert.delivery_error}`)));
 }
 
 function startDialog() {
@@ -52,7 +59,7 @@ function startDialog() {
   let query;
   $("add-alert").onclick = () => {
     query = chosen();
-    form.elements.name.value = `${query.id}-slow`;
+    form.elements.name.value = `${nameOf(query)}-slow`;
     form.elements.quantile.replaceChildren(...query.quantiles.map((value) => h("option", { value }, percentile(value))));
     form.querySelector(".problem").textContent = "";
     dialog.showModal();

@@ -1,4 +1,4 @@
-// The gateway's API: requests, polling and streams of answers. Polling and streams pause while the browser tab is hidden.
+// The gateways' API: requests, polling and streams of answers. Polling and streams pause while the browser tab is hidden.
 
 import { $, onSubmit } from "./dom.js";
 
@@ -21,26 +21,59 @@ function askForToken(refused) {
   }));
 }
 
-// send makes a request, asks for a token until one is accepted, and throws any other error with the gateway's message.
+let gateways = [location.origin];
+let current = { url: location.origin, left: new AbortController() };
+
+const isLoopback = (url) => /^(localhost|127\.|\[::1])/.test(new URL(url).hostname);
+
+// knowGateways says where the page may go when its gateway fails. Another machine's loopback address would be this user's own computer.
+export function knowGateways(urls) {
+  gateways = [...new Set([location.origin, ...urls.filter((url) => url && (!isLoopback(url) || isLoopback(location.origin)))])];
+}
+
+// leave ends every request to a gateway, so that each is made again at the next. It does nothing if the page has left already.
+function leave(gateway, url = gateways[(gateways.indexOf(gateway.url) + 1) % gateways.length]) {
+  if (gateway !== current || url === gateway.url) return;
+  current = { url, left: new AbortController() };
+  gateway.left.abort();
+}
+
+// orMoveOn runs act, and leaves the gateway if that fails.
+export function orMoveOn(act) {
+  const gateway = current;
+  return act().catch((error) => {
+    leave(gateway);
+    throw error;
+  });
+}
+
+function request(url, method, path, body, signal) {
+  const token = sessionStorage.getItem("token");
+  const headers = { "Content-Type": "application/json" };
+  if (token) headers.Authorization = `Bearer ${token.replace(/[^!-~]/g, "")}`;
+  return fetch(url === location.origin ? path : `${url}/${path}`, { method, headers, signal, body: body && JSON.stringify(body) });
+}
+
+// send makes a request, at another gateway if need be, and asks for a token until one is accepted. It throws any other error with the gateway's message.
 export async function send(method, path, body, signal) {
-  for (;;) {
-    const token = sessionStorage.getItem("token");
-    const headers = { "Content-Type": "application/json" };
-    if (token) headers.Authorization = `Bearer ${token.replace(/[^!-~]/g, "")}`;
-    const response = await fetch(path, { method, headers, signal, body: body && JSON.stringify(body) }).catch(() => {
-      throw new Error("The gateway cannot be reached.");
-    });
-    if (response.ok) return response;
-    // The page cannot start without v1/city, so if the token lacks the right to read it, ask for another.
-    if (response.status !== 401 && !(response.status === 403 && path === "v1/city")) {
+  for (let failures = 0; ; ) {
+    const [gateway, token] = [current, sessionStorage.getItem("token")];
+    const response = await request(gateway.url, method, path, body, AbortSignal.any([gateway.left.signal, signal].filter(Boolean))).catch(() => {});
+    if (response?.ok) return response;
+    if (!response) {
+      if (!signal?.aborted) leave(gateway);
+      if (signal?.aborted || ++failures >= gateways.length) throw new Error("Gridline cannot be reached.");
+    } else if (response.status === 401 || (response.status === 403 && path === "v1/city")) {
+      // The page cannot start without v1/city, so if the token lacks the right to read it, ask for another.
+      if (token === sessionStorage.getItem("token")) await askForToken(token);
+    } else {
       const problem = await response.json().catch(() => ({}));
-      throw new Error(problem.detail ?? response.statusText);
+      throw Object.assign(new Error(problem.detail ?? response.statusText), { status: response.status });
     }
-    if (token === sessionStorage.getItem("token")) await askForToken(token);
   }
 }
 
-export const get = async (path) => (await send("GET", path, undefined, AbortSignal.timeout(6000))).json();
+export const get = async (path, ms = 10_000) => (await send("GET", path, undefined, AbortSignal.timeout(ms))).json();
 
 export const pathOf = (kind, id) => `v1/${kind}/${encodeURIComponent(id)}`;
 
@@ -72,18 +105,20 @@ export async function every(ms, act) {
   }
 }
 
-// subscribe passes on every answer of some queries, once and in order, until the function that it returns is called.
-// `after` maps each query's id to the end of the last window that the caller has. This uses fetch, since EventSource cannot send a token.
-export function subscribe(after, onAnswer) {
+// subscribe passes on every answer of a query that ends after a time, once and in order, until the function that it returns is called.
+// If the query is made again, it passes on nothing more. This uses fetch, since EventSource cannot send a token.
+export function subscribe({ id, generation }, after, onAnswer) {
   const stopped = new AbortController();
   const take = (answer) => {
-    after.set(answer.query, answer.end_ms);
-    if (!stopped.signal.aborted) onAnswer(answer);
+    if (stopped.signal.aborted || answer.generation !== generation || answer.end_ms <= after) return;
+    after = answer.end_ms;
+    onAnswer(answer);
   };
   (async () => {
-    while (after.size > 0 && !stopped.signal.aborted) {
+    while (!stopped.signal.aborted) {
       await visible();
-      await readStream(after, take, stopped.signal).catch(() => {});
+      const wanted = { queries: [id], after_ms_of: { [id]: after }, generation_of: { [id]: generation }, keep_alive_ms: KEEP_ALIVE_MS };
+      await readStream(wanted, take, stopped.signal).catch(() => {});
       await sleep(500);
     }
   })();
@@ -92,10 +127,9 @@ export function subscribe(after, onAnswer) {
 
 // readStream ends when the gateway falls silent. It also ends when the tab is hidden,
 // since a browser allows only a few connections to one host, for all its tabs together.
-async function readStream(after, take, stopped) {
+async function readStream(wanted, take, stopped) {
   const broken = new AbortController();
-  const request = { queries: [...after.keys()], after_ms_of: Object.fromEntries(after), keep_alive_ms: KEEP_ALIVE_MS };
-  const response = await send("POST", "v1/answers", request, AbortSignal.any([stopped, broken.signal]));
+  const response = await send("POST", "v1/answers", wanted, AbortSignal.any([stopped, broken.signal]));
   const reader = response.body.pipeThrough(new TextDecoderStream()).getReader();
   for (let rest = ""; !document.hidden; ) {
     const watchdog = setTimeout(() => broken.abort(), 3 * KEEP_ALIVE_MS);
@@ -103,7 +137,20 @@ async function readStream(after, take, stopped) {
     if (done) return;
     const lines = (rest + value).split("\n");
     rest = lines.pop();
+    if (lines.includes(": isolated") && (await leaveIsolated(wanted))) break;
     for (const line of lines) if (line.startsWith("data:")) take(JSON.parse(line.slice("data:".length)));
   }
   broken.abort();
+}
+
+// leaveIsolated moves from a gateway that has lost the mergers to one that has not, and reports whether there was one.
+async function leaveIsolated(wanted) {
+  const gateway = current;
+  for (const url of gateways.filter((url) => url !== gateway.url)) {
+    const response = await request(url, "POST", "v1/answers", { ...wanted, unless_isolated: true }, AbortSignal.timeout(1000)).catch(() => {});
+    if (!response?.ok) continue;
+    leave(gateway, url);
+    return true;
+  }
+  return false;
 }

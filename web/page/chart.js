@@ -1,15 +1,19 @@
 // The chart of one query: a line and a guaranteed band for each percentile.
 // A window with no number breaks the lines, and is hatched and named.
 
+import { condition } from "./alerts.js";
 import { h } from "./dom.js";
 import { now, unit } from "./state.js";
-import { fromMPS, numberless, percentile, threshold, timeOfDay } from "./format.js";
+import { fromMPS, numberless } from "./format.js";
+import { timeOfDay } from "./time.js";
 
-export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d"];
+export const LINE_COLOURS = ["#0f8f83", "#1f66b3", "#b0409b", "#9a6a12", "#5a8a1f", "#55606d", "#d1521b", "#6a4fc9"];
 
 const FIELDS = ["speed_mps", "high_mps", "low_mps"];
 const FONT = "11px Inter, system-ui, sans-serif";
 const ALERT = "#c8321f";
+
+export const AXIS = { font: FONT, stroke: "#5d6b7a", ticks: { show: false }, grid: { stroke: "#edf0f4", width: 1 } };
 
 export class Chart {
   answers = [];
@@ -19,7 +23,6 @@ export class Chart {
   constructor(element, query, onPoint) {
     this.query = query;
     this.lines = LINE_COLOURS.slice(0, query.quantiles.length);
-    const axis = { font: FONT, stroke: "#5d6b7a", ticks: { show: false }, grid: { stroke: "#edf0f4", width: 1 } };
     this.plot = new uPlot({
       ...size(element),
       ms: 1,
@@ -28,28 +31,26 @@ export class Chart {
       cursor: { y: false, points: { show: false }, drag: { x: false } },
       scales: { x: { range: () => this.times() }, y: { range: (_, low, high) => this.speeds(low ?? 0, high ?? 50) } },
       axes: [
-        { ...axis, size: 24, space: 90, values: (_, times) => times.map(timeOfDay) },
-        { ...axis, size: 64, values: (_, speeds) => speeds.map((v, i) => (i === speeds.length - 1 ? `${v} ${unit.value}` : v)) },
+        { ...AXIS, size: 24, space: 90, values: (_, times) => times.map(timeOfDay) },
+        { ...AXIS, size: 64, values: (_, speeds) => speeds.map((v, i) => (i === speeds.length - 1 ? `${v} ${unit.value}` : v)) },
       ],
-      series: [{}, ...this.lines.flatMap(seriesOf)],
+      series: [{}, ...this.lines.flatMap((colour) => seriesOf(colour))],
       bands: this.lines.map((colour, i) => ({ series: [3 * i + 2, 3 * i + 3], fill: `${colour}38` })),
       hooks: {
         draw: [() => this.annotate()],
         setCursor: [({ cursor }) => onPoint(cursor.left >= 0 ? this.answerAt(this.plot.posToVal(cursor.left, "x")) : undefined)],
       },
     }, [[]], element);
-    this.resizer = new ResizeObserver(() => this.plot.setSize(size(element)));
-    this.resizer.observe(element);
+    attach(this.plot, element);
   }
 
   show(answers, rules) {
-    Object.assign(this, { answers, rules });
-    const column = (i, field) => answers.map(({ values }) => (values ? fromMPS(values[i][field]) : null));
+    Object.assign(this, { answers, rules: rules.filter((rule) => !("threshold_mps" in rule)) });
+    const column = (i, field) => answers.map(({ values }) => (values?.[i] ? fromMPS(values[i][field]) : null));
     this.plot.setData([answers.map(({ end_ms }) => end_ms), ...this.lines.flatMap((_, i) => FIELDS.map((field) => column(i, field)))]);
   }
 
   destroy() {
-    this.resizer.disconnect();
     this.plot.destroy();
   }
 
@@ -60,10 +61,10 @@ export class Chart {
     return [Math.min(end - Math.max(60, 5 * this.query.refresh_s) * 1000, first?.end_ms ?? end), end];
   }
 
-  // The scale takes in the alerts' thresholds, and moves only in steps.
+  // The scale takes in the limit and the alerts' thresholds, and moves only in steps.
   speeds(low, high) {
     const step = 5;
-    const thresholds = this.rules.map((rule) => fromMPS(rule.below_mps ?? rule.above_mps));
+    const thresholds = [this.query.limit_mps, ...this.rules.map((rule) => rule.below_mps ?? rule.above_mps)].filter(Boolean).map(fromMPS);
     const [least, most] = [Math.min(low, ...thresholds), Math.max(high, ...thresholds)];
     const margin = 1 + (most - least) / 10;
     return [Math.max(0, step * Math.floor((least - margin) / step)), step * Math.ceil((most + margin) / step)];
@@ -103,21 +104,38 @@ export class Chart {
     for (const { kind, from, to } of this.blankRanges()) {
       hatch(ctx, kind, Math.max(0, this.plot.valToPos(from, "x")), this.plot.valToPos(to, "x"), height);
     }
-    for (const rule of this.rules) {
-      const mps = rule.below_mps ?? rule.above_mps;
-      dash(ctx, `Alert: ${percentile(rule.quantile)} ${"below_mps" in rule ? "below" : "above"} ${threshold(mps)}`, this.plot.valToPos(fromMPS(mps), "y"), width);
-    }
+    const yOf = (mps) => this.plot.valToPos(fromMPS(mps), "y");
+    if (this.query.limit_mps) dash(ctx, "Limit", AXIS.stroke, yOf(this.query.limit_mps), width);
+    for (const rule of this.rules) dash(ctx, `Alert: ${condition(rule)}`, ALERT, yOf(rule.below_mps ?? rule.above_mps), width);
     ctx.restore();
   }
 }
 
-const size = (element) => ({ width: element.clientWidth, height: element.clientHeight });
+export const size = (element) => ({ width: element.clientWidth, height: element.clientHeight });
 
-function seriesOf(colour) {
+// attach keeps a plot as large as its element, and lets a finger or the arrow keys move its cursor.
+export function attach(plot, element) {
+  const resizer = new ResizeObserver(() => element.clientWidth > 0 && plot.setSize(size(element)));
+  resizer.observe(element);
+  plot.hooks.destroy = [() => resizer.disconnect()];
+  element.tabIndex = 0;
+  element.onblur = () => plot.setCursor({ left: -10, top: -10 });
+  element.ontouchmove = ({ touches }) => plot.setCursor({ left: touches[0].clientX - plot.over.getBoundingClientRect().left, top: 0 });
+  element.onkeydown = (event) => {
+    const [step, times] = [{ ArrowLeft: -1, ArrowRight: 1, PageUp: -12, PageDown: 12 }[event.key], plot.data[0]];
+    if (!step || times.length === 0) return;
+    event.preventDefault();
+    const next = plot.cursor.left >= 0 ? plot.cursor.idx + step : step > 0 ? 0 : Infinity;
+    plot.setCursor({ left: Math.max(0, plot.valToPos(times[Math.max(0, Math.min(next, times.length - 1))], "x")), top: 0 });
+  };
+}
+
+// seriesOf makes uPlot's series for a line and the two edges of its band.
+export function seriesOf(colour, dash) {
   const edge = { stroke: "transparent", points: { show: false } };
   // An answer between two that have no number would otherwise be a line of no length.
   const alone = ({ data }, series) => [...data[series].keys()].filter((i) => data[series][i] != null && data[series][i - 1] == null && data[series][i + 1] == null);
-  return [{ stroke: colour, width: 1.75, points: { show: false, filter: alone, fill: colour } }, edge, edge];
+  return [{ stroke: colour, dash, width: dash ? 1.25 : 1.75, points: { show: false, filter: alone, fill: colour } }, edge, edge];
 }
 
 function hatch(ctx, { title, colour }, left, right, height) {
@@ -140,8 +158,8 @@ function hatch(ctx, { title, colour }, left, right, height) {
   ctx.restore();
 }
 
-function dash(ctx, words, y, width) {
-  Object.assign(ctx, { strokeStyle: ALERT, fillStyle: ALERT, textAlign: "left", textBaseline: "bottom" });
+function dash(ctx, words, colour, y, width) {
+  Object.assign(ctx, { strokeStyle: colour, fillStyle: colour, textAlign: "left", textBaseline: "bottom" });
   ctx.setLineDash([5, 4]);
   ctx.stroke(new Path2D(`M0 ${Math.round(y) + 0.5}H${width}`));
   ctx.fillText(words, 6, y - 3);

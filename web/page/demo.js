@@ -1,7 +1,7 @@
 // The demo's extras: the stadium, and buttons that cause surges and failures, with a note on their effect.
 
 import { every, get, retry, send } from "./api.js";
-import { $, attempt, h, show } from "./dom.js";
+import { $, attempt, h, narrow, show } from "./dom.js";
 import { stationStates } from "./health.js";
 import { extentOf, placeOf } from "./map.js";
 import { chosen, signal, plan, status, watch } from "./state.js";
@@ -18,8 +18,8 @@ const running = (id) => !demo.value.stopped.includes(id);
 export function startDemo(map, city) {
   retry(() => get("v1/demo/town")).then((town) => drawStadium(map, town));
   every(1000, async () => demo.set(await get("v1/demo/state")));
-  $("demo").hidden = false;
-  watch([demo, plan, status], () => show($("demo"), h("h2", "Try it"), surgeControls(), stationControls(map, city)));
+  Object.assign($("demo"), { hidden: false, open: !narrow.matches });
+  watch([demo, plan, status], () => show($("demo-controls"), surgeControls(), stationControls(map, city)));
   return ({ id }) => h("button.quiet", { onclick: () => (running(id) ? kill(id) : restart(id)) }, running(id) ? "Kill" : "Restart");
 }
 
@@ -32,9 +32,9 @@ function surgeControls() {
   const moved = plan.value.cells.filter(({ fractions }) => fractions.length > 1);
   const sources = [...new Set(moved.map(({ home }) => home))].sort((a, b) => a - b);
   const helpers = new Set(moved.flatMap(({ fractions }) => fractions.slice(1).map(({ station }) => station)));
-  let words = left > 0 ? "The crowd is coming out…" : "Three stations will hear more than they can handle.";
-  if (moved.length > 0) words = `${capital(stations(sources))} moved ${counted(moved.length, "cell")} to ${counted(helpers.size, "other")}.`;
-  if (moved.length > 0) words += left > 0 ? " See the Cluster tab." : " They come back once all is calm.";
+  let words = left > 0 ? "The crowd is coming out…" : "Three roadside stations will get more readings than they can handle.";
+  if (moved.length > 0) words = `${capital(stations(sources))} handed ${counted(moved.length, "map square")} to ${counted(helpers.size, "other")}.`;
+  if (moved.length > 0) words += left > 0 ? " See the System tab." : " They come back once all is calm.";
   return [
     h("button", { id: "surge", onclick: () => control(left > 0 ? "DELETE" : "PUT", "surge") }, left > 0 ? `End the surge (${left} s left)` : "Empty the stadium"),
     h("p.hint", words),
@@ -58,8 +58,8 @@ function stationControls(map, city) {
 }
 
 function outageHint(stopped) {
-  if (stopped.length === 0) return "Its process dies at once, with no warning.";
+  if (stopped.length === 0) return "It stops at once, as in a power cut.";
   const stuck = stationStates().filter(({ group }) => group?.members.filter(running).length < 2).map(({ id }) => id);
-  if (stuck.length > 0) return `Only one copy is left of the log of ${stations(stuck)}. Queries that need it say “incomplete”, and never guess. The rest go on.`;
+  if (stuck.length > 0) return `Only one copy is left of the readings of ${stations(stuck)}. Streets that need it say “incomplete”, and never guess. The rest go on.`;
   return `${capital(stations(stopped))} ${stopped.length > 1 ? "are" : "is"} dead. Others have copies and stand in, so no answer is lost.`;
 }

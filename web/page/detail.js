@@ -2,80 +2,96 @@
 
 import { get, subscribe, pathOf, send } from "./api.js";
 import { Chart, LINE_COLOURS } from "./chart.js";
+import { download, rowOf } from "./csv.js";
 import { $, attempt, h, show } from "./dom.js";
-import { identity, overdue } from "./list.js";
-import { alerts, chosen, chosenID, signal, loadQueries, now, queries, reachable, status, unit, watch } from "./state.js";
-import { band, capital, counted, hundredths, numberless, observedShare, percentile, speed, terms, timeOfDay, usage } from "./format.js";
+import { overdue, reload } from "./finder.js";
+import { band, capital, counted, describeUsage, figureOf, measureName, nameOf, numberless, observedShare, span, terms, unitOf } from "./format.js";
+import { askHistory } from "./history/request.js";
+import { alerts, choose, chosen, chosenID, chosenQuery, signal, now, reachable, status, unit, usage, view, watch, zone } from "./state.js";
+import { timeOfDay } from "./time.js";
 
 // Gateways keep five minutes of answers. Asking for a little less avoids a gap at the start.
-const HISTORY_MS = 285_000;
+const KEPT_MS = 285_000;
 const MAX_ANSWERS = 300;
-// Mergers count each query this often.
-const USAGE_MS = 4000;
+const EARLIER_WINDOWS = 12;
 
-export function startDetail() {
+export function startDetail(city) {
   const answers = signal([]);
   const pointedAt = signal(); // an answer, while the pointer is over the chart
-  const used = signal(); // what the query takes at the mergers
   let query, chart, stop;
-  const loadUsage = async (of = query) => {
-    const shown = of && (await get(pathOf("queries", of.id) + "?usage=true").catch(() => undefined));
-    if (of === query) used.set(shown?.usage);
-  };
-  setInterval(loadUsage, USAGE_MS);
 
-  watch([chosenID, queries], () => {
-    if (identity(chosen()) === identity(query)) return;
+  watch([chosenID, chosenQuery], () => {
+    const gone = chosenID.value && chosenQuery.value === null;
+    $("nothing-chosen").textContent = gone ? `“${chosenID.value}” is not being watched. If it is added again, its speeds appear here.`
+      : "Click a street or an area on the map, or find one by name, to see its speeds here.";
+    if (chosen()?.generation === query?.generation) return;
     stop?.();
     chart?.destroy();
     [query, chart] = [chosen()];
     [$("chosen").hidden, $("nothing-chosen").hidden] = [!query, Boolean(query)];
     answers.set([]);
-    used.set(query?.usage);
+    pointedAt.set(undefined);
     if (!query) return;
-    loadUsage();
     chart = new Chart($("chart"), query, (answer) => pointedAt.set(answer));
-    const after = new Map([[query.id, Math.floor(now()) - HISTORY_MS]]);
-    stop = subscribe(after, (answer) => answers.set([...answers.value.slice(1 - MAX_ANSWERS), answer]));
+    const after = Math.floor(now()) - KEPT_MS;
+    stop = subscribe(query, after, (answer) => answers.set([...answers.value.slice(1 - MAX_ANSWERS), answer]));
+    const asked = query;
+    earlier(query, after, city).then((older) => asked === query && answers.set([...older, ...answers.value]));
   });
-  watch([answers, unit, alerts, status], () => chart?.show(answers.value, alerts.value.filter((alert) => alert.query === query.id)));
-  watch([answers, unit, pointedAt, reachable, used], () => query && showFigures(query, used.value, pointedAt.value, answers.value.at(-1)));
+  watch([answers, unit, zone, alerts, status], () => chart?.show(answers.value, alerts.value.filter((alert) => alert.query === query.id)));
+  watch([answers, unit, zone, pointedAt, reachable, usage, view], () => query && showFigures(query, pointedAt.value, answers.value.at(-1)));
 
-  $("download").onclick = () => attempt(() => download(query));
+  $("look-back").onclick = () => (choose(query), view.set("history"));
+  $("download").onclick = () => attempt(() => download(nameOf(query), answers.value.map((answer) => rowOf(query, answer, measuresOf(query)))));
   $("remove-query").onclick = () => attempt(() => remove(query));
 }
 
-function showFigures(query, used, pointedAt, newest) {
-  const precision = query.epsilon === 0 ? "exact" : `precision ± ${counted(hundredths(query.epsilon), "point")}`;
-  $("chosen-name").textContent = query.id;
-  $("chosen-terms").textContent = `${capital(terms(query))} · ${precision}` + (used ? ` · ${usage(used)}` : "");
+// earlier returns answers up to a time, for a query that refreshes so seldom that a gateway has few or none of them.
+// They are its newest answer and, if its windows are whole bins, earlier windows from history.
+async function earlier(query, until, { history_bin_s }) {
+  if (1000 * query.refresh_s < KEPT_MS) return [];
+  const [refresh, window] = [1000 * query.refresh_s, 1000 * query.window_s];
+  const inBins = query.window_s % history_bin_s === 0 && query.refresh_s % history_bin_s === 0;
+  const ends = Array.from({ length: inBins ? EARLIER_WINDOWS : 0 }, (_, i) => refresh * (Math.floor(until / refresh) - i));
+  const replies = await Promise.allSettled([
+    ...ends.map(async (end) => (await askHistory([query], { from_ms: end - window, to_ms: end, partial: false }))[0][0]),
+    get(`${pathOf("queries", query.id)}/latest`).then((answer) => answer.generation === query.generation && answer),
+  ]);
+  const known = replies.map(({ value }) => value).filter((answer) => answer?.end_ms <= until && answer.status !== "incomplete");
+  return [...new Map(known.map((answer) => [answer.end_ms, answer])).values()].sort((a, b) => a.end_ms - b.end_ms);
+}
+
+const measuresOf = (query) => [...query.quantiles, "mean", ...(query.limit_mps ? ["over"] : [])];
+
+function showFigures(query, pointedAt, newest) {
+  const used = usage.value && (view.value === "cluster" ? describeUsage(usage.value) : usage.value.service === "suspended" && "paused, because the servers are full");
+  $("chosen-name").textContent = nameOf(query);
+  $("chosen-terms").textContent = [capital(terms(query)), `last ${span(query.window_s)}`, query.refresh_s > 1 && `updated every ${span(query.refresh_s)}`, used].filter(Boolean).join(" · ");
   const answer = pointedAt ?? newest;
-  if (!answer) return show($("readout"), h("p.state", "Waiting for the first answer"));
+  if (!answer) return show($("readout"), h("p.state", "Waiting for the first figures"), query.first_end_ms > now() && h("p.hint", `They are due at ${timeOfDay(query.first_end_ms)}.`));
   if (!pointedAt && overdue(query, answer)) {
-    return show($("readout"), h("p.state.warn", "Waiting for data"), h("p.hint", `The last answer was for ${timeOfDay(answer.end_ms)}.`));
+    return show($("readout"), h("p.state.warn", "Waiting for data"), h("p.hint", `The last figures were for ${timeOfDay(answer.end_ms)}.`));
   }
   const kind = numberless(answer);
-  const note = answer.observed < 1 && h("p.hint", `This window was only ${observedShare(answer)}.`);
+  const note = answer.observed < 1 && h("p.hint", `This period was only ${observedShare(answer)}.`);
   if (kind) return show($("readout"), h(`h3.${kind.tone}`, kind.title), h("p.hint", `At ${timeOfDay(answer.end_ms)}. ${kind.why(answer)}`), note);
-  show($("readout"), answer.values.map(figure).reverse(), h("p.hint", `${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`), note);
+  show($("readout"),
+    query.quantiles.map((quantile, i) => figure(query, answer, quantile, LINE_COLOURS[i])).reverse(),
+    figure(query, answer, "over"),
+    h("p.hint", `Mean ${figureOf(query, answer, "mean").value.toFixed(1)} ${unit.value}`, h("br"), `${counted(answer.count, "reading")} to ${timeOfDay(answer.end_ms)}`), note);
 }
 
-function figure(value, i) {
-  return h("div.value", { style: { borderColor: LINE_COLOURS[i] ?? "transparent" } },
-    h("small", capital(percentile(value.quantile))),
-    h("b", speed(value.speed_mps)), ` ${unit.value}`,
-    h("small", { title: "The true value is always in this range, which is the band on the chart." }, band(value)));
+function figure(query, answer, measure, borderColor = "transparent") {
+  const shown = figureOf(query, answer, measure);
+  return shown && h("div.value", { style: { borderColor } },
+    h("p", measure === "over" ? "Above the limit" : capital(measureName(measure))),
+    h("span", h("b", shown.value.toFixed(1)), ` ${unitOf(measure)}`),
+    h("small", { title: "The exact figure is always in this range, which is the band on the chart." }, band(shown)));
 }
 
-async function download({ id }) {
-  const response = await send("GET", `v1/export?${new URLSearchParams({ query: id })}`);
-  const href = URL.createObjectURL(await response.blob());
-  h("a", { href, download: `${id}.csv` }).click();
-  setTimeout(() => URL.revokeObjectURL(href), 60_000);
-}
-
-async function remove({ id }) {
-  if (!confirm(`Remove “${id}”? Its answers will stop for everyone who uses them.`)) return;
-  await send("DELETE", pathOf("queries", id));
-  await loadQueries();
+async function remove(query) {
+  if (!confirm(`Stop watching “${nameOf(query)}”? Its figures will stop for everyone who uses them.`)) return;
+  await send("DELETE", pathOf("queries", query.id));
+  choose(undefined);
+  reload();
 }

@@ -2,6 +2,9 @@
 
 export const $ = (id) => document.getElementById(id);
 
+// narrow matches on a phone. layout.css has the same width.
+export const narrow = matchMedia("(max-width: 900px)");
+
 // h("td.number", {title: "…"}, "12") makes an element. Children that are false or missing are left out.
 export function h(spec, ...children) {
   const [tag, ...classes] = spec.split(".");
@@ -57,7 +60,7 @@ export function onSubmit(form, act) {
 
 let noticeTimer;
 
-// attempt runs act, and shows over the map what goes wrong.
+// attempt runs act, and shows at the top of the page what goes wrong.
 export async function attempt(act) {
   try {
     await act();

@@ -3,8 +3,9 @@
 import { pathOf, send } from "./api.js";
 import { $, attempt, h, onSubmit } from "./dom.js";
 import { Districts, Drawing } from "./drawing.js";
-import { chosenID, loadQueries, queries } from "./state.js";
-import { counted, hundredths, ordinal, span, toMPS } from "./format.js";
+import { found, inView, reload } from "./finder.js";
+import { chosenID } from "./state.js";
+import { HEADINGS, capital, counted, hundredths, ordinal, span, toMPS } from "./format.js";
 
 const SPANS = [1, 5, 10, 30, 60, 300, 900, 1800, 3600];
 
@@ -16,9 +17,10 @@ export function startForm(map, city) {
   const options = (spans, usual) => spans.map((s) => h("option", { value: s, selected: s === usual }, span(s)));
   fields.window.append(...options(SPANS.filter((s) => s <= city.retention_s), 10));
   fields.refresh.append(...options(SPANS, 1));
+  fields.direction.append(...Object.keys(HEADINGS).map((value) => h("option", { value }, capital(value))));
 
-  $("draw-area").onclick = () => open(new Drawing(map, "area"), "New area", "Click its corners on the map. Drag one to move it.");
-  $("draw-road").onclick = () => open(new Drawing(map, "road"), "New road", "Click along it on the map. Drag a point to move it.");
+  $("draw-area").onclick = () => open(new Drawing(map, "area"), "New area", "Click its corners on the map, or move the map with the arrow keys and press Enter. Drag a corner to move it.");
+  $("draw-road").onclick = () => open(new Drawing(map, "road"), "New road", "Click along it on the map, or move the map with the arrow keys and press Enter. Drag a point to move it.");
   $("load-districts").onclick = () => $("districts-file").click();
   $("districts-file").onchange = ({ target }) => attempt(async () => {
     const [file] = target.files;
@@ -39,17 +41,19 @@ function open(place, title, hint) {
   $("form-title").textContent = title;
   $("form-hint").textContent = hint;
   form.querySelector(".problem").textContent = "";
-  for (const part of form.querySelectorAll("[data-for]")) part.hidden = !part.dataset.for.split(" ").includes(drawnArea.kind);
+  for (const part of form.querySelectorAll("[data-for]")) part.disabled = part.hidden = !part.dataset.for.split(" ").includes(drawnArea.kind);
   let n = 1;
-  while (queries.value.some(({ id }) => id === `${drawnArea.kind}-${n}`)) n++;
+  while ([...inView.value.queries, ...found.value.queries].some(({ id }) => id === `${drawnArea.kind}-${n}`)) n++;
   fields.name.value = `${drawnArea.kind}-${n}`;
+  fields.direction.value = "";
   [form.hidden, $("traffic").hidden] = [false, true];
+  (drawnArea.kind === "districts" ? fields.property : $("map")).focus();
 }
 
 function openDistricts(districts) {
   const { name, features, leftOut } = districts;
   const rest = leftOut > 0 ? ` ${counted(leftOut, "other feature")} cannot be watched.` : "";
-  open(districts, "New districts", `${name} has ${counted(features.length, "place")}, each to get a query.${rest}`);
+  open(districts, "New districts", `${name} has ${counted(features.length, "place")} to watch.${rest}`);
   fields.property.replaceChildren(...districts.namingOptions().map(({ label }) => h("option", label)));
   fields.width.closest("label").hidden = !districts.hasRoads();
 }
@@ -80,7 +84,12 @@ function quantiles() {
 }
 
 async function register() {
+  const limit = toMPS(Number(fields.limit.value)) || undefined;
   const terms = {
+    heading_deg: HEADINGS[fields.direction.value],
+    direction: fields.direction.value === "along" ? "along" : undefined,
+    classes: fields.classes.value ? [fields.classes.value] : undefined,
+    weight: fields.weight.value,
     quantiles: quantiles(),
     window_s: Number(fields.window.value),
     refresh_s: Number(fields.refresh.value),
@@ -96,11 +105,11 @@ async function register() {
     id = areas.features[0].id;
   } else {
     drawnArea.check();
-    await send("PUT", pathOf("queries", id), { ...terms, area: drawnArea.geometry() }).catch((error) => {
+    await send("PUT", pathOf("queries", id), { ...terms, limit_mps: limit, thresholds_mps: limit && [limit], area: drawnArea.geometry() }).catch((error) => {
       throw error.message.includes("self-crossing") ? new Error("The outline crosses itself. Drag a corner to untangle it.") : error;
     });
   }
-  await loadQueries();
+  reload();
   chosenID.set(id);
   close();
 }

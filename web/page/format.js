@@ -10,17 +10,36 @@ export const toMPS = (shown) => shown / PER_MPS[unit.value];
 export const speed = (mps) => fromMPS(mps).toFixed(1);
 export const threshold = (mps) => `${Number(speed(mps))} ${unit.value}`;
 
-// The ends of a band are rounded outwards, so that what is shown still holds the true value.
-export function band({ low_mps, high_mps }) {
-  if (low_mps === high_mps) return "exact";
-  return `surely ${(Math.floor(10 * fromMPS(low_mps)) / 10).toFixed(1)} to ${(Math.ceil(10 * fromMPS(high_mps)) / 10).toFixed(1)}`;
+// A measure is a quantile as text, "mean", or "over" for the share of the traffic above the limit.
+export const measureName = (measure) => ({ mean: "mean", over: "share above the limit" })[measure] ?? percentile(Number(measure));
+export const unitOf = (measure) => (measure === "over" ? "%" : unit.value);
+
+// figureOf returns an answer's value for a measure, in the unit shown, and the range that surely holds the exact one. It may have none.
+export function figureOf(query, answer, measure) {
+  if (answer?.status !== "ok") return undefined;
+  const figure = (scale, value, low = value, high = value) => ({ value: scale * value, low: scale * low, high: scale * high });
+  if (measure === "mean") return figure(fromMPS(1), answer.mean_mps ?? 0);
+  if (measure === "over") {
+    const above = answer.above?.find(({ speed_mps }) => Math.abs(speed_mps - query.limit_mps) < 0.01);
+    return above && figure(100, above.share, above.low, above.high);
+  }
+  const value = answer.values.find(({ quantile }) => quantile === Number(measure));
+  return value && figure(fromMPS(1), value.speed_mps, value.low_mps, value.high_mps);
 }
+
+// The ends of a range are rounded outwards, so that what is shown still holds the exact value.
+export const outwards = ({ low, high }, digits) =>
+  [Math.floor(low * 10 ** digits + 1e-9), Math.ceil(high * 10 ** digits - 1e-9)].map((end) => (end / 10 ** digits).toFixed(digits));
+export const band = (figure) => (figure.low === figure.high ? "exact" : `surely ${outwards(figure, 1).join(" to ")}`);
+
+export const nameOf = (query) => query.name || query.id;
+export const classesOf = (query) => query.classes?.join() ?? "";
+export const vehicleNames = (classes) => classes.split(",").map((name) => ({ "": "all traffic", bus: "buses", other: "other vehicles" })[name] ?? `${name}s`).join(" and ");
 
 export const formatInt = (n) => Math.round(n).toLocaleString("en");
 export const counted = (n, thing) => `${n.toLocaleString("en")} ${thing}${n === 1 ? "" : "s"}`;
 export const percent = (part) => `${Math.round(100 * part)}%`;
 export const hundredths = (part) => Number((100 * part).toPrecision(12));
-export const timeOfDay = (ms) => new Date(ms).toLocaleTimeString("en-GB");
 export const capital = (text) => text.charAt(0).toUpperCase() + text.slice(1);
 
 export function ordinal(n) {
@@ -41,17 +60,23 @@ export function stations(ids) {
   return `station${ids.length === 1 ? "" : "s"} ${new Intl.ListFormat("en-GB").format(names.map(String))}`;
 }
 
+export const HEADINGS = { northbound: [315, 45], eastbound: [45, 135], southbound: [135, 225], westbound: [225, 315] };
+
+const headingName = (range) => Object.keys(HEADINGS).find((name) => String(HEADINGS[name]) === String(range)) ?? `heading ${range.join("° to ")}°`;
+
+// terms says which traffic a query counts, and how.
 export function terms(query) {
   return [
-    query.width_m && `road ${query.width_m} m wide`,
-    `last ${span(query.window_s)}`,
-    query.refresh_s > 1 && `every ${span(query.refresh_s)}`,
+    query.classes ? `${vehicleNames(classesOf(query))} only` : "all traffic",
+    query.heading_deg && headingName(query.heading_deg),
+    query.limit_mps && `limit ${Math.round(fromMPS(query.limit_mps))} ${unit.value}`,
     query.min_speed_mps && `over ${threshold(query.min_speed_mps)}`,
+    query.weight === "distance" ? "like a roadside survey" : "by time spent",
   ].filter(Boolean).join(" · ");
 }
 
-// usage says what a query takes at the mergers, and why it is not answered promptly if it is not.
-export function usage({ cores, memory_bytes, service, reason }) {
+// describeUsage says what a query takes at the mergers, and why it is not answered promptly if it is not.
+export function describeUsage({ cores, memory_bytes, service, reason }) {
   const figure = (n) => Number(n.toPrecision(2)).toLocaleString("en-GB", { maximumFractionDigits: 6 });
   return `${figure(100 * cores)}% of a core, ${figure(memory_bytes / 1e6)} MB` + (reason ? ` · ${service}: ${reason}` : "");
 }
@@ -60,20 +85,20 @@ export function usage({ cores, memory_bytes, service, reason }) {
 const WELL_OBSERVED = 0.9;
 
 export const poorlyObserved = ({ observed }) => observed < WELL_OBSERVED;
-export const observedShare = ({ observed }) => `${Math.floor(100 * observed)}% observed`;
+export const observedShare = ({ observed }) => `${Math.floor(100 * observed)}% recorded`;
 
 // numberless returns the kind of an answer that has no number, and nothing for one that has.
 export const numberless = (answer) => NUMBERLESS[answer.status !== "ok" && poorlyObserved(answer) ? "unobserved" : answer.status];
 
 const NUMBERLESS = {
   empty: { title: "No traffic", tone: "", colour: "#8795a5", why: () => "No vehicle reported from here." },
-  unobserved: { title: "Not observed", tone: "warn", colour: "#8a6d3b", why: () => "Readings could not be saved, so there may have been traffic." },
-  withheld: { title: "Withheld", tone: "", colour: "#7a5cc2", why: () => "There were too few readings to show." },
+  unobserved: { title: "Not recorded", tone: "warn", colour: "#8a6d3b", why: () => "Readings could not be saved, so there may have been traffic." },
+  withheld: { title: "Too few readings", tone: "", colour: "#7a5cc2", why: () => "So few are not shown, to protect privacy." },
   incomplete: {
     title: "Incomplete", tone: "warn", colour: "#d98200",
     why: ({ covered, missing }) =>
-      `Only ${Math.floor(100 * covered)}% of this window is covered, so any speed would be a guess.` +
+      `Only ${Math.floor(100 * covered)}% of the data has arrived, so any speed would be a guess.` +
       (missing?.length ? ` Waiting for ${stations(missing)}.` : ""),
   },
-  gap: { title: "No answer", tone: "bad", colour: "#c8321f", why: ({ reason }) => `${capital(reason ?? "none came")}.` },
+  gap: { title: "No answer", tone: "bad", colour: "#c8321f", why: () => "Gridline could not work this one out." },
 };

@@ -1,7 +1,7 @@
 // What the cluster's status means: for each station, and in a sentence.
 
 import { reachable, status } from "./state.js";
-import { capital, counted, stations, formatInt } from "./format.js";
+import { capital, stations, formatInt } from "./format.js";
 
 const BUSY = 0.8; // of a limit; above it the coordinator moves load away
 const LATE_MS = 3000;
@@ -25,14 +25,14 @@ export function stationStates() {
 }
 
 export function health() {
-  if (!reachable.value) return { tone: "bad", words: "The gateway cannot be reached. Trying again…" };
+  if (!reachable.value) return { tone: "bad", words: "Gridline cannot be reached. Trying again…" };
   const { nodes, groups, leader } = status.value;
-  if (!leader) return { tone: "warn", words: "No coordinator leads: answers go on, but changes must wait" };
+  if (!leader) return { tone: "warn", words: "Speeds are live, but nothing can be added or removed just now" };
   const late = groups.filter((group) => group.lag_ms > LATE_MS).map(({ group }) => group);
   if (late.length > 0) return { tone: "bad", words: `Data from ${stations(late)} is held up` };
   const rate = `${formatInt(groups.reduce((sum, group) => sum + group.readings_per_s, 0))} readings a second`;
   const down = nodes.filter(({ alive }) => !alive);
   if (down.length === 0) return { tone: "good", words: `Live · ${rate}` };
-  const who = down.length === 1 ? `${capital(down[0].name.replace("-", " "))} is` : `${counted(down.length, "node")} are`;
+  const who = down.length > 1 ? `${down.length} servers are` : down[0].role === "station" ? `${capital(down[0].name.replace("-", " "))} is` : "A server is";
   return { tone: "warn", words: `${who} down · ${rate}` };
 }

@@ -1,68 +1,88 @@
-// The list of queries, each with its newest answer.
+// The search, and the list of queries: each with its newest answer, or in the History tab with a box to tick.
 
-import { subscribe } from "./api.js";
-import { $, h, show } from "./dom.js";
+import { $, h, narrow, show } from "./dom.js";
+import { found, inView, listed, newestOf, showsMap } from "./finder.js";
+import { capital, counted, figureOf, formatInt, measureName, nameOf, numberless, observedShare, poorlyObserved, terms } from "./format.js";
 import { extentOf, reveal } from "./map.js";
-import { chosenID, signal, listed, now, queries, status, unit, watch } from "./state.js";
-import { capital, numberless, observedShare, percentile, poorlyObserved, speed, terms, formatInt } from "./format.js";
+import { choose, chosenID, chosenQuery, measure, search, status, studied, study, ticked, unit, view, watch } from "./state.js";
 
-// A city may have thousands of queries. Only so many are listed, drawn and subscribed to at a time.
 const MAX_LISTED = 100;
-
-// overdue reports whether an answer should by now have been followed by another, or by a gap.
-// While data is missing, each window comes only when its patience has run out.
-export function overdue(query, answer) {
-  const patience = query.patience_s ?? 5;
-  const wait = { incomplete: patience, gap: patience + 8 }[answer.status] ?? 0;
-  return now() - answer.end_ms > 1000 * (query.refresh_s + wait + 2);
-}
+const MAX_TICKED = 200;
 
 export function startList(map) {
-  const newest = signal(new Map());
-  let [matches, stop] = [0, () => {}];
-  const filter = () => {
-    const found = queries.value.filter(({ id, name = "" }) => `${id} ${name}`.toLowerCase().includes($("search").value.toLowerCase()));
-    const first = found.slice(0, MAX_LISTED);
-    matches = found.length;
-    if (first.map(identity).join() !== listed.value.map(identity).join()) listed.set(first);
-  };
-  $("search").oninput = filter;
-  watch([queries], filter);
-  watch([listed], () => {
-    stop();
-    const after = new Map(listed.value.map((query) => [query.id, Math.floor(now()) - 1000 * (query.refresh_s + 5)]));
-    newest.set(new Map([...newest.value].filter(([id]) => after.has(id))));
-    stop = subscribe(after, (answer) => newest.set(newest.value.set(answer.query, answer)));
+  $("search").oninput = ({ target }) => search.set(target.value.trim());
+  $("queries").onkeydown = moveFocus;
+  document.addEventListener("keydown", (event) => {
+    if (event.key !== "/" || event.target.matches("input, select")) return;
+    event.preventDefault();
+    $("search").select();
   });
-  watch([listed, queries, newest, chosenID, unit, status], () => {
-    $("query-count").textContent = `· ${formatInt(queries.value.length)}`;
-    $("search").hidden = queries.value.length < 10 && !$("search").value;
-    show($("query-list"),
-      listed.value.map((query) => h("li", item(map, query, newest.value.get(query.id)))),
-      matches > MAX_LISTED && h("li.hint", `… and ${formatInt(matches - MAX_LISTED)} more. Find them by name.`),
-      matches === 0 && h("li.hint", status.value.queries === 0 ? "There are none yet. Draw an area or a road." : $("search").value ? "No query has that name." : "Loading…"));
+  let first = true; // the page opens on some query, so that it has a chart
+  watch([inView], () => {
+    if (first && !chosenID.value && inView.value.queries.length > 0) chosenID.set(inView.value.queries[0].id);
+    first &&= !chosenID.value;
   });
+  watch([inView, found, search, view, chosenID, chosenQuery, ticked, measure, unit, status], () => showList(map));
 }
 
-export const identity = (query) => query && `${query.created_ms} ${query.id}`;
-
-function item(map, query, answer) {
-  const choose = () => {
-    chosenID.set(query.id);
-    reveal(map, extentOf(query));
-  };
-  const [figure, caption] = headline(query, answer);
-  return h("button.item", { ariaPressed: query.id === chosenID.value, onclick: choose },
-    h("b.clipped", { title: query.id }, query.name ?? query.id), figure,
-    h("small.clipped", capital(terms(query))), h("small.number", caption));
+// The list is one stop for the Tab key, and the arrow keys move within it. Enter in the search chooses the first match.
+function moveFocus(event) {
+  const stops = [$("search"), ...$("query-list").querySelectorAll(event.target.matches(".tick") ? ".tick" : ".item")];
+  const { key, target } = event;
+  if (key === "Enter" && target === $("search") && found.value.words === search.value) stops[1]?.click();
+  const step = { ArrowDown: 1, ArrowUp: -1 }[key];
+  const next = step ? stops[stops.indexOf(target) + step] : /^Arrow(Left|Right)$/.test(key) && target.closest("li")?.querySelector("button:not(:focus)");
+  if (!next) return;
+  event.preventDefault();
+  next.focus();
 }
 
-// The headline is the percentile that traffic engineers use most, if the query has it.
+function showList(map) {
+  const source = listed();
+  const { queries, best, total, words } = source;
+  const [looksBack, others] = [view.value === "history", new Set(queries).difference(new Set(best))];
+  const [first, rest] = best.length > 0 ? [best, [...others]] : [queries, []];
+  const count = best.length > 0 ? best.length : total;
+  const showAll = () => {
+    ticked.set(first);
+    if (first.length > 8 && !["change", "map"].includes(study.value.show)) study.set({ ...study.value, show: "table" });
+  };
+  show($("list-head"),
+    h("h2", search.value ? `${formatInt(count)} found` : `${counted(total, "place")}${looksBack ? "" : " in view"}`),
+    looksBack && search.value && first.length > 1 && first.length <= MAX_TICKED && h("button.quiet", { id: "tick-all", onclick: showAll }, `Select all ${first.length}`),
+    !looksBack && search.value && first.length > 0 && h("button.quiet", { onclick: () => map.fitBounds(extentOf(...first).pad(0.1), { maxZoom: 17 }) }, "Zoom to these"));
+  const rows = (some, offset) => some.slice(0, Math.max(0, MAX_LISTED - offset)).map((query, i) => row(map, query, newestOf(query, source), i + offset > 0 ? -1 : 0));
+  const nothing = status.value.queries === 0 ? "Nothing is watched yet. Draw an area or a road in the Live tab."
+    : search.value ? words === search.value && "Nothing has that name." : !looksBack && "Nothing is watched in this part of the map.";
+  show($("query-list"),
+    rows(first, 0),
+    rest.length > 0 && first.length < MAX_LISTED && [h("li", h("h2", "Other matches")), rows(rest, first.length)],
+    total > MAX_LISTED && h("li.hint", `… and ${formatInt(total - MAX_LISTED)} more. Find them by name.`),
+    total === 0 && h("li.hint", nothing || "Loading…"));
+}
+
+function row(map, query, answer, tabIndex) {
+  const looksBack = view.value === "history";
+  const selected = looksBack ? studied().some(({ id }) => id === query.id) : query.id === chosenID.value;
+  const tick = () => ticked.set(selected ? studied().filter(({ id }) => id !== query.id) : [...studied(), query]);
+  const onclick = () => {
+    choose(query);
+    if (showsMap()) reveal(map, extentOf(query));
+    if (looksBack && study.value.show === "ranking") study.set({ ...study.value, show: "time" });
+    if (narrow.matches) $(looksBack ? "history" : "stage").scrollIntoView({ behavior: "smooth" });
+  };
+  const [figure, caption] = looksBack ? [h("span")] : headline(query, answer);
+  return h("li",
+    looksBack && h("button.tick", { role: "checkbox", ariaChecked: selected, ariaLabel: `Add ${nameOf(query)}`, tabIndex: -1, onclick: tick }),
+    h("button.item", { ariaPressed: selected, tabIndex, onclick }, h("b", nameOf(query)), figure, h("small.clipped", capital(terms(query))), h("small.number", caption)));
+}
+
+// The headline is the map's figure, if the query has it.
 function headline(query, answer) {
-  if (!answer || overdue(query, answer)) return [h("span.state", "Waiting")];
+  if (!answer) return [h("span.state", "Waiting")];
   const kind = numberless(answer);
   if (kind) return [h(`span.state.${kind.tone}`, kind.title)];
-  const value = answer.values.find(({ quantile }) => quantile === 0.85) ?? answer.values[0];
-  const caption = percentile(value.quantile).replace(" percentile", "") + (poorlyObserved(answer) ? ` · ${observedShare(answer)}` : "");
-  return [h("span.number", h("b", speed(value.speed_mps)), h("small", ` ${unit.value}`)), caption];
+  const shown = figureOf(query, answer, measure.value) ? measure.value : answer.values[0].quantile;
+  const caption = poorlyObserved(answer) ? observedShare(answer) : measureName(shown).replace(" percentile", "");
+  return [h("span.number", h("b", figureOf(query, answer, shown).value.toFixed(1)), h("small", ` ${unit.value}`)), caption];
 }

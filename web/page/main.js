@@ -1,14 +1,18 @@
-// Starts each part of the page. The parts meet only in state.js.
+// Starts each part of the page. What the user has chosen is in state.js, and the queries that are loaded are in finder.js.
 
 import { startAlerts } from "./alerts.js";
 import { get, retry } from "./api.js";
 import { startCluster } from "./cluster.js";
+import { startColours } from "./colours.js";
 import { startDemo } from "./demo.js";
 import { startDetail } from "./detail.js";
+import { startFinding } from "./finder.js";
 import { startForm } from "./form.js";
 import { readFragment, startHeader } from "./header.js";
+import { startHistory } from "./history/form.js";
 import { startList } from "./list.js";
 import { startMap } from "./map.js";
+import { startPlaces } from "./places.js";
 import { startSpeeds } from "./speeds.js";
 import { chosenID, keepUpToDate, loadStatus } from "./state.js";
 import { startStations } from "./stations.js";
@@ -20,14 +24,18 @@ const city = await retry(() => get("v1/city"));
 await retry(loadStatus);
 if (settings.demo && !chosenID.value) chosenID.set("stadium");
 
-const map = startMap(city, settings);
+const map = startMap(city);
 startHeader(map, settings);
 startStreets(map);
+startFinding(map);
+startColours(settings);
+startPlaces(map);
 startSpeeds(map, city);
 startStations(map, city);
 startList(map);
 startForm(map, city);
-startDetail();
+startDetail(city);
+startHistory(city, settings);
 startAlerts();
 startCluster(map, city, settings.demo ? startDemo(map, city) : undefined);
 keepUpToDate(settings);

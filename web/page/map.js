@@ -1,7 +1,7 @@
-// The map, and the outlines of the queries on it.
+// The map, and shapes on it.
 
-import { $, h } from "./dom.js";
-import { chosen, chosenID, listed, queries, unit, view, watch } from "./state.js";
+import { $, narrow } from "./dom.js";
+import { unit, watch } from "./state.js";
 
 export const INK = "#1b2733";
 
@@ -9,24 +9,26 @@ export const boundsOf = ([west, south, east, north]) => L.latLngBounds([south, w
 export const placeOf = ([lon, lat]) => L.latLng(lat, lon);
 export const metresPerPixel = (map) => map.containerPointToLatLng([0, 0]).distanceTo(map.containerPointToLatLng([100, 0])) / 100;
 
-export function startMap(city, { demo }) {
-  const map = L.map($("map"), { zoomSnap: 0, maxZoom: 20, doubleClickZoom: false });
+// bboxOf is a part of the map as the API takes it.
+export const bboxOf = (bounds) => [bounds.getWest(), bounds.getSouth(), bounds.getEast(), bounds.getNorth()].map((degrees) => degrees.toFixed(5)).join();
+
+// partsOf lists the lines or the rings of a GeoJSON area.
+export const partsOf = ({ type, coordinates }) => (type === "LineString" ? [coordinates] : type === "MultiPolygon" ? coordinates.flat() : coordinates);
+export const isRoad = ({ area }) => area.type.endsWith("LineString");
+
+export function startMap(city) {
+  const map = L.map($("map"), { zoomSnap: 0, maxZoom: 20, doubleClickZoom: false, trackResize: false, wheelPxPerZoomLevel: 110 });
   map.attributionControl.setPrefix(false);
-  map.fitBounds(boundsOf(city.bbox), { paddingTopLeft: [12, 12], paddingBottomRight: [demo && innerWidth > 900 ? 236 : 12, 12] });
+  map.fitBounds(boundsOf(city.bbox), { paddingTopLeft: [12, 12], paddingBottomRight: [narrow.matches ? 12 : 270, 12] });
   let scale;
   watch([unit], () => {
     scale?.remove();
     scale = L.control.scale({ position: "bottomright", metric: unit.value !== "mph", imperial: unit.value === "mph" }).addTo(map);
   });
-  new ResizeObserver(() => map.invalidateSize()).observe($("map"));
-
-  const outlines = L.layerGroup().addTo(map);
-  watch([listed, queries, chosenID, view], () => {
-    outlines.clearLayers();
-    const others = view.value === "traffic" ? listed.value.filter(({ id, direction }) => id !== chosenID.value && !direction) : [];
-    for (const query of others) outlines.addLayer(outline(query));
-    if (chosen()) outlines.addLayer(highlight(chosen()));
-  });
+  new ResizeObserver(() => $("map").clientHeight > 0 && map.invalidateSize()).observe($("map"));
+  // For a keyboard, Enter is a click in the middle, where a cross is shown.
+  $("map").addEventListener("keydown", ({ key, target }) => key === "Enter" && target === $("map") && map.fire("click", { latlng: map.getCenter() }));
+  for (const type of ["keydown", "pointerdown"]) addEventListener(type, () => $("map").classList.toggle("keyboard", type === "keydown"), { capture: true });
   return map;
 }
 
@@ -51,24 +53,14 @@ const Road = L.Polyline.extend({
   },
 });
 
-function outline(query) {
-  return shapeOf(query.area, query.width_m, { color: INK, weight: 1.5, opacity: 0.55, fill: false })
-    .bindTooltip(h("span", query.id), { sticky: true })
-    .on("click", () => chosenID.set(query.id));
+export function extentOf(...queries) {
+  const bounds = L.latLngBounds([]);
+  for (const { area } of queries) for (const point of partsOf(area).flat()) bounds.extend(placeOf(point));
+  return bounds;
 }
-
-function highlight(query) {
-  const shape = shapeOf(query.area, query.width_m, { color: INK, weight: 3, fill: false, interactive: false });
-  const top = shape.getLatLngs().flat(2).reduce((a, b) => (b.lat > a.lat ? b : a));
-  const label = L.tooltip(top, { content: h("span", query.id), permanent: true, direction: "top", pane: "shadowPane", className: "label", offset: [0, 2] });
-  const centreLine = query.width_m ? [L.polyline(shape.getLatLngs(), { color: INK, weight: 2, interactive: false })] : [];
-  return L.layerGroup([shape, ...centreLine, label]);
-}
-
-export const extentOf = (query) => shapeOf(query.area, query.width_m).getBounds();
 
 // reveal moves the map only if a place is out of sight, or too small to see.
 export function reveal(map, bounds) {
   const across = map.latLngToContainerPoint(bounds.getNorthWest()).distanceTo(map.latLngToContainerPoint(bounds.getSouthEast()));
-  if (across < 24 || !map.getBounds().contains(bounds.getCenter())) map.fitBounds(bounds.pad(1), { maxZoom: 17 });
+  if (across < 24 || !map.getBounds().contains(bounds.getCenter())) map.fitBounds(bounds.pad(0.3), { maxZoom: 17 });
 }

@@ -1,16 +1,14 @@
-// The colours on the map: each cell's typical speed.
+// The rough colouring of the map, which needs no query: each cell's typical speed.
 //
 // A cell is one pixel of a small picture, which is stretched over the map's tiles. So a new second
 // costs one pass over an array, and moving the map costs nothing for each cell.
 
 import { every, get } from "./api.js";
+import { SPEED_BREAKS, SPEED_COLOURS, showsCells } from "./colours.js";
 import { $, h, show } from "./dom.js";
-import { signal, now, reachable, unit, view, watch } from "./state.js";
+import { colouring, signal, now, reachable, unit, view, watch } from "./state.js";
 import { fromMPS, stations, formatInt } from "./format.js";
 
-// From slow to fast. Red against blue can be told apart with any kind of colour vision.
-const COLOURS = ["#c22f2a", "#ec7143", "#f8b55c", "#c3d788", "#5cb8a3", "#3a88c4", "#3a4ba3"];
-const BREAKS = { "km/h": [10, 20, 30, 40, 60, 80], mph: [5, 10, 20, 25, 35, 50] };
 const UNKNOWN = "#8795a5";
 const STALE_MS = 10_000;
 
@@ -23,6 +21,7 @@ export function startSpeeds(map, city) {
   const layer = new Tiles({ picture, city, className: "speeds", maxZoom: 20, zIndex: 1 }).addTo(map);
   const stale = () => now() - cellSpeeds.value.end_ms > STALE_MS;
   every(1000, async () => {
+    if (!showsCells()) return;
     const told = await get("v1/cells");
     picture.blend(told);
     cellSpeeds.set({ ...told, missing: told.missing ?? [] });
@@ -31,9 +30,10 @@ export function startSpeeds(map, city) {
     picture.paint(cellSpeeds.value.missing);
     layer.repaint();
   });
-  watch([view, reachable, cellSpeeds, unit], () => {
-    layer.setOpacity(stale() || view.value === "cluster" ? 0.22 : 0.6);
-    showLegend(cellSpeeds.value, stale());
+  watch([view, colouring, reachable, cellSpeeds], () => {
+    const { missing } = cellSpeeds.value;
+    layer.setOpacity(!showsCells() ? 0 : stale() || view.value === "cluster" ? 0.22 : 0.6);
+    show($("cells-note"), showsCells() && (stale() ? h("span.bad", "These speeds are out of date.") : missing.length > 0 && h("span.warn", `Grey: no data from ${stations(missing)}`)));
   });
   explainOnHover(map, city, cellSpeeds, picture);
 }
@@ -68,7 +68,7 @@ class Picture {
   }
 
   paint(missing) {
-    const [pixels, breaks, palette] = [this.image.data, BREAKS[unit.value], COLOURS.map(channels)];
+    const [pixels, breaks, palette] = [this.image.data, SPEED_BREAKS[unit.value], SPEED_COLOURS.map(channels)];
     const [silent, grey] = [new Set(missing), [...channels(UNKNOWN), 170]];
     if (silent.size > 0) this.homes ??= homesOf(this.city);
     pixels.fill(0);
@@ -137,18 +137,10 @@ const Tiles = L.GridLayer.extend({
   },
 });
 
-function showLegend({ missing }, stale) {
-  const steps = COLOURS.map((colour, i) => h("span", { style: { borderColor: colour } }, BREAKS[unit.value][i - 1]));
-  show($("legend"),
-    h("b", "Typical speed now"), h("small", ` ${unit.value}`),
-    h("div.scale", steps),
-    stale ? h("p.bad", "These speeds are out of date.") : missing.length > 0 && h("p.warn", `Grey: no data from ${stations(missing)}`));
-}
-
 function explainOnHover(map, { bbox: [west, south], grid }, cellSpeeds, picture) {
   const pointer = signal();
   const tooltip = L.tooltip({ direction: "top", offset: [0, -8] });
-  map.on("mousemove", ({ latlng, originalEvent }) => pointer.set(originalEvent.target.matches("#map:not(.drawing)") ? latlng : undefined));
+  map.on("mousemove", ({ latlng, originalEvent }) => pointer.set(showsCells() && originalEvent.target.matches("#map:not(.drawing)") ? latlng : undefined));
   map.on("mouseout", () => pointer.set(undefined));
   watch([pointer, cellSpeeds], () => {
     const at = pointer.value;

@@ -1,6 +1,6 @@
 // What the page knows. Each part of the page watches the signals that it shows.
 
-import { every, get, send } from "./api.js";
+import { every, get, knowGateways, orMoveOn, pathOf } from "./api.js";
 
 // A Signal is a value that tells its watchers when it is set.
 class Signal {
@@ -32,17 +32,32 @@ export const signal = (value) => new Signal(value);
 // What the user has chosen.
 export const view = signal("traffic");
 export const unit = signal(localStorage.getItem("unit") === "mph" ? "mph" : "km/h");
+export const zone = signal(localStorage.getItem("zone") ?? Intl.DateTimeFormat().resolvedOptions().timeZone);
+export const side = signal(localStorage.getItem("side") ?? "right"); // of the road, on which traffic drives
+export const search = signal("");
 export const chosenID = signal();
-export const listed = signal([]); // the queries in the list, which are the ones on the map
+export const ticked = signal(); // the queries whose history is shown, unless that is just the chosen one
+export const study = signal({ show: "time" }); // the History tab's form
+export const colouring = signal(); // what the map's colours stand for: see colours.js
+export const measure = signal("0.85"); // the figure on the map and in the list: see figureOf
+export const vehicles = signal(""); // the classes whose queries are on the map, or "" for those without a class
 
 // What the cluster says.
 export const status = signal();
 export const reachable = signal(true);
-export const queries = signal([]);
+export const chosenQuery = signal();
+export const usage = signal(); // what the chosen query takes at the mergers
 export const alerts = signal([]);
 export const plan = signal({ cells: [] });
 
-export const chosen = () => queries.value.find((query) => query.id === chosenID.value);
+export const chosen = () => (chosenQuery.value?.id === chosenID.value ? chosenQuery.value : undefined);
+export const studied = () => ticked.value ?? [chosen()].filter(Boolean);
+
+export function choose(query) {
+  ticked.set(undefined);
+  chosenQuery.set(query);
+  chosenID.set(query?.id);
+}
 
 // The browser's clock may be wrong, so times are the cluster's.
 let clockOffset = 0;
@@ -50,7 +65,8 @@ export const now = () => performance.now() + clockOffset;
 
 export async function loadStatus() {
   try {
-    const told = await get("v1/status");
+    const told = await orMoveOn(() => get("v1/status", 4000));
+    knowGateways((told.nodes ?? []).filter(({ role }) => role === "gateway").map(({ http }) => http));
     clockOffset = (told.time_ms || Date.now()) - performance.now();
     status.set({ ...told, nodes: told.nodes ?? [], groups: told.groups ?? [] });
     reachable.set(true);
@@ -60,23 +76,14 @@ export async function loadStatus() {
   }
 }
 
-let loaded = { at: 0 }; // the status and time at which the queries were last fetched
-
-const byName = new Intl.Collator("en", { numeric: true }).compare;
-
-export async function loadQueries() {
-  const at = { ...status.value, at: now() };
-  const list = await (await send("GET", "v1/queries")).json();
-  queries.set((list.queries ?? []).sort((a, b) => Boolean(a.direction) - Boolean(b.direction) || byName(a.id, b.id)));
-  if (!chosen()) chosenID.set(queries.value[0]?.id);
-  loaded = at;
-}
-
-// The revision moves with the plan too, and thousands of areas are megabytes. So a long list is fetched again only now and then.
-function queriesMayHaveChanged() {
-  const { revision, queries: count } = status.value;
-  const pause = count * (count === loaded.queries ? 100 : 2);
-  return revision !== loaded.revision && now() - loaded.at > pause;
+// loadChosen follows the chosen id, also when its query is changed, or deleted and made again. While there is none, the query is null.
+async function loadChosen() {
+  const id = chosenID.value;
+  if (!id) return;
+  const query = await get(`${pathOf("queries", id)}?usage=true`).catch((error) => (error.status === 404 ? null : Promise.reject(error)));
+  if (id !== chosenID.value) return;
+  usage.set(query?.usage);
+  if (!query || query.generation !== chosen()?.generation) chosenQuery.set(query);
 }
 
 export const loadAlerts = async () => alerts.set((await get("v1/alerts")).alerts ?? []);
@@ -84,6 +91,7 @@ export const loadAlerts = async () => alerts.set((await get("v1/alerts")).alerts
 export function keepUpToDate({ demo }) {
   every(1000, loadStatus);
   every(1000, loadAlerts);
-  every(1000, async () => queriesMayHaveChanged() && loadQueries());
+  every(2000, loadChosen);
+  watch([chosenID], () => loadChosen().catch(console.warn));
   every(1000, async () => (demo || view.value === "cluster") && plan.set(await get("v1/plan")));
 }

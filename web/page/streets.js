@@ -2,25 +2,22 @@
 
 import { get, retry } from "./api.js";
 import { h } from "./dom.js";
-import { metresPerPixel, placeOf } from "./map.js";
+import { bboxOf } from "./map.js";
+import { Sheet } from "./sheet.js";
 import { signal, watch } from "./state.js";
 
 // The streets that are loaded, as GeoJSON features.
-export const streets = signal([]);
+const streets = signal([]);
 
 const MAX_LOADED = 6000;
 const WIDTH_M = { motorway: 18, trunk: 15, primary: 12, secondary: 11, tertiary: 9, minor: 7 };
 const FONT_PX = 11;
 
-// bboxOf is a part of the map as the API takes it.
-export const bboxOf = (bounds) => [bounds.getWest(), bounds.getSouth(), bounds.getEast(), bounds.getNorth()].map((degrees) => degrees.toFixed(5)).join();
-
 export function startStreets(map) {
   // Roads go under the speeds, and their names over everything that is drawn.
-  Object.assign(map.createPane("streets").style, { zIndex: 190, pointerEvents: "none" });
-  Object.assign(map.createPane("names").style, { zIndex: 450, pointerEvents: "none" });
-  const layers = [new Sheet({ pane: "streets", paint: paintRoads }), new Sheet({ pane: "names", paint: paintNames })];
-  for (const layer of layers) layer.addTo(map);
+  const sheet = (pane, zIndex, paint) => new Sheet({ pane, zIndex, paint: (context, pixelsOf, scale) =>
+    paint(context, streets.value.map(({ geometry, properties: { name, kind } }) => ({ name, kind, points: pixelsOf(geometry.coordinates) })), scale) }).addTo(map);
+  const layers = [sheet("streets", 190, paintRoads), sheet("names", 450, paintNames)];
   watch([streets], () => layers.forEach((layer) => layer.repaint()));
 
   let [loaded, newest] = [undefined, 0];
@@ -40,32 +37,6 @@ export function startStreets(map) {
   load();
 }
 
-// A Sheet is one canvas, a little larger than the map, which is painted afresh when the map comes to rest.
-// Leaflet's own canvas renderer places and scales it meanwhile. With an object for each of thousands of streets that would be slow.
-const Sheet = L.Canvas.extend({
-  options: { padding: 0.2 },
-
-  onAdd(map) {
-    L.Canvas.prototype.onAdd.call(this, map);
-    this.map = map;
-    this.on("update", this.repaint);
-    this.repaint();
-  },
-
-  repaint() {
-    const context = this.getPane().querySelector("canvas").getContext("2d");
-    context.save();
-    context.resetTransform();
-    context.clearRect(0, 0, context.canvas.width, context.canvas.height);
-    context.restore();
-    context.lineCap = context.lineJoin = "round";
-    const roads = streets.value.map(({ geometry, properties }) => ({ ...properties, points: geometry.coordinates.map((p) => this.map.project(placeOf(p)).subtract(this.map.getPixelOrigin())) }));
-    this.options.paint(context, roads, metresPerPixel(this.map));
-  },
-
-  _updatePaths() {}, // Leaflet would clear the canvas, since it holds none of Leaflet's shapes
-});
-
 function paintRoads(context, roads, scale) {
   const paths = new Map(Object.keys(WIDTH_M).toReversed().map((kind) => [kind, new Path2D()]));
   for (const { kind, points } of roads) points.forEach(({ x, y }, i) => paths.get(kind)[i ? "lineTo" : "moveTo"](x, y));
@@ -80,7 +51,8 @@ function paintRoads(context, roads, scale) {
 }
 
 // paintNames writes each name beside a straight part of its road, unless that would cover another name or repeat one that is near.
-function paintNames(context, roads) {
+function paintNames(context, roads, scale) {
+  const clearance = 6 + Math.min(9, 7 / scale); // of the colours beside the middle of the road
   Object.assign(context, { font: `500 ${FONT_PX}px system-ui, sans-serif`, textAlign: "center", fillStyle: "#33404d", strokeStyle: "#ffffffd9", lineWidth: 3 });
   const [taken, written] = [new Set(), new Map()];
   for (const { name, from, to } of straightParts(roads)) {
@@ -89,7 +61,7 @@ function paintNames(context, roads) {
     const angle = Math.atan((to.y - from.y) / (to.x - from.x));
     const squares = [];
     for (let along = -width / 2; along <= width / 2; along += 4) {
-      for (const up of [4, 4 + FONT_PX]) {
+      for (const up of [clearance - 3, clearance - 3 + FONT_PX]) {
         const [x, y] = [middle.x + along * Math.cos(angle) + up * Math.sin(angle), middle.y + along * Math.sin(angle) - up * Math.cos(angle)];
         squares.push(`${Math.floor(x / FONT_PX)} ${Math.floor(y / FONT_PX)}`);
       }
@@ -100,8 +72,8 @@ function paintNames(context, roads) {
     context.save();
     context.translate(middle.x, middle.y);
     context.rotate(angle);
-    context.strokeText(name, 0, -7);
-    context.fillText(name, 0, -7);
+    context.strokeText(name, 0, -clearance);
+    context.fillText(name, 0, -clearance);
     context.restore();
   }
 }

@@ -132,6 +132,24 @@ func TestMetricsNeedATokenFromAnotherMachine(t *testing.T) {
 	}
 }
 
+func TestOtherOriginsMayCallOnlyTheirPrefixAndStillNeedAToken(t *testing.T) {
+	r := routerOf(api.Limits{}, "a")
+	open := NewRouter(NewKeyring(""))
+	r.CrossOrigin, open.CrossOrigin = "/echo", "/echo"
+	for _, c := range []struct {
+		router                *Router
+		method, path, allowed string
+		status                int
+	}{{r, "OPTIONS", "/echo", "*", 204}, {r, "GET", "/echo", "*", 401}, {r, "OPTIONS", "/metrics", "", 401}, {open, "OPTIONS", "/echo", "", 404}} {
+		request, w := httptest.NewRequest(c.method, c.path, nil), httptest.NewRecorder()
+		request.Header.Set("Origin", "https://elsewhere.example")
+		c.router.ServeHTTP(w, request)
+		if got := w.Header().Get("Access-Control-Allow-Origin"); got != c.allowed || w.Code != c.status {
+			t.Errorf("%s %s: got %d, and %q is allowed", c.method, c.path, w.Code, got)
+		}
+	}
+}
+
 func TestIdleConnectionsCountAgainstTheirTokenUntilTheyClose(t *testing.T) {
 	server := httptest.NewUnstartedServer(routerOf(api.Limits{Connections: 1}, "a", "b"))
 	NewAuthenticator(server.Config)

@@ -16,6 +16,9 @@ import (
 type Router struct {
 	// Preauthorized, if set, says whether a request has proved in some other way that it may do what the root may.
 	Preauthorized func(*http.Request) bool
+	// CrossOrigin, if set, is a prefix of paths that a web page from any origin may call. Every route under it must need a token.
+	// A browser never adds one by itself, so such a page can do nothing unless it was given one. Without tokens this has no effect.
+	CrossOrigin string
 	// Refused counts refusals: for lack of a token, for lack of a right, and for a limit.
 	Refused struct{ Unauthenticated, Forbidden, Limited atomic.Uint64 }
 
@@ -87,7 +90,19 @@ func (r *Router) HandleFunc(pattern string, needs Rights, h http.HandlerFunc, pa
 	r.Handle(pattern, needs, h, parameters...)
 }
 
-func (r *Router) ServeHTTP(w http.ResponseWriter, request *http.Request) { r.mux.ServeHTTP(w, request) }
+func (r *Router) ServeHTTP(w http.ResponseWriter, request *http.Request) {
+	if r.CrossOrigin != "" && request.Header.Get("Origin") != "" && strings.HasPrefix(request.URL.Path, r.CrossOrigin) && !r.keyring.Disabled() {
+		w.Header().Set("Access-Control-Allow-Origin", "*")
+		if request.Method == http.MethodOptions {
+			w.Header().Set("Access-Control-Allow-Methods", "GET, POST, PUT, PATCH, DELETE")
+			w.Header().Set("Access-Control-Allow-Headers", "Authorization, Content-Type")
+			w.Header().Set("Access-Control-Max-Age", "7200")
+			w.WriteHeader(http.StatusNoContent)
+			return
+		}
+	}
+	r.mux.ServeHTTP(w, request)
+}
 
 func (r *Router) admit(request *http.Request, needs Rights) (p *Principal, err error) {
 	if r.Preauthorized != nil && r.Preauthorized(request) {

@@ -1,0 +1,114 @@
+// What the map's colours stand for, and its legend.
+
+import { every } from "./api.js";
+import { $, h, show } from "./dom.js";
+import { found, inView, narrowed, newestOf } from "./finder.js";
+import { capital, classesOf, figureOf, formatInt, fromMPS, measureName, vehicleNames } from "./format.js";
+import { askHistory } from "./history/request.js";
+import { chosen, chosenQuery, colouring, measure, now, search, signal, status, unit, vehicles, view, watch, zone } from "./state.js";
+import { WEEKDAYS, addDays, codeOf, hourOf, startOf, today, weekdayOf } from "./time.js";
+
+// From slow to fast. Red against blue can be told apart with any kind of colour vision.
+export const SPEED_COLOURS = ["#c22f2a", "#ec7143", "#f2b43c", "#a9c75a", "#3fae97", "#3a88c4", "#3a4ba3"];
+export const SPEED_BREAKS = { "km/h": [10, 20, 30, 40, 60, 80], mph: [5, 10, 20, 25, 35, 50] };
+const RATIO_COLOURS = ["#c22f2a", "#ec7143", "#f2b43c", "#3fae97", "#3a78c9", "#6a35ad"];
+export const NO_FIGURE = "#aab4bf";
+
+// Answers from history, by query: what is usual at this hour, and in the History tab those for its period and the one before.
+export const usual = signal(new Map());
+export const past = signal({ answers: new Map(), before: new Map() });
+
+const looksBack = () => view.value === "history";
+
+export const showsCells = () => colouring.value === "cells" && !looksBack();
+export const answerOf = (query) => (looksBack() ? past.value.answers.get(query.id) : newestOf(query, (search.value ? found : inView).value));
+
+// referenceOf is what a query's figure is compared with.
+export function referenceOf(query) {
+  const limit = fromMPS(query.limit_mps);
+  if (colouring.value === "limit") return limit > 0 ? { value: limit, low: limit, high: limit } : undefined;
+  if (colouring.value === "usual") return figureOf(query, (looksBack() ? past.value.before : usual.value).get(query.id), measure.value);
+}
+
+// sureRatio is a percentage of the reference: the one nearest to 100 that the two ranges allow. So a colour never overstates a difference.
+function sureRatio(query, answer) {
+  const [figure, reference] = [figureOf(query, answer, measure.value), referenceOf(query)];
+  if (!figure || !reference) return undefined;
+  return 100 * (figure.low > reference.high ? figure.low / reference.high : figure.high < reference.low ? figure.high / reference.low : 1);
+}
+
+function scales() {
+  const speeds = { colours: SPEED_COLOURS, breaks: SPEED_BREAKS[unit.value], valueOf: (query, answer) => figureOf(query, answer, measure.value)?.value };
+  const ratio = { colours: RATIO_COLOURS, sign: "%", valueOf: sureRatio };
+  const hour = `${WEEKDAYS[weekdayOf(today())]}s at ${hourOf(now())}:00`;
+  return {
+    limit: { ...ratio, title: "Against the limit", breaks: [40, 60, 80, 100, 120], hint: "Of the posted limit. Blue and purple are surely above it." },
+    usual: {
+      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour",
+      hint: looksBack() ? "Of the speed before." : `Of the speed on the last four ${hour}.`,
+    },
+    over: {
+      title: "Share above the limit", colours: ["#3fae97", "#a9c75a", "#f2b43c", "#ec7143", "#c22f2a"], breaks: [15, 30, 50, 70], sign: "%",
+      valueOf: (query, answer) => figureOf(query, answer, "over")?.low, hint: "At least this share of the traffic is speeding.",
+    },
+    speed: { ...speeds, title: "Speed", hint: `In ${unit.value}.` },
+    cells: { ...speeds, title: "Rough speed everywhere", hint: `Typical speed in ${unit.value}, with no guarantee.` },
+  };
+}
+
+// palette returns a function that gives a query's colour.
+export function palette() {
+  const { colours, breaks, valueOf } = scales()[colouring.value ?? "speed"];
+  return (query) => {
+    const value = valueOf(query, answerOf(query));
+    return value === undefined ? NO_FIGURE : colours[breaks.findLastIndex((limit) => value > limit) + 1];
+  };
+}
+
+export function startColours({ demo }) {
+  let picked = false;
+  $("colouring").onchange = ({ target }) => ((picked = true), colouring.set(target.value));
+  $("measure").append(...["0.85", "0.5", "mean"].map((value) => h("option", { value }, capital(measureName(value)))));
+  $("measure").onchange = ({ target }) => measure.set(target.value);
+  // Until the user picks, the map shows the most that the queries allow.
+  watch([inView], () => {
+    const best = inView.value.queries.some(({ limit_mps }) => limit_mps) ? "limit" : status.value.queries >= 20 ? "speed" : "cells";
+    if (!picked && colouring.value !== "limit" && colouring.value !== best) colouring.set(best);
+    if (narrowed(inView).length === 0 && inView.value.queries.length > 0 && !search.value) vehicles.set(classesOf(inView.value.queries[0]));
+  });
+  watch([chosenQuery], () => chosen() && vehicles.set(classesOf(chosen())));
+  watch([colouring, unit, view, zone, search, inView, found, vehicles], () => showLegend(demo));
+  let hour;
+  every(500, async () => {
+    if (colouring.value !== "usual" || looksBack()) return;
+    const [date, start] = [today(), hourOf(now())];
+    if (hour !== `${zone.value} ${date} ${start}`) usual.set(new Map());
+    hour = `${zone.value} ${date} ${start}`;
+    const lacking = narrowed(inView).filter(({ id }) => !usual.value.has(id));
+    if (lacking.length === 0) return;
+    const period = { from_ms: startOf(addDays(date, -28)), to_ms: startOf(date), days: codeOf(weekdayOf(date)), hours: `${start}-${start + 1}` };
+    const answers = await askHistory(lacking, { ...period, quantiles: [0.5, 0.85] });
+    lacking.forEach(({ id }, i) => usual.value.set(id, answers[i][0]));
+    usual.set(usual.value);
+  });
+}
+
+function showLegend(demo) {
+  const all = scales();
+  const { colours, breaks, sign = "", hint } = all[colouring.value ?? "speed"];
+  const classes = [...new Set(["", vehicles.value, ...[inView, found].flatMap(({ value }) => value.queries.map(classesOf))])].sort();
+  show($("colouring"), Object.entries(all).map(([value, { title }]) => h("option", { value, disabled: value === "cells" && looksBack() }, title)));
+  $("colouring").value = colouring.value === "cells" && looksBack() ? "speed" : colouring.value;
+  $("measure").hidden = showsCells() || colouring.value === "over";
+  for (const select of [$("vehicles"), $("ranked-vehicles")]) {
+    show(select, classes.map((value) => h("option", { value }, capital(vehicleNames(value)))));
+    Object.assign(select, { value: vehicles.value, disabled: Boolean(search.value), onchange: () => vehicles.set(select.value) });
+  }
+  $("vehicles").hidden = classes.length === 1 || showsCells();
+  const { queries, total } = (search.value ? found : inView).value;
+  show($("key"),
+    h("div.scale", colours.map((borderColor, i) => h("span", { style: { borderColor } }, i > 0 && h("i", breaks[i - 1] + sign)))),
+    h("p.hint", looksBack() && colouring.value === "cells" ? all.speed.hint : hint, !showsCells() && " Grey has no figure."),
+    demo && colouring.value === "usual" && h("p.hint", h("span.badge", "The history is made up")),
+    total > queries.length && h("p.hint.warn", `Showing the ${formatInt(queries.length)} largest of ${formatInt(total)}. Zoom in for the rest.`));
+}

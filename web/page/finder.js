@@ -1,0 +1,95 @@
+// The queries that are loaded, with their newest answers. A city may have 100,000, so the page
+// has only the largest of those in view, and those that match the search.
+
+import { every, get } from "./api.js";
+import { classesOf, nameOf } from "./format.js";
+import { bboxOf } from "./map.js";
+import { now, search, signal, status, study, vehicles, view, watch } from "./state.js";
+
+const MAX_LOADED = 3000;
+const RELOAD_MS = 10_000;
+const TYPING_MS = 150;
+
+// `best` are the queries whose names begin with the search, and `total` counts those that were not loaded too.
+const NOTHING = { queries: [], best: [], answers: new Map(), total: 0 };
+
+export const inView = signal(NOTHING);
+export const found = signal(NOTHING); // by the search; in the History tab without one, in the whole city
+
+const reloads = signal();
+
+// reload is for after a query has been added or removed.
+export const reload = () => reloads.set();
+
+export const listed = () => (search.value || view.value === "history" ? found : inView).value;
+export const showsMap = () => view.value !== "history" || study.value.show === "map";
+
+// narrowed returns the best matches of the search, or without one the queries for the chosen vehicles.
+export function narrowed(source) {
+  if (search.value) return found.value.best.length > 0 ? found.value.best : found.value.queries;
+  return source.value.queries.filter((query) => classesOf(query) === vehicles.value);
+}
+
+export function startFinding(map) {
+  const boxInView = () => ({ bbox: bboxOf(map.getBounds().pad(0.05)) });
+  let box = boxInView();
+  const loadView = follow(inView, () => showsMap() && box);
+  const loadFound = follow(found, () => (search.value ? { search: search.value } : view.value === "history" && {}));
+  map.on("moveend", () => ((box = boxInView()), loadView()));
+  watch([view, study], () => (loadView(), loadFound()));
+  watch([reloads], () => (loadView(true), loadFound(true)));
+  let typing;
+  watch([search], () => (clearTimeout(typing), (typing = setTimeout(loadFound, TYPING_MS))));
+}
+
+// follow keeps a signal up to date with the queries that `wanted` chooses. It returns a function that looks at once.
+function follow(result, wanted) {
+  const parameters = () => wanted() && String(new URLSearchParams({ ...wanted(), order: "size", limit: MAX_LOADED }));
+  let loaded = {};
+  const load = async (afresh) => {
+    const [asked, words, { revision }] = [parameters(), wanted()?.search, status.value];
+    // The revision moves with the plan too, so it alone is a reason to load the areas again only now and then.
+    afresh ||= asked !== loaded.asked || (revision !== loaded.revision && now() - loaded.at > RELOAD_MS);
+    // The more answers there are, the less often they are loaded: a millisecond for each.
+    if (!asked || (!afresh && now() - loaded.answeredAt < result.value.queries.length)) return;
+    const [latest, list] = await Promise.all([get(`v1/latest?${asked}`), afresh && get(`v1/queries?${asked}`)]);
+    if (asked !== parameters()) return;
+    if (list) loaded = { asked, revision, at: now() };
+    loaded.answeredAt = now();
+    const { queries, best, total } = list ? { ...arrange(list.queries ?? [], words), total: list.total } : result.value;
+    const answers = new Map(latest.answers.map((answer) => [answer.query, answer]));
+    const changed = queries.filter(({ id, generation }) => answers.has(id) && answers.get(id).generation !== generation);
+    for (const { id } of changed) answers.delete(id);
+    if (changed.length > 0 || latest.total !== total) loaded.asked = undefined;
+    result.set({ queries, best, answers, total, words });
+  };
+  every(1000, load);
+  return (afresh) => load(afresh).catch(console.warn);
+}
+
+const collate = new Intl.Collator("en", { numeric: true }).compare;
+const plain = (text) => `${text.normalize("NFD").replace(/\p{M}/gu, "").toLowerCase().replace(/[^\p{L}\p{N}]+/gu, " ").trim()} `;
+
+// arrange sorts areas before roads, and then by name. The best matches of "bus 1" do not include "Bus 12" or "Bus 2, stop 1".
+function arrange(queries, words) {
+  queries.sort((a, b) => Boolean(a.direction) - Boolean(b.direction) || collate(nameOf(a), nameOf(b)));
+  const start = words && (/\d$/.test(words) ? plain(words) : plain(words).trimEnd());
+  return { queries, best: words ? queries.filter((query) => plain(nameOf(query)).startsWith(start)).sort(alongTheRoute) : [] };
+}
+
+// The stretches of a road or a route have the same name up to a comma, and are registered one after another.
+const alongTheRoute = (a, b) => collate(nameOf(a).split(",")[0], nameOf(b).split(",")[0]) || a.first_generation - b.first_generation;
+
+// overdue reports whether an answer should by now have been followed by another, or by a gap.
+// While data is missing, each window comes only when its patience has run out.
+export function overdue(query, answer, slackMS = 2000) {
+  const patience = query.patience_s ?? 5;
+  const wait = { incomplete: patience, gap: patience + 8 }[answer.status] ?? 0;
+  return now() - answer.end_ms > 1000 * (query.refresh_s + wait) + slackMS;
+}
+
+// newestOf returns a query's newest answer among those loaded, unless that is out of date.
+export function newestOf(query, { answers }) {
+  const answer = answers.get(query.id);
+  return answer && !overdue(query, answer, 8000) ? answer : undefined;
+}

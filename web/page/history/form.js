@@ -1,0 +1,107 @@
+// The History tab: its form, and running the view that the form chooses.
+
+import { download } from "../csv.js";
+import { $, attempt, h, narrow, show } from "../dom.js";
+import { found, inView, narrowed } from "../finder.js";
+import { capital, measureName } from "../format.js";
+import { chosenID, chosenQuery, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
+import { addDays, daysBetween, today, weekdayOf } from "../time.js";
+import { DAYS, Study } from "./study.js";
+import { VIEWS } from "./views.js";
+
+const form = $("study");
+
+// Each period's title, and its first and last day, counted from today.
+function periods() {
+  const monday = -weekdayOf(today());
+  return {
+    today: ["Today", 0, 0], yesterday: ["Yesterday", -1, -1], "7-days": ["Last 7 days", -7, -1],
+    "last-week": ["Last Mon to Sun", monday - 7, monday - 1], "28-days": ["Last 4 weeks", -28, -1], dates: ["Other dates"],
+  };
+}
+
+const STEPS = { 300: "5 minutes", 900: "Quarter hour", 3600: "Hour", 86400: "Day" };
+const BIN_DELAY_S = 10; // by when a bin is normally written
+const MEASURES = ["0.15", "0.5", "0.85", "0.95", "0.99", "mean", "over"];
+
+export function startHistory(city, { demo }) {
+  const fill = (name, options) => form.elements[name].append(...options.map(([value, title]) => h("option", { value }, title)));
+  const hours = (first) => Array.from({ length: 24 }, (_, i) => [first + i, `${first + i}:00`]);
+  fill("period", Object.entries(periods()).map(([value, [title]]) => [value, title]));
+  fill("days", Object.entries(DAYS).map(([value, { title }]) => [value, capital(title)]));
+  fill("start", hours(0));
+  fill("end", hours(1));
+  fill("step", Object.entries(STEPS).filter(([step]) => step % city.history_bin_s === 0));
+  fill("measure", MEASURES.map((value) => [value, capital(measureName(value))]));
+  form.onsubmit = (event) => event.preventDefault();
+  form.onchange = ({ target: { name, value } }) => {
+    if (!name || (form.elements[name].type === "date" && !(value > "2000"))) return; // a year that is still being typed
+    const { from, to, before_from, before_to } = withDefaults();
+    const implied = name === "period" ? { from, to, before_from: "", before_to: "" }
+      : name.startsWith("before") ? { before_from, before_to } : ["from", "to"].includes(name) ? { from, to, period: "dates" } : {};
+    study.set(Object.fromEntries(Object.entries({ ...study.value, ...implied, [name]: value }).filter(([, text]) => text)));
+  };
+  watch([study, zone], showForm);
+
+  let [shown, running] = [undefined, new AbortController()];
+  watch([study, view, ticked, chosenID, chosenQuery, unit, zone, search, vehicles, found, inView, reachable], () => {
+    const choices = withDefaults();
+    const queries = choices.show === "ranking" ? narrowed(found) : choices.show === "map" ? narrowed(inView) : studied();
+    const newestBin = (choices.show === "today" ? choices.day : choices.to) >= today() && Math.floor((now() / 1000 - BIN_DELAY_S) / city.history_bin_s);
+    const wanted = view.value === "history" && JSON.stringify([choices, newestBin, unit.value, zone.value, reachable.value, queries.map(({ generation }) => generation)]);
+    if (wanted === shown) return;
+    shown = wanted;
+    running.abort();
+    running = new AbortController();
+    if (wanted) run(new Study(choices, queries, city, demo, running.signal));
+  });
+  narrow.onchange = () => ((shown = undefined), study.set(study.value));
+}
+
+// withDefaults completes the form. Unless its dates are given, the period before is the same days of the week, just before.
+function withDefaults() {
+  const choices = { period: "7-days", day: today(), days: "all", start: "0", end: "24", step: "900", measure: "0.85", ...study.value };
+  const [, first, last] = periods()[choices.period] ?? periods()["7-days"];
+  const isDate = (name) => /^\d{4}-\d\d-\d\d$/.test(choices[name]) && Date.parse(choices[name]) > 0;
+  if (first !== undefined || !isDate("from") || !isDate("to")) Object.assign(choices, { from: addDays(today(), first ?? -7), to: addDays(today(), last ?? -1) });
+  const back = -7 * Math.ceil((Math.abs(daysBetween(choices.from, choices.to)) + 1) / 7);
+  return { before_from: addDays(choices.from, back), before_to: addDays(choices.to, back), ...choices, show: Object.hasOwn(VIEWS, choices.show) ? choices.show : "time" };
+}
+
+function showForm() {
+  const choices = withDefaults();
+  document.body.dataset.study = choices.show;
+  show($("studies"), Object.entries(VIEWS).map(([value, { title }]) =>
+    h("button", { value, ariaPressed: value === choices.show, onclick: () => study.set({ ...study.value, show: value }) }, title)));
+  for (const field of form.elements) if (field.name && field.value !== choices[field.name]) field.value = choices[field.name];
+  for (const part of form.children) part.hidden = !part.dataset.for.split(" ").includes(choices.show);
+  $("dates-title").textContent = form.elements.before_from.parentElement.hidden ? "Dates" : "After";
+  $("zone").textContent = zone.value;
+}
+
+let plots = [];
+
+// run shows a view. The old one stays, faded, until the new one is ready.
+async function run(one) {
+  $("results").ariaBusy = true;
+  let blocks;
+  try {
+    if (one.queries.length === 0 && one.show !== "map") throw new Error("Choose a street or an area from the list, or find one by name. Tick several to compare them.");
+    blocks = await VIEWS[one.show].blocks(one);
+  } catch (error) {
+    blocks = [{ body: h("p.empty", error.message) }];
+  }
+  if (one.signal.aborted) return;
+  for (const plot of plots) plot.destroy();
+  $("results").replaceChildren(...blocks.map((block) => section(one, block)));
+  $("results").ariaBusy = false;
+  plots = blocks.flatMap(({ draw }) => draw?.() ?? []);
+  const source = one.demo ? "This history is made up for the demo" : one.imported ? "Includes readings imported from files" : "";
+  Object.assign($("history-source"), { textContent: source, hidden: !source });
+}
+
+function section(one, { title, caption, body, note, rows }) {
+  const save = () => attempt(async () => download(`${title} ${one.show === "today" ? one.day : `${one.from} to ${one.to}`}`, await rows()));
+  return h("section", title && h("div.result-head", h("h3", title), rows && h("button.quiet.download", { onclick: save }, "Download CSV")),
+    caption && h("p.hint", caption), body, note && h("p.hint", note));
+}

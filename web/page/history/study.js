@@ -1,0 +1,86 @@
+// A Study is what the History tab's form asks for. It has the form's fields, and turns them into requests and captions.
+
+import { rowOf } from "../csv.js";
+import { capital, figureOf, measureName, unitOf } from "../format.js";
+import { now } from "../state.js";
+import { DAY_MS, WEEKDAYS, addDays, codeOf, dateOf, dayName, hourOf, startOf, weekdayOf } from "../time.js";
+import { askHistory } from "./request.js";
+
+const MAX_STEPS = 10_000;
+
+export const DAYS = {
+  all: { title: "every day", has: () => true },
+  "mon-fri": { title: "weekdays", has: (day) => day < 5 },
+  "sat,sun": { title: "weekends", has: (day) => day >= 5 },
+  ...Object.fromEntries(WEEKDAYS.map((name, i) => [codeOf(i), { title: `${name}s`, has: (day) => day === i }])),
+};
+
+export class Study {
+  imported = false; // whether any answer so far has bins from a file
+
+  constructor(choices, queries, city, demo, signal) {
+    Object.assign(this, choices, { queries, demo, signal, binMS: 1000 * city.history_bin_s, stepMS: 1000 * choices.step });
+    if (["today", "week"].includes(this.show)) Object.assign(this, { days: "all", start: 0, end: 24 });
+    if (this.show === "today") this.stepMS = Math.min(this.stepMS, DAY_MS / 24);
+    [this.start, this.end] = [Number(this.start), Number(this.end)];
+    this.allDay = this.start === this.end % 24;
+    [this.period, this.before] = [[this.from, this.to], [this.before_from, this.before_to]];
+    // Tables and files have the usual measures beside the chosen one.
+    this.measures = [...new Set(["0.15", "0.5", "0.85", this.measure, "mean", ...(queries.some(({ limit_mps }) => limit_mps) ? ["over"] : [])])];
+  }
+
+  // totals gives each query one answer for a period, which is its first and last day.
+  async totals(period) {
+    return (await this.ask(period, this.queries, {})).map(([answer]) => answer);
+  }
+
+  // steps gives each query an answer for each step of a period, up to now.
+  async steps(period, queries) {
+    const count = Math.max(1, Math.round((startOf(addDays(period[1], 1)) - startOf(period[0])) / this.stepMS));
+    if (count > MAX_STEPS) throw new Error("That is too many points for one chart. Choose fewer days, or a longer time under “For each”.");
+    const upToNow = Math.max(1, Math.ceil((now() - startOf(period[0])) / this.stepMS));
+    const answers = await this.ask(period, queries, { step_s: this.stepMS / 1000, to_ms: startOf(period[0]) + Math.min(count, upToNow) * this.stepMS });
+    return { answers, times: Array.from({ length: count }, (_, i) => startOf(period[0]) + i * this.stepMS) };
+  }
+
+  async ask([first, last], queries, parameters) {
+    if (first > last) throw new Error("The last day is before the first.");
+    const [from_ms, to_ms] = [startOf(first), Math.min(startOf(addDays(last, 1)), this.binMS * Math.floor(now() / this.binMS))];
+    if (to_ms <= from_ms) throw new Error("There is no history for that time yet.");
+    const answers = await askHistory(queries, {
+      from_ms, to_ms, quantiles: this.measures.map(Number).filter(Number.isFinite),
+      days: this.days === "all" ? undefined : this.days, hours: this.allDay ? undefined : `${this.start}-${this.end}`, ...parameters,
+    }, this.signal);
+    this.imported ||= answers.some((list) => list.some(({ imported }) => imported > 0));
+    return answers;
+  }
+
+  // selects reports whether a step is on the chosen days, and in the chosen hours.
+  selects({ start_ms }) {
+    const inHours = this.allDay || this.stepMS === DAY_MS || (hourOf(start_ms) - this.start + 24) % 24 < (this.end - this.start + 24) % 24;
+    const middle = start_ms + this.stepMS / 2; // a step of a day starts an hour off midnight once the clocks have changed
+    return inHours && DAYS[this.days].has(weekdayOf(dateOf(middle)));
+  }
+
+  figureOf(query, answer) {
+    return figureOf(query, answer, this.measure);
+  }
+
+  // rowOf adds to an answer's row what is needed to read it later.
+  rowOf(query, answer) {
+    return { ...rowOf(query, answer, this.measures), ...this.provenance(answer) };
+  }
+
+  provenance({ imported }) {
+    const source = this.demo ? "made up" : imported > 0 ? "imported" : "recorded";
+    return { days: DAYS[this.days].title, hours: this.allDay ? "all" : `${this.start}:00 to ${this.end}:00`, source };
+  }
+
+  // caption says what is shown, such as "Median in km/h · Mon 1 Mar to Sun 7 Mar · weekdays · 7:00 to 10:00".
+  caption(when = datesOf(this.period)) {
+    const what = `${capital(measureName(this.measure))} in ${unitOf(this.measure)}`;
+    return [what, when, this.days !== "all" && DAYS[this.days].title, !this.allDay && `${this.start}:00 to ${this.end}:00`].filter(Boolean).join(" · ");
+  }
+}
+
+export const datesOf = ([first, last]) => (first === last ? dayName(first) : `${dayName(first)} to ${dayName(last)}`);

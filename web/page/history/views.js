@@ -1,0 +1,144 @@
+// The History tab's views. Each turns a Study into blocks: {title, caption, body, note}, with `rows` for a file, and `draw` for a chart.
+
+import { LINE_COLOURS } from "../chart.js";
+import { past } from "../colours.js";
+import { h, narrow } from "../dom.js";
+import { found } from "../finder.js";
+import { formatInt, fromMPS, nameOf, terms, unitOf } from "../format.js";
+import { WEEKDAYS, addDays, today } from "../time.js";
+import { plot } from "./plot.js";
+import { datesOf } from "./study.js";
+import { changeOf, changeTable, speedTable } from "./tables.js";
+
+const MAX_HEAT_MAPS = 4;
+const RANKED = 8;
+
+export const VIEWS = {
+  time: { title: "Over time", blocks: async (study) => [await chart(study, study.period)] },
+  today: { title: "Today and last week", blocks: todayAndLastWeek },
+  week: { title: "Hour by weekday", blocks: heatMaps },
+  table: { title: "Table", blocks: table },
+  change: { title: "Before and after", blocks: beforeAndAfter },
+  ranking: { title: "Ranking", blocks: ranking },
+  map: { title: "Map", blocks: map },
+};
+
+const titleOf = (queries) => (queries.length === 1 ? nameOf(queries[0]) : `${formatInt(queries.length)} places`);
+const captionOf = (study, queries, when) => [study.caption(when), ...(new Set(queries.map(terms)).size === 1 ? [terms(queries[0])] : [])].join(" · ");
+const againstBefore = (study) => `${datesOf(study.period)}, against ${datesOf(study.before)}`;
+
+function noFigures(study) {
+  if (study.measure === "over" && !study.queries.some(({ limit_mps }) => limit_mps)) return new Error("No speed limit is known here. Choose another figure.");
+  const advice = study.show === "today" || study.to >= today() ? "" : ", so try the period “Today”";
+  return new Error(`There are no figures for this time. History begins when a place is first watched, and grows every few minutes${advice}.`);
+}
+
+// chart has a line for each query over a period, and perhaps a dotted one for an earlier period, laid over it.
+async function chart(study, period, earlier) {
+  const queries = study.queries.slice(0, earlier ? LINE_COLOURS.length / 2 : LINE_COLOURS.length);
+  const periods = [earlier, period].filter(Boolean);
+  const replies = await Promise.all(periods.map((dates) => study.steps(dates, queries)));
+  const lines = queries.flatMap((query, i) => periods.map((dates, p) => ({
+    label: [(queries.length > 1 || !earlier) && nameOf(query), earlier && datesOf(dates)].filter(Boolean).join(": "),
+    colour: dates === earlier && queries.length === 1 ? "#d1521b" : LINE_COLOURS[i < 2 ? 1 - i : i],
+    dashed: dates === earlier && queries.length > 1,
+    figures: replies[p].answers[i].map((answer) => study.figureOf(query, answer)),
+  })));
+  if (!lines.some(({ figures }) => figures.some(Boolean))) throw noFigures(study);
+  const limit = study.measure !== "over" && queries.every(({ limit_mps }) => limit_mps === queries[0].limit_mps) && fromMPS(queries[0].limit_mps);
+  return {
+    title: titleOf(queries),
+    caption: captionOf(study, queries, periods.map(datesOf).reverse().join(", against ")),
+    ...plot(replies.at(-1).times, lines, unitOf(study.measure), limit),
+    note: [
+      "The exact figure is always within the shading.", limit && "The dashed line is the limit.",
+      queries.length < study.queries.length && `Only the first ${queries.length} of ${study.queries.length} places fit in a chart. The download has them all.`,
+    ].filter(Boolean).join(" "),
+    rows: async () => {
+      const all = await Promise.all(periods.map((dates) => study.steps(dates, study.queries)));
+      return study.queries.flatMap((query, i) => all.flatMap(({ answers }) => answers[i].filter((answer) => study.selects(answer)).map((answer) => study.rowOf(query, answer))));
+    },
+  };
+}
+
+async function todayAndLastWeek(study) {
+  const weekAgo = addDays(study.day, -7);
+  return [await chart(study, [study.day, study.day], [weekAgo, weekAgo])];
+}
+
+async function table(study) {
+  const answers = await study.totals(study.period);
+  if (!answers.some((answer) => answer?.status === "ok")) throw noFigures(study);
+  const items = study.queries.map((query, i) => ({ query, answer: answers[i] }));
+  return [{ title: titleOf(study.queries), caption: captionOf(study, study.queries), ...speedTable(study, items) }];
+}
+
+async function compare(study) {
+  const [before, after] = await Promise.all([study.totals(study.before), study.totals(study.period)]);
+  return study.queries.map((query, i) => ({ query, before: before[i], answer: after[i], change: changeOf(study, query, before[i], after[i]) }));
+}
+
+async function beforeAndAfter(study) {
+  const [items, lines] = await Promise.all([compare(study), chart(study, study.period, study.before)]);
+  return [{ title: "Before and after", caption: study.caption(againstBefore(study)), ...changeTable(study, items) }, lines];
+}
+
+// Changes are ranked by their least size that the ranges allow, so that one which may be no change at all is left out.
+async function ranking(study) {
+  const items = (await compare(study)).filter(({ query, answer }) => study.figureOf(query, answer));
+  if (items.length === 0) throw noFigures(study);
+  const valueOf = ({ query, answer }) => study.figureOf(query, answer).value * (study.measure === "over" ? -1 : 1);
+  const changed = items.filter(({ change }) => change?.least > 0).sort((a, b) => b.change.least - a.change.least);
+  const { queries, total } = found.value;
+  const among = `Among ${formatInt(study.queries.length)} places` + (total > queries.length ? `, the largest of ${formatInt(total)}. Search to rank others.` : ".");
+  return [
+    {
+      title: study.measure === "over" ? "Most speeding" : "Slowest", caption: `${study.caption()}. ${among}`,
+      ...speedTable(study, items.sort((a, b) => valueOf(a) - valueOf(b)), RANKED),
+    },
+    {
+      title: "Most changed", caption: study.caption(againstBefore(study)),
+      ...(changed.length > 0 ? changeTable(study, changed, RANKED) : { body: h("p.empty", "Nothing has surely changed, or there is no history from before.") }),
+    },
+  ];
+}
+
+async function map(study) {
+  const items = await compare(study);
+  const byQuery = (field) => new Map(items.map((item) => [item.query.id, item[field]]));
+  if (!study.signal.aborted) past.set({ answers: byQuery("answer"), before: byQuery("before") });
+  return [];
+}
+
+async function heatMaps(study) {
+  const queries = study.queries.slice(0, MAX_HEAT_MAPS);
+  const answers = await study.ask(study.period, queries, { group_by: "weekday_hour" });
+  const figures = queries.map((query, i) => answers[i].map((answer) => study.figureOf(query, answer)));
+  const values = figures.flat().filter(Boolean).map(({ value }) => value);
+  if (values.length === 0) throw noFigures(study);
+  // All share one scale, which is never so narrow that small differences look large.
+  const high = Math.max(...values);
+  const low = Math.min(...values, 0.75 * high);
+  const heatOf = (value) => (study.measure === "over" ? value - low : high - value) / (high - low || 1);
+  return queries.map((query, i) => ({
+    title: nameOf(query), caption: captionOf(study, [query]), body: heatMap(figures[i], heatOf),
+    note: `Darker is ${study.measure === "over" ? "more speeding" : "slower"}. Each square sums up that hour of all such days in the period.`,
+    rows: () => answers[i].map((answer, n) => ({ weekday: WEEKDAYS[Math.floor(n / 24)], hour: n % 24, ...study.rowOf(query, answer) })),
+  }));
+}
+
+// heatMap has a row for each day, or on a phone for each hour.
+function heatMap(figures, heatOf) {
+  const days = WEEKDAYS.map((name, i) => ({ title: name.slice(0, 3), index: 24 * i }));
+  const hours = Array.from({ length: 24 }, (_, i) => ({ title: narrow.matches ? `${i}:00` : i, index: i }));
+  const [rows, columns] = narrow.matches ? [hours, days] : [days, hours];
+  const cell = (n) => {
+    if (!figures[n]) return h("td", "–");
+    const heat = heatOf(figures[n].value);
+    const style = { background: `oklch(${0.97 - 0.47 * heat} ${0.03 + 0.15 * heat} ${100 - 78 * heat})`, color: heat > 0.75 ? "white" : "" };
+    return h("td", { style, title: `${WEEKDAYS[Math.floor(n / 24)]} ${n % 24}:00: ${figures[n].value.toFixed(1)}` }, Math.round(figures[n].value));
+  };
+  return h("table.heat",
+    h("tr", h("td"), columns.map(({ title }) => h("th", { scope: "col" }, title))),
+    rows.map((row) => h("tr", h("th", { scope: "row" }, row.title), columns.map((column) => cell(row.index + column.index)))));
+}
