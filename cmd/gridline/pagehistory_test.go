@@ -12,6 +12,7 @@ import (
 	"github.com/chromedp/chromedp/kb"
 
 	"github.com/gridline/gridline/api"
+	"github.com/gridline/gridline/internal/demo"
 	"github.com/gridline/gridline/internal/lab/harness"
 )
 
@@ -51,6 +52,11 @@ func (v pageTest) clickAStreet() {
 }
 
 func (v pageTest) studyAStreet() {
+	harness.Await(v.t, "the demo has made up its history", func() bool {
+		oldest := time.Now().AddDate(0, 0, -demo.HistoryDays).Truncate(15 * time.Minute)
+		answers, err := v.apiClient.History(v.t.Context(), api.HistoryRequest{Queries: []string{"stadium"}, FromMS: oldest.UnixMilli(), ToMS: oldest.UnixMilli() + 900_000})
+		return err == nil && answers[0].Count > 0
+	})
 	v.click("#look-back")
 	v.sees("#history", "made up")
 	zone, err := time.LoadLocation("Asia/Kathmandu")

@@ -14,6 +14,8 @@ export const SPEED_BREAKS = { "km/h": [10, 20, 30, 40, 60, 80], mph: [5, 10, 20,
 const RATIO_COLOURS = ["#c22f2a", "#ec7143", "#f2b43c", "#3fae97", "#3a78c9", "#6a35ad"];
 export const NO_FIGURE = "#aab4bf";
 
+const RETRY_MS = 10_000; // for a query without history, which may be being imported
+
 // Answers from history, by query: what is usual at this hour, and in the History tab those for its period and the one before.
 export const usual = signal(new Map());
 export const past = signal({ answers: new Map(), before: new Map() });
@@ -78,14 +80,16 @@ export function startColours({ demo }) {
   });
   watch([chosenQuery], () => chosen() && vehicles.set(classesOf(chosen())));
   watch([colouring, unit, view, zone, search, inView, found, vehicles], () => showLegend(demo));
-  let hour;
+  let [hour, retriedAt] = ["", 0];
   every(500, async () => {
     if (colouring.value !== "usual" || looksBack()) return;
     const [date, start] = [today(), hourOf(now())];
     if (hour !== `${zone.value} ${date} ${start}`) usual.set(new Map());
     hour = `${zone.value} ${date} ${start}`;
-    const lacking = narrowed(inView).filter(({ id }) => !usual.value.has(id));
+    const retries = now() - retriedAt > RETRY_MS;
+    const lacking = narrowed(inView).filter(({ id }) => !usual.value.has(id) || (retries && usual.value.get(id)?.status === "incomplete"));
     if (lacking.length === 0) return;
+    retriedAt = now();
     const period = { from_ms: startOf(addDays(date, -28)), to_ms: startOf(date), days: codeOf(weekdayOf(date)), hours: `${start}-${start + 1}` };
     const answers = await askHistory(lacking, { ...period, quantiles: [0.5, 0.85] });
     lacking.forEach(({ id }, i) => usual.value.set(id, answers[i][0]));

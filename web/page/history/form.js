@@ -9,7 +9,10 @@ import { addDays, daysBetween, today, weekdayOf } from "../time.js";
 import { DAYS, Study } from "./study.js";
 import { VIEWS } from "./views.js";
 
+const RETRY_MS = 5000; // after a view has failed, or found no history
+
 const form = $("study");
+let [plots, retryAt] = [[], Infinity];
 
 // Each period's title, and its first and last day, counted from today.
 function periods() {
@@ -49,7 +52,8 @@ export function startHistory(city, { demo }) {
     const queries = choices.show === "ranking" ? narrowed(found) : choices.show === "map" ? narrowed(inView) : studied();
     const newestBin = (choices.show === "today" ? choices.day : choices.to) >= today() && Math.floor((now() / 1000 - BIN_DELAY_S) / city.history_bin_s);
     const wanted = view.value === "history" && JSON.stringify([choices, newestBin, unit.value, zone.value, reachable.value, queries.map(({ generation }) => generation)]);
-    if (wanted === shown) return;
+    if (wanted === shown && !(wanted && now() > retryAt)) return;
+    retryAt = Infinity;
     shown = wanted;
     running.abort();
     running = new AbortController();
@@ -79,8 +83,6 @@ function showForm() {
   $("zone").textContent = zone.value;
 }
 
-let plots = [];
-
 // run shows a view. The old one stays, faded, until the new one is ready.
 async function run(one) {
   $("results").ariaBusy = true;
@@ -89,6 +91,7 @@ async function run(one) {
     if (one.queries.length === 0 && one.show !== "map") throw new Error("Choose a street or an area from the list, or find one by name. Tick several to compare them.");
     blocks = await VIEWS[one.show].blocks(one);
   } catch (error) {
+    if (!one.signal.aborted) retryAt = now() + RETRY_MS;
     blocks = [{ body: h("p.empty", error.message) }];
   }
   if (one.signal.aborted) return;
