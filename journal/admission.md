@@ -1,3 +1,72 @@
 # Admission by waiting time
 
-To be completed with the figures of the next commits.
+## The problem
+
+With room to spare the cluster was fast, and near its limit it collapsed. `bench --profile overload` holds the nodes to six cores, and offers 2 M, 6 M and 2 M readings
+a second for 30 s each. Before this work it saved 1.84 M, **0.018 M and 0.085 M**. No window was complete, and the senders made 3.5 billion resends. So the overload outlived its cause.
+
+There were four reasons.
+
+- The benchmark sorted unsaved readings under a lock that every sender needed. Earlier figures for overload were partly its fault.
+- Each resend was a reaction to lateness, and made more lateness.
+- [Admission control](overload.md) compared a station's own CPU time with its own limit. Where 400 stations share six cores, none is ever near that.
+- The only refusal was `unknown`, which obliges a sender to ask again.
+
+## What was built
+
+**Senders** have one retry budget: each settled reading earns a tenth of a resend, and a resend that settles its reading is refunded. The load generator uses this same sender, so it is what is measured.
+
+**Stations** have one controller, which reads how long work waits: for a core, for room in the log, or for the uplink. As in CoDel, only a wait that lasts two rounds counts.
+Old readings are shed first. Then the controller sets a limit in readings a second, and the router sheds the share of vehicles that exceeds it.
+
+Only the router that receives a reading sheds it. There it has cost least, and only there is it certain that no copy is in a log, so `shed` can promise that nothing was done.
+A leader that is short tells its routers in its acks. Routers tell leaders how many they shed, which gives `observed` its share.
+
+**Mergers, gateways and coordinators** run at nice -10 where the launcher may set that. Otherwise a merger gets one 400th of the busy cores, and answers stop although readings are saved.
+
+## Signals and controllers that lost
+
+These were single runs of `overload`, some at half size.
+
+| option | result |
+|---|---|
+| The greatest lateness of any timer | Its normal value is 1 ms on a roomy machine and over 100 ms on a tight one that still saves everything. No threshold suited both. It now counts only when demand has also doubled. |
+| A shed share in proportion to the wait | It oscillated: a change shows two rounds later, at all stations at once. |
+| **A limit in readings a second, cut and raised by factors** | Chosen. A limit, unlike a share, still holds when the offered load changes. |
+| Stations at nice +10, which needs no privilege | No help. |
+| Senders resend every shed reading elsewhere | It sustains the overload, since the neighbours are as full. Only a batch that was shed whole gets one more chance. |
+| Senders leave a station at its first `unknown` | Load moved to stations that then had to forward it. |
+| Followers apply their logs only when the disk is idle | No gain in alternating runs. Commit 2ba0051 has it. |
+
+Our worst guess was that the adaptive window on uncommitted bytes protected the seals. It read a wait for a core as a full log, and refused readings that there was room for.
+With a plain 512 KB in its place, eight cores saved 5.6 M of 6 M a second, where they had saved 3.2 M.
+
+Profiles under overload also showed plain waste: each follower freed its decoder's dictionary at the end of every span, which was 12% of all allocation, and each batch was decoded into new memory.
+
+## Each other mechanism, switched off
+
+Commit 2ba0051 has a switch for each. These are three alternating runs of 60 s, at half of the city's size, on separate virtual machines of eight cores, under the load that the mechanism was made for.
+The machines were noisy, so only a difference that is large, or shows in every pair, was believed.
+
+| mechanism | figure | with it | without it | |
+|---|---|---|---|---|
+| A slow leader resigns, unless its followers are starved | p99, ms | 772, 660, 678 | 770, 641, 677 | deleted |
+| A further round for slow readings | p99 of `field`, ms | 586, 599, 647 | 589, 618, 670 | deleted: 20 ms at most |
+| A seal waits for a late router | late readings | 12, 0, 80 | 1,167, 2,669, 235 | kept; it adds about 20 ms to p99 |
+| A commit for a batch that just missed its round | unsaved, % | 0.37, 0.006, 0.11 | 1.16, 0.12, 14.4 | kept |
+| A warm heap | unsaved, % | 1.4, 1.5, 0.3 | 5.7, 6.6, 4.8 | kept |
+| Four rounds at a busy station | unsaved, % | 0.004, 0, 12.3 | 0.10, 19.4, 1.5 | kept, on weak evidence |
+| A router asks early for a new leader | unsaved, % | 3.2, 21.8, 14.7 | 0.43, 15.0, 3.2 | now only while the station sheds nothing; its patience after a false alarm is deleted |
+
+Also deleted: the adaptive window, the pause in reading sockets, and the planner's inference of a CPU limit from refusals. The pacing of catching up and of replies about the past was not switched off.
+
+Resigning did have a gain in the simulation, and that is lost. With a leader that stays slow, answers there now take up to 1,175 ms, where they took under 700.
+
+## Results
+
+RESULTS
+
+## Size
+
+The aim was fewer lines and constants, and it was missed. `internal/station` went from 12,889 lines to 13,212, and from 201 numeric constants to 208: shedding, the share in `observed` and the new packages' interfaces
+outweigh what was deleted. Its top level went from 2,417 lines to 1,707, and `leader` from 54 methods to 34. The client and the load generator together went from 4,711 lines to 4,970, and from 53 constants to 64.

@@ -1,5 +1,7 @@
 # Slow machines
 
+A slow leader no longer resigns, and there is no further round for slow readings: see [admission.md](admission.md).
+
 ## The problem
 
 On many machines the tail grew with their number. Our guess was that in every second some machine is slow, and that all who touch its groups wait for it.
