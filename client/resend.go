@@ -12,7 +12,7 @@ const (
 	// A reading that can no longer be saved is sent again only to learn its status. The pause before that doubles each time.
 	firstPause, longestPause = 250 * time.Millisecond, 8 * time.Second
 	// maxOldSent is how many such readings may wait for an ack, so that a backlog never fills the connection ahead of live ones.
-	maxOldSent = 4 * MaxBatch
+	maxOldSent = 2 * MaxBatch
 	// pollInterval is how often the attempts that wait are looked at.
 	pollInterval = 50 * time.Millisecond
 	// A hedge of at most smallHedge readings may use the budget's free allowance.

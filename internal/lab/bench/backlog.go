@@ -16,6 +16,7 @@ import (
 const (
 	backlogSeconds = 58     // which leaves the oldest inside the resend horizon
 	feedRate       = 10_000 // readings a second, from all over the city
+	liveSeconds    = 10     // for which the feeds go on after their backlog
 )
 
 // replayBacklogs has some feeds come back from an outage in the middle of the run. Each sends one station all that it has missed,
@@ -24,7 +25,6 @@ const (
 // The old readings are new to the cluster, and so are late. The live ones are copies of readings that the city's vehicles send too,
 // so that the checker's truth stays the same.
 func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, feeds int) (note string, err error) {
-	const liveSeconds = 10
 	back := start + reading.Second(runner.Profile.Seconds/2)
 	random := rand.New(rand.NewPCG(runner.Profile.Seed, 23))
 	sample := func(from, until reading.Second) (seconds [][]client.Reading) {
@@ -88,4 +88,13 @@ func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, f
 	sending.Wait()
 	return fmt.Sprintf("%d feeds replayed %d s each after %d s: %d of those readings were late, %d shed and %d unknown; of their %d live readings %d were saved, the slowest in %d ms",
 		feeds, backlogSeconds, back-start, old[client.Late], old[client.Shed], old[client.Unknown], feeds*feedRate*liveSeconds, fresh[client.Saved], slowest.Milliseconds()), nil
+}
+
+// doubtCopies marks as in doubt what the vehicles could not save while the feeds were live, since a feed's copy may have been saved.
+func (s *Sent) doubtCopies(p Profile) {
+	for i, e := range s.Exceptions {
+		if since := e.Second - p.Seconds/2; since >= 0 && since < liveSeconds {
+			s.Exceptions[i].Doubtful = e.Unsaved
+		}
+	}
 }

@@ -140,6 +140,7 @@ func (o *Options) record(ctx context.Context) (*Record, error) {
 		record.Void = append(record.Void, "the backlogs were not replayed: "+backlogErr.Error())
 	} else if backlogNote != "" {
 		record.Notes = append(record.Notes, backlogNote)
+		record.Sent.doubtCopies(p)
 	}
 	if slowErr != nil {
 		record.Void = append(record.Void, "the stations were not slowed as planned: "+slowErr.Error())

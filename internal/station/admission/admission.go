@@ -10,6 +10,7 @@
 package admission
 
 import (
+	"math"
 	"time"
 
 	"github.com/gridline/gridline/internal/model/reading"
@@ -19,15 +20,16 @@ import (
 const (
 	// Once work has waited pastWait in two rounds running, old readings are shed for pastSpan.
 	pastWait, pastSpan = 30 * time.Millisecond, 2 * time.Second
-	// Once it has waited overloadWait in two rounds running, live ones are limited too. From then on the limit aims at targetWait.
-	overloadWait, targetWait = 150 * time.Millisecond, 60 * time.Millisecond
-	// A surge, in which the demand has doubled, does not get two rounds: it is limited as soon as any timer is this late.
-	surgeDelay = 200 * time.Millisecond
+	// Once it has waited overloadWait in every round for overloadSpan, live ones are limited too. From then on the limit aims at targetWait.
+	overloadWait, overloadSpan, targetWait = 150 * time.Millisecond, 900 * time.Millisecond, 60 * time.Millisecond
+	// A rise in demand by the factor surge does not get that long: it is limited as soon as any timer is surgeDelay late.
+	surge, surgeDelay = 1.6, 200 * time.Millisecond
 	// The demand of the first rounds with traffic is still rising from nothing, and is not compared with.
 	firstRounds = 6
 
 	// The limit is multiplied by one of these in each round. A change takes a few rounds to show, so above the untroubled
-	// rate it rises slowly.
+	// rate it rises slowly at first. After slowRounds rounds in a row without a wait it rises faster and faster, as in TCP's CUBIC.
+	slowRounds                   = 3
 	cut, deepCut, rise, recovery = 0.9, 0.7, 1.04, 1.5
 	// It is lifted when the demand has fallen to ebb times its peak, or when the limit is margin times the demand.
 	ebb, margin = 0.65, 1.2
@@ -53,6 +55,9 @@ type Controller struct {
 	untroubled                       float64 // the last rate after which work did not wait long
 	limit                            float64 // 0 for none
 	cutting                          bool    // the last change of the limit was a cut
+
+	waitingSince time.Duration // the end of the first of the latest rounds with a wait over overloadWait
+	calmRounds   int           // in a row under the limit, with no wait over pastWait
 
 	noPastUntil time.Duration
 	noPast      bool
@@ -83,10 +88,16 @@ func (c *Controller) EndRound(now node.Now) {
 	}
 
 	lasting := min(c.present.wait, c.last.wait)
+	if lasting <= overloadWait {
+		c.waitingSince = now.Mono
+	}
+	if c.calmRounds++; c.limit == 0 || c.present.wait > pastWait {
+		c.calmRounds = 0
+	}
 	switch {
 	case c.limit > 0:
 		c.moveLimit(lasting)
-	case lasting > overloadWait:
+	case now.Mono-c.waitingSince >= overloadSpan:
 		if c.rounds <= firstRounds || c.untroubled > c.demand {
 			c.untroubled = c.demand
 		}
@@ -124,7 +135,7 @@ func (c *Controller) moveLimit(wait time.Duration) {
 	case c.smoothDemand < ebb*c.peakDemand || c.limit > margin*c.smoothDemand:
 		c.limit, c.untroubled = 0, min(c.untroubled, c.demand)
 	default:
-		c.limit, c.cutting = max(min(c.limit*recovery, c.untroubled), c.limit*rise), false
+		c.limit, c.cutting = max(min(c.limit*recovery, c.untroubled), c.limit*math.Pow(rise, float64(max(1, c.calmRounds-slowRounds)))), false
 	}
 }
 
@@ -132,7 +143,7 @@ func (c *Controller) moveLimit(wait time.Duration) {
 func (c *Controller) Shedding(now node.Now) reading.Share {
 	soFar := float64(c.present.live) / max(now.Mono-c.began, c.last.span, 500*time.Millisecond).Seconds()
 	demand := max(c.demand, soFar/margin)
-	if c.limit == 0 && c.rounds > firstRounds && c.delayed() && demand > 2*c.untroubled {
+	if c.limit == 0 && c.rounds > firstRounds && c.delayed() && demand > surge*c.untroubled {
 		c.beginLimit(deepCut)
 	}
 	if c.limit == 0 || c.limit >= demand {

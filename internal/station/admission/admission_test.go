@@ -67,3 +67,16 @@ func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
 		t.Errorf("it took %.0f of 10000 live ones, and has room for old ones: %v", taken, s.HasRoomForThePast())
 	}
 }
+
+func TestALimitThatAStallCausedDuringASurgeSoonEnds(t *testing.T) {
+	t.Parallel()
+	s := &server{capacity: 1_000_000}
+	s.offer(5000, 10)
+	s.NoteDelay(time.Second)
+	if taken, _ := s.offer(250_000, 10); taken == 250_000 {
+		t.Fatal("the surge was not limited")
+	}
+	if taken, _ := s.offer(250_000, 2); taken < 250_000 {
+		t.Errorf("after 10 s it takes %.0f of 250000", taken)
+	}
+}

@@ -16,7 +16,7 @@ import (
 
 const (
 	// maxHeldOld bounds the readings that wait for a lookup, so that a backlog never fills a sender's stream.
-	maxHeldOld = 1 << 17
+	maxHeldOld = 1 << 15
 	// What a leader has asked for lapses after this long, since a router that sheds everything gets no more acks.
 	sheddingLease = 1500 * time.Millisecond
 )
