@@ -4,13 +4,13 @@
 import json
 import math
 import sys
-from bisect import bisect_left, bisect_right
 from collections import Counter, defaultdict
 from datetime import datetime
 from fractions import Fraction
 
 import geometry
-from truth import Truth
+from town import BIN_S
+from truth import Truth, Weighted
 from wire import VERDICTS
 
 PROMISES = {
@@ -23,6 +23,9 @@ PROMISES = {
     "A4": "an answer states its window, area and bound",
     "A5": "incomplete has covered and missing, and no number",
     "A6": "in the end every saved reading can be counted again",
+    "A7": "the mean is exact, and each share lies in its band",
+    "H1": "history has an answer for each step",
+    "H2": "a bin is there within 30 s, and none from before its query",
     "O1": "observed is 1 with no fault, and leaves out an outage",
     "S1": "every window comes once and in order",
     "S2": "resuming skips nothing, and repeats nothing of one query",
@@ -33,6 +36,7 @@ PROMISES = {
     "T2": "one lost node makes no window incomplete or a gap",
     "F1": "the city goes on by itself while nodes stay away",
     "F2": "a process whose name is taken stops",
+    "F3": "readings are saved in every second without coordinators",
     "L1": "a speed alert fires and ends only if the readings say so",
     "L2": "a lasting breach is announced; one lost node is no alarm",
     "L3": "an acknowledged rule stays",
@@ -40,6 +44,7 @@ PROMISES = {
     "X1": "the recorder itself ran to its end",
 }
 RECOVERY_MS = 8000  # after a fault has been undone, until times are normal again
+HISTORY_MS = 30_000
 
 
 def first_end(answer):
@@ -72,11 +77,19 @@ class Check:
 
     def run(self):
         self.hold("X1", self.of["end"] and not self.of["crash"], self.of["crash"][:1])
-        for step in (self.readings, self.answers, self.streams, self.registrations, self.timeliness, self.alerts, self.tokens):
+        for step in (self.readings, self.answers, self.histories, self.streams, self.registrations, self.timeliness, self.alerts, self.tokens):
             step()
+        for line in self.of["unbroken"]:
+            self.unbroken(line["what"], *line["span"])
         for demand in self.of["demand"]:
             self.hold(demand["promise"], demand["kept"], demand)
         return self
+
+    def unbroken(self, what, start, end):
+        answers = [line["answer"] for line in self.of["answer"] if line["answer"]["query"] == "census"]
+        whole = {answer["start_ms"] for answer in answers if answer["status"] == "ok" and answer["observed"] == 1}
+        for second in range(start, end, 1000):
+            self.hold("F3", second in whole, what, "after", (second - start) // 1000, "s")
 
     def is_in_doubt(self, start, end):
         """Whether a span meets the seconds that only a station that never returned could have settled."""
@@ -100,14 +113,14 @@ class Check:
         for reading, verdicts in self.truth.verdicts.items():
             self.hold("R1", not {"saved", "late"} <= verdicts, reading)
             # Being early settles nothing: the same reading may come again in time, and then fall in a second that is in doubt.
-            in_doubt = verdicts - {"early"} == {"unknown"} and self.is_in_doubt(reading[1], reading[1])
-            is_excused = in_doubt or verdicts == {"unknown"} and reading in unlucky
+            in_doubt = verdicts - {"early", "shed"} == {"unknown"} and self.is_in_doubt(reading[1], reading[1])
+            is_excused = in_doubt or verdicts <= {"unknown", "shed"} and reading in unlucky
             self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"} or is_excused, reading, verdicts)
             self.notes["readings " + next((v for v in VERDICTS if v in verdicts), "other")] += 1
         for batch in self.of["readings"]:
             clocks_agree = not any(fault.get("skews") for fault in self.faults_during(batch["sent"], batch["at"]))
             for (_, time_ms, *_), verdict in zip(batch["readings"], batch["verdicts"]):
-                allowed = {"saved": batch["at"] >= time_ms - time_ms % 1000 - 100, "unknown": True,
+                allowed = {"saved": batch["at"] >= time_ms - time_ms % 1000 - 100, "unknown": True, "shed": True,
                            "late": batch["at"] >= time_ms - time_ms % 1000 + 1400,
                            "early": time_ms > batch["sent"] + 4900 or not clocks_agree,
                            "expired": time_ms < batch["at"] - 59_000 or not clocks_agree}
@@ -128,12 +141,12 @@ class Check:
         totals += [total["status"] for total in self.of["total"]]
         self.hold("A6", totals and set(totals) == {"ok"}, totals)
 
-    def judge(self, query, answers):
+    def judge(self, query, answers, noted=True):
         """Judges the answers that different subscribers got for one window."""
         window = None
         for answer in answers:
             status = answer["status"]
-            self.notes["answers " + status] += 1
+            self.notes["answers " + status] += noted
             if status == "gap":
                 self.hold("A4", answer.get("reason") and answer["first_end_ms"] <= answer["end_ms"] and not answer.get("values"), answer)
                 continue
@@ -169,20 +182,66 @@ class Check:
         if answer["status"] == "withheld":
             self.hold("A1", n < least and not answer.get("values") and not answer.get("count"), answer, n)
             return
-        is_ok = answer["status"] == "ok"
-        self.hold("A1", n <= answer["count"] <= n + doubtful and is_ok == (answer["count"] > 0), answer, "saved", n)
+        is_ok, weighted = answer["status"] == "ok", Weighted(speeds, query.get("weight"))
+        self.hold("A1", n <= answer["count"] <= n + doubtful, answer, "saved", n)
         self.hold("A4", [value["quantile"] for value in answer.get("values", [])] == (query["quantiles"] if is_ok else []), answer)
-        if is_ok and answer["count"] == n:
-            self.hold("A1", n >= least, answer)
+        if answer["count"] != n:
+            return
+        self.hold("A1", is_ok == (weighted.total > 0) and (n >= least or n == 0), answer, "weight", weighted.total)
+        if is_ok and weighted.total:
             for value in answer["values"]:
-                self.judge_value(query, answer, value, speeds)
+                self.judge_value(query, answer, value, weighted)
+            self.judge_mean_and_shares(query, answer, weighted)
 
-    def judge_value(self, query, answer, value, speeds):
-        n, q, speed = len(speeds), Fraction(str(value["quantile"])), hundredths(value["speed_mps"])
-        error = max(0, Fraction(bisect_left(speeds, speed), n) - q, q - Fraction(bisect_right(speeds, speed), n))
+    def judge_value(self, query, answer, value, weighted):
+        q, speed = Fraction(str(value["quantile"])), hundredths(value["speed_mps"])
+        error = max(0, weighted.below(speed) - q, q - weighted.upto(speed))
         self.hold("A2", error <= Fraction(answer["error"]) <= Fraction(query["epsilon"]), answer, float(error))
-        exact = speeds[max(1, math.ceil(q * n)) - 1]
+        exact = weighted.percentile(q)
         self.hold("A3", hundredths(value["low_mps"]) <= exact <= hundredths(value["high_mps"]), answer, "exact", exact)
+
+    def judge_mean_and_shares(self, query, answer, weighted):
+        mean = Fraction(weighted.moment, 100 * weighted.total)
+        self.hold("A7", abs(Fraction(str(answer.get("mean_mps", -1))) - mean) <= Fraction(1, 2000), answer, "mean", float(mean))
+        above = answer.get("above", [])
+        self.hold("A7", [share["speed_mps"] for share in above] == query.get("thresholds_mps", []), answer)
+        for share in above:
+            true = float(1 - weighted.upto(hundredths(share["speed_mps"])))
+            is_narrow = share["high"] - share["low"] <= 2 * query["epsilon"]
+            self.hold("A7", share["low"] <= true <= share["high"] and share["low"] <= share["share"] <= share["high"] and is_narrow, answer, true)
+
+    def histories(self):
+        for line in self.of["history"]:
+            self.hold("H1", line["status"] in (200, 0, 503), line["url"], line["status"], line["reply"])
+            if line["status"] == 200:
+                self.history(line, line["asked"], line["reply"]["answers"])
+
+    def history(self, line, asked, answers):
+        """A bin that is missing must be from before the query or after its deletion, be in doubt, or not be due yet."""
+        step = asked.get("step_s", 0) * 1000 or asked["to_ms"] - asked["from_ms"]
+        query = line["body"] | {"window_s": step // 1000, "refresh_s": BIN_S} | ({"quantiles": asked["quantile"]} if "quantile" in asked else {})
+        self.hold("H1", [answer["start_ms"] for answer in answers] == list(range(asked["from_ms"], asked["to_ms"], step)), line["url"])
+        for answer in answers:
+            self.notes["history " + answer["status"]] += 1
+            self.hold("A4", self.is_labelled(query, answer), answer)
+            bins = range(answer["start_ms"], answer["end_ms"], BIN_S * 1000)
+            possible = [start for start in bins if line["lived"][0] - 1000 < start]
+            due = [start for start in bins if line["lived"][1] < start and self.is_due(start + BIN_S * 1000, line)]
+            if answer["status"] == "incomplete":
+                there = round(answer["covered"] * len(bins))
+                self.hold("A5", there < len(bins) and not answer.get("values") and not answer.get("count"), answer)
+                self.hold("H2", len(due) <= there <= len(possible), line["url"], "at", line["sent"], "due", len(due), answer)
+            else:
+                self.hold("H2", len(possible) == len(bins), "bins from before the query", line["lived"], answer)
+                self.judge(query, [answer], noted=False)
+
+    def is_due(self, end, line):
+        """A bin has 30 s from its end, and again from the end of each fault of several nodes that begins meanwhile."""
+        due = end + HISTORY_MS
+        for fault in self.of["fault"]:
+            if not fault["single"] and fault["from"] < due:
+                due = max(due, fault["at"] + HISTORY_MS)
+        return due <= min(line["sent"], line["lived"][2]) and not self.is_in_doubt(end - BIN_S * 1000, end)
 
     def streams(self):
         for subscription in self.of["subscribe"]:

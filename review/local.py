@@ -48,9 +48,9 @@ class Local:
     def __exit__(self, *_):
         self.kill_everything()
 
-    def spawn(self, argv, log):
+    def spawn(self, argv, log, user=None):
         with open(self.folder / f"{log}.log", "ab") as output:
-            return subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=output, stderr=output)
+            return subprocess.Popen(argv, stdin=subprocess.DEVNULL, stdout=output, stderr=output, user=user)
 
     def up_argv(self):
         return [self.program, "up", "--city", str(self.city_path), "--dir", str(self.manifest_path.parent), *self.flags]
@@ -91,7 +91,7 @@ class Local:
 
     def restart(self, names, flags=()):
         for name in names:
-            self.nodes[name]["pid"] = self.spawn([*self.nodes[name]["argv"], *flags], name).pid
+            self.nodes[name]["pid"] = self.spawn([*self.nodes[name]["argv"], *flags], name, self.nodes[name].get("user")).pid
 
     def duplicate(self, name):
         """Starts a second process under a node's name, with an empty folder and other ports. Returns the name that it has here."""

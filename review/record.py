@@ -11,6 +11,7 @@ from random import Random
 from urllib.parse import urlencode
 
 import geometry
+from historian import CHANGING, Historian
 from senders import Senders
 from town import Town
 from wire import BROKEN, Cluster, events, now_ms
@@ -44,12 +45,13 @@ class Recorder:
         self.began = now_ms()
         self.standing = [f"standing-{n}" for n in range(len(self.town.areas))]
         self.workers, self.listeners = [], []
+        self.historian = Historian(cluster, self.town, record, seed)
 
     def spawn(self, threads, work, *arguments):
         threads.append(threading.Thread(target=self.record.guard(work), args=arguments, daemon=True))
         threads[-1].start()
 
-    def start(self):
+    def start(self, changes=True):
         random = Random(f"standing {self.seed}")
         self.record.write("begin", seed=self.seed, box=self.town.box)
         for number, gateway in enumerate(self.cluster.gateways):
@@ -67,7 +69,10 @@ class Recorder:
         self.spawn(self.listeners, self.subscribe, "roaming-all", [], "id")
         self.spawn(self.listeners, self.subscribe, "stalling", [], "id")
         self.spawn(self.workers, self.senders.run, self.stopping)
-        self.spawn(self.workers, self.churn)
+        self.spawn(self.workers, self.historian.run, self.stopping)
+        if changes:
+            self.spawn(self.workers, self.churn)
+            self.spawn(self.workers, self.historian.change, self.stopping)
 
     def finish(self, in_doubt=None):
         """Settles every reading, and then asks for all of them again, from the stations' disks if need be.
@@ -94,6 +99,7 @@ class Recorder:
         self.finished.set()
         for listener in self.listeners:
             listener.join()
+        self.historian.finish()
 
     def census(self, window):
         return {"area": geometry.to_geojson(self.town.areas[0]), "quantiles": [0, 0.25, 0.5, 0.75, 1],
@@ -103,9 +109,12 @@ class Recorder:
         first_sent = now_ms()
         reply, attempt = self.cluster.insist(random, method, "/v1/queries/" + name, body)
         self.record.write(method.lower(), query=name, body=body, sent=first_sent, attempts=attempt, status=reply.status, reply=reply.body)
+        return first_sent, reply
 
     def put(self, random, name, body):
-        self.insist(random, "PUT", name, body)
+        sent, reply = self.insist(random, "PUT", name, body)
+        if reply.status in (200, 201) and not name.startswith("passing"):
+            self.historian.follow(name, body, sent, reply)
 
     def list_queries(self, gateway):
         sent, reply = now_ms(), self.cluster.call("GET", gateway + "/v1/queries")
@@ -160,8 +169,9 @@ class Recorder:
     def listen(self, name, response, random, place, resume_by):
         leave_at = now_ms() + (random.randint(0, 6000) if name.startswith("roaming") else 10**9)
         for event_id, answer in events(response):
-            if answer:
+            if answer and answer["query"] != CHANGING:
                 self.record.write("answer", subscriber=name, id=event_id, answer=answer)
+            if answer:
                 place[resume_by] = event_id if resume_by == "id" else answer["end_ms"]
             if self.finished.is_set() or now_ms() > leave_at:
                 return

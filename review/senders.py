@@ -10,7 +10,7 @@ from functools import partial
 from random import Random
 
 import mqtt
-from wire import now_ms
+from wire import Altered, now_ms
 
 RESEND_FOR_MS = 55_000  # a little under the resend horizon
 
@@ -106,7 +106,7 @@ class Senders:
         if verdict in ("saved", "late"):
             self.unsettled.discard(reading)
             if self.random.random() < 0.05:  # a settled reading must get the same verdict later, from anyone
-                heapq.heappush(self.resends, (now + self.random.choice((0, 400, 3000, 20_000, 45_000)), reading))
+                heapq.heappush(self.resends, (now + self.random.choice((0, 400, 3000, 20_000, 45_000)), Altered(reading)))
         elif verdict != "early" or reading in self.unsettled:
             self.unsettled.add(reading)
             wait = min(3000, max(0, now - reading[1]) // 2)

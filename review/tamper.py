@@ -20,6 +20,10 @@ def census(line):
     return line.get("subscriber") == "steady-0" and line["kind"] == "answer" and line["answer"]["query"] == "census" and line["answer"]["status"] == "ok"
 
 
+def whole_history(line):
+    return line["kind"] == "history" and "/census/" in line["url"] and line["status"] == 200 and len(line["reply"]["answers"]) > 20
+
+
 def kind(name):
     return lambda line: line["kind"] == name
 
@@ -67,6 +71,10 @@ def spoilings(lines):
     yield "A4", "a window is a second too long", edit(lines, census, lambda line: shift(line["answer"], "start_ms", -1000))
     yield "A5", "an incomplete has a number", edit(lines, census, lambda line: line["answer"].update(status="incomplete", covered=0.5, missing=[1]))
     yield "A6", "the last count never comes", [line for line in lines if line.get("answer", {}).get("query") != "everything"]
+    yield "A7", "a mean is 0.002 m/s off", edit(lines, census, lambda line: shift(line["answer"], "mean_mps", 0.002))
+    yield "A1", "a bin counts a reading twice", edit(lines, whole_history, lambda line: shift(line["reply"]["answers"][2], "count", 1))
+    yield "H1", "history skips a step", edit(lines, whole_history, lambda line: line["reply"]["answers"].__delitem__(2))
+    yield "H2", "a bin never comes", edit(lines, whole_history, lambda line: line["reply"]["answers"][2].update(status="incomplete", covered=0))
     yield "S1", "a window is dropped", edit(lines, census, lambda line: [])
     yield "S1", "a window is repeated", edit(lines, census, lambda line: [line, line])
     yield "S1", "two windows change places", swap(lines)

@@ -10,6 +10,7 @@ import geometry
 # One box is ordinary, one lies across both the equator and the prime meridian, and one is far south and east.
 BOXES = [(-30900000, 533000000, -30300000, 533400000), (-230000, -170000, 210000, 190000),
          (1747000000, -413200000, 1747500000, -412800000)]
+BIN_S = 5
 
 
 def rectangle(west, south, east, north):
@@ -27,7 +28,7 @@ class Town:
 
     def city_file(self, stations):
         spots = [self.anywhere() for _ in range(stations)]
-        return {"bbox": [edge / 1e7 for edge in self.box],
+        return {"bbox": [edge / 1e7 for edge in self.box], "history_bin_s": BIN_S,
                 "stations": [{"id": i, "lon": x / 1e7, "lat": y / 1e7} for i, (x, y) in enumerate(spots)]}
 
     def holds(self, point):
@@ -98,7 +99,14 @@ class Town:
                  "window_s": random.choice((1, 1, 2, 3, 7, 13, 31, 60, 131)), "refresh_s": random.choice((1, 1, 1, 2, 3, 7)),
                  "epsilon": random.choice((0, 0, 0.0001, 0.01, 0.01, 0.05, 0.2, 0.5))}
         extra = random.choice(({}, {}, {}, {}, {"patience_s": 2}, {"patience_s": 12}, {"min_speed_mps": 13.88}, {"min_count": 40}))
-        return query | extra
+        return query | extra | self.measures(random)
+
+    def measures(self, random):
+        choices = {"heading_deg": ([315, 45], [45, 314], [0, 0], [359, 0], [0, 359], [46, 45]),
+                   "classes": (["bus"], ["other", "bicycle"], ["car", "truck", "tram"]),
+                   "weight": ("distance", "distance", "time"),
+                   "thresholds_mps": ([13.88], [163.8, 0, 13.87], [50, 12])}
+        return {field: random.choice(values) for field, values in choices.items() if random.random() < 0.35}
 
     def speed(self, random):
         """Many ties: standing traffic, the speed limit and both extremes."""

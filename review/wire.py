@@ -13,7 +13,9 @@ from dataclasses import dataclass, field
 from urllib.parse import urlsplit
 
 BROKEN = (OSError, http.client.HTTPException)
-VERDICTS = ["saved", "late", "early", "invalid", "unknown", "expired"]
+VERDICTS = ["saved", "late", "early", "invalid", "unknown", "expired", "shed"]
+CLASSES = ["other", "car", "truck", "bus", "tram", "motorcycle", "bicycle"]
+HEADINGS = [None, 0, 359, 44, 45, 46, 314, 315, 180, 90, 271]
 
 
 def now_ms():
@@ -94,9 +96,10 @@ class Cluster:
     def stream_readings(self, station, readings, timeout):
         """Sends readings as one binary batch, and returns a verdict for each."""
         parts = urlsplit(station)
+        version = 1 if all(attributes(reading) == (None, "other") for reading in readings) else 2
         greeting = (f"GET /v1/readings/stream HTTP/1.1\r\nHost: {parts.netloc}\r\nConnection: Upgrade\r\n"
-                    f"Upgrade: gridline-readings/1\r\nAuthorization: Bearer {self.token}\r\n\r\n")
-        batch = struct.pack("<II", 7, len(readings)) + b"".join(struct.pack("<QqiiH", *r) for r in readings)
+                    f"Upgrade: gridline-readings/{version}\r\nAuthorization: Bearer {self.token}\r\n\r\n")
+        batch = struct.pack("<II", 7, len(readings)) + b"".join(as_bytes(reading, version) for reading in readings)
         try:
             with self.connect(parts.netloc, timeout) as link, link.makefile("rb") as incoming:
                 link.sendall(greeting.encode())
@@ -115,12 +118,31 @@ class Cluster:
             return ["unknown"] * len(readings)
 
 
+class Altered(tuple):
+    """A copy of a saved reading that is sent with another heading and class, which must be ignored."""
+
+
+def attributes(reading):
+    """The heading and the class follow from the vehicle, so the record need not hold them."""
+    number = reading[0] + isinstance(reading, Altered)
+    return HEADINGS[number % len(HEADINGS)], CLASSES[number % len(CLASSES)]
+
+
+def as_bytes(reading, version):
+    heading, kind = attributes(reading)
+    more = struct.pack("<HB", 65535 if heading is None else heading, CLASSES.index(kind))
+    return struct.pack("<QqiiH", *reading) + (more if version == 2 else b"")
+
+
 def as_json(reading):
     """Writes a reading with more digits than are saved, so that the station has to round to nearest."""
     vehicle, time_ms, lon, lat, speed = reading
     excess = (vehicle % 9 - 4) / 10
+    heading, kind = attributes(reading)
     return {"vehicle": str(vehicle), "time_ms": time_ms, "lon": (lon + excess) / 1e7, "lat": (lat - excess) / 1e7,
-            "speed_mps": (speed + (excess if 0 < speed < 16380 else 0)) / 100}
+            "speed_mps": (speed + (excess if 0 < speed < 16380 else 0)) / 100,
+            "heading_deg": heading if heading is None else (heading + (excess or -0.5)) % 360,
+            "class": None if kind == "other" and vehicle % 2 else kind}
 
 
 def events(response):
