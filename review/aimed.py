@@ -89,6 +89,7 @@ class Aimed(Faults):
             time.sleep(LEASE_S + 2)
             self.replace_groups()
             self.demand_service("from the new logs", 2 * RESUME_S)
+            self.record.write("given up")
         self.in_doubt = start - 3000, now_ms()
         return "replace the groups of " + " ".join(island)
 

@@ -95,6 +95,10 @@ class Check:
         """Whether a span meets the seconds that only a station that never returned could have settled."""
         return any(fault["in_doubt"][0] <= end and start < fault["in_doubt"][1] for fault in self.of["fault"] if "in_doubt" in fault)
 
+    def is_given_up(self, time_ms):
+        """After replace-group, the fate of no earlier reading can be looked up."""
+        return any(time_ms < line["at"] for line in self.of["given up"])
+
     def is_query_in_doubt(self, name, end):
         return self.is_in_doubt(end - self.queries[name]["body"]["window_s"] * 1000, end)
 
@@ -115,7 +119,7 @@ class Check:
             # Being early settles nothing: the same reading may come again in time, and then fall in a second that is in doubt.
             in_doubt = verdicts - {"early", "shed"} == {"unknown"} and self.is_in_doubt(reading[1], reading[1])
             is_excused = in_doubt or verdicts <= {"unknown", "shed"} and reading in unlucky
-            self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"} or is_excused, reading, verdicts)
+            self.hold("R2", verdicts & {"saved", "late"} or verdicts == {"early"} or is_excused or self.is_given_up(reading[1]), reading, verdicts)
             self.notes["readings " + next((v for v in VERDICTS if v in verdicts), "other")] += 1
         for batch in self.of["readings"]:
             clocks_agree = not any(fault.get("skews") for fault in self.faults_during(batch["sent"], batch["at"]))
@@ -123,7 +127,7 @@ class Check:
                 allowed = {"saved": batch["at"] >= time_ms - time_ms % 1000 - 100, "unknown": True, "shed": True,
                            "late": batch["at"] >= time_ms - time_ms % 1000 + 1400,
                            "early": time_ms > batch["sent"] + 4900 or not clocks_agree,
-                           "expired": time_ms < batch["at"] - 59_000 or not clocks_agree}
+                           "expired": time_ms < batch["at"] - 59_000 or not clocks_agree or self.is_given_up(time_ms)}
                 self.hold("R3", allowed.get(verdict), verdict, time_ms, batch["sent"], batch["at"], batch["station"])
 
     def answers(self):
