@@ -2127,6 +2127,11 @@ components:
     Replace-groupRequest:
       additionalProperties: false
       properties:
+        earlier_stopped:
+          description: You have made sure that no station which was started elsewhere still runs in its former place.
+          type:
+            - boolean
+            - "null"
         epoch:
           description: The epoch to give up, as the status shows it, so that a repeated request replaces only once.
           format: int32

@@ -64,6 +64,9 @@ Only the old side can prevent the wrong answer, by ceasing to acknowledge, and i
 
 Attacking this fix found one more way in. If all three members are started elsewhere with empty folders, their log counts as lost while the old processes may still run it. Such a log is now given up in the same way.
 
+An [independent review](independent-review.md#the-third-round) found another. An empty station that is started elsewhere in a cut-off one's name makes up the majority, while the old process still grants leases.
+Nothing can reach that process, and to refuse for good would strand a small city whose machines are really lost. So the command then asks for the operator's word, `--earlier-stopped`.
+
 The price:
 
 - A leader that reaches neither a coordinator nor half of its group's grantors saves nothing after 10 s. Before, two members alone went on. Those seconds are marked as unobserved.

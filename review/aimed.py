@@ -17,7 +17,7 @@ from random import randrange
 
 from check import RECOVERY_MS, Check, read
 from faults import RESUME_S, Faults
-from local import Local
+from local import Local, is_running
 from record import Record, Recorder
 from run import CALM_S, build
 from town import Town
@@ -93,6 +93,21 @@ class Aimed(Faults):
         self.in_doubt = start - 3000, now_ms()
         return "replace the groups of " + " ".join(island)
 
+    def replace_beside_a_twin(self):
+        """Half of a city of four is cut off. The operator starts an empty station in the name of one of them, to make up a majority."""
+        island = self.group()[:2]
+        self.move(island)
+        with self.cut(island):
+            time.sleep(LEASE_S + 2)
+            twin = self.local.duplicate(island[0])
+            time.sleep(3 * LEASE_S + 5)
+            self.replace_groups()
+            time.sleep(LEASE_S)
+        self.demand("F2", f"the old {island[0]} stops", lambda: not is_running(self.local.nodes[island[0]]["pid"]), RESUME_S)
+        self.local.forget(island[:1])
+        self.demand_service("after the cut", 2 * RESUME_S)
+        return f"try to replace the groups of {' '.join(island)} beside {twin}"
+
     def replace_groups(self):
         status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
         for group in status.body["groups"]:
@@ -134,7 +149,8 @@ class Aimed(Faults):
 
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
-    parser.add_argument("fault", choices=("without_coordinators", "silent_coordinators", "cut_without_coordinators", "cut_from_the_centre", "replace_a_cut_group"))
+    parser.add_argument("fault", choices=("without_coordinators", "silent_coordinators", "cut_without_coordinators", "cut_from_the_centre",
+                                          "replace_a_cut_group", "replace_beside_a_twin"))
     parser.add_argument("--seed", type=int, default=randrange(10**6))
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=300)

@@ -91,6 +91,8 @@ func (c *forgetCommand) awaitSilence(ctx context.Context, apiClient *client.Clie
 type replaceGroupCommand struct {
 	Station int  `arg:"" help:"The id of the station whose log is lost."`
 	Yes     bool `help:"Really do it. This cannot be undone."`
+
+	EarlierStopped bool `help:"You have made sure that no station which was started elsewhere still runs in its former place. If one does, answers can be wrong."`
 	jsonFlag
 	flags.Cluster
 }
@@ -115,7 +117,7 @@ func (c *replaceGroupCommand) Run(ctx context.Context, apiClient *client.Client)
 	case !c.Yes:
 		return fmt.Errorf("the log is kept by stations %v, of which %v are up; add --yes to give it up for good", s.Groups[i].Members, s.Groups[i].Voting)
 	}
-	g, err := apiClient.ReplaceGroup(ctx, c.Station, s.Groups[i].Epoch)
+	g, err := apiClient.ReplaceGroup(ctx, c.Station, s.Groups[i].Epoch, c.EarlierStopped)
 	if err != nil {
 		return err
 	}

@@ -14,6 +14,7 @@ import (
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/control"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/wire"
 )
 
 func (w *simCluster) memberships(id city.StationID) (n int) {
@@ -149,6 +150,22 @@ func TestALostGroupWaitsForTheOperator(t *testing.T) {
 	if again := w.expect(nil, replace).Group; !reflect.DeepEqual(again, g) {
 		t.Errorf("repeated: %+v", again)
 	}
+}
+
+// The earlier process and the other lost member may only be cut off. They would be half of the grantors, and keep their lease.
+func TestAGrantorThatWasStartedElsewhereCountsOnlyIfItsEarlierProcessHasStopped(t *testing.T) {
+	w := bootstrappedCluster(t, 4)
+	lost := w.view().Groups[0].Members[:2]
+	w.kill(lost[0].Name())
+	w.kill(lost[1].Name())
+	w.Run(5 * time.Second)
+	moved := w.start(view.Node{Name: lost[0].Name(), Role: view.Station, Station: lost[0], Machine: "elsewhere"}, "")
+	moved.role.editLoad = func(load *wire.GroupLoad) { load.Voting, load.Leading = false, false } // it waits for the other
+	w.Run(groups.StuckAfter + 5*time.Second)
+	replace := control.Request{ReplaceGroup: &control.GroupRef{Group: 0}}
+	w.expect(control.ErrConflict, replace)
+	replace.EarlierStopped = true
+	w.expect(nil, replace)
 }
 
 func TestAGroupWhoseMembersReportButElectNobodyCanBeReplacedInTheEnd(t *testing.T) {

@@ -38,7 +38,7 @@ func (l *leader) serve(now node.Now, b *state.Batch, r *control.Request) *contro
 	case r.Forget != nil:
 		reply.Failure = l.registry.Forget(now, b, *r.Forget)
 	case r.ReplaceGroup != nil:
-		reply.Group, reply.Failure = l.groups.GiveUp(now, b, *r.ReplaceGroup)
+		reply.Group, reply.Failure = l.groups.GiveUp(now, b, *r.ReplaceGroup, r.EarlierStopped)
 	}
 	return reply
 }

@@ -30,7 +30,7 @@ const (
 )
 
 // GiveUp takes the first step, and returns the group's row. Repeating the request is harmless, and shows when the row has a new epoch.
-func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef) (*view.Group, *control.Failure) {
+func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef, earlierStopped bool) (*view.Group, *control.Failure) {
 	g, exists := state.LookUp(gm.View.Groups, &b.Groups, ref.Group)
 	switch {
 	case !exists:
@@ -52,8 +52,22 @@ func (gm *Manager) GiveUp(now node.Now, b *state.Batch, ref control.GroupRef) (*
 		return nil, control.ErrConflict.WithDetail("group %d may still be saving readings, unless more than half of the stations %v are up: "+
 			"start some of them, with empty folders if theirs are lost", ref.Group, gm.View.Grantors(ref.Group))
 	}
+	unfenced := gm.unfenced()
+	if !earlierStopped && !gm.mostGrantors(ref.Group, func(m *nodes.Member) bool { return m.Alive(now) && !slices.Contains(unfenced, m.Station) }) {
+		return nil, control.ErrConflict.WithDetail("group %d may still be saving readings, which no answer would count, if an earlier process of %s "+
+			"is only cut off: make sure that none runs in its former place, and say so with --earlier-stopped", ref.Group, joinNames(unfenced))
+	}
 	g = gm.markGivenUp(now, b, ref.Group, g)
 	return &g, nil
+}
+
+// unfenced returns the stations whose earlier processes may be running elsewhere. Those would grant leases that the present ones refuse.
+func (gm *Manager) unfenced() (stations []city.StationID) {
+	for _, g := range gm.View.Groups {
+		stations = append(stations, g.Unfenced...)
+	}
+	slices.Sort(stations)
+	return slices.Compact(stations)
 }
 
 func (gm *Manager) markGivenUp(now node.Now, b *state.Batch, id city.StationID, g view.Group) view.Group {

@@ -77,9 +77,11 @@ func (h *clusterHandlers) replaceGroup(ctx context.Context, in *struct {
 	Group int32 `path:"group" minimum:"0" maximum:"2147483647" doc:"The id of the group's station."`
 	Body  struct {
 		Epoch uint32 `json:"epoch" maximum:"4294967295" doc:"The epoch to give up, as the status shows it, so that a repeated request replaces only once."`
+
+		EarlierStopped bool `json:"earlier_stopped,omitempty" doc:"You have made sure that no station which was started elsewhere still runs in its former place."`
 	}
 }) (*reply[api.Group], error) {
-	g, err := h.backend.control.ReplaceGroup(ctx, city.StationID(in.Group), in.Body.Epoch)
+	g, err := h.backend.control.ReplaceGroup(ctx, city.StationID(in.Group), in.Body.Epoch, in.Body.EarlierStopped)
 	if err != nil {
 		return nil, err
 	}

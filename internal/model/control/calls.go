@@ -155,10 +155,10 @@ func (c *Client) Forget(ctx context.Context, node string) error {
 
 // ReplaceGroup gives up the given epoch of a group as lost for good, and waits for the next.
 // It returns ErrConflict while a majority of the group's members still send heartbeats.
-func (c *Client) ReplaceGroup(ctx context.Context, group city.StationID, epoch uint32) (*view.Group, error) {
+func (c *Client) ReplaceGroup(ctx context.Context, group city.StationID, epoch uint32, earlierStopped bool) (*view.Group, error) {
 	const patience = 2 * limits.LogLease
 	for start := time.Now(); time.Since(start) < patience; time.Sleep(4 * retryPause) {
-		reply, err := c.Call(ctx, &Request{ReplaceGroup: &GroupRef{group, epoch}})
+		reply, err := c.Call(ctx, &Request{ReplaceGroup: &GroupRef{group, epoch}, EarlierStopped: earlierStopped})
 		if err != nil || reply.Group.Epoch > epoch {
 			return reply.Group, err
 		}

@@ -47,6 +47,8 @@ type Request struct {
 	Undrain      *string   `cbor:",omitempty"`
 	Forget       *string   `cbor:",omitempty"`
 	ReplaceGroup *GroupRef `cbor:",omitempty"`
+	// EarlierStopped is the operator's word, with ReplaceGroup, that no station which was started elsewhere still runs in its former place.
+	EarlierStopped bool `cbor:",omitempty"`
 }
 
 // A QueryRef names a query by the id that its user chose and by the key that is unique to one registration.
