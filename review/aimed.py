@@ -100,13 +100,36 @@ class Aimed(Faults):
         with self.cut(island):
             time.sleep(LEASE_S + 2)
             twin = self.local.duplicate(island[0])
-            time.sleep(3 * LEASE_S + 5)
+            time.sleep(LEASE_S + 3)
             self.replace_groups()
             time.sleep(LEASE_S)
         self.demand("F2", f"the old {island[0]} stops", lambda: not is_running(self.local.nodes[island[0]]["pid"]), RESUME_S)
         self.local.forget(island[:1])
         self.demand_service("after the cut", 2 * RESUME_S)
         return f"try to replace the groups of {' '.join(island)} beside {twin}"
+
+    def frozen(self):
+        """One node of each role freezes, one after another, and none wakes until the end."""
+        names = [self.random.choice(self.local.named(role)) for role in ("merger", "station", "gateway")] + [self.local.leader()]
+        for name in self.random.sample(names, len(names)):
+            self.local.send([name], signal.SIGSTOP)
+            self.demand_unbroken(f"since {name} froze", 2 * LEASE_S)
+        self.demand_unbroken("with all four frozen", 3 * LEASE_S)
+        self.local.send(names, signal.SIGCONT)
+        self.demand_unbroken("since they woke", 2 * LEASE_S)
+        return "freeze " + " ".join(names)
+
+    def unreachable_merger(self):
+        """The stations cannot connect to one merger, though it can connect to them. Its partner then dies, and the cut heals."""
+        island, (cut_off, partner, *_) = self.local.named("station"), self.local.named("merger")
+        self.move(island)
+        with self.cut(island, [cut_off]):
+            self.demand_unbroken(f"while {cut_off} cannot be reached", 3 * LEASE_S)
+            self.local.kill([partner])
+            time.sleep(LEASE_S)
+        self.demand_service(f"from {cut_off} alone", RESUME_S)
+        self.local.restart([partner])
+        return f"cut the stations off from {cut_off}, and kill {partner}"
 
     def replace_groups(self):
         status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
@@ -134,7 +157,7 @@ class Aimed(Faults):
 
     @contextmanager
     def cut(self, island, others=None):
-        """Drops what passes between the island and other nodes. Clients still reach all."""
+        """Drops what passes between the island and the rest, or only its calls to some others. Clients still reach all."""
         def ports(names):
             return [argv[argv.index("--listen") + 1].rpartition(":")[2] for argv in (self.local.nodes[name]["argv"] for name in names)]
 
@@ -150,7 +173,7 @@ class Aimed(Faults):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("fault", choices=("without_coordinators", "silent_coordinators", "cut_without_coordinators", "cut_from_the_centre",
-                                          "replace_a_cut_group", "replace_beside_a_twin"))
+                                          "replace_a_cut_group", "replace_beside_a_twin", "frozen", "unreachable_merger"))
     parser.add_argument("--seed", type=int, default=randrange(10**6))
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=300)

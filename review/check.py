@@ -36,7 +36,7 @@ PROMISES = {
     "T2": "one lost node makes no window incomplete or a gap",
     "F1": "the city goes on by itself while nodes stay away",
     "F2": "a process whose name is taken stops",
-    "F3": "readings are saved in every second without coordinators",
+    "F3": "every second is saved and answered through a lasting fault",
     "L1": "a speed alert fires and ends only if the readings say so",
     "L2": "a lasting breach is announced; one lost node is no alarm",
     "L3": "an acknowledged rule stays",

@@ -152,8 +152,8 @@ class Recorder:
     def subscribe(self, name, queries, resume_by, gateways=None):
         """Listens until the end. A roaming subscriber also hangs up by itself, and a stalling one stops reading."""
         random = Random(f"{name} {self.seed}")
-        place = {"after_ms": self.began, "id": None}
-        self.record.write("subscribe", subscriber=name, queries=queries, after_ms=self.began)
+        place = {"after_ms": self.began - 1000, "id": None}  # a query's first window may have ended just before it was made
+        self.record.write("subscribe", subscriber=name, queries=queries, after_ms=place["after_ms"])
         while not self.finished.is_set():
             gateway = random.choice(gateways or self.cluster.gateways)
             url = f"{gateway}/v1/answers?" + urlencode({"query": queries, "after_ms": place["after_ms"]}, doseq=True)

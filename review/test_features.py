@@ -37,6 +37,22 @@ class Features(Probe):
         self.window(self.put(), coming_second())
         return holder
 
+    def test_a_direction_goes_by_the_bearing_of_the_nearest_segment(self):
+        line, random, second = [(-400, -100), (0, 0), (50, 300), (90, -200), (400, -200)], Random(2), coming_second() + 1000
+        segments, area = list(zip(line, line[1:])), {"type": "LineString", "coordinates": [degrees(*corner) for corner in line]}
+        registered = {way: self.put(area=area, width_m=120, direction=way) for way in ("along", "against")}
+        sent, due = [], {"along": 0, "against": 0}
+        while len(sent) < 3000:
+            point, heading = (random.uniform(-450, 450), random.uniform(-250, 350)), random.randrange(360)
+            (near, (a, b)), (next_near, _) = sorted((distance(point, *segment), segment) for segment in segments)[:2]
+            turn = abs((heading - math.degrees(math.atan2(b[0] - a[0], b[1] - a[1])) + 180) % 360 - 180)
+            if near < 58 and next_near - near > 0.1:
+                sent.append(reading(time_ms=second, lon=degrees(*point)[0], lat=degrees(*point)[1], heading_deg=heading))
+                due["along"] += turn <= 45
+                due["against"] += turn >= 135
+        self.assertEqual(set(self.send(*sent, *(twin | {"vehicle": "-" + twin["vehicle"], "heading_deg": None} for twin in sent))), {"saved"})
+        self.assertEqual({way: self.window(registered[way], second + 1000)["count"] for way in due}, due)
+
     def test_a_corridor_that_crosses_itself_counts_what_is_within_half_its_width_once(self):
         line, random, second = [(-200, -200), (200, 200), (200, -200), (-200, 200), (-20, 60)], Random(1), coming_second()
         registered = self.put(area={"type": "LineString", "coordinates": [degrees(*corner) for corner in line]}, width_m=60)
