@@ -131,6 +131,26 @@ class Aimed(Faults):
         self.local.restart([partner])
         return f"cut the stations off from {cut_off}, and kill {partner}"
 
+    def overload(self):
+        """The uplinks are far too narrow for a while, so stations shed readings. One dies meanwhile, and another is paused."""
+        stations = self.local.named("station")
+        for flags in (["--uplink-mbit", "0.3"], []):
+            for name in stations:
+                self.local.kill([name])
+                self.local.restart([name], flags)
+                if flags:
+                    self.local.await_health()
+            if flags:
+                start = now_ms()
+                self.senders.rate *= 10
+                time.sleep(LEASE_S + 5)
+                self.record.write("overload", span=[start + 3000, now_ms() - 2000])
+                self.pause(self.random.sample(stations, 1))
+                self.outage(self.random.sample(stations, 1))
+                self.senders.rate //= 10
+        self.demand_service("after the overload", RESUME_S)
+        return "overload every uplink"
+
     def replace_groups(self):
         status, _ = self.local.cluster.insist(self.random, "GET", "/v1/status")
         for group in status.body["groups"]:
@@ -173,7 +193,7 @@ class Aimed(Faults):
 def main():
     parser = argparse.ArgumentParser(description=__doc__, formatter_class=argparse.RawTextHelpFormatter)
     parser.add_argument("fault", choices=("without_coordinators", "silent_coordinators", "cut_without_coordinators", "cut_from_the_centre",
-                                          "replace_a_cut_group", "replace_beside_a_twin", "frozen", "unreachable_merger"))
+                                          "replace_a_cut_group", "replace_beside_a_twin", "frozen", "unreachable_merger", "overload"))
     parser.add_argument("--seed", type=int, default=randrange(10**6))
     parser.add_argument("--stations", type=int, default=9)
     parser.add_argument("--rate", type=int, default=300)
@@ -190,7 +210,7 @@ def main():
         recorder, faults = Recorder(local.cluster, record, options.seed, options.rate), Aimed(local, record, options.seed)
         recorder.start(changes=False)
         time.sleep(CALM_S)
-        start, faults.in_doubt = now_ms(), None
+        start, faults.in_doubt, faults.senders = now_ms(), None, recorder.senders
         what = getattr(faults, options.fault)()
         local.await_health()
         record.write("fault", what=what, single=False, **{"from": start}, **({"in_doubt": faults.in_doubt} if faults.in_doubt else {}))

@@ -27,6 +27,7 @@ PROMISES = {
     "H1": "history has an answer for each step",
     "H2": "a bin is there within 30 s, and none from before its query",
     "O1": "observed is 1 with no fault, and leaves out an outage",
+    "O2": "observed is below 1 where readings were shed",
     "S1": "every window comes once and in order",
     "S2": "resuming skips nothing, and repeats nothing of one query",
     "S3": "every window up to the end is delivered",
@@ -81,6 +82,8 @@ class Check:
             step()
         for line in self.of["unbroken"]:
             self.unbroken(line["what"], *line["span"])
+        for line in self.of["overload"]:
+            self.overload(*line["span"])
         for demand in self.of["demand"]:
             self.hold(demand["promise"], demand["kept"], demand)
         return self
@@ -90,6 +93,19 @@ class Check:
         whole = {answer["start_ms"] for answer in answers if answer["status"] == "ok" and answer["observed"] == 1}
         for second in range(start, end, 1000):
             self.hold("F3", second in whole, what, "after", (second - start) // 1000, "s")
+
+    def overload(self, start, end):
+        """A second of which a good part was shed, well inside its grace, must not look wholly observed."""
+        shed = defaultdict(set)
+        for batch in self.of["readings"]:
+            for reading, verdict in zip(batch["readings"], batch["verdicts"]):
+                if verdict == "shed" and start <= reading[1] < end and batch["at"] < reading[1] // 1000 * 1000 + 1000:
+                    shed[reading[1] // 1000 * 1000].add(tuple(reading))
+        self.hold("O2", shed, "nothing was shed")
+        for line in self.of["answer"]:
+            answer = line["answer"]
+            if answer["query"] == "census" and answer["status"] == "ok" and len(shed[answer["start_ms"]]) > answer["count"] / 10:
+                self.hold("O2", answer["observed"] < 1, len(shed[answer["start_ms"]]), "were shed", answer)
 
     def is_in_doubt(self, start, end):
         """Whether a span meets the seconds that only a station that never returned could have settled."""

@@ -3,6 +3,7 @@ package kafka
 import (
 	"context"
 	"errors"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"time"
@@ -15,8 +16,12 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// standIns is how many other stations are tried when the nearest one fails.
-const standIns = 4
+const (
+	// standIns is how many other stations are tried when the nearest one fails.
+	standIns = 4
+	// The pause before shed readings are sent again doubles each time, so that they add little to an overload.
+	firstPause, longestPause = 2 * time.Second, 8 * time.Second
+)
 
 // Stations sends each reading to the home of its cell, so that no station has to forward a whole city's readings.
 type Stations struct {
@@ -72,8 +77,7 @@ func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *
 	var sending errgroup.Group
 	for home, readings := range byHome {
 		sending.Go(func() error {
-			statuses, err := s.senders[home].Send(ctx, readings)
-			tally.addStatuses(statuses)
+			err := s.settle(ctx, s.senders[home], readings, tally)
 			if r, ok := errors.AsType[*client.StreamRefusal](err); ok && (r.Code == http.StatusUnauthorized || r.Code == http.StatusForbidden) {
 				return err
 			}
@@ -81,4 +85,31 @@ func (s *Stations) send(ctx context.Context, readings []reading.Reading, tally *
 		})
 	}
 	return sending.Wait()
+}
+
+// settle sends readings, and sends those that were shed again for as long as they can count.
+// A backlog is read far faster than stations can take it, so they shed some of it even if they have room for the feed.
+func (s *Stations) settle(ctx context.Context, sender *client.Sender, readings []reading.Reading, tally *Tally) error {
+	for longest := firstPause; ; longest = min(2*longest, longestPause) {
+		statuses, err := sender.Send(ctx, readings)
+		pause := longest/2 + rand.N(longest/2)
+		openAfterPause := reading.SecondOf(time.Now().Add(pause - s.grace()).UnixMilli())
+		var again []reading.Reading
+		final := make([]reading.Status, 0, len(statuses))
+		for i, status := range statuses {
+			if status == reading.Shed && err == nil && readings[i].Second() >= openAfterPause {
+				again = append(again, readings[i])
+			} else {
+				final = append(final, status)
+			}
+		}
+		if tally.addStatuses(final); len(again) == 0 {
+			return err
+		}
+		readings = again
+		select {
+		case <-time.After(pause):
+		case <-ctx.Done():
+		}
+	}
 }
