@@ -89,7 +89,7 @@ class Aimed(Faults):
             time.sleep(LEASE_S + 2)
             self.replace_groups()
             self.demand_service("from the new logs", 2 * RESUME_S)
-            self.record.write("given up")
+            self.record.write("given up", before=now_ms())
         self.in_doubt = start - 3000, now_ms()
         return "replace the groups of " + " ".join(island)
 
@@ -100,9 +100,10 @@ class Aimed(Faults):
         with self.cut(island):
             time.sleep(LEASE_S + 2)
             twin = self.local.duplicate(island[0])
-            time.sleep(LEASE_S + 3)
+            time.sleep(3 * LEASE_S + 5)  # until it counts as healthy
             self.replace_groups()
             time.sleep(LEASE_S)
+        self.record.write("given up", before=now_ms() - 45_000)
         self.demand("F2", f"the old {island[0]} stops", lambda: not is_running(self.local.nodes[island[0]]["pid"]), RESUME_S)
         self.local.forget(island[:1])
         self.demand_service("after the cut", 2 * RESUME_S)

@@ -7,6 +7,7 @@ import sys
 from collections import Counter, defaultdict
 from datetime import datetime
 from fractions import Fraction
+from functools import cache, cached_property
 
 import geometry
 from town import BIN_S
@@ -112,8 +113,8 @@ class Check:
         return any(fault["in_doubt"][0] <= end and start < fault["in_doubt"][1] for fault in self.of["fault"] if "in_doubt" in fault)
 
     def is_given_up(self, time_ms):
-        """After replace-group, the fate of no earlier reading can be looked up."""
-        return any(time_ms < line["at"] for line in self.of["given up"])
+        """A reading cannot be looked up after replace-group, or after an outage that outlasts its horizon."""
+        return any(time_ms < line["before"] for line in self.of["given up"])
 
     def is_query_in_doubt(self, name, end):
         return self.is_in_doubt(end - self.queries[name]["body"]["window_s"] * 1000, end)
@@ -179,11 +180,28 @@ class Check:
             window = window or self.truth.view(query)(answer["end_ms"] - query["window_s"] * 1000, answer["end_ms"])
             self.judge_numbers(query, answer, *window)
 
+    @cached_property
+    def mostly_late(self):
+        """The seconds in which some station's part of the city had lately got more late readings than timely ones, with some slack."""
+        stations = self.of["begin"][0]["stations"]
+        stretch = math.cos(math.radians(stations[0][1] / 1e7))
+        nearest = cache(lambda x, y: min(range(len(stations)), key=lambda n: math.hypot((x - stations[n][0]) * stretch, y - stations[n][1])))
+        late, timely = Counter(), Counter()
+        for batch in self.of["readings"]:
+            for (_, time_ms, x, y, _), verdict in zip(batch["readings"], batch["verdicts"]):
+                if batch["at"] > time_ms // 1000 * 1000 + 1500 and verdict in ("late", "shed", "unknown"):
+                    late.update((batch["sent"] // 1000 + ahead, nearest(x, y)) for ahead in range(5))
+                elif verdict == "saved" and batch["sent"] < time_ms + 500:
+                    timely[batch["sent"] // 1000, nearest(x, y)] += 1
+        return {second for (second, station), count in late.items() if count >= 20 and count > 2 * timely[second, station]}
+
     def judge_observed(self, query, answer):
         start, end, observed = answer["start_ms"], answer["end_ms"], answer.get("observed", -1)
         self.hold("O1", 0 <= observed <= 1, answer)
         if start > self.of["begin"][0]["at"] + 3000 and not self.faults_during(start, end + 1500):
-            self.hold("O1", observed == 1, "no fault", answer)
+            is_excused = observed < 1 and any(second in self.mostly_late for second in range(start // 1000, end // 1000))
+            self.notes["answers partly observed beside late readings"] += is_excused
+            self.hold("O1", observed == 1 or is_excused, "no fault", answer)
         for outage in self.of["outage"]:
             lost_s = min(end, outage["at"] - 500) // 1000 - max(start, outage["from"] + 1000) // 1000
             if lost_s > 0 and outage["at"] - outage["from"] > 2100 and query["area"] == self.queries["census"]["body"]["area"]:

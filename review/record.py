@@ -53,7 +53,8 @@ class Recorder:
 
     def start(self, changes=True):
         random = Random(f"standing {self.seed}")
-        self.record.write("begin", seed=self.seed, box=self.town.box)
+        stations = self.cluster.insist(Random(), "GET", "/v1/city")[0].body["stations"]
+        self.record.write("begin", seed=self.seed, box=self.town.box, stations=[(station["lon"] * 1e7, station["lat"] * 1e7) for station in stations])
         for number, gateway in enumerate(self.cluster.gateways):
             self.spawn(self.listeners, self.subscribe, f"steady-{number}", [], "id", [gateway])
         self.put(random, "census", self.census(window=1))
