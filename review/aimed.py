@@ -133,22 +133,21 @@ class Aimed(Faults):
         return f"cut the stations off from {cut_off}, and kill {partner}"
 
     def overload(self):
-        """The uplinks are far too narrow for a while, so stations shed readings. One dies meanwhile, and another is paused."""
+        """For a while the traffic is far too much for the uplinks. One station is paused meanwhile, and another dies."""
         stations = self.local.named("station")
-        for flags in (["--uplink-mbit", "0.3"], []):
-            for name in stations:
-                self.local.kill([name])
-                self.local.restart([name], flags)
-                if flags:
-                    self.local.await_health()
-            if flags:
-                start = now_ms()
-                self.senders.rate *= 10
-                time.sleep(LEASE_S + 5)
-                self.record.write("overload", span=[start + 3000, now_ms() - 2000])
-                self.pause(self.random.sample(stations, 1))
-                self.outage(self.random.sample(stations, 1))
-                self.senders.rate //= 10
+        for name in stations:
+            self.local.kill([name])
+            self.local.restart([name], ["--uplink-mbit", "1"])
+            self.local.await_health()
+        start = now_ms()
+        self.senders.rate *= 15
+        time.sleep(LEASE_S)
+        self.record.write("overload", span=[start + 3000, now_ms() - 2000])
+        self.pause(self.random.sample(stations, 1))
+        self.outage(self.random.sample(stations, 1))
+        time.sleep(LEASE_S / 2)
+        self.senders.rate //= 15
+        self.record.write("given up", before=now_ms())
         self.demand_service("after the overload", RESUME_S)
         return "overload every uplink"
 

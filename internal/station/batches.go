@@ -81,7 +81,7 @@ func (m *member) ack(to acks.Origin, b packed.Batch, statuses []reading.Status) 
 
 func (m *member) ackLookup(to acks.Origin, b packed.Batch, statuses []reading.Status) {
 	if m.ack(to, b, statuses); m.leader != nil {
-		m.leader.observed.NoteLookup(statuses)
+		m.leader.observed.NoteLookup(b.Second(), statuses)
 	}
 }
 

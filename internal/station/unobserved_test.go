@@ -186,6 +186,32 @@ func TestAFeedThatIsWhollyLateDoesNotLookLikeEmptyRoads(t *testing.T) {
 	}
 }
 
+func TestResendsOfWhatWasShedAreNotTakenForALateFeed(t *testing.T) {
+	w := newTestCluster(t, 1)
+	w.Run(5 * time.Second)
+	leader := w.nodes[0].station
+	idle := leader.meter
+	leader.meter = admission.Meter{Usage: func(now node.Now) node.Usage { return node.Usage{Uplink: 2 * now.Mono, UplinkLimit: 1} }}
+	w.Run(time.Second)
+	w.runTo(100 * ms)
+	second := w.Second()
+	shed := make([]reading.Reading, 50)
+	for i := range shed {
+		shed[i] = w.reading(w.view.City.CellsOf(0)[0], w.Millis())
+	}
+	w.nodes[0].offer(shed...)
+	for resend := range 12 { // the first are shed again, and the others late
+		if w.Run(time.Second); resend == 6 {
+			leader.meter = idle
+		}
+		w.nodes[0].offer(shed...)
+	}
+	w.Run(4 * time.Second)
+	if got := w.unobservedOf(0); !slices.Equal(got, []reading.Second{second}) {
+		t.Errorf("readings of %d were shed, and %v are unobserved", second, got)
+	}
+}
+
 // The simulation objects only to a reading that is called late inside its grace, so it accepts this refusal without looking further.
 func TestAReadingThatTheSealOvertakesIsUnknownThenLateAndItsSecondUnobserved(t *testing.T) {
 	w := newTestCluster(t, 1)

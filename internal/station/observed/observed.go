@@ -28,6 +28,7 @@ const (
 // A Tracker lasts for one leader's term. Its methods take the newest second that is closed, whose frame must not change.
 type Tracker struct {
 	schedule *rounds.Schedule
+	horizon  reading.Second // of resends
 
 	lastRound time.Duration
 	resumed   time.Duration // when the leader took the lead, or came out of a stall
@@ -37,6 +38,8 @@ type Tracker struct {
 	second reading.Second       // the present one
 	onTime int                  // readings that came in it
 	late   [LateSeconds + 1]int // readings that came too late, in it and in each before
+	// troubled is the newest second of an outage, or in which readings were shed. Resends of those are no sign of a late feed.
+	troubled reading.Second
 
 	// These are yet to be proposed.
 	outages []ledger.Unobserved
@@ -44,8 +47,8 @@ type Tracker struct {
 }
 
 // New returns the tracker of a leader that has just taken the lead.
-func New(now node.Now, schedule *rounds.Schedule) *Tracker {
-	return &Tracker{schedule: schedule, lastRound: now.Mono, resumed: now.Mono}
+func New(now node.Now, schedule *rounds.Schedule, resendHorizonS int) *Tracker {
+	return &Tracker{schedule: schedule, horizon: reading.Second(resendHorizonS), lastRound: now.Mono, resumed: now.Mono}
 }
 
 // NoteRound detects when the leader itself has been held up, or without a lease.
@@ -72,19 +75,29 @@ func (t *Tracker) NoteOutage(now node.Now, quorumTime int64, first, lastSeal, cl
 	outage := ledger.Unobserved{From: max(lastSeal, closed) + 1, Through: reading.SecondOf(resumed - 1)}
 	if outage.From <= outage.Through && (t.stalled || lastSeal < first || -t.schedule.UntilSeal(lastSeal, resumed) > maxHarmlessOutage) {
 		t.outages = append(t.outages, outage)
+		if lastSeal >= first {
+			t.troubled = max(t.troubled, outage.Through)
+		}
 	}
 }
 
 // NoteShed is called when readings of a second were turned away for lack of room.
 // Those of a second that has not begun can still be sent again in time.
 func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings int, closed reading.Second) {
-	switch i := slices.IndexFunc(t.shed, func(s ledger.Shed) bool { return s.Second == second }); {
-	case second <= closed:
+	switch present := t.schedule.Second(now); {
+	case second > present:
+	case second > closed:
+		t.troubled = max(t.troubled, second)
+		t.charge(second, readings)
+	case present > t.troubled+t.horizon: // A router does not say how old they were.
 		t.late[0] += readings
-	case second > t.schedule.Second(now):
-	case i >= 0:
+	}
+}
+
+func (t *Tracker) charge(second reading.Second, readings int) {
+	if i := slices.IndexFunc(t.shed, func(s ledger.Shed) bool { return s.Second == second }); i >= 0 {
 		t.shed[i].Readings += uint32(readings)
-	default:
+	} else {
 		t.shed = append(t.shed, ledger.Shed{Second: second, Readings: uint32(readings)})
 	}
 }
@@ -92,10 +105,10 @@ func (t *Tracker) NoteShed(now node.Now, second reading.Second, readings int, cl
 // NoteOnTime counts readings that can be saved.
 func (t *Tracker) NoteOnTime(readings int) { t.onTime += readings }
 
-// NoteLookup counts the late readings among some that were looked up.
-func (t *Tracker) NoteLookup(statuses []reading.Status) {
+// NoteLookup counts the late readings among some of one second that were looked up.
+func (t *Tracker) NoteLookup(second reading.Second, statuses []reading.Status) {
 	for _, status := range statuses {
-		if status == reading.Late {
+		if status == reading.Late && second > t.troubled {
 			t.late[0]++
 		}
 	}
@@ -109,8 +122,8 @@ func (t *Tracker) expectLate(now node.Now, closed reading.Second) {
 		return
 	}
 	copy(t.late[1:], t.late[:])
-	if expected := slices.Min(t.late[1:]); expected >= minLate && expected > t.onTime {
-		t.NoteShed(now, second-1, expected, closed)
+	if expected := slices.Min(t.late[1:]); expected >= minLate && expected > t.onTime && second-1 > closed {
+		t.charge(second-1, expected)
 	}
 	t.second = second
 	t.late[0], t.onTime = 0, 0
