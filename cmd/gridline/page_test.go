@@ -176,7 +176,7 @@ func (v pageTest) lookBackBeforeTheClusterBegan() {
 	check(v.t, err)
 	v.sees("#query-list", `long\s+[\d.]+ mph.*\d+% recorded.*long-racing\s+Not recorded`)
 	v.run(`location.hash = "query=long-racing"`)
-	v.sees("#readout", `Not recorded.*only \d+% recorded`)
+	v.sees("#readout", `Not recorded.*only (under )?\d+% recorded`)
 	v.paints("#chart", "#8a6d3b")
 	for _, id := range []string{"long", "long-racing"} {
 		check(v.t, v.apiClient.DeleteQuery(v.t.Context(), id))

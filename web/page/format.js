@@ -85,7 +85,7 @@ export function describeUsage({ cores, memory_bytes, service, reason }) {
 const WELL_OBSERVED = 0.9;
 
 export const poorlyObserved = ({ observed }) => observed < WELL_OBSERVED;
-export const observedShare = ({ observed }) => `${Math.floor(100 * observed)}% recorded`;
+export const observedShare = ({ observed }) => `${observed > 0 && observed < 0.01 ? "under 1" : Math.floor(100 * observed)}% recorded`;
 
 // numberless returns the kind of an answer that has no number, and nothing for one that has.
 export const numberless = (answer) => NUMBERLESS[answer.status !== "ok" && poorlyObserved(answer) ? "unobserved" : answer.status];
