@@ -18,8 +18,31 @@ The mean flatters the canvas: it freezes once a second, at each new picture. The
 One stretched image would have been simpler still, but Mercator's rows are not evenly spaced, so each row is placed by itself.
 
 With 400 stations and 5,000 queries on the same machine as the browser, at a load average of about 500, the page gave 46 frames
-a second. It lists, outlines and follows only 100 queries at a time. It does fetch every query's area, which will not do
-for 100,000: the API has no paging.
+a second.
+
+## Colouring 100,000 streets
+
+The page used to fetch every query, which takes a gateway 1.5 s for 108,240 of them. It now loads the 3,000 largest in view, polls their newest answers, and paints them on one canvas.
+A stream for all of them was not built: it would carry every window, while a map wants only the newest, and it ends with 404 when one query of the list is deleted. Only the chosen query has a stream.
+
+On a made-up city of 108,240 queries and 30,000 readings a second, dragging the map for 62 s in Chromium with no graphics card (one run, on a machine at a load average of about 130):
+
+| in view | frames a second | p99 of a frame | worst frame |
+|---|---|---|---|
+| the whole city | 49 | 117 ms | 167 ms |
+| a district | 47 | 117 ms | 200 ms |
+
+It was not measured on an idle machine. A corridor's box grows with its width, so "largest" tends to mean main roads, which is what a far view should show.
+
+A colour is taken from the end of the band that is nearest to the limit, or to the usual speed. The middle of the band would mark some streets as over the limit that are not.
+
+## Moving to another gateway
+
+A page may not call another origin unless that origin allows it. Allowing only the gateways' own addresses would fail for anybody who reaches the first by a name or a tunnel.
+So `/v1/` allows every origin, but only while the cluster has tokens: there are no cookies, so a strange site has nothing to ride on. The price is that the page's policy now lets it connect anywhere;
+it could already fetch images from anywhere. With its gateway frozen, the page's figures stood still for 5.3 s, and its chart lost no window.
+
+"Usual at this hour" was at first asked once an hour. A page opened in the demo's first seconds, before the history was imported, then stayed grey for that hour. The browser test found it.
 
 ## What the screenshots showed
 
