@@ -36,7 +36,7 @@ We guessed that finding the nearest segment would be the cost. It was mispredict
 
 The compact form moves each reading to a cheap point that lies in the same clips. That would have moved some to another segment, silently, so the headings that each corridor asks for are now part of what a point must keep.
 
-`gridline-lab bench --profile streets --seed 1 --seconds 60`, one run on 16 cores: p50 708 ms, p99 1,170 ms, every window complete, none of 3,737 checked answers wrong, and 4.2 cores at the two mergers.
+`gridline-lab bench --profile streets --seed 1 --seconds 60`, one run on 16 cores: p50 708 ms, p99 1,170 ms, every window complete, none of 3,737 checked answers wrong, and 4.2 cores at the two mergers. The client's parser was still slow then; see below.
 
 ## Weighing by distance
 
@@ -50,7 +50,16 @@ An entry held at most 2¹⁸, and a greater weight took several. A quarter of an
 The sketch's own mean is not exact: a planted bug that took it from the sample gave 14.985 for 14.940. So every pane has the exact sum beside it, and every query pays for that, since every answer has a mean.
 A tile's sum is that of its halves. The clipped speeds of a query lie end to end, and are summed in one pass, sixteen at a time.
 
-The sums are 2 to 3% of the time that making panes takes.
+The sums are 2 to 3% of the time that making panes takes. `gridline-lab bench --profile city --seconds 60 --seed N` on 16 cores, at `67c3d22` and at `9b0b4ef`:
+
+| seed | mergers' cores before | after | p50 before | after | p99 before | after |
+|---|---|---|---|---|---|---|
+| 1 | 0.648 | 0.745 | 521 | 526 | 714 | 634 |
+| 2 | 0.711 | 0.725 | 521 | 525 | 579 | 622 |
+| 3, with the two mends below | 0.689 | 0.711 | 520 | 521 | 585 | 569 |
+
+We had looked only at the mergers, but the 5 ms were in the Go client: `mean_mps` made every answer miss its fast parser, and take 11 µs in place of 0.6. The other mend writes a run in place, since the longer one stalled the processor when it was copied.
+So unfiltered queries do pay, about 3% of the mergers' CPU, which is less than runs differ by.
 
 A pane grew from 207 to 211 bytes. Delivery as panes grew by 0.2% for `city`, and by 7% in the case with the smallest panes (`go test ./internal/quantile/form -run - -bench City`). Prefetching the border's shares, to win the time back, gained nothing and was dropped.
 
