@@ -47,6 +47,7 @@ type Gateway struct {
 	maxKey    uint64 // keys only grow, so a query with a greater one has not reached this gateway yet
 	orphans   orphans
 	ringBytes int
+	unread    int // bytes of the deleted queries that some subscriber has yet to read to the end
 	// The view's revision when its queries last changed. An older view may show some that have been deleted.
 	queriesRevision int64
 
@@ -89,6 +90,9 @@ func (g *Gateway) ApplyView(now node.Now, v *view.View, u *view.Update) {
 	}
 	if len(u.Queries.Put) > 0 || len(u.Queries.Drop) > 0 {
 		g.queriesRevision = v.Revision
+	}
+	if len(u.Queries.Put) > 0 {
+		g.limitUnread()
 	}
 	for _, id := range u.Queries.Drop {
 		if _, back := v.Queries[id]; !back && g.byID[id] != nil {
@@ -138,7 +142,18 @@ func (g *Gateway) dropRing(r *windowRing) {
 	delete(g.byKey, r.Key)
 	g.ringBytes -= len(r.entries)
 	r.deleted = true
+	g.unread += r.unreadBytes()
 	r.wakeCursors()
+}
+
+// limitUnread lets go of the deleted queries once they take too much memory. The coordinators have given
+// their room to new queries, so a subscriber that reads nothing could otherwise hold any number of them.
+func (g *Gateway) limitUnread() {
+	if g.Memory > 0 && g.unread > g.Memory/4 {
+		for _, s := range g.subscribers {
+			s.skipDeleted()
+		}
+	}
 }
 
 // Receive handles a merger's message.

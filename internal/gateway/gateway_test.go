@@ -311,3 +311,22 @@ func TestAWindowFromBeforeTheGatewayBeganIsNotBlamedOnTheMergers(t *testing.T) {
 		t.Errorf("got %+v", e)
 	}
 }
+
+func TestAStalledSubscriberHoldsOnlySoManyDeletedQueries(t *testing.T) {
+	h, q, stalled := begin(t)
+	h.g.Memory = 40 * MemoryFor(&q, 500)
+	reading := h.subscribe(Subscription{Queries: []string{"churn"}})
+	for range 100 {
+		churn := h.add("churn", 11, 1)
+		h.answer(11, 11, churn)
+		h.drop("churn")
+		h.expect(reading, "churn ok 11")
+	}
+	if len(stalled.cursors) > 20 {
+		t.Errorf("it holds %d queries", len(stalled.cursors))
+	}
+	h.answer(11, 12, q)
+	if events := drain(stalled); events[len(events)-1].Answer.End != testStart+12 || h.g.unread != 0 {
+		t.Errorf("%d bytes are held after %+v", h.g.unread, events)
+	}
+}

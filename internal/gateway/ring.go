@@ -71,6 +71,15 @@ func newWindowRing(q Query, grace int64, capacity int) *windowRing {
 	return r
 }
 
+// unreadBytes is the memory that only the cursors of a deleted query keep in use.
+func (r *windowRing) unreadBytes() int {
+	const perCursor = int(unsafe.Sizeof(cursor{})) + 3*8 // with its place in three lists
+	if !r.deleted || len(r.cursors) == 0 {
+		return 0
+	}
+	return max(r.Kept, len(r.entries)) + perCursor*len(r.cursors)
+}
+
 // step is the time from one window's end to the next.
 func (r *windowRing) step() reading.Second { return reading.Second(r.Refresh) }
 

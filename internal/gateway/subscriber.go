@@ -138,11 +138,24 @@ func (s *Subscriber) attach(r *windowRing, next reading.Second) {
 }
 
 func (s *Subscriber) detach(c *cursor) {
+	s.gateway.unread -= c.ring.unreadBytes()
 	s.cursors[len(s.cursors)-1].inSubscriber = c.inSubscriber
 	s.cursors = swapOut(s.cursors, c.inSubscriber)
 	c.ring.cursors[len(c.ring.cursors)-1].inRing = c.inRing
 	c.ring.cursors = swapOut(c.ring.cursors, c.inRing)
 	s.gateway.cursors--
+	s.gateway.unread += c.ring.unreadBytes()
+}
+
+// skipDeleted gives up what is left to read of deleted queries, as resuming would.
+func (s *Subscriber) skipDeleted() {
+	s.ready = slices.DeleteFunc(s.ready, func(c *cursor) bool {
+		if c != nil && c.ring.deleted {
+			s.detach(c)
+		}
+		return c == nil || c.ring.deleted
+	})
+	s.head = 0
 }
 
 func swapOut(cursors []*cursor, i int32) []*cursor {

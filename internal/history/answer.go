@@ -3,9 +3,11 @@ package history
 import (
 	"cmp"
 	"context"
+	"errors"
 	"runtime"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"golang.org/x/sync/errgroup"
 
@@ -17,6 +19,12 @@ import (
 
 // Queries are summed a chunk at a time. A chunk has at most so many queries and, unless one query has more, so many steps in all.
 const chunkQueries, chunkSteps = 256, 2048
+
+// maxWeight keeps a step's sums from overflowing. Only made-up counts come near it, and a bin that would exceed it is taken as missing.
+const maxWeight = 1 << 62
+
+// ErrTooLarge is the error of a request whose sums would exceed MaxBytes.
+var ErrTooLarge = errors.New("it needs more memory than this gateway has for one request")
 
 // An Answer is about one step of one query.
 type Answer struct {
@@ -44,11 +52,14 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 
 	// Half of the cores are left to live answers.
 	workers := max(2, min(8, runtime.GOMAXPROCS(0)/2))
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	memory := &allowance{most: int64(h.MaxBytes), cancel: cancel}
 	all, chunkCtx := errgroup.WithContext(ctx)
 	all.SetLimit(workers)
 	for _, indexes := range chunks {
 		all.Go(func() error {
-			c := newChunk(queries, indexes, p, emit)
+			c := newChunk(queries, indexes, p, emit, memory)
 			days, ctx := errgroup.WithContext(chunkCtx)
 			days.SetLimit(max(1, workers/len(chunks)))
 			for i, midnight := range midnights {
@@ -67,7 +78,25 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 			return err
 		})
 	}
-	return all.Wait()
+	if err := all.Wait(); !memory.exceeded.Load() {
+		return err
+	}
+	return ErrTooLarge
+}
+
+// An allowance is the memory for the sums of one request. A sum that lacks a bin is held until the end of its chunk.
+type allowance struct {
+	most     int64
+	used     atomic.Int64
+	exceeded atomic.Bool
+	cancel   func()
+}
+
+func (a *allowance) add(bytes int) {
+	if bytes != 0 && a.most > 0 && a.used.Add(int64(bytes)) > a.most {
+		a.exceeded.Store(true)
+		a.cancel()
+	}
 }
 
 // A chunk is the sums of some queries. Several goroutines may add to it, each for a day of its own.
@@ -77,6 +106,7 @@ type chunk struct {
 	period  *Period
 	want    selection
 	emit    func(*Answer)
+	memory  *allowance
 	sums    []sum // by query and step
 }
 
@@ -87,8 +117,8 @@ type sum struct {
 	unobserved     float64
 }
 
-func newChunk(queries []*view.Query, indexes []int, p *Period, emit func(*Answer)) *chunk {
-	c := &chunk{queries: queries, indexes: indexes, period: p, want: selection{from: p.from, to: p.to}, emit: emit, sums: make([]sum, len(indexes)*p.Steps())}
+func newChunk(queries []*view.Query, indexes []int, p *Period, emit func(*Answer), memory *allowance) *chunk {
+	c := &chunk{queries: queries, indexes: indexes, period: p, want: selection{from: p.from, to: p.to}, emit: emit, memory: memory, sums: make([]sum, len(indexes)*p.Steps())}
 	for _, i := range indexes {
 		c.want.generations = append(c.want.generations, queries[i].FirstKey())
 	}
@@ -105,7 +135,12 @@ func (c *chunk) add(b *Bin) {
 	s := &c.sums[query*c.period.Steps()+step]
 	s.Lock()
 	defer s.Unlock()
+	if b.Weight > maxWeight-s.window.Totals().Weight || c.memory.exceeded.Load() {
+		return
+	}
+	before := s.window.Size()
 	s.window.AddEntries(b.Speeds, b.Weights, b.Slack, sketch.Totals{Count: b.Count, Weight: b.Weight, Sum: b.Sum})
+	c.memory.add(s.window.Size() - before)
 	s.unobserved += 1 - b.Observed
 	if b.ImportedMS != 0 {
 		s.imported++
@@ -136,6 +171,7 @@ func (c *chunk) answer(query, step int, s *sum) {
 		a.Imported = share(float64(s.imported))
 		s.window.Answer(c.queries[a.Query], &a.Answer)
 	}
+	c.memory.add(-s.window.Size())
 	s.window.Reset()
 	c.emit(a)
 }

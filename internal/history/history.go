@@ -24,6 +24,8 @@ type History struct {
 	Store   store.Store
 	Cluster string // names its folder, since another cluster numbers its queries afresh
 	Log     *slog.Logger
+
+	MaxBytes int // that the sums of one call of Answer may take; 0 for no limit
 }
 
 // A Bin is one query's readings of some seconds, and a row of a file.

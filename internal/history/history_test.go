@@ -184,6 +184,36 @@ func TestAStepWithMissingBinsIsIncompleteUnlessPartial(t *testing.T) {
 	}
 }
 
+func TestSumsThatLackBinsAreHeldOnlyWithinTheMemory(t *testing.T) {
+	f := newFixture(t)
+	f.MaxBytes = 1 << 20
+	var bins []Bin
+	for hours := range 200 {
+		bins = append(bins, f.bin(f.queries[0], tuesday.Add(time.Duration(hours)*time.Hour), 1, []uint16{16380}))
+	}
+	f.check(f.Write(t.Context(), bins))
+	for step, want := range map[int64]error{binS: nil, 3600: ErrTooLarge} {
+		p, err := NewPeriod(&api.HistoryRequest{FromMS: tuesday.UnixMilli(), ToMS: tuesday.Add(200 * time.Hour).UnixMilli(), StepS: step}, binS)
+		if f.check(err); !errors.Is(f.Answer(t.Context(), f.queries, p, func(*Answer) {}), want) {
+			t.Errorf("steps of %d s do not give %v", step, want)
+		}
+	}
+}
+
+func TestAStepWhoseWeightWouldOverflowIsIncomplete(t *testing.T) {
+	f := newFixture(t)
+	var bins []Bin
+	for i := range 4 {
+		b := f.bin(f.queries[0], tuesday.Add(time.Duration(i)*binS*time.Second), 1, []uint16{0})
+		b.Count, b.Weight, b.Weights[0] = maxWeight, maxWeight, maxWeight
+		bins = append(bins, b)
+	}
+	f.check(f.Write(t.Context(), bins))
+	if a := f.ask(api.HistoryRequest{FromMS: tuesday.UnixMilli(), ToMS: tuesday.Add(time.Hour).UnixMilli()})[0][0]; a.Status != answer.Incomplete {
+		t.Errorf("%+v", a)
+	}
+}
+
 func TestARecordedBinBeatsImportsAndALaterImportAnEarlierOne(t *testing.T) {
 	f := newFixture(t)
 	q, last := f.queries[0], tuesday.Add(-binS*time.Second)

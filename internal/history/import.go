@@ -1,6 +1,7 @@
 package history
 
 import (
+	"context"
 	"errors"
 	"math"
 
@@ -37,4 +38,20 @@ func Imported(q *view.Query, counts *api.ImportedBin, seconds int, importedMS in
 	exact, err := sketch.PaneOf(entries, 0, totals)
 	b.Fill(sketch.Merge(q.Epsilon, exact))
 	return b, err
+}
+
+// MostFiles returns the greatest number of files that the day of any of some bins has.
+func (h *History) MostFiles(ctx context.Context, bins []Bin) (most int, _ error) {
+	listed := map[reading.Second]bool{}
+	for i := range bins {
+		if midnight := bins[i].Start() / day * day; !listed[midnight] {
+			listed[midnight] = true
+			entries, err := h.Store.List(ctx, h.folderOf(midnight))
+			if err != nil {
+				return 0, err
+			}
+			most = max(most, len(entries))
+		}
+	}
+	return most, nil
 }

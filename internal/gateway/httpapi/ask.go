@@ -44,11 +44,12 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	if err != nil {
 		return nil, err
 	}
-	q, err := h.compileQuestion(ctx, in.Body, c)
-	if err == nil {
-		err = h.acquireQuota(ctx)
+	if err := h.acquireQuota(ctx); err != nil { // first, or any number of questions could wait to be compiled
+		return nil, err
 	}
+	q, err := h.compileQuestion(ctx, in.Body, c)
 	if err != nil {
+		h.releaseQuota(ctx)
 		return nil, err
 	}
 	defer func() { go h.deleteQuestion(context.WithoutCancel(ctx), q.ID) }()
@@ -80,7 +81,7 @@ func (h *questionHandlers) ask(ctx context.Context, in *struct{ Body api.Questio
 	}
 }
 
-// acquireQuota counts a question against the token's limit and the gateway's, until deleteQuestion releases both.
+// acquireQuota counts a question against the token's limit and the gateway's.
 func (h *questionHandlers) acquireQuota(ctx context.Context) error {
 	principal := access.PrincipalOf(ctx)
 	if err := principal.Acquire(access.Questions, 1); err != nil {
@@ -98,6 +99,10 @@ func (h *questionHandlers) acquireQuota(ctx context.Context) error {
 // deleteQuestion deletes a question's query. If that fails, the leader deletes it later.
 func (h *questionHandlers) deleteQuestion(ctx context.Context, id string) {
 	_ = h.backend.control.DeleteQuery(ctx, id)
+	h.releaseQuota(ctx)
+}
+
+func (h *questionHandlers) releaseQuota(ctx context.Context) {
 	<-h.asking
 	access.PrincipalOf(ctx).Release(access.Questions, 1)
 }

@@ -22,8 +22,9 @@ import (
 // exportLimit ends an export whose reader is too slow to finish within the answers that are kept.
 const exportLimit = 10 * time.Minute
 
-// exportedBytes is what an answer counts against a token's rate, besides its real bytes. Those may be few, but are no less work to make.
-const exportedBytes = 300
+// An answer counts this much against a token's rate, or each of its rows if that is more, besides its real bytes.
+// Those may be few, but are no less work to make.
+const bytesPerAnswer, bytesPerRow = 300, 100
 
 // exportHandlers serve recent answers as tables and as Prometheus metrics.
 type exportHandlers struct {
@@ -64,17 +65,23 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 	if in.after == nil {
 		in.AfterMS = millis - (5 * time.Minute).Milliseconds()
 	}
+	principal := access.PrincipalOf(ctx)
+	if err := principal.Acquire(access.Exports, 1); err != nil {
+		return nil, err
+	}
 	f, err := h.backend.subscribeWithinLimits(ctx, gateway.Subscription{Queries: in.Queries, After: reading.SecondOf(in.AfterMS)})
 	if err != nil {
+		principal.Release(access.Exports, 1)
 		return nil, err
 	}
 	return &huma.StreamResponse{Body: func(ctx huma.Context) {
+		defer principal.Release(access.Exports, 1)
 		defer f.close()
 		_, w := humago.Unwrap(ctx)
 		w.Header().Set("Content-Type", export.Formats[in.Format].MediaType)
 		w.Header().Set("Content-Disposition", "attachment; filename=answers."+in.Format)
 		_ = http.NewResponseController(w).SetWriteDeadline(time.Now().Add(exportLimit))
-		if f.copyTo(export.Formats[in.Format].New(w), reading.SecondOf(millis), access.PrincipalOf(ctx.Context())) != nil {
+		if f.copyTo(export.Formats[in.Format].New(w), reading.SecondOf(millis), principal) != nil {
 			panic(http.ErrAbortHandler) // so that the client cannot mistake a truncated table for a complete one
 		}
 	}}, nil
@@ -84,13 +91,14 @@ func (h *exportHandlers) export(ctx context.Context, in *struct {
 func (f *feed) copyTo(table export.Writer, last reading.Second, principal *access.Principal) error {
 	for {
 		events, err := f.read()
-		principal.ThrottleOutput(exportedBytes * len(events))
+		bytes := 0
 		for i := 0; err == nil && i < len(events); i++ {
 			if e := &events[i]; e.Answer.End <= last || e.Gap != "" && e.GapFrom <= last {
 				err = table.Write(new(answerOf(e)))
+				bytes += max(bytesPerAnswer, bytesPerRow*(len(e.Answer.Values)+len(e.Answer.Above)))
 			}
 		}
-		if err != nil {
+		if principal.ThrottleOutput(bytes); err != nil {
 			return err
 		}
 		if !f.full(events) {

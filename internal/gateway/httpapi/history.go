@@ -9,6 +9,7 @@ import (
 	"slices"
 	"strings"
 	"time"
+	"unsafe"
 
 	"github.com/danielgtaylor/huma/v2"
 
@@ -18,6 +19,7 @@ import (
 	"github.com/gridline/gridline/internal/history/store"
 	"github.com/gridline/gridline/internal/model/city"
 	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/access"
 	"github.com/gridline/gridline/internal/platform/node"
 )
 
@@ -160,20 +162,29 @@ func (h *historyHandlers) answer(ctx context.Context, r *api.HistoryRequest, fie
 	if err != nil {
 		return nil, err
 	}
-	period, err := history.NewPeriod(r, c.HistoryBinS)
+	var period *history.Period
+	access.PrincipalOf(ctx).RunExpensive(func() { period, err = history.NewPeriod(r, c.HistoryBinS) }) // centuries take seconds
 	if bad, ok := errors.AsType[*history.FieldError](err); ok {
 		return nil, invalid(fields.prefix+bad.Field, "%s", bad.Problem)
 	}
-	asked, err := askOf(queries, r, period.Steps(), fields)
+	asked, replyBytes, err := askOf(queries, r, period.Steps(), fields)
 	if err != nil {
 		return nil, err
 	}
 	answers, err := useStore(ctx, h, func(ctx context.Context, kept *history.History) ([]api.Answer, error) {
+		if most := h.backend.Memory / maxStoreUsers; most > 0 {
+			if kept.MaxBytes = most - replyBytes; kept.MaxBytes <= 0 {
+				return nil, history.ErrTooLarge
+			}
+		}
 		answers := make([]api.Answer, len(queries)*period.Steps())
 		return answers, kept.Answer(ctx, asked, period, func(a *history.Answer) {
 			answers[a.Query*period.Steps()+a.Step] = HistoryAnswer(&queries[a.Query], period, a)
 		})
 	})
+	if errors.Is(err, history.ErrTooLarge) {
+		return nil, invalid(fields.queries, "%v; ask for fewer queries or steps at a time", history.ErrTooLarge)
+	}
 	return &reply[api.History]{api.History{Answers: answers}}, err
 }
 
@@ -186,13 +197,13 @@ func HistoryAnswer(q *gateway.Query, period *history.Period, a *history.Answer) 
 }
 
 // askOf gives the queries the request's quantiles and thresholds, and checks that the reply will not be too large.
-func askOf(queries []gateway.Query, r *api.HistoryRequest, steps int, fields fieldNames) (asked []*view.Query, err error) {
+func askOf(queries []gateway.Query, r *api.HistoryRequest, steps int, fields fieldNames) (asked []*view.Query, replyBytes int, err error) {
 	if err := checkQuantiles(fields.quantiles, r.Quantiles); err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	thresholds, err := speedsOf(fields.thresholds, r.ThresholdsMPS)
 	if err != nil {
-		return nil, err
+		return nil, 0, err
 	}
 	values := 0
 	for i := range queries {
@@ -206,11 +217,12 @@ func askOf(queries []gateway.Query, r *api.HistoryRequest, steps int, fields fie
 		values += steps * (len(q.Quantiles) + len(q.Thresholds))
 		asked = append(asked, q)
 	}
-	if answers := steps * len(queries); answers > maxHistoryAnswers || values > maxHistoryValues {
-		return nil, invalid(fields.queries, "that makes %d answers with %d values, and the most are %d and %d; ask for fewer queries at a time",
+	answers := steps * len(queries)
+	if answers > maxHistoryAnswers || values > maxHistoryValues {
+		return nil, 0, invalid(fields.queries, "that makes %d answers with %d values, and the most are %d and %d; ask for fewer queries at a time",
 			answers, values, maxHistoryAnswers, maxHistoryValues)
 	}
-	return asked, nil
+	return asked, answers*int(unsafe.Sizeof(api.Answer{})) + values*int(unsafe.Sizeof(api.Value{})), nil
 }
 
 // find returns copies of the queries that a request names.

@@ -58,6 +58,16 @@ func TestTheHistoryRouteAnswersAsALiveQueryWould(t *testing.T) {
 	r.must(r.client(0).DeleteQuery(t.Context(), "a"))
 }
 
+func TestARequestForHistoryIsRefusedIfTheGatewayLacksTheMemory(t *testing.T) {
+	r := newHarness(t, 1)
+	r.gateways[0].Memory = 4 << 20
+	r.add("a")
+	request := api.HistoryRequest{FromMS: hourAgo - 100*300_000, ToMS: hourAgo, StepS: 300}
+	r.must(errorOf(r.client(0).History(t.Context(), request)))
+	request.FromMS = hourAgo - 10_000*300_000
+	r.refused(errorOf(r.client(0).History(t.Context(), request)), http.StatusUnprocessableEntity, "memory")
+}
+
 func TestAMalformedImportIsRefusedWhole(t *testing.T) {
 	r := newHarness(t, 1)
 	r.add("a")

@@ -1,16 +1,40 @@
 package httpapi
 
 import (
+	"bufio"
 	"bytes"
 	"encoding/json"
 	"errors"
+	"io"
 	"math"
 	"slices"
 	"strconv"
 
 	"github.com/danielgtaylor/huma/v2"
 	"github.com/go-json-experiment/json/jsontext"
+
+	"github.com/gridline/gridline/api"
 )
+
+// marshal writes history an answer at a time. Its text can be hundreds of megabytes, which encoding/json would hold several times over.
+func marshal(w io.Writer, v any) error {
+	h, ok := v.(api.History)
+	if !ok {
+		return huma.DefaultJSONFormat.Marshal(w, v)
+	}
+	out := bufio.NewWriterSize(w, 64<<10)
+	_, _ = out.WriteString(`{"answers":[`) // the writer keeps its first error
+	for i := range h.Answers {
+		if i > 0 {
+			_ = out.WriteByte(',')
+		}
+		if err := huma.DefaultJSONFormat.Marshal(out, &h.Answers[i]); err != nil {
+			return err
+		}
+	}
+	_, _ = out.WriteString("]}\n")
+	return out.Flush()
+}
 
 // unmarshal is json.Unmarshal, but takes 5.0 and 5e0 for the integer 5, as JSON Schema does and as some languages write it.
 func unmarshal(text []byte, v any) error {

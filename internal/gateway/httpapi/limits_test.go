@@ -3,10 +3,12 @@ package httpapi
 import (
 	"encoding/json"
 	"fmt"
+	"io"
 	"net/http"
 	"reflect"
 	"strings"
 	"testing"
+	"time"
 
 	"github.com/gridline/gridline/api"
 	"github.com/gridline/gridline/client"
@@ -102,6 +104,52 @@ func TestOneOffQuestionsAreLimitedForEachToken(t *testing.T) {
 		go func() { outcomes <- errorOf(c.Ask(t.Context(), question)) }()
 	}
 	r.refused(<-outcomes, http.StatusTooManyRequests, "questions")
+}
+
+func TestARefusedQuestionAndAFinishedExportGiveBackTheirQuotas(t *testing.T) {
+	r := newHarnessWithTokens(t)
+	token, err := r.as("root").CreateToken(t.Context(), "tenant", api.Grant{Rights: []string{api.RightRead, api.RightManage}})
+	r.must(err)
+	question := api.Question{Area: api.Box(50, 50, 51, 51), Quantiles: []float64{0.5}, WindowS: 1}
+	for range 20 {
+		r.refused(errorOf(r.as(token.Secret).Ask(t.Context(), question)), http.StatusUnprocessableEntity, "outside the city")
+		response := r.request("GET", "/v1/export", "", "Authorization", "Bearer "+token.Secret)
+		if text := r.text(response); response.StatusCode == http.StatusTooManyRequests {
+			t.Fatal(text)
+		}
+	}
+}
+
+func TestOnlyALargeBodyWaitsForItsTurnToBeDecoded(t *testing.T) {
+	for size, waits := range map[int]bool{1000: false, 100_000: true} {
+		body := &bodyInTurn{ReadCloser: io.NopCloser(strings.NewReader(strings.Repeat(" ", size))), principal: &access.Principal{}}
+		if _, err := io.ReadAll(body); err != nil || body.hasTurn != waits {
+			t.Errorf("%d bytes: %v, %v", size, body.hasTurn, err)
+		}
+		body.decoded()
+	}
+	r := newHarnessWithTokens(t)
+	c := r.tenant("tenant", api.Limits{BodyBytes: 32 << 10})
+	large := someQuery()
+	large.Area.Coordinates = []byte("[[" + strings.Repeat("[0,0],", 5000) + "[0.01,0],[0,0.01],[0,0]]]")
+	for range 10 { // a refusal too ends the turn, and gives back the quota
+		large.WindowS = 0
+		r.refused(errorOf(c.PutQuery(t.Context(), "q", large)), http.StatusUnprocessableEntity, "window_s")
+		large.WindowS = 1
+		r.must(errorOf(c.PutQuery(t.Context(), "q", large)))
+	}
+}
+
+func TestATokenCannotImportToADayThatHasTooManyFiles(t *testing.T) {
+	r, ctx := newHarnessWithTokens(t), t.Context()
+	c := r.tenant("tenant", api.Limits{})
+	r.must(errorOf(c.PutQuery(ctx, "a", someQuery())))
+	r.must(c.ImportHistory(ctx, twoBins("a")))
+	for i := range maxFilesOfDay {
+		r.must(r.files.Write(ctx, fmt.Sprintf("test/day=%s/%d", time.UnixMilli(hourAgo).UTC().Format(time.DateOnly), i), nil))
+	}
+	r.refused(c.ImportHistory(ctx, twoBins("a")), http.StatusTooManyRequests, "files")
+	r.must(r.as("root").ImportHistory(ctx, twoBins("a")))
 }
 
 func TestAQueryOrRuleIsItsOwnersAndAWebhookIsHiddenFromOthers(t *testing.T) {

@@ -34,7 +34,7 @@ func newRoutes() *routes {
 	config.SchemasPath = ""
 	config.CreateHooks = nil
 	config.Transformers = []huma.Transformer{rs.explainUnknownKeys, tidyProblem}
-	format := huma.Format{Marshal: huma.DefaultJSONFormat.Marshal, Unmarshal: unmarshal}
+	format := huma.Format{Marshal: marshal, Unmarshal: unmarshal}
 	config.Formats = map[string]huma.Format{"application/json": format, "json": format}
 	config.Components.SecuritySchemes = map[string]*huma.SecurityScheme{"token": {Type: "http", Scheme: "bearer"}}
 	rs.huma = humago.New(rs.mux, config)
@@ -65,6 +65,16 @@ func (rs *routes) serve(w http.ResponseWriter, r *http.Request) {
 	// so only those are read as JSON whatever their label.
 	if r.Method == http.MethodPut || r.Method == http.MethodPatch {
 		r.Header.Set("Content-Type", "application/json")
+	}
+	if p := access.PrincipalOf(r.Context()); p != nil && p.Limited() && r.ContentLength != 0 {
+		body, err := newBodyInTurn(r, p)
+		if err != nil {
+			writeProblem(w, http.StatusTooManyRequests, err.Error())
+			return
+		}
+		defer body.decoded()
+		r = r.WithContext(context.WithValue(r.Context(), bodyKey{}, body))
+		r.Body = body
 	}
 	rs.mux.ServeHTTP(w, r)
 }
@@ -103,6 +113,9 @@ func register[I, O any](rs *routes, o operation, handler func(context.Context, *
 		Errors: refusals, Responses: o.replies, MaxBodyBytes: o.maxBody, BodyReadTimeout: 30 * time.Second,
 		DefaultStatus: o.status, SkipValidateBody: o.unchecked, Security: []map[string][]string{{"token": o.right.Names()}},
 	}, func(ctx context.Context, in *I) (*O, error) {
+		if body, ok := ctx.Value(bodyKey{}).(*bodyInTurn); ok {
+			body.decoded()
+		}
 		out, err := handler(ctx, in)
 		return out, asProblem(err)
 	})

@@ -34,17 +34,21 @@ const (
 	Subscribers
 	Followed
 	Questions
-	BodyBytes // bytes of a station's memory, for bodies that are being handled
+	Exports
+	BodyBytes // bytes of a node's memory, for bodies that are being handled
 	numQuotas
 )
 
-var quotaNames = [numQuotas]string{"connections", "subscribers", "followed", "questions", "body_bytes"}
+var quotaNames = [numQuotas]string{"connections", "subscribers", "followed", "questions", "exports", "body_bytes"}
 
-// maxConcurrentBodies is how many of its largest bodies a token may have in progress at a station.
+// maxConcurrentBodies is how many of its largest bodies a token may have in progress at a node.
 const maxConcurrentBodies = 8
 
+// maxExports is how many tables a gateway writes for a token at a time. Each takes about 10 MB.
+const maxExports = 8
+
 func quotasOf(l api.Limits) [numQuotas]int {
-	return [numQuotas]int{l.Connections, l.Subscribers, l.Followed, l.Questions, maxConcurrentBodies * l.BodyBytes}
+	return [numQuotas]int{l.Connections, l.Subscribers, l.Followed, l.Questions, maxExports, maxConcurrentBodies * l.BodyBytes}
 }
 
 // A meter limits a rate. Unlike a token bucket it may go below zero, so it accepts

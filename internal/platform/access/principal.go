@@ -27,6 +27,9 @@ type Principal struct {
 	Name   string // empty for the root
 	Limits api.Limits
 
+	// Decoding is held while one of its large bodies is decoded.
+	Decoding sync.Mutex
+
 	rights  Rights
 	digest  Digest
 	record  string
