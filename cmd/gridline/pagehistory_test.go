@@ -122,7 +122,15 @@ func (v pageTest) studyABusRoute() {
 	if want := fmt.Sprintf("%.2f", 3.6*answers[0].Values[0].SpeedMPS); len(rows) != 12 || column("p50_kmh") != want {
 		v.t.Errorf("the file has %q, and the first median is %s", rows, want)
 	}
+	v.click("#studies [value=map]")
+	v.paints(".leaflet-places-pane", "#f2b43c")
+	if got := v.run(`["search", "colouring", "measure", "vehicles"].map((id) => document.getElementById(id).value)`); got != "bus 1,speed,0.5,bus" {
+		v.t.Errorf("the route's map shows %s", got)
+	}
+	v.fill("#search", "")
+	v.sees("#legend", "Of the posted limit")
 	v.click("#studies [value=time]")
+	v.sees("#results", "^11 places.*only the first 8")
 	v.paints("#results", "#b0409b")
 }
 

@@ -13,6 +13,7 @@ export const SPEED_COLOURS = ["#c22f2a", "#ec7143", "#f2b43c", "#a9c75a", "#3fae
 export const SPEED_BREAKS = { "km/h": [10, 20, 30, 40, 60, 80], mph: [5, 10, 20, 25, 35, 50] };
 const RATIO_COLOURS = ["#c22f2a", "#ec7143", "#f2b43c", "#3fae97", "#3a78c9", "#6a35ad"];
 export const NO_FIGURE = "#aab4bf";
+export const MAP_MEASURES = ["0.85", "0.5", "mean"];
 
 const RETRY_MS = 10_000; // for a query without history, which may be being imported
 
@@ -42,15 +43,18 @@ function sureRatio(query, answer) {
 function scales() {
   const speeds = { colours: SPEED_COLOURS, breaks: SPEED_BREAKS[unit.value], valueOf: (query, answer) => figureOf(query, answer, measure.value)?.value };
   const ratio = { colours: RATIO_COLOURS, sign: "%", valueOf: sureRatio };
+  const noLimit = "no known limit, or no figure";
   const hour = `${WEEKDAYS[weekdayOf(today())]}s at ${hourOf(now())}:00`;
   return {
-    limit: { ...ratio, title: "Against the limit", breaks: [40, 60, 80, 100, 120], hint: "Of the posted limit. Blue and purple are surely above it." },
+    limit: {
+      ...ratio, title: "Against the limit", breaks: [40, 60, 80, 100, 120], grey: noLimit, hint: "Of the posted limit. Blue and purple are surely above it.",
+    },
     usual: {
-      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour",
+      ...ratio, breaks: [50, 70, 90, 110, 130], title: looksBack() ? "Against the period before" : "Against usual for this hour", grey: "no figure, or no such history",
       hint: looksBack() ? "Of the speed before." : `Of the speed on the last four ${hour}.`,
     },
     over: {
-      title: "Share above the limit", colours: ["#3fae97", "#a9c75a", "#f2b43c", "#ec7143", "#c22f2a"], breaks: [15, 30, 50, 70], sign: "%",
+      title: "Share above the limit", colours: ["#3fae97", "#a9c75a", "#f2b43c", "#ec7143", "#c22f2a"], breaks: [15, 30, 50, 70], sign: "%", grey: noLimit,
       valueOf: (query, answer) => figureOf(query, answer, "over")?.low, hint: "At least this share of the traffic is speeding.",
     },
     speed: { ...speeds, title: "Speed", hint: `In ${unit.value}.` },
@@ -70,16 +74,19 @@ export function palette() {
 export function startColours({ demo }) {
   let picked = false;
   $("colouring").onchange = ({ target }) => ((picked = true), colouring.set(target.value));
-  $("measure").append(...["0.85", "0.5", "mean"].map((value) => h("option", { value }, capital(measureName(value)))));
+  $("measure").append(...MAP_MEASURES.map((value) => h("option", { value }, capital(measureName(value)))));
   $("measure").onchange = ({ target }) => measure.set(target.value);
-  // Until the user picks, the map shows the most that the queries allow.
-  watch([inView], () => {
-    const best = inView.value.queries.some(({ limit_mps }) => limit_mps) ? "limit" : status.value.queries >= 20 ? "speed" : "cells";
-    if (!picked && colouring.value !== "limit" && colouring.value !== best) colouring.set(best);
+  // Until the user picks, the map shows the most that its queries allow. Many cities have few known limits, and bus routes none.
+  const haveLimits = new Set(); // searches and vehicles; they are remembered, so that moving the map does not switch back and forth
+  watch([inView, found, search, vehicles], () => {
+    const [shown, which] = [narrowed(inView), search.value ? found.value.words : vehicles.value];
+    if (2 * shown.filter(({ limit_mps }) => limit_mps).length > shown.length) haveLimits.add(which);
+    const best = haveLimits.has(which) ? "limit" : status.value.queries >= 20 ? "speed" : "cells";
+    if (!picked && colouring.value !== best) colouring.set(best);
     if (narrowed(inView).length === 0 && inView.value.queries.length > 0 && !search.value) vehicles.set(classesOf(inView.value.queries[0]));
   });
   watch([chosenQuery], () => chosen() && vehicles.set(classesOf(chosen())));
-  watch([colouring, unit, view, zone, search, inView, found, vehicles], () => showLegend(demo));
+  watch([colouring, measure, unit, view, zone, search, inView, found, vehicles], () => showLegend(demo));
   let [hour, retriedAt] = ["", 0];
   every(500, async () => {
     if (colouring.value !== "usual" || looksBack()) return;
@@ -99,20 +106,22 @@ export function startColours({ demo }) {
 
 function showLegend(demo) {
   const all = scales();
-  const { colours, breaks, sign = "", hint } = all[colouring.value ?? "speed"];
+  const { colours, breaks, sign = "", hint, grey = "no figure" } = all[colouring.value ?? "speed"];
   const classes = [...new Set(["", vehicles.value, ...[inView, found].flatMap(({ value }) => value.queries.map(classesOf))])].sort();
   show($("colouring"), Object.entries(all).map(([value, { title }]) => h("option", { value, disabled: value === "cells" && looksBack() }, title)));
   $("colouring").value = colouring.value === "cells" && looksBack() ? "speed" : colouring.value;
-  $("measure").hidden = showsCells() || colouring.value === "over";
+  Object.assign($("measure"), { value: measure.value, hidden: showsCells() || colouring.value === "over" });
+  const [sole, ...others] = new Set(narrowed(inView).map(classesOf));
+  const shown = search.value ? (others.length === 0 && sole) || "" : vehicles.value;
   for (const select of [$("vehicles"), $("ranked-vehicles")]) {
     show(select, classes.map((value) => h("option", { value }, capital(vehicleNames(value)))));
-    Object.assign(select, { value: vehicles.value, disabled: Boolean(search.value), onchange: () => vehicles.set(select.value) });
+    Object.assign(select, { value: shown, disabled: Boolean(search.value), onchange: () => vehicles.set(select.value) });
   }
   $("vehicles").hidden = classes.length === 1 || showsCells();
   const { queries, total } = (search.value ? found : inView).value;
   show($("key"),
     h("div.scale", colours.map((borderColor, i) => h("span", { style: { borderColor } }, i > 0 && h("i", breaks[i - 1] + sign)))),
-    h("p.hint", looksBack() && colouring.value === "cells" ? all.speed.hint : hint, !showsCells() && " Grey has no figure."),
+    h("p.hint", looksBack() && colouring.value === "cells" ? all.speed.hint : hint, !showsCells() && ` Grey has ${grey}.`),
     demo && colouring.value === "usual" && h("p.hint", h("span.badge", "The history is made up")),
     total > queries.length && h("p.hint.warn", `Showing the ${formatInt(queries.length)} largest of ${formatInt(total)}. Zoom in for the rest.`));
 }

@@ -52,7 +52,7 @@ function showList(map) {
     looksBack && search.value && first.length > 1 && first.length <= MAX_TICKED && h("button.quiet", { id: "tick-all", onclick: showAll }, `Select all ${first.length}`),
     !looksBack && search.value && first.length > 0 && h("button.quiet", { onclick: () => map.fitBounds(extentOf(...first).pad(0.1), { maxZoom: 17 }) }, "Zoom to these"));
   const rows = (some, offset) => some.slice(0, Math.max(0, MAX_LISTED - offset)).map((query, i) => row(map, query, newestOf(query, source), i + offset > 0 ? -1 : 0));
-  const nothing = status.value.queries === 0 ? "Nothing is watched yet. Draw an area or a road in the Live tab."
+  const nothing = status.value.queries === 0 ? `Nothing is watched yet. Draw an area or a road${looksBack ? " in the Live tab" : ""}, or watch every street with the command “gridline query add-streets”.`
     : search.value ? words === search.value && "Nothing has that name." : !looksBack && "Nothing is watched in this part of the map.";
   show($("query-list"),
     rows(first, 0),

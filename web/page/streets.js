@@ -83,7 +83,7 @@ function* straightParts(roads) {
   let line = [];
   for (const [i, { name, points }] of roads.entries()) {
     line.push(...points);
-    if (roads[i + 1]?.name === name && roads[i + 1].points[0].equals(points.at(-1))) continue;
+    if (name && roads[i + 1]?.name === name && roads[i + 1].points[0].equals(points.at(-1))) continue;
     const corners = name ? L.LineUtil.simplify(line, 4) : [];
     for (let j = 1; j < corners.length; j++) if (corners[j - 1].distanceTo(corners[j]) > 30) yield { name, from: corners[j - 1], to: corners[j] };
     line = [];

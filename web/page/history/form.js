@@ -1,10 +1,11 @@
 // The History tab: its form, and running the view that the form chooses.
 
+import { MAP_MEASURES } from "../colours.js";
 import { download } from "../csv.js";
 import { $, attempt, h, narrow, show } from "../dom.js";
 import { found, inView, narrowed } from "../finder.js";
 import { capital, measureName } from "../format.js";
-import { chosenID, chosenQuery, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
+import { chosenID, chosenQuery, measure, now, reachable, search, studied, study, ticked, unit, vehicles, view, watch, zone } from "../state.js";
 import { addDays, daysBetween, today, weekdayOf } from "../time.js";
 import { DAYS, Study } from "./study.js";
 import { VIEWS } from "./views.js";
@@ -75,8 +76,11 @@ function withDefaults() {
 function showForm() {
   const choices = withDefaults();
   document.body.dataset.study = choices.show;
-  show($("studies"), Object.entries(VIEWS).map(([value, { title }]) =>
-    h("button", { value, ariaPressed: value === choices.show, onclick: () => study.set({ ...study.value, show: value }) }, title)));
+  const open = (name) => {
+    if (name === "map" && MAP_MEASURES.includes(choices.measure)) measure.set(choices.measure);
+    study.set({ ...study.value, show: name });
+  };
+  show($("studies"), Object.entries(VIEWS).map(([value, { title }]) => h("button", { value, ariaPressed: value === choices.show, onclick: () => open(value) }, title)));
   for (const field of form.elements) if (field.name && field.value !== choices[field.name]) field.value = choices[field.name];
   for (const part of form.children) part.hidden = !part.dataset.for.split(" ").includes(choices.show);
   $("dates-title").textContent = form.elements.before_from.parentElement.hidden ? "Dates" : "After";

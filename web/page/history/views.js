@@ -25,6 +25,7 @@ export const VIEWS = {
 
 const titleOf = (queries) => (queries.length === 1 ? nameOf(queries[0]) : `${formatInt(queries.length)} places`);
 const captionOf = (study, queries, when) => [study.caption(when), ...(new Set(queries.map(terms)).size === 1 ? [terms(queries[0])] : [])].join(" · ");
+const onlySome = (study, shown) => (shown.length < study.queries.length ? ` · only the first ${shown.length} of ${study.queries.length} places are shown` : "");
 const againstBefore = (study) => `${datesOf(study.period)}, against ${datesOf(study.before)}`;
 
 function noFigures(study) {
@@ -47,12 +48,12 @@ async function chart(study, period, earlier) {
   if (!lines.some(({ figures }) => figures.some(Boolean))) throw noFigures(study);
   const limit = study.measure !== "over" && queries.every(({ limit_mps }) => limit_mps === queries[0].limit_mps) && fromMPS(queries[0].limit_mps);
   return {
-    title: titleOf(queries),
-    caption: captionOf(study, queries, periods.map(datesOf).reverse().join(", against ")),
+    title: titleOf(study.queries),
+    caption: captionOf(study, queries, periods.map(datesOf).reverse().join(", against ")) + onlySome(study, queries),
     ...plot(replies.at(-1).times, lines, unitOf(study.measure), limit),
     note: [
       "The exact figure is always within the shading.", limit && "The dashed line is the limit.",
-      queries.length < study.queries.length && `Only the first ${queries.length} of ${study.queries.length} places fit in a chart. The download has them all.`,
+      queries.length < study.queries.length && "The download has all the places.",
     ].filter(Boolean).join(" "),
     rows: async () => {
       const all = await Promise.all(periods.map((dates) => study.steps(dates, study.queries)));
@@ -121,7 +122,7 @@ async function heatMaps(study) {
   const low = Math.min(...values, 0.75 * high);
   const heatOf = (value) => (study.measure === "over" ? value - low : high - value) / (high - low || 1);
   return queries.map((query, i) => ({
-    title: nameOf(query), caption: captionOf(study, [query]), body: heatMap(figures[i], heatOf),
+    title: nameOf(query), caption: captionOf(study, [query]) + onlySome(study, queries), body: heatMap(figures[i], heatOf),
     note: `Darker is ${study.measure === "over" ? "more speeding" : "slower"}. Each square sums up that hour of all such days in the period.`,
     rows: () => answers[i].map((answer, n) => ({ weekday: WEEKDAYS[Math.floor(n / 24)], hour: n % 24, ...study.rowOf(query, answer) })),
   }));
