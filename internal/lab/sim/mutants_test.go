@@ -45,16 +45,20 @@ var mutantBugs = []mutants.Bug{
 // These need a member to be dead for long enough that its group starts a successor log.
 var successorBugs = []mutants.Bug{
 	bug("a-stopped-member-stays-in-raft", "station/replica", "func (g *Group) suspended() bool {", "return false"),
-	bug("a-predecessor-has-no-end", "station/ledger", "func (l *Ledger) seal(through reading.Second, o Observer) {", "l.sealThrough(through, o); return"),
 	bug("a-predecessor-trusts-two-members", "station/replica", "r, sum := &g.recovery, g.summary()",
 		"sum.enough = sum.enough || g.End() != 0 && len(r.statuses) > 0; r.committed = min(r.committed, sum.best.Last.Index)"),
-	bug("a-relocated-station-can-promise", "coordinator/groups", "func (gm *Manager) NoteRelocations(b *state.Batch) {", "return"),
 	bug("a-successor-begins-too-soon", "coordinator/groups", "next.Absent = absent", "next.First -= epochLead + 4"),
 	bug("a-successor-asks-no-destination", "coordinator/groups", "func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {", "return"),
 	bug("a-second-in-doubt-is-late", "station", "func (l *leader) askPredecessor(now node.Now, from acks.Origin, b packed.Batch) bool {",
 		"l.member.ack(from, b, slices.Repeat([]reading.Status{reading.Late}, b.Len())); return true"),
 	bug("a-restart-resets-the-timer", "coordinator/nodes", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
 }
+
+// These show only if a process of the old log acts within its lease, after the successor has begun.
+var (
+	wakingLeaderBug = bug("a-predecessor-has-no-end", "station/ledger", "func (l *Ledger) seal(through reading.Second, o Observer) {", "l.sealThrough(through, o); return")
+	relocationBug   = bug("a-relocated-station-can-promise", "coordinator/groups", "func (gm *Manager) NoteRelocations(b *state.Batch) {", "return")
+)
 
 // These need the coordinators to be wrong: about what they have committed, about the time, or about a group's members being dead.
 var (
@@ -69,7 +73,8 @@ var (
 		bug("a-leader-needs-no-lease", "station", "func (m *member) leased(now node.Now) bool {", "return true"),
 		bug("a-new-log-awaits-no-lease", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
 	}
-	allBugs = slices.Concat(mutantBugs, measureBugs, successorBugs, lostCommitBugs, wrongCentreBugs, cutOffBugs, historyBugs)
+	allBugs = slices.Concat(mutantBugs, measureBugs, successorBugs, lostCommitBugs, wrongCentreBugs, cutOffBugs, historyBugs,
+		[]mutants.Bug{wakingLeaderBug, relocationBug})
 )
 
 var firstViolation = regexp.MustCompile(`seed \d+: .*`)
@@ -89,6 +94,8 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
 	catchAll(t, programs, "HistoryHoldsThroughAnyFaults", historyBugs)
 	catchAll(t, programs, "PromisesHoldWhileAMemberIsDead", successorBugs)
+	catchAll(t, programs, "WhenALeaderWakesAfterTheEndOfItsLog", []mutants.Bug{wakingLeaderBug})
+	catchAll(t, programs, "WhenAMemberThatStillRunsIsStartedElsewhere", []mutants.Bug{relocationBug})
 	catchAll(t, programs, "WhenTheCoordinatorsLoseCommits", lostCommitBugs)
 	catchAll(t, programs, "WhenTheCentresClockIsWrong", wrongCentreBugs)
 	catchAll(t, programs, "WhenAGroupThatIsOnlyCutOffIsReplaced", cutOffBugs)
@@ -103,7 +110,7 @@ func catchAll(t *testing.T, programs, test string, bugs []mutants.Bug) {
 // catch stops a mutant at its first violation. The seeds that are still running are not waited for, since a bug may make them endless.
 // A mutant that runs out of time has not been caught, and its output then has the stacks.
 func catch(t *testing.T, program, test string) {
-	mutant := exec.CommandContext(t.Context(), program, "-test.run="+test, "-test.v", "-test.timeout=10m", "-seeds=1000")
+	mutant := exec.CommandContext(t.Context(), program, "-test.run="+test+"$", "-test.v", "-test.timeout=10m", "-seeds=1000")
 	pipe, err := mutant.StdoutPipe()
 	must(err)
 	mutant.Stderr = mutant.Stdout
