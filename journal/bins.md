@@ -11,7 +11,7 @@ five minutes and readings for an hour, and exported percentiles cannot be added 
 | Sums for each cell, with queries answered from them later | Areas are exact, so border cells would need every reading. |
 | **The query adds up its own panes** | Chosen. They exist already. Every 32 s, after the answers have left, it merges the new ones into one. |
 
-The first option is still there, as the exception. A bin that was missed is *remade* by a hidden one-off query, which is budgeted, backfilled and exchanged between territories
+The first two were rejected by argument, and not measured. The first is still there, as the exception. A bin that was missed is *remade* by a hidden one-off query, which is budgeted, backfilled and exchanged between territories
 like `POST /v1/ask`, but waits for stations until their retention ends. A query whose refresh is longer than its window has no panes for the seconds between, so it always gets one, ahead of time.
 
 ## What was missed
@@ -31,7 +31,14 @@ A name therefore also hashes the names of the files that it replaces.
 We expected a bin to be as small as a pane. It is not: panes spend all of the bound, their slacks add, and nothing is left to round the sum. The sum of 300 panes has an entry for nearly every speed.
 So a query with history builds its panes for a little less than its bound.
 
-SIZES
+| share of the bound for panes | entries in a bin of `city` | `city`, MB a day | `streets`, MB a day |
+|---|---|---|---|
+| all | 2,049 | 3,268 | 7,999 |
+| **⅞** | 332 | 427 | 4,542 |
+| ¾ | 191 | 317 | |
+
+That is `go test ./cmd/gridline -run - -bench HistorySize`. The first eighth does nearly all the good, and makes panes a seventh larger. The mergers of `city` took 0.72 cores with history and 0.69 without,
+which includes this. Small streets gain little: their panes are exact anyway, so their bins already had the whole bound.
 
 ## Files
 
