@@ -99,5 +99,6 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Quick tests](quick-tests.md) | One switch for the long tests, and ports that no outgoing connection can take. |
 | [An independent review](independent-review.md) | A second checker, which shares nothing with the program, and what it found. |
 | [An independent reading](code-reading.md) | Bugs that random faults seldom reach. |
+| [Tried by someone new](newcomer.md) | Five tasks from the documents alone. What had been tried only on the demo stumbled on a second city. |
 | [Scaling out](scaling-out.md) | What broke on the way to many machines. |
 | [Against ClickHouse and Flink](peers.md) | The aim of a tenth of their CPU was missed, and why. |

@@ -49,4 +49,4 @@ The mark was true: the slots had no owner in that second, and a reading that cam
 ## What is left
 
 One refused reading marks the whole of its group's second, so under a long overload `observed` is far below the share of readings that were saved.
-A station that is cut off from a working group, or a radio that is dead, does not show. [The guarantees](../docs/guarantees.md#an-outage-does-not-pass-for-empty-roads) list the limits.
+A station that is cut off from a working group, or a radio that is dead, does not show. [The guarantees](../docs/guarantees.md#an-outage-does-not-look-like-empty-roads) list the limits.
