@@ -6,7 +6,7 @@ Each was to take at most ten minutes.
 | task | took | outcome |
 |---|--:|---|
 | Make a release, install the Debian package and the wheel, feed a cluster from a real Kafka broker, and get a DataFrame | 1.5 min | Worked as written. Half of the time was the release. |
-| Bridge Mosquitto to a station, and have an alert call a webhook | 1 min | Every message counted. The webhook was called once when it fired and once when it ended, in the plain format and in Slack's. |
+| Bridge Mosquitto to a station, and have an alert call a webhook | 1 min | The messages were counted. The webhook was called once when it fired and once when it ended, in the plain format and in Slack's. |
 | From an extract that is not the demo's (part of Kotka, 45 km of road) to its streets' answers, and the tutorial's two studies with `gridline history` | 1 min | Worked as written. On real streets the tables could hardly be read. |
 | From that extract to a coloured map | 0.5 min | **The map was nearly all grey,** until another colouring was chosen. |
 | The page's two studies, on the demo | under 1 min for both | Worked as written, but the bus route was grey on the map. |
@@ -31,7 +31,7 @@ The worst stumbles had one cause: everything had been tried on the demo, where e
 | A schedule from another city gave "Registered 0 queries", and success. | It is an error that gives the city's box. |
 | The MQTT port had to be dug out of `cluster.json`. The example's `$PORT` and `$TOKEN` came from nowhere, and its position was in no documented city. Nothing said where the bridge's settings go. | `up` prints the addresses, and the examples are whole. Those of the API lie in the demo or the tutorial's city. |
 | That webhooks are off by default was the last line of their section. | It is at the top, and in the tutorial. |
-| With its broker down, the Kafka source logged 34 warnings in 13 s. | Each kind comes at most every 15 s. |
+| With its broker down, the Kafka source logged over 30 warnings in 13 s. | Each kind comes at most every 15 s. |
 | A first start said after 3 s that a gateway "is not ready", half a second before it served. | It waits 5 s before it says so. |
 | History's map dropped the figure that had been chosen, and said "All traffic" over buses. The address lost the search. A chart of 11 places was headed "4 places". On a phone, the name that a screen reader got for Settings included its symbol. | All mended. |
 | Small gaps in the documents: `python3-venv`, where the release's files are, a wait that never ends if the broker fails, a table of buses without their stretches, "Not recorded", and what an empty page should do next. | Filled. |
@@ -40,4 +40,3 @@ The worst stumbles had one cause: everything had been tried on the demo, where e
 
 - Hours are whole, so a peak from 7:30 to 9:00 needs `--step 15m` and cannot be one figure. The error says so.
 - Two stretches can have the same name, if no named street meets them. `gridline history` then adds the id; the page does not.
-- The made-up history has far more readings than a real street would.

@@ -22,7 +22,7 @@ spent all that it had on finding that out, and its seals waited in the same line
 | **A debt: what was really spent, less what can be sustained** | Chosen. It needs no price, and is zero unless the station itself is at its limit. |
 
 As the debt grows, a station refuses questions about sealed seconds, then fetches, then fresh readings, and at last stops reading its sockets
-([admission.go](../internal/station/admission)). At 0.06 of a core as much was still lost, but every window was complete, with p99 at 1.3 s.
+([admission](../internal/station/admission)). At 0.06 of a core as much was still lost, but every window was complete, with p99 at 1.3 s.
 
 ## What that uncovered
 

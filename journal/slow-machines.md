@@ -39,12 +39,12 @@ What is left is a leader that is frozen when the grace ends. We wrote the change
 
 ## What we changed
 
-**A seal waits for a late router** (stragglers.go). A station that freezes before it forwards makes its neighbours' readings late.
+**A seal waits for a late router** ([stragglers](../internal/station/stragglers)). A station that freezes before it forwards makes its neighbours' readings late.
 A leader knows which routers send it readings in the last round of every second, and holds the seal for up to 150 ms if one is missing. A marker from every router would be surer,
 but would cost a message to each neighbour every second. In the simulation, a freeze at any moment now loses nothing. The price is the `forward` column: a router
 that stops for good, or whose slots have moved, delays one frame by 150 ms. One that forwards under 32 readings in a round is not waited for.
 
-**A leader that stays slow resigns** (slow.go), after three late frames in 8 s. It does not if its followers are late too, or if it is busy with its own load,
+**A leader that stays slow resigns**, after three late frames in 8 s. It does not if its followers are late too, or if it is busy with its own load,
 which is the planner's business. It gets the lead back only when it keeps up with the other follower. Simulated for 20 s, where the usual answer takes 560 ms:
 
 | one station has | slowest answer in the next 4 s | unsaved, in 29 s |
@@ -55,7 +55,7 @@ which is the planner's business. It gets the lead back only when it keeps up wit
 Both still lose readings, since the simulated senders keep to the slow station. It probably forwards too irregularly to be waited for in the first case, and in the second reads
 its peers' clocks 150 ms behind and so forwards late. We did not mend either.
 
-**Senders leave a silent station** (silence.go) once it has acknowledged nothing for a round and 150 ms. One station of 40, stopped for 12 s of a run of 30 s, on a busy machine:
+**Senders leave a silent station** once it has acknowledged nothing for a round and 150 ms. One station of 40, stopped for 12 s of a run of 30 s, on a busy machine:
 
 | late readings, of 6 M | seed 41 | seed 42 |
 |---|---|---|
