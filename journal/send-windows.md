@@ -23,7 +23,7 @@ the frames, which cannot happen in a shared queue. That replaced claims and stan
 ## Who changes the form
 
 A station could do so alone, a round trip sooner. But then only the groups at the back of the queue would change, until the link was just full, and answers took 1.4 s. So a merger decides,
-and takes all its groups along when an eighth of them are short.
+and takes all its groups along when over a sixteenth of them are short.
 
 A window also runs out when either end has no core, and packing would make that worse. So a station whose own frames are late does not count the shortage, and a merger that has kept messages waiting ignores it.
 Those are the only delays that are still measured, and they can only prevent a change.

@@ -21,8 +21,6 @@ const (
 	// A larger form is tried after this long without a full window. It costs some late answers if
 	// the link is still narrow, so the time doubles whenever a smaller form has to be taken.
 	minCalm, maxCalm = 5 * time.Minute, 24 * time.Hour
-	// One group in this many stands for a shared link.
-	sharedBy = 8
 	// A merger that keeps messages waiting for this long fills windows by itself, and smaller forms would only cost it more CPU.
 	busyWait = 300 * time.Millisecond
 )
@@ -84,7 +82,7 @@ func (f *Fetcher) Blocked(now node.Now, b *wire.Blocked) {
 			alike++
 		}
 	}
-	if alike >= max(2, f.count/sharedBy) && next >= f.forms.shared.Form {
+	if !f.few(alike) && next >= f.forms.shared.Form {
 		f.forms.shared.take(now, next)
 	}
 	f.applyForms()

@@ -68,10 +68,10 @@ func TestAGroupThatKeepsRunningOutOfWindowTakesTheNextFormAndManyTakeAllWithThem
 	w.block(1)
 	w.block(1)
 	w.want(t, "one group, whose queue has yet to drain", view.Compact, 1)
-	w.block(townGroups / sharedBy)
+	w.block(townGroups / 8)
 	w.want(t, "many groups", view.Compact, townGroups)
 	w.run(settleTime)
-	w.block(townGroups / sharedBy)
+	w.block(townGroups / 8)
 	w.want(t, "that was not enough", view.Panes, townGroups)
 }
 
