@@ -22,18 +22,20 @@ import (
 // The index is recorded before a log may save anything, whenever a member
 // starts, and periodically, for the case that the coordinators go down with the members.
 
-// All commit indexes are recorded this often. Every merger and gateway is sent them, so a large city takes longer.
+// All commit indexes are recorded every recordEvery. Many nodes are sent each, which all at once could fill a narrow
+// link for seconds. So in a city of over twice groupsPerTurn, so many groups take their turn at half that interval.
 const (
-	recordEvery    = 10 * time.Second
-	recordPerGroup = 150 * time.Millisecond
+	recordEvery   = 10 * time.Second
+	groupsPerTurn = 33
 )
 
 // commitIndexes tracks the highest commit index reported for each log, and writes it to the view.
 type commitIndexes struct {
-	view          *view.View
-	highest       map[control.GroupRef]uint64
-	newLogs       []city.StationID // they cannot save readings until their indexes are written
-	nextFullWrite time.Duration
+	view       *view.View
+	highest    map[control.GroupRef]uint64
+	newLogs    []city.StationID // they cannot save readings until their indexes are written
+	nextTurnAt time.Duration
+	turn       int // how many there have been; the first is of all groups
 }
 
 // record takes the commit indexes from a station's heartbeat.
@@ -53,7 +55,11 @@ func (c *commitIndexes) record(load *wire.StationLoad) {
 // A station cannot start before it sees its registration, so it always sees that index too.
 func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 	groups := c.view.Groups
-	all := now.Mono >= c.nextFullWrite
+	periodic := now.Mono >= c.nextTurnAt
+	turns, interval := 1, recordEvery
+	if len(groups) > 2*groupsPerTurn {
+		turns, interval = len(groups)/groupsPerTurn, recordEvery/2
+	}
 	registering := map[city.StationID]bool{}
 	for _, n := range b.Nodes.Put {
 		if n.Role == view.Station {
@@ -62,12 +68,13 @@ func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 	}
 	registers := func(station city.StationID) bool { return registering[station] }
 	due := c.newLogs
-	if all || len(registering) > 0 {
+	if periodic || len(registering) > 0 {
 		due = slices.Collect(maps.Keys(groups))
 	}
 	for _, id := range due {
 		row, exists := state.LookUp(groups, &b.Groups, id)
-		if !exists || !all && !row.Bootstrapping && !slices.ContainsFunc(row.Members, registers) {
+		inTurn := periodic && (c.turn == 0 || int(id)%turns == c.turn%turns)
+		if !exists || !inTurn && !row.Bootstrapping && !slices.ContainsFunc(row.Members, registers) {
 			continue
 		}
 		if index := c.highest[control.GroupRef{Group: id, Epoch: row.Epoch}]; index > row.Committed {
@@ -77,8 +84,9 @@ func (c *commitIndexes) write(now node.Now, b *state.Batch) {
 		}
 	}
 	c.newLogs = nil
-	if all {
-		c.nextFullWrite = now.Mono + max(recordEvery, recordPerGroup*time.Duration(len(groups)))
+	if periodic {
+		c.nextTurnAt = now.Mono + interval
+		c.turn++
 	}
 }
 

@@ -60,10 +60,11 @@ type shape struct {
 // A station's CPU and memory are for saving readings. Beyond these limits it sends a home's readings with their positions,
 // and leaves the clipping to the mergers.
 const (
-	maxClipping      = 60 * time.Millisecond // for a live frame
-	maxFetchClipping = 15 * time.Millisecond // for an old one
-	restSeconds      = 10                    // before an order that took too long is tried again
-	maxCrossings     = 500_000               // of one order's edges through cells, at about 40 bytes each
+	maxClipping        = 60 * time.Millisecond // for a live frame
+	maxFetchClipping   = 15 * time.Millisecond // for an old one
+	clippingPerReading = 500 * time.Nanosecond // besides, since a busy station's frames take long with any queries
+	restSeconds        = 10                    // before an order that took too long is tried again
+	maxCrossings       = 500_000               // of one order's edges through cells, at about 40 bytes each
 )
 
 // NewPacker returns a packer for live frames, which has no orders yet.
@@ -180,6 +181,9 @@ func (p *Packer) byHome(f *frame.Frame) (batches []batch) {
 	limit := maxClipping
 	if p.forFetch {
 		limit = maxFetchClipping
+	}
+	for i := range f.Shares {
+		limit += time.Duration(len(f.Shares[i].Speeds)) * clippingPerReading
 	}
 	box := new(timebox.New(p.Clock, p.Clock.Now(), limit, true))
 	slices.SortStableFunc(f.Shares, func(a, b frame.Share) int { return cmp.Compare(p.city.Home(a.Cell), p.city.Home(b.Cell)) })
