@@ -17,7 +17,7 @@ const (
 	narrowGroups     = 25
 	narrowReplyBytes = 1 << 10 // at least
 	// narrowWait is how much longer such a reply may take, since it waits behind the live frames.
-	narrowWait = 2 * time.Second
+	narrowWait = 500 * time.Millisecond
 
 	// What happens to at most one group in this many is an exception, and says nothing about the link.
 	exceptions = 16
