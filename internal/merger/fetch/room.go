@@ -57,7 +57,13 @@ func (f *Fetcher) replyBytes(g *group) int {
 // other groups' have come is worth asking for too. When many are missing, the link or the machines are slow.
 func (f *Fetcher) mayStillCome(now node.Now, g *group, s reading.Second) bool {
 	lostWithPartner := g.relayed && f.partner == ""
-	if !g.subscribed || lostWithPartner || s <= g.newest || now.Mono-g.lastDelivery > lostAfter {
+	if !g.subscribed || lostWithPartner || s <= g.newest {
+		return false
+	}
+	if now.Mono < g.waitsUntil {
+		return true // its station says so
+	}
+	if now.Mono-g.lastDelivery > lostAfter {
 		return false
 	}
 	a := f.arrivalsOf(s)
