@@ -9,7 +9,7 @@
 //   - pending collects each second's shares, using coverage to take each slot exactly once.
 //     Every new second is opened for all queries.
 //   - backfill opens the past seconds that queries need after they are created, or after a restart or a pause.
-//   - budget counts what each query costs, and defers or suspends those that would hurt the others.
+//   - budget goes by the time and memory that each query takes, and defers or suspends those that would hurt the others.
 //   - build turns what has been collected into panes. speculative does most of that work ahead of the seal.
 //   - query keeps each query's panes and sliding window.
 //   - exchange sends panes to the territory that owns a query, which layout chooses.
