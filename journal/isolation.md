@@ -32,7 +32,7 @@ Each could have been patched. But the count had to be kept true by hand for ever
 
 We built the last. A query that is stopped loses that second, which backfill builds again. So stopping adds no new way to count.
 
-A query goes down a ladder. In a live build it may take twice its recent time, and beyond that it draws on 25 ms of slack that all share. If it is stopped there, it is built with the other deferred queries, within 20 ms.
+A query goes down a ladder. In a live build it may take twice its recent time, and beyond that it draws on slack that all share: 25 ms, or 80 ms ahead of the seal. If it is stopped there, it is built with the other deferred queries, within 20 ms.
 If it is stopped again it is built alone, within 500 ms. If that fails twice it is suspended. It cannot be measured then, so its time is taken to fall by an eighth each second, until it fits and is tried again.
 
 The scheduler goes by the median of three seconds. That removes nearly all the noise of a busy machine, so the capacity is now a fixed half of the cores. Nothing reads the kernel's run queue or the logic's busy time any more.
@@ -42,7 +42,7 @@ The clock is passed in. The whole-cluster simulation gives none, so nothing over
 
 A station has one thread, so it goes by its CPU time. It stops clipping after 60 ms, and sends that home's exact readings for the next 10 s.
 
-Three things were long under the merger's lock whatever their cost was known to be. Indexes are now built only in the background. A window's sum moves a few seconds at a time, however far the window jumps.
+Three things were long under the merger's lock whatever their cost was known to be. Indexes are now built only ahead of the seal, and large ones only in the background. A window's sum moves a few seconds at a time, however far the window jumps.
 The results of background builds, and windows that have piled up behind a missing station, are handled 3 ms at a time.
 
 ## Memory
@@ -57,11 +57,39 @@ That made the correction by the live heap unnecessary, and it has gone.
 
 ## The figures
 
-@FIGURES@
+No checked answer was wrong in any run. The first machine is an EPYC of 32 cores that ran nothing else. The second is 16 cores of a Xeon whose other 16 were busy.
+"Before" is f75193c. It has no history and no means, which the later runs pay for.
+
+| run | machine | before: p99, ms, and the pair's cores | now |
+|---|---|---|---|
+| `city`, 60 s | first | 605, 0.85 | 576, 0.70 |
+| `tight`, 60 s | first | 606, 1.80 | 606, 1.91 |
+| `city`, 90 s | second | | 605, 0.77 |
+| `tight`, 90 s | second | 665, 1.64 | 635, 1.75 |
+| `streets`, 60 s, three runs | first | | 749, 685 and 694; 4.14, 4.03 and 3.82 |
+| `streets` with 205,000 queries, 60 s | second | | 2,410, 6.7; void, with 0.35% unsaved |
+
+In runs this short the p99 of `city` and `tight` is that of their first second. Their usual seconds take 520 to 545 ms.
+
+`streets` meets its aim of 800 ms, and misses that of 3 cores. Its stretches are now corridors with a direction, so the earlier 855 ms and 2.93 cores are of an easier load.
+Half of a merger's time is the streets' own panes, a sixth is windows and answers, and a tenth is garbage collection. No single step is over 11%. These changes took its p99 from 1,080 ms to about 700:
+
+- The loops over queries prefetch their memory, 16 queries at a time. That took a second of `BenchmarkCity -city.streets 100000` from 1.41 to 1.24 core-seconds, in single runs on a busy machine.
+- The two mergers of a pair answer from opposite ends, so a gateway has every answer when each is half done. A gateway also uses huge pages. These were not measured apart.
+- A merger begins a garbage collection between two seconds' work if one is about to be due. In alternating runs, p99 was 920, 722 and 706 ms without that, and 749, 685 and 694 ms with it.
+
+Larger chunks of neighbouring queries for each goroutine made no difference that we could measure.
 
 ## Size
 
-@SIZE@
+| | before | now |
+|---|--:|--:|
+| mechanisms that measure and react | 8 | 5 |
+| their constants, about | 69 | 46 |
+| their lines, about | 1,400 | 1,250 |
+
+The five are the scheduler, the limits on one build, the queue, the refusal of new queries, and a station's packing. Gone are the counted cost, both corrections of capacity, the pacing of backfill and the moving of territories.
+The aim was half the mechanisms and under half the constants, and we missed it. The five also cover what was not covered at all: growth within one second, gateways, and a station's memory.
 
 ## Wrong guesses
 
@@ -71,4 +99,5 @@ That made the correction by the live heap unnecessary, and it has gone.
 - **That a new query should not begin once the slack is gone.** When traffic started under `streets`, all its queries were new, tens of thousands were deferred, and answers took 4 s. That rule now applies only to large areas, in their first two seconds.
 - **That building an index was part of a query's work.** A comb over 168 cells built all its indexes in one second, was suspended for it, lost them, and began again. Indexes now get a quarter of a query's time.
 - **That the slowest queries should be deferred whenever the prompt ones take too long.** With 205,000 queries on 16 busy cores that deferred thousands of cheap ones, each of which then cost more, and 7% of the windows were incomplete. Queries under 0.1 ms are now always prompt.
+- **That one slack would do for both builds of a second.** When traffic started under `tight`, its 500 queries in one cell used up 25 ms, and that second took 1,120 ms. Ahead of the seal there is now more, and small indexes are built there: 641 ms.
 - **That the median would do for choosing how many goroutines build a second.** It lags by two seconds, and the second second of `streets` took 1,340 ms. The build now goes by its own last time.

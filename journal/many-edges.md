@@ -23,7 +23,7 @@ Nanoseconds for a point, on one core of a very busy shared Xeon:
 | slanting comb, 1,000 | 650 | 219 | 7.8 ms |
 | slanting comb, 10,000 | 36,989 | 647 | 65 ms |
 
-An index is built only after 2,048 points have come to its cell, so a quiet cell never pays for one. It is never built while other queries' answers wait, and never at a station.
+An index is built only after 2,048 points have come to its cell, so a quiet cell never pays for one. It is never built after the seal, while answers wait, and never at a station.
 Its greatest size is reserved while the query is served, and an index that would exceed that is not kept.
 
 **A wrong guess.** We first indexed every clip of over 48 edges. For a comb of 50 vertices that took 111 ns a point, against 15 ns without: its few long edges

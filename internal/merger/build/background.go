@@ -11,6 +11,7 @@ import (
 	"github.com/gridline/gridline/internal/merger/pending"
 	"github.com/gridline/gridline/internal/merger/query"
 	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/quantile/pane"
 )
 
 const (
@@ -177,7 +178,8 @@ func (b *Background) builderFor(m method) func(*Increment) {
 	}
 	if b.sets[m] == nil {
 		c.Workers = max(c.Workers, 1)
-		b.sets[m] = &sharedSet{config: c, set: c.newSet(limits.MaxWork, false)}
+		b.sets[m] = &sharedSet{config: c, set: pane.NewSet(c.Grid, c.Workers)}
+		b.sets[m].set.Limits = c.limits(limits.MaxWork, false)
 	}
 	return b.sets[m].build
 }

@@ -35,10 +35,8 @@ type Config struct {
 	MaxBytes int // of the panes of one build
 }
 
-func (c Config) newSet(slack time.Duration, urgent bool) *pane.Set {
-	set := pane.NewSet(c.Grid, c.Workers)
-	set.Limits = pane.Limits{Clock: c.Clock, Each: maxShared, Slack: slack, Bytes: c.MaxBytes, Urgent: urgent}
-	return set
+func (c Config) limits(slack time.Duration, urgent bool) pane.Limits {
+	return pane.Limits{Clock: c.Clock, Each: maxShared, Slack: slack, Bytes: c.MaxBytes, Urgent: urgent}
 }
 
 // An Increment is the data that a pending second has taken since its last build, and the panes that are built from it.

@@ -15,7 +15,8 @@ const (
 	// typicalReadings is about how many readings a cell has each second in a busy city.
 	typicalReadings = 100
 	// slack is by how much new queries, and those that have become slower, may delay a live build.
-	slack = 25 * time.Millisecond
+	// One that is ahead of the seal has more, since answers do not wait for it yet.
+	slack, earlySlack = 25 * time.Millisecond, 80 * time.Millisecond
 )
 
 // Live builds live seconds. It holds the prompt queries that need new seconds.
@@ -29,7 +30,7 @@ type Live struct {
 
 // NewLive returns a builder without queries, for a territory with the given number of cells.
 func NewLive(c Config, cells int) *Live {
-	l := &Live{config: c, set: c.newSet(slack, true)}
+	l := &Live{config: c, set: pane.NewSet(c.Grid, c.Workers)}
 	l.set.Reserve(typicalReadings * cells)
 	return l
 }
@@ -62,6 +63,7 @@ func reuse(buffer *[]Result, n int) []Result {
 func (l *Live) Build(in *Increment) {
 	in.Timed, in.live = true, true
 	if len(in.Queries) > 0 {
+		l.set.Limits = l.config.limits(slack, true)
 		in.useReduced(l.config.Clock, l.config.Workers)
 		l.scratch = in.buildTogether(l.set.Panes, l.scratch)
 	}
@@ -79,6 +81,7 @@ func (l *Live) BuildEarly(shares []frame.Share, queries []*query.State) *Increme
 	in.Results = reuse(&l.early, len(in.Queries))
 	clear(l.sealed) // now, while nothing waits
 	l.sealed = l.sealed[:0]
+	l.set.Limits = l.config.limits(earlySlack, false)
 	l.scratch = in.buildTogether(l.set.PanesInBackground, l.scratch)
 	return in
 }

@@ -5,6 +5,7 @@ import (
 	"math/bits"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/gridline/gridline/internal/model/grid"
 	"github.com/gridline/gridline/internal/model/reading"
@@ -16,6 +17,7 @@ const (
 	maxPlainTerms = 96
 	// Building an index costs about as much as testing this many points without it, so it waits until so many have come.
 	pointsBeforeIndex = 2048
+	treeTime          = 3 * time.Microsecond // for each term, to build a segment tree
 	maxRasterBits     = 9
 )
 
@@ -76,7 +78,7 @@ func (c Clip) indexFor(points int, box *timebox.Box) *index {
 	if cell == nil {
 		return nil
 	}
-	if cell.index.Load() == nil && cell.tested.Add(int64(points)) >= pointsBeforeIndex && box.MayInvest() && cell.building.TryLock() {
+	if cell.index.Load() == nil && cell.tested.Add(int64(points)) >= pointsBeforeIndex && box.MayInvest(time.Duration(len(c.terms))*treeTime) && cell.building.TryLock() {
 		if in := new(index); in.build(c, box) {
 			cell.index.Store(in)
 		}

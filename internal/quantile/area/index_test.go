@@ -95,11 +95,11 @@ func TestASelectionStopsWhenItsTimeIsUpAndBuildsNoIndexIfItIsUrgent(t *testing.T
 	for _, urgent := range []bool{true, false} {
 		clip := NewCover(&oneCell, comb(2000)).Clip(0)
 		var looks time.Duration
-		s := Selection{Box: new(timebox.New(func() time.Duration { looks++; return looks }, 0, 4, urgent))}
+		s := Selection{Box: new(timebox.New(func() time.Duration { looks++; return looks * 10 * time.Millisecond }, 0, 80*time.Millisecond, urgent))}
 		s.Add(clip, speeds, x, y)
 		lists, taken := 0, 0
 		s.Select(func(list []reading.Speed) { lists, taken = lists+1, taken+len(list) })
-		if !s.Box.Expired() || lists != 1 || taken > len(speeds)/10 || looks != 5 || clip.cover.crowded[0].index.Load() != nil {
+		if !s.Box.Expired() || lists != 1 || taken > len(speeds)/10 || looks != 9 || clip.cover.crowded[0].index.Load() != nil {
 			t.Errorf("urgent %v: it took %d points in %d lists, and looked at the clock %d times", urgent, taken, lists, looks)
 		}
 	}

@@ -24,7 +24,7 @@ const Stride = 1 << 18
 type Box struct {
 	Clock    Clock
 	Deadline time.Duration
-	// InvestUntil is the last moment at which to begin something long that only pays later, such as an index. It is 0 if others wait for the work.
+	// InvestUntil is the end of the time for work that only pays later, such as an index. It is 0 if others wait for the work.
 	InvestUntil time.Duration
 
 	steps   int
@@ -40,9 +40,9 @@ func New(clock Clock, began, length time.Duration, urgent bool) Box {
 	return b
 }
 
-// MayInvest reports whether something long that only pays later may be begun.
-func (b *Box) MayInvest() bool {
-	return b == nil || b.InvestUntil > 0 && b.Clock.Now() <= b.InvestUntil
+// MayInvest reports whether there is time for something that only pays later, and cannot be interrupted for about so long.
+func (b *Box) MayInvest(length time.Duration) bool {
+	return b == nil || b.InvestUntil > 0 && b.Clock.Now()+length <= b.InvestUntil
 }
 
 // Spend counts some steps, and reports whether the work may go on. If not, its result is useless.
