@@ -1,6 +1,7 @@
 package station
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -34,6 +35,23 @@ func TestOldResendsAreLookedUpOnDiskByAnyLeaderWhileLiveWorkGoesOn(t *testing.T)
 		w.nodes[leader].kill()
 		w.Run(2 * time.Second)
 	}
+}
+
+func TestABusyGroupWithRoomLooksUpResendsFromItsWholeHorizonAtTheFirstTry(t *testing.T) {
+	w := newTestCluster(t, 1)
+	var resends []reading.Reading
+	for range 50 {
+		readings := make([]reading.Reading, 4000)
+		for i := range readings {
+			readings[i] = w.reading(0, w.Millis())
+		}
+		w.nodes[0].offer(readings...)
+		resends = append(resends, readings[0])
+		w.Run(time.Second)
+	}
+	got := w.nodes[3].offer(resends...)
+	w.Run(3 * time.Second)
+	expect(t, got, slices.Repeat([]reading.Status{reading.Saved}, len(resends))...)
 }
 
 func TestAResendIsAnsweredByWhicheverMemberOfAStoppedLogKnowsItsSecond(t *testing.T) {

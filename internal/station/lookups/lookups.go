@@ -21,11 +21,13 @@ import (
 const (
 	// maxBytes bounds the batches that wait.
 	maxBytes = 16 << 20
-	// A search reads about searchEntries, which is one dictionary's. A pause of entryPause for each follows, which keeps searches to a
-	// fraction of what writing the log costs. Small entries cost little, so the pause is no longer than reading minRate bytes a second needs.
+	// A search reads about searchEntries, which is one dictionary's. A pause of entryPause for each follows, so that a minute of the log is
+	// searched within a routing timeout. Small entries cost little, so the pause is no longer than reading minRate bytes a second needs.
 	searchEntries = 20
-	entryPause    = 100 * time.Millisecond
-	minRate       = 256 << 10
+	entryPause    = 10 * time.Millisecond
+	minRate       = 4 << 20
+	// minPause lets lookups gather, so that they share a search.
+	minPause = 100 * time.Millisecond
 
 	// OlderInMemory is how many older seconds a leader's ledger should keep in memory. That covers the resends that follow a routing timeout.
 	OlderInMemory = 4
@@ -163,5 +165,5 @@ func pauseAfter(entries [][]byte) time.Duration {
 	for _, entry := range entries {
 		bytes += len(entry)
 	}
-	return max(entryPause, min(time.Duration(len(entries))*entryPause, time.Duration(bytes)*time.Second/minRate))
+	return max(minPause, min(time.Duration(len(entries))*entryPause, time.Duration(bytes)*time.Second/minRate))
 }
