@@ -172,7 +172,10 @@ func (c *loadCommand) listUnsaved(work *load.Load) (finish func() error, err err
 	}
 	out := bufio.NewWriter(file)
 	fmt.Fprintln(out, "vehicle,time_ms,lon,lat,speed_mps,status")
+	var writing sync.Mutex
 	work.Done = func(batch *load.StationSecond) {
+		writing.Lock()
+		defer writing.Unlock()
 		for i, r := range batch.Readings {
 			if ack, sent := load.Outcome(batch.Statuses[i]); sent && ack != client.Saved {
 				lon, lat := r.Position.Degrees()
