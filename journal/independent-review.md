@@ -3,7 +3,7 @@
 The authors' fault tests share the authors' blind spots. So someone who wrote none of the code listed what the requirements, the public API and `docs/` promise,
 and wrote a recorder and a checker that share nothing with the program: [review/](../review), whose README has the list. They were written before reading those tests.
 
-**No run had a wrong answer, a doubled reading, a lost query, or a window missing or out of order. One run lost saved readings.** That and five lesser faults are mended.
+**No run of this first review had a wrong answer, a doubled reading, a lost query, or a window missing or out of order. One run lost saved readings.** That and five lesser faults are mended.
 
 ## What it found
 
@@ -344,3 +344,69 @@ whose area lies outside the city could be `incomplete`, with nothing missing. Th
 So of all the queries, only those that left during the overload could fail, and the others' late windows counted as latency. That run's record is gone, but `town` gives the same report if the mergers are paused for 42 s
 and the gateways run for only 1.5 s in 3. A gateway gives no gap for 2 s after it has stalled, since the answers may be in its sockets. In that run every window of the other queries came, late and complete.
 With only the mergers paused, the gaps came on time. So the checker was at fault: it now waits for every query until 30 s after the run's end. The guarantees say that a starved gateway delays its gaps.
+
+## The third round
+
+A reader who wrote none of the code checked what is new since f75193c. Readings now have headings and classes, queries have filters, weights and thresholds, and every bin of history is
+counted again, through changes and deletions. `review/aimed.py` adds faults that outlast a lease, real cuts, and an overload. The machine's load average was 10 to 650.
+
+**One aimed fault gave wrong answers. The random faults gave none.** Each of these now has a test that fails without its fix.
+
+| what was found | how | fix |
+|---|---|---|
+| **`replace-group` gave wrong answers to an operator who took its own advice.** Two stations of four were cut off, and an empty one was started elsewhere in the name of one, to make up the grantors' majority. The old process went on granting leases. 747 answers marked `ok` had a wrong count, and 269 readings were both saved and `late`. | Reading the lease, then seed 914117 | The command is refused without `--earlier-stopped`. Nothing can stop the old side, so the guarantees say what is [still trusted](../docs/guarantees.md#2-an-answer-is-within-its-bound-or-is-incomplete). |
+| **Old resends were not settled, even by an idle cluster.** Searches of the log were paced at one dictionary in 2 s, and whatever waited was shed. Some readings had eleven tries in 45 s. | R2 for 52,153 readings in seed 914131, and 2,106 in 914161 | The pauses are a tenth as long. See below. |
+| After an overload, `observed` stayed near 0.15 for 45 s while every timely reading was saved. Resends of what had been shed looked like a late feed. | O1, in seed 914141 | Seconds up to the last outage or shedding are left out of that estimate. |
+| The Kafka source committed `shed` as settled, so it would drop much of the backlog after an outage that was shorter than the grace. | Reading | It sends them again while their seconds are open. |
+| `gridline load --unsaved` wrote its file from several goroutines, and failed with "short write". | An overload | A lock. |
+
+The pace of searches is a trade. Six stations took 30,000 readings a second, and were asked for 60 s about 500 old readings a second, from all over the horizon. Each is one run, on busy cores:
+
+| pause for each entry | settled at the first try | the stations' cores, above the 0.05 without lookups |
+|---|---|---|
+| none, at f75193c, which kept whole seconds in memory | 100% | 0.03 |
+| 100 ms | 21% | 0.07 |
+| **10 ms** | 94% | 0.28 |
+
+Being able to learn what was counted is a promise, and searches still stop as soon as other work waits. But a whole city that is asked like this would spend about 18 cores on it. That was not measured.
+
+What held:
+
+| attack | result |
+|---|---|
+| No coordinators, in cities of 3, 4 and 9 stations, while stations are killed, frozen and restarted in turn. A leading coordinator without followers. All stations cut off from the coordinators for 55 s. | Every second was saved and wholly observed. |
+| 110 stations with partial views: no coordinators and three stations dead; `replace-group` after a failover; most grantors dead while a coordinator leads | Every reading was saved. |
+| A whole group is cut off until its lease ends, and the cut heals without coordinators. `replace-group` on members that senders still reach, in cities of 6 and 9. | No wrong answer, and service within 15 and 30 s. |
+| One node of each role stays frozen. The stations cannot connect to a merger, whose partner then dies. In plain, compact and panes. | No wrong answer. With compact frames and a load average over 100, six windows of short patience were `incomplete`. |
+| Copies of a reading with other speeds and classes reach four stations at once, while stations are paused | Live answers agreed with those made again from other members' disks. |
+| Both mergers are down for longer than the retention. A cluster that f75193c wrote, with successor logs, is started by the new program. | Bins were right or missing, and counts exact. |
+| The history route, sentence by sentence, with five zones whose clocks change or are offset by minutes | As specified. |
+| The Go sender, with 600,000 readings a second, stations held to one core, paused and killed | It called 35,269,081 saved, and history counted as many. |
+
+`observed` is only near the share that was taken. In that last run it was 0.87 where 95% was saved, since resends are shed and counted again, and 0.82 where 62% was, just after a station's restart.
+
+The checker had two faults of its own. It subscribed too late for a first window that had ended just before its query was made, and it forgot a reading that MQTT left `unknown` if HTTP then called it `early`.
+O1 now excuses a second in which a station's part of the city had mostly late readings, as the guarantees do. `aimed.py` excuses R2 for readings from before `replace-group`, or whose horizon ends in its outage or overload.
+
+### Changes to fault tests
+
+These were judged by reading them.
+
+| change | verdict |
+|---|---|
+| The quick and the long set | As strict. The long set has the old seeds and sizes. |
+| `Epoch == 1` became `!= 0`; a replacement is awaited for 3 s; a station needs its grantors' addresses and not their groups; an unheard holder gets 7 s | Each follows a rule that changed, and still checks the first second, the members, or both sides of the moment. |
+| The 15 s beside a full uplink | It was loosened, and its author restored it. It is as it was at f75193c. |
+| The benchmark waits for a leaving query until 30 s after the run | Fair. All other queries had that, and the wait still counts as latency. |
+| The review: R2 for a reading in doubt that was once `early`; MQTT's `unknown` is asked again | Fair, but the second had the fault that is told above. |
+| `shed` in place of `unknown`, in the tests of stations, of ingest and in the simulation | As strict. The simulation resends it, and counts it as a symptom. |
+| A reading that the seal overtakes | Stricter: the log is really filled, where a counter was set. |
+| A silent station, in the sender's tests | As strict. The late ack must now count, and the batch still be settled once. |
+| A move of territories under a fault became a new layout under a fault | As strict for what is left. Territories no longer move by load. |
+| `TestKafka`'s graces, and the alert test's URL | The graces were raised before the test landed, and it still kills for less than the grace. The URL keeps the delivery that was tested. |
+| A leader that stays slow: within 2 s, where it was 150 ms more than usual | **Looser,** since leaders no longer resign. The guarantees say so. |
+| A link that is too narrow for any form: a short queue, where a third of the queries had to stay prompt | **Looser,** since no group is given up any more. The guarantees say so. |
+| Forms return to plain in 16 minutes, where it was 60 s | **Looser,** by the new rule for returning. |
+| Under a twofold overload, queries that were being served must be on time, where they had to be prompt. A question's pacing, a merger that is behind in compiling, and the planner's inferred limit are no longer tested. | **Looser.** Those mechanisms are gone, and the promise of 2 s is still checked. |
+
+The four looser tests cannot be restored without the mechanisms that were deleted on purpose. None concerns a count or a bound.

@@ -95,7 +95,10 @@ class Senders:
         self.record.write("readings", sent=sent, station=station, way=getattr(way, "func", way).__name__, readings=readings, verdicts=verdicts)
         if isinstance(way, partial) and "unknown" in verdicts:
             # Over MQTT one reading in doubt ends the connection, and leaves all the others unknown. HTTP answers for each.
-            self.deliver(self.cluster.post_readings, station, [r for r, verdict in zip(readings, verdicts) if verdict == "unknown"], timeout)
+            doubtful = [r for r, verdict in zip(readings, verdicts) if verdict == "unknown"]
+            with self.lock:
+                self.unsettled.update(doubtful)
+            self.deliver(self.cluster.post_readings, station, doubtful, timeout)
             readings, verdicts = [r for r, verdict in zip(readings, verdicts) if verdict != "unknown"], [v for v in verdicts if v != "unknown"]
         now = now_ms()
         with self.lock:
