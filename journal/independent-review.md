@@ -383,7 +383,7 @@ What held:
 | The history route, sentence by sentence, with five zones whose clocks change or are offset by minutes | As specified. |
 | The Go sender, with 600,000 readings a second, stations held to one core, paused and killed | It called 35,269,081 saved, and history counted as many. |
 
-`observed` is only near the share that was taken. In that last run it was 0.87 where 95% was saved, since resends are shed and counted again, and 0.82 where 62% was, just after a station's restart.
+`observed` is only near the share that was taken. In that last run it was 0.87 where 95% was saved, since resends are shed and counted again, and 0.82 where 62% was, soon after a station restarted.
 
 The checker had two faults of its own. It subscribed too late for a first window that had ended just before its query was made, and it forgot a reading that MQTT left `unknown` if HTTP then called it `early`.
 O1 now excuses a second in which a station's part of the city had mostly late readings, as the guarantees do. `aimed.py` excuses R2 for readings from before `replace-group`, or whose horizon ends in its outage or overload.
