@@ -403,10 +403,14 @@ These were judged by reading them.
 | A reading that the seal overtakes | Stricter: the log is really filled, where a counter was set. |
 | A silent station, in the sender's tests | As strict. The late ack must now count, and the batch still be settled once. |
 | A move of territories under a fault became a new layout under a fault | As strict for what is left. Territories no longer move by load. |
+| Two planted bugs of successor logs get scenarios of their own, and each planted bug runs one test | As strict. The bugs and the checks are the same. |
+| Readings have attributes in the simulation, except behind its narrow link | Stricter. The link's test with attributes is among the long ones. |
 | `TestKafka`'s graces, and the alert test's URL | The graces were raised before the test landed, and it still kills for less than the grace. The URL keeps the delivery that was tested. |
 | A leader that stays slow: within 2 s, where it was 150 ms more than usual | **Looser,** since leaders no longer resign. The guarantees say so. |
 | A link that is too narrow for any form: a short queue, where a third of the queries had to stay prompt | **Looser,** since no group is given up any more. The guarantees say so. |
 | Forms return to plain in 16 minutes, where it was 60 s | **Looser,** by the new rule for returning. |
 | Under a twofold overload, queries that were being served must be on time, where they had to be prompt. A question's pacing, a merger that is behind in compiling, and the planner's inferred limit are no longer tested. | **Looser.** Those mechanisms are gone, and the promise of 2 s is still checked. |
+
+The faster searches moved the draws of `TestALinkTooNarrowForAnyForm...`, which then failed, as it did for 7 of 20 other starting seeds without them. The test is unchanged: mergers no longer fetch frames that a station says are waiting.
 
 The four looser tests cannot be restored without the mechanisms that were deleted on purpose. None concerns a count or a bound.
