@@ -20,6 +20,9 @@ func (s *Station) advanceRound(now node.Now) {
 		s.admission.NoteWait(s.meter.UplinkWait(now, func() int { return 0 }))
 		s.admission.NoteWait(now.Mono - s.schedule.ForwardAt)
 		s.admission.EndRound(now)
+		if s.CPUTime != nil {
+			s.roundCPU = s.CPUTime()
+		}
 		s.collect(now)
 		s.schedule.Forwarded()
 		s.router.Dispatch(now, router.FlushRemote)

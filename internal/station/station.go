@@ -88,7 +88,8 @@ type Station struct {
 	syncAt   time.Duration  // when the archive is next synced
 	load     load
 
-	wakeAt time.Duration // when Advance should be called next
+	wakeAt   time.Duration // when Advance should be called next
+	roundCPU time.Duration // CPUTime when the round began
 }
 
 // Open reads the station's disk.
@@ -208,7 +209,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 		return time.Second
 	}
 	if s.wakeAt != 0 {
-		s.admission.NoteDelay(now.Mono - s.wakeAt)
+		s.admission.NoteDelay(s.waitForCore(now))
 		if s.admission.Overloaded() {
 			s.host.BackOff(now)
 		}
@@ -241,6 +242,15 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	sleep = max(0, min(sleep, wake-now.Mono))
 	s.wakeAt = now.Mono + sleep
 	return sleep
+}
+
+// waitForCore returns the part of the timer's lateness that the station's own work cannot explain.
+func (s *Station) waitForCore(now node.Now) time.Duration {
+	late := now.Mono - s.wakeAt
+	if late > onTime && s.CPUTime != nil {
+		late -= s.CPUTime() - s.roundCPU
+	}
+	return late
 }
 
 // Healthy returns nil once the station votes in each of its groups, each has a leader, and it has their old frames.
