@@ -22,7 +22,7 @@ const (
 	pastWait, pastSpan = 30 * time.Millisecond, 2 * time.Second
 	// Once it has waited overloadWait in every round for overloadSpan, live ones are limited too. From then on the limit aims at targetWait.
 	overloadWait, overloadSpan, targetWait = 150 * time.Millisecond, 900 * time.Millisecond, 60 * time.Millisecond
-	// A rise in demand by the factor surge does not get that long: it is limited as soon as any timer is surgeDelay late.
+	// A rise in demand by the factor surge does not get that long: it is limited as soon as two timers have been surgeDelay late.
 	surge, surgeDelay = 1.6, 200 * time.Millisecond
 	// The demand of the first rounds with traffic is still rising from nothing, and is not compared with.
 	firstRounds = 6
@@ -39,9 +39,10 @@ const (
 
 // A round is what happened between two calls of EndRound.
 type round struct {
-	span        time.Duration
-	wait, delay time.Duration // the longest
-	live, old   int           // readings that were offered
+	span      time.Duration
+	wait      time.Duration // the longest
+	delays    int           // timers that were surgeDelay late
+	live, old int           // readings that were offered
 }
 
 // A Controller is one station's admission control. Its zero value admits everything.
@@ -66,8 +67,12 @@ type Controller struct {
 // NoteWait says that some work has waited for so long.
 func (c *Controller) NoteWait(d time.Duration) { c.present.wait = max(c.present.wait, d) }
 
-// NoteDelay says that a timer was so late. One long step does that too, so it counts only together with a surge in demand.
-func (c *Controller) NoteDelay(d time.Duration) { c.present.delay = max(c.present.delay, d) }
+// NoteDelay says that a timer was so late. A busy machine that keeps up does that too, so it counts only in a surge.
+func (c *Controller) NoteDelay(d time.Duration) {
+	if d > surgeDelay {
+		c.present.delays++
+	}
+}
 
 // NoteOffered counts readings that the station was asked to forward or to save, whether it took them or not.
 func (c *Controller) NoteOffered(live, old int) {
@@ -112,7 +117,7 @@ func (c *Controller) EndRound(now node.Now) {
 	c.began, c.last, c.present = now.Mono, c.present, round{}
 }
 
-func (c *Controller) delayed() bool { return max(c.present.delay, c.last.delay) > surgeDelay }
+func (c *Controller) delayed() bool { return c.present.delays+c.last.delays > 1 }
 
 func (c *Controller) beginLimit(factor float64) {
 	c.limit = max(c.untroubled*factor, leastLimit)
@@ -153,7 +158,7 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 }
 
 // Overloaded reports whether the station limits its readings, or has just been kept waiting long.
-func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > surgeDelay }
+func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delays > 0 }
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.
 func (c *Controller) HasRoomForThePast() bool {
