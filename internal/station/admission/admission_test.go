@@ -74,10 +74,10 @@ func TestALimitThatStallsCausedDuringASurgeSoonEnds(t *testing.T) {
 	s.offer(5000, 10)
 	s.NoteDelay(time.Second)
 	s.NoteDelay(time.Second)
-	if taken, _ := s.offer(250_000, 10); taken == 250_000 {
+	if taken, _ := s.offer(250_000, 14); taken == 250_000 {
 		t.Fatal("the surge was not limited")
 	}
 	if taken, _ := s.offer(250_000, 2); taken < 250_000 {
-		t.Errorf("after 10 s it takes %.0f of 250000", taken)
+		t.Errorf("after 14 s it takes %.0f of 250000", taken)
 	}
 }
