@@ -18,6 +18,7 @@ func (s *Station) Offer(now node.Now, readings []reading.Reading, done func([]re
 		done(slices.Repeat([]reading.Status{reading.Unknown}, len(readings)))
 		return
 	}
+	s.noteDelay(now)
 	old := s.router.Offer(now, readings, s.shedding(now), done)
 	s.admission.NoteOffered(len(readings)-old, old)
 }

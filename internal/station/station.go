@@ -88,7 +88,7 @@ type Station struct {
 	syncAt   time.Duration  // when the archive is next synced
 	load     load
 
-	wakeAt   time.Duration // when Advance should be called next
+	wakeAt   time.Duration // when Advance should be called next, or 0
 	roundCPU time.Duration // CPUTime when the round began
 }
 
@@ -208,11 +208,8 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	if s.view == nil {
 		return time.Second
 	}
-	if s.wakeAt != 0 {
-		s.admission.NoteDelay(s.waitForCore(now))
-		if s.admission.Overloaded() {
-			s.host.BackOff(now)
-		}
+	if s.noteDelay(now); s.admission.Overloaded() {
+		s.host.BackOff(now)
 	}
 	s.receiveLoopback(now)
 	s.advanceRound(now)
@@ -244,13 +241,17 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	return sleep
 }
 
-// waitForCore returns the part of the timer's lateness that the station's own work cannot explain.
-func (s *Station) waitForCore(now node.Now) time.Duration {
+// noteDelay tells admission control, once, of a timer that is later than the station's own work can explain.
+func (s *Station) noteDelay(now node.Now) {
 	late := now.Mono - s.wakeAt
-	if late > onTime && s.CPUTime != nil {
+	if s.wakeAt == 0 || late <= onTime {
+		return
+	}
+	if s.CPUTime != nil {
 		late -= s.CPUTime() - s.roundCPU
 	}
-	return late
+	s.admission.NoteDelay(late)
+	s.wakeAt = 0
 }
 
 // Healthy returns nil once the station votes in each of its groups, each has a leader, and it has their old frames.

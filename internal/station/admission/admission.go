@@ -22,15 +22,19 @@ const (
 	pastWait, pastSpan = 30 * time.Millisecond, 2 * time.Second
 	// Once it has waited overloadWait in every round for overloadSpan, live ones are limited too. From then on the limit aims at targetWait.
 	overloadWait, overloadSpan, targetWait = 150 * time.Millisecond, 900 * time.Millisecond, 60 * time.Millisecond
-	// A rise in demand by the factor surge does not get that long: it is limited as soon as two timers have been surgeDelay late.
-	surge, surgeDelay = 1.6, 200 * time.Millisecond
+	// A rise in demand by the factor surge does not get that long. It is limited as soon as two timers have been
+	// shortDelay late, or one has been so late that readings are lost anyway.
+	surge, shortDelay, ruinousDelay = 1.6, 100 * time.Millisecond, 750 * time.Millisecond
+	// A round's work comes in a burst, so work begins to wait only when the cores are quite full. A timer that is longDelay
+	// late is the warning before that, and keeps the limit from rising.
+	longDelay = 200 * time.Millisecond
 	// The demand of the first rounds with traffic is still rising from nothing, and is not compared with.
 	firstRounds = 6
 
 	// The limit is multiplied by one of these in each round. A change takes a few rounds to show, so above the untroubled
-	// rate it rises slowly at first. After slowRounds rounds in a row without a wait it rises faster and faster, as in TCP's CUBIC.
-	slowRounds                   = 3
-	cut, deepCut, rise, recovery = 0.9, 0.7, 1.04, 1.5
+	// rate it rises slowly. After slowRounds calm rounds in a row it rises faster and faster, as in TCP's CUBIC.
+	cut, deepCut, rise, recovery = 0.9, 0.7, 1.04, 2
+	slowRounds                   = 12
 	// It is lifted when the demand has fallen to ebb times its peak, or when the limit is margin times the demand.
 	ebb, margin = 0.65, 1.2
 	// leastLimit is so few readings a second that a station's cost hardly depends on them, so shedding more would not help.
@@ -39,10 +43,10 @@ const (
 
 // A round is what happened between two calls of EndRound.
 type round struct {
-	span      time.Duration
-	wait      time.Duration // the longest
-	delays    int           // timers that were surgeDelay late
-	live, old int           // readings that were offered
+	span        time.Duration
+	wait, delay time.Duration // the longest
+	delays      int           // timers that were shortDelay late
+	live, old   int           // readings that were offered
 }
 
 // A Controller is one station's admission control. Its zero value admits everything.
@@ -58,7 +62,7 @@ type Controller struct {
 	cutting                          bool    // the last change of the limit was a cut
 
 	waitingSince time.Duration // the end of the first of the latest rounds with a wait over overloadWait
-	calmRounds   int           // in a row under the limit, with no wait over pastWait
+	calmRounds   int           // in a row under the limit, with no wait over pastWait and no long delay
 
 	noPastUntil time.Duration
 	noPast      bool
@@ -67,9 +71,9 @@ type Controller struct {
 // NoteWait says that some work has waited for so long.
 func (c *Controller) NoteWait(d time.Duration) { c.present.wait = max(c.present.wait, d) }
 
-// NoteDelay says that a timer was so late. A busy machine that keeps up does that too, so it counts only in a surge.
+// NoteDelay says that a timer was so late. That happens on a busy machine that keeps up too, so by itself it sheds nothing.
 func (c *Controller) NoteDelay(d time.Duration) {
-	if d > surgeDelay {
+	if c.present.delay = max(c.present.delay, d); d > shortDelay {
 		c.present.delays++
 	}
 }
@@ -96,7 +100,7 @@ func (c *Controller) EndRound(now node.Now) {
 	if lasting <= overloadWait {
 		c.waitingSince = now.Mono
 	}
-	if c.calmRounds++; c.limit == 0 || c.present.wait > pastWait {
+	if c.calmRounds++; c.limit == 0 || c.present.wait > pastWait || c.present.delay > longDelay {
 		c.calmRounds = 0
 	}
 	switch {
@@ -117,7 +121,9 @@ func (c *Controller) EndRound(now node.Now) {
 	c.began, c.last, c.present = now.Mono, c.present, round{}
 }
 
-func (c *Controller) delayed() bool { return c.present.delays+c.last.delays > 1 }
+func (c *Controller) delayed() bool {
+	return c.present.delays+c.last.delays > 1 || max(c.present.delay, c.last.delay) > ruinousDelay
+}
 
 func (c *Controller) beginLimit(factor float64) {
 	c.limit = max(c.untroubled*factor, leastLimit)
@@ -138,9 +144,10 @@ func (c *Controller) moveLimit(wait time.Duration) {
 		}
 		c.limit, c.cutting = max(c.limit*factor, leastLimit), true
 	case c.smoothDemand < ebb*c.peakDemand || c.limit > margin*c.smoothDemand:
-		c.limit, c.untroubled = 0, min(c.untroubled, c.demand)
+		c.limit, c.untroubled = 0, c.demand
 	default:
-		c.limit, c.cutting = max(min(c.limit*recovery, c.untroubled), c.limit*math.Pow(rise, float64(max(1, c.calmRounds-slowRounds)))), false
+		steps := max(min(c.calmRounds, 1), c.calmRounds-slowRounds)
+		c.limit, c.cutting = max(min(c.limit*recovery, c.untroubled), c.limit*math.Pow(rise, float64(steps))), false
 	}
 }
 
@@ -158,7 +165,7 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 }
 
 // Overloaded reports whether the station limits its readings, or has just been kept waiting long.
-func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delays > 0 }
+func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay > longDelay }
 
 // HasRoomForThePast reports whether work that no live answer needs may be done.
 func (c *Controller) HasRoomForThePast() bool {

@@ -68,11 +68,10 @@ func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
 	}
 }
 
-func TestALimitThatStallsCausedDuringASurgeSoonEnds(t *testing.T) {
+func TestALimitThatAStallCausedDuringASurgeSoonEnds(t *testing.T) {
 	t.Parallel()
 	s := &server{capacity: 1_000_000}
 	s.offer(5000, 10)
-	s.NoteDelay(time.Second)
 	s.NoteDelay(time.Second)
 	if taken, _ := s.offer(250_000, 14); taken == 250_000 {
 		t.Fatal("the surge was not limited")
