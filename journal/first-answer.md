@@ -16,7 +16,7 @@ The waits are arithmetic, for the default grace, without the time to build and d
 | was sealed last | none | Its answer is up to 1.5 s old when it is made, and with a long refresh far older than the 2 s that we promise. A query that is made again would repeat a window. |
 
 We chose the second. Every window is still answered at its usual time. The lead of 100 ms had bought nothing: a merger that hears of a query late backfills the newest second like any other.
-With a longer grace the first window still ends at most 1 s before the commit, which leaves 2 s of the contract's limit for the commit itself.
+With a longer grace the first window still ends at most 1 s before the commit, which leaves 2 s of the promised limit for the commit itself.
 
 `gridline-lab bench --profile city --stations 60 --queries 750 --seconds 60 --seed 9182`, with both versions at once on a busy machine, and 72 new queries:
 

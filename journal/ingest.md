@@ -52,7 +52,7 @@ One bad reading must not fail its batch, and its detail must name the field, whi
 
 | decoder | ns a reading | allocations a body | |
 |---|---|---|---|
-| `encoding/json`, in one pass | 1,890, 2,283 | 6,020 | does not meet the contract |
+| `encoding/json`, in one pass | 1,890, 2,283 | 6,020 | does not do what the API promises |
 | `encoding/json`, reading by reading | 3,194, 3,883 | 12,019 | |
 | `fastjson`, validated first | 676, 638 | 2 or 3 | builds a tree of the whole body first |
 | **`jsontext`, token by token** | 832, 777 | 2 | chosen |

@@ -28,6 +28,7 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 		l.env.Send(from, &wire.ViewUpdate{Leader: l.config.Self.Name}) // prompts the node to send its description
 		return
 	}
+	// The view lists another process under this name, or the sender has not heard that it is the one listed.
 	if m.Listed && (h.Run != m.Run || h.Incarnation != m.Incarnation) {
 		l.env.Send(from, m.DescribeHolder(now))
 	}
@@ -60,8 +61,9 @@ func (l *leader) handleHeartbeat(now node.Now, from string, h *wire.Heartbeat) {
 	l.publisher.Reply(now, m, h, lease)
 }
 
-// recallGroups deals with a node whose view has changes that the store has lost. That view is replaced, but only after the node
-// has sent its groups, since the logs that they describe still exist. It reports whether the node may be sent a view.
+// recallGroups handles a node whose view has changes that etcd has lost, as after a restore from an old copy. That view will be
+// replaced. But it may be the only record of a group's newest log, so the node is first asked for its rows about groups.
+// It reports whether the node may be sent a view yet.
 func (l *leader) recallGroups(m *nodes.Member, h *wire.Heartbeat) bool {
 	lost := h.SavedRevision
 	if !l.state.Knows(h.Revision) {

@@ -14,7 +14,7 @@ const (
 	MaxSubscribers = 20_000
 	MaxCursors     = 4_000_000
 
-	// newQueryAge is how long after its first window a query is still streamed from the start to a subscriber that names no time. A
+	// A subscriber that gives no starting time gets a query from its first window, if that ended less than newQueryAge ago. A
 	// client that makes a query and then subscribes therefore misses nothing.
 	newQueryAge = 10 * time.Second
 
@@ -28,7 +28,7 @@ var ErrFull = errors.New("this gateway has as many subscribers as it can serve")
 type Subscription struct {
 	Queries []string // ids, whether or not they exist yet; none means all the standing queries
 
-	Live    bool // start with the windows that are still to be settled, unless AfterOf says where; the gateway must be Ready
+	Live    bool // skip the windows that already have their answers, unless AfterOf says where; the gateway must be Ready
 	After   reading.Second
 	Offset  Offset
 	AfterOf map[string]Position
@@ -147,7 +147,7 @@ func (s *Subscriber) detach(c *cursor) {
 	s.gateway.unread += c.ring.unreadBytes()
 }
 
-// skipDeleted gives up what is left to read of deleted queries, as resuming would.
+// skipDeleted drops the unread answers of deleted queries, to free their memory. A subscriber that reconnected would not get them either.
 func (s *Subscriber) skipDeleted() {
 	s.ready = slices.DeleteFunc(s.ready, func(c *cursor) bool {
 		if c != nil && c.ring.deleted {
@@ -173,7 +173,7 @@ func (s *Subscriber) queue(c *cursor) {
 	}
 }
 
-// Read fills events with what is settled, reusing their memory, and returns how many it filled.
+// Read fills events with the answers and gaps that are ready, reusing their memory, and returns how many it filled.
 // Queries take turns, so one with a backlog delays the others little.
 func (s *Subscriber) Read(events []Event) (n int) {
 	for n < len(events) && s.head < len(s.ready) {

@@ -17,7 +17,8 @@ import (
 	"github.com/gridline/gridline/internal/quantile/sketch"
 )
 
-// Queries are summed a chunk at a time. A chunk has at most so many queries and, unless one query has more, so many steps in all.
+// Queries are summed a chunk at a time, to bound memory. A chunk has at most chunkQueries queries, and at most
+// chunkSteps steps in all, unless a single query has more.
 const chunkQueries, chunkSteps = 256, 2048
 
 // maxWeight keeps a step's sums from overflowing. Only made-up counts come near it, and a bin that would exceed it is taken as missing.
@@ -26,11 +27,11 @@ const maxWeight = 1 << 62
 // ErrTooLarge is the error of a request whose sums would exceed MaxBytes.
 var ErrTooLarge = errors.New("it needs more memory than this gateway has for one request")
 
-// An Answer is about one step of one query.
+// An Answer is one query's result for one step of a Period, such as one hour of a week that is asked for by the hour.
 type Answer struct {
 	answer.Answer
-	Query, Step int     // indexes
-	Imported    float64 // the share of the step's bins
+	Query, Step int     // indexes into the request's queries and steps
+	Imported    float64 // the fraction of the step's bins that were imported
 }
 
 // Answer calls emit once for each step of each query, in any order and from several goroutines. The queries must all differ.
@@ -84,7 +85,8 @@ func (h *History) Answer(ctx context.Context, queries []*view.Query, p *Period, 
 	return ErrTooLarge
 }
 
-// An allowance is the memory for the sums of one request. A sum that lacks a bin is held until the end of its chunk.
+// An allowance limits the memory that one request's sums take, and cancels the request when they exceed it. A complete sum
+// is freed at once, but one that lacks a bin stays until its chunk ends, so a patchy history takes the most.
 type allowance struct {
 	most     int64
 	used     atomic.Int64
@@ -110,6 +112,7 @@ type chunk struct {
 	sums    []sum // by query and step
 }
 
+// A sum is the bins of one query in one step, added up.
 type sum struct {
 	sync.Mutex
 	window         sketch.Window

@@ -40,12 +40,12 @@ type leader struct {
 	transfers  *transfers.Manager
 
 	wake          time.Duration
-	extraCommitAt time.Duration // when the backlog is due, if not at the next round
+	extraCommitAt time.Duration // when queued batches are committed, if that is before the next round
 	reconcileAt   time.Duration // when slot transfers are next looked at
 	seals         seals
 	speculation   speculation
 
-	offered packed.CellCounts // since the rates were last taken
+	offered packed.CellCounts // readings in each cell, since the rates were last computed
 	rates   wire.GroupLoad    // only its Readings and Cells
 }
 
@@ -71,7 +71,7 @@ func newLeader(now node.Now, m *member) *leader {
 	return l
 }
 
-// admit copies a batch into the backlog, unless it can be answered without a commit.
+// admit queues a batch for the next commit. A batch whose second is closed, or belongs to the group's earlier log, is only looked up.
 func (l *leader) admit(now node.Now, from acks.Origin, b packed.Batch) {
 	if b.Check() != nil || b.Second() > l.schedule.Second(now)+maxOpenAhead {
 		l.station.replies.Unknown(from)
@@ -115,14 +115,14 @@ func (l *leader) extraCommitFor(now node.Now, second reading.Second) time.Durati
 	return rounds.Never
 }
 
-// refuse gives up on a batch for which the log had no room. It is not called shed, since its router may have sent it before.
+// refuse gives up on a batch for which the log had no room. The reply is unknown rather than shed, since an earlier copy may have been saved.
 func (l *leader) refuse(now node.Now, from acks.Origin, b packed.Batch) {
 	l.station.load.refused += b.Len()
 	l.observed.NoteShed(now, b.Second(), b.Len(), l.seals.closed)
 	l.station.replies.Unknown(from)
 }
 
-// startCommit makes all the leader's work due, at the second step of a round.
+// startCommit begins a round's commit: the queued batches, any seal that is due, and the steps of slot transfers.
 func (l *leader) startCommit(now node.Now) {
 	l.observed.NoteRound(now, l.member.leased(now), l.seals.closed)
 	l.proposer.MakeDue()

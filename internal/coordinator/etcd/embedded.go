@@ -86,11 +86,11 @@ type Embedded struct {
 	tasks  sync.WaitGroup
 	warned time.Time // of a step that failed
 
-	leftOut atomic.Pointer[string] // the member without which a write waits for the witnesses
-	orders  chan struct{}          // the operator's, for that write to go on without them
+	leftOut atomic.Pointer[string] // set while a write waits for the witnesses to record that this member is out of sync
+	orders  chan struct{}          // an operator's order to finish that write without the witnesses
 }
 
-// running is etcd during one stay in Raft.
+// running is the etcd server, from when the member enters the Raft group until it leaves.
 type running struct {
 	*embed.Etcd
 	client          *clientv3.Client
@@ -171,7 +171,7 @@ func (c *Config) security() (security *tls.Config, _ error) {
 	return security, nil
 }
 
-// Start returns when the member has a log that is safe to use (recover.go), and has entered Raft.
+// Start returns when the member has a log that is safe to use (package quorum), and has entered Raft.
 // From then until Close, it leaves Raft and recovers again whenever it has to.
 func (e *Embedded) Start(ctx context.Context) error {
 	if _, err := e.settings(); err != nil {

@@ -33,14 +33,14 @@ type Rule struct {
 type Outcome uint8
 
 const (
-	Clear     Outcome = iota // the exact percentile is not beyond the threshold
+	Clear     Outcome = iota // the exact value is not beyond the threshold
 	Uncertain                // its band lies across the threshold, or a breach may have gone unobserved
 	Breach                   // it is beyond the threshold
-	NoTraffic                // there are too few readings for there to be one
+	NoTraffic                // there are too few readings to give a value
 	Missing                  // nothing is known, or too little
 )
 
-// minObserved is the observed fraction below which a window without a breach counts as missing data, even if it has a percentile.
+// minObserved is the observed fraction below which a window without a breach counts as missing data, even if it has a value.
 const minObserved = 0.5
 
 // Evaluate returns a window's outcome, and the value that it rests on.
@@ -68,7 +68,7 @@ func (r *Rule) Evaluate(a *api.Answer) (Outcome, api.Value) {
 // An Episode is an unbroken run of windows that are all breaches, or all missing.
 type Episode struct {
 	SinceMS int64 `json:"since_ms,omitempty"` // the end of its first window; 0 when there is no episode
-	Firing  bool  `json:"firing,omitempty"`   // it has lasted for the hold time
+	Firing  bool  `json:"firing,omitempty"`   // it has lasted for the rule's HoldS, so the alert is raised
 }
 
 func (e *Episode) extend(firstMS, lastMS, holdMS int64) {

@@ -12,7 +12,7 @@ import (
 // A Folder is a Store in the folder with this path, which is made when it is first written to.
 type Folder string
 
-// Unfinished begins the name of a file that is being written, or that a crash left behind. pandas ignores such names.
+// Unfinished is the prefix of the name of a file that is being written, or that a crash left behind. pandas ignores such names.
 const Unfinished = ".unfinished-"
 
 func (f Folder) path(name string) string { return filepath.Join(string(f), filepath.FromSlash(name)) }

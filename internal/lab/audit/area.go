@@ -22,7 +22,7 @@ type edge struct {
 	part      int
 }
 
-// An Area is a polygon with any holes and parts, its vertices rounded as the contract says.
+// An Area is a polygon with any holes and parts, its vertices rounded to 1e-7 degrees.
 type Area struct {
 	edges    []edge // part by part
 	min, max point

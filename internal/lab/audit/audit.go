@@ -1,6 +1,6 @@
 // Package audit checks what a cluster said against what its senders were told.
 //
-// It knows only the public contract. It has its own geometry, index and ranks, and uses nothing
+// It knows only the public API. It has its own geometry, index and ranks, and uses nothing
 // of the grid, the clipping or the sketch, so that a mistake in those cannot hide itself here.
 //
 // There are three checks, which can be used apart:
@@ -19,7 +19,7 @@ import (
 	"fmt"
 )
 
-// A Kind is a way to break the contract.
+// A Kind is a way to break a promise.
 type Kind string
 
 // The kinds of violation.
@@ -35,7 +35,7 @@ const (
 	WrongShare    Kind = "share"         // the exact share above a speed is outside its band, or the band is too wide
 )
 
-// A Violation is one breach of the contract.
+// A Violation is one breach of a promise.
 type Violation struct {
 	Kind   Kind   `json:"kind"`
 	Query  string `json:"query,omitempty"`

@@ -27,7 +27,7 @@ var harbor = api.MultiPolygon(
 	[][][2]float64{ring(200, 0, 300, 0, 200, 100)})
 
 // Package acks is part of the checker. It lives elsewhere because the load generator needs it too.
-func TestOnlyThePublicContractIsImported(t *testing.T) {
+func TestOnlyThePublicAPIIsImported(t *testing.T) {
 	for _, dir := range []string{".", "../../load/acks"} {
 		p, err := build.ImportDir(dir, 0)
 		if err != nil {
@@ -255,7 +255,7 @@ func TestAReadingWithStatusUnknownMayCountOnceOrNot(t *testing.T) {
 	}
 }
 
-func TestFiltersAreThoseOfTheContract(t *testing.T) {
+func TestFiltersMeanWhatTheAPISays(t *testing.T) {
 	// The corridor runs north, and then east.
 	corridor := api.Query{Area: api.LineString([][2]float64{{0, 0}, {0, 0.001}, {0.001, 0.001}}), WidthM: 20}
 	const none = -1

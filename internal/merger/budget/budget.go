@@ -1,10 +1,11 @@
-// Package budget shares a merger's CPU and memory among its queries, so that none can hurt another.
+// Package budget shares a merger's CPU and memory among its queries, so that an expensive one hurts only itself.
 //
 // It goes by the time that each query was measured to take, and by the bytes that it holds. Once a second the Scheduler
-// places the queries. The cheapest are prompt. The others are deferred, which delays only themselves. One for which there
+// decides how each is served. The cheapest are prompt. The others are deferred, which delays only themselves. One for which there
 // is no room is suspended: it is emptied, its windows become gaps, and it is tried again later.
 //
-// Between two plans, package build stops a query that overruns, and one that grows beyond its reservation and the unreserved memory is suspended at once.
+// In between, package build stops a query that takes too long. A query that outgrows the memory reserved for it is suspended
+// at once, unless there is enough that nobody has reserved.
 //
 // Queries that are being served keep their place against newcomers. Otherwise anyone could evict them by
 // registering cheaper ones, and after the overload their windows would all have to be filled again. They also keep it against

@@ -15,7 +15,7 @@ import (
 )
 
 const (
-	// A job goes on to another increment only within this time.
+	// A job that has run for this long starts no further piece, and returns the rest to the queue.
 	jobTime = 20 * time.Millisecond
 	// A new second of deferred queries that has waited this long is left to backfill, so that its frames are freed.
 	maxWait = 5 * time.Second
@@ -32,7 +32,7 @@ const (
 	methods
 )
 
-// With more queries than this, an increment is worth a pyramid of tiles.
+// With more queries than this, it is cheaper to build tiles that they share.
 const maxSeparateQueries = 4
 
 // Background builds the seconds that are not live: backfill, data that came late, and the seconds of deferred queries.
@@ -48,7 +48,7 @@ type Background struct {
 	built   []*job              // whose increments have yet to be counted
 }
 
-// A piece is an increment in the queue.
+// A piece is an Increment in the queue: one second's new data, and the queries that are to be built from it.
 type piece struct {
 	*Increment
 	method method
@@ -77,7 +77,8 @@ func NewBackground(env node.Env, c Config) *Background {
 	return &Background{env: env, config: c, idle: [...]int{separately: 3, together: 1, deferred: 1, alone: (c.Workers + 1) / 2}}
 }
 
-// Enqueue takes a pending second's data, and queues it. Each of its own heavy queries gets a piece to itself.
+// Enqueue queues the data that a pending second has collected. A heavy query, which takes over limits.HeavyWork,
+// gets a piece to itself, so that the others do not wait for it.
 func (b *Background) Enqueue(now node.Now, p *pending.Second) {
 	p.Building = true
 	in := Take(p, b.config.Workers)
@@ -153,7 +154,7 @@ func (b *Background) startJob(now node.Now, m method) bool {
 	return true
 }
 
-// leaveOut marks the queries that are not to be built in a piece after all.
+// leaveOut marks the queries to skip in a piece: those that no longer need its second or have become heavy, or all if it has waited too long.
 func (b *Background) leaveOut(now node.Now, p piece) {
 	s, expired := p.Pending.Second(), p.Pending.Deferred && now.Mono-p.queued > maxWait
 	leaves := func(q *query.State) bool { return expired || !q.Needs(s) || q.Account.Heavy() && p.method != alone }

@@ -4,8 +4,8 @@
 // turn, for as long as some Request says that something is missing from that group. It talks only to the groups that it
 // is told of, so a merger's connections grow with its territory and not with the cluster.
 //
-// It also keeps the merger's use of the link within what that carries. It subscribes to a smaller
-// form where frames keep running out of window (forms.go), and has few fetches under way there (room.go).
+// It also keeps the merger from overloading a narrow link. Where a group's frames keep waiting for room in
+// its send window, it asks for them in a smaller form (forms.go), and limits the fetches in flight (room.go).
 package fetch
 
 import (
@@ -39,9 +39,9 @@ type Fetcher struct {
 	subscriptions
 	partner string // the other merger of the pair, while it is alive
 
-	arrived   [8]arrivals // of the newest seconds, each at its remainder
-	congested bool
-	liveBytes int // of all groups' last frames
+	arrived   [8]arrivals // of the newest seconds, indexed by the second modulo 8
+	congested bool        // many groups' live frames are waiting at their stations
+	liveBytes int         // of all groups' last frames
 
 	schedulers [priorityCount]scheduler
 	flights    map[uint64]*queue // by the id of the fetch
@@ -62,19 +62,19 @@ func (f *Fetcher) arrivalsOf(s reading.Second) *arrivals {
 type group struct {
 	id              city.StationID
 	members         []city.StationID
-	formers         []city.StationID // the latest to leave first
+	formers         []city.StationID // former members, the latest to leave first
 	lastDelivery    time.Duration    // when it last delivered, or was first subscribed to
 	size            int              // of its last delivery
-	waitsUntil      time.Duration    // its frames are taken to wait for room in its window
+	waitsUntil      time.Duration    // until then its frames are assumed to be waiting for room in its send window
 	leader          string           // the station that last sent this merger one of its frames
-	linkBytes       int              // that its last frame took of the link
-	newest          reading.Second   // that it has delivered
+	linkBytes       int              // the size of its last frame on the link
+	newest          reading.Second   // the newest second that it has delivered
 	subscribed      bool
 	needed          bool                   // it is a home of the territory, or the plan transfers slots to it
-	transfereeUntil time.Duration          // until when the subscription is kept because frames list transfers to it
+	transfereeUntil time.Duration          // it stays subscribed until then, because another group's frames say that it owns some slots
 	wanted          wire.GroupSubscription // the form that it is subscribed to in
-	form            step
-	relayed         bool // its last frame came through the partner
+	form            step                   // the smaller form that this merger has chosen for it, if any
+	relayed         bool                   // its last frame came through the partner
 	queues          [priorityCount]queue
 }
 
@@ -148,7 +148,7 @@ func (f *Fetcher) Delivered(now node.Now, id city.StationID, second reading.Seco
 	g.relayed = relayed
 }
 
-// Crossed notes the bytes that a group's frame took on the link, and its station, unless it was relayed.
+// Crossed notes the size of a group's frame on the link, and the station that sent it, which is empty if the partner relayed it.
 func (f *Fetcher) Crossed(id city.StationID, station string, bytes int) {
 	if g := f.groups[id]; g != nil {
 		f.liveBytes += bytes - g.linkBytes

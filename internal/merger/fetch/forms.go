@@ -11,8 +11,8 @@ import (
 	"github.com/gridline/gridline/internal/platform/wire"
 )
 
-// A merger subscribes to each group in the form that the plan gives, unless the group keeps running out of window on its way
-// to this merger. It then takes the next smaller form. If many groups do, their link is shared, and all take that form:
+// A merger subscribes to each group in the form that the plan gives, unless the group's frames keep waiting for room
+// in its send window. It then takes the next smaller form. If many groups do, their link is shared, and all take that form:
 // those whose frames are first in its queue are as much the cause as those that wait.
 
 const (
@@ -21,7 +21,7 @@ const (
 	// A larger form is tried after this long without a full window. It costs some late answers if
 	// the link is still narrow, so the time doubles whenever a smaller form has to be taken.
 	minCalm, maxCalm = 5 * time.Minute, 24 * time.Hour
-	// A merger that keeps messages waiting for this long fills windows by itself, and smaller forms would only cost it more CPU.
+	// A merger that keeps messages waiting for this long is itself why send windows fill, and smaller forms would only cost it more CPU.
 	busyWait = 300 * time.Millisecond
 )
 
@@ -32,12 +32,12 @@ type forms struct {
 	narrowed  []*group // those that have left the plain form since Narrowed was called
 }
 
-// A step is a smaller form that was taken for lack of window.
+// A step is a change to a smaller form, made because frames kept waiting.
 type step struct {
 	view.Form
-	settlesAt time.Duration
-	blockedAt time.Duration
-	calm      time.Duration
+	settlesAt time.Duration // no further step is taken before then
+	blockedAt time.Duration // when frames last had to wait
+	calm      time.Duration // how long after that a larger form is tried
 }
 
 func (s *step) take(now node.Now, form view.Form) {
@@ -61,7 +61,7 @@ func (f *Fetcher) Waited(now node.Now, d time.Duration) {
 	}
 }
 
-// Blocked says that a group has run out of window.
+// Blocked handles a group's notice that its frames are waiting for room in its send window.
 func (f *Fetcher) Blocked(now node.Now, b *wire.Blocked) {
 	g := f.groups[b.Group]
 	if g == nil {
@@ -88,7 +88,7 @@ func (f *Fetcher) Blocked(now node.Now, b *wire.Blocked) {
 	f.applyForms()
 }
 
-// reviewForms goes back to larger forms where there has been calm.
+// reviewForms goes back to larger forms where no frame has had to wait for a long time.
 func (f *Fetcher) reviewForms(now node.Now) {
 	changed := f.forms.shared.relax(now)
 	for _, g := range f.groups {

@@ -19,7 +19,7 @@ const (
 	// narrowWait is how much longer such a reply may take, since it waits behind the live frames.
 	narrowWait = 500 * time.Millisecond
 
-	// What happens to at most one group in this many is an exception, and says nothing about the link.
+	// Trouble that affects at most one group in this many is taken to be those groups' own, and not the shared link's.
 	exceptions = 16
 	// A group that has delivered nothing for this long is fetched from, however many others are silent.
 	lostAfter = 5 * time.Second

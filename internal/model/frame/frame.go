@@ -26,7 +26,7 @@ type Frame struct {
 	// Unobserved says that a reading which came on time may not have been saved: the
 	// group was down, or did not own the slots yet. What was saved is all here.
 	Unobserved bool
-	// Shed is the share of the group's readings that were turned away for lack of room.
+	// Shed is the fraction of the group's readings that were turned away for lack of room.
 	Shed reading.Share
 }
 

@@ -1,6 +1,6 @@
 package reading
 
-// A Share is a part of all vehicles or readings, in 255ths.
+// A Share is a fraction of all vehicles or readings, in 255ths. It has nothing to do with a frame's shares.
 type Share uint8
 
 // Whole is all of them.

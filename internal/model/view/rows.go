@@ -50,7 +50,8 @@ type Territory struct {
 	Mergers []string
 }
 
-// A Query is a standing query, or with Once a single one. It never changes: a query made again under the same id has a new Key.
+// A Query is a standing query, or with Once a one-off question. It never changes: a query that is changed, or made again
+// under the same id, is a new one with a new Key. The API calls the key its generation.
 type Query struct {
 	ID  string
 	Key uint64 // unique for all time
@@ -71,7 +72,7 @@ type Query struct {
 	Course  [][]grid.Point `cbor:",omitempty"`
 	Against bool           `cbor:",omitempty"`
 
-	Thresholds []reading.Speed `cbor:",omitempty"` // each answer has the share above each
+	Thresholds []reading.Speed `cbor:",omitempty"` // answers give the fraction of the readings above each of these
 
 	Created  int64          // Unix milliseconds
 	FirstEnd reading.Second // the end of its first window
@@ -83,7 +84,7 @@ type Query struct {
 	Owner string `cbor:",omitempty"` // the name of the token that made it; empty for the root
 	Cost  int    `cbor:",omitempty"` // what it counts against that token's limit
 
-	Memory int `cbor:",omitempty"` // an estimate of the bytes that it will take at a merger, for use until one has counted them
+	Memory int `cbor:",omitempty"` // the estimated bytes that it takes at a merger, used until a merger has measured them
 	Kept   int `cbor:",omitempty"` // the bytes that it takes at each gateway, with its answers
 
 	Name    string `cbor:",omitempty"` // for people; sent to gateways only
@@ -92,9 +93,9 @@ type Query struct {
 
 // A Change links a query to those that it continues, whose history it keeps.
 type Change struct {
-	Replaces     uint64 // a key
-	FirstKey     uint64
-	FirstCreated int64
+	Replaces     uint64 // the key of the query just before
+	FirstKey     uint64 // the key of the original query
+	FirstCreated int64  // and when that was registered
 }
 
 // KeepsHistory reports whether the query's readings are summed in bins.
@@ -160,12 +161,12 @@ type Delivery struct {
 	ErrorBudget float64 `cbor:",omitempty"` // with Panes: the part (0 to 1) of each query's bound that the station may spend
 	Reason      string  `cbor:",omitempty"`
 
-	// How far a merger may go beyond that, if the group keeps running out of window.
+	// The smallest form and the most error that a merger may ask for by itself, when the link proves too narrow for Form.
 	Smallest       Form    `cbor:",omitempty"`
 	MaxErrorBudget float64 `cbor:",omitempty"`
 }
 
-// UsualDelivery is that of a group which has no row.
+// UsualDelivery applies to every group that is not listed in the view's Deliveries.
 var UsualDelivery = Delivery{Smallest: Panes, MaxErrorBudget: 0.5}
 
 // DeliveryOf returns the planner's choice for a group.

@@ -71,7 +71,7 @@ func (p *Principal) Has(r Rights) bool { return r&allRights&^p.rights == 0 }
 // Owns reports whether the token may change what a token of that name made.
 func (p *Principal) Owns(owner string) bool { return p.Name == owner || p.Has(Administer) }
 
-// Admit lets in one request, or one connection of another protocol, that needs some rights.
+// Admit checks the token's rights and its rate, for one HTTP request or one connection of another protocol. It may wait for up to maxWait.
 func (p *Principal) Admit(needs Rights) error {
 	if !p.Limited() {
 		return nil
@@ -153,7 +153,8 @@ func (p *Principal) ThrottleOutput(bytes int) {
 	}
 }
 
-// ReadHistory counts cell-seconds of saved readings. One read may be of any size, and later ones are then refused until the rate allows them.
+// ReadHistory charges the token for reading past seconds from the stations, in cells times seconds.
+// One read may be of any size, and later ones are then refused until the rate allows them.
 func (p *Principal) ReadHistory(cellSeconds int) error {
 	if !p.Limited() || cellSeconds == 0 {
 		return nil
@@ -166,7 +167,7 @@ func (p *Principal) ReadHistory(cellSeconds int) error {
 	return nil
 }
 
-// LimitConcurrency calls f when few of the token's other requests are being worked on, unless ctx ends first.
+// LimitConcurrency calls f once fewer than maxConcurrent of the token's other calls are running, unless ctx ends first.
 func (p *Principal) LimitConcurrency(ctx context.Context, f func()) {
 	if p.Limited() {
 		select {

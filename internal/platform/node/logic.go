@@ -1,8 +1,8 @@
 // Package node is the interface between a role's logic and the machine that it runs on.
 //
-// The logic of a station, merger or gateway is a state machine. It owns no socket, starts
-// no goroutine that outlives a call, and reads no clock: it is handed the time and its
-// messages, one call at a time. Package process drives it on a real machine, and package
+// The logic of a station, merger or gateway is a state machine. It owns no socket, and starts
+// no goroutine that outlives a call. It is handed the time and its messages, one call at a time,
+// and a stopwatch if it times its own work. Package process drives it on a real machine, and package
 // sim drives the very same code from a seed.
 package node
 

@@ -25,7 +25,7 @@ func (p *Process) LimitMemory(megabytes int) int {
 // EarlyCollector returns a function to call once a second, at a moment when nothing waits for the process.
 // It begins a garbage collection if the runtime might otherwise begin one before the next call.
 func EarlyCollector() func() {
-	// The runtime lets the heap grow by at least this part of what its goal allows.
+	// The runtime starts no collection before the heap has grown this part of the way from its live size to its goal.
 	const leastRunway = 0.7
 	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/goal:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
 	var allocated float64

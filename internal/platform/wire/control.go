@@ -163,7 +163,7 @@ type Stamp struct {
 // LinkLoad is what a merger asks of its link from the stations.
 type LinkLoad struct {
 	Bytes int `cbor:",omitempty"` // of a second's live frames that come straight from stations
-	// Smaller is the groups, in order, to which it subscribes in a smaller form than the plan's, because they ran out of window.
+	// Smaller is the groups, in order, to which it subscribes in a smaller form than the plan's, because their frames kept waiting.
 	Smaller []GroupForm `cbor:",omitempty"`
 	// Entries is how many entries the panes of a second would have at each home, if they spent all of
 	// their queries' bounds. It is sent only while the plan has the home's frames packed.

@@ -62,7 +62,7 @@ type Delivery struct {
 	Holdup *trace.Holdup `cbor:",omitempty"`
 }
 
-// Blocked says that a group's window has run out. The merger acknowledges it like a frame.
+// Blocked says that a group's frames are waiting for room in its send window. The merger acknowledges it like a frame.
 type Blocked struct {
 	_          struct{} `cbor:",toarray"`
 	Group      city.StationID

@@ -50,15 +50,6 @@ func roundLines[F ~float64](all [][][]F) (Lines, error) {
 	return lines, nil
 }
 
-// Corridor returns the points within half of widthMetres of a LineString.
-func Corridor(line [][]float64, widthMetres float64) (Area, error) {
-	lines, err := roundLines([][][]float64{line})
-	if err != nil {
-		return nil, err
-	}
-	return Around(lines, widthMetres)
-}
-
 // Around returns the points within half of widthMetres of some lines.
 //
 // Each segment becomes a part of its own: a rectangle with a round end, which fills the outside

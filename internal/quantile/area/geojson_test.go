@@ -71,7 +71,11 @@ func FuzzFromGeoJSON(f *testing.F) {
 
 func TestACorridorHoldsWhatIsNearItsLine(t *testing.T) {
 	line := [][]float64{{10, 60}, {10.002, 60.001}, {10.002, 60.00101}, {10, 60.0012}, {10.002, 60}}
-	a, err := Corridor(line, 40)
+	lines, err := roundLines([][][]float64{line})
+	if err != nil {
+		t.Fatal(err)
+	}
+	a, err := Around(lines, 40)
 	if err != nil {
 		t.Fatal(err)
 	}

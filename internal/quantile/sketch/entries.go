@@ -8,7 +8,7 @@ import (
 	"github.com/gridline/gridline/internal/model/reading"
 )
 
-// An Entry is the weight that a pane has at one speed.
+// An Entry is the weight that a pane has at one speed: a number of readings, or the sum of their speeds if the query weighs by distance.
 type Entry struct {
 	Speed  reading.Speed
 	Weight uint64

@@ -16,8 +16,8 @@ func newRoundedCounts[T counter]() roundedCounts[T] {
 	return roundedCounts[T]{make([]uint32, 0, speeds+lanes), make([]T, 0, speeds+lanes)}
 }
 
-// round sets r to the running total of counts, less one, rounded to the nearest multiple of unit, which is odd. It
-// reads only the counts of the speeds that s spans, and leaves them zero.
+// round sets r to the running total of counts, rounded to the nearest multiple of unit, which is odd. The total leaves out
+// the slowest reading, which fill adds exactly. Only the counts of the speeds that s spans are read, and they are left zero.
 func (r *roundedCounts[T]) round(counts *[speeds]T, s summary, unit uint64) {
 	r.speeds, r.levels = r.speeds[:0], r.levels[:0]
 	var level T
@@ -70,8 +70,8 @@ func (r *roundedCounts[T]) fill(c *contents) {
 	c.addHeavy(uint(c.greatest), between-placed+1)
 }
 
-// spendRest returns the largest unit of rounding that epsilon still allows, and adds the rank error of that rounding to
-// the slack.
+// spendRest uses up the rank error that epsilon still allows. It returns the largest unit to which counts can then be
+// rounded, and adds the error of that rounding to the slack, which is the most by which any rank is wrong.
 func (s *summary) spendRest(epsilon float64) (unit uint64) {
 	budget := max(Budget(s.Weight, epsilon), s.slack)
 	unit = 2*(budget-s.slack) + 1

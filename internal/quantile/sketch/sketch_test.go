@@ -69,7 +69,7 @@ func drawPane(t *rapid.T, epsilon float64) (Pane, []reading.Speed) {
 	return builder.Pane(epsilon), append(all, make([]reading.Speed, stopped)...)
 }
 
-// checkWindow checks a window against the contract, in floating point and in exact arithmetic.
+// checkWindow checks a window against its promised bound, in floating point and in exact arithmetic.
 func checkWindow(t rapid.TB, w *Window, truth []reading.Speed, epsilon float64) {
 	slices.Sort(truth)
 	n := len(truth)

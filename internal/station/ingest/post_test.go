@@ -36,7 +36,7 @@ func (s *fakeStation) send(t *testing.T, body string) (r result) {
 	return r
 }
 
-func TestTheReplyIsThatOfTheContract(t *testing.T) {
+func TestTheReplyIsAsDocumented(t *testing.T) {
 	for request, want := range map[string]string{
 		body():                             `{"saved":0,"others":[]}`,
 		body(goodJSON):                     `{"saved":1,"others":[]}`,
