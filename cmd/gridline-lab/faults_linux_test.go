@@ -49,7 +49,8 @@ var bugsUnderFaults = []struct {
 	{
 		mutants.Bug{Name: "skipped-sync", Edits: []mutants.Edit{ // the log's, and only for every other batch
 			{Package: "internal/station/replica/wal", After: "s.note(records)", Code: "if !end && s.used/4096%2 == 0 { return nil }"}}},
-		"--faults 6 --only blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
+		// It shows only if all three members of a group have just skipped a sync, which is so in about one blackout in five.
+		"--faults 30 --only blackout", []audit.Kind{audit.Contradiction, audit.WrongCount},
 	},
 	{
 		mutants.Bug{Name: "no-repeat-check", Edits: []mutants.Edit{
