@@ -126,14 +126,23 @@ func (c *cluster) replacedWhileCutOff() {
 	side := names(beyond...)
 	cut := sim.Around(side...)
 	if c.Chance(0.3) {
-		centre := names(c.all(view.Coordinator)...)
-		cut = func(from, to string) bool {
-			return sim.Around(side...)(from, to) && (slices.Contains(centre, from) || slices.Contains(centre, to))
-		}
+		cut = c.linksToCoordinators(side)
 		c.announce("%v are cut off from the coordinators", side)
 	} else {
 		c.announce("%v are cut off together", side)
 	}
+	c.replaceBeyond(cut, side)
+}
+
+func (c *cluster) linksToCoordinators(side []string) sim.Links {
+	centre := names(c.all(view.Coordinator)...)
+	return func(from, to string) bool {
+		return sim.Around(side...)(from, to) && (slices.Contains(centre, from) || slices.Contains(centre, to))
+	}
+}
+
+// replaceBeyond cuts some links for a while, and keeps asking to replace the groups that have most of their members on the far side.
+func (c *cluster) replaceBeyond(cut sim.Links, side []string) {
 	heal := c.Impair(cut, sim.Conditions{Cut: true})
 	var groups []control.GroupRef
 	for _, id := range slices.Sorted(maps.Keys(c.view.Groups)) {

@@ -2,6 +2,8 @@ package sim_test
 
 import (
 	"bufio"
+	"maps"
+	"os"
 	"os/exec"
 	"path/filepath"
 	"regexp"
@@ -44,21 +46,22 @@ var mutantBugs = []mutants.Bug{
 
 // These need a member to be dead for long enough that its group starts a successor log.
 var successorBugs = []mutants.Bug{
-	bug("a-stopped-member-stays-in-raft", "station/replica", "func (g *Group) suspended() bool {", "return false"),
-	bug("a-predecessor-trusts-two-members", "station/replica", "r, sum := &g.recovery, g.summary()",
-		"sum.enough = sum.enough || g.End() != 0 && len(r.statuses) > 0; r.committed = min(r.committed, sum.best.Last.Index)"),
 	bug("a-successor-begins-too-soon", "coordinator/groups", "next.Absent = absent", "next.First -= epochLead + 4"),
-	bug("a-successor-asks-no-destination", "coordinator/groups", "func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {", "return"),
 	bug("a-second-in-doubt-is-late", "station", "func (l *leader) askPredecessor(now node.Now, from acks.Origin, b packed.Batch) bool {",
 		"l.member.ack(from, b, slices.Repeat([]reading.Status{reading.Late}, b.Len())); return true"),
 	bug("a-restart-resets-the-timer", "coordinator/nodes", "func (t *troubles) noteRestart() {", "*t = troubles{}; return"),
 }
 
-// These show only if a process of the old log acts within its lease, after the successor has begun.
-var (
-	wakingLeaderBug = bug("a-predecessor-has-no-end", "station/ledger", "func (l *Ledger) seal(through reading.Second, o Observer) {", "l.sealThrough(through, o); return")
-	relocationBug   = bug("a-relocated-station-can-promise", "coordinator/groups", "func (gm *Manager) NoteRelocations(b *state.Batch) {", "return")
-)
+// Each of these needs one of the directedScenarios.
+var rareBugs = map[string]mutants.Bug{
+	"a-leader-wakes-after-the-end":  bug("a-predecessor-has-no-end", "station/ledger", "func (l *Ledger) seal(through reading.Second, o Observer) {", "l.sealThrough(through, o); return"),
+	"a-member-is-started-elsewhere": bug("a-relocated-station-can-promise", "coordinator/groups", "func (gm *Manager) NoteRelocations(b *state.Batch) {", "return"),
+	"two-members-miss-the-stop":     bug("a-stopped-member-stays-in-raft", "station/replica", "func (g *Group) suspended() bool {", "return false"),
+	"only-the-dead-member-has-it-all": bug("a-predecessor-trusts-two-members", "station/replica", "r, sum := &g.recovery, g.summary()",
+		"sum.enough = sum.enough || g.End() != 0 && len(r.statuses) > 0; r.committed = min(r.committed, sum.best.Last.Index)"),
+	"a-replaced-log-has-a-lease": bug("a-new-log-awaits-no-lease", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
+	"a-destination-is-not-told":  bug("a-successor-asks-no-destination", "coordinator/groups", "func (gm *Manager) noteDestination(b *state.Batch, cell grid.Cell, to city.StationID) {", "return"),
+}
 
 // These need the coordinators to be wrong: about what they have committed, about the time, or about a group's members being dead.
 var (
@@ -71,13 +74,11 @@ var (
 	}
 	cutOffBugs = []mutants.Bug{
 		bug("a-leader-needs-no-lease", "station", "func (m *member) leased(now node.Now) bool {", "return true"),
-		bug("a-new-log-awaits-no-lease", "coordinator/groups", "func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bool {", "return false"),
 	}
-	allBugs = slices.Concat(mutantBugs, measureBugs, successorBugs, lostCommitBugs, wrongCentreBugs, cutOffBugs, historyBugs,
-		[]mutants.Bug{wakingLeaderBug, relocationBug})
+	allBugs = slices.Concat(mutantBugs, measureBugs, successorBugs, lostCommitBugs, wrongCentreBugs, cutOffBugs, historyBugs, slices.Collect(maps.Values(rareBugs)))
 )
 
-var firstViolation = regexp.MustCompile(`seed \d+: .*`)
+var firstViolation = regexp.MustCompile(`seed (\d+): .*`)
 
 func TestEveryBugStillHasItsPlace(t *testing.T) {
 	if err := mutants.Check(t.Context(), allBugs...); err != nil {
@@ -94,8 +95,9 @@ func TestTheSimulationCatchesMutants(t *testing.T) {
 	catchAll(t, programs, "PromisesHoldThroughAnyFaults", slices.Concat(mutantBugs, measureBugs))
 	catchAll(t, programs, "HistoryHoldsThroughAnyFaults", historyBugs)
 	catchAll(t, programs, "PromisesHoldWhileAMemberIsDead", successorBugs)
-	catchAll(t, programs, "WhenALeaderWakesAfterTheEndOfItsLog", []mutants.Bug{wakingLeaderBug})
-	catchAll(t, programs, "WhenAMemberThatStillRunsIsStartedElsewhere", []mutants.Bug{relocationBug})
+	for scenario, b := range rareBugs {
+		catchAll(t, programs, "InRareCases/"+scenario, []mutants.Bug{b})
+	}
 	catchAll(t, programs, "WhenTheCoordinatorsLoseCommits", lostCommitBugs)
 	catchAll(t, programs, "WhenTheCentresClockIsWrong", wrongCentreBugs)
 	catchAll(t, programs, "WhenAGroupThatIsOnlyCutOffIsReplaced", cutOffBugs)
@@ -121,11 +123,18 @@ func catch(t *testing.T, program, test string) {
 	for lines := bufio.NewReader(pipe); err == nil; {
 		var line string
 		line, err = lines.ReadString('\n')
-		if violation := firstViolation.FindString(line); violation != "" {
-			t.Logf("%.200s", violation)
-			return
+		if violation := firstViolation.FindStringSubmatch(line); violation != nil {
+			t.Logf("%.200s", violation[0])
+			if passesWithoutBugs(t, test, violation[1]) {
+				return
+			}
+			t.Log("that seed fails without the bug too, so it does not count")
 		}
 		output.WriteString(line)
 	}
-	t.Fatalf("no seed failed:\n%s", &output)
+	t.Fatalf("no seed showed the bug:\n%s", &output)
+}
+
+func passesWithoutBugs(t *testing.T, test, seed string) bool {
+	return exec.CommandContext(t.Context(), os.Args[0], "-test.run="+test+"$", "-seeds=1", "-seed="+seed).Run() == nil
 }

@@ -32,41 +32,6 @@ func TestThePromisesHoldWhileAMemberIsDeadAndAnothersUplinkIsFull(t *testing.T) 
 	checkSeeds(t, 30, func(c *cluster) { c.runScenario((*cluster).deadMemberBesideFullUplink) }, nil)
 }
 
-func TestThePromisesHoldWhenALeaderWakesAfterTheEndOfItsLog(t *testing.T) {
-	t.Parallel()
-	checkSeeds(t, 16, func(c *cluster) { c.runScenario((*cluster).leaderWakesAfterTheEnd) }, []string{"leaders that woke after the end of their log"})
-}
-
-func TestThePromisesHoldWhenAMemberThatStillRunsIsStartedElsewhere(t *testing.T) {
-	t.Parallel()
-	checkSeeds(t, 8, func(c *cluster) { c.runScenario((*cluster).splitMember) }, nil)
-}
-
-// leaderWakesAfterTheEnd pauses a leader until its successor's first second is due to be sealed. It wakes with nobody to tell it so,
-// and with a lease that still holds, so it appends a seal of that second to the old log. Then the others hear from it again.
-func (c *cluster) leaderWakesAfterTheEnd() {
-	c.Run(2 * s)
-	c.steady()
-	c.Run(c.Between(s, 3*s))
-	id := pick(c, c.city.Stations...).ID
-	old := c.view.Groups[id]
-	leader := c.machine(id.Name())
-	peers := slices.DeleteFunc(slices.Clone(old.Members), func(member city.StationID) bool { return member == id })
-	c.announce("%s is paused and cut off", leader.Name)
-	leader.Pause()
-	reconnect := c.Impair(sim.Around(leader.Name), sim.Conditions{Cut: true})
-	crash(c, c.machine(pick(c, peers...).Name()))()
-	if c.await(resumeLimit, func() bool { return c.view.Groups[id].Epoch != old.Epoch }) {
-		sealAt := (int64(c.view.Groups[id].First)+1)*1000 + int64(c.city.GraceMS)
-		c.Run(time.Duration(sealAt-c.Millis())*ms + 50*ms)
-		c.tally["leaders that woke after the end of their log"]++
-	}
-	c.logf("%s resumes", leader.Name)
-	leader.Resume()
-	c.Run(c.Between(100*ms, s))
-	reconnect()
-}
-
 // deadMemberBesideFullUplink kills one peer of a station whose uplink is too narrow for a surge, and restarts the other.
 func (c *cluster) deadMemberBesideFullUplink() {
 	c.Run(2 * s)
