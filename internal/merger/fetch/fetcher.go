@@ -112,10 +112,15 @@ func (g *group) narrow() bool { return g.wanted.Form != view.Plain }
 // after returns the index of the next current member.
 func (g *group) after(member int) int { return (member + 1) % max(1, len(g.members)) }
 
-// ApplyView takes note of changes to the groups' members, and to their forms of delivery.
+// ApplyView takes note of changes to the groups' members and their forms of delivery, and of members that have restarted.
 func (f *Fetcher) ApplyView(u *view.Update) {
 	if len(u.Deliveries.Put)+len(u.Deliveries.Drop) > 0 {
 		f.applyForms()
+	}
+	for name := range u.Nodes.Put {
+		if m := f.byName[name]; m != nil {
+			m.reminders = restartReminders
+		}
 	}
 	for id, row := range u.Groups.Put {
 		if g := f.groups[id]; g != nil && !slices.Equal(g.members, row.Members) {
@@ -175,6 +180,7 @@ func (f *Fetcher) FrameBytes(id city.StationID) int {
 func (f *Fetcher) Lost(now node.Now, peer string) {
 	if m := f.byName[peer]; m != nil {
 		m.due = min(m.due, now.Mono+resubscribeAfter)
+		m.reminders = restartReminders
 	}
 	for p := range f.schedulers {
 		for _, q := range f.schedulers[p].busy {

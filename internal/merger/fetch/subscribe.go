@@ -15,6 +15,8 @@ const (
 	remindAfter      = time.Second            // the members of a group that stays silent may have missed the subscription
 	resubscribeAfter = 250 * time.Millisecond // after a broken connection
 	transfereeLease  = 30 * time.Second
+	// A station that has just started ignores subscriptions until it has a view. So one that may have is sent this many, remindAfter apart.
+	restartReminders = 4
 )
 
 // subscriptions is the stations that the merger subscribes to, and when each subscription must be sent again.
@@ -29,6 +31,7 @@ type member struct {
 	name      string
 	groups    []*group
 	sent, due time.Duration
+	reminders int // that are still to be sent
 }
 
 // Need sets the groups that are always subscribed to, whatever transfers the frames list.
@@ -68,9 +71,13 @@ func (f *Fetcher) RenewSubscriptions(now node.Now) {
 			}
 			f.stale = f.stale || !g.needed && g.transfereeUntil <= now.Mono
 		}
+		if m.reminders > 0 {
+			m.due = min(m.due, m.sent+remindAfter)
+		}
 		if m.due > now.Mono {
 			continue
 		}
+		m.reminders = max(m.reminders-1, 0)
 		m.sent = now.Mono
 		m.due = now.Mono + renewAfter
 		if !f.env.Send(m.name, f.subscription(m)) {
@@ -115,9 +122,11 @@ func (f *Fetcher) regroup(now node.Now) {
 	wanted := f.groupsByMember(now)
 	for _, id := range slices.Sorted(maps.Keys(wanted)) {
 		m := &member{name: id.Name(), groups: wanted[id]}
-		if was := oldByName[m.name]; was != nil && slices.Equal(was.groups, m.groups) {
-			m.sent = was.sent
-			m.due = was.due
+		if was := oldByName[m.name]; was != nil {
+			m.reminders = was.reminders
+			if slices.Equal(was.groups, m.groups) {
+				m.sent, m.due = was.sent, was.due
+			}
 		}
 		f.members = append(f.members, m)
 		f.byName[m.name] = m

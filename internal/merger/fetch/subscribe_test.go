@@ -1,0 +1,40 @@
+package fetch
+
+import (
+	"testing"
+	"time"
+
+	"github.com/gridline/gridline/internal/model/city"
+	"github.com/gridline/gridline/internal/model/view"
+	"github.com/gridline/gridline/internal/platform/node"
+	"github.com/gridline/gridline/internal/platform/wire"
+)
+
+// sendCounts is how many messages each peer has been sent.
+type sendCounts struct {
+	node.Env
+	to map[string]int
+}
+
+func (c sendCounts) Send(to string, _ wire.Message) bool { c.to[to]++; return true }
+
+func TestOnlyAMemberThatMayHaveRestartedIsRemindedOfItsSubscription(t *testing.T) {
+	sent := sendCounts{to: map[string]int{}}
+	f := New(sent, &view.View{Groups: map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}})
+	f.Need([]city.StationID{0})
+	var now node.Now
+	f.RenewSubscriptions(now)
+	clear(sent.to)
+
+	f.Lost(now, "station-1")
+	var u view.Update
+	u.Nodes.Put = map[string]view.Node{"station-2": {}}
+	f.ApplyView(&u)
+	for ; now.Mono < renewAfter; now.Mono += 100 * time.Millisecond {
+		f.Delivered(now, 0, 0, 0, false)
+		f.RenewSubscriptions(now)
+	}
+	if sent.to["station-0"] != 0 || sent.to["station-1"] != restartReminders || sent.to["station-2"] != restartReminders {
+		t.Errorf("it sent %v", sent.to)
+	}
+}
