@@ -15,7 +15,7 @@ const (
 	maxOldSent = 2 * MaxBatch
 	// pollInterval is how often the attempts that wait are looked at.
 	pollInterval = 50 * time.Millisecond
-	// A hedge of at most smallHedge readings may use the budget's free allowance.
+	// A hedge is a copy that is sent to a second station while the first is silent. One of at most smallHedge readings may use the budget's free allowance.
 	smallHedge = 256
 	// After mostSilences periods of silence a station is left, even if the budget allows no hedge.
 	mostSilences = 3
@@ -45,7 +45,7 @@ func newAttempt(sub *submission, indexes []int32) *attempt {
 	return a
 }
 
-// certainty ranks the statuses. Shed and Early speak only of one request, so they do not undo an Unknown from another.
+// certainty ranks the statuses. Shed and Early speak only of one request, so they do not replace an Unknown from another, which may have saved the reading.
 var certainty = [...]uint8{Shed: 0, Early: 1, Unknown: 2, Expired: certain, Invalid: certain, Late: certain, Saved: certain}
 
 const certain = 3 // a final status

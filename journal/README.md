@@ -28,7 +28,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Months of history](bins.md) | A query sums its own panes into bins, and mergers compare the store with what it should hold. An eighth of the bound is kept for rounding bins. |
 | [Isolation](isolation.md) | Each query is timed, and one that overruns is stopped and put behind the others. Counting its cost beforehand was fooled in many ways. |
 | [Isolation by counted cost](counted-cost.md) | The design before that, with what it taught about cutting capacity and pacing backfill. |
-| [Territories](territories.md) | A query has one home, and only its panes cross a border. The borders follow the counted work, slowly. |
+| [Territories](territories.md) | A query has one home, and only its panes cross a border. Moving the borders by cost was tried, and deleted. |
 | [A query's first answer](first-answer.md) | It starts with the first window that is not sealed, even if that has ended. |
 
 ## Saving a reading
@@ -49,7 +49,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Ahead of the seal](ahead-of-the-seal.md) | A draft of the frame goes early, which takes the disks off the answer's way. |
 | [Late inside the grace](late-inside-the-grace.md) | A notice binds a new leader only if it was pinned, 50 ms before the seal. |
 | [Slow seconds](slow-seconds.md) | The merger's collections, and all that was done for the first time in the first second. |
-| [Slow machines](slow-machines.md) | A seal waits for a late router, a slow leader resigns, and senders leave a silent station within a round. |
+| [Slow machines](slow-machines.md) | A seal waits for a late router, and senders leave a silent station within a round. A slow leader once resigned, which is deleted. |
 | [What gives way first](capacity.md) | 7 M readings a second held on one machine, and 10 M did not, while stations kept a minute in memory. |
 | [Bytes for each reading](bytes.md) | A dictionary of vehicles halves what is sent and written, and costs CPU. |
 | [A station's memory](station-memory.md) | The last minute of readings is on disk alone, and is read back for a resend or a follower. |
@@ -86,7 +86,7 @@ Older entries use words that have since been replaced: [Plain words and clear pa
 | [Send windows](send-windows.md) | The city file states the link's width, and a sum chooses the form. A window of unacknowledged frames covers what nobody stated. |
 | [The planner](planner.md) | It acts on measured load at the first steep report, and takes loans back slowly. |
 | [What was observed](observed.md) | A leader logs the seconds that its group missed, and their frames are marked. |
-| [Overload](overload.md) | A station refuses early what it cannot sustain. Lending on its own word lost. |
+| [Overload](overload.md) | Stations move no load without the coordinator. The admission control described there has been replaced. |
 | [Admission by waiting time](admission.md) | One controller sheds whole vehicles when work keeps waiting, senders have one retry budget, and the other remedies were switched off one at a time. |
 
 ## Finding out whether it is true

@@ -35,7 +35,7 @@ func (m *Merger) renewSubscriptions(now node.Now) {
 	m.fetcher.RenewSubscriptions(now)
 }
 
-// noteWait measures how long the tick that is due waits for this merger, in the queue in which its messages wait too.
+// noteWait measures how late this merger's timer is. Messages wait in the same queue, so that shows how long they have waited.
 func (m *Merger) noteWait() {
 	due := m.nextTick
 	m.env.Background(func() {}, func(now node.Now) { m.fetcher.Waited(now, now.Mono-due) })

@@ -34,7 +34,7 @@ func (gm *Manager) HasRecalled(name string, revision int64) bool {
 // Recalling reports whether any such rows are yet to be restored. No view may be replaced meanwhile.
 func (gm *Manager) Recalling() bool { return len(gm.recalled) > 0 }
 
-// RestoreRecalled adds to b whatever the rows that nodes have sent know and the store's do not.
+// RestoreRecalled adds to b the logs that appear in the rows which nodes have sent, and are missing from the store.
 func (gm *Manager) RestoreRecalled(now node.Now, b *state.Batch) {
 	for _, rows := range gm.recalled {
 		for _, id := range slices.Sorted(maps.Keys(rows)) {

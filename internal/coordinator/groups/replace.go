@@ -95,8 +95,8 @@ func (gm *Manager) holders(now node.Now, group city.StationID, g view.Group) (ho
 	return holders
 }
 
-// RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every other reply
-// has one, and each reply to a new process, unless the leader has not lately confirmed its term.
+// RenewLease returns the lease for the reply to a station's heartbeat, or nil. Every second reply has one, and so does
+// each reply to a new process. None is given unless this coordinator has lately confirmed that it still leads.
 func (gm *Manager) RenewLease(now node.Now, station city.StationID, h *wire.Heartbeat, confirmedAt time.Duration) *wire.Lease {
 	last, leased := gm.leasedAt[station]
 	if leased && h.Node == nil && now.Mono-last <= nodes.TickInterval*3/2 || now.Mono-confirmedAt > confirmedFor {

@@ -39,7 +39,7 @@ func (r *Registry) Report(now node.Now, station, group city.StationID) *wire.Gro
 	return r.ReportIn(now, station, group, r.view.Groups[group].Epoch)
 }
 
-// ReportIn is report for the log of any epoch.
+// ReportIn is Report for the log of any epoch.
 func (r *Registry) ReportIn(now node.Now, station, group city.StationID, epoch uint32) *wire.GroupLoad {
 	if m := r.ByID[station]; m != nil && m.Alive(now) && m.Load != nil {
 		for i := range m.Load.Groups {
@@ -106,7 +106,7 @@ func (r *Registry) NewestSeconds(group city.StationID) (sealed, used reading.Sec
 }
 
 // HasWork reports whether a node is in a group or a layout, or still has a log or frames to hand off. A station keeps a log
-// until the group has removed it, which happens once its successor has caught up.
+// until the group has removed it, which happens once the member that replaces it has caught up.
 func (r *Registry) HasWork(now node.Now, m *Member) bool {
 	for _, layout := range r.view.Layouts {
 		if layout.Has(m.Name) {

@@ -54,7 +54,7 @@ func (s *State) Newest(a Audience) int64 {
 }
 
 // Update returns the changes that an audience needs after revision since, which must be 0 (a full view) or at least
-// oldestBase. Queries are left out unless they overlap an area. The result shares no mutable memory with the state.
+// OldestBase. Queries are left out unless they overlap an area. The result shares no mutable memory with the state.
 func (s *State) Update(a Audience, since int64, area grid.Box) (u *view.Update, rows int) {
 	u = &view.Update{Since: since, Revision: s.Newest(a)}
 	for t := range topics {

@@ -1,10 +1,10 @@
 // Package backfill schedules the past seconds that queries need after they are created, or after a restart or a pause.
 //
-// It opens pending seconds a range at a time, so that history takes bounded memory. It goes newest
+// It opens pending seconds a range at a time, so that the past takes bounded memory. It goes newest
 // first, because windows slide and the oldest seconds may never be needed. A single query reads only
 // its own cells, and the one with least left to read goes first. Many queries at once share one
 // scan, in which each second is read, and its tiles are summed, only once. Each kind of range has its own limit.
-// Heavy queries share no scan, and are not pushed down to the stations.
+// Heavy queries share no scan, and the stations are not asked to clip for them.
 package backfill
 
 import (

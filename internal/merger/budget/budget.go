@@ -37,9 +37,9 @@ const (
 	newcomerSeconds = 15
 )
 
-// less returns seven eighths of an amount. That is the margin by which a query must fit before it gets a better service,
-// so that it does not lose it again at once. It is also how much of an old measurement is still believed a second later.
-func less[T ~int | ~int64](amount T) T { return amount / 8 * 7 }
+// sevenEighths is used in two ways. A query must fit in this part of the room before it gets a better service, so that it does
+// not lose that again at once. And a suspended query's last measurement is reduced to this part each second.
+func sevenEighths[T ~int | ~int64](amount T) T { return amount / 8 * 7 }
 
 // A load is an amount of each resource that queries use.
 type load struct {
@@ -62,7 +62,7 @@ type Scheduler struct {
 	workers        int
 	capacity, used load
 	promptWork     time.Duration // that all prompt queries may take
-	promptUpTo     time.Duration // the Work of the dearest query for which that leaves room
+	promptUpTo     time.Duration // the Work of the most expensive query for which that leaves room
 	unreserved     query.Room
 }
 
@@ -76,13 +76,13 @@ type Decision struct {
 // New returns a scheduler for so many cores, and so many bytes for queries.
 func New(cores float64, bytes int) *Scheduler {
 	onAllCores := func(span time.Duration) time.Duration { return time.Duration(cores * float64(span)) }
-	s := &Scheduler{workers: int(cores), capacity: load{onAllCores(allSpan), less(bytes)}, promptWork: onAllCores(promptSpan), promptUpTo: limits.HeavyWork}
+	s := &Scheduler{workers: int(cores), capacity: load{onAllCores(allSpan), sevenEighths(bytes)}, promptWork: onAllCores(promptSpan), promptUpTo: limits.HeavyWork}
 	s.unreserved.Store(int64(bytes))
-	s.unreserved.Floor = int64(bytes-less(bytes)) / 2
+	s.unreserved.Floor = int64(bytes-sevenEighths(bytes)) / 2
 	return s
 }
 
-// Admit places new queries in the room that is left. They must be suspended, and there is a decision for each.
+// Admit decides which new queries fit in the room that is left. They must all start out suspended, and each gets a decision.
 func (s *Scheduler) Admit(queries []*query.State) (decisions []Decision) {
 	before := s.used.bytes
 	for _, q := range queries {
@@ -100,7 +100,7 @@ func (s *Scheduler) Admit(queries []*query.State) (decisions []Decision) {
 	return decisions
 }
 
-// Plan places all queries afresh. It is called once a second.
+// Plan decides afresh how every query is served. It is called once a second.
 func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisions []Decision) {
 	var fixed, served load
 	var unsure, kept []*query.State
@@ -126,7 +126,7 @@ func (s *Scheduler) Plan(second reading.Second, queries []*query.State) (decisio
 		}
 	}
 	s.unreserved.Store(int64(s.capacity.bytes/7*8 - s.used.bytes))
-	s.promptUpTo = s.dearestPrompt(kept)
+	s.promptUpTo = s.promptLimit(kept)
 	for i, service := range parallel.Map(s.workers, kept, s.serviceOf) {
 		if service != unchanged {
 			decisions = append(decisions, Decision{Query: kept[i], Service: service})
@@ -147,8 +147,8 @@ type summary struct {
 func update(q *query.State, second reading.Second) summary {
 	a := &q.Account
 	if q.Suspended() {
-		a.Assume(less(a.Work))
-		a.Reserved = max(a.Needed, less(a.Reserved))
+		a.Assume(sevenEighths(a.Work))
+		a.Reserved = max(a.Needed, sevenEighths(a.Reserved))
 	} else {
 		a.Sample()
 		a.Reserved = max(a.Needed, a.Reserved/2)
@@ -162,10 +162,10 @@ func update(q *query.State, second reading.Second) summary {
 type class int
 
 const (
-	established class = iota
-	grown
-	newcomer
-	redundant
+	established class = iota // served for a while, at a steady cost
+	grown                    // served for a while, but it has just become more expensive
+	newcomer                 // served for less than newcomerSeconds
+	redundant                // an older layout on this merger answers it too
 	suspended
 )
 
@@ -204,7 +204,7 @@ func (s *Scheduler) place(q *query.State, c class) answer.Shortage {
 		room = load{limits.RoomFor(d.work, room.work), limits.RoomFor(d.bytes, room.bytes)}
 	}
 	if c == suspended {
-		room, most = load{less(room.work), less(room.bytes)}, less(most)
+		room, most = load{sevenEighths(room.work), sevenEighths(room.bytes)}, sevenEighths(most)
 	}
 	switch after := s.used.plus(d); {
 	case after.bytes > room.bytes:
@@ -217,8 +217,8 @@ func (s *Scheduler) place(q *query.State, c class) answer.Shortage {
 	}
 }
 
-// dearestPrompt returns the Work up to which all the served queries can be prompt.
-func (s *Scheduler) dearestPrompt(served []*query.State) time.Duration {
+// promptLimit returns the most Work that a query may have and still be prompt. The cheapest are chosen until their time is used up.
+func (s *Scheduler) promptLimit(served []*query.State) time.Duration {
 	if s.used.work <= s.promptWork {
 		return limits.HeavyWork
 	}
@@ -233,13 +233,14 @@ func (s *Scheduler) dearestPrompt(served []*query.State) time.Duration {
 	return limits.HeavyWork
 }
 
+// unchanged can borrow the value of Suspended, which serviceOf never chooses.
 const unchanged = answer.Suspended
 
 // serviceOf returns the service for a query that there is room for, or unchanged.
 func (s *Scheduler) serviceOf(q *query.State) answer.Service {
 	a := &q.Account
 	service := answer.Deferred
-	if a.Work <= less(s.promptUpTo) && !a.Doubtful || a.Work <= s.promptUpTo && a.Service == answer.Prompt {
+	if a.Work <= sevenEighths(s.promptUpTo) && !a.Doubtful || a.Work <= s.promptUpTo && a.Service == answer.Prompt {
 		service = answer.Prompt
 	}
 	if service == a.Service {
@@ -250,12 +251,12 @@ func (s *Scheduler) serviceOf(q *query.State) answer.Service {
 
 // Room says what is left for new queries.
 func (s *Scheduler) Room() wire.MergerRoom {
-	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: s.used.work > less(s.capacity.work)}
+	return wire.MergerRoom{Memory: s.capacity.bytes, MemoryUsed: s.used.bytes, ShortOfCPU: s.used.work > sevenEighths(s.capacity.work)}
 }
 
 // Spare returns the bytes that could be taken without leaving less room for small queries.
 func (s *Scheduler) Spare() int {
-	return less(limits.RoomFor(s.capacity.bytes, s.capacity.bytes)) - s.used.bytes
+	return sevenEighths(limits.RoomFor(s.capacity.bytes, s.capacity.bytes)) - s.used.bytes
 }
 
 // Cores returns the measured work of the queries that are served, and the capacity for it.

@@ -56,8 +56,8 @@ func (q *State) beginBins(length reading.Second) {
 	}
 }
 
-// takePanes takes the seconds before end into bins. At one that is not complete it stops, unless that
-// second's bin has ended by the second giveUp. Then it leaves that bin out.
+// takePanes adds the panes of the seconds before end to their bins. It stops at an incomplete second, whose data may yet come.
+// But if that second's bin had ended by giveUp, it skips the whole bin, which the recorder remakes later.
 func (q *State) takePanes(end, giveUp reading.Second) {
 	for b := &q.bins; b.length > 0 && b.next < end; {
 		start := b.next / b.length * b.length

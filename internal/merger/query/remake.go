@@ -16,8 +16,8 @@ func RemakeKey(of uint64, from, to reading.Second) uint64 {
 	return 1<<63 | xxhash.Sum64(le.AppendUint64(le.AppendUint64(le.AppendUint64(make([]byte, 0, 24), of), uint64(from)), uint64(to)))
 }
 
-// NewRemake returns a one-off query for some whole bins of a standing one, to be admitted like a query that was
-// compiled. It is dropped as if from the view, by an id that no client can give.
+// NewRemake returns a one-off query that counts some whole bins of a standing query again. It is admitted and removed
+// like a client's query, but has an id that no client can use.
 func (t *Table) NewRemake(of *State, from, to reading.Second) *State {
 	q := of.blank()
 	q.Remake = &Remake{Of: of.Key, ID: of.ID, Length: t.binLength()}

@@ -10,7 +10,7 @@ import (
 
 // Limits keep some of a set's queries from holding up the others. The zero Limits never give up on a query.
 //
-// A query may take twice as long as it did in recent calls. Whatever it takes beyond that comes out of the call's slack. When
+// A query may take twice as long as it did in recent calls. Whatever it takes beyond that comes out of Slack, a reserve of time that all share. When
 // that is gone, such a query is given up, and large new ones are not begun. So a call takes at most about twice as long as the last, plus its slack.
 type Limits struct {
 	Clock  timebox.Clock

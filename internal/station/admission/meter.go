@@ -9,7 +9,7 @@ import (
 const (
 	// sampleEvery limits how often the usage is read.
 	sampleEvery = 5 * time.Millisecond
-	// This much of a stated uplink is counted on.
+	// Only this fraction of the uplink's stated width is assumed to be usable.
 	uplinkEfficiency = 0.95
 	// MaxUplinkWait is the wait for the uplink at which all readings are shed, since they would only delay the seals.
 	MaxUplinkWait = 500 * time.Millisecond

@@ -5,7 +5,7 @@
 //
 // Mergers acknowledge frames, and a group has only a send window of them on its way to each (window.go). While that is full,
 // speculative frames are skipped and final ones wait here, for a while. A merger fetches those that it never gets.
-// A merger is told when a window keeps running out, and then subscribes to a smaller form.
+// A merger is told when frames keep having to wait, and then subscribes to a smaller form.
 //
 // Plain frames go to each merger. Packed ones cross the link once, to one merger of a pair, which relays them (subscribers.go).
 package delivery
@@ -238,7 +238,7 @@ func (s *Sender) sendFinal(now node.Now, g *group, f *final) {
 			continue
 		}
 		sent, number := false, g.copies[r.to].number
-		// A confirmation is small, and its frame has had its place in the window.
+		// A confirmation needs no room in the window: it is small, and the speculative frame has already been counted.
 		if m := s.confirmation(g, f, r); m != nil {
 			sent = s.send(r, m, m.More)
 		} else if g.window(r.to).hasRoom(now) {

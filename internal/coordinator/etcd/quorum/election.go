@@ -100,7 +100,7 @@ func (m *Member) mayDoWithoutThird(now time.Duration, peer Status, seen int64) b
 	return m.own.Forced
 }
 
-// forcedLeap takes a generation that is begun without the witnesses above any that they are likely to know of.
+// forcedLeap is added to a generation that an operator forces. The witnesses cannot be asked then, so it must exceed any that they may have recorded.
 const forcedLeap = 1000
 
 // stand picks a generation that no other member can pick, so of two that stand at once, one gets the other's vote.

@@ -2,7 +2,7 @@
 // acknowledged. It does no I/O and reads no clock: package etcd takes the steps, and a simulation tests the same decisions.
 //
 // Raft is safe only if no disk forgets. Here one of the three may have been emptied or put back from a copy, and a member that
-// starts cannot tell. So it stays out of Raft until it has a log that covers its past. There are two ways to get one.
+// starts cannot tell. So it stays out of Raft until it has a log with every entry that it ever acknowledged. There are two ways to get one.
 //
 // It joins if both peers are in Raft. It registers with them, which fences any earlier process with its name, and has one of them
 // commit a write. That takes both peers, so that one's log holds every committed entry, and all that this member ever acknowledged
@@ -48,7 +48,7 @@ type Log struct {
 	Damage   string // why its files cannot be used
 }
 
-// An Incarnation is one stay of a member in Raft. Run is a random id. Of two with the same name, the higher Number holds it.
+// An Incarnation is a member from when it enters the Raft group until it leaves. Run is a random id. Of two with the same name, the higher Number holds it.
 type Incarnation struct{ Number, Run uint64 }
 
 // A Status is what a member tells its peers.
