@@ -101,3 +101,37 @@ The aim was half the mechanisms and under half the constants, and we missed it. 
 - **That the slowest queries should be deferred whenever the prompt ones take too long.** With 205,000 queries on 16 busy cores that deferred thousands of cheap ones, each of which then cost more, and 7% of the windows were incomplete. Queries under 0.1 ms are now always prompt.
 - **That one slack would do for both builds of a second.** When traffic started under `tight`, its 500 queries in one cell used up 25 ms, and that second took 1,120 ms. Ahead of the seal there is now more, and small indexes are built there: 641 ms.
 - **That the median would do for choosing how many goroutines build a second.** It lags by two seconds, and the second second of `streets` took 1,340 ms. The build now goes by its own last time.
+
+## An independent review
+
+Somebody who had not written this read it, and attacked real clusters of three stations with one token that had the default limits. Mergers and gateways had 1,000 MB.
+Another user's query over the whole city ran meanwhile. In no run was one of its windows incomplete, a gap or out of order. Its counts were compared with the senders' record in the last nine runs, and were exact.
+The delays below are from single runs of about a minute, with a whole cluster on four quiet cores. Undisturbed, that query's answers took 502 ms.
+
+The mergers and stations held:
+
+| attack | the other query's slowest answer, ms |
+|---|--:|
+| 454 queries over the city, each with its own headings or least speed, weighed by distance, at 100,000 readings a second | 513 |
+| MultiLineStrings of 1,000 crossing lines in one busy spot, with a direction | 528 |
+| Both kinds at once, with compact frames and with panes | 527 and 543 |
+| 238 exact queries that skip most seconds, so that hidden queries make their history. New queries still had an answer in 1 s | 512 |
+| One-off questions on a tangled corridor 100 km wide, from 30 connections | 658 |
+
+Very wide or long corridors were refused, or cost most of the token's quota. Listing and searching 4,500 queries, subscribing and hanging up, and replacing alert rules as fast as allowed made no answer take 1 s, even on busy cores.
+
+The gateways did not hold. Their memory was reserved for queries, and a request could take any amount:
+
+| attack | before | the limit | now |
+|---|---|---|---|
+| Twelve bodies of 4 MB at `/v1/ask`, each a list of 1.4 million wrong values | stopped by us at 2,500 MB | A token has one large body decoded at a time. | 640 MB |
+| Four requests for history with 2.5 million values, or with 250,000 answers and long ids | 2,240 and 2,470 MB | The reply is written an answer at a time. | 870 and 740 MB |
+| History in 10,000 steps that each lack a bin | 1,030 MB | A request has an eighth of the memory. | refused |
+| A subscriber that reads nothing, while a query with 7 MB of answers is changed again and again | a heap of 9,500 MB after 25 s | Unread deleted queries have an eighth of the memory. | a heap of 150 MB |
+| 100 exports of queries with 256 values | 900 MB; an answer took 2,140 ms | A token has 8, and pays for each row. | 430 MB; 630 ms |
+| Imports of one bin each | 20,000 files in 100 s; another user's history timed out, and lacked a bin | A day takes 2,000 files. | that history took 0.3 s |
+| Imports of 263,000 bins with 2^32 readings each, weighed by distance | The sum overflowed: an `ok` answer had an error of 3.3 | A bin that would overflow is missing. | `incomplete` |
+| History by the hour over 230 years | seconds of CPU for each request | It counts against the token's quarter of a core. | |
+
+Three things are only written down, among [the limits](../docs/guarantees.md#no-query-can-hurt-another). Requests are limited for each token and not in all, the store of history has no quota,
+and four scrapes of `/v1/metrics` delayed an answer by 300 ms. Those scrapes, the questions and the exports above miss the aim of 100 ms.

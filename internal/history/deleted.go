@@ -44,6 +44,7 @@ func (h *History) KeepDeleted(ctx context.Context, d *Deleted) error {
 }
 
 // ListDeleted returns the newest records, up to a limit, whose first and last generation are wanted. An empty id means any.
+// It leaves out their coordinates, which can be a megabyte each.
 func (h *History) ListDeleted(ctx context.Context, id string, limit int, wanted func(first, last uint64) bool) (found []*Deleted, err error) {
 	type record struct {
 		store.Entry
@@ -65,6 +66,7 @@ func (h *History) ListDeleted(ctx context.Context, id string, limit int, wanted 
 		if errors.Is(err, fs.ErrNotExist) {
 			err = nil
 		} else if err == nil && json.Unmarshal(text, d) == nil && (id == "" || d.ID == id) {
+			d.Area.Coordinates = []byte("[]")
 			found = append(found, d)
 		}
 	}

@@ -153,7 +153,6 @@ func (h *historyHandlers) listDeleted(ctx context.Context, in *struct {
 	})
 	list := api.DeletedQueries{Queries: []api.DeletedQuery{}, More: len(found) > page}
 	for _, d := range found[:min(len(found), page)] {
-		d.Area.Coordinates = []byte("[]")
 		list.Queries = append(list.Queries, d.DeletedQuery)
 	}
 	return &reply[api.DeletedQueries]{list}, err
