@@ -133,5 +133,5 @@ The gateways did not hold. Their memory was reserved for queries, and a request 
 | Imports of 263,000 bins with 2^32 readings each, weighed by distance | The sum overflowed: an `ok` answer had an error of 3.3 | A bin that would overflow is missing. | `incomplete` |
 | History by the hour over 230 years | seconds of CPU for each request | It counts against the token's quarter of a core. | |
 
-Three things are only written down, among [the limits](../docs/guarantees.md#no-query-can-hurt-another). Requests are limited for each token and not in all, the store of history has no quota,
+Three things are only written down, among [the limits](../docs/guarantees.md#an-expensive-query-hurts-only-itself). Requests are limited for each token and not in all, the store of history has no quota,
 and four scrapes of `/v1/metrics` delayed an answer by 300 ms. Those scrapes, the questions and the exports above miss the aim of 100 ms.
