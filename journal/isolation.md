@@ -12,12 +12,12 @@ from its shape and the last second's traffic. An independent review then broke t
 | A comb over 168 cells | Its indexes were built under the lock. | 2,300 ms | 519 ms |
 | 300 combs in one cell | Likewise. | 960 ms | 583 ms |
 | A comb with 2 million crossings | It was charged for indexes while it was suspended. | All other queries were suspended. | Refused. |
-| 30,000 tiny queries, and then 300 readings | Every window's table grew at once. | Both mergers passed their limit. | The newest are refused or suspended. |
+| 30,000 tiny queries, and then 300 readings | Every window's table grew at once. | Both mergers passed their limit. | The newest are refused or suspended, and the peak is 268 MB of 600. But the worst answer took 941 ms, and we did not find out why. |
 | 1,500 exact windows that end together | Whole windows were summed under the lock. | Seconds of delay each minute. | 631 ms, with windows of 30 s. |
 | 270 queries with 128 quantiles and an hour's patience | Gateways had no limit. | A gateway died. | Refused when the gateways' share is full. |
 | A position with 1.9 million numbers | It was ignored, but stored. | 3.8 MB at a cost of 1. | Refused. |
 
-These are single runs. Without an attack the other query's answers take about 505 ms.
+These are single runs. Without an attack the other query's answers take about 505 ms. So two of them still miss the aim of 100 ms.
 
 Each could have been patched. But the count had to be kept true by hand for every change to the arithmetic, and filters and corridors were about to add more cases.
 
@@ -40,7 +40,7 @@ Backfill has no pacing either: it comes last in one queue, and has a fixed numbe
 
 The clock is passed in. The whole-cluster simulation gives none, so nothing overruns there. The merger's own simulation gives one that jumps at random, and still replays from its seed.
 
-A station has one thread, so it goes by its CPU time. It stops clipping after 60 ms, and sends that home's exact readings for the next 10 s.
+A station has one thread, so it goes by its CPU time. It stops clipping after 60 ms and 0.5 µs for each reading, and sends that home's exact readings for the next 10 s.
 
 Three things were long under the merger's lock whatever their cost was known to be. Indexes are now built only ahead of the seal, and large ones only in the background. A window's sum moves a few seconds at a time, however far the window jumps.
 The results of background builds, and windows that have piled up behind a missing station, are handled 3 ms at a time.
@@ -67,6 +67,7 @@ No checked answer was wrong in any run. The first machine is an EPYC of 32 cores
 | `city`, 90 s | second | | 605, 0.77 |
 | `tight`, 90 s | second | 665, 1.64 | 635, 1.75 |
 | `streets`, 60 s, three runs | first | | 749, 685 and 694; 4.14, 4.03 and 3.82 |
+| `streets` with 155,000 queries, 60 s | second | | 1,050, 4.3; all complete, and about 700 after the first four seconds |
 | `streets` with 205,000 queries, 60 s | second | | 2,410, 6.7; void, with 0.35% unsaved |
 
 In runs this short the p99 of `city` and `tight` is that of their first second. Their usual seconds take 520 to 545 ms.
