@@ -47,6 +47,7 @@ type round struct {
 	wait, delay time.Duration // the longest
 	delays      int           // timers that were shortDelay late
 	live, old   int           // readings that were offered
+	surged      bool          // a surge began the limit
 }
 
 // A Controller is one station's admission control. Its zero value admits everything.
@@ -104,6 +105,8 @@ func (c *Controller) EndRound(now node.Now) {
 		c.calmRounds = 0
 	}
 	switch {
+	case c.last.surged && c.present.delays == 0 && c.present.wait <= pastWait:
+		c.limit, c.untroubled = 0, c.demand // a true shortage would have left a backlog, so that was a stall
 	case c.limit > 0:
 		c.moveLimit(lasting)
 	case now.Mono-c.waitingSince >= overloadSpan:
@@ -157,6 +160,7 @@ func (c *Controller) Shedding(now node.Now) reading.Share {
 	demand := max(c.demand, soFar/margin)
 	if c.limit == 0 && c.rounds > firstRounds && c.delayed() && demand > surge*c.untroubled {
 		c.beginLimit(deepCut)
+		c.present.surged = true
 	}
 	if c.limit == 0 || c.limit >= demand {
 		return 0

@@ -68,15 +68,22 @@ func TestOldReadingsGiveWayBeforeLiveOnes(t *testing.T) {
 	}
 }
 
-func TestALimitThatAStallCausedDuringASurgeSoonEnds(t *testing.T) {
+func TestALimitThatStallsCausedDuringASurgeSoonEnds(t *testing.T) {
 	t.Parallel()
-	s := &server{capacity: 1_000_000}
-	s.offer(5000, 10)
-	s.NoteDelay(time.Second)
-	if taken, _ := s.offer(250_000, 14); taken == 250_000 {
-		t.Fatal("the surge was not limited")
-	}
-	if taken, _ := s.offer(250_000, 2); taken < 250_000 {
-		t.Errorf("after 14 s it takes %.0f of 250000", taken)
+	for stalls, seconds := range map[int]int{1: 1, 3: 16} {
+		s := &server{capacity: 1_000_000}
+		s.offer(5000, 10)
+		for range stalls {
+			s.NoteOffered(50_000, 0)
+			if s.NoteDelay(time.Second); s.Shedding(s.now) == 0 {
+				t.Fatal("the surge was not limited")
+			}
+			s.now.Mono += 500 * time.Millisecond
+			s.EndRound(s.now)
+		}
+		s.offer(100_000, seconds)
+		if taken, _ := s.offer(100_000, 2); taken < 100_000 {
+			t.Errorf("%d s after %d stalls it takes %.0f of 100000", seconds, stalls, taken)
+		}
 	}
 }
