@@ -215,7 +215,7 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.advanceRound(now)
 	s.router.Advance(now)
 	for _, m := range s.members {
-		if s.admission.HasRoomForThePast() {
+		if s.admission.MaySearch() {
 			m.lookups.Search(now)
 		}
 	}

@@ -175,3 +175,9 @@ func (c *Controller) Overloaded() bool { return c.limit > 0 || c.present.delay >
 func (c *Controller) HasRoomForThePast() bool {
 	return !c.noPast && (c.limit == 0 || c.limit >= c.demand)
 }
+
+// MaySearch reports whether a log may be searched for old readings. That costs many times what saving them did, and resends
+// reach all the stations of a machine at once. So it stops at the first sign that cores are short, unless the log is small.
+func (c *Controller) MaySearch() bool {
+	return c.HasRoomForThePast() && (c.demand <= leastLimit || max(c.present.delay, c.last.delay) <= pastWait)
+}
