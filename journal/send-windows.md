@@ -41,9 +41,18 @@ A link that nobody stated is first offered three times what it carries. These ar
 
 We expected the queue to be the cost. It was the fetches: TCP lost so many packets that busy groups fell silent, and their frames were then fetched as well as delivered.
 
+## The stumble
+
+The dense run still stumbled once, about 35 s in, and we suspected fetches and the packer in turn. Counting the link's bytes showed that it was the other direction.
+The coordinators recorded every log's commit index once a minute, and sent the rows to all stations at once, so acknowledgements waited behind them.
+Groups now take turns, and p99 went from about 2 s (three runs) to 940 ms (one). That count also showed that a station's heartbeat takes 1 KB, as much as its panes. It has not been made smaller.
+
 ## Fetches
 
-Their rates are gone. A merger has only so many under way, each for so many bytes, and a late frame is fetched only if few others are late.
+We tried letting each merger fetch for itself, which would delete the relay of replies. Latency was the same, but fetches took 56 Mbit in place of 31 in a minute of the dense run,
+and a new query's first answer in `backhaul` had a p99 of 9.4 s in place of 4.9, one run each. The relay stays.
+
+The rates of fetches are gone. A merger has only so many under way, each for so many bytes, and a late frame is fetched only if few others are late.
 
 A station used to space its replies by the spare part of its stated uplink. It now sends one when nothing is queued for that peer. In the simulation, with live traffic at three loads:
 
