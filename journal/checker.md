@@ -68,3 +68,22 @@ is 0.66 to 0.87 of the bound, so the bound is tight enough for the rank check to
   deleted only once its last window has come.
 - **The first seconds are the tail.** In the first `city` run (30 s, a busy machine) p99 was 1,420 ms over the first windows and 663 to 840 ms
   after them. A warm-up would have hidden that, so latency is counted from the first second, and only costs wait for the steady part.
+
+## Planted bugs that were caught by luck
+
+After leases were added, the simulation's mutants took over ten minutes. The pattern that chose a test also matched a second one, whose 1,000 seeds ran first.
+Our first guess, that leases had made a bug unreachable, was wrong. But counting showed that several bugs were met by few seeds, so that any change of the
+schedules could lose one. And one had been "caught" by a seed that failed without it too. Now a seed counts only if it passes without the bug,
+and each rare bug has a scenario that aims at it (`internal/lab/sim/directed_test.go`).
+
+| bug | seeds that show it, with random faults | with its scenario |
+|---|---|---|
+| a stopped member stays in Raft | 3 of 400 | 26 of 32 |
+| a predecessor trusts two members | 9 of 400 | at least 8 of 16; some never end |
+| a new log awaits no lease | 6 of 400 | 6 of 32 |
+| a successor asks no destination | the first was seed 254 | 13 of 32 |
+| a predecessor has no end | not counted | 9 of 32 |
+| a relocated station can promise | not counted | 26 of 32 |
+
+With real processes, six blackouts missed the skipped sync in 4 runs of 13, since all three members of a group must have skipped one together.
+A bug that skips every sync would always show, but would ask less of the check. So the bug stayed and it gets 30 blackouts, which should miss it in about 1 run of 300.
