@@ -75,6 +75,7 @@ func (s *injection) awaitStoreReport() {
 	s.say("the store of history works again")
 }
 
+// loseStore lasts until the running mergers have had time to notice. One that restarts first has the newest bins again from its own windows.
 func loseStore(s *injection) {
 	s.hold()
 	files, err := filepath.Glob(filepath.Join(s.Dir, historyDrive, "*", "day=*", "*.parquet"))
@@ -83,4 +84,5 @@ func loseStore(s *injection) {
 	}
 	s.must(err)
 	s.say("the store of history has lost its %d files", len(files))
+	sleep(s.ctx, 2*binS*time.Second)
 }
