@@ -160,7 +160,9 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 			continue
 		}
 		if overdue := r.sendBatches(now, q, &out, flush); overdue || q.leader == "" {
-			r.askForLeader(now, q, &out)
+			if r.askForLeader(now, q, &out); q.leader == "" {
+				r.wake = min(r.wake, q.askAt)
+			}
 			if r.isDistant(q.group) {
 				distant.add(now, q)
 			}
@@ -171,7 +173,7 @@ func (r *Router) Dispatch(now node.Now, which Flush) {
 		if item.To == r.Self {
 			r.ForwardLocal(now, item.Message)
 		} else if !r.Env.Send(item.To, item.Message) {
-			r.Lost(now, item.To)
+			r.forgetLeader(now, item.To)
 		}
 	}
 }

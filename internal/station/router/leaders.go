@@ -13,6 +13,8 @@ import (
 const (
 	// askEvery is how often a router asks for a group's leader, while it has none or its acks are overdue.
 	askEvery = 500 * time.Millisecond
+	// A question may have been lost with a connection, such as an idle one to a station that has since restarted. It is then repeated this soon.
+	askAgainAfter = 50 * time.Millisecond
 	// An ack is overdue this long after its commit, and the router then looks for a new leader.
 	// That leaves time to find one, and to send again, before the seal.
 	ackTimeout = 120 * time.Millisecond
@@ -68,6 +70,17 @@ func (r *Router) SetLeader(now node.Now, group city.StationID, leader string) {
 
 // Lost is called when the connection to a peer breaks.
 func (r *Router) Lost(now node.Now, peer string) {
+	r.forgetLeader(now, peer)
+	isPeer := func(id city.StationID) bool { return id.Name() == peer }
+	for _, q := range r.queues {
+		if q.leader == "" && len(q.batches) > 0 && slices.ContainsFunc(r.View.MembersOf(q.group), isPeer) {
+			q.askAt = min(q.askAt, now.Mono+askAgainAfter)
+			r.wake = min(r.wake, q.askAt)
+		}
+	}
+}
+
+func (r *Router) forgetLeader(now node.Now, peer string) {
 	for _, q := range r.queues {
 		if q.leader == peer {
 			r.SetLeader(now, q.group, "")

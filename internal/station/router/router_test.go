@@ -45,6 +45,33 @@ func TestAReadingIsEarlyOnlyIfTheStationsOwnClockAgrees(t *testing.T) {
 	}
 }
 
+// seekCounts is how often each peer has been asked for a leader.
+type seekCounts struct {
+	node.Env
+	of map[string]int
+}
+
+func (c seekCounts) Send(to string, m wire.Message) bool {
+	c.of[to] += len(m.(*wire.Forward).Seeking)
+	return true
+}
+
+func TestAQuestionForTheLeaderThatIsLostWithItsConnectionIsSoonRepeated(t *testing.T) {
+	now := node.Now{Mono: time.Second, Wall: 1_800_000_000_000}
+	r, c := newSpareRouter(t, now)
+	asked := seekCounts{of: map[string]int{}}
+	r.Env = asked
+	r.View.Groups = map[city.StationID]view.Group{0: {Members: []city.StationID{0, 1, 2}}}
+	r.SetLeader(now, 0, "")
+	r.Offer(now, []reading.Reading{{Time: now.Wall, Position: c.Grid.Bounds(c.CellsOf(0)[0]).Min}}, wire.Shedding{}, func([]reading.Status) {})
+	r.Advance(now)
+	r.Lost(now, "station-1")
+	now.Mono += askAgainAfter
+	if r.Advance(now); asked.of["station-1"] != 2 {
+		t.Errorf("it asked %v", asked.of)
+	}
+}
+
 // BenchmarkForwarding is a router's work for readings that other stations own, apart from sending them.
 func BenchmarkForwarding(b *testing.B) {
 	now := node.Now{Wall: 1_800_000_000_000}
