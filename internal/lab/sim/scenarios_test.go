@@ -288,8 +288,9 @@ func (c *cluster) replaceLostGroups() {
 	c.await(12*s, func() bool { return false })
 	replaced := c.await(time.Minute, func() bool {
 		lost := c.lostGroups()
+		earlierStopped := !slices.ContainsFunc(c.machines, func(m *machine) bool { return m.Superseded() > 0 })
 		for _, id := range lost {
-			c.call(control.Request{ReplaceGroup: &control.GroupRef{Group: id, Epoch: c.view.Groups[id].Epoch}}, func(reply *control.Reply) {
+			c.call(control.Request{ReplaceGroup: &control.GroupRef{Group: id, Epoch: c.view.Groups[id].Epoch}, EarlierStopped: earlierStopped}, func(reply *control.Reply) {
 				if reply.Failure != nil {
 					c.logf("group %d is not replaced: %v", id, reply.Failure)
 				}
