@@ -22,6 +22,7 @@ func (m *Merger) acknowledge(station string, d *wire.Delivery) {
 }
 
 func (m *Merger) receiveBlocked(now node.Now, station string, b *wire.Blocked) {
+	m.fetcher.Waited(now, now.Mono-m.nextTick) // after a stall, the notices come before the timer
 	m.fetcher.Blocked(now, b)
 	m.env.Send(station, &wire.FrameAck{Group: b.Group, Number: b.Number})
 }
@@ -36,8 +37,9 @@ func (m *Merger) renewSubscriptions(now node.Now) {
 }
 
 // noteWait measures how late this merger's timer is. Messages wait in the same queue, so that shows how long they have waited.
-func (m *Merger) noteWait() {
+func (m *Merger) noteWait(now node.Now) {
 	due := m.nextTick
+	m.fetcher.Waited(now, now.Mono-due)
 	m.env.Background(func() {}, func(now node.Now) { m.fetcher.Waited(now, now.Mono-due) })
 }
 

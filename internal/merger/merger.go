@@ -239,7 +239,7 @@ func (m *Merger) Lost(now node.Now, peer string) {
 func (m *Merger) Advance(now node.Now) time.Duration {
 	ticked := now.Mono >= m.nextTick
 	if ticked {
-		m.noteWait()
+		m.noteWait(now)
 		m.nextTick = now.Mono + tick
 		m.plan(now)
 		m.recent.Expire(now.Mono)
