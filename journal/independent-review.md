@@ -388,6 +388,30 @@ What held:
 The checker had two faults of its own. It subscribed too late for a first window that had ended just before its query was made, and it forgot a reading that MQTT left `unknown` if HTTP then called it `early`.
 O1 now excuses a second in which a station's part of the city had mostly late readings, as the guarantees do. `aimed.py` excuses R2 for readings from before `replace-group`, or whose horizon ends in its outage or overload.
 
+### After this round's last fixes
+
+**No run had a wrong answer, lost or doubled a saved reading, lost a query, or skipped a window.** Six broke a promise about time, `observed` or settling. None was repeated until it passed, and none of these is mended.
+
+| commit | run | seeds | broken |
+|---|---|---|---|
+| 531042f | `run.py`: 1,483,421 saved | 914182, 914183, 914184 | 914183 |
+| 531042f | `aimed.py unreachable_merger`, and all the probes | 914181 | none |
+| 31d3c3d | `aimed.py`: an overload, no coordinators, `replace-group`, a cut, frozen nodes | 915001 to 915005 | 915005 |
+| 31d3c3d | `run.py`, at a load average of 200 to 300: 2,656,913 saved | 915011, 915012, 915013 | all three |
+| 31d3c3d | `gridline-lab faults --faults 30`: 2,594,092 saved | 915014 | none |
+| 83238b0 | `run.py`: 834,711 saved; `aimed.py replace_beside_a_twin` | 915021, 915023; 915022 | 915023 |
+
+| seed | what failed | why |
+|---|---|---|
+| 914183 | T2: 21 windows with a patience of 2 s were `incomplete` while a station restarted. | Probably the machine. Answers were already 1.6 s late before the fault, as several clusters had just started. |
+| 915005 | F3: `observed` was 0.92 for three seconds after a frozen station woke. | It seems that the old readings in its sockets looked like a late feed. |
+| 915011 to 915013 | R2 for 160 readings and one lookup, F1 twice, T1 for 170 windows at up to about 2.5 s, and one alert that was not announced. | Probably the machine. The three clusters failed in the same two spans of the wall clock, in different faults. |
+| 915023 | F1: after a restart without coordinators, three groups waited for them. R2 for 2,019 readings, whose horizon mostly ended meanwhile. | A [documented limit](../docs/guarantees.md#starting-without-coordinators). A station had woken 0.7 s before everything was killed, so its saved view lacked its groups' successor logs. |
+
+The Go sender's count was again exact, at 34,604,530. While overloaded stations were paused, 28 to 65% of four seconds' readings were saved, and `observed` said 0.78 to 0.92.
+What comes too late because a station was paused is not in that share. `tamper.py` catches all its 29 spoilings. One was first missed, since a reading in doubt excused the extra count, and now takes a reading away.
+Nothing in this round was run on separate machines. Since the table of paces above, a busy station searches its log only while its timers are on time.
+
 ### Changes to fault tests
 
 These were judged by reading them.
@@ -405,6 +429,10 @@ These were judged by reading them.
 | A move of territories under a fault became a new layout under a fault | As strict for what is left. Territories no longer move by load. |
 | Two planted bugs of successor logs get scenarios of their own, and each planted bug runs one test | As strict. The bugs and the checks are the same. |
 | Readings have attributes in the simulation, except behind its narrow link | Stricter. The link's test with attributes is among the long ones. |
+| Four more such scenarios; a seed counts only if it passes without the bug; the skipped sync gets 30 blackouts, not 6 | Stricter, and fair. These test the tests, and excuse nothing in the program. |
+| The simulated operator says `--earlier-stopped` when that is true; a lost store lasts two bins longer; the simulation allows "cannot write history" once the store has failed | As strict. |
+| Patience behind a narrow link is tried at 20 ms a byte as well as 10 | As strict. Only the guard that the link is too narrow has moved to the slower one. |
+| The mergers' changes of service under random faults use a jumping clock and forced evictions | As strict for counts. The faults and the checks around them are the same. |
 | `TestKafka`'s graces, and the alert test's URL | The graces were raised before the test landed, and it still kills for less than the grace. The URL keeps the delivery that was tested. |
 | A leader that stays slow: within 2 s, where it was 150 ms more than usual | **Looser,** since leaders no longer resign. The guarantees say so. |
 | A link that is too narrow for any form: a short queue, where a third of the queries had to stay prompt | **Looser,** since no group is given up any more. The guarantees say so. |
