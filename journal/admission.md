@@ -16,7 +16,7 @@ There were four reasons.
 
 **Senders** have one retry budget: each settled reading earns a tenth of a resend, and a resend that settles its reading is refunded. The load generator uses this same sender, so it is what is measured.
 
-**Stations** have one controller, which reads how long work waits: for a core, for room in the log, or for the uplink. As in CoDel, only a wait that lasts two rounds counts.
+**Stations** have one controller, which reads how long work waits: for a core, for room in the log, or for the uplink. As in CoDel, only a wait that lasts counts.
 Old readings are shed first. Then the controller sets a limit in readings a second, and the router sheds the share of vehicles that exceeds it.
 
 Only the router that receives a reading sheds it. There it has cost least, and only there is it certain that no copy is in a log, so `shed` can promise that nothing was done.
@@ -30,7 +30,7 @@ These were single runs of `overload`, some at half size.
 
 | option | result |
 |---|---|
-| The greatest lateness of any timer | Its normal value is 1 ms on a roomy machine and over 100 ms on a tight one that still saves everything. No threshold suited both. It now counts only when demand has also doubled. |
+| The greatest lateness of any timer | Its normal value is 1 ms on a roomy machine and over 100 ms on a tight one that still saves everything. No threshold suited both. It now sheds only when demand has also risen steeply. |
 | A shed share in proportion to the wait | It oscillated: a change shows two rounds later, at all stations at once. |
 | **A limit in readings a second, cut and raised by factors** | Chosen. A limit, unlike a share, still holds when the offered load changes. |
 | Stations at nice +10, which needs no privilege | No help. |
@@ -42,6 +42,28 @@ Our worst guess was that the adaptive window on uncommitted bytes protected the 
 With a plain 512 KB in its place, eight cores saved 5.6 M of 6 M a second, where they had saved 3.2 M.
 
 Profiles under overload also showed plain waste: each follower freed its decoder's dictionary at the end of every span, which was 12% of all allocation, and each batch was decoded into new memory.
+
+## A surge, or a stall?
+
+Waiting for a lasting wait is too slow for a step to three times the load: by then the stations owe seconds of work. So a late timer together with a steep rise in demand limits a station at once.
+But a stadium's surge on a machine that stalls now and then looks the same to one station, and there it must shed nothing. These are runs of 60 s at half size on noisy virtual machines.
+
+| what begins the limit | `stadium`, unsaved % | `--backlogs 10`, unsaved % | the simulated overload, 4 to 9 times the load |
+|---|---|---|---|
+| One timer 200 ms late | 0.14, 0.02, 0, 0.05, 0, 0.67 | 0.15, 0.38, 0.06 | fails |
+| The same, less the station's own CPU time | 0, 0.02, 0.04, 0.08 | 0.84, 0.05, 0.45, 0.32 | fails |
+| Two timers 200 ms late | 0, 0, 0.02 | 0.03, 0.04, 0.01 | fails worst. On real processes a tenth of the stations noticed the surge |
+| Two 100 ms late | 0, 1.36, 0 | 0.06, 0.06, 0.17 | fails |
+| **Two 100 ms late or one 750 ms, noticed before readings are taken, and lifted if the next round is calm** | 0.004, 0, 0, 0.04, 0.02, 1.37 (mostly late) | 0.03, 0.17, 0.09 | passes |
+
+The simulation found the two faults that mattered. A starved station read all its sockets before it looked at its timer, and so took seconds of readings just after the delay that should have warned it.
+And because a round's work comes in a burst, nothing waits until the cores are quite full, so the limit overshot every 7 s. It now stays level while any timer is 200 ms late.
+Letting it rise faster after 3 calm rounds, to end false alarms sooner, made that overshoot far worse; it does so after 12.
+
+**Searches of the log keep an overload going.** An overload leaves `unknown` readings, whose senders ask again, and each question makes a leader decode ten seconds of its log. With a pace that suits one station, `--backlogs 10`
+lost 0.85, 0.25 and 0.77%. With searches only while timers are under 30 ms late it lost 0.03, 0.17 and 0.09%, in alternating runs.
+
+**Nice -20 for the mergers** kept more windows complete than -10, but in most runs it halved what was saved. A merger builds a second again for each late frame, and took half as much CPU again from the stations when it was let.
 
 ## Each other mechanism, switched off
 
@@ -65,6 +87,16 @@ Resigning did have a gain in the simulation, and that is lost. With a leader tha
 ## Results
 
 RESULTS
+
+## What is still wrong
+
+Profiles of a cluster that is slow to recover show where to go on.
+
+- **Searches still took a fifth of the stations' CPU after the peak.** The kernel favours processes that use little, so a small station sees no delay and searches freely, while the large ones starve.
+  For the same reason the large stations do nearly all the shedding. A signal for the whole machine would mend both.
+- **A starved merger takes its wait for a core as its queries' cost.** It deferred up to a quarter of them, and then built their seconds again.
+- **Half of the cost does not depend on the readings,** so shedding cannot make room where that half nearly fills the cores.
+- **On a machine that loses its cores for hundreds of milliseconds at a time, shedding loses more than it saves.** On the worst of nine machines `crash` lost 20 and 12%, where f75193c lost 8%, and before that 2.9 and 1.6%.
 
 ## Size
 
