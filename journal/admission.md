@@ -86,7 +86,46 @@ Resigning did have a gain in the simulation, and that is lost. With a leader tha
 
 ## Results
 
-RESULTS
+**The overload no longer collapses the cluster, but the aims are met only where the usual load leaves room.** The aims were, at the peak, 85% of what the cores can save and 99% of windows within 2 s,
+and no shedding 5 s after it. No checked answer was wrong in any run below. They are of 5fed440.
+
+At half size, on three virtual machines of eight cores, where the usual 1 M a second takes a little over half of the nodes' five:
+
+    gridline-lab bench --profile overload --stations 200 --queries 2500 --node-cores 5 --peak-rate N
+
+| offered, M a second | saved at the peak | windows within 2 s, % | saved afterwards, of 1 M |
+|---|---|---|---|
+| 2 | 1.97, 1.96, 1.97 | 100, 100, 99.4 | 1.00, 1.00, 1.00 |
+| 3 | 2.70, 2.84, 2.83 | 96.7, 100, 100 | 1.00, 0.99, 1.00 |
+| 6 | 1.36, 2.06, 2.36 | 14, 44, 59 | 0.99, 1.00, 1.00 |
+
+```mermaid
+xychart-beta
+    title "Saved against offered: best and worst of three runs"
+    x-axis "offered, M readings a second" [1, 2, 3, 6]
+    y-axis "saved" 0 --> 3
+    line [1, 1.97, 2.84, 2.36]
+    line [1, 1.96, 2.70, 1.36]
+```
+
+At 6 M the senders were themselves 2 to 6 s behind, on their three cores. On slower machines, or with four cores, where the usual load takes three quarters of them, a peak of 3 M gave 1.5 to 2.7 M saved and from 0 to 97% of windows within 2 s.
+
+At full size on six cores of a machine whose other half was very busy, the usual load barely fitted. Two runs saved 1.79, 1.71 and 1.38 M, and 1.87, 2.38 and 1.82 M, in the three phases. At the peak 2% of windows came within 2 s.
+
+FULLSIZE
+
+The other loads, at half size on those virtual machines, for 60 s:
+
+| load | now | f75193c, alternating | aim |
+|---|---|---|---|
+| `field`: stations' cores, over `city`'s | 1.44, 1.28, 1.07 | | 1.3 |
+| `field`: p99, ms | 881, 708, 682 | | 700 |
+| `--slow-stations both`: p99, ms | 637, 661, 663 | 562, 661, 657 | no worse |
+| `stadium`: p99, ms | 974, 1,090, 1,350 | 800, 703, 1,020 | no worse |
+| `--backlogs 10`: others' readings lost, % | 0.03, 0.17, 0.09 | | none |
+| `--backlogs 10`: the feeds' live readings saved, % | 97, 80, 93 | | all |
+
+`region` with busy neighbours was not run. Nor was a flood of JSON requests, which the deleted pause in reading sockets used to slow.
 
 ## What is still wrong
 
