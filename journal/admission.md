@@ -112,7 +112,15 @@ At 6 M the senders were themselves 2 to 6 s behind, on their three cores. On slo
 
 At full size on six cores of a machine whose other half was very busy, the usual load barely fitted. Two runs saved 1.79, 1.71 and 1.38 M, and 1.87, 2.38 and 1.82 M, in the three phases. At the peak 2% of windows came within 2 s.
 
-FULLSIZE
+On a quiet 32-core EPYC, at 99f74ca, `gridline-lab bench --profile overload` **missed every aim**. All three runs were void, for readings shed outside the peak:
+
+| run | saved before, at and after the peak, M a second | windows within 2 s in each, % |
+|---|---|---|
+| 1 | 1.98, 1.64, 1.48 | 97, 0, 0 |
+| 2 | 1.98, 3.40, 1.97 | 98, 2, 92 |
+| 3 | 1.79, 2.43, 1.77 | 13, 0, 1 |
+
+With room to spare nothing was lost by the change: [`city` and `crash`](../docs/performance.md#the-present-version) are as they were. One run of `city --rate 10000000 --seconds 60` there left 0.11% unsaved, where 0.1% is allowed, with p99 at 927 ms and 12.8 cores.
 
 The other loads, at half size on those virtual machines, for 60 s:
 
