@@ -93,7 +93,8 @@ func (ss *StationSecond) unref() {
 	ss.refs--
 	last := ss.refs == 0
 	ss.mu.Unlock()
-	if s := ss.sender; last {
+	if last { // otherwise another may already have reused ss
+		s := ss.sender
 		go func() { // the caller has other readings to send or acks to read
 			s.addToTotals(ss)
 			secondPool.Put(ss)
