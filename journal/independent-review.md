@@ -442,3 +442,15 @@ These were judged by reading them.
 The faster searches moved the draws of `TestALinkTooNarrowForAnyForm...`, which then failed, as it did for 7 of 20 other starting seeds without them. The test is unchanged: mergers no longer fetch frames that a station says are waiting.
 
 The four looser tests cannot be restored without the mechanisms that were deleted on purpose. None concerns a count or a bound.
+
+### 16,000 more seeds
+
+At d4de19c, 12,000 new seeds of `TestThePromisesHoldThroughAnyFaults` and 4,000 of `TestThePromisesHoldWhileAMemberIsDead` gave no wrong count or value. Six failed, and their causes have not been looked for:
+
+| seed | what it reported |
+|---|---|
+| 1003870 | A group had no leader 21 s after all faults had healed. |
+| 1100076 | A reading was called `expired` too soon. |
+| 1102394 | An answer took 1.9 s. |
+| 1102514, 1103238 | An early window was `incomplete`, with no fault to justify that. |
+| 1200482, with a dead member | `observed` was 0.63, though nothing kept a reading from being saved. |
