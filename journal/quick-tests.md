@@ -37,6 +37,8 @@ At 93659d4, with an empty build cache, the quick set took 267, 265 and 266 s on 
 
     GOCACHE=$(mktemp -d) taskset -c 0,1 go test ./...
 
+At d4de19c, with all the features of 0.3.0, three such runs in a row took 318, 352 and 321 s. On 16 cores one took 70 s, and 37 s without compilation. `.ci/run` took 18 minutes on 16 cores.
+
 ## What the split costs
 
 A change can now break a long test unnoticed. Within minutes, a renamed parameter left two mutants without their place in the code.
