@@ -62,7 +62,7 @@ type Config struct {
 	Leased func(now node.Now, group city.StationID, epoch uint32) bool
 	// Usage, if set, lets the station refuse what it has no capacity for.
 	Usage func(node.Now) node.Usage
-	// CPUTime, if set, lets the station give up packing a frame when that takes too long.
+	// CPUTime, if set, lets the station give up packing a frame that takes too long, and tell its own work from a wait for a core.
 	CPUTime func() time.Duration
 }
 
@@ -214,8 +214,8 @@ func (s *Station) Advance(now node.Now) time.Duration {
 	s.receiveLoopback(now)
 	s.advanceRound(now)
 	s.router.Advance(now)
-	for _, m := range s.members {
-		if s.admission.MaySearch() {
+	if s.admission.MaySearch() {
+		for _, m := range s.members {
 			m.lookups.Search(now)
 		}
 	}

@@ -23,7 +23,7 @@ const (
 // oldest first and without a pause, on the stream that then carries its live readings. It returns a note for the report.
 //
 // The old readings are new to the cluster, and so are late. The live ones are copies of readings that the city's vehicles send too,
-// so that the checker's truth stays the same.
+// so that the checker knows of them (see doubtCopies).
 func replayBacklogs(ctx context.Context, runner *Runner, start reading.Second, feeds int) (note string, err error) {
 	back := start + reading.Second(runner.Profile.Seconds/2)
 	random := rand.New(rand.NewPCG(runner.Profile.Seed, 23))

@@ -1,12 +1,15 @@
 // Package admission decides how much of its work a station sheds, so that the rest is done on time.
 //
-// It reads one signal: how long work has waited, whether for a core, for room in a log or for the uplink. That notices a
+// Its main signal is how long work has waited, whether for a core, for room in a log or for the uplink. That notices a
 // shortage whatever its cause, also on a machine that many stations share. As in CoDel, only a wait that lasts counts,
 // so one stall sheds nothing. A disk or a link that is merely slow makes no queue, and sheds nothing either.
 //
 // Readings that are too old to be saved give way first. If work waits longer still, the station limits the readings that it
 // takes each second, at first to about what it last took without trouble. After each round it moves that limit towards the
 // rate at which work waits targetWait.
+//
+// Late timers are a second, earlier signal. They begin a limit when demand has also risen steeply, keep a limit from rising, and
+// stop searches of the log.
 package admission
 
 import (
