@@ -18,11 +18,7 @@ type measureFlags struct {
 }
 
 func (f *measureFlags) measures(unit unitFlag) api.Measures {
-	m := api.Measures{HeadingDeg: f.Heading, Direction: f.Direction, Classes: f.Class, Weight: f.Weight}
-	for _, speed := range f.Above {
-		m.ThresholdsMPS = append(m.ThresholdsMPS, unit.toMPS(speed))
-	}
-	return m
+	return api.Measures{HeadingDeg: f.Heading, Direction: f.Direction, Classes: f.Class, Weight: f.Weight, ThresholdsMPS: unit.allToMPS(f.Above)}
 }
 
 // headings are the first and the last degree of a range.

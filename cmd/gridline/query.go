@@ -64,9 +64,7 @@ func (b *box) degrees() *[4]float64 {
 func (f *questionFlags) query(ctx context.Context, c *client.Client) (q api.Query, features []api.Feature, err error) {
 	q = api.Query{WidthM: f.Width, WindowS: int(f.Window), Epsilon: f.Epsilon, MinSpeedMPS: f.toMPS(f.MinSpeed), MinCount: f.MinCount}
 	q.Measures = f.measures(f.unitFlag)
-	for _, p := range f.Percentiles {
-		q.Quantiles = append(q.Quantiles, p.quantile())
-	}
+	q.Quantiles = quantilesOf(f.Percentiles)
 	if f.Patience != nil {
 		q.PatienceS = new(float64(*f.Patience))
 	}

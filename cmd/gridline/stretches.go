@@ -62,9 +62,7 @@ func (f *stretchFlags) register(ctx context.Context, apiClient *client.Client, s
 		exists[q.ID] = true
 	}
 	template := api.Collection{IDPrefix: f.Prefix, WidthM: f.Width, WindowS: int(f.Window), RefreshS: int(f.Refresh), Epsilon: f.Epsilon, MinCount: f.MinCount}
-	for _, p := range f.Percentiles {
-		template.Quantiles = append(template.Quantiles, p.quantile())
-	}
+	template.Quantiles = quantilesOf(f.Percentiles)
 	var told stretchSummary
 	done := showWaiting("Registering the queries")
 	defer done()

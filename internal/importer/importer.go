@@ -106,7 +106,7 @@ func (im *Importer) Add(readings ...reading.Reading) {
 			im.skipped[TooNew]++
 		case im.fromMS != 0 && (start < im.fromMS || start >= im.toMS):
 			im.skipped[OutsideSpan]++
-		case im.city.Grid.Box.Clamp(r.Position) != r.Position:
+		case !im.city.Grid.Box.Contains(r.Position):
 			im.skipped[OutsideCity]++
 		case im.needed[cell]:
 			im.bins[start] = append(im.bins[start], r)

@@ -107,9 +107,6 @@ func (s *Stations) settle(ctx context.Context, sender *client.Sender, readings [
 			return err
 		}
 		readings = again
-		select {
-		case <-time.After(pause):
-		case <-ctx.Done():
-		}
+		load.SleepUntil(ctx, time.Now().Add(pause))
 	}
 }

@@ -150,6 +150,6 @@ func (gm *Manager) mayBeLeased(now node.Now, id city.StationID, g view.Group) bo
 // mostGrantors reports whether test is true of so many of a group's grantors that the rest cannot give a lease.
 func (gm *Manager) mostGrantors(id city.StationID, test func(*nodes.Member) bool) bool {
 	grantors := gm.View.Grantors(id)
-	rest := slices.DeleteFunc(slices.Clone(grantors), func(s city.StationID) bool { return test(gm.Registry.ByID[s]) })
+	rest := without(grantors, func(s city.StationID) bool { return test(gm.Registry.ByID[s]) })
 	return 2*len(rest) < max(len(grantors), 1)
 }

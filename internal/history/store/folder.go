@@ -7,6 +7,8 @@ import (
 	"io/fs"
 	"os"
 	"path/filepath"
+
+	"github.com/gridline/gridline/internal/platform/disk"
 )
 
 // A Folder is a Store in the folder with this path, which is made when it is first written to.
@@ -63,7 +65,7 @@ func (f Folder) Write(_ context.Context, name string, data []byte) error {
 		_ = os.Remove(file.Name())
 		return err
 	}
-	return syncFolder(folder)
+	return disk.SyncFolder(folder)
 }
 
 // Remove implements Store.
@@ -84,16 +86,7 @@ func makeFolder(path string) error {
 	if err := os.Mkdir(path, 0o755); err != nil && !errors.Is(err, fs.ErrExist) {
 		return err
 	}
-	return syncFolder(filepath.Dir(path))
-}
-
-func syncFolder(path string) error {
-	folder, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	defer folder.Close()
-	return folder.Sync()
+	return disk.SyncFolder(filepath.Dir(path))
 }
 
 func unlessAbsent(err error) error {

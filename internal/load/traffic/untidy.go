@@ -21,8 +21,9 @@ func (m *Model) untidy(receptions []Reception, second int64, salt uint64) {
 			period = uint64(second)
 		}
 		r.Vehicle = mix(r.Vehicle + period)
-		r.Position.X = min(max(r.Position.X+int32(hash%positionJitter)-positionJitter/2, box.Min.X), box.Max.X)
-		r.Position.Y = min(max(r.Position.Y+int32(hash>>10%positionJitter)-positionJitter/2, box.Min.Y), box.Max.Y)
+		r.Position.X += int32(hash%positionJitter) - positionJitter/2
+		r.Position.Y += int32(hash>>10%positionJitter) - positionJitter/2
+		r.Position = box.Clamp(r.Position)
 		r.Time = second*1000 + (r.Time+int64(hash>>20%timestampJitter))%1000
 
 		other, _ := bits.Mul64(hash, uint64(i+1))
