@@ -225,8 +225,8 @@ func (s *Sender) hedge(silent *stationLink) {
 	if silent.silences++; hedging || silent.silences >= mostSilences {
 		silent.avoidUntil = now.Add(avoidSpan)
 	}
-	for _, a := range live {
-		if hedging {
+	if hedging {
+		for _, a := range live {
 			a.hedged = true
 			s.write(now, a, other)
 		}

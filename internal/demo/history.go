@@ -62,6 +62,10 @@ func (p past) send(ctx context.Context, apiClient *client.Client, from, to time.
 	bins := map[string][]api.ImportedBin{}
 	add := func(id string, start time.Time, h *histogram) { bins[id] = append(bins[id], h.bin(start)) }
 	roads := driving.NewRoads(p.stretches)
+	routeRoads := make([]*driving.Roads, len(p.routes))
+	for r, route := range p.routes {
+		routeRoads[r] = driving.NewRoads(route.Stretches)
+	}
 	for start := from; start.Before(to); start = start.Add(time.Duration(p.City.HistoryBinS) * time.Second) {
 		districts := map[string]*histogram{"whole-town": {}, "downtown": {}, "stadium": {}}
 		for i, h := range p.sample(roads, p.stretches, reading.Car, Cars, start) {
@@ -77,8 +81,8 @@ func (p past) send(ctx context.Context, apiClient *client.Client, from, to time.
 		for id, h := range districts {
 			add(id, start, h)
 		}
-		for _, route := range p.routes {
-			for i, h := range p.sample(driving.NewRoads(route.Stretches), route.Stretches, reading.Bus, busesPerRoute, start) {
+		for r, route := range p.routes {
+			for i, h := range p.sample(routeRoads[r], route.Stretches, reading.Bus, busesPerRoute, start) {
 				add(route.Stretches[i].ID, start, &h)
 			}
 		}

@@ -65,8 +65,9 @@ func New(c *city.City, seed uint64) *Traffic {
 // AddCars puts cars, with some trucks and motorcycles among them, on the roads.
 func (t *Traffic) AddCars(roads *Roads, count int) {
 	f := t.add(roads, count, reading.Car)
+	others := map[int]reading.Class{7: reading.Truck, 14: reading.Truck, 19: reading.Motorcycle} // by place in each twenty
 	for i := range f.vehicles {
-		f.vehicles[i].class = cmp.Or(map[int]reading.Class{7: reading.Truck, 14: reading.Truck, 19: reading.Motorcycle}[i%20], reading.Car)
+		f.vehicles[i].class = cmp.Or(others[i%20], reading.Car)
 	}
 }
 

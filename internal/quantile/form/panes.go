@@ -115,7 +115,8 @@ func (e *encoder) pane(p sketch.Pane) {
 	if e.Bit(&m.weighed, totals.Count != totals.Weight) {
 		e.Number(&m.count, totals.Count)
 	}
-	if guess := totalsOf(entries).Sum; slack > 0 {
+	if slack > 0 {
+		guess := totalsOf(entries).Sum
 		e.Bit(&m.sumBelow, totals.Sum < guess)
 		e.Number(&m.sumOff, max(totals.Sum, guess)-min(totals.Sum, guess))
 	}
