@@ -44,7 +44,7 @@ One run of 60 s each, on 16 quiet cores that also held the producer, Kafka 4.4.0
 | 500,000 in JSON | all 30,020,809 | 1.83 | 76 MB |
 | 50,000 safety messages of 2.6 KB | all 3,023,900 | 1.15 | 63 MB |
 
-Neither is the limit, which was not sought. Partitions are decoded in parallel, so a topic with one partition gets about one core.
+With the sender that has a retry budget, one more run of each saved and counted everything too, on 1.68 and 1.22 cores. Neither is the limit, which was not sought. Partitions are decoded in parallel, so a topic with one partition gets about one core.
 
 ## Mosquitto's bridge
 

@@ -32,7 +32,7 @@ On a made-up city of 108,240 queries and 30,000 readings a second, dragging the 
 | the whole city | 49 | 117 ms | 167 ms |
 | a district | 47 | 117 ms | 200 ms |
 
-It was not measured on an idle machine. A corridor's box grows with its width, so "largest" tends to mean main roads, which is what a far view should show.
+On 16 quiet cores, one run gave 56 and 55 frames a second, with a p99 of 50 and 67 ms and a worst frame of 133 ms. A corridor's box grows with its width, so "largest" tends to mean main roads, which is what a far view should show.
 
 A colour is taken from the end of the band that is nearest to the limit, or to the usual speed. The middle of the band would mark some streets as over the limit that are not.
 
